@@ -187,8 +187,11 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         };
         match verdict {
             Ok(Verdict::NotOurs) => return true,
-            Ok(_) if self.desk.if_behind == IfBehind::Recover => {
-                self.desk.give_up_to_peer(&channel);
+            Ok(verdict) if self.desk.if_behind == IfBehind::Recover => {
+                // A cluster that has the state has told the start all there is, and vouched for the other channels.
+                if verdict == Verdict::Behind || !channel.ledger.lock().outbox.is_given_up {
+                    self.desk.give_up_to_peer(&channel);
+                }
                 self.leave_to_peer(peer, greeting.channel_id);
                 return true;
             }

@@ -142,6 +142,7 @@ fn main() -> Result<()> {
         proofs::a_node_without_the_handler_gets_no_peer_and_no_signature,
         proofs::a_node_that_outlives_a_restore_gets_no_revoked_commitment_closed,
         refunds::a_backup_refunds_nothing_that_the_node_has_claimed_since,
+        refunds::a_proof_that_the_cluster_knows_doubts_no_other_channel,
         refunds::a_payment_that_fails_after_a_recovery_is_not_in_doubt,
         refunds::recovery_does_not_fail_an_own_payment_that_was_paid,
         proofs::ldks_close_waits_for_a_proof_after_all_five_were_down,

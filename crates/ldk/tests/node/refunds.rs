@@ -324,6 +324,26 @@ pub fn recovery_does_not_fail_an_own_payment_that_was_paid(cluster: &Arc<Cluster
     Ok(())
 }
 
+/// The greeting of the lost channel comes first. The cluster has that state, so it says nothing of other channels.
+pub fn a_proof_that_the_cluster_knows_doubts_no_other_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let path = world.open_path()?;
+    let waiting = world.pay_from_b(&path.bc, SAT)?;
+    closes::hold(&mut world, &waiting)?;
+    world.save_b()?;
+    let backup = world.b().disk.image();
+    let payment = payments::send_to_b(&world, &path.ab, 5_000)?;
+    world.run_until("A's payment", |world| world.has_ended(&payment) && !world.has_htlcs(path.ab.id))?;
+    world.crash_b();
+    world.books.expects_closes = true;
+    world.recover_b(backup)?;
+    world.connect_a()?;
+    world.run_until("A to close", |world| world.a.channel(path.ab.id).is_err())?;
+    world.run_for(Duration::from_millis(300))?;
+    ensure!(!world.has_alarm("may have been paid"), "B doubts a payment on a sound channel");
+    Ok(())
+}
+
 pub fn a_payment_that_fails_after_a_recovery_is_not_in_doubt(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Own)?;
     let (kept, lost) = (world.open_path()?.bc, world.open_path()?.bc);
