@@ -1,8 +1,9 @@
-"""A gateway that was replaced stays so, and says so."""
+"""A gateway that was replaced stays so, and says so. What reaches one late changes nothing."""
 
 import os
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
@@ -10,6 +11,7 @@ import quorumwatch
 
 from faults.rig.channel import Channel
 from faults.rig.cluster import NODE, PROGRAM, Cluster
+from faults.rig.links import Link
 from faults.rig.verdict import open_bug, require
 from faults.rig.waiting import until
 
@@ -98,3 +100,20 @@ def test_roots_allow_takeover_leaves_the_tenure_with_its_owner(cluster: Cluster)
     os.chown(tenure, nobody, nobody)
     assert cluster.spawn("allow", "gateway", "--dir", cluster.bundle("node"), "--allow-takeover").wait() == 0
     assert tenure.stat().st_uid == nobody
+
+
+@open_bug("late-request-follows-read")
+def test_a_step_that_is_held_up_is_not_saved_after_a_read(cluster: Cluster) -> None:
+    channel, link = Channel(cluster), Link(cluster.cleanup, cluster.gateway_address)
+    earlier_run = connect(cluster, link.address)
+    follows = until(lambda: earlier_run.read(channel.id), "a read").seq
+    link.is_stalled = True
+    with ThreadPoolExecutor() as pool:
+        sent = pool.submit(
+            earlier_run.update, channel.id, channel.their_step(3_900_000).step, follows=follows
+        )
+        shown = cluster.writer.read(channel.id).seq
+        assert shown == follows
+        link.is_stalled = False
+        sent.exception()
+    require(cluster.writer.read(channel.id).seq == shown, "the step was saved after the read")

@@ -50,12 +50,11 @@ impl Service {
     pub async fn save_update(&self, call: &Call, request: pb::UpdateRequest) -> Result<pb::Saved, Status> {
         let step: Step = field("step", request.step)?;
         let (writer, id) = (self.writer()?, ChannelId(request.channel));
-        let _updating = self.turns.updating(id)?;
         let save = || match request.follows {
             Some(seq) => writer.update_after(id, seq, step),
             None => writer.update_unordered(id, step),
         };
-        let saved = self.turns.updates.pass(save).await?;
+        let saved = self.turns.update(id, save).await?;
         call.note_saved();
         Ok(replies::saved(&saved))
     }
@@ -195,6 +194,7 @@ impl pb::gateway_server::Gateway for Service {
                 if record.frozen().is_some() { writer.on_chain(id).await? } else { OnChain::default() };
             Ok(replies::channel(&record, &on_chain))
         };
+        self.turns.wait_for_updates_in_line(id).await;
         let channel = self.turns.reads.pass(both).await?;
         read_out(&Call::of(&request), channel)
     }

@@ -3,7 +3,10 @@
 use std::{collections::HashMap, sync::Mutex, time::Duration};
 
 use client::{ChannelId, Error};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::timeout,
+};
 use tonic::Status;
 
 use crate::errors::{busy, status};
@@ -20,7 +23,7 @@ const FACTS_TURN: Duration = Duration::from_millis(200);
 
 /// Each line is well inside the writer's own limit, at which it would refuse everyone alike.
 pub(crate) struct Turns {
-    pub updates: Line,
+    updates: Line,
     /// These wait for the replicas' next measure of the fee wallet.
     pub forwards: Line,
     pub closes: Line,
@@ -30,7 +33,15 @@ pub(crate) struct Turns {
     many_facts: Line,
     few_points: Line,
     many_points: Line,
-    updating: Mutex<HashMap<ChannelId, usize>>,
+    updating: Mutex<HashMap<ChannelId, Updates>>,
+}
+
+/// Those of one channel that wait or are in flight.
+#[derive(Default)]
+struct Updates {
+    count: usize,
+    /// Each is closed once the writer has its update, or never will.
+    in_line: Vec<watch::Receiver<()>>,
 }
 
 /// First come, first served.
@@ -41,7 +52,7 @@ pub(crate) struct Line {
 }
 
 /// One of a channel's updates that wait or are in flight.
-pub(crate) struct Updating<'a>(&'a Turns, ChannelId);
+struct Updating<'a>(&'a Turns, ChannelId);
 
 impl Turns {
     pub fn new() -> Self {
@@ -68,13 +79,39 @@ impl Turns {
         if count <= FEW_POINTS { &self.few_points } else { &self.many_points }
     }
 
-    pub fn updating(&self, channel: ChannelId) -> Result<Updating<'_>, Status> {
+    /// `request` must give the update to the writer when it is called.
+    pub async fn update<T, F>(&self, channel: ChannelId, request: impl FnOnce() -> F) -> Result<T, Status>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let (in_line, place) = watch::channel(());
+        let _updating = self.updating(channel, place)?;
+        let hand_over = || {
+            let answer = request();
+            drop(in_line);
+            answer
+        };
+        self.updates.pass(hand_over).await
+    }
+
+    /// The writer puts a read behind the channel's updates, but only behind those that it has been given.
+    pub async fn wait_for_updates_in_line(&self, channel: ChannelId) {
+        let in_line =
+            self.updating.lock().expect("no holder panics").get(&channel).map(|all| all.in_line.clone());
+        for mut place in in_line.unwrap_or_default() {
+            let _ = place.changed().await;
+        }
+    }
+
+    fn updating(&self, channel: ChannelId, place: watch::Receiver<()>) -> Result<Updating<'_>, Status> {
         let mut updating = self.updating.lock().expect("no holder panics");
-        let count = updating.entry(channel).or_default();
-        if *count == MAX_UPDATES_OF_A_CHANNEL {
+        let updates = updating.entry(channel).or_default();
+        if updates.count == MAX_UPDATES_OF_A_CHANNEL {
             return Err(busy("too many updates of this channel are waiting"));
         }
-        *count += 1;
+        updates.count += 1;
+        updates.in_line.retain(|earlier| earlier.has_changed().is_ok());
+        updates.in_line.push(place);
         Ok(Updating(self, channel))
     }
 }
@@ -101,15 +138,32 @@ impl Line {
 impl Drop for Updating<'_> {
     fn drop(&mut self) {
         let mut updating = self.0.updating.lock().expect("no holder panics");
-        if let Some(count @ 2..) = updating.remove(&self.1) {
-            updating.insert(self.1, count - 1);
+        if let Some(Updates { count: count @ 2.., in_line }) = updating.remove(&self.1) {
+            updating.insert(self.1, Updates { count: count - 1, in_line });
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::{future::pending, pin::pin};
+
+    use futures_util::poll;
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_read_waits_for_its_own_channels_updates_until_the_writer_has_them() {
+        let (turns, id) = (Turns::new(), ChannelId(7));
+        let backlog = turns.updates.turns.try_acquire_many(4096).unwrap();
+        let mut update = pin!(turns.update(id, pending::<Result<(), Error>>));
+        assert!(poll!(&mut update).is_pending());
+        let mut read = pin!(turns.wait_for_updates_in_line(id));
+        assert!(poll!(&mut read).is_pending());
+        assert!(poll!(pin!(turns.wait_for_updates_in_line(ChannelId(8)))).is_ready());
+        drop(backlog);
+        assert!(poll!(&mut update).is_pending() && poll!(&mut read).is_ready());
+    }
 
     #[test]
     fn a_line_that_is_full_takes_no_turn_from_updates_or_few_facts() {

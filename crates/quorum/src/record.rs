@@ -333,11 +333,14 @@ impl Channel {
     }
 
     /// What a tombstone keeps: the preimages of the HTLCs that we offered, without which they would read as failed.
+    /// One whose HTLC this record has missed may be among them.
     fn paid_facts(&self) -> Vec<Fact> {
         let htlcs = self.states().flat_map(|state| state.live_htlcs());
-        let offered: FxHashSet<_> =
-            htlcs.filter(|htlc| htlc.direction == Direction::Offered).map(|htlc| htlc.payment_hash).collect();
-        let paid = self.preimages().filter(|preimage| self.pruned || offered.contains(&preimage.hash()));
+        let mut only_received = self.live_hashes();
+        for offered in htlcs.filter(|htlc| htlc.direction == Direction::Offered) {
+            only_received.remove(&offered.payment_hash);
+        }
+        let paid = self.preimages().filter(|preimage| !only_received.contains(&preimage.hash()));
         paid.map(Fact::Preimage).collect()
     }
 

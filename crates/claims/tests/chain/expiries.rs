@@ -2,7 +2,7 @@
 
 use channel::Direction::{self, Offered, Received};
 use channel::{ChannelId, Commitment, Htlc, Preimage};
-use quorum::{Answer, Body, Condition, Fact, replicas};
+use quorum::{Answer, Body, Condition, DiskStatus, Fact, Gaps, replicas};
 
 use crate::world::World;
 
@@ -232,4 +232,22 @@ fn blocks_that_most_nodes_catch_up_on_use_up_no_grace() {
     (0..2).for_each(|replica| world.machine(replica).node.own_chain = None);
     world.wait(4000);
     open_bug::expect_failure("most-nodes-lag-and-end-grace", || assert!(!world.is_sealed_anywhere(id)));
+}
+
+#[test]
+fn a_full_replica_with_the_only_bitcoin_node_closes_for_an_htlc_that_it_has_missed() {
+    let closes = |is_full| {
+        let mut world = World::new();
+        let id = world.open();
+        let (replica, ..) = world.machine(4).running.as_mut().unwrap();
+        replica.set_disk(DiskStatus { is_full, ..DiskStatus::default() }, &Gaps::default());
+        world.wait(1000);
+        add(&mut world, id, Received, 1, 40);
+        (0..4).for_each(|index| world.machine(index).reaches_chain = false);
+        world.wait(10_000);
+        world.mine(39);
+        world.is_closed(id)
+    };
+    assert!(closes(false));
+    open_bug::expect_failure("full-replica-misses-deadlines", || assert!(closes(true)));
 }

@@ -20,6 +20,8 @@ const CLOSED_PER_PAGE: usize = 256;
 const HASHES_PER_PAGE: usize = 4096;
 /// The watcher reports several times a second, so after this long it is stuck, and may have missed a close.
 const COVER_LASTS: Duration = Duration::from_secs(3);
+/// How long ago a replica that has missed nothing last made sure of that. The writer allows for as much.
+const USUALLY_BEHIND_BY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Adviser {
@@ -30,7 +32,7 @@ pub(super) struct Adviser {
     nearly_full: BTreeMap<ChannelId, u64>,
     pub unfunded_channels: u64,
     /// The watcher's last report, and when it came.
-    pub cover: Option<(Time, Cover)>,
+    cover: Option<(Time, Cover)>,
     flagged: BTreeSet<(ChannelId, Flag)>,
     /// Pages go round.
     listed_up_to: Option<(ChannelId, Flag)>,
@@ -85,6 +87,16 @@ impl Adviser {
         if disk.total_bytes > 0 && self.available_bytes.replace(disk.available_bytes).is_none() {
             self.set_limits(self.settings, image);
         }
+    }
+
+    /// The watcher counts the HTLCs in this replica's records, so its report is no newer than those.
+    pub fn set_cover(&mut self, now: Time, cover: Option<Cover>, behind_by: Option<Duration>) {
+        let lag = behind_by.filter(|lag| *lag < COVER_LASTS).map(|lag| lag.saturating_sub(USUALLY_BEHIND_BY));
+        let aged = |(cover, lag): (Cover, Duration)| Cover {
+            age_ms: cover.age_ms + lag.as_millis() as u64,
+            ..cover
+        };
+        self.cover = cover.zip(lag).map(|both| (now, aged(both)));
     }
 
     pub fn history_report(&self) -> HistoryReport {

@@ -69,8 +69,10 @@ impl Replica {
 }
 
 impl CatchUp {
+    /// This replica holds all that was saved of any channel by then.
     pub fn current_as_of(&self) -> Option<Time> {
-        let mut times = self.peers.each_ref().map(|peer| peer.current_as_of);
+        let mut times: [_; REPLICAS] =
+            std::array::from_fn(|peer| self.peers[peer].current_as_of.max(self.frees.current_as_of(peer)));
         times.sort_unstable();
         times[REPLICAS - FOLLOWED]
     }

@@ -228,6 +228,10 @@ impl Replica {
     pub fn learn_preimage(&mut self, id: ChannelId, preimage: Preimage) {
         self.core.hashes.to_share.push((id, preimage));
         self.core.hashes.share(id, preimage);
+        // It may have missed the HTLC for good, and its peers copy the preimage from here.
+        if self.core.disk.is_full {
+            facts::keep(&mut self.core, id, vec![Fact::Preimage(preimage)]);
+        }
         self.share_preimages();
     }
 

@@ -76,7 +76,8 @@ impl Replica {
 
     /// To be called every second, and with `None` as soon as a closed channel might be taken for open.
     pub fn set_cover(&mut self, now: Time, cover: Option<crate::Cover>) {
-        self.core.adviser.cover = cover.map(|cover| (now, cover));
+        let behind_by = self.catch_up.current_as_of().map(|current| now.saturating_sub(current));
+        self.core.adviser.set_cover(now, cover, behind_by);
     }
 
     /// How many channels that a counterparty funds were looked for on the chain, and not found.

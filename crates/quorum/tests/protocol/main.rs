@@ -15,6 +15,7 @@ mod fences;
 mod first_release;
 mod forks;
 mod freezing;
+mod full_replicas;
 mod hurried_closes;
 mod listing;
 mod mangled;

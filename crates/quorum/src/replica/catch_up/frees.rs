@@ -1,12 +1,14 @@
 //! The one thing that a full replica still copies: the frees that it has missed, which give it room.
 //!
-//! It keeps places of its own in the peers' changes, since the catch-up must see everything else later.
+//! It keeps places of its own in the peers' changes, since the catch-up must see everything else later. They also show
+//! whether it has missed anything of a channel.
 
 use std::time::Duration;
 
 use crate::{
     Cursor, Listing, REPLICAS, RecordSummary, Request, Time,
     replica::{
+        change_log::HELD_BACK,
         core::Core,
         fetcher::{Fetched, Fetcher},
     },
@@ -18,8 +20,12 @@ const TIMEOUT: Duration = Duration::from_secs(4);
 #[derive(Default)]
 struct Peer {
     cursor: Cursor,
-    asked: Option<u64>,
+    /// The listing asked for, and when.
+    asked: Option<(u64, Time)>,
     list_at: Time,
+    /// The first channel before the cursor of which the peer had more.
+    missed: Option<RecordSummary>,
+    current_as_of: Option<Time>,
 }
 
 #[derive(Default)]
@@ -33,24 +39,42 @@ impl Frees {
         self.fetcher.pump(core);
         for replica in core.peers() {
             let peer = &mut self.peers[usize::from(replica)];
+            // There may have been others, so all are listed again.
+            if peer.missed.take_if(|missed| !core.lacks(missed)).is_some() {
+                (peer.cursor, peer.asked, peer.list_at) =
+                    (Cursor::default(), None, peer.list_at.min(core.now + LIST_EVERY));
+            }
             if peer.list_at <= core.now
                 && core.liveness.is_live(replica, core.now)
                 && self.fetcher.is_done(replica)
             {
                 let id = core.next_id();
-                (peer.asked, peer.list_at) = (Some(id), core.now + TIMEOUT);
+                (peer.asked, peer.list_at) = (Some((id, core.now)), core.now + TIMEOUT);
                 core.ask(replica, id, Request::Changes(peer.cursor));
             }
         }
     }
 
     pub fn awaits(&self, from: u8, id: u64) -> bool {
-        self.peers[usize::from(from)].asked == Some(id) || self.fetcher.awaits(from, id)
+        self.peers[usize::from(from)].asked.is_some_and(|(asked, _)| asked == id)
+            || self.fetcher.awaits(from, id)
+    }
+
+    /// When this replica last held all that the peer had of every channel.
+    pub fn current_as_of(&self, peer: usize) -> Option<Time> {
+        self.peers[peer].current_as_of
     }
 
     pub fn listed(&mut self, core: &Core, from: u8, Listing { mut summaries, next, complete }: Listing) {
-        let list_at = if complete { core.now + LIST_EVERY } else { core.now };
-        self.peers[usize::from(from)] = Peer { cursor: next, asked: None, list_at };
+        let peer = &mut self.peers[usize::from(from)];
+        (peer.cursor, peer.list_at) = (next, if complete { core.now + LIST_EVERY } else { core.now });
+        if peer.missed.is_none() {
+            peer.missed =
+                summaries.iter().find(|listed| !listed.id().is_value() && core.lacks(listed)).cloned();
+        }
+        if let Some((_, asked_at)) = peer.asked.take().filter(|_| complete && peer.missed.is_none()) {
+            peer.current_as_of = Some(asked_at.saturating_sub(HELD_BACK));
+        }
         let is_held = |id| core.image.values.get(id).is_some_and(|held| !held.bytes.is_empty());
         summaries.retain(
             |listed| matches!(listed, RecordSummary::Value(value) if value.len == 0 && is_held(value.id)),
