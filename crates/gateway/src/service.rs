@@ -190,9 +190,12 @@ impl pb::gateway_server::Gateway for Service {
         let (writer, id) = (self.writer()?, ChannelId(request.get_ref().channel));
         let both = || async {
             let record = writer.read(id).await?;
-            let on_chain =
-                if record.frozen().is_some() { writer.on_chain(id).await? } else { OnChain::default() };
-            Ok(replies::channel(&record, &on_chain))
+            if record.frozen().is_none() {
+                return Ok(replies::channel(&record, &OnChain::default()));
+            }
+            let on_chain = writer.on_chain(id).await?;
+            // The chain may have shown a preimage meanwhile.
+            Ok(replies::channel(&writer.read(id).await?, &on_chain))
         };
         self.turns.wait_for_updates_in_line(id).await;
         let channel = self.turns.reads.pass(both).await?;
