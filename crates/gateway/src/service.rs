@@ -195,7 +195,8 @@ impl pb::gateway_server::Gateway for Service {
             }
             let on_chain = writer.on_chain(id).await?;
             // The chain may have shown a preimage meanwhile.
-            Ok(replies::channel(&writer.read(id).await?, &on_chain))
+            let record = writer.read(id).await?;
+            Ok(replies::channel(&record, &on_chain))
         };
         self.turns.wait_for_updates_in_line(id).await;
         let channel = self.turns.reads.pass(both).await?;
