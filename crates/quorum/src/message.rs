@@ -257,6 +257,9 @@ pub enum Answer {
         /// It is trusted, and has no channel and no value.
         #[borsh(deserialize_with = "extensible::trailing")]
         is_empty: bool,
+        /// False from a release up to 0.3.0, which takes a summary's digest for facts that it lacks.
+        #[borsh(deserialize_with = "extensible::trailing")]
+        reads_digests: bool,
     } = 6,
     Status(
         #[borsh(serialize_with = "extensible::json::write", deserialize_with = "extensible::json::read")]

@@ -13,7 +13,7 @@ pub struct Summary {
     /// The counterparty's commitments below this number are revoked, by updates or by facts.
     revoked: u64,
     /// Tells apart two histories that have come equally far, or is 0. Release 0.3.0 reads this and the next as one
-    /// hash of the facts, and so at worst asks for a record that it has.
+    /// hash of the facts.
     saved_digest: u32,
     /// A hash of the facts that `revoked` does not cover, of what is proven and of the veto, or 0 for none.
     other_facts: u32,
@@ -30,6 +30,18 @@ struct SealSummary {
 
 impl Summary {
     pub fn of(record: &Channel) -> Self {
+        Self::with_digest_of_facts(record).0
+    }
+
+    /// Gives it the form of release 0.3.0, whose hash of the facts takes the digest's room too. That release would
+    /// otherwise ask for every record that changes, and fall behind.
+    pub(crate) fn drop_digest(&mut self, record: &Channel) {
+        let facts = (self.other_facts != 0).then(|| Self::with_digest_of_facts(record).1).flatten();
+        self.saved_digest =
+            facts.map_or(0, |Digest([_, _, _, _, e, f, g, h, ..])| u32::from_be_bytes([e, f, g, h]));
+    }
+
+    fn with_digest_of_facts(record: &Channel) -> (Self, Option<Digest>) {
         let mut revoked = record.saved.as_ref().map_or(0, |state| state.revocations.count());
         let mut others = record.facts.as_slice();
         while let [Fact::Revocation(revocation), rest @ ..] = others
@@ -46,7 +58,7 @@ impl Summary {
         let hash = |Digest([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
         // Once that is known, the two histories need meet no more.
         let saved = record.saved.as_ref().filter(|_| !record.is_forked());
-        Self {
+        let summary = Self {
             id: record.id,
             saved_count: record.saved_count(),
             tail: record.tail.as_ref().map(|tail| tail.stamp),
@@ -58,7 +70,8 @@ impl Summary {
                 Box::new(SealSummary { ballot: seal.ballot, intent: seal.intent, choice })
             }),
             pruned: record.pruned,
-        }
+        };
+        (summary, digest)
     }
 
     /// Stands for any record with this many saved updates.

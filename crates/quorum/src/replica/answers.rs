@@ -27,6 +27,7 @@ impl Replica {
                 proof_wait_ms,
                 load,
                 is_empty,
+                reads_digests,
                 ..
             } => {
                 if id == core.run {
@@ -47,6 +48,11 @@ impl Replica {
                     core.reads_no_marks.insert(peer)
                 } else {
                     core.reads_no_marks.remove(peer)
+                }
+                if reads_digests {
+                    core.reads_no_digests.remove(peer)
+                } else {
+                    core.reads_no_digests.insert(peer)
                 }
                 core.height.reported(peer, height, core.now);
             }

@@ -49,6 +49,8 @@ pub(super) struct Core {
     pub unheard_by: [ReplicaSet; REPLICAS],
     /// Those whose last pong was of release 0.2.0, which loses any answer that has a fee mark in it.
     pub reads_no_marks: ReplicaSet,
+    /// Those whose last pong was of a release up to 0.3.0.
+    pub reads_no_digests: ReplicaSet,
     /// The operator's word for a lost store. It is not stored, so no copy of the disk can bring it back.
     pub is_replaced: bool,
     /// Under an earlier name of the setback, and during this rejoin.
@@ -102,6 +104,7 @@ impl Core {
             backlog_until: Time::ZERO,
             started_whole: false,
             reads_no_marks: ReplicaSet::default(),
+            reads_no_digests: ReplicaSet::default(),
             full_replicas: ReplicaSet::default(),
             unheard_by: Default::default(),
             is_replaced: false,

@@ -157,6 +157,7 @@ impl Replica {
                 load: self.demand.load,
                 tombstones: self.events.tombstones(self.core.census.pruned),
                 is_empty: super::proof_wait::is_empty(&self.core),
+                reads_digests: true,
                 proof_wait_ms: self.proof_wait.left().map_or(0, |left| left.as_millis() as u32),
             },
         );

@@ -96,7 +96,15 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
             Listing { summaries, next: Cursor { scan_from, ..cursor }, complete: false }
         }
         None => match core.changes.since(cursor.index, core.now) {
-            Some((summaries, index, complete)) => {
+            Some((mut summaries, index, complete)) => {
+                // A scan keeps its digests: it ends, and may be for a peer that has just been upgraded.
+                if matches!(reply.to, Address::Replica(peer) if core.reads_no_digests.contains(peer)) {
+                    for summary in &mut summaries {
+                        if let RecordSummary::Channel(summary) = summary {
+                            summary.drop_digest(&core.record(summary.id));
+                        }
+                    }
+                }
                 Listing { summaries, next: Cursor { index, ..cursor }, complete }
             }
             None => Listing { summaries: Vec::new(), next: restart, complete: false },

@@ -70,3 +70,43 @@ fn a_list_has_the_channels_that_some_replicas_missed_or_it_fails() {
     bench.connect_only(&[3, 4]);
     assert_eq!(bench.run(0, Operation::List { from: A, limit: 9 }).err(), Some(Refusal::NoMajority.into()));
 }
+
+/// It would ask for each record that changes, and never be level under load.
+#[test]
+fn a_replica_of_an_old_release_is_listed_no_digest_that_it_would_take_for_facts() {
+    let mut bench = Bench::new();
+    bench.wait(1000);
+    bench.pass_only(|from, _, message| {
+        from != Address::Replica(4) || !matches!(message.body, Body::Answer(Answer::Pong { .. }))
+    });
+    bench.wait_until(|bench| {
+        (0..4).all(|index| bench.held.iter().any(|(_, to, _)| *to == Address::Replica(index)))
+    });
+    for (_, _, message) in &mut bench.held {
+        if let Body::Answer(Answer::Pong { reads_digests, .. }) = &mut message.body {
+            *reads_digests = false;
+        }
+    }
+    bench.heal();
+    bench.deliver_held();
+    bench.deliver();
+    bench.pass_only(|from, _, message| match &message.body {
+        Body::Answer(Answer::Pong { .. }) => from != Address::Replica(4),
+        Body::Answer(Answer::Changes(listing)) => listing.summaries.is_empty(),
+        _ => true,
+    });
+    bench.advance(0, A, 1);
+    bench.wait(500);
+
+    let mut listed = [0; 2];
+    for (_, to, message) in &bench.held {
+        let Body::Answer(Answer::Changes(listing)) = &message.body else { continue };
+        for summary in &listing.summaries {
+            // What 0.3.0 reads as the hash of the facts stands before the seal and `pruned`.
+            let (bytes, is_old) = (borsh::to_vec(summary).unwrap(), *to == Address::Replica(4));
+            assert_eq!(bytes[bytes.len() - 10..][..8] == [0; 8], is_old, "to {to:?}");
+            listed[usize::from(is_old)] += 1;
+        }
+    }
+    assert!(!listed.contains(&0));
+}
