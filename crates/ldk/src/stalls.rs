@@ -10,7 +10,10 @@ use std::{
 };
 
 use channel::ChannelId;
-use lightning::ln::{channel_state::ChannelShutdownState::NotShuttingDown, channelmanager::AChannelManager};
+use lightning::ln::{
+    channel_state::{ChannelDetails, ChannelShutdownState::NotShuttingDown, OutboundHTLCStateDetails},
+    channelmanager::AChannelManager,
+};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -52,18 +55,29 @@ impl Stalls {
     }
 }
 
+/// Whether either end may be timing the channel's close. Neither does while the peer can still fulfil an HTLC, and
+/// the node wants to hear that.
+pub(crate) fn may_time_out(channel: &ChannelDetails) -> bool {
+    let mut offered = channel.pending_outbound_htlcs.iter();
+    channel.channel_shutdown_state.is_some_and(|state| state != NotShuttingDown)
+        && !offered.any(|htlc| htlc.state == Some(OutboundHTLCStateDetails::Committed))
+}
+
 impl Desk {
+    /// Full disks do that with a majority up.
+    pub fn is_store_stuck(&self) -> bool {
+        self.commits.as_ref().is_some_and(|commits| commits.unsaved_for() > CLOSING_PATIENCE)
+    }
+
     /// LDK asks for no signature while a monitor update or our shutdown is unsaved, and the timers run all the same.
     pub fn report_closes_without_store(&self, manager: &impl AChannelManager) {
-        let is_stuck = self.commits.as_ref().is_some_and(|commits| commits.unsaved_for() > CLOSING_PATIENCE);
         let mut looked_at = self.stalls.looked_at.lock();
-        if !is_stuck || looked_at.is_some_and(|then| then.elapsed() < CLOSING_PATIENCE) {
+        if !self.is_store_stuck() || looked_at.is_some_and(|then| then.elapsed() < CLOSING_PATIENCE) {
             return;
         }
         *looked_at = Some(Instant::now());
         drop(looked_at);
-        let closing = manager.get_cm().list_channels().into_iter();
-        let closing = closing.filter(|it| it.channel_shutdown_state.is_some_and(|it| it != NotShuttingDown));
+        let closing = manager.get_cm().list_channels().into_iter().filter(may_time_out);
         closing.filter_map(|it| convert::name_of(&it)).for_each(|name| self.news.stalled(name));
     }
 

@@ -34,6 +34,7 @@ use crate::{
     desk::{Desk, Guarded},
     losses::is_in_step,
     recovery::{IfBehind, LOST},
+    stalls,
 };
 
 /// The peer's messages wait meanwhile. One that is hung up on can connect again.
@@ -276,7 +277,8 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         let mut messages = mem::take(&mut *self.early.lock()).messages;
         // Held throughout, so that nothing from a connection that ends meanwhile stays for the next.
         let mut closes = self.closes.lock();
-        for (peer, ours, theirs) in closes.resume(|peer, id| self.is_stalled(peer, id)) {
+        let is_stuck = self.desk.is_store_stuck();
+        for (peer, ours, theirs) in closes.resume(|peer, id| is_stuck || self.is_stalled(peer, id)) {
             messages.extend(ours);
             theirs.iter().for_each(|greeting| self.take_greeting(peer, greeting));
         }
@@ -295,14 +297,13 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         let mut closes = self.closes.lock();
         self.ldk().peer_connected(peer, init, inbound)?;
         closes.forget(peer);
-        if !self.desk.stalls.is_empty() {
-            let ids = self
-                .manager
-                .get_cm()
-                .list_channels_with_counterparty(&peer)
-                .into_iter()
-                .map(|it| it.channel_id);
-            ids.filter(|id| self.is_stalled(peer, *id)).for_each(|id| closes.park(peer, id));
+        let is_stuck = self.desk.is_store_stuck();
+        if is_stuck || !self.desk.stalls.is_empty() {
+            for channel in self.manager.get_cm().list_channels_with_counterparty(&peer) {
+                if is_stuck && stalls::may_time_out(&channel) || self.is_stalled(peer, channel.channel_id) {
+                    closes.park(peer, channel.channel_id);
+                }
+            }
         }
         self.desk.connections.connected(peer);
         Ok(())

@@ -15,6 +15,7 @@ mod repeats;
 mod restores;
 mod scene;
 mod store;
+mod waiting_closes;
 
 #[allow(dead_code, reason = "the example uses more of it")]
 #[path = "../../examples"]
@@ -122,6 +123,9 @@ fn main() -> Result<()> {
         store::a_failure_that_is_not_saved_is_in_doubt,
         cooperation::a_shutdown_does_not_overtake_an_htlc,
         cooperation::a_close_that_waits_for_the_chain_holds_up_no_other_channel,
+        waiting_closes::a_close_outlasts_an_outage_that_holds_its_last_update,
+        waiting_closes::a_close_outlasts_an_outage_that_holds_its_shutdown,
+        waiting_closes::an_adopted_channels_close_outlasts_an_outage,
         declines::a_burst_is_forwarded_only_as_far_as_the_wallet_covers_it,
         declines::no_htlc_is_intercepted_while_forwards_are_declined,
         limits::a_peers_new_fee_is_judged_by_the_nodes_own_dust_limit,
