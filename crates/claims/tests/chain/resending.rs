@@ -76,6 +76,24 @@ fn a_claim_that_expires_from_the_mempool_never_returns_as_an_earlier_transaction
     }
 }
 
+/// Only announcements between blocks have raised its fee, so its bid is one that it has already paid.
+#[test]
+fn a_claim_that_is_evicted_after_an_announcement_does_not_return_as_an_earlier_transaction() {
+    for blocks in 1..8 {
+        let mut world = with_coins(OWN_NODE);
+        let target = closed(&mut world, Close::Revoked, Offered, &[5_000_000]).targets[0];
+        world.wait(1000);
+        (0..blocks).for_each(|_| ignore_us(&mut world));
+        let bid = waiting(&world, target.outpoint).unwrap();
+        world.wait(9000);
+        assert_ne!(waiting(&world, target.outpoint).unwrap(), bid);
+        let told = BTreeSet::from_iter(world.sent.iter().map(|sent| sent.package[0].compute_txid()));
+        knock_out(&mut world, target, 50_000, &our_nodes());
+        world.wait(1000);
+        assert!(!told.contains(&waiting(&world, target.outpoint).unwrap()), "after {blocks} blocks");
+    }
+}
+
 #[test]
 fn a_late_penalty_that_the_cheater_evicts_at_the_miner_is_announced_again_where_nodes_know_no_rate() {
     let mut world = with_coins(NodeSettings { estimate_percent: 0, block_stats: false, ..OWN_NODE });
@@ -158,7 +176,8 @@ fn a_commitment_at_its_limit_is_announced_again_until_its_forward_is_lost() {
     world.update_with(id, 0, 0, holding(1_000_000, &[htlc(Offered, 0, 5_000_000, expiry)]));
     world.mine(7);
     let mut children = BTreeSet::new();
-    while world.height() < expiry + 24 {
+    // BOLT 2 asks for this many blocks between a forward's two expiries.
+    while world.height() < expiry + 34 {
         let child = world.sent.iter().rfind(|sent| sent.outcome.is_ok()).unwrap().package.last().unwrap();
         assert!(children.insert(child.compute_txid()), "{} blocks after its expiry", world.height() - expiry);
         ignore_us(&mut world);

@@ -83,6 +83,27 @@ fn a_backup_from_before_every_machine_was_replaced_is_still_kin() {
     bench.wait_until(|bench| bench.trusted().len() == 5);
 }
 
+/// The new stores never meet a life that the backup knows, so only the origin that they took over can show it.
+#[test]
+fn a_backup_is_kin_to_stores_that_all_joined_while_its_machine_was_down() {
+    let (mut bench, _, real) = two_clusters();
+    replicas().for_each(|index| bench.restore(index, real[usize::from(index)].clone()));
+    bench.wait(1000);
+    let backup = bench.disks[0].clone();
+    for index in replicas() {
+        bench.start(index, Condition::Unproven);
+        bench.wait(1000);
+    }
+    bench.kill(0);
+    for index in 1..5 {
+        bench.restore(index, Disk::default());
+        bench.wait_until(|bench| bench.status(index).trust == Trust::Trusted);
+        bench.wait(1000);
+    }
+    bench.restore(0, backup);
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+}
+
 #[test]
 fn a_hidden_copy_of_a_real_store_is_exposed_once_the_real_one_is_upgraded() {
     let mut bench = Bench::new();

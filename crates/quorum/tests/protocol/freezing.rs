@@ -279,6 +279,23 @@ fn a_replica_takes_no_lower_ballot_and_no_certificate_for_another_state() {
     assert!(bench.record(0, A).frozen().is_none());
 }
 
+/// The later choice may have a certificate that this replica's vote is part of.
+#[test]
+fn a_replica_keeps_the_choice_of_the_higher_ballot() {
+    let mut bench = Bench::new();
+    let older = bench.record(0, A).saved.clone();
+    bench.advance(0, A, 1);
+    bench.wait(100);
+    let newer = bench.record(0, A).saved.clone();
+    bench.connect_only(&[1, 2, 3, 4]);
+    for (counter, state) in [(1, older), (2, newer)] {
+        let ballot = Ballot { counter, random: 0 };
+        let choose = Request::Choose { channel: A, state, ballot, intent: FORCED };
+        assert!(matches!(ask_alone(&mut bench, choose), Some(Answer::Vote(_))));
+        assert_eq!(bench.record(0, A).choice().unwrap().ballot, ballot);
+    }
+}
+
 #[test]
 fn a_copy_that_pruning_overtakes_becomes_the_tombstone() {
     let mut bench = Bench::new();

@@ -182,6 +182,24 @@ fn nothing_that_a_peer_holds_or_makes_up_stops_a_current_cluster() {
 }
 
 #[test]
+fn a_replica_that_only_lags_tells_the_node_of_no_lost_state() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[0, 1, 2]);
+    let newest = revoke(&mut bench, A);
+    // The laggards learn of the state only by the look that the proof sets off.
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |request| matches!(request, Request::Changes(_) | Request::Update(..)))
+    });
+    assert_eq!(check(&mut bench, 0, A, newest), Verdict::Current);
+    bench.wait(1000);
+    for index in replicas() {
+        let replica = bench.replicas[usize::from(index)].as_ref().unwrap();
+        let Answer::Events { events, .. } = replica.events_after(Cursor::default()) else { unreachable!() };
+        assert!(!events.iter().any(|event| matches!(event, Event::Alarm { .. })), "{events:?}");
+    }
+}
+
+#[test]
 fn closes_resume_once_three_stores_have_returned_and_been_copied() {
     let mut bench = Bench::new();
     let backups = bench.disks.clone();
