@@ -9,6 +9,6 @@
 
 **Cause.** Coins went by deadline alone, so a close that was late and had nothing to lose stayed first.
 
-**Fix.** A late commitment with no HTLC of ours gets its coin after the other claims that can pay the going rate (`claims/src/broadcaster/plan.rs`). Bids still go by deadline.
+**Fix.** A late commitment with no HTLC of ours gets its coin after the claims whose HTLCs are due within 18 blocks (`claims/src/broadcaster/plan.rs`). Bids still go by deadline.
 
 **Cost.** With too few coins, such a close also waits for closes that were ordered after it.

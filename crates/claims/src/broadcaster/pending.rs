@@ -10,10 +10,11 @@ use channel::ChannelId;
 use quorum::Time;
 use signer::onchain::FeeCoin;
 
+use crate::broadcaster::orders::means;
 use crate::broadcaster::state::{Progress, State};
 use crate::resolver::bidding::{Bid, promised_reach};
 use crate::resolver::claim::{Claim, Key, Slot};
-use crate::resolver::market::Market;
+use crate::resolver::market::{Market, fee_at};
 use crate::resolver::resume::misses_behind;
 use crate::tracker::deadlines::LEISURELY;
 
@@ -199,6 +200,13 @@ impl Entry {
 
     pub fn pays_no_more_than(&self, asked: Option<FeeRate>) -> bool {
         self.rate_paid().is_some_and(|rate| Some(rate) <= asked)
+    }
+
+    /// The coins that it holds cannot pay even the going rate, so it has yet to make its bid.
+    pub fn is_starved(&self) -> bool {
+        let most = || means(&self.claim, &self.coins) + self.claim.parent.fee;
+        let needed = |bid: Bid| fee_at(bid.going_rate, self.claim.weight_with(self.coins.len()));
+        !self.coins.is_empty() && self.bid.is_some_and(|bid| most() < needed(bid))
     }
 
     /// The peer may be holding it up to take its outputs, since the last block left it out although it paid enough.

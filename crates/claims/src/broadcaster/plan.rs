@@ -21,7 +21,7 @@ use crate::resolver::bids::{Bidder, bids};
 use crate::resolver::claim::Key;
 use crate::resolver::market::{Market, fee_at};
 use crate::resolver::wallet::{ONE_MORE_COIN, Wallet, worth};
-use crate::tracker::deadlines::PROMPT;
+use crate::tracker::deadlines::{PROMPT, RECEIVED_LEAD};
 
 /// Less than this of our claims overflows no mempool.
 const CROWD: Weight = Weight::from_wu(100_000);
@@ -110,13 +110,7 @@ impl Planner<'_> {
         let is_unscanned = !self.wallet.is_ready() && shares.worth() == Amount::ZERO;
         self.set_bids(&mut ranked, if is_unscanned { 1000 } else { headroom(shares.worth(), cost, doubled) });
         plan.crowd_rate = crowd_rate(&ranked);
-        // What cannot reach the going rate gets only the coins that are left. Before it comes a close that is late
-        // already and has no HTLC to lose, or its deadline would keep it ahead of all that have.
-        ranked.sort_by_key(|entry| {
-            let is_idle = entry.claim.is_commitment() && entry.claim.stake.contested.is_empty();
-            let is_late = entry.deadline(self.height) <= self.height;
-            (entry.bid.is_some_and(|bid| bid.is_priced_out), is_idle && is_late)
-        });
+        self.rank_for_coins(&mut ranked);
 
         // Each replica takes back its own share first, or they would all reach for the same coins.
         let mut yielding = [Vec::new(), Vec::new()];
@@ -182,6 +176,21 @@ impl Planner<'_> {
         plan.yielding = yielding.concat();
         plan.free_coins = shares.into_free_coins(self.peers.me, self.wallet);
         plan
+    }
+
+    /// By deadline, and what cannot reach the going rate gets only the coins that are left. A late close would so stay
+    /// ahead of all others, so one with no HTLC to lose soon goes just behind the last claim that has one.
+    fn rank_for_coins(&self, ranked: &mut [&mut Entry]) {
+        let soon = self.height + RECEIVED_LEAD;
+        let is_at_risk = |entry: &Entry| entry.claim.stake.contested.iter().any(|htlc| htlc.due <= soon);
+        let at_risk = ranked.iter().filter(|entry| is_at_risk(entry) && !entry.claim.is_penalty);
+        let last = at_risk.map(|entry| entry.deadline(self.height)).filter(|at| *at <= soon).max();
+        ranked.sort_by_cached_key(|entry| {
+            let deadline = entry.deadline(self.height);
+            let gives_way = entry.claim.is_commitment() && deadline <= self.height && !is_at_risk(entry);
+            let place = last.filter(|_| gives_way).map_or(deadline, |last| last.max(deadline));
+            (entry.bid.is_some_and(|bid| bid.is_priced_out), !entry.claim.is_penalty, place, gives_way)
+        });
     }
 
     /// The last deadline that is pressing. Each block that our claims fill leaves them one fewer to spare.

@@ -1,6 +1,6 @@
 //! Which blocks count as having passed a claim over.
 
-use bitcoin::{Amount, OutPoint, TxOut, Witness};
+use bitcoin::{Amount, FeeRate, OutPoint, TxOut, Witness};
 use channel::Direction::{Offered, Received};
 use channel::{ChannelId, Side, commitment_weight};
 use counterparty::Peer;
@@ -178,8 +178,8 @@ fn restarts_with_slow_scans_raise_no_fee() {
     assert_eq!(fees[1], fees[0]);
 }
 
-#[test]
-fn old_blocks_that_nodes_catch_up_on_raise_no_fee() {
+/// What a timeout offers once the nodes have caught up on 18 blocks, at one a second.
+fn fee_after_catching_up(has_headers: bool) -> u64 {
     let mut world = rival::world();
     world.set_fees(10, 1);
     let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
@@ -188,7 +188,7 @@ fn old_blocks_that_nodes_catch_up_on_raise_no_fee() {
         world.chain.mine();
         world.chain.clone()
     }));
-    let header_height = world.height();
+    let header_height = if has_headers { world.height() } else { 0 };
     for chain in outage {
         for node in world.machines.iter_mut().map(|machine| &mut machine.node) {
             (node.own_chain, node.header_height) = (Some(chain.clone()), header_height);
@@ -197,29 +197,93 @@ fn old_blocks_that_nodes_catch_up_on_raise_no_fee() {
     }
     let node = world.machines[0].node.own_chain.as_ref().unwrap();
     let claim = node.mempool_spender(closed.targets[0].outpoint).unwrap();
-    let fee = node.mempool_entry(claim).unwrap().fees.base.to_sat();
+    node.mempool_entry(claim).unwrap().fees.base.to_sat()
+}
+
+#[test]
+fn old_blocks_that_nodes_catch_up_on_raise_no_fee() {
+    let fee = fee_after_catching_up(true);
     assert!(fee < 4_000, "{fee}");
 }
 
 #[test]
-fn dearer_blocks_that_pass_without_a_majority_are_no_pin() {
-    let mut world = rival::world();
-    world.set_fees(10, 1);
+fn old_blocks_that_come_without_headers_ahead_raise_no_fee() {
+    let fee = fee_after_catching_up(false);
+    open_bug::expect_failure("replay-without-headers-burns-an-htlc", || assert!(fee < 20_000, "{fee}"));
+}
+
+/// What a timeout that was sent at `sat_vb` pays, after 17 blocks have asked `sat_kwu` without a majority.
+fn fee_after_an_outage(mut world: World, sat_vb: u32, sat_kwu: u64) -> u64 {
+    world.set_fees(sat_vb, 1);
     let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
     world.leap(closed.expiry - world.height());
     world.wait(2_000);
     (2..5).for_each(|replica| world.kill(replica));
     world.wait(5_000);
-    world.set_fees(20, 1);
+    world.chain.set_feerate(FeeRate::from_sat_per_kwu(sat_kwu), FeeRate::from_sat_per_vb_u32(1));
     world.mine(17);
     (2..5).for_each(|replica| world.start(replica, Condition::Witnessed));
     world.wait(15_000);
     let node = world.chain.node(0);
     let claim = node.mempool_spender(closed.targets[0].outpoint).unwrap();
     let fee = node.mempool_entry(claim).unwrap().fees.base.to_sat();
-    assert!(fee < 10_000, "{fee}");
     world.mine(1);
     assert!(is_taken(&world, closed.targets[0].outpoint));
+    fee
+}
+
+#[test]
+fn dearer_blocks_that_pass_without_a_majority_are_no_pin() {
+    let fee = fee_after_an_outage(rival::world(), 10, 5_000);
+    assert!(fee < 10_000, "{fee}");
+}
+
+/// Nodes round a block's rates down, so 2.9 sat/vB reads as 2.
+#[test]
+fn blocks_that_are_dearer_by_a_fraction_without_a_majority_are_no_pin() {
+    let fee = fee_after_an_outage(rival::world(), 2, 725);
+    open_bug::expect_failure("outage-and-a-fraction-burn-an-htlc", || assert!(fee < 10_000, "{fee}"));
+}
+
+#[test]
+fn blocks_of_unknown_rate_that_pass_without_a_majority_are_no_pin() {
+    let world = world_of(NodeSettings { block_stats: false, ..NodeSettings::default() });
+    let fee = fee_after_an_outage(world, 10, 5_000);
+    open_bug::expect_failure("outage-and-a-fraction-burn-an-htlc", || assert!(fee < 50_000, "{fee}"));
+}
+
+#[test]
+fn a_pin_that_outlasts_an_outage_is_outbid_at_once() {
+    let (mut world, targets) = pinned();
+    world.wait(2_000);
+    (2..5).for_each(|replica| world.kill(replica));
+    world.wait(5_000);
+    world.mine(17);
+    (2..5).for_each(|replica| world.start(replica, Condition::Witnessed));
+    world.wait(15_000);
+    world.mine(1);
+    assert!(is_taken(&world, targets[0].outpoint));
+}
+
+#[test]
+fn a_close_whose_coin_is_too_small_for_the_going_rate_does_not_climb() {
+    let mut world = World::with_wallet(&[2_500]);
+    world.set_fees(10, 1);
+    let (id, expiry) = (world.open(), world.height() + 22);
+    world.update_with(id, 0, 0, holding(0, &[htlc(Received, 0, 5_000_000, expiry)]));
+    world.save_facts(id, vec![Fact::Preimage(preimage(0))]);
+    for block in 0..21 {
+        if block == 14 {
+            assert!(!world.is_closed(id));
+            world.top_up(5_000_000);
+        }
+        world.wait(2_000);
+        world.mine(1);
+    }
+    let close = world.chain.spender(world.funding(id)).unwrap().transaction;
+    let vout = close.output.iter().position(|output| output.value.to_sat() == 5_000_000).unwrap();
+    assert!(is_taken(&world, OutPoint::new(close.compute_txid(), vout as u32)));
+    assert!(world.fees_and_anchors().0 < 50_000, "{:?}", world.fees_and_anchors());
 }
 
 #[test]

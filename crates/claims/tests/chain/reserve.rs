@@ -3,7 +3,7 @@
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxIn, TxOut, Txid};
 use bitcoin::{absolute::LockTime, hashes::Hash, transaction::Version};
 use channel::ChannelId;
-use channel::Direction::Received;
+use channel::Direction::{Offered, Received};
 use quorum::{DiskStatus, Fact};
 use quorumwatch_claims::{Reserve, Withdrawal, closes_payable_by};
 use simchain::Chain;
@@ -148,20 +148,49 @@ fn the_sum_that_the_alarm_names_makes_enough_coins_for_many_small_closes() {
     assert_eq!(unclaimed(&world, &ids), 0);
 }
 
-#[test]
-fn late_closes_without_htlcs_leave_an_htlc_its_coin() {
+/// Fifty ordered closes, which may each have an HTLC that is far off, and one whose HTLC is due share two coins.
+fn unclaimed_behind_late_closes(have_htlcs: bool) -> usize {
     let mut world = World::with_wallet(&[Reserve::COIN_SAT; 2]);
     world.set_fees(10, 5);
     let (idle, id, expiry) = (world.open_many(50), world.open(), world.height() + 20);
     world.update_with(id, 0, 0, holding(0, &[htlc(Received, 0, 100_000, expiry)]));
     world.save_facts(id, vec![Fact::Preimage(preimage(0))]);
+    for other in idle.iter().filter(|_| have_htlcs) {
+        world.update_with(*other, 0, 0, holding(0, &[htlc(Offered, 1, 20_000, expiry + 800)]));
+    }
     world.wait(11_000);
     world.close(&idle, 6);
     while world.height() < expiry {
         world.wait(2_000);
         world.mine(1);
     }
-    assert_eq!(unclaimed(&world, &[id]), 0);
+    unclaimed(&world, &[id])
+}
+
+#[test]
+fn late_closes_without_htlcs_leave_an_htlc_its_coin() {
+    assert_eq!(unclaimed_behind_late_closes(false), 0);
+}
+
+#[test]
+fn late_closes_whose_htlcs_are_far_off_leave_a_due_one_its_coin() {
+    assert_eq!(unclaimed_behind_late_closes(true), 0);
+}
+
+#[test]
+fn late_closes_get_coins_before_leisurely_ones() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 4]);
+    world.set_fees(10, 5);
+    let (urgent, leisurely) = (world.open_many(8), world.open_many(30));
+    world.wait(11_000);
+    world.close(&urgent, 1);
+    world.wait(3_000);
+    world.close(&leisurely, 144);
+    for _ in 0..3 {
+        world.wait(2_500);
+        world.mine(1);
+    }
+    assert_eq!(urgent.iter().filter(|id| world.is_closed(**id)).count(), urgent.len());
 }
 
 #[test]
