@@ -92,9 +92,13 @@ pub(crate) fn known_to(channel: &ChannelDetails) -> Vec<Known> {
 
 /// The incoming HTLCs with outputs that LDK could have forwarded, and is not collecting.
 pub(crate) fn refundable(channel: &ChannelDetails) -> Vec<Htlc> {
-    use InboundHTLCStateDetails::{AwaitingRemoteRevokeToRemoveFail, Committed};
+    use InboundHTLCStateDetails::{AwaitingRemoteRevokeToAdd, AwaitingRemoteRevokeToRemoveFail, Committed};
     let htlcs = channel.pending_inbound_htlcs.iter().filter(|htlc| {
-        !htlc.is_dust && matches!(htlc.state, Some(Committed | AwaitingRemoteRevokeToRemoveFail))
+        !htlc.is_dust
+            && matches!(
+                htlc.state,
+                Some(AwaitingRemoteRevokeToAdd | Committed | AwaitingRemoteRevokeToRemoveFail)
+            )
     });
     htlcs.map(received).collect()
 }

@@ -13,6 +13,8 @@ pub(crate) struct Contested {
     pub paid: Vec<Preimage>,
     /// Of the incoming HTLCs that are claimable on a channel with a [loss](crate::losses).
     pub lost: HashSet<PaymentHash>,
+    /// Those of them whose loss is proven. LDK would forward one that it takes for waiting over another channel.
+    pub maybe_forwarded: HashSet<PaymentHash>,
     /// The HTLCs of the last commitment that each adopted channel has signed, while anything is contested.
     pub adopted: HashMap<LdkChannelId, Vec<Htlc>>,
 }
@@ -103,9 +105,11 @@ impl Contested {
         {
             return Some("the node would refund a payment that the next peer has got or can still claim");
         }
+        let is_handled =
+            |hash| self.maybe_forwarded.contains(&hash) || all().any(|it| it.handled.contains(&hash));
         let is_sent_again = |htlc: &Htlc| {
             htlc.direction == Direction::Offered
-                && all().any(|it| it.handled.contains(&htlc.payment_hash))
+                && is_handled(htlc.payment_hash)
                 && count(next, htlc) > count(signed, htlc)
         };
         let cause = "the node would forward a payment that it may have forwarded or refunded before";

@@ -130,6 +130,9 @@ impl Guard {
         let staging = Store(Arc::new(Staging(commits.clone())));
         let desk = Desk::new(connection.cluster.clone(), news, staging, Some(commits.clone()), if_behind);
         let guard = Self::start(config, connection, desk.clone())?;
+        if if_behind == IfBehind::Recover {
+            desk.save_recovery(&commits)?;
+        }
         let store = ClusterStore { desk, commits };
         Ok((Self { adoption: Some(Adoption::new(earlier, store.clone())?), ..guard }, store))
     }

@@ -11,9 +11,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::PaymentHash;
 use lightning::ln::channel_state::{ChannelDetails, InboundHTLCStateDetails};
 
-use crate::{convert, desk::Desk, node_store::Store};
+use crate::{contested::Contested, convert, desk::Desk, node_store::Store};
 
 const NAMESPACE: &str = "quorumwatch_lost";
+/// Its one key has the number of the last recovery whose doubts the store holds.
+const RECOVERY_NAMESPACE: &str = "quorumwatch_recovery";
 
 /// The id of a channel's keys. A peer can give a channel another's id in LDK.
 pub(crate) type KeysId = [u8; 32];
@@ -37,6 +39,7 @@ pub(crate) struct Losses {
     waiting: HashSet<PaymentHash>,
     /// The channels that have been shown to be current in this run.
     vouched: HashSet<KeysId>,
+    pub logged_recovery: u64,
 }
 
 /// Whether a peer that has this many secrets is at our commitment, or lacks only our last revocation.
@@ -54,7 +57,9 @@ impl Losses {
             };
             Ok((keys_id, loss))
         })?;
-        Ok(Self { saved: saved.into_iter().collect(), ..Self::default() })
+        let number = |_: &str, bytes: &[u8]| borsh::from_slice(bytes).map_err(|cause| cause.to_string());
+        let logged_recovery = store.read_all(RECOVERY_NAMESPACE, number)?.pop().unwrap_or(0);
+        Ok(Self { saved: saved.into_iter().collect(), logged_recovery, ..Self::default() })
     }
 
     pub fn contains(&self, keys_id: KeysId) -> bool {
@@ -70,8 +75,10 @@ impl Losses {
         self.offered.entry(keys_id).or_default().extend(hashes);
     }
 
-    fn claimable(&self) -> HashSet<PaymentHash> {
-        self.saved.values().flat_map(|loss| &loss.claimable).copied().collect()
+    fn contest(&self, contested: &mut Contested) {
+        contested.lost = self.saved.values().flat_map(|loss| &loss.claimable).copied().collect();
+        let proven = self.saved.values().filter(|loss| loss.is_proven);
+        contested.maybe_forwarded = proven.flat_map(|loss| &loss.claimable).copied().collect();
     }
 
     fn write(&self, store: &Store, keys_id: KeysId) {
@@ -106,12 +113,13 @@ impl Desk {
     fn change_losses(&self, change: impl FnOnce(&mut Losses)) {
         let mut losses = self.losses.lock();
         change(&mut losses);
-        self.contested.lock().lost = losses.claimable();
+        losses.contest(&mut self.contested.lock());
     }
 
     /// At a start, with the channels that LDK has open. It forgets the payments that are over, or a payer could close
     /// a channel by sending a known hash over it.
     pub fn resume_losses(&self, open: &[ChannelDetails]) {
+        use InboundHTLCStateDetails::{AwaitingRemoteRevokeToAdd, Committed};
         let offers = |ldk: &ChannelDetails| -> Vec<_> {
             ldk.pending_outbound_htlcs.iter().map(|htlc| PaymentHash(htlc.payment_hash.0)).collect()
         };
@@ -130,7 +138,10 @@ impl Desk {
             for htlc in incoming {
                 let hash = PaymentHash(htlc.payment_hash.0);
                 losses.incoming.insert(hash);
-                if htlc.state == Some(InboundHTLCStateDetails::Committed) && !placed.contains(&hash) {
+                // The payer's revocation moves no commitment of ours, so its greeting cannot show that it came.
+                if matches!(htlc.state, Some(AwaitingRemoteRevokeToAdd | Committed))
+                    && !placed.contains(&hash)
+                {
                     losses.waiting.insert(hash);
                 }
             }
@@ -151,6 +162,14 @@ impl Desk {
     /// The cluster has no record of these to compare with.
     pub fn doubt_adopted_channels(&self) {
         self.change_losses(|losses| losses.doubt_unvouched(self, |id| convert::channel_of(id).is_none()));
+    }
+
+    /// Any start takes up the doubts of a recovery that ended before the store had them.
+    pub fn log_recovery(&self, number: u64) {
+        if self.losses.lock().logged_recovery < number {
+            self.doubt_adopted_channels();
+            self.store.write(RECOVERY_NAMESPACE, "last", number.to_le_bytes().to_vec());
+        }
     }
 
     /// One proof shows the whole store to be old, and the other peers may never show theirs. Returns whether it is news.
@@ -174,7 +193,7 @@ impl Desk {
         if losses.contains(keys_id) && !losses.is_proven(keys_id) {
             losses.saved.remove(&keys_id);
             losses.write(&self.store, keys_id);
-            self.contested.lock().lost = losses.claimable();
+            losses.contest(&mut self.contested.lock());
         }
     }
 

@@ -1,13 +1,13 @@
 //! What becomes of a node that is behind the cluster: it signs nothing, or gives those channels up.
 
-use std::{collections::HashMap, mem};
+use std::{collections::HashMap, mem, sync::Arc};
 
 use channel::Htlc;
 use lightning::ln::channel_state::ChannelDetails;
 use memchr::memmem;
 
 use crate::{
-    Notice,
+    Notice, StartError,
     adopted::Adoption,
     behind::{self, Age},
     convert,
@@ -15,6 +15,7 @@ use crate::{
     ledger::Stage,
     outbox::Asked,
     runs::Standing,
+    store::Commits,
 };
 
 pub(crate) const LOST: &str = "the peer has proved that the node has lost state";
@@ -26,6 +27,20 @@ pub(crate) enum IfBehind {
 }
 
 impl Desk {
+    /// Tells every later start of this recovery, though the log may be held back for a minute.
+    pub fn save_recovery(self: &Arc<Self>, commits: &Commits) -> Result<(), StartError> {
+        commits.proofs.keep_recovery(&self.cluster, self.losses.lock().logged_recovery);
+        let (desk, saved) = (self.clone(), commits.proofs.saved());
+        Ok(self.cluster.block_on(async move |_| {
+            // Replicas that are behind save nothing, and the proof that they have puts every channel in doubt.
+            tokio::select! {
+                () = saved => {}
+                () = desk.until_cluster_is_behind() => {}
+            }
+            Ok(())
+        })?)
+    }
+
     /// Compares the channels that LDK has open with what the cluster held at the start, and lets the signers go
     /// ahead if nothing speaks against it.
     pub fn compare_with(&self, open: &[ChannelDetails], adoption: Option<&Adoption>) {
@@ -74,6 +89,7 @@ impl Desk {
         if is_recovery || is_backup {
             self.doubt_adopted_channels();
         }
+        self.commits.iter().for_each(|commits| self.log_recovery(commits.proofs.last_recovery()));
         for (channel, _) in self.all() {
             let ledger = channel.ledger.lock();
             let (is_proven_lost, is_cluster_behind) = (ledger.is_proven_lost, ledger.is_cluster_behind);

@@ -1,7 +1,7 @@
 //! What peers have proved of adopted channels, for which the replicas have no keys.
 //!
 //! It is one value beside the log, since an entry would outrank the newer stores if they return. What it says is
-//! true of those too.
+//! true of those too. It also counts the recoveries, whose doubts reach the log only a while after their start.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -16,6 +16,8 @@ use crate::cluster::Cluster;
 pub(super) const ID: ValueId = ValueId(MAX_VALUES - 1);
 /// No page of the log begins with it, so a release that would overlook the proofs does not start.
 const VERSION: u8 = 128;
+/// Stands in place of a channel's keys, with the number of the last recovery.
+const RECOVERY: [u8; 32] = [u8::MAX; 32];
 
 /// The number of our newest commitment that is proven to be revoked, by the id of each channel's keys.
 type Revoked = BTreeMap<[u8; 32], u64>;
@@ -40,7 +42,19 @@ impl Proofs {
     }
 
     pub fn all(&self) -> Revoked {
-        self.revoked.lock().clone()
+        let mut all = self.revoked.lock().clone();
+        all.remove(&RECOVERY);
+        all
+    }
+
+    /// Zero if there has been none.
+    pub fn last_recovery(&self) -> u64 {
+        self.revoked.lock().get(&RECOVERY).copied().unwrap_or(0)
+    }
+
+    /// `logged` is the last one that the log knows of.
+    pub fn keep_recovery(&self, cluster: &Cluster, logged: u64) {
+        self.keep(cluster, RECOVERY, self.last_recovery().max(logged) + 1);
     }
 
     /// The save goes on for as long as the node runs.

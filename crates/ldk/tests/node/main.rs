@@ -96,6 +96,9 @@ fn main() -> Result<()> {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     arguments.test_threads.get_or_insert(cores.div_ceil(CORES_FOR_EACH));
     let trials = trials![
+        recoveries::a_recoverys_doubt_outlives_an_early_restart,
+        recoveries::a_half_committed_forward_is_not_refunded,
+        recoveries::a_lost_forward_is_not_repeated_over_another_channel,
         recoveries::one_kept_proof_holds_back_every_adopted_commitment,
         recoveries::a_restart_refunds_nothing_if_the_nodes_backup_was_the_newer,
         recoveries::nothing_is_refunded_that_an_adopted_channel_was_forwarding,

@@ -12,6 +12,7 @@ use bitcoin::Transaction;
 use lab::Cluster;
 use lightning::{
     events::{Event, bump_transaction::BumpTransactionEvent},
+    ln::msgs::MessageSendEvent,
     sign::KeysManager,
 };
 use quorumwatch_ldk::Notice;
@@ -324,5 +325,94 @@ pub fn a_recovery_doubts_the_payments_of_a_channel_whose_peer_shows_nothing(
     start_on_backups(&mut world, Store::ClusterBackup)?;
     world.turn()?;
     ensure!(world.has_alarm("may have been paid"), "B has no doubt");
+    Ok(())
+}
+
+/// The peers stay away, so the recovery writes nothing to the log.
+pub fn a_recoverys_doubt_outlives_an_early_restart(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = adopt(cluster)?;
+    let payment = world.pay_from_b(&adopted.bc, SAT)?;
+    closes::hold(&mut world, &payment)?;
+    back_up(&mut world)?;
+    pay_c(&mut world, &adopted.bc)?;
+    world.crash_b();
+    restores::restore(&mut world)?;
+    start_on_backups(&mut world, Store::ClusterBackup)?;
+    world.crash_b();
+    start_on_backups(&mut world, Store::Cluster)?;
+    world.turn()?;
+    ensure!(world.has_alarm("may have been paid"), "B has no doubt");
+    closes::force_close(world.b(), &adopted.bc)?;
+    world.run_until("the close to be withheld", |world| {
+        world.b().monitors.rebroadcast_pending_claims();
+        thread::sleep(Duration::from_millis(100));
+        world.has_alarm("is not closed")
+    })
+}
+
+/// The backups lack only A's last revocation. Their recovery has given up `lost`, over which C has the payment.
+fn lose_a_half_committed_forward(world: &mut Guarded, path: &Path, lost: &Hop) -> Result<Payment> {
+    let hops = [(world.b().id(), &path.ab, 1_000), (world.c.id(), &path.bc, SAT * 1000)];
+    world.save_b()?;
+    let payment = payments::send_expiring(&world.a, &hops, &world.c, SAT, 500)?;
+    world.turn_of_a_and_c()?;
+    world.run_b_until("B's answer", |world| world.a.has_mail())?;
+    world.run_b_for(Duration::from_secs(1))?;
+    world.on(0..5, |replica| Op::Snapshot { replica })?;
+    // A never reads that answer, so after the restore it is still in step with B.
+    world.a.disconnect();
+    world.b.as_mut().context("B is off")?.lose_peer(0);
+    world.connect_a()?;
+    closes::hold(world, &payment)?;
+    ensure!(!world.c.channel(lost.id)?.pending_inbound_htlcs.is_empty(), "B has used another channel");
+    world.save_b()?;
+    world.crash_b();
+    restores::restore(world)?;
+    start_on_backups(world, Store::ClusterBackup)?;
+    let (b, c) = (world.b(), &world.c);
+    c.handler.peer_connected(b.id(), &by_hand::init_of(b), false).map_err(scene::refused)?;
+    by_hand::greet(b, c)?;
+    for event in c.handler.get_and_clear_pending_msg_events() {
+        if let MessageSendEvent::SendChannelReestablish { msg, .. } = event
+            && msg.channel_id == lost.id
+        {
+            b.handler.handle_channel_reestablish(c.id(), &msg);
+        }
+    }
+    by_hand::hang_up(c, b);
+    world.turn()?;
+    ensure!(world.b().channel(lost.id).is_err(), "B has kept the channel");
+    Ok(payment)
+}
+
+pub fn a_half_committed_forward_is_not_refunded(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = adopt(cluster)?;
+    let payment = lose_a_half_committed_forward(&mut world, &adopted, &adopted.bc)?;
+    refunds::settle_with_a(&mut world, &adopted.ab, &payment)?;
+    let is_refunded = world.books.failed.contains(&payment.hash);
+    ensure!(!is_refunded, "B has refunded A for a payment that C can claim");
+    Ok(())
+}
+
+/// LDK takes the smallest channel with the next peer, whichever the payer has named.
+pub fn a_lost_forward_is_not_repeated_over_another_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = adopt(cluster)?;
+    world.offer_c_a_channel(CHANNEL_SAT + 700_000, 0)?;
+    closes::mine_until(&mut world, "the channel", |world| {
+        Ok(world.c.manager.list_usable_channels().len() == 2
+            && world.b().manager.list_usable_channels().len() == 3)
+    })?;
+    let larger = world.c.manager.list_channels().into_iter().find(|it| it.channel_id != adopted.bc.id);
+    let larger = world.b().channel(larger.context("C has no new channel")?.channel_id)?;
+    let path = Path { ab: adopted.ab, bc: Hop::of(&larger)? };
+    lose_a_half_committed_forward(&mut world, &path, &adopted.bc)?;
+    closes::force_close(&world.c, &adopted.bc)?;
+    world.connect_c()?;
+    world.connect_a()?;
+    let is_repeated =
+        |world: &Guarded| world.c.channel(path.bc.id).is_ok_and(|it| !it.pending_inbound_htlcs.is_empty());
+    world
+        .run_until("B to forward it", |world| is_repeated(world) || world.b().channel(path.bc.id).is_err())?;
+    ensure!(!is_repeated(&world), "B has forwarded the payment twice");
     Ok(())
 }

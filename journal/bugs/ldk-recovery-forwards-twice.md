@@ -1,0 +1,14 @@
+# An LDK recovery on a restored cluster can forward an HTLC a second time, over another channel with the same peer
+
+- State: fixed
+- Harm: money
+- Found by: an independent tester of the fixes
+- Test: `a_lost_forward_is_not_repeated_over_another_channel` in `crates/ldk/tests/node/recoveries.rs`
+
+**How it showed.** An HTLC of 2,000,000 sat was waiting in the backup, and had since been paid over a channel that was then proven lost. The recovery paid it again over a second channel with that peer.
+
+**Cause.** LDK picks any channel with the next peer. The record of a loss forbade refunds, but no repeats.
+
+**Fix.** No commitment is signed that newly offers a hash which is claimable on a channel that is proven lost. That closes the outgoing channel, and can close an adopted one that carries another part of the same payment.
+
+**Left.** By reading, the rule starts with the proof, so it misses a forward that LDK makes before that comes. It goes by hashes, so it also misses a waiting part of a payment whose other part a sound channel was offering at the backup.
