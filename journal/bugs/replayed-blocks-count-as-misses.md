@@ -9,6 +9,6 @@
 
 **Cause.** The claim went out at the first old block. Each further one counted as having passed it over, which looks like a pin and doubles the bid.
 
-**Fix.** A block is a miss only if the node's best header has changed since the last one was read (`claims/src/tracker/blocks.rs`). A node that always trails its headers so still counts one miss for each block that is mined.
+**Fix.** A block is a miss only if the node's best header has changed since the last one was read, or a minute has passed (`claims/src/tracker/blocks.rs`). A node that always trails its headers so still counts one miss for each block that is mined.
 
 **Cost.** One more call for each block. Two blocks whose headers come together are one miss. The old blocks are still read for their rates.

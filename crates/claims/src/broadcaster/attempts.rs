@@ -56,6 +56,9 @@ const ANNOUNCED_MISSES: u32 = 40;
 /// transaction had most of the time that there was since the block before.
 const LONGEST_RELAY: Duration = Duration::from_secs(15);
 
+/// A node that is catching up connects its next block within this. Nine in ten new blocks take longer.
+const SLOWEST_REPLAY: Duration = Duration::from_secs(60);
+
 /// One block may have been made before the claim reached its miner.
 pub(super) const SKIPS_BEFORE_OUTBIDDING_SPLIT: u32 = 2;
 
@@ -139,7 +142,9 @@ impl Attempts {
 
 impl Engine {
     /// `had_room` is false if the new blocks were full of our own claims, which a higher bid cannot mend.
-    pub(crate) fn block_passed(&mut self, had_room: bool, is_old: bool) {
+    pub(crate) fn block_passed(&mut self, had_room: bool, is_under_old_header: bool) {
+        // A header may stay ahead while new blocks come, as on the shorter side of a fork.
+        let is_old = is_under_old_header && self.now < self.attempts.echoes.block_read + SLOWEST_REPLAY;
         let height = self.tracker.height();
         let asked = self.gauge.last_block();
         let (tells_no_rate, may_raise) =

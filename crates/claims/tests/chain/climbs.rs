@@ -154,6 +154,22 @@ fn a_penalty_climbs_while_no_node_gives_its_blocks() {
 }
 
 #[test]
+fn a_penalty_climbs_while_a_header_stays_ahead() {
+    let mut world = world_of(NodeSettings { block_stats: false, ..stale_estimates() });
+    let header_height = world.height() + 30;
+    world.machines.iter_mut().for_each(|machine| machine.node.header_height = header_height);
+    world.mine(1);
+    let cheat = cheat_with(&mut world, &[9_000_000]);
+    world.mine(1);
+    world.set_fees(100, 1);
+    for _ in 0..3 {
+        world.wait(70_000);
+        world.mine(1);
+    }
+    assert!(world.is_punished(&cheat));
+}
+
+#[test]
 fn restarts_with_slow_scans_raise_no_fee() {
     let fees = [false, true].map(|restarts| {
         let mut world = World::new();
