@@ -561,6 +561,9 @@ pub struct Page {
     /// The sender's store has returned in place of a stand-in, even if the setback no longer counts it.
     #[borsh(deserialize_with = "extensible::trailing")]
     pub is_returning: bool,
+    /// The setback came with a store that may be an old copy, and has yet to take a new name.
+    #[borsh(deserialize_with = "extensible::trailing")]
+    pub has_inherited_setback: bool,
 }
 
 impl Message {

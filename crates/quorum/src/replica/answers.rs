@@ -73,6 +73,7 @@ impl Replica {
             Answer::Page(page) => {
                 self.merge_rejoined(&page.rejoined);
                 setback::hear_page(&mut self.core, &page);
+                self.proof_wait.hear_page(&mut self.core, &page);
                 let sweeps = (&mut self.exclusion, &mut self.recovery);
                 if let Some(merge) = open_page(&mut self.rejoin, sweeps, |merge| merge.awaits_page(id)) {
                     merge.listed(&self.core, peer, vector, page);

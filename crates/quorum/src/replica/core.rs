@@ -55,6 +55,8 @@ pub(super) struct Core {
     pub is_replaced: bool,
     /// Under an earlier name of the setback, and during this rejoin.
     pub was_counted_as_returned: bool,
+    /// A setback was open in a store which could not prove itself: this one, or one that it has been compared with.
+    pub has_inherited_setback: bool,
     /// What this replica's rejoin waits for, if that is more than answers.
     pub lack: Option<Lack>,
     pub suspicions: Suspicions,
@@ -109,6 +111,7 @@ impl Core {
             unheard_by: Default::default(),
             is_replaced: false,
             was_counted_as_returned: false,
+            has_inherited_setback: false,
             lack: None,
             suspicions: Suspicions::default(),
             changes: ChangeLog::default(),

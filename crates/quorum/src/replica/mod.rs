@@ -122,7 +122,7 @@ impl Replica {
             image.channels.unordered().filter(|record| record.seal.is_some()).cloned().collect();
         // A witness against it may be that of a backup which stood in for it. Damage is marked in the image.
         let started_whole = image.meta.birth.is_some() && !image.meta.blank;
-        let core = Core::new(index, signer, image, random_seed, now);
+        let mut core = Core::new(index, signer, image, random_seed, now);
         let mut replica = Self {
             rounds: Rounds::default(),
             freezer: Freezer::default(),
@@ -135,7 +135,7 @@ impl Replica {
             origins: kinship::Origins::default(),
             exclusion: Exclusion::new(now),
             recovery: Recovery::new(&core),
-            proof_wait: ProofWait::new(&core, proven),
+            proof_wait: ProofWait::new(&mut core, proven),
             brought_tails: BroughtTails::new(&core, started_whole && !proven),
             twins: Twins::default(),
             strangers: ReplicaSet::default(),

@@ -107,6 +107,7 @@ fn heading(core: &Core) -> Page {
         rejoined: Box::new(rejoined),
         is_replaced: core.is_replaced,
         setback: setback.map(Box::new),
+        has_inherited_setback: core.has_inherited_setback,
         is_returning: setback::is_returning(core),
     }
 }

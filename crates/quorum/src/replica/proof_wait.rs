@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::{core::Core, setback};
-use crate::{Action, MAJORITY, Notice, ReplicaSet, Time};
+use crate::{Action, MAJORITY, Notice, Page, ReplicaSet, Time};
 
 /// Time for a node to connect, and for its peers to. A block takes ten times as long.
 pub const PROOF_WAIT: Duration = Duration::from_secs(60);
@@ -17,8 +17,6 @@ const LONGEST_TICK: Duration = Duration::from_secs(1);
 pub(super) struct ProofWait {
     left: Option<Duration>,
     ticked: Time,
-    /// A setback was open in a store which could not prove itself.
-    has_inherited: bool,
     waiting_peers: ReplicaSet,
     /// `None` if this store has to copy from its peers before it is trusted, and so misses no channel.
     empty_peers: Option<ReplicaSet>,
@@ -30,11 +28,11 @@ pub(super) fn is_empty(core: &Core) -> bool {
 }
 
 impl ProofWait {
-    pub fn new(core: &Core, is_witnessed: bool) -> Self {
+    pub fn new(core: &mut Core, is_witnessed: bool) -> Self {
+        core.has_inherited_setback = setback::is_open(core) && !is_witnessed;
         Self {
             left: Some(PROOF_WAIT),
             ticked: core.now,
-            has_inherited: setback::is_open(core) && !is_witnessed,
             waiting_peers: ReplicaSet::default(),
             empty_peers: is_witnessed.then(ReplicaSet::default),
         }
@@ -55,7 +53,7 @@ impl ProofWait {
     pub fn end_if_due(&mut self, core: &mut Core) {
         let Some(left) = self.left.filter(|_| core.trusted.every_channel()) else { return };
         // One that has turned out to be over proves nothing of these stores.
-        let is_proven = self.has_inherited
+        let is_proven = core.has_inherited_setback
             && setback::is_open(core)
             && core.peers().all(|peer| self.waiting_peers.contains(peer));
         // A new cluster has nothing to close from old data. One store may only have been away for all of it.
@@ -77,9 +75,15 @@ impl ProofWait {
         }
     }
 
-    /// A setback that came with the store waits for the peers' pongs, which tell a blackout from one reboot.
+    /// Whichever replica is trusted first must rename the setback, and the one that brought it may be the last.
+    pub fn hear_page(&self, core: &mut Core, page: &Page) {
+        let is_rejoining = !core.trusted.every_channel() && self.left.is_some();
+        core.has_inherited_setback |= page.has_inherited_setback && is_rejoining && setback::is_open(core);
+    }
+
+    /// A setback that came with a store waits for the peers' pongs, which tell a blackout from one reboot.
     pub fn hear_proof(&mut self, core: &mut Core) {
-        if setback::is_open(core) && !self.has_inherited {
+        if setback::is_open(core) && !core.has_inherited_setback {
             self.end(core);
         }
     }
@@ -88,14 +92,14 @@ impl ProofWait {
     fn end_here(&mut self, core: &mut Core) {
         // The stores may be backups from a setback that has ended since, and that ending must not pass for this one's.
         // Whatever its name is by now, since that may have come from another such backup.
-        if self.has_inherited {
+        if core.has_inherited_setback {
             setback::begin_again(core);
         }
         self.end(core);
     }
 
     fn end(&mut self, core: &mut Core) {
-        self.has_inherited = false;
+        core.has_inherited_setback = false;
         if self.left.take().is_some() {
             core.effects.now.push(Action::Notify(Notice::ProofWaitOver));
         }

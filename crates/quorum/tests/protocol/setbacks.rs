@@ -310,6 +310,30 @@ fn copies_from_two_moments_of_a_setback_are_not_let_off_by_its_ending() {
 }
 
 #[test]
+fn nor_is_a_setback_that_only_the_last_copy_to_rejoin_holds() {
+    let Loss { mut bench, writer, newest, secrets } = loss();
+    let mut copies = bench.disks.clone();
+    check(&mut bench, writer, A, secrets[0]);
+    bench.wait(500);
+    copies[4] = bench.disks[4].clone();
+    bring_back(&mut bench, &newest, 0..5);
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    replicas().for_each(|index| bench.kill(index));
+    bench.pass_only(|_, to, message| {
+        to != Address::Replica(4) || !matches!(message.body, Body::Answer(Answer::Page(_)))
+    });
+    replicas().for_each(|index| bench.restore(index, copies[usize::from(index)].clone()));
+    bench.wait_until(|bench| bench.trusted().len() == 4);
+    bench.request(0, Request::Prove(vec![Proof::Secret { channel: B, revocation: secrets[1] }]));
+    bench.wait(500);
+    bench.heal();
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    bench.wait(500);
+    assert_it_takes_three_stores(&mut bench, &newest);
+}
+
+#[test]
 fn three_such_copies_are_not_made_good_by_the_two_stores_that_know_the_end() {
     for is_accepted in [false, true] {
         let (mut bench, _, during) = after_a_setback(true, is_accepted);
