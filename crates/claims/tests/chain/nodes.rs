@@ -1,5 +1,7 @@
 //! Bitcoin nodes that answer, and are wrong.
 
+use std::time::Duration;
+
 use bitcoind::Unfit;
 use channel::ChannelId;
 use quorum::{Condition, DiskStatus, Operation, replicas};
@@ -257,6 +259,24 @@ fn replicas_that_start_find_a_recent_cheat_before_any_routine_look_up() {
     world.wait(1000);
     world.mine(1);
     assert!(world.is_punished(&cheat));
+}
+
+#[test]
+fn replicas_that_start_put_no_batch_of_other_look_ups_in_the_way_of_a_recent_cheat() {
+    let mut world = World::new();
+    world.open_many(200);
+    let id = revoked(&mut world, 0);
+    replicas().for_each(|replica| world.kill(replica));
+    world.publish(id, 1);
+    world.leap(1);
+    for machine in &mut world.machines {
+        (machine.node.delay, machine.node.outputs_looked_up) = (Duration::from_millis(50), 0.into());
+    }
+    world.restart_all();
+    while world.machines[0].node.outputs_looked_up.get() == 0 {
+        world.step();
+    }
+    assert!(world.machines[0].node.outputs_looked_up.get() < 64);
 }
 
 #[test]

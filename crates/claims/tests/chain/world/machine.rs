@@ -131,6 +131,7 @@ impl Machine {
             stale_entry: self.node.stale_entry,
             forbids_gettxout: self.node.forbids_gettxout,
             blocks_read: &self.node.blocks_read,
+            outputs_looked_up: &self.node.outputs_looked_up,
             copies_read: &self.node.copies_read,
             invents_above: self.node.invents_above,
             refuses: self.node.refuses,
