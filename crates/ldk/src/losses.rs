@@ -97,7 +97,7 @@ impl Losses {
         let loss = self.saved.entry(keys_id).or_default();
         loss.is_proven |= is_proven;
         loss.claimable.extend(offered.filter(|hash| self.incoming.contains(hash)));
-        loss.claimable.extend(self.waiting.iter().filter(|_| is_proven));
+        loss.claimable.extend(&self.waiting);
         self.write(&desk.store, keys_id);
     }
 

@@ -19,14 +19,14 @@ use std::{
 
 use bitcoin::secp256k1::PublicKey;
 use channel::{ChannelId, Revocation};
-use client::{Error, Invalid, Refusal, Writer};
+use client::{Error, Invalid, Refusal, Verdict, Writer};
 use futures_util::{StreamExt, stream};
 use lightning::ln::channel_state::ChannelDetails;
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
     Notice,
-    convert::LdkChannelId,
+    convert::{self, LdkChannelId},
     desk::{Desk, Guarded},
     ledger::Stage,
     recovery::IfBehind,
@@ -206,7 +206,18 @@ impl Desk {
 
     async fn show_secrets_in_turn(&self, channel: &Guarded) {
         let _turn = self.restores.turns.acquire().await;
-        channel.ledger.lock().is_proof_queued = false;
+        let unreleased = {
+            let mut ledger = channel.ledger.lock();
+            ledger.is_proof_queued = false;
+            ledger.greeting.filter(|secret| Some(secret.number) >= ledger.outbox.holder_number())
+        };
+        // The handler has stopped waiting for this verdict, and the peer may never greet again.
+        if let Some(secret) = unreleased
+            && self.cluster.insist(|writer| writer.check_secret(channel.id, secret)).await
+                == Ok(Verdict::Behind)
+        {
+            self.record_loss(convert::keys_id(channel.id));
+        }
         drop(self.cluster.insist(|writer| show_secrets(writer.clone(), channel)).await);
     }
 

@@ -350,7 +350,7 @@ pub fn a_recoverys_doubt_outlives_an_early_restart(cluster: &Arc<Cluster>) -> Re
     })
 }
 
-/// The backups lack only A's last revocation. Their recovery has given up `lost`, over which C has the payment.
+/// The backups lack only A's last revocation. B recovers, and C has the payment over `lost`.
 fn lose_a_half_committed_forward(world: &mut Guarded, path: &Path, lost: &Hop) -> Result<Payment> {
     let hops = [(world.b().id(), &path.ab, 1_000), (world.c.id(), &path.bc, SAT * 1000)];
     world.save_b()?;
@@ -369,6 +369,10 @@ fn lose_a_half_committed_forward(world: &mut Guarded, path: &Path, lost: &Hop) -
     world.crash_b();
     restores::restore(world)?;
     start_on_backups(world, Store::ClusterBackup)?;
+    Ok(payment)
+}
+
+fn hear_only_the_proof_of(world: &mut Guarded, lost: &Hop) -> Result<()> {
     let (b, c) = (world.b(), &world.c);
     c.handler.peer_connected(b.id(), &by_hand::init_of(b), false).map_err(scene::refused)?;
     by_hand::greet(b, c)?;
@@ -382,12 +386,13 @@ fn lose_a_half_committed_forward(world: &mut Guarded, path: &Path, lost: &Hop) -
     by_hand::hang_up(c, b);
     world.turn()?;
     ensure!(world.b().channel(lost.id).is_err(), "B has kept the channel");
-    Ok(payment)
+    Ok(())
 }
 
 pub fn a_half_committed_forward_is_not_refunded(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, adopted) = adopt(cluster)?;
     let payment = lose_a_half_committed_forward(&mut world, &adopted, &adopted.bc)?;
+    hear_only_the_proof_of(&mut world, &adopted.bc)?;
     refunds::settle_with_a(&mut world, &adopted.ab, &payment)?;
     let is_refunded = world.books.failed.contains(&payment.hash);
     ensure!(!is_refunded, "B has refunded A for a payment that C can claim");
@@ -406,6 +411,7 @@ pub fn a_lost_forward_is_not_repeated_over_another_channel(cluster: &Arc<Cluster
     let larger = world.b().channel(larger.context("C has no new channel")?.channel_id)?;
     let path = Path { ab: adopted.ab, bc: Hop::of(&larger)? };
     lose_a_half_committed_forward(&mut world, &path, &adopted.bc)?;
+    hear_only_the_proof_of(&mut world, &adopted.bc)?;
     closes::force_close(&world.c, &adopted.bc)?;
     world.connect_c()?;
     world.connect_a()?;
@@ -415,4 +421,39 @@ pub fn a_lost_forward_is_not_repeated_over_another_channel(cluster: &Arc<Cluster
         .run_until("B to forward it", |world| is_repeated(world) || world.b().channel(path.bc.id).is_err())?;
     ensure!(!is_repeated(&world), "B has forwarded the payment twice");
     Ok(())
+}
+
+fn is_refunded_before_the_proof(world: &mut Guarded, path: &Path) -> Result<bool> {
+    let payment = lose_a_half_committed_forward(world, path, &path.bc)?;
+    refunds::settle_with_a(world, &path.ab, &payment)?;
+    Ok(world.books.failed.contains(&payment.hash))
+}
+
+pub fn a_waiting_forward_is_not_refunded_while_a_channel_is_in_doubt(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = adopt(cluster)?;
+    ensure!(!is_refunded_before_the_proof(&mut world, &adopted)?, "B has refunded what C can claim");
+    Ok(())
+}
+
+pub fn a_waiting_forward_is_not_refunded_before_a_guarded_proof(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = world.open_path()?;
+    let is_refunded = is_refunded_before_the_proof(&mut world, &path)?;
+    open_bug::expect_failure("ldk-recovery-refunds-before-the-proof", || {
+        assert!(!is_refunded, "B has refunded what C can claim")
+    });
+    Ok(())
+}
+
+/// C never greets B again.
+pub fn a_proof_counts_though_its_verdict_is_late(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, _, backup) = restores::lose_an_own_payment(cluster)?;
+    world.start_b(backup)?;
+    let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
+    by_hand::greet(b, &world.c)?;
+    world.begin_outage()?;
+    b.handler.handle_channel_reestablish(world.c.id(), &greeting);
+    b.handler.peer_disconnected(world.c.id());
+    world.end_outage()?;
+    world.run_until("B to doubt its payment", |world| world.has_alarm("may have been paid"))
 }
