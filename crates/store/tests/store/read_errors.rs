@@ -16,6 +16,7 @@ use crate::{
     files::{Folders, config, files_in},
     model::{Model, mend},
     scrub::{largest_in, len, long_history},
+    traffic,
 };
 
 const ANYWHERE: i64 = -1;
@@ -202,11 +203,12 @@ fn the_scrub_knows_each_error_that_a_bad_sector_gives() {
     }
 }
 
-#[test]
-fn a_bad_sector_costs_the_records_their_own_block_and_the_store_its_trust() {
+/// A stopped store, and the largest file of its records.
+fn many_records() -> (Folders, Model, PathBuf) {
     let (mut folders, mut model) = (Folders::new(), Model::default());
     folders.config.sizes.segment_bytes = 1 << 20;
     let mut store = open(&folders.config).unwrap().store;
+    store.append([model.apply(traffic::meta(1, true))]).unwrap();
     for channels in [0..1000, 1..4, 990..993] {
         store.append(channels.flat_map(|id| model.update(id)).collect::<Vec<_>>()).unwrap();
         store.flush().unwrap();
@@ -214,6 +216,24 @@ fn a_bad_sector_costs_the_records_their_own_block_and_the_store_its_trust() {
     }
     drop(store);
     let file = largest_in(&folders.config.data.join("records"));
+    (folders, model, file)
+}
+
+/// The rest of the file can be read meanwhile, as around a bad sector.
+#[test]
+fn a_block_of_the_records_that_fails_for_a_moment_costs_nothing() {
+    let (folders, model, file) = many_records();
+    let (part, middle) = (within_data(&folders, &file), len(&file) as i64 / 2);
+    for count in 4..8 {
+        let said = run_child(&folders.config, &part, Errno::IO, middle, (0, count));
+        assert!(said.contains("a read failed") && said.contains("Witnessed with damage in []"), "{said}");
+        assert_eq!(assert_keeps_its_records(&folders, &model), 0);
+    }
+}
+
+#[test]
+fn a_bad_sector_costs_the_records_their_own_block_and_the_store_its_trust() {
+    let (folders, model, file) = many_records();
     let middle = len(&file) as i64 / 2;
     let said = run_child(&folders.config, &within_data(&folders, &file), Errno::IO, middle, (0, FOR_EVER));
     assert!(said.contains("Blank with damage in []"), "{said}");
