@@ -5,6 +5,33 @@
 Each table gives the first failing seed and its rule, and how many of the edited crate's tests fail. Seed numbers move with any change to the code,
 and each row is from that mutant's latest run.
 
+## As a set, after 0.3.0
+
+All 301 mutants of 56ad129 ran. Directed tests caught 271, the simulator 26, and four survived. None is marked harmless, and none showed a bug in the product.
+
+The run used the edits of `mutants/run.py` in a quicker order:
+
+1. Each mutant met its own crate's tests, up to the first failure, and then 1,000 seeds. With no mutant, those seeds pass.
+2. The 21 that passed met the tests of the likeliest dependent crate, which caught 18: `claims` 12, `quorum` 4 and `model` 2. The other three also passed all tests of `claims` and 5,000 seeds.
+3. Doubtful catches ran again, without the expected failures of open bugs.
+   - All 16 in `store`. The scratch copy was in memory, where `refuses_a_witness_on_a_disk` fails with no mutant, and that had passed for a catch of ten. Without that test, one survived.
+   - Three whose first failure was an expected one. An ordinary test catches each.
+   - Three in `ldk`, since the machine was loaded. Each failed a test of its own rule, which passes with no mutant.
+
+The survivors did not meet the tests of the remaining dependent crates, or the runner's 20,000 seeds, and the one in `store` met only that crate's tests.
+Each now has a test that was seen to fail with it and to pass without.
+
+| mutant | why it survived | now caught by |
+| --- | --- | --- |
+| `commitment-stops-announcing` | The test ended 24 blocks after the HTLC's expiry, and the mutant announces until 25. | `a_commitment_at_its_limit_is_announced_again_until_its_forward_is_lost`, which now covers BOLT 2's 34 blocks |
+| `return-at-an-earlier-fee` | No test's claim came back at a bid that it had already paid. That takes an eviction after announcements have added over 100 sat. | `a_claim_that_is_evicted_after_an_announcement_does_not_return_as_an_earlier_transaction` |
+| `old-backup-is-a-stranger` | In the test, every new store knew one of the backup's lives, and so did not need the origin. | `a_backup_is_kin_to_stores_that_all_joined_while_its_machine_was_down` |
+| `one-failed-read-is-damage` | The test of passing errors fails every read of a file, which is never taken for a bad sector. | `a_block_of_the_records_that_fails_for_a_moment_costs_nothing` |
+
+Two more got a test in their own crate. Only the model's test of the acceptor had caught `lowest-choice-wins`, and only a test of another alarm in `claims` had caught `laggard-is-a-setback`.
+
+Fixes up to 892e374 added 24 mutants and changed the edits of three. Each ran at f8abb50, 3adbae8 or 892e374, and a test of its own crate caught it. The rest of the set did not run again on that code.
+
 ## As a set, for 0.3.0
 
 The mutants ran in 24 shares at af24317 and 39e76ce, with 5,000 seeds each. Of 242, directed tests caught 208 and the simulator 28. The other six were still among the tests of
