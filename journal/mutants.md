@@ -30,7 +30,7 @@ Each now has a test that was seen to fail with it and to pass without.
 
 Two more got a test in their own crate. Only the model's test of the acceptor had caught `lowest-choice-wins`, and only a test of another alarm in `claims` had caught `laggard-is-a-setback`.
 
-Fixes up to 892e374 added 24 mutants and changed the edits of three. Each ran at f8abb50, 3adbae8 or 892e374, and a test of its own crate caught it. The rest of the set did not run again on that code.
+Fixes up to 3cbb264 added 26 mutants and changed the edits of three. Each ran at f8abb50, 3adbae8, 892e374 or 3cbb264, and a test of its own crate caught it. The rest of the set did not run again on that code.
 
 ## As a set, for 0.3.0
 
