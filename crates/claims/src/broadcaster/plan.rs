@@ -179,13 +179,18 @@ impl Planner<'_> {
     }
 
     /// By deadline, and what cannot reach the going rate gets only the coins that are left. A late close would so stay
-    /// ahead of all others, so one with no HTLC to lose soon goes just behind the last claim that has one.
+    /// ahead of all others, so one with no HTLC to lose soon goes just behind the last claim that has one. One with
+    /// no HTLC at all goes behind every claim that has any, or it would spend what those need later.
     fn rank_for_coins(&self, ranked: &mut [&mut Entry]) {
         let soon = self.height + RECEIVED_LEAD;
         let is_at_risk = |entry: &Entry| entry.claim.stake.contested.iter().any(|htlc| htlc.due <= soon);
         let at_risk = ranked.iter().filter(|entry| is_at_risk(entry) && !entry.claim.is_penalty);
         let last = at_risk.map(|entry| entry.deadline(self.height)).filter(|at| *at <= soon).max();
+        let has_htlc = |entry: &Entry| !entry.claim.stake.contested.is_empty();
+        let with_htlcs = ranked.iter().filter(|entry| has_htlc(entry) && !entry.claim.is_penalty);
+        let very_last = with_htlcs.map(|entry| entry.deadline(self.height)).max();
         ranked.sort_by_cached_key(|entry| {
+            let last = if has_htlc(entry) { last } else { very_last };
             let deadline = entry.deadline(self.height);
             let gives_way = entry.claim.is_commitment() && deadline <= self.height && !is_at_risk(entry);
             let place = last.filter(|_| gives_way).map_or(deadline, |last| last.max(deadline));

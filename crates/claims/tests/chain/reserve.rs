@@ -148,6 +148,24 @@ fn the_sum_that_the_alarm_names_makes_enough_coins_for_many_small_closes() {
     assert_eq!(unclaimed(&world, &ids), 0);
 }
 
+#[test]
+fn late_closes_without_htlcs_do_not_spend_what_a_later_htlc_needs() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 2]);
+    world.set_fees(30, 5);
+    let (idle, id, expiry) = (world.open_many(40), world.open(), world.height() + 45);
+    world.update_with(id, 0, 0, holding(0, &[htlc(Received, 0, 5_000_000, expiry)]));
+    world.save_facts(id, vec![Fact::Preimage(preimage(0))]);
+    world.close(&[id], 3);
+    world.close(&idle, 6);
+    while world.height() < expiry - 3 {
+        world.wait(2_000);
+        world.mine(1);
+    }
+    let close = world.chain.spender(world.funding(id)).unwrap().transaction;
+    let vout = close.output.iter().position(|output| output.value.to_sat() == 5_000_000).unwrap();
+    assert!(world.chain.spender(OutPoint::new(close.compute_txid(), vout as u32)).is_some());
+}
+
 /// Fifty ordered closes, which may each have an HTLC that is far off, and one whose HTLC is due share two coins.
 fn unclaimed_behind_late_closes(have_htlcs: bool) -> usize {
     let mut world = World::with_wallet(&[Reserve::COIN_SAT; 2]);
