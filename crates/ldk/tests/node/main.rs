@@ -10,6 +10,7 @@ mod openings;
 mod preimages;
 mod proofs;
 mod recoveries;
+mod recovery_bugs;
 mod refunds;
 mod repeats;
 mod restores;
@@ -96,6 +97,9 @@ fn main() -> Result<()> {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     arguments.test_threads.get_or_insert(cores.div_ceil(CORES_FOR_EACH));
     let trials = trials![
+        recovery_bugs::a_waiting_forward_is_not_refunded_though_another_htlc_has_its_hash,
+        recovery_bugs::a_lost_channel_closes_none_of_a_forward_to_another_peer,
+        recovery_bugs::a_recovery_keeps_an_adopted_channel_whose_htlcs_crossed,
         recoveries::a_recoverys_doubt_outlives_an_early_restart,
         recoveries::a_half_committed_forward_is_not_refunded,
         recoveries::a_lost_forward_is_not_repeated_over_another_channel,

@@ -32,7 +32,7 @@ use crate::{
 
 const SAT: u64 = 1_000_000;
 
-fn adopt(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
+pub fn adopt(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
     let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
     let adopted = stock.open_path()?;
     Ok((stock.move_in()?, adopted))
@@ -43,7 +43,7 @@ fn back_up(world: &mut Guarded) -> Result<()> {
     world.on(0..5, |replica| Op::Snapshot { replica })
 }
 
-fn pay_c(world: &mut Guarded, bc: &Hop) -> Result<()> {
+pub fn pay_c(world: &mut Guarded, bc: &Hop) -> Result<()> {
     let payment = world.pay_from_b(bc, 5_000)?;
     world.run_until("B's payment", |world| world.has_ended(&payment))?;
     world.save_b()
@@ -57,7 +57,7 @@ fn hold_a_forward(world: &mut Guarded, path: &Path) -> Result<Payment> {
     Ok(payment)
 }
 
-fn start_on_backups(world: &mut Guarded, store: Store) -> Result<()> {
+pub fn start_on_backups(world: &mut Guarded, store: Store) -> Result<()> {
     world.b_identity.store = store;
     world.start_b(Image::new())
 }
