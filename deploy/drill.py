@@ -35,6 +35,8 @@ class Site:
         self.backup, self.hosts = folder / "backup", folder / "hosts"
         self.memory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        # What was done to each replica and when, as the operations of a trace.
+        self.faults: list[tuple[float, str, str]] = []
 
         self.chain_address = chain = self.free_address()
         layout = f'version = 1\nnetwork = "regtest"\nsweep_address = "{SWEEP_ADDRESS}"\n'
@@ -86,13 +88,18 @@ class Site:
     def install(self, name: str) -> None:
         shutil.copytree(self.backup / name, self.hosts / name)
 
+    def note(self, fault: str, name: str) -> None:
+        self.faults.append((time.time(), fault, name))
+
     def start(self, name: str) -> None:
+        self.note("start", name)
         self.spawn(name, "replica", "--dir", self.hosts / name)
 
     @contextmanager
     def stopped(self, name: str) -> Iterator[None]:
         self.processes[name].terminate()
         self.processes[name].wait()
+        self.note("kill", name)
         yield
         self.start(name)
         self.wait_until_ready()
@@ -100,7 +107,12 @@ class Site:
     def power_off(self, name: str) -> None:
         self.processes[name].kill()
         self.processes[name].wait()
+        self.note("power_off", name)
         shutil.rmtree(self.memory / name)
+
+    def wipe(self, name: str) -> None:
+        self.note("wipe", name)
+        shutil.rmtree(self.hosts / name)
 
     def status(self) -> dict[str, Any]:
         return dict(json.loads(self.run("status", "--json", "--dir", self.hosts / "operator", check=False)))
@@ -130,7 +142,7 @@ def rotate_certificates(site: Site) -> None:
 
 def replace_machine(site: Site) -> None:
     site.power_off("replica1")
-    shutil.rmtree(site.hosts / "replica1")
+    site.wipe("replica1")
     site.install("replica1")
     site.start("replica1")
     site.wait_until_ready()
@@ -139,8 +151,10 @@ def replace_machine(site: Site) -> None:
 def restore_by_mistake(site: Site) -> None:
     data, copy = site.hosts / "replica2" / "data", site.folder / "old-data"
     with site.stopped("replica2"):
+        site.note("snapshot", "replica2")
         shutil.copytree(data, copy)
     with site.stopped("replica2"):
+        site.note("restore", "replica2")
         shutil.rmtree(data)
         copy.rename(data)
 
@@ -148,7 +162,7 @@ def restore_by_mistake(site: Site) -> None:
 def recover_from_blackout(site: Site) -> None:
     for name in REPLICAS:
         site.power_off(name)
-    shutil.rmtree(site.hosts / "replica4")
+    site.wipe("replica4")
     for name in REPLICAS[:4]:
         site.start(name)
     while (site.status()["waiting"] or {}).get("replicas") != [4]:
@@ -163,8 +177,22 @@ def recover_from_blackout(site: Site) -> None:
     site.wait_until_ready()
 
 
+def start_ms(out: Path) -> float:
+    return float(json.loads((out / "player.json").read_text())["start_unix_ms"])
+
+
+def judge(site: Site, out: Path) -> None:
+    """The player's own verdict knows of no outside fault, so its record is judged again with them."""
+    zero = start_ms(out)
+    with (out / "faults.jsonl").open("a") as record:
+        for when, fault, name in site.faults:
+            if (t := when * 1000 - zero) >= 0:
+                print(json.dumps({"t": t, "op": fault, "replica": REPLICAS.index(name)}), file=record)
+    site.run("trace", "check", out)
+
+
 def report(out: Path, spans: dict[str, tuple[float, float]]) -> None:
-    zero = json.loads((out / "player.json").read_text())["start_unix_ms"]
+    zero = start_ms(out)
     lines = map(json.loads, (out / "client.jsonl").read_text().splitlines())
     updates = [(zero + line["t"], line["done"] - line["t"]) for line in lines if line["op"] == "update"]
     print(f"{'procedure':<24}{'took s':>8}{'updates':>9}{'p50 ms':>9}{'p99 ms':>9}{'max ms':>9}")
@@ -178,6 +206,33 @@ def report(out: Path, spans: dict[str, tuple[float, float]]) -> None:
     print(f"{totals['saved']} of {totals['offered']} updates saved, and no promise broken")
     if totals["saved"] != totals["offered"]:
         raise SystemExit(1)
+
+
+def drill(
+    site: Site, procedures: dict[str, Callable[[Site], None]], channels: str, rate: str, seconds: str
+) -> None:
+    trace, out = site.folder / "trace.jsonl", site.folder / "run"
+    size = ["--channels", channels, "--rate", rate, "--seconds", seconds]
+    site.run("trace", "generate", *size, "--out", trace)
+    site.spawn("replay", "replay", trace, "--out", out, "--patience", "120", "--cluster", site.hosts / "node")
+    player = site.processes["replay"]
+    # `channels` is null while no trusted replica answers.
+    while (site.status()["channels"] or {}).get("updates_saved", 0) <= int(
+        channels
+    ) and player.poll() is None:
+        time.sleep(0.5)
+
+    spans = {}
+    for name, procedure in procedures.items():
+        time.sleep(REST_SECONDS)
+        began = time.time()
+        procedure(site)
+        spans[name] = (began, time.time())
+    player.wait()
+    if not (out / "report.json").exists():
+        raise SystemExit((site.folder / "replay.log").read_text())
+    judge(site, out)
+    report(out, spans)
 
 
 def main() -> None:
@@ -200,25 +255,7 @@ def main() -> None:
     with ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         site = Site(args.binary.resolve(), folder, cleanup, chain_binary=args.upgrade_to)
-        trace, out = folder / "trace.jsonl", folder / "run"
-        size = ["--channels", args.channels, "--rate", args.rate, "--seconds", args.seconds]
-        site.run("trace", "generate", *size, "--out", trace)
-        site.spawn(
-            "replay", "replay", trace, "--out", out, "--patience", "120", "--cluster", site.hosts / "node"
-        )
-        player = site.processes["replay"]
-        while site.status()["channels"]["updates_saved"] <= int(args.channels) and player.poll() is None:
-            time.sleep(0.5)
-
-        spans = {}
-        for name, procedure in procedures.items():
-            time.sleep(REST_SECONDS)
-            began = time.time()
-            procedure(site)
-            spans[name] = (began, time.time())
-        if player.wait() != 0:
-            raise SystemExit((folder / "replay.log").read_text())
-        report(out, spans)
+        drill(site, procedures, args.channels, args.rate, args.seconds)
 
 
 if __name__ == "__main__":
