@@ -172,7 +172,7 @@ impl Engine {
             self.start(Work::ScanWallet { era });
         }
         // A batch that began now would hold the node until long after those blocks had shown a cheat.
-        let is_answering_cheats = self.tracker.recent.is_pending() || self.is_answering_cheats();
+        let is_answering_cheats = self.tracker.recent.has_head_start(self.now) || self.is_answering_cheats();
         while let Some(batch) = self.tracker.look_ups.next_batch(self.now, is_answering_cheats) {
             self.start(Work::LookUp { era, tip, batch });
         }

@@ -1,8 +1,10 @@
 //! Finding cheats in the last blocks that went by unread, ahead of the look-up of every funding output.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::{Block, Transaction};
+use quorum::Time;
 
 use crate::engine::Engine;
 use crate::node::Node;
@@ -11,15 +13,23 @@ use crate::tracker::channels::is_suspect;
 use crate::tracker::deadlines::PENALTY;
 use crate::tracker::follow::Spend;
 
+/// Long enough for a sound node to give the blocks. Past it, the look-ups may find a cheat sooner.
+const HEAD_START: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub(super) struct Recent {
     pub is_unread: bool,
-    is_reading: bool,
+    reading_since: Option<Time>,
 }
 
 impl Recent {
     pub fn is_pending(&self) -> bool {
-        self.is_unread || self.is_reading
+        self.is_unread || self.reading_since.is_some()
+    }
+
+    /// Whether bulk look-ups should leave the node to these blocks.
+    pub fn has_head_start(&self, now: Time) -> bool {
+        self.reading_since.is_some_and(|since| now < since + HEAD_START)
     }
 }
 
@@ -44,8 +54,11 @@ pub(crate) fn read_closes(node: &dyn Node, tip: u32) -> (Vec<Spend>, Vec<Arc<Blo
 impl Engine {
     pub(super) fn start_reading_recent_blocks(&mut self) {
         let recent = &mut self.tracker.recent;
-        if !recent.is_reading && std::mem::take(&mut recent.is_unread) && self.channels.index.len() > 0 {
-            recent.is_reading = true;
+        if recent.reading_since.is_none()
+            && std::mem::take(&mut recent.is_unread)
+            && self.channels.index.len() > 0
+        {
+            recent.reading_since = Some(self.now);
             self.start(Work::ReadCloses { tip: self.tracker.height() });
         }
     }
@@ -53,7 +66,7 @@ impl Engine {
     /// The look-up decides, since the chain may have changed meanwhile.
     pub(crate) fn closes_read(&mut self, closes: Vec<Spend>, blocks: Vec<Arc<Block>>) {
         self.tracker.past_rates.to_read = blocks;
-        self.tracker.recent.is_reading = false;
+        self.tracker.recent.reading_since = None;
         for close in closes {
             let funding = close.transaction.input[0].previous_output;
             for id in self.channels.index.funded_by(funding) {

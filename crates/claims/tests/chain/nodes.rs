@@ -280,6 +280,21 @@ fn replicas_that_start_put_no_batch_of_other_look_ups_in_the_way_of_a_recent_che
 }
 
 #[test]
+fn replicas_that_start_answer_a_cheat_while_their_nodes_are_slow_to_give_blocks() {
+    let mut world = World::new();
+    world.open_many(200);
+    let id = revoked(&mut world, 0);
+    replicas().for_each(|replica| world.kill(replica));
+    let cheat = world.publish(id, 1).tx;
+    world.leap(1);
+    world.machines.iter_mut().for_each(|machine| machine.node.block_delay = Duration::from_secs(25));
+    world.restart_all();
+    world.wait(5_000);
+    world.mine(1);
+    assert!(world.is_punished(&cheat));
+}
+
+#[test]
 fn the_fee_coins_serve_on_after_a_block_that_could_not_be_read() {
     let mut world = World::new();
     let id = world.open();

@@ -142,10 +142,12 @@ impl Machine {
         tasks.retain(|task| task.is_urgent() || !self.is_slow);
         for task in tasks.drain(..) {
             let (calls_before, sent_before) = (node.calls.get(), node.sent.borrow().len());
+            let blocks_before = node.blocks_read.get();
             let report = task.run(&self.signer, &self.disk, &node);
             let for_calls = self.node.delay * (node.calls.get() - calls_before);
             let for_broadcast = self.broadcast_time * u32::from(node.sent.borrow().len() > sent_before);
-            self.late_reports.push((now + for_calls + for_broadcast, report));
+            let for_blocks = self.node.block_delay * (node.blocks_read.get() - blocks_before) as u32;
+            self.late_reports.push((now + for_calls + for_broadcast + for_blocks, report));
         }
         let due = self.late_reports.extract_if(.., |(at, _)| *at <= now);
         due.for_each(|(_, report)| engine.finished(now, report));
