@@ -154,7 +154,9 @@ impl Engine {
             let is_miss = entry.was_offered() || tells_no_rate && entry.claim.is_penalty && entry.was_blocked;
             // Without a majority or the coins, a claim that has fallen below the blocks' rate cannot follow it.
             let is_held_down = !may_raise || entry.is_starved();
-            let is_untried = entry.awaits_its_coin() || is_held_down && entry.pays_no_more_than(asked);
+            let is_untried = entry.awaits_its_coin()
+                || is_held_down && entry.pays_no_more_than(asked)
+                || tells_no_rate && entry.is_starved();
             if had_room {
                 entry.missed += u32::from(is_miss && !is_old && !is_untried);
             } else if !entry.may_be_pinned() {

@@ -281,9 +281,11 @@ fn a_pin_that_outlasts_an_outage_is_outbid_at_once() {
     assert!(is_taken(&world, targets[0].outpoint));
 }
 
-#[test]
-fn a_close_whose_coin_is_too_small_for_the_going_rate_does_not_climb() {
+/// What an HTLC of 5,000,000 sat costs, if its close has only a worn coin for ten blocks.
+fn fees_after_a_top_up(block_stats: bool) -> u64 {
     let mut world = World::with_wallet(&[2_500]);
+    let nodes = NodeSettings { block_stats, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, nodes));
     world.set_fees(10, 1);
     let (id, expiry) = (world.open(), world.height() + 22);
     world.update_with(id, 0, 0, holding(0, &[htlc(Received, 0, 5_000_000, expiry)]));
@@ -299,7 +301,19 @@ fn a_close_whose_coin_is_too_small_for_the_going_rate_does_not_climb() {
     let close = world.chain.spender(world.funding(id)).unwrap().transaction;
     let vout = close.output.iter().position(|output| output.value.to_sat() == 5_000_000).unwrap();
     assert!(is_taken(&world, OutPoint::new(close.compute_txid(), vout as u32)));
-    assert!(world.fees_and_anchors().0 < 50_000, "{:?}", world.fees_and_anchors());
+    world.fees_and_anchors().0
+}
+
+#[test]
+fn a_close_whose_coin_is_too_small_for_the_going_rate_does_not_climb() {
+    let fees = fees_after_a_top_up(true);
+    assert!(fees < 50_000, "{fees}");
+}
+
+#[test]
+fn a_close_whose_coin_is_too_small_for_the_estimate_does_not_climb_blind() {
+    let fees = fees_after_a_top_up(false);
+    assert!(fees < 50_000, "{fees}");
 }
 
 #[test]
