@@ -4,6 +4,7 @@ One file for each design decision: the problem, the options tried, their numbers
 machine that it names. [docs/](../README.md#documentation) describes the product as it is, and [Performance](../docs/performance.md) has the current figures.
 
 [bugs/](bugs) has a file for each bug, open or fixed: who found it, how it showed, its cause, its fix or what was tried, and its test.
+[leads](leads.md) has the suspicions about 0.3.0 that have no such file, and what became of each.
 
 ## The protocol
 
@@ -78,7 +79,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [ldk-faults](ldk-faults.md) | Only the persister vouches for a monitor, a move is marked and locks the old store, and LDK's races are kept out of the store | A storm of kills, lies and openings found four more faults |
 | [gateway](gateway.md) | Other languages get the Rust writer behind gRPC | The hop adds 0.5 ms at the median. Batches carry 29,900 updates a second, against 22,800 |
 | [python-client](python-client.md) | An asyncio writer batches by itself, and the gateway groups its results | At 3,000 updates a second the p99 fell from 414 to 27 ms, over 4,000 channels |
-| [late-requests](late-requests.md) | A step names what it follows, and the gateway judges the rest by their connection | A request held across a restart lost 3,000,000 sat, and now loses none |
+| [late-requests](late-requests.md) | A step names what it follows. The gateway judged the rest by their connection, which [a later fix](bugs/late-step-replaces-saved-one.md) undoes | A request held across a restart lost 3,000,000 sat, and now loses none |
 | [gateway-restarts](gateway-restarts.md) | A restart takes over only from the gateway's own last run | A note that it was fenced misses the gateway that was down at the time |
 | [closing-answers](closing-answers.md) | A certificate opens the frozen state's answers, and failed HTLCs are found again from the chain | The node heard of a timeout 244 blocks late, and now at a depth of 6 |
 | [guards](guards.md) | The idle are pushed out, and each kind of caller has its own share | Under floods the gateway peaked at 241 MiB, against over 6 GiB |

@@ -50,4 +50,4 @@ With no faults and 0.3 ms added to each flush, three runs each:
 
 - **A backlog still takes seconds.** Three replicas on two cores each save about 10,000 a second, and 3,000 of those are new.
 - **A rejoin that two failures interrupt** leaves some channels with no majority. Their updates fill the window, and then the
-  other channels wait too. Giving up their places would help only until they filled the writer's 8,192.
+  other channels wait too. Giving up their places would help only until they filled the writer's 8,192. This was [mended later](bugs/stuck-channels-fill-the-writer.md).

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Harm: stops
-- Found by: the operator's tools
+- Found by: an independent tester of the operator's tools
 - Test: `an_exclusion_waits_for_a_replica_whose_disk_is_full` in `crates/quorumwatch/src/commands/decisions.rs`
 
 **How it showed.** One disk was full. `exclude` returned, and a zone's reboot then stopped the cluster.

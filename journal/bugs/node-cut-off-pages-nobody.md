@@ -2,7 +2,7 @@
 
 - State: fixed
 - Harm: minor
-- Found by: the operator's tools
+- Found by: an independent tester of the operator's tools
 - Test: `a node that loses three replicas pages` in `deploy/alerts.test.yml`
 
 **How it showed.** A firewall cut the node off from three replicas. No update was saved for 90 s, and no alert was even pending.

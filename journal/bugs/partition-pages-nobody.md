@@ -2,7 +2,7 @@
 
 - State: fixed
 - Harm: minor
-- Found by: the operator's tools
+- Found by: an independent tester of the operator's tools
 - Test: `five trusted replicas that reach nobody have no majority` in `deploy/alerts.test.yml`
 
 **How it showed.** With every replica cut off, a real Prometheus sent no page in 90 s.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Harm: stops
-- Found by: the clients and gateway
+- Found by: an independent tester of the clients and gateway
 - Test: `test_a_refused_step_leaves_no_fee_mark` in `faults/tests/test_admission_fees.py`
 
 **How it showed.** A fee rise with a wrong secret was refused. An ordinary payment was then refused as over the fee limit.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Harm: minor
-- Found by: the operator's tools
+- Found by: an independent tester of the operator's tools
 - Test: `a replica that has reached no peer since its start is behind` in `deploy/alerts.test.yml`
 
 **How it showed.** It held none of 71 updates, and after 6 minutes no alert was pending.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Harm: minor
-- Found by: the operator's tools
+- Found by: an independent tester of the operator's tools
 - Test: `install_python_tools` in `.ci/run`
 
 **How it showed.** `python -m build clients/python` failed.
