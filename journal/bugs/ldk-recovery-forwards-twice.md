@@ -9,6 +9,6 @@
 
 **Cause.** LDK picks any channel with the next peer. The record of a loss forbade refunds, but no repeats.
 
-**Fix.** No commitment is signed that newly offers a hash which is claimable on a channel that is proven lost. That closes the outgoing channel, and can close an adopted one that carries another part of the same payment.
+**Fix.** No commitment is signed that newly offers a hash which is claimable on a channel that is proven lost. That closes the outgoing channel.
 
-**Left.** By reading, the rule starts with the proof, so it misses a forward that LDK makes before that comes. It goes by hashes, so it also misses a waiting part of a payment whose other part a sound channel was offering at the backup.
+**Since.** The rule missed a forward before the proof (`ldk-recovery-pays-twice-without-a-proof`), and a waiting part of a payment (`ldk-recovery-refunds-a-second-part`) whose other part a sound channel was offering at the backup.

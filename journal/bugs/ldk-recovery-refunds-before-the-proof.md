@@ -1,12 +1,16 @@
 # An LDK recovery on a restored cluster can refund an HTLC that it has since forwarded over a guarded channel, if the payer reconnects before any proof
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes
 - Test: `a_waiting_forward_is_not_refunded_before_a_guarded_proof` in `crates/ldk/tests/node/recoveries.rs`
 
 **How it showed.** An HTLC of 2,000,000 sat was waiting to be forwarded in the backup. The payer connected 10 s before the next peer, so LDK failed the HTLC. The next peer then claimed it on chain.
 
-**Cause.** Only a proven loss held back the refund of a waiting HTLC.
+**Cause.** Only a proven loss held back the refund of a waiting HTLC. A first fix covered the adopted channels, but a guarded one was in no doubt before the first proof.
 
-**Tried.** Any channel in doubt now holds it back, at the cost of the incoming channel. That covers adopted channels, as `a_waiting_forward_is_not_refunded_while_a_channel_is_in_doubt` shows. A guarded channel is in no doubt before the first proof. Doubting those in every recovery has not been tried. Until then, let the payers connect last.
+**Fix.** Every recovery puts each guarded channel in doubt too, for the incoming HTLCs that it may have carried. A commitment that would refund or repeat one now waits while the doubt lasts, and its channel is closed only once a loss is proven. `a_guarded_refund_waits_across_a_restart_until_every_peer_has_greeted` in `crates/ldk/tests/node/waiting_forwards.rs` shows the wait end.
+
+**Cost.** Even on a sound cluster, such a commitment holds up its whole channel until every peer has greeted the node, or the operator vouches for the absent ones.
+
+**Left.** By reading, three kinds of guarded channel hold no waiting HTLC back before a proof: one that was opened since the backup, one that LDK had closed before the recovery, and one of which the restored cluster knows more than the node's own store.

@@ -29,9 +29,10 @@ use parking_lot::Mutex;
 use crate::{
     ClusterStore, Notice, StartError,
     adopted_proofs::Numbers,
+    adopted_updates::Updates,
     convert::{self, LdkChannelId},
+    desk::Desk,
     losses::KeysId,
-    recovery::IfBehind,
     signer::{self, ClusterSigner},
     store::Ticket,
 };
@@ -94,6 +95,7 @@ pub(crate) struct Adoption {
     pub store: ClusterStore,
     closing: Mutex<HashMap<String, Note>>,
     pub numbers: Mutex<HashMap<KeysId, Numbers>>,
+    pub updates: Mutex<HashMap<KeysId, Updates>>,
     /// Those of which the node has been told that their close waits for the peer.
     withheld: Mutex<HashSet<KeysId>>,
     /// Those that LDK wants to close cooperatively, and whether the store has their shutdown.
@@ -119,31 +121,19 @@ impl Adoption {
             store,
             closing,
             numbers,
+            updates: Mutex::default(),
             withheld: Mutex::default(),
             shutdowns: Mutex::default(),
         }))
     }
 
-    /// Closes the channel if that commitment of theirs would refund or repeat a payment over a guarded channel.
-    fn check_contested(
+    /// Passes for a channel that LDK did not have open at the start, which signs no update.
+    fn check(
         &self,
-        params: &Params,
-        tx: &CommitmentTransaction,
-        collected: &[PaymentPreimage],
+        keys_id: KeysId,
+        check: impl FnOnce(&mut Updates, &Desk) -> Result<(), ()>,
     ) -> Result<(), ()> {
-        let desk = &self.store.desk;
-        // A recovery can meet a proof at any time, and must then know the last commitment.
-        if desk.if_behind == IfBehind::Stop && desk.contested.lock().is_empty() {
-            return Ok(());
-        }
-        let name = convert::ldk_name(&convert::params(params).ok_or(())?);
-        let (next, collected): (_, Vec<_>) =
-            (convert::commitment(tx, Side::Counterparty), signer::preimages(collected).collect());
-        let Some(cause) = desk.contested.lock().objection_on_adopted(name.0, &next.htlcs, &collected) else {
-            return Ok(());
-        };
-        desk.news.tell_ended(name, |channel| Notice::Refused { channel, cause: cause.to_owned() });
-        Err(())
+        self.updates.lock().get_mut(&keys_id).map_or(Ok(()), |updates| check(updates, &self.store.desk))
     }
 
     /// A node may have been replaced without knowing it, and its commitment revoked since. So it signs only once
@@ -269,9 +259,18 @@ impl ChannelSigner for GuardedSigner {
         }
     }
 
+    fn validate_counterparty_revocation(&self, index: u64, secret: &SecretKey) -> Result<(), ()> {
+        match &self.0 {
+            Keeper::Cluster(signer) => signer.validate_counterparty_revocation(index, secret),
+            Keeper::Node(signer, adoption) => {
+                adoption.check(signer.channel_keys_id(), Updates::may_be_revoked)?;
+                signer.validate_counterparty_revocation(index, secret)
+            }
+        }
+    }
+
     delegate! {
         fn get_per_commitment_point(index: u64, secp: &Secp) -> Result<PublicKey, ()>;
-        fn validate_counterparty_revocation(index: u64, secret: &SecretKey) -> Result<(), ()>;
         fn pubkeys(secp: &Secp) -> ChannelPublicKeys;
         fn new_funding_pubkey(parent: Txid, secp: &Secp) -> PublicKey;
         fn channel_keys_id() -> [u8; 32];
@@ -307,7 +306,9 @@ impl EcdsaChannelSigner for GuardedSigner {
                 signer.sign_counterparty_commitment(params, tx, inbound, outbound, secp)
             }
             Keeper::Node(signer, adoption) => {
-                adoption.check_contested(params, tx, &inbound)?;
+                let next = convert::commitment(tx, Side::Counterparty).htlcs.to_vec();
+                let collected: Vec<_> = signer::preimages(&inbound).collect();
+                adoption.check(signer.channel_keys_id(), |it, desk| it.may_sign(desk, next, &collected))?;
                 signer.sign_counterparty_commitment(params, tx, inbound, outbound, secp)
             }
         }

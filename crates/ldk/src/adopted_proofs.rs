@@ -91,8 +91,14 @@ impl Adoption {
     }
 
     /// Whether the greeting, or an earlier one, proves that the commitment is revoked. `ours` is the number of that, if
-    /// LDK has the channel open.
-    pub fn hear(&self, peer: PublicKey, greeting: &ChannelReestablish, ours: Option<u64>) -> bool {
+    /// LDK has the channel open. `is_ahead` if the peer has a commitment that LDK lacks, which may hold a forward.
+    pub fn hear(
+        &self,
+        peer: PublicKey,
+        greeting: &ChannelReestablish,
+        ours: Option<u64>,
+        is_ahead: bool,
+    ) -> bool {
         let (desk, count) = (&self.store.desk, greeting.next_remote_commitment_number);
         let Some(keys_id) = desk.adopted.lock().keys_of(greeting.channel_id) else { return false };
         let is_ours = |number: u64| {
@@ -104,8 +110,9 @@ impl Adoption {
         let shown = count.checked_sub(1);
         let is_genuine = shown.is_none_or(is_ours);
         // With a zero a peer that has closed asks us to close too.
-        let may_vouch =
-            greeting.next_local_commitment_number > 0 && desk.adopted.lock().is_with(keys_id, peer);
+        let may_vouch = greeting.next_local_commitment_number > 0
+            && !is_ahead
+            && desk.adopted.lock().is_with(keys_id, peer);
         self.weigh(keys_id, |numbers| {
             if is_genuine {
                 numbers.revoked = numbers.revoked.max(shown);

@@ -6,7 +6,8 @@ use std::{collections::HashMap, sync::Arc};
 
 use channel::{ChannelState, CounterpartyCommitment, Direction, Htlc, PaymentHash};
 use lightning::ln::channel_state::{
-    ChannelDetails, InboundHTLCDetails, InboundHTLCStateDetails, OutboundHTLCStateDetails,
+    ChannelDetails, InboundHTLCDetails, InboundHTLCStateDetails, OutboundHTLCDetails,
+    OutboundHTLCStateDetails,
 };
 
 use crate::outbox::{Asked, Outbox};
@@ -77,33 +78,27 @@ pub(crate) fn known_to(channel: &ChannelDetails) -> Vec<Known> {
         is_committed: htlc.state == Some(InboundHTLCStateDetails::Committed),
     });
     // One with no id is still waiting to be sent.
-    let offered =
-        channel.pending_outbound_htlcs.iter().filter(|htlc| htlc.htlc_id.is_some()).map(|htlc| Known {
-            htlc: Htlc {
-                direction: Direction::Offered,
-                amount_msat: htlc.amount_msat,
-                payment_hash: PaymentHash(htlc.payment_hash.0),
-                cltv_expiry: htlc.cltv_expiry,
-            },
-            is_committed: htlc.state == Some(OutboundHTLCStateDetails::Committed),
-        });
-    incoming.chain(offered).collect()
-}
-
-/// The incoming HTLCs with outputs that LDK could have forwarded, and is not collecting.
-pub(crate) fn refundable(channel: &ChannelDetails) -> Vec<Htlc> {
-    use InboundHTLCStateDetails::{AwaitingRemoteRevokeToAdd, AwaitingRemoteRevokeToRemoveFail, Committed};
-    let htlcs = channel.pending_inbound_htlcs.iter().filter(|htlc| {
-        !htlc.is_dust
-            && matches!(
-                htlc.state,
-                Some(AwaitingRemoteRevokeToAdd | Committed | AwaitingRemoteRevokeToRemoveFail)
-            )
+    let outgoing = channel.pending_outbound_htlcs.iter().filter(|htlc| htlc.htlc_id.is_some()).map(|htlc| {
+        Known { htlc: offered(htlc), is_committed: htlc.state == Some(OutboundHTLCStateDetails::Committed) }
     });
-    htlcs.map(received).collect()
+    incoming.chain(outgoing).collect()
 }
 
-fn received(htlc: &InboundHTLCDetails) -> Htlc {
+/// Whether no HTLC is being added or removed.
+pub(crate) fn is_at_rest(channel: &ChannelDetails) -> bool {
+    known_to(channel).iter().all(|known| known.is_committed)
+}
+
+pub(crate) fn offered(htlc: &OutboundHTLCDetails) -> Htlc {
+    Htlc {
+        direction: Direction::Offered,
+        amount_msat: htlc.amount_msat,
+        payment_hash: PaymentHash(htlc.payment_hash.0),
+        cltv_expiry: htlc.cltv_expiry,
+    }
+}
+
+pub(crate) fn received(htlc: &InboundHTLCDetails) -> Htlc {
     Htlc {
         direction: Direction::Received,
         amount_msat: htlc.amount_msat,

@@ -2,21 +2,35 @@
 
 use std::collections::{HashMap, HashSet};
 
+use bitcoin::secp256k1::PublicKey;
 use channel::{ChannelId, ChannelState, Direction, Htlc, PaymentHash, Preimage};
 
-use crate::convert::LdkChannelId;
+use crate::{Notice, convert::LdkName, desk::Desk, losses::KeysId};
 
 #[derive(Default)]
 pub(crate) struct Contested {
     by_channel: HashMap<ChannelId, Payments>,
     /// What the cluster held at the start for incoming HTLCs. Nothing says which channel paid for each.
     pub paid: Vec<Preimage>,
-    /// Of the incoming HTLCs that are claimable on a channel with a [loss](crate::losses).
-    pub lost: HashSet<PaymentHash>,
-    /// Those of them whose loss is proven. LDK would forward one that it takes for waiting over another channel.
-    pub maybe_forwarded: HashSet<PaymentHash>,
-    /// The HTLCs of the last commitment that each adopted channel has signed, while anything is contested.
-    pub adopted: HashMap<LdkChannelId, Vec<Htlc>>,
+    /// The channels with a [loss](crate::losses) that may have carried an incoming HTLC.
+    pub lost: HashMap<KeysId, Carried>,
+    /// The channels whose next commitment is waiting for a doubt to end.
+    pub held: HashSet<LdkName>,
+}
+
+pub(crate) struct Carried {
+    pub hashes: HashSet<PaymentHash>,
+    /// `None` if LDK no longer tells.
+    pub peer: Option<PublicKey>,
+    pub is_proven: bool,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Objection {
+    /// The channel has to close.
+    Proven(&'static str),
+    /// It has to wait.
+    InDoubt,
 }
 
 struct Payments {
@@ -80,45 +94,79 @@ impl Contested {
         self.by_channel.get_mut(&id).map(|payments| payments.handled.retain(is_paid)).is_some()
     }
 
-    /// [`objection`](Self::objection), for a channel that signs at once unless there is one.
-    pub fn objection_on_adopted(
-        &mut self,
-        id: LdkChannelId,
+    /// Why the commitment with the HTLCs `next` must not follow the one with `signed`, on a channel with `peer`.
+    /// `preimages` are of those that it collects.
+    pub fn objection(
+        &self,
+        peer: Option<PublicKey>,
+        signed: &[Htlc],
         next: &[Htlc],
         preimages: &[Preimage],
-    ) -> Option<&'static str> {
-        let cause = self.objection(self.adopted.get(&id)?, next, preimages);
-        if cause.is_none() {
-            self.adopted.insert(id, next.to_vec());
+    ) -> Option<Objection> {
+        if self.is_empty() {
+            return None;
         }
-        cause
+        let refunded = signed.iter().filter(|htlc| is_refunded(htlc, signed, next, preimages));
+        let refunded = hashes(refunded, Direction::Received);
+        let sent = hashes(next.iter().filter(|it| count(next, it) > count(signed, it)), Direction::Offered);
+        let refunds = |carried: &Carried| !carried.hashes.is_disjoint(&refunded);
+        // The onion names the next peer, and LDK picks any channel with that.
+        let repeats = |carried: &Carried| {
+            carried.peer.zip(peer).is_none_or(|(one, other)| one == other)
+                && !carried.hashes.is_disjoint(&sent)
+        };
+        let (known, proven) = (|| self.by_channel.values(), || self.lost.values().filter(|it| it.is_proven));
+        if known().any(|it| !it.claimable.is_disjoint(&refunded)) || proven().any(refunds) {
+            let cause = "the node would refund a payment that the next peer has got or can still claim";
+            return Some(Objection::Proven(cause));
+        }
+        if known().any(|it| !it.handled.is_disjoint(&sent)) || proven().any(repeats) {
+            let cause = "the node would forward a payment that it may have forwarded or refunded before";
+            return Some(Objection::Proven(cause));
+        }
+        self.lost.values().any(|it| refunds(it) || repeats(it)).then_some(Objection::InDoubt)
+    }
+}
+
+impl Desk {
+    /// [`Contested::objection`]. If the channel has to wait, LDK is made to ask again whenever a doubt ends.
+    pub fn objection(
+        &self,
+        name: impl FnOnce() -> Option<LdkName>,
+        signed: &[Htlc],
+        next: &[Htlc],
+        preimages: &[Preimage],
+    ) -> Option<Objection> {
+        let mut contested = self.contested.lock();
+        if contested.is_empty() && contested.held.is_empty() {
+            return None;
+        }
+        let name = name();
+        let peer = name.as_ref().and_then(|name| self.directory.lock().peer_of(name));
+        let objection = contested.objection(peer, signed, next, preimages);
+        let Some(name) = name else { return objection };
+        if objection != Some(Objection::InDoubt) {
+            contested.held.remove(&name);
+        } else if contested.held.insert(name.clone()) {
+            let text = format!(
+                "channel {} is held up, because it would refund or forward a payment that a channel in doubt may \
+                 have carried since the backup: have every peer connect, or force-close it",
+                name.0
+            );
+            self.news.tell(Notice::Alarm { text });
+        }
+        objection
     }
 
-    /// Why the commitment with the HTLCs `next` must not follow the one with `signed`. `preimages` are of those that
-    /// it collects.
-    pub fn objection(&self, signed: &[Htlc], next: &[Htlc], preimages: &[Preimage]) -> Option<&'static str> {
-        let all = || self.by_channel.values();
-        let is_claimable = |hash| self.lost.contains(&hash) || all().any(|it| it.claimable.contains(&hash));
-        if signed
-            .iter()
-            .any(|htlc| is_claimable(htlc.payment_hash) && is_refunded(htlc, signed, next, preimages))
-        {
-            return Some("the node would refund a payment that the next peer has got or can still claim");
-        }
-        let is_handled =
-            |hash| self.maybe_forwarded.contains(&hash) || all().any(|it| it.handled.contains(&hash));
-        let is_sent_again = |htlc: &Htlc| {
-            htlc.direction == Direction::Offered
-                && is_handled(htlc.payment_hash)
-                && count(next, htlc) > count(signed, htlc)
-        };
-        let cause = "the node would forward a payment that it may have forwarded or refunded before";
-        next.iter().any(is_sent_again).then_some(cause)
+    pub fn refuse_adopted(&self, name: &LdkName, cause: &str) {
+        self.news.tell_ended(name.clone(), |channel| Notice::Refused { channel, cause: cause.to_owned() });
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use bitcoin::secp256k1::{Secp256k1, SecretKey};
+
     use super::*;
     use crate::samples::{holder, htlc, state, theirs};
 
@@ -128,7 +176,7 @@ mod tests {
         let mut contested = Contested::default();
         contested.insert(&state(holder(1, 1), &[theirs(1, &[sent(1)])]), &[got(2)]);
         let objects = |signed: &[Htlc], next: &[Htlc], preimages: &[Preimage]| {
-            contested.objection(signed, next, preimages).is_some()
+            contested.objection(None, signed, next, preimages).is_some()
         };
         assert!(objects(&[got(1)], &[], &[]));
         assert!(objects(&[got(1), got(1)], &[got(1)], &[Preimage([3; 32])]));
@@ -137,6 +185,23 @@ mod tests {
         assert!(objects(&[], &[sent(1)], &[]));
         assert!(objects(&[], &[sent(2)], &[]));
         assert!(!objects(&[sent(2)], &[sent(2)], &[]));
+    }
+
+    #[test]
+    fn a_doubt_holds_up_and_a_proof_forbids_any_refund_and_a_forward_to_the_same_peer() {
+        let [c, d] = [1, 2].map(|n| SecretKey::from_slice(&[n; 32]).unwrap().public_key(&Secp256k1::new()));
+        let (sent, got) = ([htlc(Direction::Offered, 1)], [htlc(Direction::Received, 1)]);
+        for is_proven in [false, true] {
+            let carried = Carried { hashes: [got[0].payment_hash].into(), peer: Some(c), is_proven };
+            let contested = Contested { lost: [([0; 32], carried)].into(), ..Contested::default() };
+            let is_final = |peer, signed: &[Htlc], next: &[Htlc]| {
+                contested.objection(peer, signed, next, &[]).map(|it| it != Objection::InDoubt)
+            };
+            assert_eq!(is_final(Some(d), &got, &[]), Some(is_proven));
+            assert_eq!(is_final(Some(c), &[], &sent), Some(is_proven));
+            assert_eq!(is_final(None, &[], &sent), Some(is_proven));
+            assert_eq!(is_final(Some(d), &[], &sent), None);
+        }
     }
 
     #[test]
@@ -149,7 +214,7 @@ mod tests {
             [paid.payment_hash, other.payment_hash].into(),
         );
         assert!(contested.pruned(id));
-        assert!(contested.objection(&[], &[paid], &[]).is_some());
-        assert!(contested.objection(&[], &[other], &[]).is_none());
+        assert!(contested.objection(None, &[], &[paid], &[]).is_some());
+        assert!(contested.objection(None, &[], &[other], &[]).is_none());
     }
 }

@@ -45,6 +45,16 @@ impl Doubts {
     }
 }
 
+pub(crate) fn own_hashes(manager: &impl AChannelManager) -> HashSet<PaymentHash> {
+    let hashes = manager.get_cm().list_recent_payments().into_iter().filter_map(|payment| match payment {
+        RecentPaymentDetails::AwaitingInvoice { .. } => None,
+        RecentPaymentDetails::Fulfilled { payment_hash, .. } => payment_hash,
+        RecentPaymentDetails::Pending { payment_hash, .. }
+        | RecentPaymentDetails::Abandoned { payment_hash, .. } => Some(payment_hash),
+    });
+    hashes.map(|hash| PaymentHash(hash.0)).collect()
+}
+
 impl Desk {
     /// The node may have lost state of a channel, which is known to have had these HTLCs.
     pub fn doubt_payments<'a>(&self, htlcs: impl Iterator<Item = &'a Htlc>) {
@@ -101,6 +111,7 @@ impl Desk {
             let ledger = guarded.ledger.lock();
             ledger.stage > Stage::Cooperating || ledger.outbox.is_given_up
         });
-        !has_ended && self.keys_of(channel).is_some_and(|keys_id| !self.losses.lock().contains(keys_id))
+        !has_ended
+            && self.keys_of(channel).is_some_and(|keys_id| !self.losses.lock().doubts_own_payments(keys_id))
     }
 }

@@ -32,7 +32,7 @@ use crate::{
     convert::{self, LdkChannelId},
     desk::Desk,
     directory::Directory,
-    durability, early_facts,
+    doubts, durability, early_facts,
     home::Home,
     keys::KeyPool,
     ledger::Ledger,
@@ -216,7 +216,7 @@ impl Guard {
         }
         self.compared.call_once(|| {
             let channels = cm.list_channels();
-            self.desk.compare_with(&channels, self.adoption());
+            self.desk.compare_with(&channels, &doubts::own_hashes(manager), self.adoption());
             *self.desk.directory.lock() = Directory::of(&channels);
             // No peer has connected, so no secret or signature is owed, but an opening may lack a point.
             cm.signer_unblocked(None);
@@ -310,12 +310,15 @@ impl Guard {
         self.desk.adopted.lock().contains(channel)
     }
 
-    /// The operator's word that an adopted channel has not moved since the backup, for a peer that will never connect
-    /// again. Its commitment is then signed, unless it is proven to be revoked. **If it is revoked, the peer can take
-    /// every coin.**
+    /// The operator's word that a channel in doubt has not moved since the backup, for a peer that will never connect
+    /// again. Unless it is proven to be lost, no payment then waits for it, and an adopted one's commitment is signed.
+    /// **If it has moved, a payment can be lost, and an adopted channel's peer can take every coin.**
     pub fn vouch_for(&self, channel: LdkChannelId) {
-        let keys_id = self.desk.adopted.lock().keys_of(channel);
-        keys_id.into_iter().for_each(|keys_id| self.desk.vouch_for(keys_id));
+        let adopted = self.desk.adopted.lock().keys_of(channel);
+        let scripts = self.desk.from_before_start.get().and_then(|all| all.get(&channel));
+        let guarded =
+            scripts.into_iter().flatten().filter_map(|script| self.desk.funded_by(&script.to_p2wsh()));
+        guarded.map(|it| convert::keys_id(it.id)).chain(adopted).for_each(|id| self.desk.vouch_for(id));
     }
 
     /// Whether that output of an adopted channel is the node's to sweep. One with no upfront shutdown script closes

@@ -1,14 +1,20 @@
 //! What becomes of a node that is behind the cluster: it signs nothing, or gives those channels up.
 
-use std::{collections::HashMap, mem, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
-use channel::Htlc;
+use channel::{Htlc, PaymentHash};
 use lightning::ln::channel_state::ChannelDetails;
 use memchr::memmem;
 
 use crate::{
     Notice, StartError,
     adopted::Adoption,
+    adopted_updates::Updates,
     behind::{self, Age},
     convert,
     desk::{Desk, Guarded},
@@ -19,11 +25,22 @@ use crate::{
 };
 
 pub(crate) const LOST: &str = "the peer has proved that the node has lost state";
+/// Full disks refuse the mark for as long as they are full, and the node has channels to look after meanwhile.
+const MARK_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum IfBehind {
     Stop,
     Recover,
+}
+
+/// Replicas that are behind save nothing, and the proof that they have puts every channel in doubt.
+async fn is_overdue(saved: impl Future<Output = ()>, cluster_is_behind: impl Future<Output = ()>) -> bool {
+    tokio::select! {
+        () = saved => false,
+        () = cluster_is_behind => false,
+        () = tokio::time::sleep(MARK_PATIENCE) => true,
+    }
 }
 
 impl Desk {
@@ -32,20 +49,25 @@ impl Desk {
         commits.proofs.keep_recovery(&self.cluster, self.losses.lock().logged_recovery);
         let (desk, saved) = (self.clone(), commits.proofs.saved());
         Ok(self.cluster.block_on(async move |_| {
-            // Replicas that are behind save nothing, and the proof that they have puts every channel in doubt.
-            tokio::select! {
-                () = saved => {}
-                () = desk.until_cluster_is_behind() => {}
+            if is_overdue(saved, desk.until_cluster_is_behind()).await {
+                let text =
+                    "this recovery is not saved yet: if the node ends now, start it again only to recover";
+                desk.news.tell(Notice::Alarm { text: text.to_owned() });
             }
             Ok(())
         })?)
     }
 
     /// Compares the channels that LDK has open with what the cluster held at the start, and lets the signers go
-    /// ahead if nothing speaks against it.
-    pub fn compare_with(&self, open: &[ChannelDetails], adoption: Option<&Adoption>) {
+    /// ahead if nothing speaks against it. `own` has the hashes of the node's own payments.
+    pub fn compare_with(
+        &self,
+        open: &[ChannelDetails],
+        own: &HashSet<PaymentHash>,
+        adoption: Option<&Adoption>,
+    ) {
         self.expect_greetings(open);
-        self.resume_losses(open);
+        self.resume_losses(open, own);
         adoption.iter().for_each(|adoption| adoption.resume(open));
         let open: HashMap<_, _> = open.iter().filter_map(|ldk| Some((convert::name_of(ldk)?, ldk))).collect();
         let mut may_sign = true;
@@ -75,9 +97,13 @@ impl Desk {
             // A peer that names this key as its own loses only its own channel.
             names.for_each(|name| self.news.close_quietly(name.clone()));
         }
-        let adopted = open.values().filter(|ldk| self.adopted.lock().contains(ldk.channel_id));
-        let adopted = adopted.map(|ldk| (ldk.channel_id, behind::refundable(ldk))).collect();
-        self.contested.lock().adopted = adopted;
+        if let Some(adoption) = adoption {
+            let updates = open.values().filter_map(|ldk| {
+                Some((self.adopted.lock().keys_of(ldk.channel_id)?, Updates::at_start(ldk)?))
+            });
+            let updates = updates.collect();
+            *adoption.updates.lock() = updates;
+        }
         self.may_sign.send_modify(|may| *may = may_sign && !self.has_stopped());
     }
 
@@ -86,7 +112,9 @@ impl Desk {
         let is_recovery = self.if_behind == IfBehind::Recover;
         // The proof may be of a channel that the backup lacks.
         let is_backup = self.commits.iter().any(|it| it.appender.origin.worst_standing() == Standing::Behind);
-        if is_recovery || is_backup {
+        if is_recovery {
+            self.doubt_for_recovery();
+        } else if is_backup {
             self.doubt_adopted_channels();
         }
         self.commits.iter().for_each(|commits| self.log_recovery(commits.proofs.last_recovery()));
@@ -144,5 +172,19 @@ impl Desk {
         drop(ledger);
         self.contested.lock().insert(&found, &known_to_node);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_mark_that_is_never_saved_does_not_hold_up_the_start() {
+        assert!(!is_overdue(ready(()), pending()).await && !is_overdue(pending(), ready(())).await);
+        let waited = tokio::time::timeout(Duration::from_secs(30), is_overdue(pending(), pending())).await;
+        assert_eq!(waited, Ok(true));
     }
 }

@@ -26,7 +26,7 @@ const FIRST_INDEX: u64 = (1 << 48) - 1;
 const TO_SETTLE: Duration = Duration::from_millis(300);
 
 /// What a peer sends to say that it has B's `commitment_signed`, which B never sent.
-struct Lie {
+pub struct Lie {
     liar: PublicKey,
     init: Init,
     reestablish: ChannelReestablish,
@@ -34,7 +34,7 @@ struct Lie {
 }
 
 impl Lie {
-    fn by(liar: &Node<KeysManager>, hop: &Hop) -> Result<Self> {
+    pub fn by(liar: &Node<KeysManager>, hop: &Hop) -> Result<Self> {
         let (manager, channel) = (&liar.manager, liar.channel(hop.id)?);
         let init = Init { features: manager.init_features(), networks: None, remote_network_address: None };
         manager.peer_connected(channel.counterparty.node_id, &init, false).ok().context("it refused B")?;
@@ -61,7 +61,7 @@ impl Lie {
     }
 
     /// LDK asks its signer for nothing while a monitor is being written, nor once the peer has hung up.
-    fn tell_during_a_write(&self, b: &Node<impl Signing>) -> Result<()> {
+    pub fn tell_during_a_write(&self, b: &Node<impl Signing>) -> Result<()> {
         b.manager.peer_connected(self.liar, &self.init, true).ok().context("B refused the peer")?;
         b.manager.handle_channel_reestablish(self.liar, &self.reestablish);
         b.manager.handle_revoke_and_ack(self.liar, &self.revocation);

@@ -30,6 +30,7 @@ use parking_lot::{Mutex, RwLock};
 use self::closes::HeldBack;
 use crate::{
     adopted::Adoption,
+    behind,
     convert::{self, LdkChannelId},
     desk::{Desk, Guarded},
     losses::is_in_step,
@@ -50,13 +51,21 @@ pub struct ChannelHandler<M> {
     manager: M,
     desk: Arc<Desk>,
     adoption: Option<Arc<Adoption>>,
-    /// The number of our commitment on each adopted channel that LDK has greeted the peer on, until it resumes.
-    adopted_numbers: Mutex<HashMap<(PublicKey, LdkChannelId), u64>>,
+    /// Of each adopted channel that LDK has greeted the peer on, until it resumes.
+    adopted_numbers: Mutex<HashMap<(PublicKey, LdkChannelId), Greeted>>,
     closes: Mutex<HeldBack>,
     /// Shared by the calls that let a channel sign again, and exclusive for a fulfil. A peer can repeat one at any time.
     holding_cells: RwLock<()>,
     has_cells_to_free: AtomicBool,
     early: Mutex<Early>,
+}
+
+#[derive(Clone, Copy)]
+struct Greeted {
+    /// The number of our commitment.
+    ours: u64,
+    /// The number of their oldest that is not revoked.
+    theirs: u64,
 }
 
 /// LDK frees its holding cells only as it hands out messages, so those wait here for the `PeerManager`.
@@ -89,7 +98,8 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
                 // LDK answers with a zero for a channel that it has closed.
                 && let Some(ours) = msg.next_local_commitment_number.checked_sub(1)
             {
-                self.adopted_numbers.lock().insert((*node_id, msg.channel_id), ours);
+                let greeted = Greeted { ours, theirs: msg.next_remote_commitment_number };
+                self.adopted_numbers.lock().insert((*node_id, msg.channel_id), greeted);
             }
         }
         messages
@@ -138,12 +148,23 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         if !self.adopted_numbers.lock().contains_key(&(peer, id)) {
             self.early.lock().messages.extend(self.take_messages());
         }
-        let ours = self.adopted_numbers.lock().get(&(peer, id)).copied();
+        let greeted = self.adopted_numbers.lock().get(&(peer, id)).copied();
+        let ours = greeted.map(|greeted| greeted.ours);
+        let is_ahead = greeted.is_some_and(|greeted| {
+            match greeting.next_local_commitment_number.saturating_sub(greeted.theirs + 1) {
+                0 => false,
+                1 => {
+                    let channels = self.manager.get_cm().list_channels_with_counterparty(&peer);
+                    channels.iter().any(|ldk| ldk.channel_id == id && behind::is_at_rest(ldk))
+                }
+                _ => true,
+            }
+        });
         // The channel can move on from then. After any other greeting LDK would still weigh the next one.
         if ours.is_some_and(|ours| is_in_step(greeting.next_remote_commitment_number, ours)) {
             self.adopted_numbers.lock().remove(&(peer, id));
         }
-        adoption.hear(peer, greeting, ours)
+        adoption.hear(peer, greeting, ours, is_ahead)
     }
 
     /// LDK then sends the peer an error, on which that closes from its side. It fails if LDK has closed already.
@@ -178,8 +199,13 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
             });
         };
         let Some(verdict) = self.show_proof(&channel, greeting) else {
-            let ours = channel.ledger.lock().outbox.holder_number();
-            if greeting.next_local_commitment_number > 0
+            let ledger = channel.ledger.lock();
+            let ours = ledger.outbox.holder_number();
+            // A commitment that it has and the node lacks may hold a forward, though none of ours is revoked.
+            let signed = ledger.signed.as_ref().map(|signed| signed.commitment.number);
+            let signed = signed.max(ledger.outbox.asked.map(|asked| asked.number)).unwrap_or(0);
+            drop(ledger);
+            if (1..=signed + 1).contains(&greeting.next_local_commitment_number)
                 && ours.is_some_and(|ours| is_in_step(greeting.next_remote_commitment_number, ours))
             {
                 self.desk.vouch_for(convert::keys_id(channel.id));

@@ -49,8 +49,9 @@ impl ClusterStore {
             let reader =
                 MonitorUpdatingPersister::new(self, &*logger, 0, &*entropy, &signers, &*broadcaster, &*fees);
             let (block, monitor) = reader.read_channel_monitor_with_updates(name)?;
+            let peer = monitor.get_counterparty_node_id();
+            self.desk.losses.lock().peers.extend(signers.keys_id.get().map(|keys_id| (*keys_id, peer)));
             if let Some(&keys_id) = signers.keys_id.get().filter(|id| convert::channel_of(id).is_none()) {
-                let peer = monitor.get_counterparty_node_id();
                 self.desk.adopted.lock().insert(monitor.channel_id(), keys_id, name.clone(), peer);
                 self.desk.losses.lock().note_offers(keys_id, offered_by(&monitor));
                 self.look_up_number(guard, keys_id, &monitor, &*entropy, &*fees)?;

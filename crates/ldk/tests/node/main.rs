@@ -10,13 +10,13 @@ mod openings;
 mod preimages;
 mod proofs;
 mod recoveries;
-mod recovery_bugs;
 mod refunds;
 mod repeats;
 mod restores;
 mod scene;
 mod store;
 mod waiting_closes;
+mod waiting_forwards;
 
 #[allow(dead_code, reason = "the example uses more of it")]
 #[path = "../../examples"]
@@ -31,6 +31,8 @@ mod rig {
     pub mod crashes;
     #[path = "ldk_routing/disk.rs"]
     pub mod disk;
+    #[path = "ldk_routing/early_revocation.rs"]
+    pub mod early_revocation;
     #[path = "ldk_routing/faults.rs"]
     pub mod faults;
     #[path = "ldk_routing/link.rs"]
@@ -60,8 +62,8 @@ use lab::Cluster;
 use libtest_mimic::{Arguments, Trial};
 
 use crate::rig::{
-    by_hand, chain, closes, crashes, disk, faults, link, local_cluster, node, old_cluster, payments,
-    services, signing, world,
+    by_hand, chain, closes, crashes, disk, early_revocation, faults, link, local_cluster, node, old_cluster,
+    payments, services, signing, world,
 };
 
 /// Each test keeps about this many busy.
@@ -97,9 +99,19 @@ fn main() -> Result<()> {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     arguments.test_threads.get_or_insert(cores.div_ceil(CORES_FOR_EACH));
     let trials = trials![
-        recovery_bugs::a_waiting_forward_is_not_refunded_though_another_htlc_has_its_hash,
-        recovery_bugs::a_lost_channel_closes_none_of_a_forward_to_another_peer,
-        recovery_bugs::a_recovery_keeps_an_adopted_channel_whose_htlcs_crossed,
+        waiting_forwards::a_forward_is_not_repeated_though_no_proof_comes,
+        waiting_forwards::a_second_recovery_refunds_no_forward_of_a_channel_that_was_in_doubt,
+        waiting_forwards::a_guarded_refund_waits_across_a_restart_until_every_peer_has_greeted,
+        waiting_forwards::an_adopted_refund_waits_across_a_restart_until_every_peer_has_greeted,
+        waiting_forwards::a_refund_waits_for_the_operator_if_a_peer_is_gone,
+        waiting_forwards::a_guarded_peer_with_a_commitment_that_the_backup_lacks_does_not_vouch,
+        waiting_forwards::an_adopted_peer_with_a_commitment_that_the_backup_lacks_does_not_vouch,
+        waiting_forwards::a_payer_cannot_revoke_its_way_to_a_refund_after_a_restart,
+        waiting_forwards::an_offer_from_before_the_backup_is_no_repeat,
+        waiting_forwards::a_late_verdict_closes_no_channel_for_an_htlc_that_was_collected,
+        waiting_forwards::a_waiting_forward_is_not_refunded_though_another_htlc_has_its_hash,
+        waiting_forwards::a_lost_channel_closes_none_of_a_forward_to_another_peer,
+        waiting_forwards::a_recovery_keeps_an_adopted_channel_whose_htlcs_crossed,
         recoveries::a_recoverys_doubt_outlives_an_early_restart,
         recoveries::a_half_committed_forward_is_not_refunded,
         recoveries::a_lost_forward_is_not_repeated_over_another_channel,

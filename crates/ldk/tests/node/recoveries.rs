@@ -62,7 +62,7 @@ pub fn start_on_backups(world: &mut Guarded, store: Store) -> Result<()> {
     world.start_b(Image::new())
 }
 
-fn hear_the_proof_of_c(world: &mut Guarded) -> Result<()> {
+pub fn hear_the_proof_of_c(world: &mut Guarded) -> Result<()> {
     let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
     by_hand::greet(b, &world.c)?;
     b.handler.handle_channel_reestablish(world.c.id(), &greeting);
@@ -351,7 +351,7 @@ pub fn a_recoverys_doubt_outlives_an_early_restart(cluster: &Arc<Cluster>) -> Re
 }
 
 /// The backups lack only A's last revocation. B recovers, and C has the payment over `lost`.
-fn lose_a_half_committed_forward(world: &mut Guarded, path: &Path, lost: &Hop) -> Result<Payment> {
+pub fn lose_a_half_committed_forward(world: &mut Guarded, path: &Path, lost: &Hop) -> Result<Payment> {
     let hops = [(world.b().id(), &path.ab, 1_000), (world.c.id(), &path.bc, SAT * 1000)];
     world.save_b()?;
     let payment = payments::send_expiring(&world.a, &hops, &world.c, SAT, 500)?;
@@ -372,7 +372,7 @@ fn lose_a_half_committed_forward(world: &mut Guarded, path: &Path, lost: &Hop) -
     Ok(payment)
 }
 
-fn hear_only_the_proof_of(world: &mut Guarded, lost: &Hop) -> Result<()> {
+pub fn hear_only_the_proof_of(world: &mut Guarded, lost: &Hop) -> Result<()> {
     let (b, c) = (world.b(), &world.c);
     c.handler.peer_connected(b.id(), &by_hand::init_of(b), false).map_err(scene::refused)?;
     by_hand::greet(b, c)?;
@@ -380,7 +380,11 @@ fn hear_only_the_proof_of(world: &mut Guarded, lost: &Hop) -> Result<()> {
         if let MessageSendEvent::SendChannelReestablish { msg, .. } = event
             && msg.channel_id == lost.id
         {
-            b.handler.handle_channel_reestablish(c.id(), &msg);
+            // A verdict can be late just after a restore, and the peer then greets again.
+            let started = Instant::now();
+            while b.channel(lost.id).is_ok() && started.elapsed() < PATIENCE {
+                b.handler.handle_channel_reestablish(c.id(), &msg);
+            }
         }
     }
     by_hand::hang_up(c, b);
@@ -399,17 +403,21 @@ pub fn a_half_committed_forward_is_not_refunded(cluster: &Arc<Cluster>) -> Resul
     Ok(())
 }
 
-/// LDK takes the smallest channel with the next peer, whichever the payer has named.
-pub fn a_lost_forward_is_not_repeated_over_another_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, adopted) = adopt(cluster)?;
+/// The path has a new channel with C. LDK takes the smallest one, whichever the payer has named.
+pub fn open_a_larger_channel(world: &mut Guarded, adopted: &Path) -> Result<Path> {
     world.offer_c_a_channel(CHANNEL_SAT + 700_000, 0)?;
-    closes::mine_until(&mut world, "the channel", |world| {
+    closes::mine_until(world, "the channel", |world| {
         Ok(world.c.manager.list_usable_channels().len() == 2
             && world.b().manager.list_usable_channels().len() == 3)
     })?;
     let larger = world.c.manager.list_channels().into_iter().find(|it| it.channel_id != adopted.bc.id);
     let larger = world.b().channel(larger.context("C has no new channel")?.channel_id)?;
-    let path = Path { ab: adopted.ab, bc: Hop::of(&larger)? };
+    Ok(Path { ab: adopted.ab, bc: Hop::of(&larger)? })
+}
+
+pub fn a_lost_forward_is_not_repeated_over_another_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = adopt(cluster)?;
+    let path = open_a_larger_channel(&mut world, &adopted)?;
     lose_a_half_committed_forward(&mut world, &path, &adopted.bc)?;
     hear_only_the_proof_of(&mut world, &adopted.bc)?;
     closes::force_close(&world.c, &adopted.bc)?;
@@ -438,22 +446,25 @@ pub fn a_waiting_forward_is_not_refunded_while_a_channel_is_in_doubt(cluster: &A
 pub fn a_waiting_forward_is_not_refunded_before_a_guarded_proof(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let path = world.open_path()?;
-    let is_refunded = is_refunded_before_the_proof(&mut world, &path)?;
-    open_bug::expect_failure("ldk-recovery-refunds-before-the-proof", || {
-        assert!(!is_refunded, "B has refunded what C can claim")
-    });
+    ensure!(!is_refunded_before_the_proof(&mut world, &path)?, "B has refunded what C can claim");
+    kept_proofs::greet_until(&world, &world.c, || world.b().channel(path.bc.id).is_err())?;
+    world.run_until("the proof to end the wait", |world| world.b().channel(path.ab.id).is_err())?;
     Ok(())
+}
+
+pub fn hear_the_proof_of_c_in_an_outage(world: &Guarded) -> Result<()> {
+    let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
+    by_hand::greet(b, &world.c)?;
+    world.begin_outage()?;
+    b.handler.handle_channel_reestablish(world.c.id(), &greeting);
+    b.handler.peer_disconnected(world.c.id());
+    world.end_outage()
 }
 
 /// C never greets B again.
 pub fn a_proof_counts_though_its_verdict_is_late(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, _, backup) = restores::lose_an_own_payment(cluster)?;
     world.start_b(backup)?;
-    let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
-    by_hand::greet(b, &world.c)?;
-    world.begin_outage()?;
-    b.handler.handle_channel_reestablish(world.c.id(), &greeting);
-    b.handler.peer_disconnected(world.c.id());
-    world.end_outage()?;
+    hear_the_proof_of_c_in_an_outage(&world)?;
     world.run_until("B to doubt its payment", |world| world.has_alarm("may have been paid"))
 }

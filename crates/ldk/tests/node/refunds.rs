@@ -72,8 +72,10 @@ pub fn settle_with_a(world: &mut Guarded, ab: &Hop, payment: &Payment) -> Result
     world.connect_a()?;
     world.run_until("B to settle with A", |world| {
         world.b().manager.process_pending_htlc_forwards();
-        world.has_ended(payment) || world.b().channel(ab.id).is_err()
-    })
+        world.has_ended(payment) || world.b().channel(ab.id).is_err() || world.is_held_up(ab)
+    })?;
+    // The alarm alone does not show that nothing was signed.
+    if world.is_held_up(ab) { world.run_for(Duration::from_secs(1)) } else { Ok(()) }
 }
 
 fn expect_collected(world: &mut Guarded, payment: &Payment) -> Result<()> {

@@ -57,6 +57,10 @@ impl Guarded {
         self.b().notices.iter().any(|notice| matches!(notice, Notice::Alarm { text } if text.contains(about)))
     }
 
+    pub fn is_held_up(&self, hop: &Hop) -> bool {
+        self.has_alarm(&format!("channel {} is held up", hop.id))
+    }
+
     pub fn refusal(&self) -> Option<&Notice> {
         self.b().notices.iter().find(|notice| matches!(notice, Notice::Refused { .. }))
     }

@@ -1,0 +1,12 @@
+# An LDK recovery closed a healthy adopted channel for an HTLC that it had been offering before the backup
+
+- State: fixed
+- Harm: stops
+- Found by: an independent tester of the fixes
+- Test: `an_offer_from_before_the_backup_is_no_repeat` in `crates/ldk/tests/node/waiting_forwards.rs`
+
+**How it showed.** At the backup one hash was offered over a channel that was then lost, and over a sound adopted one. The first commitment on the sound one was refused as a second forward.
+
+**Cause.** The guard's list of what an adopted channel had signed began with the incoming HTLCs only, so each offered one seemed new. This was a regression of the fix of `ldk-recovery-forwards-twice` (3227c24).
+
+**Fix.** The list begins with the offered HTLCs too. One that may be unsigned joins it when the peer revokes, and that revocation is judged as a signature would be: see `a_payer_cannot_revoke_its_way_to_a_refund_after_a_restart`.

@@ -1,0 +1,12 @@
+# A second LDK recovery refunded an HTLC that it had forwarded over an adopted channel, if that was in doubt at the backup already
+
+- State: fixed
+- Harm: money
+- Found by: an independent tester of the fixes
+- Test: `a_second_recovery_refunds_no_forward_of_a_channel_that_was_in_doubt` in `crates/ldk/tests/node/waiting_forwards.rs`
+
+**How it showed.** The stores were backed up after one recovery, while a peer was away and an HTLC of 2,000,000 sat was waiting. That peer returned and got it. After a restore and a second recovery the payer was refunded, and the peer claimed on chain.
+
+**Cause.** `doubt_unvouched` skipped a channel that had a record, so that never got the HTLCs which were waiting at this start.
+
+**Fix.** It skips only the channels that are proven lost or vouched for.
