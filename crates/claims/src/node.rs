@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid, block};
 use bitcoind::{
@@ -13,6 +14,8 @@ pub trait Node {
     fn tip(&self) -> Result<Tip, Error>;
     /// The height of its best header, which is above the tip while it catches up.
     fn header_height(&self) -> Result<u32, Error>;
+    /// How long ago it is dated, by this machine's clock.
+    fn age_of(&self, header: &block::Header) -> Duration;
     /// Fails if the node is too old, stuck or behind, or cannot look up spent outputs.
     fn check_fitness(&self) -> Result<(), Error>;
     /// `None` for an output that a block has spent, or that is in no block.

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid, block};
 use bitcoind::{
@@ -61,6 +62,11 @@ impl Node for SimulatedNode<'_> {
 
     fn header_height(&self) -> Result<u32, Error> {
         Ok(self.tip()?.height)
+    }
+
+    /// This chain's dates follow no clock.
+    fn age_of(&self, _: &block::Header) -> Duration {
+        Duration::ZERO
     }
 
     fn check_fitness(&self) -> Result<(), Error> {

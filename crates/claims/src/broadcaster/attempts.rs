@@ -18,6 +18,7 @@ use crate::broadcaster::preimages::PreimageWatch;
 use crate::broadcaster::shared::Shared;
 use crate::broadcaster::state::State;
 use crate::broadcaster::survey::{Sighting, Survey};
+use crate::broadcaster::untested::Untested;
 use crate::engine::{Engine, Purpose};
 
 use crate::broadcaster::plan::{Plan, Planner};
@@ -59,6 +60,9 @@ const LONGEST_RELAY: Duration = Duration::from_secs(15);
 /// A node that is catching up connects its next block within this. Nine in ten new blocks take longer.
 const SLOWEST_REPLAY: Duration = Duration::from_secs(60);
 
+/// One that is dated this long ago, and follows another within [`SLOWEST_REPLAY`], was mined well before we read that one.
+const OLD_BLOCK: Duration = Duration::from_secs(120);
+
 /// One block may have been made before the claim reached its miner.
 pub(super) const SKIPS_BEFORE_OUTBIDDING_SPLIT: u32 = 2;
 
@@ -78,6 +82,8 @@ pub(crate) struct Attempts {
     /// Those that a majority round has cleared, and when.
     pub(super) cleared: Vec<(Cleared, Time)>,
     paused_until: Time,
+    /// The last block ended a quick run that began with an old one.
+    is_replaying: bool,
     pub(super) has_sent: bool,
     /// When the node refused the last call to broadcast.
     pub(super) refused_at: Option<Time>,
@@ -142,9 +148,12 @@ impl Attempts {
 
 impl Engine {
     /// `had_room` is false if the new blocks were full of our own claims, which a higher bid cannot mend.
-    pub(crate) fn block_passed(&mut self, had_room: bool, is_under_old_header: bool) {
+    pub(crate) fn block_passed(&mut self, had_room: bool, is_under_old_header: bool, age: Duration) {
+        let is_soon = self.now < self.attempts.echoes.block_read + SLOWEST_REPLAY;
         // A header may stay ahead while new blocks come, as on the shorter side of a fork.
-        let is_old = is_under_old_header && self.now < self.attempts.echoes.block_read + SLOWEST_REPLAY;
+        let is_old = is_under_old_header && is_soon;
+        // With no header ahead, only a block's date shows a replay, whose last blocks may be young.
+        self.attempts.is_replaying = is_soon && (self.attempts.is_replaying || age > OLD_BLOCK);
         let height = self.tracker.height();
         let asked = self.gauge.last_block();
         let (tells_no_rate, may_raise) =
@@ -157,10 +166,10 @@ impl Engine {
             let is_untried = entry.awaits_its_coin()
                 || is_held_down && entry.pays_no_more_than(asked)
                 || tells_no_rate && entry.is_starved();
-            if had_room {
-                entry.missed += u32::from(is_miss && !is_old && !is_untried);
-            } else if !entry.may_be_pinned() {
-                entry.missed = 0;
+            if had_room && is_miss && !is_old && !is_untried {
+                entry.miss(may_raise, self.attempts.is_replaying);
+            } else if !had_room && !entry.may_be_pinned() {
+                (entry.missed, entry.untested) = (0, Untested::default());
             }
         }
         let relay_time = LONGEST_RELAY.min((self.now - self.attempts.echoes.block_read) / 2);

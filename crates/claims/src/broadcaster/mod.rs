@@ -21,4 +21,5 @@ mod spends;
 mod state;
 pub(crate) mod survey;
 mod turns;
+mod untested;
 mod verdicts;

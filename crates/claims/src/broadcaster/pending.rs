@@ -12,6 +12,7 @@ use signer::onchain::FeeCoin;
 
 use crate::broadcaster::orders::means;
 use crate::broadcaster::state::{Progress, State};
+use crate::broadcaster::untested::Untested;
 use crate::resolver::bidding::{Bid, promised_reach};
 use crate::resolver::claim::{Claim, Key, Slot};
 use crate::resolver::market::{Market, fee_at};
@@ -44,6 +45,7 @@ pub(crate) struct Entry {
     /// How many the mempool last showed it to have, whether or not the wallet knows them yet.
     pub(super) coins_seen: usize,
     pub(super) missed: u32,
+    pub(super) untested: Untested,
     /// Those of the misses that it chose, by not following a dear block.
     pub(super) sat_out: u32,
     /// Set by its first plan: it had one block left, or none.
@@ -120,6 +122,7 @@ impl Entry {
             coins: Vec::new(),
             coins_seen: 0,
             missed: 0,
+            untested: Untested::default(),
             sat_out: 0,
             came_late: None,
             refusals: 0,
@@ -200,6 +203,19 @@ impl Entry {
 
     pub fn pays_no_more_than(&self, asked: Option<FeeRate>) -> bool {
         self.rate_paid().is_some_and(|rate| Some(rate) <= asked)
+    }
+
+    /// Counts a block that left it in the mempool.
+    pub fn miss(&mut self, may_raise: bool, is_replayed: bool) {
+        self.missed += 1;
+        let has_raised = self.passed_over_at.is_some_and(|(fee, _)| self.paid > Some(fee));
+        let is_tested = may_raise || has_raised && !self.untested.is_empty();
+        if is_replayed || !is_tested {
+            let is_too_cheap = self.pays_no_more_than(self.bid.map(|bid| bid.going_rate));
+            self.untested.add(is_replayed || is_too_cheap);
+        } else {
+            self.untested = Untested::default();
+        }
     }
 
     /// The coins that it holds cannot pay even the going rate, so it has yet to make its bid.
@@ -284,7 +300,13 @@ impl Pending {
         let late = old.values().filter(|entry| entry.missed > 0);
         let climbs: BTreeMap<_, _> = late
             .flat_map(|entry| {
-                let climb = (entry.missed, promised_reach(&entry.claim), entry.missed_at, entry.paid_enough);
+                let climb = (
+                    entry.missed,
+                    promised_reach(&entry.claim),
+                    entry.missed_at,
+                    entry.paid_enough,
+                    entry.untested,
+                );
                 entry.claim.outpoints.iter().map(move |outpoint| (*outpoint, climb))
             })
             .collect();
@@ -292,8 +314,8 @@ impl Pending {
         let mut changed = false;
         for mut claim in claims {
             let climb = claim.outpoints.iter().filter_map(|outpoint| climbs.get(outpoint)).max();
-            let (missed, reach, missed_at, paid_enough) =
-                climb.copied().unwrap_or((0, FeeRate::ZERO, None, false));
+            let (missed, reach, missed_at, paid_enough, untested) =
+                climb.copied().unwrap_or((0, FeeRate::ZERO, None, false, Untested::default()));
             let earlier = old.remove(&claim.key);
             let same = earlier.as_ref().filter(|entry| entry.claim.outpoints == claim.outpoints);
             if claim.is_penalty {
@@ -312,6 +334,7 @@ impl Pending {
                     Entry {
                         coins,
                         missed,
+                        untested,
                         missed_at,
                         sat_out,
                         paid,
@@ -326,7 +349,8 @@ impl Pending {
                 earlier => {
                     changed = true;
                     let coins = earlier.map_or(Vec::new(), |entry| entry.coins);
-                    let mut entry = Entry { coins, missed, missed_at, paid_enough, ..Entry::new(claim) };
+                    let mut entry =
+                        Entry { coins, missed, untested, missed_at, paid_enough, ..Entry::new(claim) };
                     // The many parts of a batch may be more than their sender has coins for.
                     entry.progress.is_disturbed = is_regrouped && entry.claim.takes_coins();
                     entry

@@ -233,7 +233,7 @@ impl Planner<'_> {
                 deadline,
                 paid: entry.paid,
                 is_coming_back: entry.is_coming_back,
-                missed: entry.missed,
+                missed: entry.missed - entry.untested.set_aside(&entry.claim, self.height),
                 sat_out: entry.sat_out,
                 came_late,
                 holds_others_up: is_split_awaited && entry.claim.key.channel.is_none(),

@@ -90,7 +90,7 @@ impl Engine {
         // Blocks that a node catches up on were mined before any bid since the last one. Only a new header is news.
         let ahead = Some(step.header_height).filter(|height| *height > step.tip.height);
         let was_ahead = std::mem::replace(&mut self.tracker.follower.header_ahead, ahead);
-        self.block_passed(had_room, was_ahead == Some(step.header_height));
+        self.block_passed(had_room, was_ahead == Some(step.header_height), step.age);
         self.review_incomplete_cases();
     }
 

@@ -1,6 +1,7 @@
 //! Reading the chain: new blocks and reorgs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::{Block, Transaction, Txid};
 use bitcoind::{Error, Tip};
@@ -45,6 +46,8 @@ pub(crate) struct Step {
     pub tip: Tip,
     /// Of the node's best header. It is asked only with a new tip.
     pub header_height: u32,
+    /// Of the last of `blocks`, by its miner's word.
+    pub age: Duration,
     /// Absent while the node has more blocks.
     pub market: Option<Market>,
     /// What the new tip paid, if it was read and the node says. An unread one may be full of our own bids.
@@ -92,6 +95,7 @@ pub(crate) fn step(node: &dyn Node, ask: Ask) -> Result<Step, Error> {
     let paid = newest.and_then(|block| Some(Paid::new(block, node.block_rates(tip.hash).ok()?)));
     let asked = (from != Some(tip)).then(|| node.header_height().ok());
     let header_height = asked.flatten().unwrap_or(best.height);
+    let age = blocks.last().map_or(Duration::ZERO, |block| node.age_of(&block.header));
     let known = ask.market.filter(|_| from == Some(best)).map(|market| (market, None));
     let (market, market_failure) =
         (tip == best).then(|| known.unwrap_or_else(|| Market::read_what_there_is(node))).unzip();
@@ -102,6 +106,7 @@ pub(crate) fn step(node: &dyn Node, ask: Ask) -> Result<Step, Error> {
         blocks,
         tip,
         header_height,
+        age,
         market,
         paid,
         block_failure,

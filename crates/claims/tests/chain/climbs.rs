@@ -194,52 +194,83 @@ fn restarts_with_slow_scans_raise_no_fee() {
     assert_eq!(fees[1], fees[0]);
 }
 
-/// What a timeout offers once the nodes have caught up on 18 blocks, at one a second.
-fn fee_after_catching_up(has_headers: bool) -> u64 {
-    let mut world = rival::world();
-    world.set_fees(10, 1);
-    let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
-    world.leap(closed.expiry - 1 - world.height());
-    let outage = Vec::from_iter((0..18).map(|_| {
+/// The nodes catch up on so many blocks at one a second. Those are dated ten minutes apart, and the last is new.
+fn catch_up(world: &mut World, blocks: u32, has_headers: bool) {
+    let outage = Vec::from_iter((0..blocks).map(|_| {
         world.chain.mine();
         world.chain.clone()
     }));
     let header_height = if has_headers { world.height() } else { 0 };
+    let date = world.chain.block_at(world.height()).unwrap().header.time;
     for chain in outage {
         for node in world.machines.iter_mut().map(|machine| &mut machine.node) {
-            (node.own_chain, node.header_height) = (Some(chain.clone()), header_height);
+            (node.own_chain, node.header_height, node.date) = (Some(chain.clone()), header_height, date);
         }
         world.wait(1_000);
     }
-    let node = world.machines[0].node.own_chain.as_ref().unwrap();
-    let claim = node.mempool_spender(closed.targets[0].outpoint).unwrap();
-    node.mempool_entry(claim).unwrap().fees.base.to_sat()
+}
+
+/// The most that a timeout offers after that, if the first of those blocks is its HTLC's last.
+fn fee_after_catching_up(blocks: u32, has_headers: bool) -> u64 {
+    let mut world = rival::world();
+    world.set_fees(10, 1);
+    let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
+    world.leap(closed.expiry - 1 - world.height());
+    catch_up(&mut world, blocks, has_headers);
+    let nodes = world.machines.iter().filter_map(|machine| machine.node.own_chain.as_ref());
+    let claims =
+        nodes.filter_map(|node| node.mempool_entry(node.mempool_spender(closed.targets[0].outpoint)?));
+    claims.map(|claim| claim.fees.base.to_sat()).max().unwrap()
 }
 
 #[test]
 fn old_blocks_that_nodes_catch_up_on_raise_no_fee() {
-    let fee = fee_after_catching_up(true);
+    let fee = fee_after_catching_up(18, true);
     assert!(fee < 4_000, "{fee}");
 }
 
 #[test]
 fn old_blocks_that_come_without_headers_ahead_raise_no_fee() {
-    let fee = fee_after_catching_up(false);
-    open_bug::expect_failure("replay-without-headers-burns-an-htlc", || assert!(fee < 20_000, "{fee}"));
+    let fee = fee_after_catching_up(18, false);
+    assert!(fee < 20_000, "{fee}");
 }
 
-/// What a timeout that was sent at `sat_vb` pays, after 17 blocks have asked `sat_kwu` without a majority.
-fn fee_after_an_outage(mut world: World, sat_vb: u32, sat_kwu: u64) -> u64 {
-    world.set_fees(sat_vb, 1);
-    let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
-    world.leap(closed.expiry - world.height());
+#[test]
+fn old_blocks_that_come_without_headers_until_a_claim_is_overdue_raise_no_fee() {
+    let fee = fee_after_catching_up(20, false);
+    open_bug::expect_failure("long-outage-burns-an-htlc", || assert!(fee < 20_000, "{fee}"));
+}
+
+#[test]
+fn a_pin_that_outlasts_old_blocks_is_outbid_after_one_new_block() {
+    let (mut world, targets) = pinned();
+    world.wait(2_000);
+    catch_up(&mut world, 14, false);
+    world.machines.iter_mut().for_each(|machine| machine.node.own_chain = None);
+    for _ in 0..2 {
+        world.wait(70_000);
+        world.mine(1);
+    }
+    assert!(is_taken(&world, targets[0].outpoint));
+}
+
+/// Three replicas are down for so many blocks, which ask `sat_kwu`.
+fn outage(world: &mut World, blocks: u32, sat_kwu: u64) {
     world.wait(2_000);
     (2..5).for_each(|replica| world.kill(replica));
     world.wait(5_000);
     world.chain.set_feerate(FeeRate::from_sat_per_kwu(sat_kwu), FeeRate::from_sat_per_vb_u32(1));
-    world.mine(17);
+    world.mine(blocks);
     (2..5).for_each(|replica| world.start(replica, Condition::Witnessed));
     world.wait(15_000);
+}
+
+/// What a timeout that was sent at `sat_vb` pays after that.
+fn fee_after_an_outage(mut world: World, sat_vb: u32, blocks: u32, sat_kwu: u64) -> u64 {
+    world.set_fees(sat_vb, 1);
+    let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
+    world.leap(closed.expiry - world.height());
+    outage(&mut world, blocks, sat_kwu);
     let node = world.chain.node(0);
     let claim = node.mempool_spender(closed.targets[0].outpoint).unwrap();
     let fee = node.mempool_entry(claim).unwrap().fees.base.to_sat();
@@ -250,35 +281,56 @@ fn fee_after_an_outage(mut world: World, sat_vb: u32, sat_kwu: u64) -> u64 {
 
 #[test]
 fn dearer_blocks_that_pass_without_a_majority_are_no_pin() {
-    let fee = fee_after_an_outage(rival::world(), 10, 5_000);
+    let fee = fee_after_an_outage(rival::world(), 10, 17, 5_000);
     assert!(fee < 10_000, "{fee}");
 }
 
 /// Nodes round a block's rates down, so 2.9 sat/vB reads as 2.
 #[test]
 fn blocks_that_are_dearer_by_a_fraction_without_a_majority_are_no_pin() {
-    let fee = fee_after_an_outage(rival::world(), 2, 725);
-    open_bug::expect_failure("outage-and-a-fraction-burn-an-htlc", || assert!(fee < 10_000, "{fee}"));
+    let fee = fee_after_an_outage(rival::world(), 2, 17, 725);
+    assert!(fee < 10_000, "{fee}");
+}
+
+#[test]
+fn a_rise_by_a_fraction_that_the_estimates_miss_without_a_majority_is_no_pin() {
+    let fee = fee_after_an_outage(world_of(stale_estimates()), 2, 16, 725);
+    assert!(fee < 10_000, "{fee}");
 }
 
 #[test]
 fn blocks_of_unknown_rate_that_pass_without_a_majority_are_no_pin() {
     let world = world_of(NodeSettings { block_stats: false, ..NodeSettings::default() });
-    let fee = fee_after_an_outage(world, 10, 5_000);
-    open_bug::expect_failure("outage-and-a-fraction-burn-an-htlc", || assert!(fee < 50_000, "{fee}"));
+    let fee = fee_after_an_outage(world, 10, 17, 5_000);
+    assert!(fee < 50_000, "{fee}");
+}
+
+#[test]
+fn blocks_that_are_dearer_by_a_fraction_until_a_claim_is_overdue_are_no_pin() {
+    let fee = fee_after_an_outage(rival::world(), 2, 19, 725);
+    open_bug::expect_failure("long-outage-burns-an-htlc", || assert!(fee < 10_000, "{fee}"));
 }
 
 #[test]
 fn a_pin_that_outlasts_an_outage_is_outbid_at_once() {
     let (mut world, targets) = pinned();
-    world.wait(2_000);
-    (2..5).for_each(|replica| world.kill(replica));
-    world.wait(5_000);
-    world.mine(17);
-    (2..5).for_each(|replica| world.start(replica, Condition::Witnessed));
-    world.wait(15_000);
+    outage(&mut world, 17, 1_000);
     world.mine(1);
     assert!(is_taken(&world, targets[0].outpoint));
+}
+
+/// The timeout is due in block 18. Blocks go on asking 4 sat/vB, or rise to 4.9.
+#[test]
+fn an_outage_costs_the_climb_past_a_pin_one_block_at_most() {
+    for (blocks, sat_kwu, then) in [(14, 1_000, 2), (16, 1_000, 2), (18, 1_225, 2), (19, 1_225, 1)] {
+        let (mut world, targets) = pinned();
+        outage(&mut world, blocks, sat_kwu);
+        for _ in 0..then {
+            world.mine(1);
+            world.wait(5_000);
+        }
+        assert!(is_taken(&world, targets[0].outpoint), "after {blocks} blocks");
+    }
 }
 
 /// What an HTLC of 5,000,000 sat costs, if its close has only a worn coin for ten blocks.

@@ -88,6 +88,10 @@ impl Node for RpcNode {
         self.wait(self.needed.header_height())
     }
 
+    fn age_of(&self, header: &block::Header) -> Duration {
+        (UNIX_EPOCH + Duration::from_secs(header.time.into())).elapsed().unwrap_or_default()
+    }
+
     fn check_fitness(&self) -> Result<(), Error> {
         self.wait(self.needed.check_fitness(UNIX_EPOCH.elapsed().unwrap_or_default()))
     }

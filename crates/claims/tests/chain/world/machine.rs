@@ -126,6 +126,7 @@ impl Machine {
             look_up_error: self.look_up_error,
             unfit: self.node.unfit.clone(),
             header_height: self.node.header_height,
+            date: self.node.date,
             largest_look_up: self.node.largest_look_up,
             has_empty_index: self.node.has_empty_index,
             stale_entry: self.node.stale_entry,
