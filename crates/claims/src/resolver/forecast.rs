@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use bitcoin::{Amount, FeeRate};
-use channel::{ChannelId, Commitment, commitment_weight};
-use quorum::Time;
+use bitcoin::{Amount, FeeRate, OutPoint};
+use channel::{ChannelId, Commitment, Direction, commitment_weight};
+use quorum::{Channel, Time};
+use rustc_hash::FxHashSet;
 
 use crate::engine::Engine;
 use crate::resolver::budget::{Stake, second_stage_cost};
+use crate::resolver::case::{Case, Fate};
 use crate::resolver::cover::{CoverReport, Liability, Prices};
 use crate::resolver::market::{Market, fee_at};
 use crate::resolver::reserve::{CHILD_WEIGHT, Reserve};
 use crate::resolver::rush::{Crowd, Rush};
+use crate::tracker::identify::{Kind, Role};
 
 /// The channels are walked in the background, since a running total would cost every update.
 const WALK_EVERY: Duration = Duration::from_millis(500);
@@ -56,6 +59,23 @@ impl Exposure {
         Self { htlcs: commitment.htlcs.len() as u64, cost: unpaid + claims.sum(), ..Self::default() }
     }
 
+    /// The HTLCs of our confirmed commitment that are no claims yet. On theirs an HTLC pays for its own claim.
+    fn of_case(record: &Channel, case: &Case, height: u32, rate: FeeRate) -> Self {
+        let mut sum = Self::default();
+        let ours = case.closure.as_ref().filter(|closure| matches!(closure.kind, Kind::Holder(_)));
+        let Some(closure) = ours.filter(|_| !case.resolved) else { return sum };
+        let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
+        for output in &closure.outputs {
+            let Role::Htlc(htlc) = output.role else { continue };
+            let is_claim = htlc.direction == Direction::Received && known.contains(&htlc.payment_hash);
+            let fate = case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
+            if height < htlc.cltv_expiry && !is_claim && !matches!(fate, Some(Fate::Spent(_))) {
+                sum.add(Self { htlcs: 1, cost: second_stage_cost(output.value, rate), ..Self::default() });
+            }
+        }
+        sum
+    }
+
     fn add(&mut self, other: Self) {
         (self.htlcs, self.cost) = (self.htlcs + other.htlcs, self.cost + other.cost);
         self.liability.add(other.liability);
@@ -75,7 +95,9 @@ impl Engine {
             let is_unfunded = self.lacks_funding_output(id);
             let Some((record, known)) = self.channels.index.exposure(id) else { continue };
             if let Some(case) = self.channels.cases.get(&id) {
-                walk.exposure.liability.add(Liability::of_case(record, case, self.tracker.height(), &prices));
+                let height = self.tracker.height();
+                let liability = Liability::of_case(record, case, height, &prices);
+                walk.exposure.add(Exposure { liability, ..Exposure::of_case(record, case, height, rate) });
                 continue;
             }
             if is_unfunded && record.frozen().is_some() {

@@ -129,6 +129,38 @@ fn a_flood_that_the_wallet_cannot_pay_for_is_announced_before_any_claim() {
 }
 
 #[test]
+fn the_htlcs_of_a_confirmed_close_stay_in_the_need_until_they_are_claims_or_gone() {
+    for direction in [Offered, Received] {
+        let mut world = World::on(Chain::without_script_checks(), &[Reserve::COIN_SAT; 6]);
+        let (id, expiry) = (world.open(), world.height() + 40);
+        let htlcs: Vec<_> = (0..200).map(|number| htlc(direction, number, 100_000, expiry)).collect();
+        world.update_with(id, 0, 0, holding(0, &htlcs));
+        world.close(&[id], 6);
+        world.mine(8);
+        assert!(world.is_closed(id) && !world.has_alarm(SHORT));
+
+        // Each claim takes 8,300 sat at this rate, and the wallet has under 1,500,000.
+        world.set_fees(50, 1);
+        world.mine(4);
+        world.wait(1_000);
+        let status = world.status(0);
+        assert!(world.has_alarm(SHORT) && status.pending_htlcs == 200, "{direction:?}: {status:?}");
+        assert!((1_650_000..1_700_000).contains(&status.fee_reserve_needed_sat), "{status:?}");
+        let statuses = [0, 1, 2].map(|replica| world.full_status(replica));
+        match Withdrawal::reserve(&statuses, world.height()) {
+            Ok(kept) => assert!(kept.to_sat() > Reserve::recommended(1).total_sat(), "{kept}"),
+            Err(refusal) => assert_eq!(direction, Offered, "{refusal}"),
+        }
+
+        world.set_fees(2, 1);
+        world.mine(40);
+        world.wait(1_000);
+        let status = world.status(0);
+        assert_eq!((status.pending_htlcs, status.fee_reserve_needed_sat), (0, 0), "{direction:?}");
+    }
+}
+
+#[test]
 fn the_sum_that_the_alarm_names_makes_enough_coins_for_many_small_closes() {
     let mut world = World::with_wallet(&[]);
     world.set_fees(10, 5);
