@@ -6,16 +6,17 @@ import struct
 import threading
 import time
 from contextlib import ExitStack, suppress
+from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, NODE, Cluster
-from faults.rig.disks import SlowDisk
+from faults.rig.disks import SlowDisk, swap_disk
 from faults.rig.node_proxy import Forward, Json
 from faults.rig.scenes import channels
 from faults.rig.verdict import require
-from faults.rig.waiting import until, within
+from faults.rig.waiting import PATIENCE, until, within
 
 
 def cut_off_from_replicas(cluster: Cluster, *side: int) -> None:
@@ -109,3 +110,22 @@ def test_an_operators_requests_hold_up_no_update(cluster: Cluster, asked: str) -
     while (began := time.monotonic()) < end:
         until(lambda: channel.save(channel.joint_step(4_000_000)), "an update")
         require(time.monotonic() - began < 2, f"an update waited {time.monotonic() - began:.1f} s")
+
+
+def test_a_node_of_another_birth_is_not_connected(cluster: Cluster) -> None:
+    def connected() -> int:
+        fetch = build_opener(ProxyHandler({})).open
+        pages = [fetch(f"http://{address}/metrics").read().decode() for address in cluster.metrics]
+        return sum("\nquorumwatch_node_connected 1" in page for page in pages)
+
+    Channel(cluster)
+    until(lambda: connected() == 5, "the node's pings")
+    cluster.kill(*ALL, power_cut=True)
+    for replica in ALL:
+        swap_disk(cluster, replica, keep_as="unmounted")
+    cluster.start(*ALL)
+    until(lambda: connected() == 5, "the node's pings to the empty stores")
+    cluster.must("bootstrap", "--wait", f"{PATIENCE:.0f}")
+    require(within(20, lambda: connected() == 0), "the node saves nothing, and counts as connected")
+    warnings = cluster.status()["warnings"]
+    require(any("not of the birth" in warning for warning in warnings), f"status says only {warnings}")

@@ -150,13 +150,19 @@ fn take_frames(
     if has_any {
         if_any();
     }
-    let has_ping = admitted.iter().any(|message| matches!(message.body, Body::Request(Request::Ping)));
+    let ping = admitted.iter().rfind(|message| matches!(message.body, Body::Request(Request::Ping)));
+    let pinged_as = ping.map(|ping| ping.head.birth);
     feed(replica, from, admitted);
     if is_writer && frames.has_backlog {
         replica.drive(|machine, now| machine.hear_of_backlog(now));
     }
-    if is_writer && has_ping {
-        replica.drive(|machine, now| machine.hear_node(now));
+    if let Some(birth) = pinged_as.filter(|_| is_writer) {
+        replica.drive(|machine, now| {
+            // A node of another birth saves nothing here, however well it reaches us.
+            if birth.zip(machine.image().meta.birth).is_none_or(|(its, ours)| its == ours) {
+                machine.hear_node(now);
+            }
+        });
     }
     replica.dispatcher().perform(refusals);
     has_any

@@ -43,6 +43,14 @@ fn channels(status: &Status) -> u64 {
     status.open + status.sealed + status.frozen
 }
 
+/// The replicas cannot know that a bootstrap has hidden their real stores.
+pub fn mistaken(running: Option<Birth>, known: Option<Birth>) -> Option<String> {
+    let (_, known) = running.zip(known).filter(|(running, known)| running != known)?;
+    Some(format!(
+        "The cluster is not of the birth {known} that this bundle names, so a bootstrap may have hidden its stores."
+    ))
+}
+
 /// A warning for each birth, if there are several. The fewer stores may be the real ones.
 pub fn warnings(answered: &[&Status]) -> Vec<String> {
     let mut births: Vec<_> = answered.iter().filter_map(|status| status.birth).collect();

@@ -52,6 +52,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let mut assessment =
             Assessment::new(&config.cluster, statuses, &operator.link_errors(), args.feerate);
         assessment.warnings.extend(clocks);
+        assessment.warnings.extend(match operator.known_birth() {
+            Ok(known) => births::mistaken(assessment.birth, known),
+            Err(error) => Some(format!("{error}.")),
+        });
         assessment
     };
     let render = |assessment: &Assessment| match args.json {
