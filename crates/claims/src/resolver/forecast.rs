@@ -62,8 +62,8 @@ impl Exposure {
     /// The HTLCs of our confirmed commitment that are no claims yet. On theirs an HTLC pays for its own claim.
     fn of_case(record: &Channel, case: &Case, height: u32, rate: FeeRate) -> Self {
         let mut sum = Self::default();
-        let ours = case.closure.as_ref().filter(|closure| matches!(closure.kind, Kind::Holder(_)));
-        let Some(closure) = ours.filter(|_| !case.resolved) else { return sum };
+        let unresolved = case.closure.as_ref().filter(|_| !case.resolved);
+        let Some(closure) = unresolved.filter(|it| matches!(it.kind, Kind::Holder(_))) else { return sum };
         let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
         for output in &closure.outputs {
             let Role::Htlc(htlc) = output.role else { continue };
