@@ -42,6 +42,13 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         }
     });
     let opened = machine.open().unwrap();
+    if opened.damage.is_some() {
+        // A damaged store keeps what it could read, and is marked as lost.
+        assert_eq!(opened.condition, Condition::Blank);
+        for image in past.iter_mut().filter(|image| **image != Image::default() || opened.image.meta.blank) {
+            image.meta = Meta { trusted: false, blank: true, ..image.meta };
+        }
+    }
     assert!(past.contains(&opened.image));
     assert!(opened.image == image || (opened.condition != Condition::Witnessed && !edits.is_empty()));
 });
