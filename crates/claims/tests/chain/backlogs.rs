@@ -143,23 +143,34 @@ fn a_penalty_does_not_pass_its_budget_to_outbid_our_own_backlog() {
     assert!(penalty.fees.base.to_sat() <= 28_500 * 9 / 10, "{penalty:?}");
 }
 
+/// Whether 230 revoked HTLCs of about this size are taken in a block that our own closes could fill.
+fn passes_our_closes(sat: u64, closes_come_first: bool) -> bool {
+    let mut world = world_with(2_500, 0);
+    let crowd = world.open_many(OVER_A_BLOCK);
+    world.set_fees(120, 1);
+    let targets = closed(&mut world, Close::Revoked, Offered, &Vec::from_iter(sat..sat + 230)).targets;
+    replicas().for_each(|replica| world.machine(replica).reaches_chain = !closes_come_first);
+    world.wait(1000);
+    world.close(&crowd, 6);
+    replicas().for_each(|replica| world.machine(replica).reaches_chain = true);
+    world.wait(4000);
+    world.chain.mine();
+    assert!(!crowd.iter().all(|id| world.is_closed(*id)));
+    targets.iter().all(|target| is_taken(&world, target.outpoint))
+}
+
 /// With a third of its budget held back, the penalty would bid less than the closes.
 #[test]
 fn a_penalty_on_small_htlcs_goes_ahead_of_our_closes_whichever_came_first() {
     for closes_come_first in [true, false] {
-        let mut world = world_with(2_500, 0);
-        let crowd = world.open_many(OVER_A_BLOCK);
-        world.set_fees(120, 1);
-        let targets = closed(&mut world, Close::Revoked, Offered, &Vec::from_iter(22_000..22_230)).targets;
-        replicas().for_each(|replica| world.machine(replica).reaches_chain = !closes_come_first);
-        world.wait(1000);
-        world.close(&crowd, 6);
-        replicas().for_each(|replica| world.machine(replica).reaches_chain = true);
-        world.wait(4000);
-        world.chain.mine();
-        assert!(!crowd.iter().all(|id| world.is_closed(*id)));
-        assert!(targets.iter().all(|target| is_taken(&world, target.outpoint)), "{closes_come_first}");
+        assert!(passes_our_closes(22_000, closes_come_first), "{closes_come_first}");
     }
+}
+
+#[test]
+fn a_penalty_that_is_only_just_worth_its_fee_goes_ahead_of_our_closes() {
+    let passes = passes_our_closes(14_000, true);
+    open_bug::expect_failure("barely-worthwhile-penalty-waits", || assert!(passes));
 }
 
 #[test]

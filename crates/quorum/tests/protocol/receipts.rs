@@ -165,8 +165,8 @@ fn doubted_replicas_do_not_settle_a_tail() {
     assert!(!a_look_settles(&mut bench, false));
 }
 
-#[test]
-fn a_look_finds_an_update_saved_though_a_later_writer_has_come_and_gone() {
+/// The number that a look finds saved, when the receipt of update 2 was lost and a later writer came and went.
+fn found_saved_after_a_later_writer(restarted: &[u8]) -> Option<u64> {
     let mut bench = Bench::new();
     bench.advance(0, A, 1);
     bench.wait(100);
@@ -177,9 +177,24 @@ fn a_look_finds_an_update_saved_though_a_later_writer_has_come_and_gone() {
     bench.silence_writers();
     bench.new_writer();
     bench.silence_writers();
+    for replica in restarted {
+        bench.kill(*replica);
+        bench.start(*replica, Condition::Witnessed);
+        bench.wait(100);
+    }
     bench.heal();
     bench.replicas[0].as_mut().unwrap().look(bench.now, A, true, 0);
     bench.wait(1000);
-    let saved = bench.record(0, A).saved.clone().unwrap();
-    assert_eq!(saved.holder_number(), Some(2));
+    bench.record(0, A).saved.as_ref().unwrap().holder_number()
+}
+
+#[test]
+fn a_look_finds_an_update_saved_though_a_later_writer_has_come_and_gone() {
+    assert_eq!(found_saved_after_a_later_writer(&[]), Some(2));
+}
+
+#[test]
+fn a_look_finds_that_update_saved_after_the_replicas_have_restarted() {
+    let found = found_saved_after_a_later_writer(&[0, 1, 2, 3, 4]);
+    open_bug::expect_failure("lost-receipt-and-restarts-close", || assert_eq!(found, Some(2)));
 }
