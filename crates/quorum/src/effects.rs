@@ -37,6 +37,8 @@ pub enum Notice {
         /// All that was written before the look began can be read. A hung disk does not wait for that.
         is_flushed: bool,
     },
+    /// A trusted majority's view of a channel, which this replica has no room to store.
+    Missed(Arc<Channel>),
     /// All of a channel's received HTLCs that came after their preimage, and that nothing of ours rests on.
     LateHtlcs {
         id: ChannelId,

@@ -117,6 +117,7 @@ impl Engine {
     /// Takes the replica's newest record of a channel. Earlier ones may be skipped.
     pub fn changed(&mut self, record: Arc<Channel>) {
         let (id, stored) = (record.id, record.saved_count());
+        let record = self.channels.missed.add_to(record);
         self.take_record(record);
         self.channels.index.set_stored(id, stored);
     }
@@ -139,6 +140,7 @@ impl Engine {
                     self.looked(Look { stored, ..look }, view);
                 }
             }
+            Notice::Missed(view) => self.take_missed(view),
             Notice::ClusterBehind(is_behind) => {
                 self.is_cluster_behind = is_behind;
                 let frozen =

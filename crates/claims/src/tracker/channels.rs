@@ -1,5 +1,6 @@
 //! Keeping what is known of each channel in step with its record and with the chain.
 
+mod missed;
 mod openness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,7 @@ pub(crate) struct Channels {
     pub unread: Unread,
     /// Seen on the chain, and kept as long as the channel that showed them.
     pub preimages: BTreeMap<PaymentHash, Preimage>,
+    pub missed: missed::Missed,
     openness: openness::Openness,
 }
 

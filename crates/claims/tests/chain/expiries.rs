@@ -234,20 +234,64 @@ fn blocks_that_most_nodes_catch_up_on_use_up_no_grace() {
     open_bug::expect_failure("most-nodes-lag-and-end-grace", || assert!(!world.is_sealed_anywhere(id)));
 }
 
+fn fill_disk(world: &mut World, index: u8) {
+    let (replica, ..) = world.machine(index).running.as_mut().unwrap();
+    replica.set_disk(DiskStatus { is_full: true, ..DiskStatus::default() }, &Gaps::default());
+    world.wait(1000);
+}
+
+fn leave_only_the_last_node(world: &mut World) {
+    (0..4).for_each(|index| world.machine(index).reaches_chain = false);
+    world.wait(10_000);
+}
+
 #[test]
 fn a_full_replica_with_the_only_bitcoin_node_closes_for_an_htlc_that_it_has_missed() {
-    let closes = |is_full| {
+    for (misses_opening, comes_in_outage) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut world = World::new();
-        let id = world.open();
-        let (replica, ..) = world.machine(4).running.as_mut().unwrap();
-        replica.set_disk(DiskStatus { is_full, ..DiskStatus::default() }, &Gaps::default());
-        world.wait(1000);
-        add(&mut world, id, Received, 1, 40);
-        (0..4).for_each(|index| world.machine(index).reaches_chain = false);
-        world.wait(10_000);
+        let known = world.open();
+        fill_disk(&mut world, 4);
+        let id = if misses_opening { world.open() } else { known };
+        if comes_in_outage {
+            leave_only_the_last_node(&mut world);
+        }
+        let commitment = add(&mut world, id, Received, 1, 40);
+        leave_only_the_last_node(&mut world);
+        // Its own record changes, and still lacks the HTLC.
+        world.revoke_previous(id);
         world.mine(39);
-        world.is_closed(id)
-    };
-    assert!(closes(false));
-    open_bug::expect_failure("full-replica-misses-deadlines", || assert!(closes(true)));
+        assert!(world.is_closed(id));
+        world.assert_coins_add_up(commitment.to_holder_sat + 30_000);
+    }
+}
+
+#[test]
+fn a_full_replica_with_the_only_bitcoin_node_stores_nothing_and_closes_for_no_htlc_that_has_ended() {
+    let mut world = World::new();
+    let id = world.open();
+    fill_disk(&mut world, 4);
+    add(&mut world, id, Offered, 1, 20);
+    leave_only_the_last_node(&mut world);
+    let stored = &world.machine(4).disk.image.channels[&id];
+    assert_eq!(stored.states().flat_map(|state| state.live_htlcs()).count(), 0);
+    for _ in 0..2 {
+        world.update(id, 0, 0);
+        world.revoke_previous(id);
+    }
+    world.mine(39);
+    assert!(!world.is_sealed_anywhere(id));
+}
+
+#[test]
+fn a_full_replica_with_the_only_bitcoin_node_publishes_a_close_that_it_stood_aside_from() {
+    let mut world = World::new();
+    let id = world.open();
+    fill_disk(&mut world, 4);
+    world.update(id, 0, 0);
+    leave_only_the_last_node(&mut world);
+    world.close(&[id], 6);
+    world.wait(2000);
+    world.mine(6);
+    assert!(world.is_closed(id));
+    world.assert_nothing_wrong_was_sent();
 }

@@ -10,8 +10,8 @@ use signer::{Signer, Vote};
 
 use super::{
     advice::Adviser, census::Census, change_log::ChangeLog, epochs::EpochAllowance, fetcher::Want, forks,
-    hashes::Hashes, height::Height, late_tails::LateTails, rejoin_quorum::Lack, setback::Suspicions,
-    trusted::Trusted, turn::Turn, unsettled::Unsettled,
+    hashes::Hashes, height::Height, late_tails::LateTails, missed::Missed, rejoin_quorum::Lack,
+    setback::Suspicions, trusted::Trusted, turn::Turn, unsettled::Unsettled,
 };
 use crate::{
     Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, MAJORITY,
@@ -66,6 +66,7 @@ pub(super) struct Core {
     pub changes: ChangeLog,
     pub unsettled: Unsettled,
     pub late_tails: LateTails,
+    pub missed: Missed,
     /// Channels whose seal has changed, and whether each was frozen before.
     pub seal_changes: Vec<(ChannelId, bool)>,
     /// Channels to fetch at once, with the peer to ask if it matters.
@@ -114,6 +115,7 @@ impl Core {
             has_inherited_setback: false,
             lack: None,
             suspicions: Suspicions::default(),
+            missed: Missed::default(),
             changes: ChangeLog::default(),
             seal_changes: Vec::new(),
             lacking: Vec::new(),

@@ -25,6 +25,7 @@ mod kinship;
 mod late_tails;
 mod mender;
 mod merge;
+mod missed;
 mod on_chain;
 mod orders;
 mod pages;
@@ -243,6 +244,7 @@ impl Replica {
         self.origins.tick(core);
         self.recovery.copy(core);
         setback::start_looks(core, &mut self.rounds);
+        missed::start_looks(core, &mut self.rounds);
         self.catch_up();
         self.follow_up();
     }
@@ -398,6 +400,9 @@ impl Replica {
                         self.events.push(alarm);
                         self.proof_wait.hear_proof(core);
                     }
+                }
+                Purpose::Missed => {
+                    missed::looked(core, ended.id, ended.result.ok().map(|agreed| agreed.view))
                 }
                 Purpose::Freeze => self.freezer.advance(core, &mut self.rounds, ended),
             }

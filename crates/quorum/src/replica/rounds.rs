@@ -34,9 +34,13 @@ const RESEND_STATE_AFTER: Duration = Duration::from_secs(7);
 
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
-    Watch { token: u64 },
+    Watch {
+        token: u64,
+    },
     Freeze,
     Suspicion,
+    /// It stores nothing of what it finds.
+    Missed,
 }
 
 #[derive(Clone)]
@@ -153,8 +157,10 @@ impl Rounds {
                 if let Some(copy) = copy.filter(|copy| copy.record.id == round.view.id) {
                     let harmless = forks::made_harmless(&round.view, &copy.record);
                     round.view.merge(harmless.as_ref().unwrap_or(&copy.record));
-                    let rest = core.take_copy(copy);
-                    core.lacking.extend(rest.map(|want| (Some(peer), want)));
+                    if round.takes_copies() {
+                        let rest = core.take_copy(copy);
+                        core.lacking.extend(rest.map(|want| (Some(peer), want)));
+                    }
                 }
                 round.poll.count(peer, vector, None);
                 round.tails.follow(&core.vector());
@@ -225,7 +231,7 @@ impl Rounds {
 
     fn window(&mut self, purpose: Purpose) -> &mut Window {
         match purpose {
-            Purpose::Watch { .. } | Purpose::Suspicion => &mut self.watching,
+            Purpose::Watch { .. } | Purpose::Suspicion | Purpose::Missed => &mut self.watching,
             Purpose::Freeze => &mut self.freezing,
         }
     }
@@ -241,6 +247,10 @@ impl Phase {
 }
 
 impl Round {
+    fn takes_copies(&self) -> bool {
+        !matches!(self.purpose, Purpose::Missed)
+    }
+
     /// A valid tail that three accept is saved, even if its writer did not live to send the receipt.
     fn settle_if_saved(&mut self, core: &mut Core) {
         let Some(valid) = self.view.tail.as_ref().map(|tail| tail.stamp) else { return };
@@ -279,7 +289,7 @@ impl Round {
     fn request(&self, core: &Core, by_digest: bool) -> Request {
         let have = || Have {
             summary: Summary::of(&self.view),
-            history_from: Some(core.record(self.view.id).history_end()),
+            history_from: self.takes_copies().then(|| core.record(self.view.id).history_end()),
         };
         match self.phase.clone() {
             Phase::Look { trusted_only } => Request::Look { have: have(), trusted_only },

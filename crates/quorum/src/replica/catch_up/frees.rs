@@ -65,12 +65,16 @@ impl Frees {
         self.peers[peer].current_as_of
     }
 
-    pub fn listed(&mut self, core: &Core, from: u8, Listing { mut summaries, next, complete }: Listing) {
+    pub fn listed(&mut self, core: &mut Core, from: u8, Listing { mut summaries, next, complete }: Listing) {
         let peer = &mut self.peers[usize::from(from)];
         (peer.cursor, peer.list_at) = (next, if complete { core.now + LIST_EVERY } else { core.now });
-        if peer.missed.is_none() {
-            peer.missed =
-                summaries.iter().find(|listed| !listed.id().is_value() && core.lacks(listed)).cloned();
+        for listed in &summaries {
+            if let RecordSummary::Channel(summary) = listed
+                && core.lacks(listed)
+            {
+                core.missed.note(summary.id);
+                peer.missed.get_or_insert_with(|| listed.clone());
+            }
         }
         if let Some((_, asked_at)) = peer.asked.take().filter(|_| complete && peer.missed.is_none()) {
             peer.current_as_of = Some(asked_at.saturating_sub(HELD_BACK));

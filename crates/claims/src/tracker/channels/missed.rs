@@ -1,0 +1,44 @@
+//! What a full replica has shown its watcher and could not store.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use channel::ChannelId;
+use quorum::Channel;
+
+use crate::engine::Engine;
+
+/// Each view is kept until the replica's own record holds all of it.
+#[derive(Default)]
+pub(crate) struct Missed(BTreeMap<ChannelId, Arc<Channel>>);
+
+impl Missed {
+    /// A full replica still stores facts, and such a record must not take the place of a later one.
+    pub fn add_to(&mut self, stored: Arc<Channel>) -> Arc<Channel> {
+        let Some(view) = self.0.get(&stored.id) else { return stored };
+        let mut merged = Channel::clone(&stored);
+        merged.merge(view);
+        if stored.pruned || merged == *stored {
+            self.0.remove(&stored.id);
+            return stored;
+        }
+        Arc::new(merged)
+    }
+}
+
+impl Engine {
+    pub(crate) fn take_missed(&mut self, mut view: Arc<Channel>) {
+        let Missed(views) = &mut self.channels.missed;
+        // Two looks may end in either order.
+        if let Some(earlier) = views.get(&view.id) {
+            Arc::make_mut(&mut view).merge(earlier);
+        }
+        views.insert(view.id, view.clone());
+        if let Some(held) = self.channels.index.get(view.id) {
+            let mut merged = Channel::clone(held);
+            merged.merge(&view);
+            view = Arc::new(merged);
+        }
+        self.take_record(view);
+    }
+}

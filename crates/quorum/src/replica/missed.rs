@@ -1,0 +1,72 @@
+//! A full replica stores no update, and relies on its peers to watch those. While none of them can, it shows its
+//! own watcher what it has missed, in memory only.
+
+use std::collections::BTreeSet;
+
+use channel::ChannelId;
+
+use super::{
+    core::Core,
+    rounds::{Phase, Purpose, Rounds},
+    setback,
+};
+use crate::{Action, Channel, Notice};
+
+/// In each tick, and at a time. Few enough that neither penalties nor the peers' updates queue behind them.
+const MAX_LOOKS: usize = 8;
+/// A peer's node may get a block this much later.
+const BLOCKS_OF_SLACK: u32 = 1;
+
+#[derive(Default)]
+pub(super) struct Missed {
+    /// A peer has listed more of each than this replica held, and no look has begun since.
+    unseen: BTreeSet<ChannelId>,
+    /// The channels take turns, so that busy ones hold up no other.
+    last: ChannelId,
+    looking: usize,
+}
+
+impl Missed {
+    pub fn note(&mut self, id: ChannelId) {
+        self.unseen.insert(id);
+    }
+}
+
+/// Whether this replica sees blocks that no peer with room does.
+fn watches_alone(core: &Core) -> bool {
+    let keeps_watch = |peer| {
+        core.liveness.is_serving(peer, core.now)
+            && !core.full_replicas.contains(peer)
+            && core
+                .height
+                .of(peer)
+                .is_some_and(|height| height.saturating_add(BLOCKS_OF_SLACK) >= core.height.own)
+    };
+    core.height.own > 0 && !core.peers().any(keeps_watch)
+}
+
+pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
+    let may_look = core.trusted.every_channel() && core.liveness.majority_serving(core.now);
+    if !core.disk.is_full || !may_look || setback::is_open(core) || !watches_alone(core) {
+        return;
+    }
+    let Missed { unseen, last, looking } = &mut core.missed;
+    while *looking < MAX_LOOKS
+        && let Some(&id) = unseen.range(*last..).nth(unseen.contains(last).into()).or(unseen.first())
+    {
+        unseen.remove(&id);
+        (*last, *looking) = (id, *looking + 1);
+        rounds.queue(id, Purpose::Missed, Phase::Look { trusted_only: true });
+    }
+}
+
+/// `view` is that of three trusted replicas, or `None` if they did not answer.
+pub(super) fn looked(core: &mut Core, id: ChannelId, view: Option<Channel>) {
+    core.missed.looking -= 1;
+    match view {
+        None => core.missed.note(id),
+        // Only a stored tombstone ends the watch, and the watcher's own looks bring that.
+        Some(view) if view.pruned || core.record(id).pruned => {}
+        Some(view) => core.effects.now.push(Action::Notify(Notice::Missed(view.into()))),
+    }
+}
