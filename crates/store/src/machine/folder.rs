@@ -118,19 +118,19 @@ impl Folder {
         Ok(log)
     }
 
-    fn move_aside(&self, names: &[&str]) -> Result<PathBuf> {
+    fn move_aside(&self, names: &[impl AsRef<Path>]) -> Result<()> {
         let mut unused = (1..).map(|n| self.path.join(format!("damaged-{n}"))).filter(|path| !path.exists());
         let aside = unused.next().expect("the range has no end");
         for name in names {
-            let path = self.path.join(name);
+            let (path, target) = (self.path.join(name), aside.join(name));
             if path.try_exists().doing("inspect", &path)? {
-                create_folder(&aside)?;
-                fs::rename(&path, aside.join(name)).doing("set aside", &path)?;
-                sync_folder(&self.path)?;
+                create_folder(target.parent().expect("it lies in a folder"))?;
+                fs::rename(&path, &target).doing("set aside", &path)?;
+                sync_folder(path.parent().expect("it lay in a folder"))?;
                 tracing::warn!("moved {} into {}", shown(&path).display(), shown(&aside).display());
             }
         }
-        Ok(aside)
+        Ok(())
     }
 
     fn reserve_path(&self, number: u32) -> PathBuf {
@@ -202,7 +202,7 @@ impl Disk for Folder {
 
     fn set_aside(&self) -> Result<()> {
         (*self.writing.lock(), *self.identity.lock()) = (None, None);
-        self.move_aside(&[IDENTITY, LOG, RECORDS, HISTORY, ON_THE_WAY]).map(drop)
+        self.move_aside(&[IDENTITY, LOG, RECORDS, HISTORY, ON_THE_WAY])
     }
 
     fn segment_count(&self) -> Result<u32> {
@@ -309,7 +309,7 @@ impl Disk for Folder {
         let (root, pace) = (&self.root, &self.pace);
         Ok(match kind {
             TableKind::Records => Arc::new(LsmTable::open(root.clone(), RECORDS, kind, pace.clone())?),
-            TableKind::History => Arc::new(HistoryTable::open(root, pace, || self.move_aside(&[HISTORY]))?),
+            TableKind::History => Arc::new(HistoryTable::open(root, pace, |parts| self.move_aside(parts))?),
         })
     }
 

@@ -132,17 +132,34 @@ fn damaged_manifest<T>(path: &Path) -> Result<T> {
 impl LsmTable {
     pub fn open(root: Arc<Root>, name: &str, kind: TableKind, pace: Pace) -> Result<Self> {
         let path = root.pinned(name);
-        let writeback = Writeback { folder: path.join("tables"), pace };
         let listed = match Manifest::read(&root, &path, Patience::Long)? {
             Some(manifest) => manifest.files().collect(),
             // The engine would start afresh over the files. An empty table is caught as lacking a head.
             None if path.try_exists().reading(&path)? => return damaged_manifest(&path),
             None => Vec::new(),
         };
-        let files = SortedFiles { root, folder: Path::new(name).join("tables") };
-        let unsound = files.unsound(&listed)?;
+        Self::with_files(root, name, kind, pace, &listed)
+    }
 
-        let tree = RwLock::new(open_engine(&path, kind, &writeback, (&files, &listed))?);
+    /// An empty table, where one with no manifest has been cleared away. Its salvage takes up the [unread] files.
+    pub fn in_place_of_lost(root: Arc<Root>, name: &str, kind: TableKind, pace: Pace) -> Result<Self> {
+        create_whole(&root.pinned(name).join(LOST_FILES), |_| Ok(()))?;
+        Self::with_files(root, name, kind, pace, &[])
+    }
+
+    fn with_files(
+        root: Arc<Root>,
+        name: &str,
+        kind: TableKind,
+        pace: Pace,
+        listed: &[Listed],
+    ) -> Result<Self> {
+        let path = root.pinned(name);
+        let writeback = Writeback { folder: path.join("tables"), pace };
+        let files = SortedFiles { root, folder: Path::new(name).join("tables") };
+        let unsound = files.unsound(listed)?;
+
+        let tree = RwLock::new(open_engine(&path, kind, &writeback, (&files, listed))?);
         let (merging, flaws) = Default::default();
         let table = Self { tree, kind, path, writeback, merging, flaws, files };
         unsound.into_iter().for_each(|id| table.note(Flaw::File(id)));
@@ -153,12 +170,6 @@ impl LsmTable {
     fn note(&self, flaw: Flaw) {
         let (flaws, found) = &mut *self.flaws.write();
         *found += u64::from(flaws.insert(flaw));
-    }
-
-    /// For a table that takes the place of one with no manifest. Its salvage takes up the [unread] files.
-    pub fn record_lost_files(&self) -> Result<()> {
-        create_whole(&self.path.join(LOST_FILES), |_| Ok(()))?;
-        self.note_lost_files()
     }
 
     fn note_lost_files(&self) -> Result<()> {

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{Result, error::Doing, medium::Patience};
 
-const CURRENT: &str = "current";
+pub(super) const CURRENT: &str = "current";
 const FILES_SECTION: &[u8] = b"tables";
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -249,6 +249,27 @@ fn a_history_that_loses_its_manifest_keeps_its_rows_without_the_folder_that_is_s
 }
 
 #[test]
+fn a_start_that_is_cut_short_after_a_lost_manifest_loses_no_row() {
+    let (folders, store, model) = Folders::filled(40);
+    drop(store);
+    let data = &folders.config.data;
+    let (manifest, obstacle) = (data.join("history/current"), data.join("history/unread"));
+    fs::write(&manifest, b"wrong").unwrap();
+    // It ends the start at the first file that is to be kept.
+    fs::write(&obstacle, b"").unwrap();
+    assert!(open(&folders.config).is_err());
+    fs::remove_file(&obstacle).unwrap();
+    drop(open(&folders.config).unwrap());
+    // As a crash leaves it, just before the new table is made.
+    fs::remove_file(&manifest).unwrap();
+
+    let mut store = open(&folders.config).unwrap().store;
+    store.upkeep().run(Chore::Salvage).unwrap();
+    assert_eq!(mend(&mut store, &model), 0);
+    model.assert_history(&store.history());
+}
+
+#[test]
 fn refuses_a_folder_in_use() {
     let (folders, _store, _) = Folders::filled(1);
     assert!(matches!(refusal(&folders.config), Error::InUse(path) if path == folders.config.data));

@@ -15,8 +15,8 @@ mod runs;
 
 use std::{
     collections::BTreeMap,
-    fs, io, iter,
-    path::Path,
+    io, iter,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -38,6 +38,7 @@ use self::{
 use super::{
     flaws::{Readable, readable_in_copy},
     lsm::{LsmTable, MOST_RUNS, MOST_RUNS_WHILE_DAMAGED, every_key},
+    manifest::CURRENT,
     pace::Pace,
     root::Root,
     unread,
@@ -81,29 +82,32 @@ fn unless_damaged<T>(found: Result<Option<T>>) -> Result<Option<T>> {
     if let Err(Error::Damaged(_)) = found { Ok(None) } else { found }
 }
 
+/// All that the history's folder holds for the young table, with its manifest first.
+fn parts_of_young(root: &Root) -> Result<Vec<PathBuf>> {
+    let sound = [archive::FOLDER, earlier::FOLDER, unread::FOLDER].map(Path::new);
+    let entries = unread::entries(&root.pinned(YOUNG))?;
+    let mut parts = Vec::from_iter(entries.iter().map(|entry| Path::new(YOUNG).join(entry.file_name())));
+    parts.retain(|part| !sound.contains(&part.as_path()));
+    parts.sort_by_key(|part| !part.ends_with(CURRENT));
+    Ok(parts)
+}
+
 impl HistoryTable {
-    /// `set_aside` moves the history's folder away, and says where to.
+    /// `set_aside` moves files and folders out of the store, in the order given.
     pub fn open(
         root: &Arc<Root>,
         pace: &Pace,
-        set_aside: impl FnOnce() -> Result<std::path::PathBuf>,
+        set_aside: impl FnOnce(&[PathBuf]) -> Result<()>,
     ) -> Result<Self> {
         earlier::make_way(root)?;
-        let open_young = || LsmTable::open(root.clone(), YOUNG, TableKind::History, pace.clone());
-        let young = match open_young() {
+        let young = match LsmTable::open(root.clone(), YOUNG, TableKind::History, pace.clone()) {
             // An empty table has no head, so all of history counts as a gap.
             Err(Error::Damaged(what)) => {
                 tracing::error!("the history cannot be opened: {what}");
-                let (aside, young) = (set_aside()?, open_young()?);
-                for sound in [archive::FOLDER, earlier::FOLDER, unread::FOLDER].map(Path::new) {
-                    if earlier::exists(&aside.join(sound))? {
-                        fs::rename(aside.join(sound), root.pinned(sound))
-                            .doing("keep", &aside.join(sound))?;
-                    }
-                }
-                unread::keep_all(root, &aside.join(YOUNG).join("tables"))?;
-                young.record_lost_files()?;
-                young
+                // The table is damaged until the last step, so a start that is cut short does all of this again.
+                unread::keep_all(root, &root.pinned(YOUNG).join("tables"))?;
+                set_aside(&parts_of_young(root)?)?;
+                LsmTable::in_place_of_lost(root.clone(), YOUNG, TableKind::History, pace.clone())?
             }
             opened => opened?,
         };
