@@ -347,30 +347,55 @@ fn three_such_copies_are_not_made_good_by_the_two_stores_that_know_the_end() {
     }
 }
 
+/// The first `returning` replicas start on their newer stores after a blackout. Only replica 4 has rejoined.
+/// Also returns a way to put replica 0 back on its restored store.
+fn return_in_a_blackout(returning: u8) -> (Bench, impl FnOnce(&mut Bench)) {
+    let Loss { mut bench, writer, newest, secrets } = loss();
+    check(&mut bench, writer, A, secrets[0]);
+    bench.wait(500);
+    replicas().for_each(|index| bench.kill(index));
+    let stand_in = bench.disks[0].clone();
+    // Only replica 4 gets the others' pages at first. They hear of the setback from its own.
+    bench.pass_only(|from, to, message| {
+        let is_page = is_request(message, |request| matches!(request, Request::Page { .. }));
+        !is_page || from == Address::Replica(4) || to == Address::Replica(4)
+    });
+    (0..returning).for_each(|index| bench.restore(index, newest[usize::from(index)].clone()));
+    (returning..5).for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(2000);
+    if returning == 3 {
+        (0..3).for_each(|index| bench.replace(index));
+    }
+    bench.wait(2000);
+    assert_eq!(bench.trusted(), [4]);
+    (bench, |bench: &mut Bench| bench.restore(0, stand_in))
+}
+
 #[test]
 fn stores_that_return_in_a_blackout_rejoin_though_one_replica_is_far_ahead_of_the_rest() {
     for returning in 1..=3 {
-        let Loss { mut bench, writer, newest, secrets } = loss();
-        check(&mut bench, writer, A, secrets[0]);
-        bench.wait(500);
-        replicas().for_each(|index| bench.kill(index));
-        // Only replica 4 gets the others' pages at first. They hear of the setback from its own.
-        bench.pass_only(|from, to, message| {
-            let is_page = is_request(message, |request| matches!(request, Request::Page { .. }));
-            !is_page || from == Address::Replica(4) || to == Address::Replica(4)
-        });
-        (0..returning).for_each(|index| bench.restore(index, newest[usize::from(index)].clone()));
-        (returning..5).for_each(|index| bench.start(index, Condition::Unproven));
-        bench.wait(2000);
-        if returning == 3 {
-            (0..3).for_each(|index| bench.replace(index));
-        }
-        bench.wait(2000);
-        assert_eq!(bench.trusted(), [4]);
+        let (mut bench, _) = return_in_a_blackout(returning);
         bench.heal();
         bench.wait(3000);
         assert_eq!(bench.trusted().len(), 5, "with {returning} back");
     }
+}
+
+#[test]
+fn three_such_stores_rejoin_though_they_restart_before_they_have_finished() {
+    let (mut bench, put_back_stand_in) = return_in_a_blackout(3);
+    (0..3).for_each(|index| bench.start(index, Condition::Unproven));
+    bench.heal();
+    bench.wait(3000);
+    (0..3).for_each(|index| bench.replace(index));
+    bench.wait(3000);
+    open_bug::expect_failure("restart-forgets-a-return", || assert_eq!(bench.trusted().len(), 5));
+
+    // The runbook's way out.
+    put_back_stand_in(&mut bench);
+    bench.wait(2000);
+    (1..3).for_each(|index| bench.replace(index));
+    bench.wait_until(|bench| bench.trusted().len() == 5);
 }
 
 #[test]
