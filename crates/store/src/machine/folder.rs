@@ -162,7 +162,9 @@ impl Disk for Folder {
     fn read_identity(&self) -> Result<Option<Vec<u8>>> {
         // Whatever the last process renamed is durable before this one relies on it.
         sync_folder(&self.path)?;
-        if !self.path.join(IDENTITY).try_exists().reading(&self.path)? {
+        // The copy too is written after all else, and set aside before it.
+        let exists = |name| self.path.join(name).try_exists().reading(&self.path);
+        if !exists(IDENTITY)? && !exists(IDENTITY_COPY)? {
             return Ok(None);
         }
         let tries = [Patience::Brief, Patience::Long].map(|how| [(IDENTITY, how), (IDENTITY_COPY, how)]);

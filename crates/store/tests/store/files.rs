@@ -270,6 +270,20 @@ fn a_start_that_is_cut_short_after_a_lost_manifest_loses_no_row() {
 }
 
 #[test]
+fn either_copy_of_the_identity_may_be_missing() {
+    for name in ["identity", "log/identity"] {
+        let (folders, store, model) = Folders::filled(10);
+        drop(store);
+        let file = folders.config.data.join(name);
+        fs::remove_file(&file).unwrap();
+        let opened = open(&folders.config).unwrap();
+        assert_eq!((opened.condition, &opened.image), (Condition::Witnessed, &model.image), "{name}");
+        opened.store.upkeep().scrub(&mut |_| Ok(())).unwrap();
+        assert!(file.exists());
+    }
+}
+
+#[test]
 fn refuses_a_folder_in_use() {
     let (folders, _store, _) = Folders::filled(1);
     assert!(matches!(refusal(&folders.config), Error::InUse(path) if path == folders.config.data));
