@@ -1,12 +1,14 @@
-# A restored cluster neither lists nor sweeps a channel that was opened after its backups, even once that is proven lost
+# A restored cluster did not list a channel that was opened after its backups, even once that was proven lost
 
-- State: open
-- Harm: money
+- State: fixed
+- Harm: wrong answer
 - Found by: an independent tester of the fixes, by reading
 - Test: `a_lost_channel_that_the_backups_lack_is_listed` in `crates/ldk/tests/node/restores.rs`
 
-**How it showed.** An LDK node proved the loss of such a channel, and the operator accepted it. The cluster's list lacked the channel.
+**How it showed.** An LDK node proved the loss of such a channel, and the operator accepted it. The cluster's list lacked the channel. A standby on a store as old as the backups then started, and doubted none of its payments.
 
-**Cause.** The cluster keeps the proof in a record with no state, which `Channel::exists` leaves out of lists and counts. It has no funding outpoint to watch, so by reading it does not sweep the peer's close. If that is the only proof, an LDK standby that starts after `accept-loss` does not learn that its store is old either.
+**Cause.** The cluster keeps the proof in a record with no state, which `Channel::exists` left out of lists, reads and counts.
 
-**Tried.** A node with its own store now [names the channel in an `Alarm`](ldk-new-channel-stops-restored-node.md). Listing the record is a change to the replicas that has not been made. Sweeping needs a new request, with which the node gives the cluster a closed channel's parameters.
+**Fix.** Such a record is listed, counted in `channels_outdated`, and marked `Lost` by `channel show`. An LDK start finds it in the list, and takes it as proof that its own store is old. A gateway's `Read` still refuses it as unknown, since nodes expect an open channel's parameters.
+
+**Cost.** The record stays for good, so it raises one alarm with the proof and no lasting one, which would hide all others. [Nothing sweeps its close](lost-new-channel-is-not-swept.md).

@@ -87,11 +87,14 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
     let (mut lost_htlcs, mut over) = (None::<Vec<Htlc>>, Vec::new());
     for (record, mut ledger) in found {
         let id = record.id;
+        ledger.is_proven_lost =
+            record.is_outdated() && ledger.outbox.holder_number() < Some(record.proven.revoked_count);
+        ledger.is_cluster_behind = record.is_outdated() || ledger.stage == Stage::Refused;
         let Some(state) = record.current() else {
             // Unless it is buried, the node crashed while accepting it, and the peer never got our signature.
             if !record.pruned {
                 // The cluster's own store cannot be another cluster's.
-                let is_lost = ledger.stage == Stage::Refused;
+                let is_lost = ledger.is_cluster_behind;
                 if ledger.outbox.holder_number() > Some(0) && !is_current && !is_lost {
                     return Err(StartError::UnknownChannel(id));
                 }
@@ -105,7 +108,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
                          sweeps that close unless the newer stores return"
                     );
                     desk.news.tell(Notice::Alarm { text });
-                    ledgers.push((id, Ledger { is_cluster_behind: true, ..ledger }));
+                    ledgers.push((id, Ledger { stage: Stage::Refused, ..ledger }));
                     continue;
                 }
             }
@@ -138,9 +141,6 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
         }
         desk.earned.lock().insert(id, state.live_htlcs().copied(), &earned);
         ledger.past_htlcs = record.past_htlcs;
-        ledger.is_proven_lost =
-            record.is_outdated() && ledger.outbox.holder_number() < Some(record.proven.revoked_count);
-        ledger.is_cluster_behind = record.is_outdated() || ledger.stage == Stage::Refused;
         ledger.is_closable = state.holder.is_some();
         ledger.params = Some(state.params.clone());
         desk.note_funding(id, &state.params);

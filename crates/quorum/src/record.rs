@@ -231,9 +231,14 @@ impl Channel {
         self.seal.is_some() || self.pruned
     }
 
+    /// Whether the channel is proven to have been opened, and not even its opening is left.
+    pub fn is_wholly_lost(&self) -> bool {
+        self.states().next().is_none() && self.is_outdated()
+    }
+
     /// Whether there is anything to show, if the tail passes its check.
     pub(crate) fn exists(&self) -> bool {
-        self.saved.is_some() || self.tail.is_some() || self.is_closing()
+        self.saved.is_some() || self.tail.is_some() || self.is_closing() || self.is_wholly_lost()
     }
 
     pub fn preimages(&self) -> impl Iterator<Item = Preimage> {

@@ -220,7 +220,7 @@ pub fn a_lost_channel_holds_up_no_other(cluster: &Arc<Cluster>) -> Result<()> {
 }
 
 /// B's own store is current. The loss of the new channels is accepted, and only A's older one is left.
-fn lose_new_channels(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, client::ChannelId)> {
+pub fn a_channel_that_the_backups_lack_holds_up_no_other(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, old) = back_up(cluster, Store::Own)?;
     let new = world.open_path()?;
     (0..2).try_for_each(|_| pay_c(&mut world, &new))?;
@@ -230,11 +230,6 @@ fn lose_new_channels(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, client::C
     world.start_b(image)?;
     ensure!(world.has_alarm(&format!("channel {id} is newer")), "B was told only {:?}", world.b().notices);
     accept_loss(&mut world)?;
-    Ok((world, old, id))
-}
-
-pub fn a_channel_that_the_backups_lack_holds_up_no_other(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, old, _) = lose_new_channels(cluster)?;
     world.connect_a()?;
     world.run_until("A to reconnect", |world| world.a.channel(old.ab.id).is_ok_and(|it| it.is_usable))?;
     let payment = payments::send_to_b(&world, &old.ab, 5_000)?;
@@ -245,12 +240,31 @@ pub fn a_channel_that_the_backups_lack_holds_up_no_other(cluster: &Arc<Cluster>)
     })
 }
 
+/// The standby's store is as old as the backups, and the only proofs are of channels that it has never heard of.
 pub fn a_lost_channel_that_the_backups_lack_is_listed(cluster: &Arc<Cluster>) -> Result<()> {
-    let (_world, _, id) = lose_new_channels(cluster)?;
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let old = world.open_path()?;
+    let payment = world.pay_from_b(&old.bc, 5_000)?;
+    closes::hold(&mut world, &payment)?;
+    world.save_b()?;
+    let backup = world.b().disk.image();
+    world.on(0..5, |replica| Op::Snapshot { replica })?;
+    let new = world.open_path()?;
+    (0..2).try_for_each(|_| pay_c(&mut world, &new))?;
+    let id = world.cluster_id(&new.bc)?;
+    let image = world.crash_b();
+    restore(&mut world)?;
+    world.start_b(image)?;
+    world.crash_b();
+    accept_loss(&mut world)?;
     let listed = pollster::block_on(cluster.observer().list_all())?;
-    open_bug::expect_failure("ldk-lost-new-channel-is-in-no-list", || {
-        assert!(listed.iter().any(|channel| channel.id == id), "the cluster does not list the lost channel")
-    });
+    ensure!(listed.iter().any(|channel| channel.id == id), "the cluster does not list the lost channel");
+    let statuses = pollster::block_on(cluster.observer().status());
+    let is_counted = statuses.iter().flatten().any(|status| status.recovery.outdated_channels > 0);
+    ensure!(is_counted, "the cluster does not count the lost channels");
+    world.start_b(backup)?;
+    world.turn()?;
+    ensure!(world.has_alarm("may have been paid"), "B was told only {:?}", world.b().notices);
     Ok(())
 }
 

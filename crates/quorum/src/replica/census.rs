@@ -14,6 +14,7 @@ pub(super) struct Census {
     pub pruned: u64,
     pub updates_saved: u64,
     pub outdated: u64,
+    pub wholly_lost: u64,
     pub forked: BTreeSet<ChannelId>,
 }
 
@@ -37,7 +38,8 @@ impl Census {
 
     fn count(&mut self, record: &Channel, change: fn(u64, u64) -> u64) {
         self.updates_saved = change(self.updates_saved, record.saved_count());
-        self.outdated = change(self.outdated, (record.exists() && record.is_outdated()).into());
+        self.outdated = change(self.outdated, record.is_outdated().into());
+        self.wholly_lost = change(self.wholly_lost, record.is_wholly_lost().into());
         let kind = match record {
             Channel { pruned: true, .. } => &mut self.pruned,
             _ if record.frozen().is_some() => &mut self.frozen,

@@ -6,7 +6,9 @@ use channel::{ChannelId, Flag, Limits};
 use signer::Signer;
 
 use super::Replica;
-use crate::{ChainStatus, DiskStatus, Event, Gaps, Request, SettingsReport, Status, Time, Trust};
+use crate::{
+    ChainStatus, DiskStatus, Event, Gaps, RecoveryStatus, Request, SettingsReport, Status, Time, Trust,
+};
 
 impl Replica {
     /// In place of [`EXCLUDE_AFTER`](super::EXCLUDE_AFTER). Any delay is safe.
@@ -94,7 +96,10 @@ impl Replica {
         let (core, census) = (&self.core, &self.core.census);
         let mut chain = self.chain.clone();
         let recovery = self.recovery_status(now);
-        chain.alarms.extend(self.settings.differences.iter().cloned().chain(recovery.alarms()));
+        // No close can be seen of a channel that is wholly lost, so its alarm would never end, and would hide all others.
+        let outdated_channels = census.outdated - census.wholly_lost;
+        let lasting = RecoveryStatus { outdated_channels, ..recovery.clone() }.alarms();
+        chain.alarms.extend(self.settings.differences.iter().cloned().chain(lasting));
         chain.alarms.extend(self.mender.alarms());
         Status {
             replica: core.index,

@@ -91,6 +91,8 @@ struct Details {
     max_past_htlcs: Option<u64>,
     /// Restored stores changed it before their loss was proven, so only its peer can close it.
     forked: bool,
+    /// It is proven to be newer than the stores.
+    lost: bool,
     close: Option<Close>,
     commitments: Vec<CommitmentView>,
 }
@@ -211,6 +213,7 @@ impl Details {
             past_htlcs: record.past_htlcs,
             max_past_htlcs,
             forked: record.is_forked(),
+            lost: record.is_wholly_lost(),
             close: intent.map(|intent| Close {
                 cooperative: intent.cooperative,
                 deadline_height: intent.is_dated().then_some(intent.height()),
@@ -225,6 +228,12 @@ impl Details {
         if self.forked {
             lines.push(
                 "Forked    Restored stores gave it a second history. Ask its peer to force-close.".to_owned(),
+            );
+        }
+        if self.lost {
+            lines.push(
+                "Lost      It is newer than the stores. Only its peer can close it, and nothing sweeps that close."
+                    .to_owned(),
             );
         }
         if let Some(Close { cooperative, deadline_height }) = self.close {
