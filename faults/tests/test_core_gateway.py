@@ -1,13 +1,16 @@
 """A gateway that was replaced stays so, and says so. What reaches one late changes nothing."""
 
+import asyncio
 import os
 import shutil
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
 import quorumwatch
+from quorumwatch import aio
 
 from faults.rig.channel import Channel
 from faults.rig.cluster import NODE, PROGRAM, Cluster
@@ -100,6 +103,32 @@ def test_roots_allow_takeover_leaves_the_tenure_with_its_owner(cluster: Cluster)
     os.chown(tenure, nobody, nobody)
     assert cluster.spawn("allow", "gateway", "--dir", cluster.bundle("node"), "--allow-takeover").wait() == 0
     assert tenure.stat().st_uid == nobody
+
+
+def test_a_read_overtakes_no_step_of_its_own_connection(cluster: Cluster) -> None:
+    """The connection stands still for longer than the steps' deadline, so the reads arrive just behind them."""
+    channels, link = [Channel(cluster) for _ in range(8)], Link(cluster.cleanup, cluster.gateway_address)
+
+    async def give_up_and_read(line: grpc.aio.Channel, channel: Channel) -> int:
+        with pytest.raises(quorumwatch.Unknown):
+            await aio.Writer(line, timeout=1).update(
+                channel.id, channel.their_step(3_900_000).step, channel.seq
+            )
+        return (await aio.Writer(line).read(channel.id)).seq
+
+    async def node() -> list[int]:
+        async with aio.connect(link.address, cluster.bundle(NODE)) as line:
+            await aio.Writer(line).new_channel()
+            link.is_stalled = True
+            reads = asyncio.gather(*(give_up_and_read(line, channel) for channel in channels))
+            await asyncio.sleep(2)
+            link.is_stalled = False
+            return await reads
+
+    shown = asyncio.run(node())
+    time.sleep(1)
+    later = [cluster.writer.read(channel.id).seq for channel in channels]
+    require(later == shown, "a step was saved after the read")
 
 
 @open_bug("late-request-follows-read")

@@ -1,5 +1,6 @@
 //! The writer's API over gRPC, with health checks and reflection. `proto/` documents the calls.
 
+mod arrivals;
 mod batch;
 mod calls;
 mod causes;

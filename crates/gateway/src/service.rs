@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use channel::MAX_HTLCS;
+use channel::{Invalid, MAX_HTLCS};
 use client::{
     ChannelId, ChannelKeys, Closing, Connecting, Error, Fact, OnChain, Refusal, Step, Verdict, Writer,
 };
@@ -17,7 +17,9 @@ use quorum::MAX_FACTS;
 use tonic::{Request, Response, Status};
 
 use crate::{
-    Proto, batch,
+    Proto,
+    arrivals::Arriving,
+    batch,
     calls::Call,
     convert::field,
     errors::{refused, status},
@@ -47,14 +49,21 @@ impl Service {
         Self { writer, turns: Arc::new(Turns::new()), connecting }
     }
 
-    pub async fn save_update(&self, call: &Call, request: pb::UpdateRequest) -> Result<pb::Saved, Status> {
+    pub async fn save_update(
+        &self,
+        call: &Call,
+        arriving: Arriving,
+        request: pb::UpdateRequest,
+    ) -> Result<pb::Saved, Status> {
         let step: Step = field("step", request.step)?;
         let (writer, id) = (self.writer()?, ChannelId(request.channel));
         let save = || match request.follows {
             Some(seq) => writer.update_after(id, seq, step),
             None => writer.update_unordered(id, step),
         };
-        let saved = self.turns.update(id, save).await?;
+        let in_line = self.turns.update(id, save)?;
+        drop(arriving);
+        let saved = in_line.await?;
         call.note_saved();
         Ok(replies::saved(&saved))
     }
@@ -150,7 +159,7 @@ impl pb::gateway_server::Gateway for Service {
     }
 
     async fn update(&self, request: Request<pb::UpdateRequest>) -> Answer<pb::Saved> {
-        Ok(self.save_update(&Call::of(&request), request.into_inner()).await?.into())
+        Ok(self.save_update(&Call::of(&request), Arriving::of(&request), request.into_inner()).await?.into())
     }
 
     async fn may_forward(&self, request: Request<pb::MayForwardRequest>) -> Answer<pb::MayForwardResponse> {
@@ -183,13 +192,18 @@ impl pb::gateway_server::Gateway for Service {
     }
 
     async fn batch(&self, request: Request<pb::BatchRequest>) -> Answer<Self::BatchStream> {
-        Ok(batch::begin(self.clone(), Call::of(&request), request.into_inner())?.into())
+        Ok(batch::begin(self.clone(), Call::of(&request), Arriving::of(&request), request.into_inner())?
+            .into())
     }
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Answer<pb::Channel> {
         let (writer, id) = (self.writer()?, ChannelId(request.get_ref().channel));
         let both = || async {
             let record = writer.read(id).await?;
+            // Nodes take an open channel to have its parameters.
+            if record.is_wholly_lost() {
+                return Err(Error::Refused(Invalid::UnknownChannel.into()));
+            }
             if record.frozen().is_none() {
                 return Ok(replies::channel(&record, &OnChain::default()));
             }
@@ -198,9 +212,10 @@ impl pb::gateway_server::Gateway for Service {
             let record = writer.read(id).await?;
             Ok(replies::channel(&record, &on_chain))
         };
+        let call = Call::of(&request);
+        call.wait_for_earlier_steps().await;
         self.turns.wait_for_updates_in_line(id).await;
-        let channel = self.turns.reads.pass(both).await?;
-        read_out(&Call::of(&request), channel)
+        read_out(&call, self.turns.reads.pass(both).await?)
     }
 
     async fn list(&self, _: Request<pb::ListRequest>) -> Answer<Self::ListStream> {

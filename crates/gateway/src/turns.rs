@@ -79,19 +79,26 @@ impl Turns {
         if count <= FEW_POINTS { &self.few_points } else { &self.many_points }
     }
 
-    /// `request` must give the update to the writer when it is called.
-    pub async fn update<T, F>(&self, channel: ChannelId, request: impl FnOnce() -> F) -> Result<T, Status>
+    /// Reads wait for the update from this call on. `request` must give it to the writer when it is called.
+    pub fn update<T, F>(
+        &self,
+        channel: ChannelId,
+        request: impl FnOnce() -> F,
+    ) -> Result<impl Future<Output = Result<T, Status>>, Status>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let (in_line, place) = watch::channel(());
-        let _updating = self.updating(channel, place)?;
-        let hand_over = || {
-            let answer = request();
-            drop(in_line);
-            answer
-        };
-        self.updates.pass(hand_over).await
+        let updating = self.updating(channel, place)?;
+        Ok(async move {
+            let _updating = updating;
+            let hand_over = || {
+                let answer = request();
+                drop(in_line);
+                answer
+            };
+            self.updates.pass(hand_over).await
+        })
     }
 
     /// The writer puts a read behind the channel's updates, but only behind those that it has been given.
@@ -156,7 +163,7 @@ mod tests {
     async fn a_read_waits_for_its_own_channels_updates_until_the_writer_has_them() {
         let (turns, id) = (Turns::new(), ChannelId(7));
         let backlog = turns.updates.turns.try_acquire_many(4096).unwrap();
-        let mut update = pin!(turns.update(id, pending::<Result<(), Error>>));
+        let mut update = pin!(turns.update(id, pending::<Result<(), Error>>).unwrap());
         assert!(poll!(&mut update).is_pending());
         let mut read = pin!(turns.wait_for_updates_in_line(id));
         assert!(poll!(&mut read).is_pending());
