@@ -260,6 +260,9 @@ pub enum Answer {
         /// False from a release up to 0.3.0, which takes a summary's digest for facts that it lacks.
         #[borsh(deserialize_with = "extensible::trailing")]
         reads_digests: bool,
+        /// It may serve, but not for every channel.
+        #[borsh(deserialize_with = "extensible::trailing")]
+        doubts_channels: bool,
     } = 6,
     Status(
         #[borsh(serialize_with = "extensible::json::write", deserialize_with = "extensible::json::read")]

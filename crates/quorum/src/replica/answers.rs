@@ -28,6 +28,7 @@ impl Replica {
                 load,
                 is_empty,
                 reads_digests,
+                doubts_channels,
                 ..
             } => {
                 if id == core.run {
@@ -54,6 +55,7 @@ impl Replica {
                 } else {
                     core.reads_no_digests.insert(peer)
                 }
+                self.saving.hear_pong(peer, doubts_channels);
                 core.height.reported(peer, height, core.now);
             }
             Answer::Lineage(theirs) => self.origins.hear(core, peer, &theirs),

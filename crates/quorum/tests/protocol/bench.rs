@@ -104,6 +104,8 @@ pub struct Bench {
     pub now: Time,
     pub disks: [Disk; 5],
     pub replicas: [Option<Replica>; 5],
+    /// What each has last told its watcher.
+    pub is_saving: [bool; 5],
     pub writers: Vec<Writer>,
     pub peers: BTreeMap<ChannelId, Peer>,
     /// What the filter has stopped, which a test may deliver late.
@@ -146,6 +148,7 @@ impl Bench {
             now: Time::ZERO,
             disks: Default::default(),
             replicas: Default::default(),
+            is_saving: [false; 5],
             writers: Vec::new(),
             peers: BTreeMap::new(),
             held: Vec::new(),
@@ -420,6 +423,10 @@ impl Bench {
                     Action::Send(to, message) => (Some((to, message)), None),
                     Action::Run(job) if (self.sheds)(&job) => (Some(job.shed()), None),
                     Action::Run(job) => job.run(&self.signers[at], disk),
+                    Action::Notify(Notice::Saving(is_saving)) => {
+                        self.is_saving[at] = is_saving;
+                        (None, None)
+                    }
                     Action::Notify(_) => (None, None),
                 };
                 self.flying.extend(send.map(|(to, message)| (Address::Replica(index), to, message)));

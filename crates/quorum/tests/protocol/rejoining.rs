@@ -211,6 +211,28 @@ fn a_blackout_takes_one_page_of_many_channels() {
 }
 
 #[test]
+fn a_rejoin_that_has_stalled_after_its_first_page_counts_as_an_outage() {
+    let mut bench = Bench::new();
+    for replica in bench.replicas.iter_mut().flatten() {
+        (1000..).take(SCAN_CHANNELS).for_each(|id| replica.prune(ChannelId(id)));
+    }
+    bench.wait(500);
+    let is_later_page = |request: &Request| matches!(request, Request::Page { scope: Scope::From(id), .. } if *id > RecordId::default());
+    bench.pass_only(move |_, _, message| !is_request(message, is_later_page));
+    bench.start(2, Condition::Unproven);
+    bench.wait(500);
+    (3..5).for_each(|index| bench.kill(index));
+    bench.wait(4000);
+    bench.advance(0, A, 1);
+    assert_eq!(bench.is_saving[..3], [false; 3]);
+
+    bench.heal();
+    bench.start(3, Condition::Witnessed);
+    bench.wait(4000);
+    assert_eq!(bench.is_saving[..4], [true; 4]);
+}
+
+#[test]
 fn a_peer_that_sends_no_copies_does_not_hold_up_a_rejoin() {
     let mut bench = Bench::new();
     bench.pass_only(|_, to, message| {
