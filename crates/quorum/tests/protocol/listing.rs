@@ -40,6 +40,17 @@ fn an_invalid_opening_is_not_listed_and_does_not_end_the_list() {
 }
 
 #[test]
+fn an_invalid_opening_leaves_no_record() {
+    let (mut bench, id) = (Bench::new(), ChannelId(1));
+    let opening = with_bad_signature(bench.opening(id));
+    bench.save(0, id, opening).unwrap_err();
+    bench.wait(5000);
+    open_bug::expect_failure("refused-openings-leave-records", || {
+        assert!(bench.disks.iter().all(|disk| disk.image.channels.get(&id).is_none()))
+    });
+}
+
+#[test]
 fn a_list_has_the_channels_that_some_replicas_missed_or_it_fails() {
     let mut bench = Bench::new();
     let is_copy = |message: &Message| {
