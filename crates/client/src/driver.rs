@@ -81,8 +81,9 @@ impl Driver {
     }
 
     pub fn receive(&self, replica: u8, stream: usize, frames: &mut Deframer, answers: &mut Vec<Message>) {
-        let mut probe = None;
+        let (mut probe, mut has_whole_frame) = (None, false);
         while let Some((id, frame)) = frames.next_frame() {
+            has_whole_frame = true;
             match frame {
                 Ok((_, Body::Answer(Answer::Echo))) => probe = Some(id),
                 Ok((head, body)) => answers.push(Message { id, head, body }),
@@ -90,6 +91,9 @@ impl Driver {
             }
         }
         let (mut state, now) = self.lock();
+        if !has_whole_frame {
+            state.machine.hear_part_of_answer(now, replica);
+        }
         answers.drain(..).for_each(|answer| state.machine.receive(now, replica, answer));
         if state.streams[usize::from(replica)].heard(stream, probe, now) {
             state.machine.connected(now, replica);

@@ -116,7 +116,7 @@ pub(super) struct Lanes {
     pub receipts: Receipts,
     pub duty_times: DutyTimes,
     /// Steps of frozen channels, which get their answer only if the frozen state includes them.
-    pub shut_out: Vec<(Ticket, ChannelId, Step)>,
+    pub shut_out: Vec<(Ticket, ChannelId, Step, Time)>,
     /// Reads whose turn has come, and when each was asked for.
     pub cleared: Vec<(Ticket, ChannelId, Horizon, Time)>,
     readers: Readers,
@@ -295,7 +295,7 @@ impl Lanes {
         self.clear_reads(channel, Horizon::Frozen, |_| true);
         for queued in self.lanes.get_mut(&channel).into_iter().flat_map(|lane| lane.queue.drain(..)) {
             self.quota.give_back(channel);
-            self.shut_out.push((queued.ticket, channel, queued.step));
+            self.shut_out.push((queued.ticket, channel, queued.step, queued.since));
         }
     }
 

@@ -280,6 +280,11 @@ impl Writer {
         }
     }
 
+    /// Bytes have come from a replica that complete no answer yet.
+    pub fn hear_part_of_answer(&mut self, now: Time, replica: u8) {
+        self.link.peers.heard_part(replica, now);
+    }
+
     /// A new stream to this replica is up, so whatever went on the old one may be lost.
     pub fn connected(&mut self, now: Time, replica: u8) {
         self.link.now = now;
@@ -483,11 +488,11 @@ impl Writer {
 
     /// Sends for the points that updates need, and passes on what errands have brought.
     fn follow_errands(&mut self) {
-        for (ticket, channel, step) in self.lanes.shut_out.drain(..) {
+        for (ticket, channel, step, since) in self.lanes.shut_out.drain(..) {
             if self.takeover.is_fenced() {
                 self.link.finish(ticket, Err(Error::Fenced));
             } else {
-                self.queries.recall(&mut self.link, ticket, channel, step);
+                self.queries.recall(&mut self.link, ticket, channel, step, since);
             }
         }
         for (ticket, channel, horizon, since) in self.lanes.cleared.drain(..) {

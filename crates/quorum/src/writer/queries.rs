@@ -75,9 +75,13 @@ impl Queries {
     }
 
     /// One replica could answer, but only a majority knows whether this is still the writer.
-    pub fn recall(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId, step: Step) {
-        if self.submit(link, ticket, channel, Request::Recall { channel, step: step.into() }).is_err() {
-            link.finish(ticket, Err(Error::Unknown));
+    pub fn recall(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId, step: Step, since: Time) {
+        let call = Call::new(link, Request::Recall { channel, step: step.into() }).since(since);
+        match self.admit(link, channel, &call.request) {
+            Ok(()) => {
+                self.start(link, Query { ticket, channel, call, horizon: Horizon::None, is_split: false })
+            }
+            Err(_) => link.finish(ticket, Err(Error::Unknown)),
         }
     }
 

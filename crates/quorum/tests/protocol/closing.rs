@@ -247,6 +247,24 @@ fn a_frozen_channel_takes_the_revocation_that_only_its_frozen_state_calls_for() 
 }
 
 #[test]
+fn a_step_that_meets_a_frozen_channel_late_has_only_the_rest_of_its_time() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    bench.close(0, A).unwrap();
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |asked| matches!(asked, Request::Update(..) | Request::Read { .. }))
+    });
+    let ticket = bench.submit(0, Operation::Update { channel: A, step });
+    bench.wait(6000);
+    assert!(!bench.has_ended(ticket));
+    bench.pass_only(|_, _, message| !is_request(message, |asked| matches!(asked, Request::Recall { .. })));
+    bench.deliver_held();
+    bench.wait(4100);
+    assert!(bench.has_ended(ticket));
+    assert_eq!(bench.result(ticket).err(), Some(Error::Unknown));
+}
+
+#[test]
 fn replicas_of_the_last_release_leave_a_frozen_channel_readable_and_closing() {
     let mut bench = Bench::new();
     let step = bench.next_step(A, 1);

@@ -253,3 +253,29 @@ fn a_put_does_not_wait_for_the_puts_that_follow_it_to_the_same_id() {
     bench.deliver_held();
     assert!(bench.result(first).is_ok() && bench.result(second).is_ok());
 }
+
+#[test]
+fn a_read_waits_for_values_that_take_seconds_to_arrive_and_asks_for_each_once() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 1, b"one").unwrap();
+    bench.pass_only(|_, _, message| !is_value_fetch(message));
+    let ticket = bench.submit(0, Operation::ReadValues);
+    bench.wait(5);
+    // The pongs wait behind the values.
+    bench.pass_only(|_, to, message| match &message.body {
+        Body::Answer(Answer::Pong { .. }) => matches!(to, Address::Replica(_)),
+        _ => !is_value_fetch(message),
+    });
+    for _ in 0..30 {
+        replicas().for_each(|replica| bench.writers[0].hear_part_of_answer(bench.now, replica));
+        bench.wait(100);
+    }
+    let fetches = bench
+        .held
+        .iter()
+        .filter(|(from, _, sent)| matches!(from, Address::Client(_)) && is_value_fetch(sent));
+    assert_eq!(fetches.count(), 1);
+    bench.heal();
+    bench.deliver_held();
+    assert!(matches!(bench.result(ticket), Ok(Reply::Values(read)) if read.values.len() == 1));
+}

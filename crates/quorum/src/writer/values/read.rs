@@ -118,7 +118,9 @@ impl Read {
                 }
                 Stage::Fetching { since, .. } => {
                     let timeout = doubled(FIRST_TIMEOUT, self.tries, LONGEST_TIMEOUT);
-                    if link.now < self.progress_at.max(*since) + timeout {
+                    // On a thin line, asking again would only queue second copies behind the first.
+                    let is_arriving = replicas().any(|replica| link.peers.is_sending(replica, link.now));
+                    if is_arriving || link.now < self.progress_at.max(*since) + timeout {
                         return None;
                     }
                     self.tries = self.tries.saturating_add(1);
