@@ -79,14 +79,14 @@ impl Cover {
     pub const LEAST_SAT_VB: u32 = 50;
 
     /// A forward may take both of its channels on chain, but only one of its two HTLCs is ours to claim.
-    /// A small one costs most at the highest rate at which it is still worth claiming.
+    /// A small one costs most at the highest rate at which it is still worth claiming, but forces whole closes.
     pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64>) -> u64 {
         let (mut closes_sat, mut htlcs_sat) = (0, 0);
         for sat in amounts_sat {
             let output_sat = sat.saturating_mul(self.output_sat).checked_div(self.least_htlc_sat);
             let prices =
                 self.if_outputs_cost(output_sat.unwrap_or(u64::MAX).min(self.output_sat_in_a_spike()));
-            closes_sat = closes_sat.max(2 * prices.close_sat);
+            closes_sat = 2 * self.in_a_spike().close_sat;
             htlcs_sat += prices.claim_sat + 2 * prices.output_sat;
         }
         closes_sat + htlcs_sat

@@ -3,6 +3,7 @@
 //! An incoming HTLC counts only once we can claim it. Until then it is the payer's money, and the offered HTLC
 //! that pays it onward stands for it. Its weight counts only in a commitment that we may have to confirm.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate, OutPoint};
@@ -13,7 +14,7 @@ use signer::onchain::HtlcClaim;
 
 use crate::Command;
 use crate::engine::Engine;
-use crate::resolver::budget::{WHOLE, second_stage_cost};
+use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE, second_stage_cost};
 use crate::resolver::case::{Case, Fate};
 use crate::resolver::market::fee_at;
 use crate::resolver::reserve::close_cost;
@@ -90,6 +91,16 @@ impl Prices {
         Self::at(FeeRate::from_sat_per_kwu(sat * WHOLE * 10 / HtlcClaim::MAX_WEIGHT.to_wu()))
     }
 
+    /// Timeouts share a transaction only with those of the same expiry. This is for all such transactions but one.
+    fn further_timeouts_sat(&self, expiries_and_sats: impl Iterator<Item = (u32, u64)>) -> u64 {
+        let mut largest = BTreeMap::new();
+        for (expiry, sat) in expiries_and_sats {
+            largest.entry(expiry).and_modify(|most| *most = sat.max(*most)).or_insert(sat);
+        }
+        let overhead = |sat| fee_at(self.while_worth_claiming(sat).rate, OVERHEAD_WEIGHT).to_sat();
+        largest.into_values().skip(1).map(overhead).sum()
+    }
+
     fn is_worth_claiming(&self, sat: u64) -> bool {
         second_stage_cost(Amount::from_sat(sat), self.rate) > Amount::ZERO
     }
@@ -127,7 +138,7 @@ impl Liability {
         let mut sum = Self::default();
         let Some(closure) = case.closure.as_ref().filter(|_| !case.resolved) else { return sum };
         let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
-        let spike = prices.in_a_spike();
+        let (spike, mut timeouts) = (prices.in_a_spike(), Vec::new());
         for output in &closure.outputs {
             let (Role::Htlc(htlc), sat) = (output.role, output.value.to_sat()) else { continue };
             let fate = case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
@@ -143,8 +154,10 @@ impl Liability {
                 let is_planned = prices.is_worth_claiming(sat) && !(is_offered && height < htlc.cltv_expiry);
                 let planned_sat = if is_planned { prices.claim_sat } else { 0 };
                 sum.cost_sat += spike.while_worth_claiming(sat).claim_sat.saturating_sub(planned_sat);
+                timeouts.extend((is_offered && !is_planned).then_some((htlc.cltv_expiry, sat)));
             }
         }
+        sum.cost_sat += spike.further_timeouts_sat(timeouts.into_iter());
         sum
     }
 
@@ -164,8 +177,13 @@ impl Liability {
                     upstream_sat = upstream_sat.max(Some(sat));
                 }
             }
+            let timeouts = commitment.htlcs.iter().filter(|htlc| htlc.direction == Direction::Offered);
+            claims_sat +=
+                spike.further_timeouts_sat(timeouts.map(|htlc| (htlc.cltv_expiry, htlc.amount_sat())));
             let close_for = |sat: u64| {
                 let Prices { close_sat, output_sat, .. } = spike.while_worth_claiming(sat);
+                // An HTLC of any size forces the close, which half our balance pays for.
+                let close_sat = close_sat.max(spike.close_sat.min(commitment.to_holder_sat / 2));
                 let whole_sat = close_sat + commitment.htlcs.len() as u64 * output_sat;
                 (close_sat, whole_sat.saturating_sub(commitment.fee_sat))
             };

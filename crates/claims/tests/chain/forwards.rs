@@ -632,3 +632,72 @@ fn a_coin_that_is_too_small_to_split_backs_no_more_forwards_than_it_has_blocks_f
     let made = (0..20).take_while(is_made).count();
     assert!((3..=8).contains(&made), "{made}");
 }
+
+/// Each closes its channel if the peer holds it, and our balance pays for that whatever the HTLC is worth.
+#[test]
+fn tiny_forwards_count_for_a_whole_close_each() {
+    for waits_ms in [0, 1000] {
+        let mut world = World::with_wallet(&[Reserve::COIN_SAT; 2]);
+        world.set_fees(50, 1);
+        world.mine(4);
+        let (incoming, onward) = (world.open(), world.open_many(24));
+        let htlcs = Vec::from_iter((0..24).map(|payment| world.htlc(Received, payment, 500, 40)));
+        world.carry(incoming, &htlcs).unwrap();
+        let is_made = |(payment, id): &(u32, ChannelId)| {
+            world.wait(waits_ms);
+            cause(world.carry(*id, &[world.htlc(Offered, *payment, 500, 30)])).is_none()
+        };
+        let made = (0..).zip(onward).take_while(is_made).count();
+        // A close takes 24,700 sat, and the wallet must bear half as much again.
+        assert!((8..=14).contains(&made), "{made}");
+    }
+}
+
+/// How many of 50 forwards, each with an expiry of its own, five coins admit in updates of so many.
+fn forwards_with_spread_expiries(at_once: usize) -> usize {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 5]);
+    world.set_fees(2, 1);
+    world.mine(4);
+    let (incoming, onward) = (world.open(), world.open());
+    let htlcs =
+        |direction, blocks| Vec::from_iter((0..50).map(|n| world.htlc(direction, n, 50_000, blocks + n)));
+    let (received, offered) = (htlcs(Received, 80), htlcs(Offered, 40));
+    world.carry(incoming, &received).unwrap();
+    let is_made = |count: &usize| {
+        world.wait(1000);
+        cause(world.carry(onward, &offered[..*count])).is_none()
+    };
+    (at_once..=50).step_by(at_once).take_while(is_made).last().unwrap_or(0)
+}
+
+/// At 75 sat/vB each takes 24,000 sat, for a timeout of its own and its output, and the two closes 230,000.
+#[test]
+fn forwards_count_for_a_transaction_at_each_expiry() {
+    let made = forwards_with_spread_expiries(1);
+    assert!((30..=43).contains(&made), "{made}");
+}
+
+#[test]
+fn forwards_in_one_update_count_for_a_transaction_at_each_expiry() {
+    let made = forwards_with_spread_expiries(50);
+    open_bug::expect_failure("burst-of-expiries-outgrows-wallet", || assert!(made <= 43, "{made}"));
+}
+
+/// At 50 sat/vB the close of each channel takes 130,000 sat.
+#[test]
+fn tiny_forwards_count_for_their_outputs_in_a_close() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 2]);
+    world.set_fees(50, 1);
+    world.mine(4);
+    let (incoming, onward) = (world.open(), world.open_many(5));
+    let received = Vec::from_iter((0..250).map(|payment| world.htlc(Received, payment, 400, 40)));
+    world.carry(incoming, &received).unwrap();
+    let is_made = |(first, id): &(u32, ChannelId)| {
+        world.wait(1000);
+        let offered =
+            Vec::from_iter((*first..first + 50).map(|payment| world.htlc(Offered, payment, 400, 30)));
+        cause(world.carry(*id, &offered)).is_none()
+    };
+    let made = (0..).step_by(50).zip(onward).take_while(is_made).count();
+    open_bug::expect_failure("tiny-forwards-outputs-outgrow-wallet", || assert!(made <= 3, "{made}"));
+}
