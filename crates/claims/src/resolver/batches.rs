@@ -9,8 +9,10 @@
 //! - Once such a batch has been attacked, it is divided. Otherwise the peer could void it again in every block, at
 //!   the price of one output.
 //! - A few revoked outputs that are too small for a penalty of their own go with our balance, which is in no danger.
+//! - A batch that the fee wallet cannot pay for is cut to what it can.
 
 mod riders;
+pub(crate) mod short_wallet;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +20,7 @@ use std::sync::Arc;
 use bitcoin::{Amount, FeeRate, OutPoint, Txid, Weight};
 use signer::onchain::Swept;
 
+use self::short_wallet::Means;
 use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE, less};
 use crate::resolver::market::fee_at;
 
@@ -186,6 +189,7 @@ struct Grouping<'a> {
     rate: FeeRate,
     height: u32,
     is_penalty: bool,
+    means: Option<Means>,
 }
 
 /// The outputs of each transaction. `mined` are the channel's outputs that blocks have spent.
@@ -195,8 +199,9 @@ pub(crate) fn batches(
     mined: &BTreeSet<OutPoint>,
     (rate, height): (FeeRate, u32),
     is_penalty: bool,
+    means: Option<Means>,
 ) -> Vec<Vec<Claimable>> {
-    let grouping = Grouping { spends, rate, height, is_penalty };
+    let grouping = Grouping { spends, rate, height, is_penalty, means };
     let mut groups: BTreeMap<Group, Vec<Claimable>> = BTreeMap::new();
     for output in outputs {
         let worth = grouping.worth(output);
@@ -211,7 +216,7 @@ pub(crate) fn batches(
     let mut batches: Vec<_> = attacked.flat_map(|(_, members)| grouping.divide(members)).collect();
     grouping.add_riders(&mut groups);
     grouping.add_newcomers(&mut groups);
-    batches.extend(groups.into_values());
+    batches.extend(groups.into_values().flat_map(|members| grouping.cut_to_wallet(members)));
     grouping.carry_with_our_balance(&mut batches, mined);
     batches.iter_mut().for_each(|batch| batch.sort_by_key(|output| output.position));
     batches
@@ -357,7 +362,7 @@ mod tests {
     fn grouped(outputs: &[Claimable], spends: &Spends, sat_vb: u32) -> Vec<Vec<u32>> {
         let has_gone = |sent: &&OutPoint| outputs.iter().all(|output| output.swept.outpoint != **sent);
         let mined = spends.ours.keys().filter(has_gone).copied().collect();
-        let batches = batches(outputs, spends, &mined, (FeeRate::from_sat_per_vb_u32(sat_vb), 0), true);
+        let batches = batches(outputs, spends, &mined, (FeeRate::from_sat_per_vb_u32(sat_vb), 0), true, None);
         let mut places: Vec<Vec<_>> =
             batches.iter().map(|batch| batch.iter().map(|output| output.position).collect()).collect();
         places.sort();

@@ -5,6 +5,7 @@ use quorum::{Channel, Event};
 
 use crate::Command;
 use crate::engine::Engine;
+use crate::resolver::batches::short_wallet::Means;
 use crate::resolver::budget::Stake;
 use crate::resolver::case::{Circumstances, Fate, Vetting};
 use crate::resolver::claim::Claim;
@@ -82,6 +83,7 @@ impl Engine {
         let (height, sweep_script) = (self.tracker.height(), &*self.sweep_script);
         let (market, fees_paid) =
             (self.gauge.planned_for(), self.outlays.fees_paid(record, case, params, &self.wallet));
+        let means = market.and_then(|market| Means::of(&self.wallet, &market));
         let mut assessment = case.assess(&Circumstances {
             record,
             params,
@@ -90,6 +92,7 @@ impl Engine {
             preimages,
             market,
             fees_paid,
+            means,
         });
         Claim::share_against_pins(&mut assessment.claims, case, params);
         index.set_wake(id, assessment.wake);

@@ -1,0 +1,80 @@
+//! Which HTLCs are won when the fee wallet cannot pay for everything.
+
+use bitcoin::OutPoint;
+use channel::ChannelId;
+use channel::Direction::Received;
+use quorum::Fact;
+use quorumwatch_claims::Reserve;
+use simchain::Chain;
+
+use crate::budgets::{holding, htlc, preimage};
+use crate::mempool::is_taken;
+use crate::world::World;
+
+fn with_two_coins(sat_vb: u32) -> World {
+    let mut world = World::on(Chain::without_script_checks(), &[Reserve::COIN_SAT; 2]);
+    world.set_fees(sat_vb, 1);
+    world.mine(3);
+    world
+}
+
+/// A channel whose silent peer owes us so many HTLCs.
+fn owing(world: &mut World, count: usize, sat: u64, expiry: u32) -> ChannelId {
+    let (id, first) = (world.open(), 100 * world.remotes.len());
+    let htlcs = Vec::from_iter((first..first + count).map(|n| htlc(Received, n, sat, expiry)));
+    world.update_with(id, 0, 0, holding(1_000_000, &htlcs));
+    world.save_facts(id, (first..first + count).map(|n| Fact::Preimage(preimage(n))).collect());
+    id
+}
+
+/// How many of its HTLCs of this value are ours by their expiry.
+fn won(world: &mut World, id: ChannelId, sat: u64, expiry: u32) -> usize {
+    while world.height() < expiry {
+        world.wait(1_000);
+        world.mine(1);
+    }
+    let Some(close) = world.chain.spender(world.funding(id)).map(|close| close.transaction) else { return 0 };
+    let (txid, outputs) = (close.compute_txid(), (0..).zip(&close.output));
+    let htlcs = outputs.filter(|(_, output)| output.value.to_sat() == sat);
+    htlcs.filter(|(vout, _)| is_taken(world, OutPoint::new(txid, *vout))).count()
+}
+
+#[test]
+fn a_wallet_that_can_pay_for_most_of_a_batch_claims_most_of_it() {
+    let mut world = with_two_coins(50);
+    let expiry = world.height() + 20;
+    let id = owing(&mut world, 50, 100_000, expiry);
+    let won = won(&mut world, id, 100_000, expiry);
+    assert!(won >= 30, "{won}");
+}
+
+#[test]
+fn the_rest_of_a_batch_that_was_cut_to_the_wallet_follows_a_top_up() {
+    let mut world = with_two_coins(50);
+    let expiry = world.height() + 20;
+    let id = owing(&mut world, 50, 100_000, expiry);
+    assert!(won(&mut world, id, 100_000, expiry - 8) < 50);
+    world.top_up(Reserve::COIN_SAT);
+    assert_eq!(won(&mut world, id, 100_000, expiry), 50);
+}
+
+#[test]
+fn small_htlcs_that_outgrow_the_wallet_leave_it_enough_for_a_later_large_one() {
+    let mut world = with_two_coins(50);
+    let expiry = world.height() + 50;
+    owing(&mut world, 49, 20_000, expiry - 30);
+    let large = owing(&mut world, 1, 5_000_000, expiry);
+    let won = won(&mut world, large, 5_000_000, expiry);
+    open_bug::expect_failure("small-htlcs-spend-a-large-ones-fee", || assert_eq!(won, 1));
+}
+
+#[test]
+fn idle_closes_leave_the_wallet_enough_for_a_pending_htlc() {
+    let mut world = with_two_coins(30);
+    let (idle, expiry) = (world.open_many(40), world.height() + 50);
+    idle.iter().for_each(|id| drop(world.update_with(*id, 0, 0, holding(4_000_000, &[]))));
+    let payer = owing(&mut world, 1, 2_000_000, expiry);
+    world.close(&idle, 6);
+    let won = won(&mut world, payer, 2_000_000, expiry);
+    open_bug::expect_failure("idle-closes-spend-a-forwards-cover", || assert_eq!(won, 1));
+}
