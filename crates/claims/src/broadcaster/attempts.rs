@@ -356,6 +356,7 @@ impl Engine {
         }
         let yields = self.yields(claim, sighting, &draft);
         let entry = self.pending.current(claim)?;
+        entry.is_outbid = draft.standing.has_rival && entry.paid.is_none() && !draft.would_pay(entry, market);
         if yields {
             // Blocks that pass over their close say nothing of our bid.
             entry.paid.take_if(|paid| *paid == Amount::ZERO);

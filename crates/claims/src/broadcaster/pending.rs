@@ -86,6 +86,8 @@ pub(crate) struct Entry {
     pub(super) was_blocked: bool,
     /// So it stood when the last block came. That is no miss, since no miner has seen its bid.
     pub(super) was_kept_out: bool,
+    /// When it was last looked at, no number of coins would have got it past a rival.
+    pub(super) is_outbid: bool,
     /// What outbidding a rival, or paying for their commitment, would take from the fee wallet.
     pub(super) rival_price: Option<Amount>,
     /// Our anchor on a commitment of theirs whose mempool cluster had no room for a child, since the last block.
@@ -142,6 +144,7 @@ impl Entry {
             is_coming_back: false,
             was_blocked: false,
             was_kept_out: false,
+            is_outbid: false,
             rival_price: None,
             full_cluster: None,
             cannot_grow: false,

@@ -178,9 +178,9 @@ impl Planner<'_> {
         plan
     }
 
-    /// By deadline, and what cannot reach the going rate gets only the coins that are left. A late close would so stay
-    /// ahead of all others, so one with no HTLC to lose soon goes just behind the last claim that has one. One with
-    /// no HTLC at all goes behind every claim that has any, or it would spend what those need later.
+    /// By deadline, and what cannot reach the going rate or outbid its rival gets only the coins that are left. A late
+    /// close would so stay ahead of all others, so one with no HTLC to lose soon goes just behind the last claim that has
+    /// one. One with no HTLC at all goes behind every claim that has any, or it would spend what those need later.
     fn rank_for_coins(&self, ranked: &mut [&mut Entry]) {
         let soon = self.height + RECEIVED_LEAD;
         let is_at_risk = |entry: &Entry| entry.claim.stake.contested.iter().any(|htlc| htlc.due <= soon);
@@ -194,7 +194,13 @@ impl Planner<'_> {
             let deadline = entry.deadline(self.height);
             let gives_way = entry.claim.is_commitment() && deadline <= self.height && !is_at_risk(entry);
             let place = last.filter(|_| gives_way).map_or(deadline, |last| last.max(deadline));
-            (entry.bid.is_some_and(|bid| bid.is_priced_out), !entry.claim.is_penalty, place, gives_way)
+            (
+                entry.is_outbid,
+                entry.bid.is_some_and(|bid| bid.is_priced_out),
+                !entry.claim.is_penalty,
+                place,
+                gives_way,
+            )
         });
     }
 

@@ -2,13 +2,14 @@
 
 use bitcoin::OutPoint;
 use channel::ChannelId;
-use channel::Direction::Received;
+use channel::Direction::{Offered, Received};
 use quorum::Fact;
 use quorumwatch_claims::Reserve;
 use simchain::Chain;
 
 use crate::budgets::{holding, htlc, preimage};
-use crate::mempool::is_taken;
+use crate::mempool::{Close, alike, closed, is_taken};
+use crate::rival;
 use crate::world::World;
 
 fn with_two_coins(sat_vb: u32) -> World {
@@ -77,4 +78,23 @@ fn idle_closes_leave_the_wallet_enough_for_a_pending_htlc() {
     world.close(&idle, 6);
     let won = won(&mut world, payer, 2_000_000, expiry);
     open_bug::expect_failure("idle-closes-spend-a-forwards-cover", || assert_eq!(won, 1));
+}
+
+#[test]
+fn claims_that_cannot_outbid_their_pins_leave_the_coins_to_others() {
+    let mut world = with_two_coins(30);
+    let small = closed(&mut world, Close::Ours, Offered, &alike(3, 15_000));
+    for target in &small.targets {
+        let pin = rival::claim(&mut world, &[*target], 45_000, 160);
+        world.chain.broadcast(&[pin]).unwrap();
+    }
+    let expiry = small.expiry + 30;
+    let large = owing(&mut world, 1, 2_000_000, expiry);
+    assert_eq!(won(&mut world, large, 2_000_000, expiry), 1);
+    assert!(
+        small
+            .targets
+            .iter()
+            .all(|target| world.chain.spender(target.outpoint).is_some_and(|pin| pin.block.is_none()))
+    );
 }
