@@ -17,18 +17,8 @@ Most came from reading the code. Each was checked against the code of d23ed0c, a
 | The LDK guard does not stop a wrong refund on an adopted channel. | It [contests those HTLCs too](bugs/ldk-standby-refunds-paid.md). A recovery still has [known issues](../README.md#known-issues). |
 | `close` does not retry its look-up of a `txid:vout`. | It does since 798142b, with no test of its own. |
 | `ProtectHome=tmpfs` hides a `cookie_file` under `/home`. | It does. The replica then says that it is not watching the chain, and [the manual](../docs/chain.md#using-a-real-node) says to move the cookie. |
-| The rotation of certificates leaves out a standby's bundle. | [The runbook](../docs/runbook.md#rotate-certificates) now names it. |
 | The folder from `init` is called the whole backup, but no command gets funds back from it. | That takes the loss of all five stores, which is past the covered faults. There is still no such command, and [the manual](../docs/operations.md#backups) now says so. |
 | The documents contradict each other in 14 places. | a60fbb5 and the fixes settled them. Where the code gave less than one of the two said, the text now follows the code. |
-
-## True, with no fix and no test
-
-| suspicion | what the code does | harm |
-| --- | --- | --- |
-| A replica that has half rejoined counts as saving. | It serves once it has one page (`quorum/src/replica/saving.rs`). If its rejoin then stalls beside only two trusted peers, the other channels save nothing, and get no new grace afterwards. | a needless close |
-| Refused openings leave empty records for ever. | An opening with a bad signature is flushed before it is checked, and no record is ever removed (`quorum/src/channels.rs`). No limit counts those. | memory and disk |
-| A step that meets a frozen channel can take 20 s. | Asking for its answer starts another 10 s (`quorum/src/writer/queries.rs`). | time |
-| Calls with 460 headers took the gateway to 921 MiB. | A call is charged 16 KiB whatever its headers (`gateway/src/calls.rs`). That takes the node's certificate, and has not been seen to pass the limit of 1 GiB. | memory |
 
 ## Not settled
 

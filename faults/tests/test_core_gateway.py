@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import pytest
 import quorumwatch
-from quorumwatch import aio
+from quorumwatch import aio, pb
 
 from faults.rig.channel import Channel
 from faults.rig.cluster import NODE, PROGRAM, Cluster
@@ -129,6 +129,23 @@ def test_a_read_overtakes_no_step_of_its_own_connection(cluster: Cluster) -> Non
     time.sleep(1)
     later = [cluster.writer.read(channel.id).seq for channel in channels]
     require(later == shown, "a step was saved after the read")
+
+
+@pytest.mark.parametrize(("headers", "are_refused"), [(4, False), (400, True)])
+def test_a_calls_headers_count_against_the_gateways_memory(
+    cluster: Cluster, headers: int, are_refused: bool
+) -> None:
+    """Each call holds its memory for 10 s, since its request never comes."""
+    method = f"/{pb.DESCRIPTOR.services_by_name['Gateway'].full_name}/Read"
+    metadata = tuple((f"h{number}", "") for number in range(headers))
+
+    async def refusals() -> list[str]:
+        async with aio.connect(cluster.gateway_address, cluster.bundle(NODE)) as line:
+            calls = [line.stream_unary(method)(metadata=metadata) for _ in range(3000)]
+            return [await call.details() for call in calls]
+
+    causes = set(asyncio.run(refusals()))
+    require(any("too many calls" in cause for cause in causes) == are_refused, f"the gateway says {causes}")
 
 
 @open_bug("late-request-follows-read")

@@ -33,8 +33,11 @@ use crate::{
 const OWN_BYTES: usize = 2 << 20;
 /// What connections may take beyond that, between them.
 const SHARED_BYTES: usize = 160 << 20;
-/// A call's task, headers and buffers.
+/// A call's task, its buffers and the usual headers.
 const CALL_BYTES: usize = 16 << 10;
+const USUAL_HEADERS: usize = 16;
+/// What a further one takes once it is parsed, however short it is.
+const HEADER_BYTES: usize = 256;
 /// gRPC puts a flag and a length before each message.
 const PREFIX_BYTES: usize = 5;
 /// Decoding a larger request can take 15 ms and 30 times its size, so only this many are decoded at once.
@@ -200,7 +203,7 @@ impl Call {
         if !has_place {
             return Err(busy("too many streams are open"));
         }
-        self.hold_bytes(CALL_BYTES)?;
+        self.hold_bytes(CALL_BYTES + head.headers.len().saturating_sub(USUAL_HEADERS) * HEADER_BYTES)?;
         let body = if method == "ServerReflectionInfo" {
             // Its requests come one by one, for as long as the call lasts.
             Body::new(body)
