@@ -252,4 +252,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 60 days."
-          action: Run `quorumwatch certificates renew`, and copy the files to every host.
+          action: Run `quorumwatch certificates renew`, copy the files to every host, and reconnect any gRPC client.
