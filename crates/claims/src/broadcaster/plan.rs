@@ -187,7 +187,9 @@ impl Planner<'_> {
         let at_risk = ranked.iter().filter(|entry| is_at_risk(entry) && !entry.claim.is_penalty);
         let last = at_risk.map(|entry| entry.deadline(self.height)).filter(|at| *at <= soon).max();
         let has_htlc = |entry: &Entry| !entry.claim.stake.contested.is_empty();
-        let with_htlcs = ranked.iter().filter(|entry| has_htlc(entry) && !entry.claim.is_penalty);
+        let with_htlcs = ranked
+            .iter()
+            .filter(|entry| has_htlc(entry) && !entry.claim.is_penalty && !entry.is_negligible());
         let very_last = with_htlcs.map(|entry| entry.deadline(self.height)).max();
         ranked.sort_by_cached_key(|entry| {
             let last = if has_htlc(entry) { last } else { very_last };

@@ -98,3 +98,23 @@ fn claims_that_cannot_outbid_their_pins_leave_the_coins_to_others() {
             .all(|target| world.chain.spender(target.outpoint).is_some_and(|pin| pin.block.is_none()))
     );
 }
+
+#[test]
+fn late_closes_do_not_give_way_to_an_htlc_that_is_not_worth_its_fee() {
+    let mut world = World::with_wallet(&[700_000; 3]);
+    world.set_fees(50, 5);
+    let (urgent, leisurely, expiry) = (world.open_many(12), world.open_many(24), world.height() + 800);
+    let payer = owing(&mut world, 1, 3_000, expiry);
+    world.mine(3);
+    world.close(&[payer], 3);
+    world.wait(11_000);
+    world.mine(1);
+    world.close(&urgent, 2);
+    world.wait(3_000);
+    world.close(&leisurely, 100);
+    for _ in 0..5 {
+        world.wait(2_500);
+        world.mine(1);
+    }
+    assert_eq!(urgent.iter().filter(|id| world.is_closed(**id)).count(), urgent.len());
+}
