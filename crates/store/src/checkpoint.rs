@@ -179,7 +179,7 @@ fn commit_records(records: &dyn Table, checkpoint: &Checkpoint) -> Result<()> {
 pub(crate) fn commit_values(records: &dyn Table, values: &[Value]) -> Result<()> {
     let sorted = values.iter().sorted_unstable_by_key(|value| value.id);
     let mut edits = sorted.map(|value| Ok(edit_for(&Record::Value(value.clone()))));
-    if values.is_empty() { Ok(()) } else { records.commit(&mut edits) }
+    if values.is_empty() { Ok(()) } else { records.commit_frees(&mut edits) }
 }
 
 impl Tables<'_> {

@@ -225,6 +225,11 @@ pub trait Table: Send + Sync {
         self.commit(edits)
     }
 
+    /// A commit that makes room, and so waits for no merge, which would need some.
+    fn commit_frees(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()> {
+        self.commit(edits)
+    }
+
     /// What is left of a part once it is restored, or `None` while its reads fail as before. It writes nothing.
     fn reread(&self, _unread: &Unread) -> Result<Option<Salvage>> {
         Ok(None)

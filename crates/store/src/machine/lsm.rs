@@ -51,6 +51,9 @@ const RECORD_RUNS: usize = 48;
 
 /// With this many runs a commit waits for the merge. The engine counts runs in one byte.
 pub(super) const MOST_RUNS: usize = 128;
+/// A reclaim goes further, since the merge may have no room until it is done. Its rewriting leaves runs for later frees.
+const MOST_RUNS_FOR_REWRITING: usize = 192;
+const MOST_RUNS_FOR_FREES: usize = 224;
 pub(super) const MOST_RUNS_WHILE_DAMAGED: usize = 250;
 
 /// Files are written again together while they hold less than this, which is all the free room that it takes.
@@ -245,6 +248,15 @@ impl LsmTable {
         written
     }
 
+    fn commit_within(&self, most_runs: usize, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()> {
+        // A merge cannot get past damage until a commit has replaced it.
+        let most_runs = if self.has_flaws() { MOST_RUNS_WHILE_DAMAGED } else { most_runs };
+        if self.kind == TableKind::Records && self.runs() >= most_runs {
+            self.compact()?;
+        }
+        self.tidy_after(self.ingest(edits))
+    }
+
     fn ingest(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()> {
         if self.runs() >= u8::MAX.into() {
             return damaged(format!("{} has more runs than it can list", shown(&self.path).display()));
@@ -413,12 +425,11 @@ pub(super) fn every_key() -> RangeInclusive<Vec<u8>> {
 
 impl Table for LsmTable {
     fn commit(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()> {
-        // A merge cannot get past damage until a commit has replaced it.
-        let most_runs = if self.has_flaws() { MOST_RUNS_WHILE_DAMAGED } else { MOST_RUNS };
-        if self.kind == TableKind::Records && self.runs() >= most_runs {
-            self.compact()?;
-        }
-        self.tidy_after(self.ingest(edits))
+        self.commit_within(MOST_RUNS, edits)
+    }
+
+    fn commit_frees(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()> {
+        self.commit_within(MOST_RUNS_FOR_FREES, edits)
     }
 
     fn scan(&self, first: &[u8], last: &[u8], order: Order, visit: &mut Visitor<'_>) -> Result<()> {
@@ -565,7 +576,7 @@ impl Table for LsmTable {
             current.extend(self.current_in(&file)?);
         }
         if !current.is_empty() {
-            self.commit(&mut current.into_iter().map(Ok))?;
+            self.commit_within(MOST_RUNS_FOR_REWRITING, &mut current.into_iter().map(Ok))?;
         }
         self.reopen_without(files)
     }

@@ -116,3 +116,26 @@ fn a_freed_value_never_takes_the_place_of_a_later_one() {
         }
     }
 }
+
+/// A disk that had no room for merges ends up with as many runs as a checkpoint may make.
+#[test]
+fn frees_wait_for_no_merge_at_the_most_runs() {
+    let (mut folders, mut model) = (Folders::new(), Model::default());
+    folders.config.sizes = Sizes { segment_bytes: 1 << 20, checkpoint_bytes: 100_000 };
+    let mut store = open(&folders.config).unwrap().store;
+    let tables = folders.config.data.join("records/tables");
+    let count = 128 - files_in(&tables).len() as u32;
+    for id in 0..count {
+        put(&mut store, &mut model, [value(id, 1, &[id as u8; 120_000])].into_iter());
+        store.upkeep().run(Chore::Checkpoint).unwrap();
+    }
+    assert_eq!(files_in(&tables).len(), 128);
+    put(&mut store, &mut model, (0..count).filter(|id| id % 5 < 3).map(|id| value(id, 2, b"")));
+    store.upkeep().run(Chore::Reclaim).unwrap();
+
+    let sizes = Vec::from_iter(files_in(&tables).iter().map(|file| file.metadata().unwrap().len()));
+    assert!(sizes.iter().sum::<u64>() < model.image.values.bytes() + 100_000, "{sizes:?}");
+    assert!(sizes.iter().all(|size| *size < 5 << 20), "a merge has made one of {sizes:?}");
+    drop(store);
+    assert_eq!(open(&folders.config).unwrap().image, model.image);
+}
