@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the LDK connector
-- Test: none. The cut has to fall between two rounds of a freeze, and two scenes that made it before the first did not show the bug
+- Test: `a_cooperative_freeze_that_ends_after_the_takeover_forces_nothing` in `crates/ldk/tests/node/cooperation.rs`
 
 **How it showed.** A freeze had reached only the two replicas beside the old node. They finished it after the standby had read the channel as open, and that closed by force.
 

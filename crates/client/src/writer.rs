@@ -6,8 +6,8 @@ use channel::{Announcement, Basepoints, Htlc, Invalid, Limits, Point, Preimage, 
 use quorum::{Operation, Reply, StageWaits, Succession};
 
 use crate::{
-    ChannelId, ClientConfig, Closing, ConnectError, Connecting, Error, Fact, Operator, Pending, Refusal,
-    Revocation, Saved, Step, ValueId, Values, Verdict,
+    ChannelId, ClientConfig, Closing, ConnectError, Connecting, Error, Fact, Frozen, Operator, Pending,
+    Refusal, Revocation, Saved, Step, ValueId, Values, Verdict,
 };
 
 /// The routing node's client. It can also do all that an [`Operator`] can.
@@ -246,6 +246,12 @@ impl Writer {
             Reply::Values(values) => Some(Ok(values)),
             _ => None,
         })
+    }
+
+    /// [`close`](Operator::close), for a close that the peer has brought about. The cluster pays no more for it than
+    /// the channel is worth to us, as for one that it has decided on by itself.
+    pub fn close_unordered(&self, channel: ChannelId, within_blocks: u16) -> Pending<Frozen> {
+        self.close(channel, Operation::UNORDERED + u32::from(within_blocks))
     }
 
     /// Freezes a channel that has no HTLCs, and returns our signature on its closing transaction.

@@ -88,7 +88,13 @@ impl Bursts {
     }
 
     /// `now` is after the channels were listed.
-    pub fn look(&mut self, channels: &[ChannelDetails], measure: Option<Measure>, now: Instant) {
+    pub fn look(
+        &mut self,
+        channels: &[ChannelDetails],
+        is_adopted: impl Fn(LdkChannelId) -> bool,
+        measure: Option<Measure>,
+        now: Instant,
+    ) {
         let first_seen = self.looked_at.replace(now).map(|_| now);
         let (mut saved_at, mut counted) = (HashMap::new(), HashMap::<_, usize>::new());
         for channel in channels {
@@ -100,7 +106,7 @@ impl Bursts {
                 let since = self.saved_at.get(&key).copied().unwrap_or(first_seen);
                 saved_at.insert(key, since);
                 if since <= measure.map(|measure| measure.as_of) {
-                    *counted.entry(htlc.payment_hash).or_default() += 1;
+                    *counted.entry((htlc.payment_hash, is_adopted(channel.channel_id))).or_default() += 1;
                 }
             }
         }
@@ -111,9 +117,14 @@ impl Bursts {
         (self.saved_at, self.signed, self.free) = (saved_at, HashMap::new(), Vec::new());
         for channel in channels {
             let (link, mut signed, mut free) = (link_of(channel), Vec::new(), Vec::new());
+            // The replicas never see an offer on an adopted channel, so it stands only for an HTLC that is not theirs.
+            let onward: &[bool] = if is_adopted(channel.channel_id) { &[true, false] } else { &[false] };
             for htlc in &channel.pending_inbound_htlcs {
-                match (&htlc.state, counted.get_mut(&htlc.payment_hash)) {
-                    (Some(Committed), Some(twins @ 1..)) => *twins -= 1,
+                let mut keys = onward.iter().map(|is_adopted| (htlc.payment_hash, *is_adopted));
+                let twins =
+                    keys.find(|key| counted.get(key) > Some(&0)).and_then(|key| counted.get_mut(&key));
+                match (&htlc.state, twins) {
+                    (Some(Committed), Some(twins)) => *twins -= 1,
                     (Some(Committed), _) => free.push(htlc.amount_msat / 1000),
                     (Some(AwaitingRemoteRevokeToAdd), _) => signed.push(htlc.amount_msat / 1000),
                     _ => {}

@@ -144,7 +144,7 @@ impl Desk {
     fn weigh(&self, bursts: &mut Bursts, manager: &impl AChannelManager) {
         let measure = self.forwarding.lock().measure;
         let channels = manager.get_cm().list_channels();
-        bursts.look(&channels, measure, Instant::now());
+        bursts.look(&channels, |id| self.adopted.lock().contains(id), measure, Instant::now());
         if let Some(Measure { cover, .. }) = measure
             && let Some(needed_sat) = bursts.uncovered_need_sat(&cover)
         {

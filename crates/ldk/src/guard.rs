@@ -38,6 +38,7 @@ use crate::{
     ledger::Ledger,
     news::{News, Unread},
     node_store::Store,
+    provoked::Provoking,
     recovery::IfBehind,
     resume,
     signer::ClusterSigner,
@@ -263,6 +264,7 @@ impl Guard {
         }
         // It fails only if LDK has closed the channel already.
         let close = |id, peer| {
+            let manager = Provoking::new(manager);
             drop(manager.force_close_broadcasting_latest_txn(&id, &peer, "closed by signer".into()))
         };
         for name in &unread.closed {

@@ -104,6 +104,8 @@ pub(crate) struct Ledger {
     pub past_htlcs: u64,
     pub closing: Ask<Closing, Signature>,
     pub wants_force_close: bool,
+    /// LDK began that for a peer's message or a refusal, and not at the node's word.
+    pub is_close_provoked: bool,
     /// LDK has been told "later", and asks again only when it is woken. Waking it costs a write of the manager.
     pub is_awaited: bool,
 }

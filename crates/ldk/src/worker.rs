@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// LDK force-closes when an HTLC is getting late, and leaves 18 blocks for the commitment to confirm.
-const FORCE_CLOSE_BLOCKS: u32 = 6;
+const FORCE_CLOSE_BLOCKS: u16 = 6;
 /// A day for the fee to be agreed and the close to confirm, after which the cluster force-closes.
 const COOPERATIVE_CLOSE_BLOCKS: u32 = 144;
 /// How long a force close waits for the step before it. Full disks take no step, and still take a close.
@@ -94,7 +94,11 @@ async fn force_close(desk: &Desk, channel: &Guarded) -> Result<(), Error> {
     // Each try may be the first on restored stores.
     let close = async |writer: client::Writer| {
         restores::show_secrets(writer.clone(), channel).await?;
-        writer.close(channel.id, FORCE_CLOSE_BLOCKS).await
+        let is_provoked = channel.ledger.lock().is_close_provoked;
+        match is_provoked {
+            true => writer.close_unordered(channel.id, FORCE_CLOSE_BLOCKS).await,
+            false => writer.close(channel.id, FORCE_CLOSE_BLOCKS.into()).await,
+        }
     };
     desk.insist_unless_lost(channel.id, |writer| close(writer.clone())).await?;
     channel.ledger.lock().reach(Stage::Frozen);

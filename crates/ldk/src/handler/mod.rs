@@ -34,6 +34,7 @@ use crate::{
     convert::{self, LdkChannelId},
     desk::{Desk, Guarded},
     losses::is_in_step,
+    provoked::Provoking,
     recovery::{IfBehind, LOST},
     stalls,
 };
@@ -83,14 +84,15 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         Self { manager, desk, adoption, adopted_numbers, closes, holding_cells, has_cells_to_free, early }
     }
 
-    fn ldk(&self) -> &impl ChannelMessageHandler {
-        self.manager.get_cm()
+    /// For what a peer has sent.
+    fn ldk(&self) -> Provoking<'_, impl ChannelMessageHandler> {
+        Provoking::new(self.manager.get_cm())
     }
 
     /// LDK takes up finished writes, and frees every cell that it can, in this one call.
     fn take_messages(&self) -> Vec<MessageSendEvent> {
         self.has_cells_to_free.store(false, Ordering::Relaxed);
-        let take = || self.ldk().get_and_clear_pending_msg_events();
+        let take = || self.manager.get_cm().get_and_clear_pending_msg_events();
         let messages = self.desk.commits.as_ref().map_or_else(take, |commits| commits.completions.ask(take));
         for message in &messages {
             if let MessageSendEvent::SendChannelReestablish { node_id, msg } = message

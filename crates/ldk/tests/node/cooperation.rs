@@ -1,8 +1,13 @@
 //! A cooperative close stays one, whatever it meets.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
+use client::Closing;
 use lab::Cluster;
 use lightning::{
     ln::{
@@ -19,6 +24,7 @@ use crate::{
     scene::{self, Guarded, refused},
     services,
     signing::Store,
+    world::CHANNEL_SAT,
 };
 
 fn expect_cooperative(world: &mut Guarded, bc: &Hop) -> Result<()> {
@@ -75,6 +81,57 @@ pub fn a_standby_knows_of_the_shutdown_of_a_frozen_channel(cluster: &Arc<Cluster
     ensure!(state != Some(NotShuttingDown), "the standby takes a frozen channel for usable");
     world.b.as_mut().expect("B is on").connect(&mut world.c)?;
     expect_cooperative(&mut world, &bc)
+}
+
+/// Has the last node's order to close cooperatively sealed on replicas 0 and 1 alone, and leaves those cut off.
+fn seal_on_a_minority(world: &Guarded, bc: &Hop) -> Result<()> {
+    let cluster = &world.cluster;
+    let (near, far) = ([0, 1].map(Party::Replica), [2, 3, 4].map(Party::Replica));
+    let closing = Closing {
+        to_holder_sat: CHANNEL_SAT - 1_000,
+        to_counterparty_sat: 0,
+        holder_script: cluster.layout().sweep_script().to_bytes(),
+        counterparty_script: Vec::new(),
+    };
+    let (id, writer) = (world.cluster_id(bc)?, scene::read_values(cluster)?.0);
+    cluster.apply(&faults::partition(&far))?;
+    let order = writer.close_cooperatively(id, closing, 144);
+    // All this must be over before the replicas forget each other's heights.
+    thread::sleep(Duration::from_millis(150));
+    // The first round's questions pass, and then its answers, but not the seal that follows.
+    for (mute, heard) in [(&far[..], &near[..]), (&near[..], &far[..])] {
+        let sides = vec![vec![Party::Client], mute.to_vec(), heard.to_vec()];
+        cluster.apply(&Op::Partition { sides, one_way: true })?;
+        thread::sleep(Duration::from_millis(60));
+    }
+    drop((order, writer));
+    // With them goes whatever is still on its way there.
+    world.on(2..5, |replica| Op::Kill { replica })?;
+    cluster.apply(&faults::partition(&near))?;
+    thread::sleep(Duration::from_millis(500));
+    world.on(2..5, |replica| Op::Start { replica })
+}
+
+pub fn a_cooperative_freeze_that_ends_after_the_takeover_forces_nothing(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let bc = world.open_path()?.bc;
+    world.save_b()?;
+    world.books.expects_closes = true;
+    let image = world.crash_b();
+    seal_on_a_minority(&world, &bc)?;
+    world.start_b(image)?;
+    world.turn()?;
+    cluster.apply(&Op::Heal)?;
+    // A slow machine can miss the gap between the rounds, and then no freeze comes.
+    let healed = Instant::now();
+    world.run_until("the freeze", |world| {
+        world.record(&bc).is_ok_and(|it| it.frozen().is_some()) || healed.elapsed() > Duration::from_secs(20)
+    })?;
+    world.run_for(Duration::from_secs(2))?;
+    ensure!(world.b().channel(bc.id).is_ok(), "B has forced the close: {:?}", world.b().notices);
+    Ok(())
 }
 
 /// A node with its own store saves its manager when it likes.

@@ -1,17 +1,19 @@
 //! B forwards nothing that the cluster could not defend.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bitcoin::FeeRate;
 use lab::Cluster;
-use lightning::util::config::UserConfig;
+use lightning::{sign::KeysManager, util::config::UserConfig};
 use trace::Op;
 
 use crate::{
-    payments::{self, Path},
+    closes,
+    payments::{self, Hop, Path},
     scene::{self, Guarded},
     signing::Store,
+    world::CHANNEL_SAT,
 };
 
 pub fn the_first_forward_after_a_start_is_declined(cluster: &Arc<Cluster>) -> Result<()> {
@@ -63,6 +65,57 @@ pub fn a_burst_is_forwarded_only_as_far_as_the_wallet_covers_it(cluster: &Arc<Cl
     ensure!(forwarded <= 8, "B forwarded {forwarded} payments");
     let own = payments::send_to_b(&world, &path.ab, SAT)?;
     world.run_until("a payment to B", |world| world.books.sent.contains(&own.hash))
+}
+
+/// The replicas count neither end of these, until the preimage comes.
+pub fn forwards_onto_an_adopted_channel_count_against_the_wallet(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let mut config = stock.c.manager.get_current_config();
+    config.channel_handshake_config.max_inbound_htlc_value_in_flight_percent_of_channel = 100;
+    stock.c.manager.set_current_config(config.clone());
+    let adopted = stock.open_path()?;
+    let mut world = stock.move_in()?;
+    let mut ours = world.b().manager.get_current_config();
+    ours.channel_handshake_config = config.channel_handshake_config;
+    world.b().manager.set_current_config(ours);
+    world.a.manager.create_channel(world.b().id(), CHANNEL_SAT, 0, 0, None, None).map_err(scene::refused)?;
+    closes::mine_until(&mut world, "the channel", |world| {
+        Ok(world.a.manager.list_usable_channels().len() == 2
+            && world.b().manager.list_usable_channels().len() == 3)
+    })?;
+    let guarded = world.a.manager.list_channels().into_iter().find(|it| it.channel_id != adopted.ab.id);
+    let path = Path { ab: Hop::of(&guarded.context("A has no new channel")?)?, bc: adopted.bc };
+    // The wallet is then worth 11,400,000 sat, and a claim takes over 500,000 and half as much again to spare.
+    cluster.chain().set_feerate(FeeRate::from_sat_per_vb_u32(2_000), FeeRate::from_sat_per_vb_u32(1))?;
+    world.mine(3)?;
+    for _ in 0..6 {
+        let few = (0..3).map(|_| payments::send(&world, &path, 500_000)).collect::<Result<Vec<_>>>()?;
+        world.books.held.extend(few.iter().map(|payment| (payment.hash, false)));
+        world.run_until("the payments", |world| {
+            few.iter().all(|it| world.books.held[&it.hash] || world.has_ended(it))
+        })?;
+        // The replicas measure meanwhile.
+        world.run_for(Duration::from_secs(2))?;
+    }
+    let forwarded = world.books.held.values().filter(|has_arrived| **has_arrived).count();
+    ensure!((1..=15).contains(&forwarded), "B forwarded {forwarded} payments");
+    Ok(())
+}
+
+pub fn only_a_close_that_the_node_orders_is_paid_for_at_any_price(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = world.open_path()?;
+    world.save_b()?;
+    world.books.expects_closes = true;
+    closes::force_close(&world.a, &path.ab)?;
+    closes::force_close(world.b(), &path.bc)?;
+    let is_unasked = |world: &Guarded, hop| Some(world.record(hop).ok()?.seal.as_ref()?.intent.is_unasked());
+    world.run_until("both freezes", |world| {
+        is_unasked(world, &path.ab).is_some() && is_unasked(world, &path.bc).is_some()
+    })?;
+    ensure!(is_unasked(&world, &path.ab) == Some(true), "A's error counts as an order");
+    ensure!(is_unasked(&world, &path.bc) == Some(false), "B's order counts as none");
+    Ok(())
 }
 
 pub fn no_htlc_is_intercepted_while_forwards_are_declined(cluster: &Arc<Cluster>) -> Result<()> {

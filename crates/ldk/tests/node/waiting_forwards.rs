@@ -1,6 +1,10 @@
 //! What a recovery does with the HTLCs that were under way at the backup.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
@@ -152,11 +156,13 @@ pub fn a_forward_is_not_repeated_though_no_proof_comes(cluster: &Arc<Cluster>) -
     closes::force_close(&world.c, &adopted.bc)?;
     world.connect_c()?;
     world.connect_a()?;
-    let is_repeated =
-        |world: &Guarded| world.c.channel(path.bc.id).is_ok_and(|it| !it.pending_inbound_htlcs.is_empty());
-    world.run_until("B to forward it", |world| is_repeated(world) || world.is_held_up(&path.bc))?;
-    world.run_for(SAVE)?;
-    ensure!(!is_repeated(&world), "B has forwarded the payment twice");
+    // C soon fails a second HTLC for one invoice.
+    let (mut is_repeated, mut held_at) = (false, None);
+    world.run_until("B to forward it", |world| {
+        is_repeated |= world.c.channel(path.bc.id).is_ok_and(|it| !it.pending_inbound_htlcs.is_empty());
+        is_repeated || world.is_held_up(&path.bc) && held_at.get_or_insert_with(Instant::now).elapsed() > SAVE
+    })?;
+    ensure!(!is_repeated, "B has forwarded the payment twice");
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use channel::{ChannelState, Closing};
 
 use super::core::Core;
 use crate::{
-    Answer, Channel, Epoch, Intent, Refusal,
+    Answer, Channel, Epoch, Intent, Operation, Refusal,
     job::{ReplyTo, Work},
 };
 
@@ -66,10 +66,15 @@ impl Order {
             core.answer_now(self.reply, Answer::Behind);
             return None;
         };
-        if height == 0 {
-            return Some(Intent::undated(self.within_blocks));
-        }
-        Some(Intent::ordered(cooperative, height.saturating_add(self.within_blocks)))
+        let marked = self.within_blocks.checked_sub(Operation::UNORDERED);
+        let unordered =
+            marked.filter(|blocks| *blocks <= u32::from(u16::MAX) && self.writer.is_some() && !cooperative);
+        Some(match (height, unordered) {
+            // An intent cannot be both undated and unasked.
+            (0, _) => Intent::undated(unordered.unwrap_or(self.within_blocks)),
+            (_, Some(blocks)) => Intent::unasked(height.saturating_add(blocks)),
+            (_, None) => Intent::ordered(cooperative, height.saturating_add(self.within_blocks)),
+        })
     }
 
     pub fn refuse(&self, core: &mut Core, refusal: Refusal) {

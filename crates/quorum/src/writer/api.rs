@@ -114,6 +114,12 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// Added to a node's `within_blocks`, it makes a forced close an [unasked](crate::Intent::unasked) one. A replica
+    /// of release 0.3.0 adds it to the height, and so seals the same intent.
+    pub const UNORDERED: u32 = 1 << 30;
+}
+
+impl Operation {
     /// Whether it is an update that takes only microseconds to encode and send.
     pub fn is_ordinary_update(&self) -> bool {
         matches!(self, Self::Update { step, .. } | Self::UpdateAfter { step, .. } | Self::UpdateUnordered { step, .. } if super::window::Place::of(step).is_ordinary())
