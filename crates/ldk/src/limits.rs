@@ -67,7 +67,9 @@ impl Desk {
     }
 
     fn look_at_limits(&self, state: &mut State, manager: &impl AChannelManager) {
-        let (limits, channels) = (*self.limiting.limits.lock(), manager.get_cm().list_channels());
+        // The guard's own thread takes this lock, and LDK may be waiting for that thread.
+        let limits = *self.limiting.limits.lock();
+        let channels = manager.get_cm().list_channels();
         let (mut guarded, mut full, mut links) = (Vec::new(), HashSet::new(), HashSet::new());
         for ldk in &channels {
             let script = ldk.funding_redeem_script.as_ref();

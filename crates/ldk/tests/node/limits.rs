@@ -1,12 +1,13 @@
 //! Where LDK cannot wait, or cannot take back what the cluster refuses.
 
 use std::{
+    mem,
     sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use channel::Limits;
 use lab::Cluster;
 use lightning::util::config::{MaxDustHTLCExposure, UserConfig};
@@ -164,5 +165,32 @@ pub fn a_new_channel_does_not_block_while_the_cluster_is_away(cluster: &Arc<Clus
     cluster.apply(&Op::Heal)?;
     opening.join().ok().context("LDK has panicked")?;
     open_bug::expect_failure("ldk-signer-calls-block", || assert!(has_returned, "LDK is blocked"));
+    Ok(())
+}
+
+/// The opening holds LDK's lock of the peer while it waits for a key, and `process` meets that lock.
+pub fn openings_that_wait_for_keys_go_on_once_the_cluster_is_back(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    world.save_b()?;
+    let (manager, guard, c) = (world.b().manager.clone(), world.b().signing.clone(), world.c.id());
+    cluster.apply(&faults::partition(&[Party::Client]))?;
+    let opener = manager.clone();
+    let opening = thread::spawn(move || {
+        (0..100).for_each(|_| drop(opener.create_channel(c, 1_000_000, 0, 0, None, None)));
+    });
+    // A look at the limits is due by then.
+    thread::sleep(Duration::from_secs(3));
+    let processing = thread::spawn(move || drop(guard.process(&*manager)));
+    thread::sleep(Duration::from_millis(500));
+    cluster.apply(&Op::Heal)?;
+    let healed = Instant::now();
+    while !(opening.is_finished() && processing.is_finished()) {
+        if healed.elapsed() > PATIENCE / 2 {
+            // Dropping it would wait for the guard's thread.
+            mem::forget(world);
+            bail!("B is deadlocked");
+        }
+        thread::sleep(Duration::from_millis(10));
+    }
     Ok(())
 }

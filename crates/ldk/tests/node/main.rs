@@ -161,6 +161,7 @@ fn main() -> Result<()> {
         limits::the_history_limit_forces_no_close => Limits { max_past_htlcs: 16, ..Limits::default() },
         limits::a_fee_update_of_the_nodes_own_forces_no_close,
         limits::a_new_channel_does_not_block_while_the_cluster_is_away,
+        limits::openings_that_wait_for_keys_go_on_once_the_cluster_is_back,
         moves::a_move_that_cannot_retire_the_old_store_leaves_it_as_it_was,
         moves::a_second_greeting_on_an_adopted_channel_proves_nothing,
         moves::the_node_can_sign_for_every_output_that_is_its_to_sweep,
