@@ -141,7 +141,8 @@ def test_a_calls_headers_count_against_the_gateways_memory(
 
     async def refusals() -> list[str]:
         async with aio.connect(cluster.gateway_address, cluster.bundle(NODE)) as line:
-            calls = [line.stream_unary(method)(metadata=metadata) for _ in range(3000)]
+            begin: grpc.aio.StreamUnaryMultiCallable[bytes, bytes] = line.stream_unary(method)
+            calls = [begin(metadata=metadata) for _ in range(3000)]
             return [await call.details() for call in calls]
 
     causes = set(asyncio.run(refusals()))
