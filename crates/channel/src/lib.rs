@@ -4,6 +4,7 @@
 //! Commitment numbers count up from 0.
 
 mod admission;
+mod batching;
 mod bytes;
 mod commitment;
 mod cores;
@@ -21,6 +22,7 @@ pub mod tx;
 mod update;
 
 pub use admission::{Flag, Limits, OverLimit, Terms, Undefended};
+pub use batching::HtlcTransactions;
 pub use bytes::{Announcement, ChannelId, Digest, PaymentHash, Point, Preimage, Secret, Signature};
 pub use commitment::{
     ANCHOR_SAT, Closing, Commitment, CommitmentSignatures, CounterpartyCommitment, DUST_SAT, Direction,

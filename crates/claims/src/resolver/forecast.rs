@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate, OutPoint};
-use channel::{ChannelId, Commitment, Direction, commitment_weight};
+use channel::{ChannelId, Commitment, Direction, HtlcTransactions, commitment_weight};
 use quorum::{Channel, Time};
 use rustc_hash::FxHashSet;
 
 use crate::engine::Engine;
-use crate::resolver::budget::{Stake, second_stage_cost};
+use crate::resolver::budget::{OVERHEAD_WEIGHT, Stake, second_stage_cost};
 use crate::resolver::case::{Case, Fate};
 use crate::resolver::cover::{CoverReport, Liability, Prices};
 use crate::resolver::market::{Market, fee_at};
@@ -49,6 +49,12 @@ struct Walk {
     in_crowd: Vec<ChannelId>,
 }
 
+/// What these cost beside the HTLCs' own inputs and outputs.
+fn overhead(transactions: HtlcTransactions, rate: FeeRate) -> Amount {
+    let is_claimed = |sat: &u64| second_stage_cost(Amount::from_sat(*sat), rate) > Amount::ZERO;
+    fee_at(rate, OVERHEAD_WEIGHT) * transactions.largest_sats().filter(is_claimed).count() as u64
+}
+
 impl Exposure {
     /// Every HTLC counts, since a preimage may yet make it ours.
     fn of(commitment: &Commitment, rate: FeeRate) -> Self {
@@ -56,7 +62,13 @@ impl Exposure {
         let claims =
             commitment.htlcs.iter().map(|htlc| second_stage_cost(Amount::from_sat(htlc.amount_sat()), rate));
         let unpaid = close.checked_sub(Amount::from_sat(commitment.fee_sat)).unwrap_or(Amount::ZERO);
-        Self { htlcs: commitment.htlcs.len() as u64, cost: unpaid + claims.sum(), ..Self::default() }
+        let cost = unpaid + claims.sum() + overhead(HtlcTransactions::of(&commitment.htlcs), rate);
+        Self { htlcs: commitment.htlcs.len() as u64, cost, ..Self::default() }
+    }
+
+    /// The plan counts the close and the HTLCs of a channel that has claims.
+    fn of_frozen(commitment: &Commitment, rate: FeeRate) -> Self {
+        Self { cost: overhead(HtlcTransactions::of(&commitment.htlcs), rate), ..Self::default() }
     }
 
     /// The HTLCs of our confirmed commitment that are no claims yet. On theirs an HTLC pays for its own claim.
@@ -65,14 +77,17 @@ impl Exposure {
         let unresolved = case.closure.as_ref().filter(|_| !case.resolved);
         let Some(closure) = unresolved.filter(|it| matches!(it.kind, Kind::Holder(_))) else { return sum };
         let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
+        let mut waiting = HtlcTransactions::default();
         for output in &closure.outputs {
             let Role::Htlc(htlc) = output.role else { continue };
             let is_claim = htlc.direction == Direction::Received && known.contains(&htlc.payment_hash);
             let fate = case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
             if height < htlc.cltv_expiry && !is_claim && !matches!(fate, Some(Fate::Spent(_))) {
                 sum.add(Self { htlcs: 1, cost: second_stage_cost(output.value, rate), ..Self::default() });
+                waiting.add(htlc.direction, htlc.cltv_expiry, output.value.to_sat());
             }
         }
+        sum.cost += overhead(waiting, rate);
         sum
     }
 
@@ -113,9 +128,8 @@ impl Engine {
             let holder = record.current().and_then(|state| state.holder.as_ref());
             let commitment = holder.map(|holder| &holder.commitment).filter(|ours| !ours.htlcs.is_empty());
             let is_open = record.frozen().is_none();
-            // The plan counts the cost of a channel that has claims.
-            let mut exposure =
-                commitment.filter(|_| is_open).map(|ours| Exposure::of(ours, rate)).unwrap_or_default();
+            let of = if is_open { Exposure::of } else { Exposure::of_frozen };
+            let mut exposure = commitment.map(|ours| of(ours, rate)).unwrap_or_default();
             let late = self.tracker.late_htlcs(id);
             exposure.liability = Liability::of(record, late, &prices);
             walk.exposure.add(exposure);

@@ -285,3 +285,32 @@ impl World {
         self.chain.deposit(deposit);
     }
 }
+
+/// Each of these takes a transaction of its own, with a coin and change: 14,000 sat at 50 sat/vB.
+#[test]
+fn the_need_counts_a_transaction_for_each_expiry_and_size() {
+    let mut world = World::on(Chain::without_script_checks(), &[Reserve::COIN_SAT; 8]);
+    let (id, expiry) = (world.open(), world.height() + 40);
+    let htlcs = Vec::from_iter((0..40).map(|n| htlc(Offered, n, 40_000 << (n % 2), expiry + n as u32 / 2)));
+    world.update_with(id, 0, 0, holding(0, &htlcs));
+    world.set_fees(50, 1);
+    world.mine(4);
+    let need = |world: &mut World| {
+        world.wait(2_000);
+        world.status(0).fee_reserve_needed_sat
+    };
+    let open = need(&mut world);
+    world.close(&[id], 6);
+    let closing = need(&mut world);
+    world.mine(8);
+    assert!(world.is_closed(id));
+    let (closed, held) = (need(&mut world), world.status(0).fee_reserve_sat);
+    world.mine(55);
+    assert_eq!(need(&mut world), 0);
+    let spent = held - world.status(0).fee_reserve_sat;
+    // The outputs take 86,000 sat of the close. Claims pay a small premium.
+    for need in [open - 86_000, closing - 86_000, closed] {
+        assert!((550_000..620_000).contains(&need), "{open}, {closing} and {closed}, for {spent}");
+        assert!(need > spent * 9 / 10, "{need} for {spent}");
+    }
+}
