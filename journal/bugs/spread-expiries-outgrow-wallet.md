@@ -9,6 +9,6 @@
 
 **Cause.** Each counted as a part of one batch, but timeouts share a transaction only with those of the same expiry.
 
-**Fix.** Each further expiry counts for a transaction of its own (`claims/src/resolver/cover.rs`). Forwards that come in one update [still escape that](burst-of-expiries-outgrows-wallet.md).
+**Fix.** Each further expiry counts for a transaction of its own (`claims/src/resolver/cover.rs`). Forwards that come in one update [count likewise](burst-of-expiries-outgrows-wallet.md).
 
 **Cost.** A wallet admits about a third fewer such forwards.

@@ -9,6 +9,6 @@
 
 **Cause.** A close was priced at the highest rate at which its largest HTLC is worth claiming. But any HTLC forces the close, and half our balance may pay for it.
 
-**Fix.** The close counts in full, within half our balance (`claims/src/resolver/cover.rs`), and so it does until it is measured (`quorum/src/outlook.rs`). The outputs of such HTLCs [still count for too little](tiny-forwards-outputs-outgrow-wallet.md).
+**Fix.** The close counts in full, within half our balance (`claims/src/resolver/cover.rs`), and so it does until it is measured (`quorum/src/outlook.rs`). The outputs of such HTLCs [count likewise](tiny-forwards-outputs-outgrow-wallet.md).
 
 **Cost.** A tiny forward takes nearly as much of the wallet's cover as a large one, so a small wallet admits fewer.

@@ -22,6 +22,13 @@ impl HtlcTransactions {
         *largest = sat.max(*largest);
     }
 
+    /// All but one, which is of the smallest HTLCs.
+    pub fn further(mut self) -> Self {
+        let smallest = self.0.iter().min_by_key(|(_, sat)| **sat).map(|(key, _)| *key);
+        self.0.retain(|key, _| Some(*key) != smallest);
+        self
+    }
+
     /// The amount of the largest HTLC in each.
     pub fn largest_sats(self) -> impl Iterator<Item = u64> {
         self.0.into_values()

@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, FeeMark, Invalid, Ledger, PaymentHash, Update, commitment_weight};
+use channel::{
+    ChannelId, DUST_SAT, FeeMark, Htlc, HtlcTransactions, Invalid, Ledger, PaymentHash, Update,
+    commitment_weight,
+};
 use signer::Receipt;
 
 /// The start of a payment hash. A payer who makes two collide gains no more than by using one hash twice.
@@ -78,18 +81,40 @@ impl Cover {
     /// always cover this rate.
     pub const LEAST_SAT_VB: u32 = 50;
 
+    /// What an HTLC transaction weighs before it claims anything, with a fee coin and its change.
+    pub const OVERHEAD_WU: u64 = 446;
+
+    /// Of forwards whose onward expiries are not known, so that each may take a transaction of its own.
+    pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64> + Clone) -> u64 {
+        self.cost_of(amounts_sat.clone(), amounts_sat)
+    }
+
+    pub(crate) fn cost_of_offers(&self, htlcs: &[Htlc]) -> u64 {
+        self.cost_of(htlcs.iter().map(Htlc::amount_sat), HtlcTransactions::of(htlcs).further().largest_sats())
+    }
+
     /// A forward may take both of its channels on chain, but only one of its two HTLCs is ours to claim.
-    /// A small one costs most at the highest rate at which it is still worth claiming, but forces whole closes.
-    pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64>) -> u64 {
-        let (mut closes_sat, mut htlcs_sat) = (0, 0);
+    /// Our balances pay for those closes and their outputs, however small it is.
+    fn cost_of(
+        &self,
+        amounts_sat: impl Iterator<Item = u64>,
+        largest_of_each_transaction: impl Iterator<Item = u64>,
+    ) -> u64 {
+        let (spike, mut closes_sat, mut htlcs_sat) = (self.in_a_spike(), 0, 0);
         for sat in amounts_sat {
-            let output_sat = sat.saturating_mul(self.output_sat).checked_div(self.least_htlc_sat);
-            let prices =
-                self.if_outputs_cost(output_sat.unwrap_or(u64::MAX).min(self.output_sat_in_a_spike()));
-            closes_sat = 2 * self.in_a_spike().close_sat;
-            htlcs_sat += prices.claim_sat + 2 * prices.output_sat;
+            closes_sat = 2 * spike.close_sat;
+            htlcs_sat += self.while_worth_claiming(sat).claim_sat;
+            htlcs_sat += if sat < DUST_SAT { 0 } else { 2 * spike.output_sat };
         }
-        closes_sat + htlcs_sat
+        let output_wu = (commitment_weight(1) - commitment_weight(0)).to_wu();
+        let overhead = |sat| self.while_worth_claiming(sat).output_sat * Self::OVERHEAD_WU / output_wu;
+        closes_sat + htlcs_sat + largest_of_each_transaction.map(overhead).sum::<u64>()
+    }
+
+    /// A small HTLC's claim costs most at the highest rate at which it is still worth making.
+    fn while_worth_claiming(&self, sat: u64) -> Self {
+        let output_sat = sat.saturating_mul(self.output_sat).checked_div(self.least_htlc_sat);
+        self.if_outputs_cost(output_sat.unwrap_or(u64::MAX).min(self.output_sat_in_a_spike()))
     }
 
     pub(crate) fn in_a_spike(&self) -> Self {

@@ -3,11 +3,10 @@
 //! An incoming HTLC counts only once we can claim it. Until then it is the payer's money, and the offered HTLC
 //! that pays it onward stands for it. Its weight counts only in a commitment that we may have to confirm.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate, OutPoint};
-use channel::{Commitment, Direction, Htlc, commitment_weight};
+use channel::{Commitment, Direction, Htlc, HtlcTransactions, commitment_weight};
 use quorum::{Channel, Cover, Time};
 use rustc_hash::FxHashSet;
 use signer::onchain::HtlcClaim;
@@ -21,6 +20,8 @@ use crate::resolver::reserve::close_cost;
 use crate::resolver::wallet::{backing, worth};
 use crate::tracker::deadlines::ABANDONED;
 use crate::tracker::identify::{Kind, Role};
+
+const _: () = assert!(OVERHEAD_WEIGHT.to_wu() == Cover::OVERHEAD_WU);
 
 /// A replica drops a report that is a few seconds old.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -54,6 +55,8 @@ pub(crate) struct Prices {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Liability {
     cost_sat: u64,
+    /// The overhead of HTLC transactions, which the plan counts only once they can be sent.
+    overhead_sat: u64,
     offered: u64,
     /// The closes of channels that cost nothing yet, but have a received HTLC that an offered one may be paying onward.
     upstream_sat: u64,
@@ -91,14 +94,10 @@ impl Prices {
         Self::at(FeeRate::from_sat_per_kwu(sat * WHOLE * 10 / HtlcClaim::MAX_WEIGHT.to_wu()))
     }
 
-    /// Timeouts share a transaction only with those of the same expiry. This is for all such transactions but one.
-    fn further_timeouts_sat(&self, expiries_and_sats: impl Iterator<Item = (u32, u64)>) -> u64 {
-        let mut largest = BTreeMap::new();
-        for (expiry, sat) in expiries_and_sats {
-            largest.entry(expiry).and_modify(|most| *most = sat.max(*most)).or_insert(sat);
-        }
+    /// What these cost beside the HTLCs' own inputs and outputs.
+    fn overhead_sat(&self, transactions: HtlcTransactions) -> u64 {
         let overhead = |sat| fee_at(self.while_worth_claiming(sat).rate, OVERHEAD_WEIGHT).to_sat();
-        largest.into_values().skip(1).map(overhead).sum()
+        transactions.largest_sats().map(overhead).sum()
     }
 
     fn is_worth_claiming(&self, sat: u64) -> bool {
@@ -138,7 +137,8 @@ impl Liability {
         let mut sum = Self::default();
         let Some(closure) = case.closure.as_ref().filter(|_| !case.resolved) else { return sum };
         let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
-        let (spike, mut timeouts) = (prices.in_a_spike(), Vec::new());
+        let spike = prices.in_a_spike();
+        let (mut all, mut planned) = (HtlcTransactions::default(), HtlcTransactions::default());
         for output in &closure.outputs {
             let (Role::Htlc(htlc), sat) = (output.role, output.value.to_sat()) else { continue };
             let fate = case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
@@ -154,10 +154,13 @@ impl Liability {
                 let is_planned = prices.is_worth_claiming(sat) && !(is_offered && height < htlc.cltv_expiry);
                 let planned_sat = if is_planned { prices.claim_sat } else { 0 };
                 sum.cost_sat += spike.while_worth_claiming(sat).claim_sat.saturating_sub(planned_sat);
-                timeouts.extend((is_offered && !is_planned).then_some((htlc.cltv_expiry, sat)));
+                all.add(htlc.direction, htlc.cltv_expiry, sat);
+                if is_planned {
+                    planned.add(htlc.direction, htlc.cltv_expiry, sat);
+                }
             }
         }
-        sum.cost_sat += spike.further_timeouts_sat(timeouts.into_iter());
+        sum.overhead_sat = spike.overhead_sat(all).saturating_sub(prices.overhead_sat(planned));
         sum
     }
 
@@ -166,6 +169,7 @@ impl Liability {
         let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
         let of_commitment = |commitment: &Commitment| {
             let (mut offered, mut claims_sat, mut ours_sat, mut upstream_sat) = (0, 0, None, None);
+            let mut transactions = HtlcTransactions::default();
             for htlc in commitment.htlcs.iter() {
                 let (sat, is_offered) = (htlc.amount_sat(), htlc.direction == Direction::Offered);
                 if is_offered || (known.contains(&htlc.payment_hash) && !late.contains(htlc)) {
@@ -173,33 +177,39 @@ impl Liability {
                     offered += u64::from(is_offered);
                     claims_sat += claim_sat + if is_offered { output_sat } else { 0 };
                     ours_sat = ours_sat.max(Some(sat));
+                    transactions.add(htlc.direction, htlc.cltv_expiry, sat);
                 } else {
                     upstream_sat = upstream_sat.max(Some(sat));
                 }
             }
-            let timeouts = commitment.htlcs.iter().filter(|htlc| htlc.direction == Direction::Offered);
-            claims_sat +=
-                spike.further_timeouts_sat(timeouts.map(|htlc| (htlc.cltv_expiry, htlc.amount_sat())));
+            let whole = |prices: &Prices| {
+                let whole_sat = prices.close_sat + commitment.htlcs.len() as u64 * prices.output_sat;
+                (prices.close_sat, whole_sat.saturating_sub(commitment.fee_sat))
+            };
+            // An HTLC of any size forces the close, and half our balance pays for that with all of its outputs.
             let close_for = |sat: u64| {
-                let Prices { close_sat, output_sat, .. } = spike.while_worth_claiming(sat);
-                // An HTLC of any size forces the close, which half our balance pays for.
-                let close_sat = close_sat.max(spike.close_sat.min(commitment.to_holder_sat / 2));
-                let whole_sat = close_sat + commitment.htlcs.len() as u64 * output_sat;
-                (close_sat, whole_sat.saturating_sub(commitment.fee_sat))
+                let ((bare, unpaid), budget) = (whole(spike), commitment.to_holder_sat / 2);
+                let (least_bare, least_unpaid) = whole(&spike.while_worth_claiming(sat));
+                (bare.min(budget).max(least_bare), unpaid.min(budget).max(least_unpaid))
             };
             if ours_sat.is_none() {
                 let upstream_sat = upstream_sat.map(close_for).map_or(0, |(bare, unpaid)| bare.max(unpaid));
                 return Self { upstream_sat, dearest_upstream_sat: upstream_sat, ..Self::default() };
             }
             let close_sat = ours_sat.max(upstream_sat).map(close_for).map_or(0, |(_, unpaid)| unpaid);
-            Self { cost_sat: close_sat + claims_sat, offered, ..Self::default() }
+            let overhead_sat = spike.overhead_sat(transactions.further());
+            Self { cost_sat: close_sat + claims_sat, overhead_sat, offered, ..Self::default() }
         };
         let commitments = record.states().flat_map(|state| record.unrevoked_commitments(state));
-        commitments.map(of_commitment).max_by_key(|one| one.cost_sat + one.upstream_sat).unwrap_or_default()
+        commitments
+            .map(of_commitment)
+            .max_by_key(|one| one.cost_sat + one.overhead_sat + one.upstream_sat)
+            .unwrap_or_default()
     }
 
     pub fn add(&mut self, other: Self) {
         self.cost_sat += other.cost_sat;
+        self.overhead_sat += other.overhead_sat;
         self.offered += other.offered;
         self.upstream_sat += other.upstream_sat;
         self.dearest_upstream_sat = self.dearest_upstream_sat.max(other.dearest_upstream_sat);
@@ -207,7 +217,9 @@ impl Liability {
 
     /// It is not known which channel an offered HTLC came in on, so it may be the dearest.
     fn total_sat(self) -> u64 {
-        self.cost_sat + self.upstream_sat.min(self.offered.saturating_mul(self.dearest_upstream_sat))
+        self.cost_sat
+            + self.overhead_sat
+            + self.upstream_sat.min(self.offered.saturating_mul(self.dearest_upstream_sat))
     }
 }
 

@@ -6,7 +6,7 @@ use bitcoind::Unfit;
 use channel::Direction::{Offered, Received};
 use channel::{ChannelId, Commitment, Direction, Htlc, Undefended};
 use counterparty::Peer;
-use quorum::{Condition, Error, Operation, Refusal, replicas};
+use quorum::{Condition, Error, Operation, Refusal, Reply, replicas};
 use quorumwatch_claims::Reserve;
 
 use crate::world::World;
@@ -680,7 +680,30 @@ fn forwards_count_for_a_transaction_at_each_expiry() {
 #[test]
 fn forwards_in_one_update_count_for_a_transaction_at_each_expiry() {
     let made = forwards_with_spread_expiries(50);
-    open_bug::expect_failure("burst-of-expiries-outgrows-wallet", || assert!(made <= 43, "{made}"));
+    assert!(made <= 43, "{made}");
+    assert_eq!(forwards_with_spread_expiries(25), 25);
+}
+
+/// Only HTLCs of one power of two share a transaction, so these take one each too.
+#[test]
+fn forwards_count_for_a_transaction_at_each_size_also_while_their_channel_closes() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 8]);
+    world.set_fees(50, 1);
+    world.mine(4);
+    let onward = world.open();
+    let offered = (0..40).map(|n| world.htlc(Offered, n, 12_000 << (n % 4), 40 + n / 4));
+    world.carry(onward, &Vec::from_iter(offered)).unwrap();
+    for is_closing in [false, true] {
+        if is_closing {
+            world.close(&[onward], 6);
+        }
+        world.wait(2000);
+        let Ok(Reply::Covered(Some(cover))) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
+        // The close takes 108,000 sat, and each timeout 14,000, less the overhead of the first.
+        assert!((650_000..800_000).contains(&cover.needed_sat), "{is_closing}: {cover:?}");
+        // So it does for a node that knows only the amounts.
+        assert!(cover.cost_of_forwards([SAT; 40].into_iter()) > 660_000 + 86_000);
+    }
 }
 
 /// At 50 sat/vB the close of each channel takes 130,000 sat.
@@ -699,5 +722,45 @@ fn tiny_forwards_count_for_their_outputs_in_a_close() {
         cause(world.carry(*id, &offered)).is_none()
     };
     let made = (0..).step_by(50).zip(onward).take_while(is_made).count();
-    open_bug::expect_failure("tiny-forwards-outputs-outgrow-wallet", || assert!(made <= 3, "{made}"));
+    assert!((1..=3).contains(&made), "{made}");
+}
+
+/// They fill a channel, are the dearest of their kind, and come at once.
+#[test]
+fn the_recommended_wallet_admits_a_channels_worth_of_forwards_beside_as_many_tiny_ones() {
+    let mut world = World::with_wallet(&vec![Reserve::COIN_SAT; Reserve::recommended(4).coins]);
+    world.set_fees(50, 1);
+    world.mine(4);
+    for (first, sat) in [(0, 400), (1000, 11_000)] {
+        let [incoming, onward] = [world.open(), world.open()];
+        let htlcs = |direction, blocks| {
+            Vec::from_iter((0..483).map(|n| world.htlc(direction, first + n, sat, blocks + n)))
+        };
+        let (received, offered) = (htlcs(Received, 80), htlcs(Offered, 40));
+        world.carry(incoming, &received).unwrap();
+        assert_eq!(cause(world.run(Operation::MayForward(offered.clone()))), None);
+        assert_eq!(cause(world.carry(onward, &offered)), None);
+        world.wait(4000);
+    }
+    assert_eq!(world.ask(0..0), None);
+}
+
+#[test]
+fn a_channels_only_htlc_counts_for_its_whole_transaction() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 2]);
+    world.set_fees(50, 1);
+    world.mine(4);
+    let id = world.open();
+    world.receive(id, 0..1);
+    world.save_preimages(id, [0]);
+    world.wait(2000);
+    let Ok(Reply::Covered(Some(cover))) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
+    let held_sat = world.status(0).fee_reserve_sat;
+    world.mine(35);
+    let spent_sat = held_sat - world.status(0).fee_reserve_sat;
+    assert!(world.is_closed(id));
+    // Claims pay a small premium.
+    open_bug::expect_failure("first-htlc-transaction-is-not-counted", || {
+        assert!(cover.needed_sat > spent_sat * 9 / 10)
+    });
 }

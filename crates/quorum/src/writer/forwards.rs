@@ -95,7 +95,7 @@ impl Forwards {
         if onward.is_some_and(|onward| padding::prices_out(onward, &cover)) {
             return Verdict::Refused(Undefended::OnwardPadded);
         }
-        let booked_sat = cover.cost_of_forwards(htlcs.iter().map(Htlc::amount_sat)) + padding_sat;
+        let booked_sat = cover.cost_of_offers(htlcs) + padding_sat;
         let cost_sat =
             if htlcs.is_empty() { cover.cost_of_forwards([u64::MAX].into_iter()) } else { booked_sat };
         let uncounted_sat = self.in_flight_sat + self.saved.since(as_of) + self.promised.since(as_of);
