@@ -279,3 +279,20 @@ fn a_read_waits_for_values_that_take_seconds_to_arrive_and_asks_for_each_once() 
     bench.deliver_held();
     assert!(matches!(bench.result(ticket), Ok(Reply::Values(read)) if read.values.len() == 1));
 }
+
+#[test]
+fn a_read_does_not_wait_for_good_for_one_replica_that_sends_slowly() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 1, b"one").unwrap();
+    bench.pass_only(|_, _, message| !is_value_fetch(message));
+    let ticket = bench.submit(0, Operation::ReadValues);
+    bench.wait(5);
+    let asked = bench.held.iter().find(|(_, _, sent)| is_value_fetch(sent)).map(|(_, to, _)| *to);
+    let Some(Address::Replica(slow)) = asked else { panic!("{asked:?}") };
+    bench.pass_only(move |_, to, message| to != Address::Replica(slow) || !is_value_fetch(message));
+    for _ in 0..110 {
+        bench.writers[0].hear_part_of_answer(bench.now, slow);
+        bench.wait(100);
+    }
+    assert!(matches!(bench.result(ticket), Ok(Reply::Values(read)) if read.values.len() == 1));
+}

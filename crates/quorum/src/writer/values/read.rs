@@ -117,10 +117,14 @@ impl Read {
                     }
                 }
                 Stage::Fetching { since, .. } => {
-                    let timeout = doubled(FIRST_TIMEOUT, self.tries, LONGEST_TIMEOUT);
                     // On a thin line, asking again would only queue second copies behind the first.
-                    let is_arriving = replicas().any(|replica| link.peers.is_sending(replica, link.now));
-                    if is_arriving || link.now < self.progress_at.max(*since) + timeout {
+                    // But if few are sending, their own lines may be the thin ones.
+                    let timeout = match replicas().filter(|at| link.peers.is_sending(*at, link.now)).count() {
+                        0 => doubled(FIRST_TIMEOUT, self.tries, LONGEST_TIMEOUT),
+                        1..MAJORITY => LONGEST_TIMEOUT,
+                        _ => return None,
+                    };
+                    if link.now < self.progress_at.max(*since) + timeout {
                         return None;
                     }
                     self.tries = self.tries.saturating_add(1);
