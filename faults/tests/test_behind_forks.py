@@ -3,6 +3,8 @@
 import copy
 import time
 
+from quorumwatch import pb
+
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.disks import back_up, swap_disk
@@ -97,3 +99,19 @@ def test_the_cluster_serves_once_all_five_newer_stores_are_back(cluster: Cluster
     return_newer_stores(cluster)
     draft = bystander.our_step(3_000_000)
     require(within(15, lambda: bystander.save(draft)), "a channel that neither history touched takes no step")
+
+
+def test_the_gateway_lists_as_open_no_channel_that_the_backups_lack(cluster: Cluster) -> None:
+    kept = Channel(cluster)
+    back_up_all(cluster, [])
+    lost = Channel(cluster)
+    lost.update(4_100_000)
+    lost.update(4_200_000)
+    restore_all(cluster)
+    cluster.start_gateway()
+    proof = pb.Revocation(number=1, secret=lost.released[1])
+    until(lambda: cluster.writer.check_secret(lost.id, proof), "a verdict")
+    until(lambda: cluster.status()["behind"], "the setback")
+    until(lambda: f"{lost.id:016x}" in cluster.must("channel", "list", "--ids"), "the operator's list")
+    listed = [brief.channel for brief in cluster.writer.channels()]
+    require(listed == [kept.id], "the node is shown an open channel that it cannot read")

@@ -226,7 +226,9 @@ impl pb::gateway_server::Gateway for Service {
                 let Some(from) = from else { return Ok::<_, Status>(None) };
                 let page = turns.pages.pass(|| writer.list(ChannelId(from), LIST_PAGE)).await?;
                 let next = page.last().and_then(|last| last.id.0.checked_add(1));
-                Ok(Some((stream::iter(page).map(|brief| Ok(replies::brief(&brief))), next)))
+                // As in a read, an open channel has its parameters. One that is wholly lost has none.
+                let shown = page.into_iter().filter(|it| it.funding.is_some() || it.sealed || it.pruned);
+                Ok(Some((stream::iter(shown).map(|brief| Ok(replies::brief(&brief))), next)))
             }
         });
         Ok(pages.try_flatten().boxed().into())
