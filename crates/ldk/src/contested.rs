@@ -5,7 +5,12 @@ use std::collections::{HashMap, HashSet};
 use bitcoin::secp256k1::PublicKey;
 use channel::{ChannelId, ChannelState, Direction, Htlc, PaymentHash, Preimage};
 
-use crate::{Notice, convert::LdkName, desk::Desk, losses::KeysId};
+use crate::{
+    Notice,
+    convert::{LdkChannelId, LdkName},
+    desk::Desk,
+    losses::KeysId,
+};
 
 #[derive(Default)]
 pub(crate) struct Contested {
@@ -22,7 +27,33 @@ pub(crate) struct Carried {
     pub hashes: HashSet<PaymentHash>,
     /// `None` if LDK no longer tells.
     pub peer: Option<PublicKey>,
+    pub channel: Option<LdkChannelId>,
     pub is_proven: bool,
+}
+
+/// What the next commitment on a channel with `peer` does.
+struct Change {
+    peer: Option<PublicKey>,
+    refunded: HashSet<PaymentHash>,
+    sent: HashSet<PaymentHash>,
+}
+
+impl Change {
+    fn new(peer: Option<PublicKey>, signed: &[Htlc], next: &[Htlc], preimages: &[Preimage]) -> Self {
+        let refunded = signed.iter().filter(|htlc| is_refunded(htlc, signed, next, preimages));
+        let sent = hashes(next.iter().filter(|it| count(next, it) > count(signed, it)), Direction::Offered);
+        Self { peer, refunded: hashes(refunded, Direction::Received), sent }
+    }
+
+    fn refunds(&self, carried: &Carried) -> bool {
+        !carried.hashes.is_disjoint(&self.refunded)
+    }
+
+    /// The onion names the next peer, and LDK picks any channel with that.
+    fn repeats(&self, carried: &Carried) -> bool {
+        carried.peer.zip(self.peer).is_none_or(|(one, other)| one == other)
+            && !carried.hashes.is_disjoint(&self.sent)
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -106,21 +137,14 @@ impl Contested {
         if self.is_empty() {
             return None;
         }
-        let refunded = signed.iter().filter(|htlc| is_refunded(htlc, signed, next, preimages));
-        let refunded = hashes(refunded, Direction::Received);
-        let sent = hashes(next.iter().filter(|it| count(next, it) > count(signed, it)), Direction::Offered);
-        let refunds = |carried: &Carried| !carried.hashes.is_disjoint(&refunded);
-        // The onion names the next peer, and LDK picks any channel with that.
-        let repeats = |carried: &Carried| {
-            carried.peer.zip(peer).is_none_or(|(one, other)| one == other)
-                && !carried.hashes.is_disjoint(&sent)
-        };
+        let change = Change::new(peer, signed, next, preimages);
+        let (refunds, repeats) = (|it: &Carried| change.refunds(it), |it: &Carried| change.repeats(it));
         let (known, proven) = (|| self.by_channel.values(), || self.lost.values().filter(|it| it.is_proven));
-        if known().any(|it| !it.claimable.is_disjoint(&refunded)) || proven().any(refunds) {
+        if known().any(|it| !it.claimable.is_disjoint(&change.refunded)) || proven().any(refunds) {
             let cause = "the node would refund a payment that the next peer has got or can still claim";
             return Some(Objection::Proven(cause));
         }
-        if known().any(|it| !it.handled.is_disjoint(&sent)) || proven().any(repeats) {
+        if known().any(|it| !it.handled.is_disjoint(&change.sent)) || proven().any(repeats) {
             let cause = "the node would forward a payment that it may have forwarded or refunded before";
             return Some(Objection::Proven(cause));
         }
@@ -148,10 +172,15 @@ impl Desk {
         if objection != Some(Objection::InDoubt) {
             contested.held.remove(&name);
         } else if contested.held.insert(name.clone()) {
+            let change = Change::new(peer, signed, next, preimages);
+            let awaited = contested.lost.values().filter(|it| change.refunds(it) || change.repeats(it));
+            let mut awaited: Vec<_> = awaited.filter_map(|it| Some(it.channel?.to_string())).collect();
+            awaited.sort_unstable();
             let text = format!(
                 "channel {} is held up, because it would refund or forward a payment that a channel in doubt may \
-                 have carried since the backup: have every peer connect, or force-close it",
-                name.0
+                 have carried since the backup: have every peer connect, or force-close it. In doubt: {}",
+                name.0,
+                awaited.join(", ")
             );
             self.news.tell(Notice::Alarm { text });
         }
@@ -192,7 +221,8 @@ mod tests {
         let [c, d] = [1, 2].map(|n| SecretKey::from_slice(&[n; 32]).unwrap().public_key(&Secp256k1::new()));
         let (sent, got) = ([htlc(Direction::Offered, 1)], [htlc(Direction::Received, 1)]);
         for is_proven in [false, true] {
-            let carried = Carried { hashes: [got[0].payment_hash].into(), peer: Some(c), is_proven };
+            let carried =
+                Carried { hashes: [got[0].payment_hash].into(), peer: Some(c), channel: None, is_proven };
             let contested = Contested { lost: [([0; 32], carried)].into(), ..Contested::default() };
             let is_final = |peer, signed: &[Htlc], next: &[Htlc]| {
                 contested.objection(peer, signed, next, &[]).map(|it| it != Objection::InDoubt)

@@ -327,8 +327,16 @@ impl Desk {
                 }
             }
             Event::Alarm { text, .. } => self.news.tell(Notice::Alarm { text }),
+            Event::FundingSpent { channel, txid, .. } => {
+                let channel = self.channels.lock().get(&channel).map(|slot| slot.channel.clone());
+                if let Some(channel) = channel
+                    && channel.ledger.lock().spent_by.replace(txid) != Some(txid)
+                {
+                    self.cluster.runtime.spawn(self.clone().follow_spend(channel));
+                }
+            }
             // LDK follows the chain itself.
-            Event::FundingSpent { .. } | Event::HtlcFailed { .. } => {}
+            Event::HtlcFailed { .. } => {}
         }
     }
 }

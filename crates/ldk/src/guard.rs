@@ -320,7 +320,10 @@ impl Guard {
         let scripts = self.desk.from_before_start.get().and_then(|all| all.get(&channel));
         let guarded =
             scripts.into_iter().flatten().filter_map(|script| self.desk.funded_by(&script.to_p2wsh()));
-        guarded.map(|it| convert::keys_id(it.id)).chain(adopted).for_each(|id| self.desk.vouch_for(id));
+        // The cluster may have finished with one that an alarm names.
+        let named = self.desk.losses.lock().with_id(channel);
+        let all = guarded.map(|it| convert::keys_id(it.id)).chain(adopted).chain(named);
+        all.for_each(|id| self.desk.vouch_for(id));
     }
 
     /// Whether that output of an adopted channel is the node's to sweep. One with no upfront shutdown script closes

@@ -103,6 +103,8 @@ pub(crate) struct Ledger {
     /// As the cluster counts them against its limit.
     pub past_htlcs: u64,
     pub closing: Ask<Closing, Signature>,
+    /// The transaction that the cluster last saw spend the funding.
+    pub spent_by: Option<[u8; 32]>,
     pub wants_force_close: bool,
     /// LDK began that for a peer's message or a refusal, and not at the node's word.
     pub is_close_provoked: bool,

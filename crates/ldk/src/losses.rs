@@ -17,9 +17,10 @@ use lightning::ln::channel_state::{ChannelDetails, InboundHTLCStateDetails};
 
 use crate::{
     contested::Carried,
-    convert,
+    convert::{self, LdkChannelId},
     desk::{Desk, Guarded},
     node_store::Store,
+    spent::Spent,
 };
 
 const NAMESPACE: &str = "quorumwatch_lost";
@@ -60,6 +61,8 @@ pub(crate) struct Losses {
     /// The channels that LDK had open at the start.
     open: HashSet<KeysId>,
     pub peers: HashMap<KeysId, PublicKey>,
+    pub ids: HashMap<KeysId, LdkChannelId>,
+    pub spent: Spent,
     /// The channels that have been shown to be current in this run.
     vouched: HashSet<KeysId>,
     pub logged_recovery: u64,
@@ -82,7 +85,8 @@ impl Losses {
         })?;
         let number = |_: &str, bytes: &[u8]| borsh::from_slice(bytes).map_err(|cause| cause.to_string());
         let logged_recovery = store.read_all(RECOVERY_NAMESPACE, number)?.pop().unwrap_or(0);
-        Ok(Self { saved: saved.into_iter().collect(), logged_recovery, ..Self::default() })
+        let spent = Spent::read(store)?;
+        Ok(Self { saved: saved.into_iter().collect(), logged_recovery, spent, ..Self::default() })
     }
 
     pub fn contains(&self, keys_id: KeysId) -> bool {
@@ -91,6 +95,14 @@ impl Losses {
 
     pub fn is_proven(&self, keys_id: KeysId) -> bool {
         self.saved.get(&keys_id).is_some_and(|loss| loss.evidence == Evidence::Proof)
+    }
+
+    pub fn is_in_doubt(&self, keys_id: KeysId) -> bool {
+        self.contains(keys_id) && !self.is_proven(keys_id)
+    }
+
+    pub fn with_id(&self, channel: LdkChannelId) -> Vec<KeysId> {
+        self.ids.iter().filter(|(_, id)| **id == channel).map(|(keys_id, _)| *keys_id).collect()
     }
 
     pub fn doubts_own_payments(&self, keys_id: KeysId) -> bool {
@@ -109,7 +121,8 @@ impl Losses {
         if let Some(loss) = self.saved.get(&keys_id).filter(|loss| !loss.claimable.is_empty()) {
             let (hashes, peer) =
                 (loss.claimable.iter().copied().collect(), self.peers.get(&keys_id).copied());
-            contested.lost.insert(keys_id, Carried { hashes, peer, is_proven: self.is_proven(keys_id) });
+            let (channel, is_proven) = (self.ids.get(&keys_id).copied(), self.is_proven(keys_id));
+            contested.lost.insert(keys_id, Carried { hashes, peer, channel, is_proven });
         }
         contested.held.iter().for_each(|name| desk.news.answered(name.clone()));
     }
@@ -127,7 +140,9 @@ impl Losses {
     fn doubt(&mut self, desk: &Desk, keys_id: KeysId, evidence: Evidence) {
         let offered = self.offered.get(&keys_id).into_iter().flatten();
         let forwarded = offered.clone().filter(|hash| self.incoming.contains(hash));
-        let carried: Vec<_> = forwarded.chain(&self.waiting).copied().collect();
+        let may_have_gone =
+            |hash: &&PaymentHash| evidence == Evidence::Proof || self.spent.may_have_carried(keys_id, hash);
+        let carried: Vec<_> = forwarded.chain(self.waiting.iter().filter(may_have_gone)).copied().collect();
         if evidence != Evidence::Recovery {
             desk.doubt_hashes(offered.copied());
             self.saved.entry(keys_id).or_default().evidence = evidence;
@@ -178,8 +193,10 @@ impl Desk {
         };
         let named: Vec<_> = open.iter().filter_map(|ldk| Some((self.keys_of(ldk)?, ldk))).collect();
         let mut offered: Vec<_> = named.iter().map(|(keys_id, ldk)| (*keys_id, offers(ldk))).collect();
+        let mut ids: Vec<_> = named.iter().map(|(keys_id, ldk)| (*keys_id, ldk.channel_id)).collect();
         for (channel, _) in self.all() {
             let ledger = channel.ledger.lock();
+            ids.extend(ledger.ldk_name().map(|(id, _)| (convert::keys_id(channel.id), id)));
             let hashes = (ledger.params.is_some() || ledger.is_cluster_behind)
                 .then(|| ledger.offered().into_iter().collect());
             offered.extend(hashes.map(|hashes| (convert::keys_id(channel.id), hashes)));
@@ -189,12 +206,17 @@ impl Desk {
         offered.into_iter().for_each(|(keys_id, hashes)| losses.note_offers(keys_id, hashes));
         losses.open = named.iter().map(|(keys_id, _)| *keys_id).collect();
         losses.peers.extend(named.iter().map(|(keys_id, ldk)| (*keys_id, ldk.counterparty.node_id)));
+        losses.ids.extend(ids);
         losses.incoming = incoming.map(|htlc| PaymentHash(htlc.payment_hash.0)).collect();
         losses.waiting = waiting(open, own);
+        let adopted = losses.offered.keys().copied().filter(|id| convert::channel_of(id).is_none());
+        losses.spent.note_start(&self.store, adopted, &losses.incoming);
+        // A repeat that is held up outlasts the channel on which its payment came in.
+        let outgoing: HashSet<_> = open.iter().flat_map(offers).collect();
         let mut changed = Vec::new();
         losses.saved.retain(|keys_id, loss| {
             let before = loss.claimable.len();
-            loss.claimable.retain(|hash| losses.incoming.contains(hash));
+            loss.claimable.retain(|hash| losses.incoming.contains(hash) || outgoing.contains(hash));
             let is_pruned = convert::channel_of(keys_id).is_some() && !losses.offered.contains_key(keys_id);
             let is_over = (is_pruned || loss.evidence == Evidence::Recovery) && loss.claimable.is_empty();
             changed.extend((is_over || loss.claimable.len() < before).then_some(*keys_id));
@@ -245,7 +267,7 @@ impl Desk {
     pub fn vouch_for(&self, keys_id: KeysId) {
         let mut losses = self.losses.lock();
         losses.vouched.insert(keys_id);
-        if losses.contains(keys_id) && !losses.is_proven(keys_id) {
+        if losses.is_in_doubt(keys_id) {
             losses.saved.remove(&keys_id);
             losses.write(&self.store, keys_id);
             losses.contest(self, keys_id);

@@ -51,9 +51,12 @@ impl ClusterStore {
             let (block, monitor) = reader.read_channel_monitor_with_updates(name)?;
             let peer = monitor.get_counterparty_node_id();
             self.desk.losses.lock().peers.extend(signers.keys_id.get().map(|keys_id| (*keys_id, peer)));
+            self.desk.losses.lock().ids.extend(signers.keys_id.get().map(|id| (*id, monitor.channel_id())));
             if let Some(&keys_id) = signers.keys_id.get().filter(|id| convert::channel_of(id).is_none()) {
                 self.desk.adopted.lock().insert(monitor.channel_id(), keys_id, name.clone(), peer);
                 self.desk.losses.lock().note_offers(keys_id, offered_by(&monitor));
+                let spent = is_spent(&monitor).then_some(keys_id);
+                self.desk.losses.lock().spent.channels.extend(spent);
                 self.look_up_number(guard, keys_id, &monitor, &*entropy, &*fees)?;
             }
             if monitor.get_latest_update_id() == 0 {
@@ -109,6 +112,10 @@ fn offered_by(monitor: &ChannelMonitor<GuardedSigner>) -> impl Iterator<Item = P
         Balance::MaybeTimeoutClaimableHTLC { payment_hash, .. } => Some(PaymentHash(payment_hash.0)),
         _ => None,
     })
+}
+
+fn is_spent(monitor: &ChannelMonitor<GuardedSigner>) -> bool {
+    !monitor.get_claimable_balances().iter().any(|it| matches!(it, Balance::ClaimableOnChannelClose { .. }))
 }
 
 struct Nowhere;

@@ -83,10 +83,16 @@ fn commitment_of(event: Event) -> Option<Transaction> {
     }
 }
 
-fn bury_the_close_of_c(world: &mut Guarded, bc: &Hop) -> Result<()> {
+pub fn publish_the_close_of_c(world: &mut Guarded, bc: &Hop) -> Result<()> {
     closes::force_close(&world.c, bc)?;
     let commitment = world.c.handle()?.into_iter().find_map(commitment_of);
-    chain::broadcast(world.cluster.chain(), &commitment.context("C has not closed")?)?;
+    // Without HTLCs, LDK asks for no fee bump.
+    let commitment = commitment.or(world.c.send()?.pop());
+    chain::broadcast(world.cluster.chain(), &commitment.context("C has not closed")?)
+}
+
+pub fn bury_the_close_of_c(world: &mut Guarded, bc: &Hop) -> Result<()> {
+    publish_the_close_of_c(world, bc)?;
     world.mine(refunds::BURIED_BLOCKS)?;
     ensure!(world.is_spent(bc)?, "C's close is not mined");
     Ok(())

@@ -31,13 +31,13 @@ const SAVE: Duration = Duration::from_secs(1);
 type Peer = Node<KeysManager>;
 
 /// The world has two peers, so C and D take turns in C's place. The other one reads nothing meanwhile.
-fn swap_in(world: &mut Guarded, other: &mut Peer) -> Result<()> {
+pub fn swap_in(world: &mut Guarded, other: &mut Peer) -> Result<()> {
     mem::swap(&mut world.c, other);
     world.c.follow_chain(&world.cluster)
 }
 
 /// Returns with C in its place, D, and D's channel with B.
-fn start_with_d(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Peer, Hop)> {
+pub fn start_with_d(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Peer, Hop)> {
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let path = world.open_path()?;
     let identity = Identity { name: 'D', seed: rand::random(), ..world.c.identity };
@@ -57,13 +57,13 @@ fn start_with_d(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Peer, Hop)> {
     Ok((world, path, other, bd))
 }
 
-fn send_from_a(world: &Guarded, ab: &Hop, onward: &Hop, payee: &Peer) -> Result<Payment> {
+pub fn send_from_a(world: &Guarded, ab: &Hop, onward: &Hop, payee: &Peer) -> Result<Payment> {
     let hops = [(world.b().id(), ab, 1_000), (payee.id(), onward, SAT * 1000)];
     payments::send_expiring(&world.a, &hops, payee, SAT, 500)
 }
 
 /// A leaves without reading B's answer, so after the restore it is still in step with B.
-fn back_up_before_the_revocation_of_a(world: &mut Guarded) -> Result<()> {
+pub fn back_up_before_the_revocation_of_a(world: &mut Guarded) -> Result<()> {
     world.turn_of_a_and_c()?;
     world.run_b_until("B's answer", |world| world.a.has_mail())?;
     world.run_b_for(SAVE)?;
@@ -74,7 +74,7 @@ fn back_up_before_the_revocation_of_a(world: &mut Guarded) -> Result<()> {
 }
 
 /// C proves its channel lost. Then D takes its place, and greets B in step.
-fn recover_with_d(world: &mut Guarded, bc: &Hop, d: &mut Peer) -> Result<()> {
+pub fn recover_with_d(world: &mut Guarded, bc: &Hop, d: &mut Peer) -> Result<()> {
     world.crash_b();
     d.disconnect();
     restores::restore(world)?;
@@ -188,7 +188,7 @@ pub fn a_second_recovery_refunds_no_forward_of_a_channel_that_was_in_doubt(
     Ok(())
 }
 
-fn await_a(world: &mut Guarded, ab: &Hop) -> Result<()> {
+pub fn await_a(world: &mut Guarded, ab: &Hop) -> Result<()> {
     world.connect_a()?;
     world.run_until("A to reconnect", |world| {
         [world.a.channel(ab.id), world.b().channel(ab.id)].iter().flatten().filter(|it| it.is_usable).count()
@@ -198,7 +198,7 @@ fn await_a(world: &mut Guarded, ab: &Hop) -> Result<()> {
 }
 
 /// Nothing is lost, but C is away. So LDK fails A's payment, and B cannot tell whether it has forwarded that.
-fn hold_up_a_refund(world: &mut Guarded, path: &Path) -> Result<Payment> {
+pub fn hold_up_a_refund(world: &mut Guarded, path: &Path) -> Result<Payment> {
     world.save_b()?;
     let payment = send_from_a(world, &path.ab, &path.bc, &world.c)?;
     back_up_before_the_revocation_of_a(world)?;
@@ -209,7 +209,7 @@ fn hold_up_a_refund(world: &mut Guarded, path: &Path) -> Result<Payment> {
     Ok(payment)
 }
 
-fn expect_the_refund(world: &mut Guarded, path: &Path, payment: &Payment) -> Result<()> {
+pub fn expect_the_refund(world: &mut Guarded, path: &Path, payment: &Payment) -> Result<()> {
     world.run_until("the refund", |world| world.has_ended(payment) && !world.has_htlcs(path.ab.id))?;
     ensure!(world.b().channel(path.ab.id).is_ok(), "B has closed a healthy channel: {:?}", world.refusal());
     Ok(())
@@ -321,7 +321,7 @@ pub fn an_offer_from_before_the_backup_is_no_repeat(cluster: &Arc<Cluster>) -> R
     expect_it_paid(&mut world, &adopted.bc, &next)
 }
 
-fn expect_it_paid(world: &mut Guarded, hop: &Hop, payment: &Payment) -> Result<()> {
+pub fn expect_it_paid(world: &mut Guarded, hop: &Hop, payment: &Payment) -> Result<()> {
     let is_paid = |world: &Guarded| {
         world.b().manager.process_pending_htlc_forwards();
         world.books.sent.contains(&payment.hash)
