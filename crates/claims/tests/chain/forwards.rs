@@ -723,6 +723,13 @@ fn tiny_forwards_count_for_their_outputs_in_a_close() {
     };
     let made = (0..).step_by(50).zip(onward).take_while(is_made).count();
     assert!((1..=3).contains(&made), "{made}");
+
+    // The writer books them itself only until the replicas have measured them.
+    world.top_up(5_000_000);
+    world.mine(2);
+    world.wait(2000);
+    let Ok(Reply::Covered(Some(cover))) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
+    assert!(cover.needed_sat >= made as u64 * 120_000, "{made}: {cover:?}");
 }
 
 /// They fill a channel, are the dearest of their kind, and come at once.
