@@ -14,6 +14,8 @@ pub enum Command {
         has_able_peer: bool,
         token: u64,
     },
+    /// Up to the commitment with this number.
+    ReadMissedHistory(ChannelId, u64),
     Freeze(ChannelId, Intent),
     LearnPreimage(ChannelId, Preimage),
     Prune(ChannelId),
@@ -38,6 +40,7 @@ impl Command {
                 let leaves_to_peers = has_able_peer && replica.image().meta.blank;
                 replica.look(now, id, trusted_only || leaves_to_peers, token)
             }
+            Self::ReadMissedHistory(id, number) => replica.read_missed_history(now, id, number),
             Self::Freeze(id, intent) => replica.freeze(now, id, intent),
             Self::LearnPreimage(id, preimage) => replica.learn_preimage(id, preimage),
             Self::Prune(id) => replica.prune(id),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, Block, OutPoint};
 use bitcoind::{Coin, Error, Tip};
-use channel::{ChannelId, ChannelParams};
-use quorum::{Channel, History};
+use channel::ChannelId;
+use quorum::History;
 use signer::Signer;
 
 use crate::broadcaster::coins::check_coins;
@@ -25,7 +25,7 @@ use crate::resolver::withdrawal::leaving;
 use crate::tracker::agreement::Lead;
 use crate::tracker::fitness::{self, Checkup};
 use crate::tracker::follow::{self, Spend, Step};
-use crate::tracker::identify::{Closure, identify_around_gaps};
+use crate::tracker::identify::{Closure, Unidentified, identify_around_gaps};
 use crate::tracker::look_ups::{Batch, Lane};
 use crate::tracker::past::{Answers, look_up};
 use crate::tracker::past_rates::read_past_rates;
@@ -49,7 +49,7 @@ pub(crate) enum Work {
     FindLeaving(Vec<OutPoint>),
     Check { era: u64, tips: Vec<Tip>, lead: Option<Lead> },
     LookUp { era: u64, tip: Tip, batch: Batch },
-    Identify(Priority, Vec<(Arc<Channel>, Arc<ChannelParams>, Spend, Vetting)>),
+    Identify(Priority, Vec<Unidentified>),
     Survey(Priority, Vec<Arc<Claim>>),
     Send(Priority, Vec<Order>),
     Probe(Vec<(Key, Probe)>),
@@ -123,10 +123,14 @@ impl Task {
                 Finding::LookedUp { era, tip, batch, answers: look_up(node, tip, &outpoints) }
             }
             Work::Identify(priority, closes) => {
-                let identified = closes.into_iter().map(|(record, params, spend, evidence)| {
-                    let (closure, has_gap) =
-                        identify_around_gaps(signer, history, (&record, &params), &spend);
-                    (record.id, spend, closure, if has_gap { Vetting::Own } else { evidence })
+                let identified = closes.into_iter().map(|close| {
+                    let (closure, has_gap) = identify_around_gaps(signer, history, &close);
+                    (
+                        close.record.id,
+                        close.spend,
+                        closure,
+                        if has_gap { Vetting::Own } else { close.evidence },
+                    )
                 });
                 Finding::Identified(priority, identified.collect())
             }

@@ -13,7 +13,7 @@ use crate::{
 
 /// After this many new HTLCs a channel's history row lists the older pending ones again. A penalty reads back only
 /// as far as such a row, which takes about 0.1 s, and history grows by 1.5% at most.
-const HTLCS_BETWEEN_FULL_ROWS: u64 = 1 << 16;
+pub(crate) const HTLCS_BETWEEN_FULL_ROWS: u64 = 1 << 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Meta {

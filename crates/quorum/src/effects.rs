@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, Htlc};
+use channel::{ChannelId, Htlc, PastHtlc};
 
 use crate::{Address, Channel, Job, Message, Write};
 
@@ -39,6 +39,11 @@ pub enum Notice {
     },
     /// A trusted majority's view of a channel, which this replica has no room to store.
     Missed(Arc<Channel>),
+    /// Part of a channel's history as one peer has it, which this replica has no room to store either.
+    MissedHtlcs {
+        id: ChannelId,
+        htlcs: Vec<PastHtlc>,
+    },
     /// All of a channel's received HTLCs that came after their preimage, and that nothing of ours rests on.
     LateHtlcs {
         id: ChannelId,

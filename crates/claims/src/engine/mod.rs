@@ -141,6 +141,7 @@ impl Engine {
                 }
             }
             Notice::Missed(view) => self.take_missed(view),
+            Notice::MissedHtlcs { id, htlcs } => self.take_missed_htlcs(id, htlcs),
             Notice::ClusterBehind(is_behind) => {
                 self.is_cluster_behind = is_behind;
                 let frozen =

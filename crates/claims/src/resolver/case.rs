@@ -36,6 +36,8 @@ pub(crate) struct Case {
     pub vetting: Vetting,
     /// The history of so many saved updates is known to be flushed, and so can be read.
     pub readable: u64,
+    /// History that a full replica has read from its peers.
+    pub missed_htlcs: Arc<BTreeSet<PastHtlc>>,
     /// The best view that the close was read against, with all of its history. Only this can show that an
     /// incomplete closure is no fault of this replica's.
     pub read_against: Vetting,
@@ -110,6 +112,7 @@ impl Case {
             fees_asked: BTreeMap::new(),
             vetting: Vetting::Own,
             readable: 0,
+            missed_htlcs: Arc::default(),
             read_against: Vetting::Own,
             unexplained_since: None,
             outdated: true,

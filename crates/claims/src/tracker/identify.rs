@@ -10,11 +10,20 @@ use quorum::{Channel, Gap, History};
 use rustc_hash::FxHashMap;
 use signer::Signer;
 
+use crate::resolver::case::Vetting;
 use crate::tracker::deadlines::PROMPT;
 use crate::tracker::follow::Spend;
 
 /// How many HTLCs to read from the history at a time.
 const HISTORY_PAGE: usize = 1024;
+
+pub(crate) struct Unidentified {
+    pub record: Arc<Channel>,
+    pub params: Arc<ChannelParams>,
+    pub spend: Spend,
+    pub missed_htlcs: Arc<BTreeSet<PastHtlc>>,
+    pub evidence: Vetting,
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Closure {
@@ -70,28 +79,23 @@ impl Closure {
 pub(crate) fn identify_around_gaps(
     signer: &Signer,
     history: &dyn History,
-    (record, params): (&Channel, &ChannelParams),
-    spend: &Spend,
+    close: &Unidentified,
 ) -> (Closure, bool) {
-    let closure = identify(signer, history, (record, params), spend);
+    let closure = identify(signer, history, close);
     if closure.is_complete() {
         return (closure, false);
     }
-    if history.page_from(record.id, Gap::FIRST_PLACE, 1).1.is_some() {
+    if history.page_from(close.record.id, Gap::FIRST_PLACE, 1).1.is_some() {
         return (closure, true);
     }
     // A gap may have been mended just after the first reading.
-    (identify(signer, history, (record, params), spend), false)
+    (identify(signer, history, close), false)
 }
 
 /// Every match is against the transaction itself, so a stale record or a junk tail can leave the result
 /// incomplete, but never wrong.
-fn identify(
-    signer: &Signer,
-    history: &dyn History,
-    (record, params): (&Channel, &ChannelParams),
-    spend: &Spend,
-) -> Closure {
+fn identify(signer: &Signer, history: &dyn History, close: &Unidentified) -> Closure {
+    let Unidentified { record, params, spend, .. } = close;
     let transaction = &*spend.transaction;
     if record.states().all(|state| is_only_promised(state)) && !opens_funding_script(params, transaction) {
         let (outputs, delayed_script) = Default::default();
@@ -119,9 +123,7 @@ fn identify(
         let revealed = record.revocation(number).and_then(|secret| secret.point());
         let mut points: Vec<_> = revealed.map_or_else(|| listed.collect(), |point| vec![point]);
         points.dedup();
-        let readings = points
-            .into_iter()
-            .filter_map(|point| of_counterparty(history, (record, params), transaction, number, point));
+        let readings = points.into_iter().filter_map(|point| of_counterparty(history, close, number, point));
         let best = readings.min_by_key(|closure| closure.unexplained);
         best.unwrap_or_else(|| Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new()))
     })
@@ -189,13 +191,13 @@ fn of_holder(state: &Arc<ChannelState>, built: &CommitmentTx) -> Closure {
 /// `None` if the point fits nothing in a transaction that has outputs to explain.
 fn of_counterparty(
     history: &dyn History,
-    (record, params): (&Channel, &ChannelParams),
-    transaction: &Transaction,
+    close: &Unidentified,
     number: u64,
     point: Point,
 ) -> Option<Closure> {
+    let Unidentified { record, params, spend, missed_htlcs, .. } = close;
     let scripts = Scripts::derive(params, Side::Counterparty, point).ok()?;
-    let mut matcher = Matcher::new(params, transaction);
+    let mut matcher = Matcher::new(params, &spend.transaction);
     let to_explain = matcher.open.len();
     let delayed_script = scripts.to_local.to_p2wsh();
     matcher.assign(&delayed_script, Role::ToLocal);
@@ -215,6 +217,9 @@ fn of_counterparty(
         matcher.assign_htlcs(&scripts, &Vec::from_iter(pending.map(Htlc::past).collect::<BTreeSet<_>>()));
     }
     matcher.search_history(history, record.id, number, &scripts);
+    if !matcher.open.is_empty() {
+        matcher.assign_htlcs(&scripts, &Vec::from_iter(missed_htlcs.iter().copied()));
+    }
 
     // The number alone proves nothing: it may be that of a commitment of ours which this replica lacks.
     let is_revoked = record.revocation(number).is_some() && !matcher.outputs.is_empty();

@@ -182,6 +182,7 @@ impl Engine {
         let Some(view) = view else { return self.leave_alarm_to_trusted_peers(id) };
         if self.channels.incomplete.contains(&id) {
             self.identify_again(id);
+            self.read_missed_history(id);
         }
         if !self.may_act_on(concern) {
             return;

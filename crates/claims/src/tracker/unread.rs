@@ -11,6 +11,7 @@ use crate::task::{MAX_IDENTIFIES, Work};
 use crate::tracker::channels::{Channels, is_suspect};
 use crate::tracker::deadlines::htlcs_due;
 use crate::tracker::follow::Spend;
+use crate::tracker::identify::Unidentified;
 use crate::tracker::index::params;
 
 /// In outputs, each of which takes a script to be built.
@@ -70,8 +71,13 @@ impl Engine {
                 let (Some(case), Some(record)) = (cases.get_mut(&id), index.get(id)) else { continue };
                 case.outdated = false;
                 outputs += case.spend.transaction.output.len();
-                let (spend, evidence) = (case.spend.clone(), case.evidence(record));
-                closes.extend(params(record).map(|params| (record.clone(), params.clone(), spend, evidence)));
+                closes.extend(params(record).map(|params| Unidentified {
+                    record: record.clone(),
+                    params: params.clone(),
+                    spend: case.spend.clone(),
+                    missed_htlcs: case.missed_htlcs.clone(),
+                    evidence: case.evidence(record),
+                }));
             }
             if !closes.is_empty() {
                 unread.tasks[priority] += 1;

@@ -234,13 +234,13 @@ fn blocks_that_most_nodes_catch_up_on_use_up_no_grace() {
     open_bug::expect_failure("most-nodes-lag-and-end-grace", || assert!(!world.is_sealed_anywhere(id)));
 }
 
-fn fill_disk(world: &mut World, index: u8) {
+pub fn fill_disk(world: &mut World, index: u8) {
     let (replica, ..) = world.machine(index).running.as_mut().unwrap();
     replica.set_disk(DiskStatus { is_full: true, ..DiskStatus::default() }, &Gaps::default());
     world.wait(1000);
 }
 
-fn leave_only_the_last_node(world: &mut World) {
+pub fn leave_only_the_last_node(world: &mut World) {
     (0..4).for_each(|index| world.machine(index).reaches_chain = false);
     world.wait(10_000);
 }

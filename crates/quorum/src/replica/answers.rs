@@ -7,6 +7,7 @@ use super::{
     exclusion::Exclusion,
     fetcher::Fetched,
     merge::Merge,
+    missed,
     rejoin::Rejoin,
     setback::{self, Recovery},
 };
@@ -69,6 +70,9 @@ impl Replica {
                     }
                     None => self.catch_up.copied(core, peer, id, fetched),
                 }
+            }
+            Answer::Rows(rows) if missed::history::awaits(core, id) => {
+                missed::history::hear(core, peer, id, rows)
             }
             Answer::Rows(_) => self.mender.hear(core, peer, id, answer),
             _ if self.mender.awaits(id) => self.mender.hear(core, peer, id, answer),

@@ -1,6 +1,8 @@
 //! A full replica stores no update, and relies on its peers to watch those. While none of them can, it shows its
 //! own watcher what it has missed, in memory only.
 
+pub(super) mod history;
+
 use std::collections::BTreeSet;
 
 use channel::ChannelId;
@@ -24,6 +26,7 @@ pub(super) struct Missed {
     /// The channels take turns, so that busy ones hold up no other.
     last: ChannelId,
     looking: usize,
+    readings: history::Readings,
 }
 
 impl Missed {
@@ -50,7 +53,7 @@ pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
     if !core.disk.is_full || !may_look || setback::is_open(core) || !watches_alone(core) {
         return;
     }
-    let Missed { unseen, last, looking } = &mut core.missed;
+    let Missed { unseen, last, looking, .. } = &mut core.missed;
     while *looking < MAX_LOOKS
         && let Some(&id) = unseen.range(*last..).nth(unseen.contains(last).into()).or(unseen.first())
     {

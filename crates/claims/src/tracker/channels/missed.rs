@@ -3,16 +3,22 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use channel::ChannelId;
+use channel::{ChannelId, PastHtlc, tx};
 use quorum::Channel;
 
+use crate::Command;
 use crate::engine::Engine;
+use crate::tracker::index::params;
 
 /// Each view is kept until the replica's own record holds all of it.
 #[derive(Default)]
 pub(crate) struct Missed(BTreeMap<ChannelId, Arc<Channel>>);
 
 impl Missed {
+    pub fn contains(&self, id: ChannelId) -> bool {
+        self.0.contains_key(&id)
+    }
+
     /// A full replica still stores facts, and such a record must not take the place of a later one.
     pub fn add_to(&mut self, stored: Arc<Channel>) -> Arc<Channel> {
         let Some(view) = self.0.get(&stored.id) else { return stored };
@@ -27,6 +33,24 @@ impl Missed {
 }
 
 impl Engine {
+    /// The replica does nothing unless it is full and watches alone.
+    pub(crate) fn read_missed_history(&mut self, id: ChannelId) {
+        let held =
+            self.channels.index.get(id).and_then(|record| params(record)).zip(self.channels.cases.get(&id));
+        if let Some(number) =
+            held.and_then(|(params, case)| tx::commitment_number(params, &case.spend.transaction))
+        {
+            self.command(Command::ReadMissedHistory(id, number));
+        }
+    }
+
+    pub(crate) fn take_missed_htlcs(&mut self, id: ChannelId, htlcs: Vec<PastHtlc>) {
+        if let Some(case) = self.channels.cases.get_mut(&id).filter(|case| case.is_incomplete()) {
+            Arc::make_mut(&mut case.missed_htlcs).extend(htlcs);
+            self.identify_again(id);
+        }
+    }
+
     pub(crate) fn take_missed(&mut self, mut view: Arc<Channel>) {
         let Missed(views) = &mut self.channels.missed;
         // Two looks may end in either order.

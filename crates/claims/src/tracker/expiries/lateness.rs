@@ -32,7 +32,7 @@ fn print(htlc: &Htlc) -> Print {
 #[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Opinion {
     channel: ChannelId,
-    /// The sender has a late HTLC that is near its deadline, and wants the others' opinions.
+    /// The sender has an HTLC near its deadline that came late or that it did not see come, and wants the others' opinions.
     asks: bool,
     late: BTreeSet<Print>,
     counted: BTreeSet<Print>,
@@ -144,7 +144,9 @@ impl Engine {
         for heard in lateness.heard.values_mut() {
             heard.opinions.retain(|_, (at, _)| now < *at + OPINION_KEEPS);
         }
-        for id in BTreeSet::from_iter(lateness.own.keys().chain(lateness.heard.keys()).copied()) {
+        let missed = expiries.near.keys().filter(|id| self.channels.missed.contains(**id));
+        for id in BTreeSet::from_iter(lateness.own.keys().chain(lateness.heard.keys()).chain(missed).copied())
+        {
             self.weigh_opinions(id);
             if let Some(opinion) = self.opinion_to_tell(id) {
                 let bytes = borsh::to_vec(&(Opinion::TAG, opinion)).expect("encoding to memory cannot fail");
@@ -172,9 +174,16 @@ impl Engine {
         let (own, horizon) = (lateness.own(id), self.tracker.height().saturating_add(NEAR));
         let own_prints = BTreeSet::from_iter(own.iter().map(print));
         let near = closing_htlcs(record, &[], self.forecast.rush).filter(|(due, _)| *due <= horizon);
-        let asked_here = &BTreeSet::from_iter(near.map(|(_, htlc)| print(htlc))) & &own_prints;
-        let asked_there =
-            lateness.opinions(id).filter(|opinion| opinion.asks).flat_map(|opinion| &opinion.late);
+        let mut asked_here =
+            BTreeSet::from_iter(near.filter(|(_, htlc)| is_received(htlc)).map(|(_, htlc)| print(htlc)));
+        // A full replica did not see the HTLCs of a missed update come, so any of them may be late.
+        if !self.channels.missed.contains(id) {
+            asked_here.retain(|print| own_prints.contains(print));
+        }
+        let asked_there = lateness
+            .opinions(id)
+            .filter(|opinion| opinion.asks)
+            .flat_map(|opinion| opinion.late.iter().chain(&opinion.counted));
         let asked = BTreeSet::from_iter(asked_there.chain(&asked_here).copied());
         let counted = || BTreeSet::from_iter(closing_htlcs(record, own, None).map(|(_, htlc)| print(htlc)));
         (!asked.is_empty()).then(|| Opinion {

@@ -22,7 +22,7 @@ type Flush = (Time, Vec<(ChannelId, HistoryRow)>, Vec<Action>);
 #[derive(Clone, Default)]
 pub struct Disk {
     pub image: Image,
-    history: BTreeMap<(ChannelId, u64, u64), HistoryRow>,
+    pub history: BTreeMap<(ChannelId, u64, u64), HistoryRow>,
 }
 
 pub struct Machine {

@@ -1,0 +1,85 @@
+//! Replica 4 has a full disk, and the only Bitcoin node that works.
+
+use channel::Direction::{Offered, Received};
+use quorum::Event;
+
+use crate::expiries::{fill_disk, leave_only_the_last_node};
+use crate::world::{World, without_anchors};
+
+#[test]
+fn a_cheats_htlcs_are_punished_although_their_history_was_missed() {
+    // The last has more history than one answer holds.
+    for (misses_opening, earlier_updates) in [(false, 0), (true, 0), (false, 20)] {
+        let mut world = World::new();
+        let known = world.open();
+        fill_disk(&mut world, 4);
+        let id = if misses_opening { world.open() } else { known };
+        (0..earlier_updates).for_each(|_| world.update(id, 900, 500));
+        for htlcs in [6, 0, 0, 0] {
+            world.update(id, htlcs, 500);
+        }
+        leave_only_the_last_node(&mut world);
+        let rows = world.machine(4).disk.history.len();
+        let cheat = world.publish(id, earlier_updates + 1).tx;
+        world.mine(4);
+        assert!(world.is_punished(&cheat));
+        world.assert_coins_add_up(without_anchors(&cheat));
+        assert_eq!(world.machine(4).disk.history.len(), rows, "the reserve takes no history");
+    }
+}
+
+#[test]
+fn an_htlc_that_came_after_its_preimage_closes_only_once_the_node_says_that_it_is_owed() {
+    for is_owed in [false, true] {
+        let mut world = World::new();
+        let [paid, id] = [world.open(), world.open()];
+        world.carry(paid, &[world.htlc(Received, 0, 30_000, 500)]).unwrap();
+        world.save_preimages(paid, [0]);
+        fill_disk(&mut world, 4);
+        world.carry(id, &[world.htlc(Received, 0, 1_000_000, 35)]).unwrap();
+        leave_only_the_last_node(&mut world);
+        world.mine(22);
+        assert!(!world.is_sealed_anywhere(id));
+        if is_owed {
+            world.save_preimages(id, [0]);
+        }
+        world.mine(6);
+        assert_eq!(world.is_closed(id), is_owed);
+    }
+}
+
+#[test]
+fn the_node_is_told_of_an_htlc_that_has_timed_out() {
+    let is_told = |is_full| {
+        let mut world = World::new();
+        let id = world.open();
+        if is_full {
+            fill_disk(&mut world, 4);
+        }
+        world.carry(id, &[world.htlc(Offered, 0, 1_000_000, 20)]).unwrap();
+        leave_only_the_last_node(&mut world);
+        world.mine(45);
+        assert!(world.is_closed(id));
+        world.events.iter().any(|event| matches!(event, Event::HtlcFailed { .. }))
+    };
+    assert!(is_told(false));
+    open_bug::expect_failure("full-replica-tells-no-close", || assert!(is_told(true)));
+}
+
+#[test]
+fn the_node_is_told_that_the_peer_has_closed_a_channel_whose_opening_was_missed() {
+    let is_told = |is_full| {
+        let mut world = World::new();
+        if is_full {
+            fill_disk(&mut world, 4);
+        }
+        let id = world.open();
+        world.update(id, 0, 0);
+        leave_only_the_last_node(&mut world);
+        world.publish(id, 1);
+        world.mine(8);
+        world.events.iter().any(|event| matches!(event, Event::FundingSpent { .. }))
+    };
+    assert!(is_told(false));
+    open_bug::expect_failure("full-replica-tells-no-close", || assert!(is_told(true)));
+}

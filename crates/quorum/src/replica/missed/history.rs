@@ -1,0 +1,87 @@
+//! A penalty needs the HTLCs of an old commitment, and the reserve has no room for history. So a full replica that
+//! watches alone reads them from a peer, and hands them to its watcher.
+//!
+//! Any peer will do, trusted or not: the watcher uses only those that match an output of the close.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use channel::{ChannelId, PastHtlc};
+
+use super::watches_alone;
+use crate::durable::HTLCS_BETWEEN_FULL_ROWS;
+use crate::replica::{Replica, core::Core};
+use crate::{Action, Gap, Notice, Place, Request, Rows, Time};
+
+/// Reaches back past the last row that lists every pending HTLC.
+const HTLCS_KEPT: usize = 2 * HTLCS_BETWEEN_FULL_ROWS as usize;
+/// For each page.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Readings {
+    of: BTreeMap<ChannelId, Reading>,
+    /// By the id of the request.
+    awaited: BTreeMap<u64, ChannelId>,
+}
+
+#[derive(Default)]
+struct Reading {
+    /// Each goes to the next peer, since any one may lack rows too.
+    tries: usize,
+    request: u64,
+    given_up_at: Time,
+    wanted: (Place, Place),
+    htlcs: VecDeque<PastHtlc>,
+}
+
+impl Replica {
+    /// The watcher cannot explain some output of the counterparty's commitment with this number. It may get
+    /// [`Notice::MissedHtlcs`], and must ask again for as long as it lacks any.
+    pub fn read_missed_history(&mut self, now: Time, id: ChannelId, number: u64) {
+        let core = &mut self.core;
+        core.now = now;
+        let live = Vec::from_iter(core.peers().filter(|peer| core.liveness.is_live(*peer, now)));
+        if !core.disk.is_full || live.is_empty() || !watches_alone(core) {
+            return;
+        }
+        let Readings { of, awaited } = &mut core.missed.readings;
+        let mut reading = of.remove(&id).unwrap_or_default();
+        if now >= reading.given_up_at {
+            awaited.remove(&reading.request);
+            let wanted = (Gap::FIRST_PLACE, (number, u64::MAX));
+            reading = Reading { tries: reading.tries + 1, wanted, ..Reading::default() };
+            ask(core, live[reading.tries % live.len()], id, &mut reading);
+        }
+        core.missed.readings.of.insert(id, reading);
+    }
+}
+
+fn ask(core: &mut Core, peer: u8, id: ChannelId, reading: &mut Reading) {
+    (reading.request, reading.given_up_at) = (core.next_id(), core.now + PATIENCE);
+    core.missed.readings.awaited.insert(reading.request, id);
+    let wanted = Gap { first: (id, reading.wanted.0), end: (id, reading.wanted.1) };
+    core.ask(peer, reading.request, Request::Rows { wanted, least_saved: 0, receipt: None });
+}
+
+pub(in crate::replica) fn awaits(core: &Core, request: u64) -> bool {
+    core.missed.readings.awaited.contains_key(&request)
+}
+
+pub(in crate::replica) fn hear(core: &mut Core, peer: u8, request: u64, Rows { rows, end, .. }: Rows) {
+    let Readings { of, awaited } = &mut core.missed.readings;
+    let Some((id, mut reading)) = awaited.remove(&request).and_then(|id| of.remove_entry(&id)) else {
+        return;
+    };
+    reading.htlcs.extend(rows.into_iter().flat_map(|row| row.htlcs));
+    reading.htlcs.drain(..reading.htlcs.len().saturating_sub(HTLCS_KEPT));
+    if reading.wanted.0 < end && end < reading.wanted.1 {
+        reading.wanted.0 = end;
+        ask(core, peer, id, &mut reading);
+    } else {
+        reading.given_up_at = core.now;
+        let htlcs = std::mem::take(&mut reading.htlcs).into();
+        core.effects.now.push(Action::Notify(Notice::MissedHtlcs { id, htlcs }));
+    }
+    core.missed.readings.of.insert(id, reading);
+}
