@@ -166,7 +166,7 @@ impl Engine {
             let is_held_down = !may_raise || entry.is_starved();
             let is_untried = entry.awaits_its_coin()
                 || is_held_down && entry.pays_no_more_than(asked)
-                || tells_no_rate && entry.is_starved();
+                || tells_no_rate && entry.is_starved() && entry.has_blocks_to_spare(height);
             if had_room && is_miss && !is_old && !is_untried {
                 entry.miss(may_raise, self.attempts.is_replaying);
             } else if !had_room && !entry.may_be_pinned() {
@@ -356,7 +356,9 @@ impl Engine {
         }
         let yields = self.yields(claim, sighting, &draft);
         let entry = self.pending.current(claim)?;
-        entry.is_outbid = draft.standing.has_rival && entry.paid.is_none() && !draft.would_pay(entry, market);
+        let has_rival =
+            draft.standing.has_rival || entry.full_cluster.is_some() && draft.is_past_any_budget(market);
+        entry.is_outbid = has_rival && entry.paid.is_none() && !draft.would_pay(entry, market);
         if yields {
             // Blocks that pass over their close say nothing of our bid.
             entry.paid.take_if(|paid| *paid == Amount::ZERO);

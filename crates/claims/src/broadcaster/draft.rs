@@ -120,6 +120,13 @@ impl Draft {
         self.would_pay_with(coins, market, entry.refusals)
     }
 
+    /// Whether replacing what is there costs more than the claim may pay even when all of its HTLCs are due.
+    pub fn is_past_any_budget(&self, market: &Market) -> bool {
+        let most =
+            self.priced.limit(u32::MAX, self.bid.opening_rate, self.bid.going_rate).max(self.bid.limit);
+        self.standing.conflicts + fee_at(market.increment, self.priced.weight_with(1)) > most
+    }
+
     /// What the fee wallet would have to add because of a rival.
     pub fn rival_price(&self, market: &Market, refusals: u32) -> Option<Amount> {
         let has_rival = self.is_outbidding || self.their_anchor.is_some();

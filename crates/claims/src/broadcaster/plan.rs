@@ -3,6 +3,7 @@
 //! Every replica ranks every claim from confirmed data alone, so they agree without talking. Where they
 //! briefly do not, the mempool settles it: a sender looks there first.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use bitcoin::{Amount, FeeRate, Weight};
@@ -196,12 +197,17 @@ impl Planner<'_> {
             let deadline = entry.deadline(self.height);
             let gives_way = entry.claim.is_commitment() && deadline <= self.height && !is_at_risk(entry);
             let place = last.filter(|_| gives_way).map_or(deadline, |last| last.max(deadline));
+            // The rest of a batch that was cut to the wallet must not take the coins of its dearer part.
+            let is_batch = entry.claim.takes_coins() && !entry.claim.is_commitment();
+            let dearest =
+                entry.claim.stake.contested.iter().filter(|_| is_batch).map(|htlc| htlc.value).max();
             (
                 entry.is_outbid,
                 entry.bid.is_some_and(|bid| bid.is_priced_out),
                 !entry.claim.is_penalty,
                 place,
                 gives_way,
+                Reverse(dearest),
             )
         });
     }

@@ -357,6 +357,28 @@ fn fees_after_a_top_up(block_stats: bool) -> u64 {
 }
 
 #[test]
+fn a_blind_close_that_is_topped_up_with_no_block_to_spare_climbs_at_once() {
+    let mut world = World::with_wallet(&[2_500]);
+    let nodes = NodeSettings { block_stats: false, estimate_percent: 10, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+    world.set_fees(100, 1);
+    let (id, expiry) = (world.open(), world.height() + 22);
+    world.update_with(id, 0, 0, holding(0, &[htlc(Received, 0, 5_000_000, expiry)]));
+    world.save_facts(id, vec![Fact::Preimage(preimage(0))]);
+    while world.height() < expiry {
+        if world.height() == expiry - 4 {
+            assert!(!world.is_closed(id));
+            world.top_up_with(20, Reserve::COIN_SAT);
+        }
+        world.wait(8_000);
+        world.mine(1);
+    }
+    let close = world.chain.spender(world.funding(id)).unwrap().transaction;
+    let vout = close.output.iter().position(|output| output.value.to_sat() == 5_000_000).unwrap();
+    assert!(is_taken(&world, OutPoint::new(close.compute_txid(), vout as u32)));
+}
+
+#[test]
 fn a_close_whose_coin_is_too_small_for_the_going_rate_does_not_climb() {
     let fees = fees_after_a_top_up(true);
     assert!(fees < 50_000, "{fees}");

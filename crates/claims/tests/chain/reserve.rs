@@ -277,11 +277,19 @@ fn a_flood_too_large_for_the_usual_lead_goes_on_chain_early() {
 
 impl World {
     pub(crate) fn top_up(&mut self, sat: u64) {
+        self.top_up_with(1, sat);
+    }
+
+    pub(crate) fn top_up_with(&mut self, coins: usize, sat: u64) {
         let coin = TxOut { value: Amount::from_sat(sat), script_pubkey: self.signer().fee_script().into() };
         let input =
             vec![TxIn { previous_output: OutPoint::new(Txid::hash(b"top-up"), 0), ..TxIn::default() }];
-        let deposit =
-            Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output: vec![coin] };
+        let deposit = Transaction {
+            version: Version::TWO,
+            lock_time: LockTime::ZERO,
+            input,
+            output: vec![coin; coins],
+        };
         self.chain.deposit(deposit);
     }
 }

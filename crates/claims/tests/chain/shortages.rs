@@ -1,8 +1,8 @@
 //! Which HTLCs are won when the fee wallet cannot pay for everything.
 
 use bitcoin::OutPoint;
-use channel::ChannelId;
 use channel::Direction::{Offered, Received};
+use channel::{ChannelId, Commitment};
 use quorum::Fact;
 use quorumwatch_claims::Reserve;
 use simchain::Chain;
@@ -21,10 +21,15 @@ fn with_two_coins(sat_vb: u32) -> World {
 
 /// A channel whose silent peer owes us so many HTLCs.
 fn owing(world: &mut World, count: usize, sat: u64, expiry: u32) -> ChannelId {
+    owing_each(world, &vec![sat; count], expiry)
+}
+
+/// The same for HTLCs of these values.
+fn owing_each(world: &mut World, sats: &[u64], expiry: u32) -> ChannelId {
     let (id, first) = (world.open(), 100 * world.remotes.len());
-    let htlcs = Vec::from_iter((first..first + count).map(|n| htlc(Received, n, sat, expiry)));
+    let htlcs = Vec::from_iter((first..).zip(sats).map(|(n, sat)| htlc(Received, n, *sat, expiry)));
     world.update_with(id, 0, 0, holding(1_000_000, &htlcs));
-    world.save_facts(id, (first..first + count).map(|n| Fact::Preimage(preimage(n))).collect());
+    world.save_facts(id, (first..first + sats.len()).map(|n| Fact::Preimage(preimage(n))).collect());
     id
 }
 
@@ -117,4 +122,39 @@ fn late_closes_do_not_give_way_to_an_htlc_that_is_not_worth_its_fee() {
         world.mine(1);
     }
     assert_eq!(urgent.iter().filter(|id| world.is_closed(**id)).count(), urgent.len());
+}
+
+#[test]
+fn a_batch_that_is_cut_to_the_wallet_keeps_its_largest_htlc() {
+    for sat_vb in [46, 50, 70, 120] {
+        let mut world = with_two_coins(sat_vb);
+        let expiry = world.height() + 20;
+        let id = owing_each(&mut world, &[vec![270_000; 49], vec![5_000_000]].concat(), expiry);
+        assert_eq!(won(&mut world, id, 5_000_000, expiry), 1, "at {sat_vb} sat/vB");
+    }
+}
+
+/// The peer puts its commitment in the mempool, with children that leave no room for ours and that no block takes.
+fn fill_cluster(world: &mut World, id: ChannelId, commitment: &Commitment, fee_sat: u64) {
+    let theirs = rival::commitment(world, id, commitment);
+    let children = rival::children(world, id, &theirs, 100_650, fee_sat);
+    for transaction in [theirs].into_iter().chain(children) {
+        world.chain.broadcast(&[transaction]).unwrap();
+    }
+}
+
+#[test]
+fn closes_that_full_clusters_pin_leave_the_coins_to_others() {
+    let mut world = with_two_coins(30);
+    let expiry = world.height() + 50;
+    let pinned = world.open_many(2);
+    for (n, id) in pinned.iter().enumerate() {
+        let htlcs = [htlc(Received, n, 60_000, expiry - 26)];
+        let commitment = world.update_with(*id, 0, 0, holding(20_000, &htlcs));
+        world.save_facts(*id, vec![Fact::Preimage(preimage(n))]);
+        fill_cluster(&mut world, *id, &commitment, 200_000);
+    }
+    let large = owing(&mut world, 1, 2_000_000, expiry);
+    assert_eq!(won(&mut world, large, 2_000_000, expiry), 1);
+    assert!(pinned.iter().all(|id| !world.is_closed(*id)));
 }

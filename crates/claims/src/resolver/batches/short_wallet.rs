@@ -1,6 +1,8 @@
 //! Cutting a batch of our HTLC transactions to what the fee wallet can pay for. Sent whole, it would take every coin
 //! and never confirm.
 
+use std::cmp::Reverse;
+
 use bitcoin::{Amount, FeeRate, Transaction, Weight};
 use signer::onchain::FeeCoin;
 
@@ -31,7 +33,7 @@ impl Means {
 }
 
 impl Grouping<'_> {
-    /// The first part is the one that is dealt coins first. What has been sent stays whole, since no part could replace it.
+    /// The first part has the dearest HTLCs. What has been sent stays whole, since no part could replace it.
     pub(super) fn cut_to_wallet(&self, mut members: Vec<Claimable>) -> Vec<Vec<Claimable>> {
         let takes_coins = matches!(members[0].path, Path::HtlcTransaction { .. });
         let Some(means) = self.means.filter(|_| takes_coins) else { return vec![members] };
@@ -45,7 +47,7 @@ impl Grouping<'_> {
             let outpoint = &output.swept.outpoint;
             self.spends.ours.contains_key(outpoint) || self.spends.rivals.contains_key(outpoint)
         };
-        members.sort_by_key(|output| (!is_sent(output), output.position));
+        members.sort_by_key(|output| (!is_sent(output), Reverse(output.swept.value), output.position));
         // A fifth is left for a rise in fees.
         let fits = |count: &usize| means.pay_for(weight(&members[..*count]) * 5 / 4);
         let count = match members.iter().filter(|output| is_sent(output)).count() {
