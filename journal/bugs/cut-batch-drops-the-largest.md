@@ -10,3 +10,5 @@
 **Cause.** [The cut](short-wallet-claims-none-of-a-batch.md) kept the first outputs of the commitment, which orders them by rising value.
 
 **Fix.** It keeps the dearest (`claims/src/resolver/batches/short_wallet.rs`). Among batches with one deadline, that with the dearest HTLC is dealt coins first (`claims/src/broadcaster/plan.rs`), or the rest would take them.
+
+**Limit.** The tester's scene still [loses nine small HTLCs](cut-batch-spends-the-wallet-early.md).

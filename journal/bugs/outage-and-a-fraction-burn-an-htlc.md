@@ -11,6 +11,6 @@
 
 **Fix.** Such misses are set aside (`claims/src/broadcaster/untested.rs`). They all count once a block has passed over one higher bid, or once an HTLC has no block to spare. A claim that paid under the going rate may use two blocks of its margin first. An outage that ends later [still burns the HTLC](long-outage-burns-an-htlc.md).
 
-**Cost.** A claim that really is pinned wins one block later, and may pay twice as much for that.
+**Cost.** A claim that really is pinned wins one block later, and may pay twice as much for that. If the majority is lost again before that block, [the pin can win the HTLC](set-aside-misses-help-a-pin.md).
 
 **Tried first.** Rounding the claim's rate down too, or counting only bids that were made, lost the last block to a real pin (`a_pin_that_outlasts_an_outage_is_outbid_at_once`).

@@ -9,4 +9,4 @@
 
 **Cause.** Coins were dealt by deadline to every claim that would need one, also if no fee could get it into the mempool.
 
-**Fix.** A claim that cannot outbid its rival is dealt coins last (`claims/src/broadcaster/plan.rs`). It has its place back as soon as it can.
+**Fix.** A claim that cannot outbid its rival is dealt coins last (`claims/src/broadcaster/plan.rs`). It has its place back as soon as it can. Closes that a full cluster pins took [a further fix](pinned-closes-keep-every-coin.md).

@@ -11,6 +11,6 @@
 
 **Fix.** If the whole wallet cannot pay for a batch at a rate that both the estimate and the last block ask, as many go first as four fifths of it pay for (`claims/src/resolver/batches/short_wallet.rs`).
 
-**Cost.** If fees then fall, the wallet may be too small for the rest, where waiting would have won all.
+**Cost.** The cut spends the wallet at once. If fees then fall, [the rest is lost](cut-batch-spends-the-wallet-early.md) where waiting would have won all. Nothing is kept for [a larger HTLC that expires later](small-htlcs-spend-a-large-ones-fee.md), which may be lost for that. At first the cut also [dropped the largest HTLCs](cut-batch-drops-the-largest.md).
 
 **Limit.** A batch that has been sent is never cut, since no part could pay to replace it. Nor is one cut while no block tells its rate. Those HTLCs are still [lost to a short wallet](fees-outgrow-wallet.md).

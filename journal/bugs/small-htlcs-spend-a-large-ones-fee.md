@@ -10,3 +10,7 @@
 **Cause.** Coins are dealt by deadline among the claims that are pending. Nothing is held back for an HTLC that has no claim yet.
 
 **Tried.** [Cutting the batch to the wallet](short-wallet-claims-none-of-a-batch.md) wins most of the small ones, but spends the wallet on them. Ranking the batch last would come too late, since replacing it costs all that it offers.
+
+**What the cut made worse.** An independent tester of claims on chain had a payer owe 50 HTLCs of 30,000 sat, and take back what was left at their expiry. Without the cut, their batch never confirms, the peer's timeouts free the coins, and the large HTLC is won. With it, 361,000 sat go on 41 small ones, and the 5,000,000 are lost.
+
+**Why the cut stays.** Without it a short wallet loses a whole batch, however dear. The large HTLC was also lost then, unless the peer chose to free the coins.

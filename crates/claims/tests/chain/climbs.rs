@@ -196,27 +196,36 @@ fn restarts_with_slow_scans_raise_no_fee() {
 
 /// The nodes catch up on so many blocks at one a second. Those are dated ten minutes apart, and the last is new.
 fn catch_up(world: &mut World, blocks: u32, has_headers: bool) {
+    catch_up_with_stall(world, blocks, has_headers, None);
+}
+
+/// The same, but the block after this one takes 65 s to come.
+fn catch_up_with_stall(world: &mut World, blocks: u32, has_headers: bool, stall: Option<u32>) {
     let outage = Vec::from_iter((0..blocks).map(|_| {
         world.chain.mine();
         world.chain.clone()
     }));
     let header_height = if has_headers { world.height() } else { 0 };
     let date = world.chain.block_at(world.height()).unwrap().header.time;
-    for chain in outage {
+    for (block, chain) in (1..).zip(outage) {
         for node in world.machines.iter_mut().map(|machine| &mut machine.node) {
             (node.own_chain, node.header_height, node.date) = (Some(chain.clone()), header_height, date);
         }
-        world.wait(1_000);
+        world.wait(if stall == Some(block) { 65_000 } else { 1_000 });
     }
 }
 
 /// The most that a timeout offers after that, if the first of those blocks is its HTLC's last.
 fn fee_after_catching_up(blocks: u32, has_headers: bool) -> u64 {
+    fee_after(|world| catch_up(world, blocks, has_headers))
+}
+
+fn fee_after(catch_up: impl FnOnce(&mut World)) -> u64 {
     let mut world = rival::world();
     world.set_fees(10, 1);
     let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
     world.leap(closed.expiry - 1 - world.height());
-    catch_up(&mut world, blocks, has_headers);
+    catch_up(&mut world);
     let nodes = world.machines.iter().filter_map(|machine| machine.node.own_chain.as_ref());
     let claims =
         nodes.filter_map(|node| node.mempool_entry(node.mempool_spender(closed.targets[0].outpoint)?));
@@ -239,6 +248,37 @@ fn old_blocks_that_come_without_headers_ahead_raise_no_fee() {
 fn old_blocks_that_come_without_headers_until_a_claim_is_overdue_raise_no_fee() {
     let fee = fee_after_catching_up(20, false);
     open_bug::expect_failure("long-outage-burns-an-htlc", || assert!(fee < 20_000, "{fee}"));
+}
+
+#[test]
+fn old_blocks_of_which_one_is_slow_to_come_raise_no_fee() {
+    let fee = fee_after(|world| catch_up_with_stall(world, 18, false, Some(16)));
+    open_bug::expect_failure("slow-block-in-a-catch-up-burns", || assert!(fee < 20_000, "{fee}"));
+}
+
+/// What it costs to beat a pin of 150,000 sat, if blocks come 2 s apart and seem so many seconds old.
+fn fee_past_a_pin(age: u32) -> u64 {
+    let (mut world, targets) = pinned();
+    for _ in 0..36 {
+        world.wait(2_000);
+        let node = world.chain.node(0);
+        let claim = node.mempool_spender(targets[0].outpoint).unwrap();
+        let fee = node.mempool_entry(claim).unwrap().fees.base.to_sat();
+        world.chain.mine();
+        if is_taken(&world, targets[0].outpoint) {
+            return fee;
+        }
+        let date = world.chain.block_at(world.height()).unwrap().header.time + age;
+        world.machines.iter_mut().for_each(|machine| machine.node.date = date);
+    }
+    panic!("the pin was never beaten");
+}
+
+#[test]
+fn a_clock_that_is_fast_does_not_make_a_pin_dearer_to_beat() {
+    let [right, fast] = [0, 180].map(fee_past_a_pin);
+    assert!(right < 1_000_000, "{right}");
+    open_bug::expect_failure("set-aside-misses-help-a-pin", || assert!(fast < 1_000_000, "{fast}"));
 }
 
 #[test]
@@ -317,6 +357,16 @@ fn a_pin_that_outlasts_an_outage_is_outbid_at_once() {
     outage(&mut world, 17, 1_000);
     world.mine(1);
     assert!(is_taken(&world, targets[0].outpoint));
+}
+
+#[test]
+fn a_pin_is_outbid_between_two_outages_although_no_block_comes() {
+    let (mut world, targets) = pinned();
+    outage(&mut world, 14, 1_000);
+    (2..5).for_each(|replica| world.kill(replica));
+    world.mine(22);
+    let is_won = is_taken(&world, targets[0].outpoint);
+    open_bug::expect_failure("set-aside-misses-help-a-pin", || assert!(is_won));
 }
 
 /// The timeout is due in block 18. Blocks go on asking 4 sat/vB, or rise to 4.9.

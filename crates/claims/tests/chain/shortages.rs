@@ -158,3 +158,32 @@ fn closes_that_full_clusters_pin_leave_the_coins_to_others() {
     assert_eq!(won(&mut world, large, 2_000_000, expiry), 1);
     assert!(pinned.iter().all(|id| !world.is_closed(*id)));
 }
+
+#[test]
+fn a_close_whose_budget_will_pass_a_full_cluster_keeps_its_coin() {
+    let mut world = with_two_coins(70);
+    let (idle, payer, expiry) = (world.open_many(20), world.open(), world.height() + 20);
+    idle.iter().for_each(|id| drop(world.update_with(*id, 0, 0, holding(4_000_000, &[]))));
+    let commitment =
+        world.update_with(payer, 0, 0, holding(1_000_000, &[htlc(Received, 0, 2_000_000, expiry)]));
+    world.save_facts(payer, vec![Fact::Preimage(preimage(0))]);
+    fill_cluster(&mut world, payer, &commitment, 189_000);
+    world.mine(2);
+    world.close(&idle, 30);
+    while world.height() < expiry - 8 {
+        world.wait(10_000);
+        world.mine(1);
+    }
+    assert_eq!(won(&mut world, payer, 2_000_000, expiry), 1);
+}
+
+#[test]
+fn a_batch_that_the_wallet_can_pay_for_once_fees_fall_is_claimed_whole() {
+    let mut world = with_two_coins(50);
+    let expiry = world.height() + 20;
+    let id = owing(&mut world, 50, 270_000, expiry);
+    won(&mut world, id, 270_000, expiry - 12);
+    world.set_fees(35, 1);
+    let won = won(&mut world, id, 270_000, expiry);
+    open_bug::expect_failure("cut-batch-spends-the-wallet-early", || assert_eq!(won, 50));
+}
