@@ -9,18 +9,22 @@ use crate::world::{World, without_anchors};
 #[test]
 fn a_cheats_htlcs_are_punished_although_their_history_was_missed() {
     // The last has more history than one answer holds.
-    for (misses_opening, earlier_updates) in [(false, 0), (true, 0), (false, 20)] {
+    for (misses_opening, earlier_updates) in [(false, 0), (true, 0), (false, 45)] {
         let mut world = World::new();
         let known = world.open();
         fill_disk(&mut world, 4);
         let id = if misses_opening { world.open() } else { known };
-        (0..earlier_updates).for_each(|_| world.update(id, 900, 500));
+        for update in 0..earlier_updates {
+            let payments = update * 400..(update + 1) * 400;
+            let htlcs = Vec::from_iter(payments.map(|payment| world.htlc(Offered, payment, 5000, 500)));
+            world.carry(id, &htlcs).unwrap();
+        }
         for htlcs in [6, 0, 0, 0] {
             world.update(id, htlcs, 500);
         }
         leave_only_the_last_node(&mut world);
         let rows = world.machine(4).disk.history.len();
-        let cheat = world.publish(id, earlier_updates + 1).tx;
+        let cheat = world.publish(id, u64::from(earlier_updates) + 1).tx;
         world.mine(4);
         assert!(world.is_punished(&cheat));
         world.assert_coins_add_up(without_anchors(&cheat));
@@ -82,4 +86,19 @@ fn the_node_is_told_that_the_peer_has_closed_a_channel_whose_opening_was_missed(
     };
     assert!(is_told(false));
     open_bug::expect_failure("full-replica-tells-no-close", || assert!(is_told(true)));
+}
+
+#[test]
+fn the_stored_record_hides_no_htlc_that_was_missed() {
+    let mut world = World::new();
+    let id = world.open();
+    fill_disk(&mut world, 4);
+    world.carry(id, &[world.htlc(Received, 0, 1_000_000, 30)]).unwrap();
+    world.save_preimages(id, [0]);
+    leave_only_the_last_node(&mut world);
+    // Its own record reaches the watcher last. The peers have nothing new to list, so no look brings the view back.
+    let stored = world.machine(4).disk.image.channels[&id].clone();
+    world.machine(4).running.as_mut().unwrap().1.changed(stored);
+    world.mine(16);
+    assert!(world.is_closed(id));
 }
