@@ -126,11 +126,13 @@ fn late_closes_do_not_give_way_to_an_htlc_that_is_not_worth_its_fee() {
 
 #[test]
 fn a_batch_that_is_cut_to_the_wallet_keeps_its_largest_htlc() {
-    for sat_vb in [46, 50, 70, 120] {
+    // Where values differ, the part that is cut off comes first in the commitment.
+    for (sat_vb, step) in [(46, 0), (50, 0), (70, 0), (120, 0), (50, 1), (120, 1)] {
         let mut world = with_two_coins(sat_vb);
         let expiry = world.height() + 20;
-        let id = owing_each(&mut world, &[vec![270_000; 49], vec![5_000_000]].concat(), expiry);
-        assert_eq!(won(&mut world, id, 5_000_000, expiry), 1, "at {sat_vb} sat/vB");
+        let sats = Vec::from_iter((0..49).map(|n| 270_000 + n * step).chain([5_000_000]));
+        let id = owing_each(&mut world, &sats, expiry);
+        assert_eq!(won(&mut world, id, 5_000_000, expiry), 1, "at {sat_vb} sat/vB, step {step}");
     }
 }
 
