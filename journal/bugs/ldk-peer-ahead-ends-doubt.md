@@ -9,4 +9,4 @@
 
 **Cause.** A greeting was judged by our commitment alone, and the node had revoked none since the backup.
 
-**Fix.** A peer that has a commitment of its own which the node lacks ends no doubt. LDK does not tell of a fee update that is under way on an adopted channel, so that doubt can last until the peer's next greeting.
+**Fix.** A peer that has a commitment of its own which the node lacks ends no doubt.

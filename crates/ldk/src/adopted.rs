@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 
 use crate::{
     ClusterStore, Notice, StartError,
-    adopted_proofs::Numbers,
+    adopted_proofs::{Finding, Numbers},
     adopted_updates::Updates,
     convert::{self, LdkChannelId},
     desk::Desk,
@@ -147,17 +147,19 @@ impl Adoption {
         tx: &HolderCommitmentTransaction,
     ) -> Option<()> {
         let (key, name) = (keys_id.to_lower_hex_string(), convert::ldk_name(&convert::params(params)?));
-        let (desk, is_revoked) =
-            (&self.store.desk, self.is_revoked(keys_id, convert::number(tx.commitment_number())));
+        let (desk, finding) =
+            (&self.store.desk, self.judge(keys_id, convert::number(tx.commitment_number())));
         // LDK also asks while it is being read. The first `process` acts on what is known by then.
         if !*desk.may_sign.borrow() {
             return None;
         }
-        if is_revoked {
+        if finding == Finding::Revoked {
             self.give_up(name.0, keys_id);
             return None;
         }
-        if desk.awaits_proof() || self.is_withheld(name.0, keys_id) {
+        // The doubt can outlast the peer's word for our commitment, if it may have another of its own.
+        let is_current = finding == Finding::Current && !desk.losses.lock().is_proven(keys_id);
+        if desk.awaits_proof() || !is_current && self.is_withheld(name.0, keys_id) {
             return None;
         }
         let monitor = desk.adopted.lock().monitors.get(&keys_id).map(|(name, _)| name.clone());

@@ -31,10 +31,12 @@ pub(crate) struct Numbers {
     revoked: Option<u64>,
     /// How many of ours the channel's own peer has said to be revoked, in this run.
     greeted: Option<u64>,
+    /// Whether that greeting was compared with the peer's own commitment too, which takes an open channel.
+    knows_theirs: bool,
 }
 
 #[derive(Debug, PartialEq)]
-enum Finding {
+pub(crate) enum Finding {
     Revoked,
     Current,
     Unknown,
@@ -91,7 +93,7 @@ impl Adoption {
     }
 
     /// Whether the greeting, or an earlier one, proves that the commitment is revoked. `ours` is the number of that, if
-    /// LDK has the channel open. `is_ahead` if the peer has a commitment that LDK lacks, which may hold a forward.
+    /// LDK has the channel open. `is_ahead` if the peer may have a commitment that LDK lacks, which may hold a forward.
     pub fn hear(
         &self,
         peer: PublicKey,
@@ -113,32 +115,42 @@ impl Adoption {
         let may_vouch = greeting.next_local_commitment_number > 0
             && !is_ahead
             && desk.adopted.lock().is_with(keys_id, peer);
-        self.weigh(keys_id, |numbers| {
+        let finding = self.weigh(keys_id, |numbers| {
             if is_genuine {
                 numbers.revoked = numbers.revoked.max(shown);
-                numbers.greeted = may_vouch.then_some(count).or(numbers.greeted);
+                if may_vouch {
+                    (numbers.greeted, numbers.knows_theirs) = (Some(count), ours.is_some());
+                }
             }
             ours.or(numbers.asked)
-        })
+        });
+        finding == Finding::Revoked
     }
 
     /// For the commitment that LDK wants signed.
-    pub fn is_revoked(&self, keys_id: KeysId, number: u64) -> bool {
+    pub fn judge(&self, keys_id: KeysId, number: u64) -> Finding {
         self.weigh(keys_id, |numbers| Some(*numbers.asked.insert(number)))
     }
 
-    /// `learn` returns the number of our commitment. Returns whether that is revoked.
-    fn weigh(&self, keys_id: KeysId, learn: impl FnOnce(&mut Numbers) -> Option<u64>) -> bool {
-        let finding = {
+    /// `learn` returns the number of our commitment.
+    fn weigh(&self, keys_id: KeysId, learn: impl FnOnce(&mut Numbers) -> Option<u64>) -> Finding {
+        let (finding, knows_theirs) = {
             let mut all = self.numbers.lock();
             let numbers = all.entry(keys_id).or_default();
             let ours = learn(numbers);
-            numbers.judge(ours)
+            (numbers.judge(ours), numbers.knows_theirs)
         };
-        if finding == Finding::Current {
-            self.store.desk.vouch_for(keys_id);
+        let desk = &self.store.desk;
+        // Which incoming HTLCs a doubt holds back is known only once the start is over.
+        let holds_back_nothing = || {
+            let has_started = *desk.may_sign.borrow();
+            let is_in_doubt = has_started && desk.losses.lock().contains(keys_id);
+            is_in_doubt && !desk.contested.lock().lost.contains_key(&keys_id)
+        };
+        if finding == Finding::Current && (knows_theirs || holds_back_nothing()) {
+            desk.vouch_for(keys_id);
         }
-        finding == Finding::Revoked
+        finding
     }
 
     /// No node signs that channel's commitment again. Returns whether this one may go on with the others.

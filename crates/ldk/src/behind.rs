@@ -84,11 +84,6 @@ pub(crate) fn known_to(channel: &ChannelDetails) -> Vec<Known> {
     incoming.chain(outgoing).collect()
 }
 
-/// Whether no HTLC is being added or removed.
-pub(crate) fn is_at_rest(channel: &ChannelDetails) -> bool {
-    known_to(channel).iter().all(|known| known.is_committed)
-}
-
 pub(crate) fn offered(htlc: &OutboundHTLCDetails) -> Htlc {
     Htlc {
         direction: Direction::Offered,

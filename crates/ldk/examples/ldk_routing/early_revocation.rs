@@ -62,11 +62,16 @@ impl Lie {
 
     /// LDK asks its signer for nothing while a monitor is being written, nor once the peer has hung up.
     pub fn tell_during_a_write(&self, b: &Node<impl Signing>) -> Result<()> {
-        b.manager.peer_connected(self.liar, &self.init, true).ok().context("B refused the peer")?;
-        b.manager.handle_channel_reestablish(self.liar, &self.reestablish);
-        b.manager.handle_revoke_and_ack(self.liar, &self.revocation);
-        b.manager.peer_disconnected(self.liar);
+        self.tell_to(&*b.manager)?;
         b.commit()
+    }
+
+    pub fn tell_to(&self, b: &dyn ChannelMessageHandler) -> Result<()> {
+        b.peer_connected(self.liar, &self.init, true).ok().context("B refused the peer")?;
+        b.handle_channel_reestablish(self.liar, &self.reestablish);
+        b.handle_revoke_and_ack(self.liar, &self.revocation);
+        b.peer_disconnected(self.liar);
+        Ok(())
     }
 }
 

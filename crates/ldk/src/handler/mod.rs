@@ -20,6 +20,7 @@ use channel::{Revocation, Secret};
 use client::{Error, Verdict};
 use lightning::{
     ln::{
+        channel_state::{ChannelDetails, ChannelShutdownState},
         channelmanager::AChannelManager,
         msgs::{self, BaseMessageHandler, ChannelMessageHandler, MessageSendEvent},
     },
@@ -30,7 +31,7 @@ use parking_lot::{Mutex, RwLock};
 use self::closes::HeldBack;
 use crate::{
     adopted::Adoption,
-    behind,
+    adopted_updates::{UNSIGNED, Updates},
     convert::{self, LdkChannelId},
     desk::{Desk, Guarded},
     losses::is_in_step,
@@ -67,6 +68,13 @@ struct Greeted {
     ours: u64,
     /// The number of their oldest that is not revoked.
     theirs: u64,
+}
+
+impl Greeted {
+    /// How many commitments the peer has beyond `theirs`.
+    fn lead_of(self, greeting: &msgs::ChannelReestablish) -> u64 {
+        greeting.next_local_commitment_number.saturating_sub(self.theirs + 1)
+    }
 }
 
 /// LDK frees its holding cells only as it hands out messages, so those wait here for the `PeerManager`.
@@ -109,8 +117,25 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
 
     fn take_greeting(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) {
         let _shared = self.holding_cells.read_recursive();
+        let link = (peer, greeting.channel_id);
+        let greeted = self.adopted_numbers.lock().get(&link).copied();
+        let greeted = greeted.filter(|it| is_in_step(greeting.next_remote_commitment_number, it.ours));
+        // The channel can move on from then. After any other greeting LDK would still weigh the next one.
+        if greeted.is_some() {
+            self.adopted_numbers.lock().remove(&link);
+        }
         self.ldk().handle_channel_reestablish(peer, greeting);
         self.has_cells_to_free.store(true, Ordering::Relaxed);
+        // Only LDK knows whether it has built that commitment, and it closes if not. It checks none before it is ready.
+        let was_checked = |ldk: ChannelDetails| {
+            ldk.is_channel_ready || ldk.channel_shutdown_state != Some(ChannelShutdownState::NotShuttingDown)
+        };
+        if let Some((adoption, greeted)) = self.adoption.as_ref().zip(greeted)
+            && greeted.lead_of(greeting) == 1
+            && self.open_channel(peer, greeting.channel_id).is_some_and(was_checked)
+        {
+            adoption.hear(peer, greeting, Some(greeted.ours), false);
+        }
     }
 
     fn is_stalled(&self, peer: PublicKey, id: LdkChannelId) -> bool {
@@ -151,22 +176,27 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
             self.early.lock().messages.extend(self.take_messages());
         }
         let greeted = self.adopted_numbers.lock().get(&(peer, id)).copied();
-        let ours = greeted.map(|greeted| greeted.ours);
-        let is_ahead = greeted.is_some_and(|greeted| {
-            match greeting.next_local_commitment_number.saturating_sub(greeted.theirs + 1) {
-                0 => false,
-                1 => {
-                    let channels = self.manager.get_cm().list_channels_with_counterparty(&peer);
-                    channels.iter().any(|ldk| ldk.channel_id == id && behind::is_at_rest(ldk))
-                }
-                _ => true,
-            }
-        });
-        // The channel can move on from then. After any other greeting LDK would still weigh the next one.
-        if ours.is_some_and(|ours| is_in_step(greeting.next_remote_commitment_number, ours)) {
-            self.adopted_numbers.lock().remove(&(peer, id));
+        let is_ahead = greeted.is_some_and(|greeted| greeted.lead_of(greeting) > 0);
+        adoption.hear(peer, greeting, greeted.map(|greeted| greeted.ours), is_ahead)
+    }
+
+    fn open_channel(&self, peer: PublicKey, id: LdkChannelId) -> Option<ChannelDetails> {
+        let channels = self.manager.get_cm().list_channels_with_counterparty(&peer);
+        channels.into_iter().find(|ldk| ldk.channel_id == id)
+    }
+
+    /// The peer's next message could otherwise complete the refund.
+    fn close_if_refunded(&self, peer: PublicKey, id: LdkChannelId) {
+        let keys_id = self.desk.adopted.lock().keys_of(id);
+        let Some((adoption, keys_id)) = self.adoption.as_ref().zip(keys_id) else { return };
+        let kept = adoption.updates.lock().get_mut(&keys_id).map(Updates::take_kept).unwrap_or_default();
+        if !kept.is_empty()
+            && let Some(ldk) = self.open_channel(peer, id)
+            && !kept.iter().all(|kept| ldk.pending_inbound_htlcs.iter().any(|htlc| htlc.htlc_id == *kept))
+        {
+            convert::name_of(&ldk).iter().for_each(|name| self.desk.refuse_adopted(name, UNSIGNED));
+            drop(self.manager.get_cm().force_close_broadcasting_latest_txn(&id, &peer, UNSIGNED.to_owned()));
         }
-        adoption.hear(peer, greeting, ours, is_ahead)
     }
 
     /// LDK then sends the peer an error, on which that closes from its side. It fails if LDK has closed already.
@@ -288,6 +318,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
         self.desk.prepare_for_revocation(link, self.manager.get_cm());
         self.desk.limit_dust(self.manager.get_cm());
         self.ldk().handle_revoke_and_ack(peer, revocation);
+        self.close_if_refunded(peer, revocation.channel_id);
         self.desk.bursts.lock().end_revocation(link);
     }
 

@@ -1,6 +1,7 @@
 //! A guarded LDK node between two stock ones, on five replica processes. A pays C through B, as in `ldk_routing`,
 //! whose nodes these are. `LDK_LOG=1` prints their logs.
 
+mod adopted_greetings;
 mod cooperation;
 mod declines;
 mod kept_proofs;
@@ -113,6 +114,11 @@ fn main() -> Result<()> {
         waiting_forwards::a_lost_channel_closes_none_of_a_forward_to_another_peer,
         waiting_forwards::a_recovery_keeps_an_adopted_channel_whose_htlcs_crossed,
         recoveries::a_recoverys_doubt_outlives_an_early_restart,
+        adopted_greetings::a_queued_claim_hides_no_peer_that_is_ahead,
+        adopted_greetings::a_peer_that_is_ahead_does_not_vouch_for_a_closed_channel,
+        adopted_greetings::an_unanswered_fee_update_keeps_no_doubt,
+        adopted_greetings::a_restart_closes_no_channel_for_a_refund_that_is_only_queued,
+        adopted_greetings::the_handler_closes_on_a_revocation_that_takes_a_held_refund,
         recoveries::a_half_committed_forward_is_not_refunded,
         recoveries::a_lost_forward_is_not_repeated_over_another_channel,
         recoveries::a_waiting_forward_is_not_refunded_while_a_channel_is_in_doubt,

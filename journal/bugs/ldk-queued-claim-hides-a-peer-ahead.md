@@ -1,0 +1,12 @@
+# A queued claim let an adopted peer that was ahead end its doubt, and the payer was refunded
+
+- State: fixed
+- Harm: money
+- Found by: a tester
+- Test: `a_queued_claim_hides_no_peer_that_is_ahead` in `crates/ldk/tests/node/adopted_greetings.rs`
+
+**How it showed.** The node signed a forward and ended, and the stores were restored. It claimed another HTLC of that channel before the peer returned. The greeting ended the doubt, and the payer was refunded what the peer could claim. A regression of 410f815.
+
+**Cause.** The guard guessed from the HTLCs' states whether LDK awaited a revocation. LDK reports a claim in its holding cell like one that it has signed.
+
+**Fix.** The guess is gone. A peer that is one commitment further vouches only after LDK has taken its greeting and kept the channel.
