@@ -346,6 +346,21 @@ fn blocks_of_unknown_rate_that_pass_without_a_majority_are_no_pin() {
 }
 
 #[test]
+fn a_block_that_openly_asks_more_after_an_outage_is_no_pin() {
+    let mut world = rival::world();
+    world.set_fees(2, 1);
+    let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
+    world.leap(closed.expiry - world.height());
+    outage(&mut world, 16, 725);
+    world.set_fees(20, 1);
+    world.mine(1);
+    let node = world.chain.node(0);
+    let claim = node.mempool_spender(closed.targets[0].outpoint).unwrap();
+    let fee = node.mempool_entry(claim).unwrap().fees.base.to_sat();
+    open_bug::expect_failure("dearer-block-releases-the-misses", || assert!(fee < 50_000, "{fee}"));
+}
+
+#[test]
 fn blocks_that_are_dearer_by_a_fraction_until_a_claim_is_overdue_are_no_pin() {
     let fee = fee_after_an_outage(rival::world(), 2, 19, 725);
     open_bug::expect_failure("long-outage-burns-an-htlc", || assert!(fee < 10_000, "{fee}"));
