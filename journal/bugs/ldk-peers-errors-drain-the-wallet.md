@@ -11,4 +11,4 @@
 
 **Fix.** A close that LDK begins while it handles a peer's message, or for the guard's own refusal, is sealed as one that nobody asked for. The request marks that in its number of blocks, in a way that gives the same seal on release 0.3.0.
 
-**Left.** By reading, these still count as orders: a close that LDK begins at a timer tick or a block, one that it first asks for again after a crash, and one that is sealed while no replica knows the height.
+**Left.** These [still count as orders](ldk-peers-closes-still-count-as-orders.md): a close that LDK begins at a timer tick or a block, one that it first asks for again after a crash, and one that is sealed while no replica knows the height.

@@ -11,4 +11,4 @@
 
 **Fix.** A forward counts as a repeat only on a channel with the peer of the lost one.
 
-**Left.** If that forward then fails, its refund still closes the incoming channel. A node with a store of its own cannot tell a closed channel's peer after a restart, and then allows the forward on no channel.
+**Left.** If that forward then fails, its refund [still closes the incoming channel](ldk-failed-forward-to-a-third-peer-closes.md). A node with a store of its own cannot tell a closed channel's peer after a restart, and then allows the forward on no channel.

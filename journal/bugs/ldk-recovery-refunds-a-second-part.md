@@ -11,4 +11,4 @@
 
 **Fix.** The HTLCs are counted. Each incoming one needs an offer of its own on an open channel, and no offer counts if the node has a payment of its own with that hash.
 
-**Left.** By reading, an offer whose incoming channel had closed by the backup can still pass for the forward of another HTLC with its hash.
+**Left.** An offer whose incoming channel had closed by the backup can [still pass for the forward](ldk-orphaned-offer-passes-for-a-forward.md) of another HTLC with its hash.

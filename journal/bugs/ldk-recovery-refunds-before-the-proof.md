@@ -13,4 +13,4 @@
 
 **Cost.** Even on a sound cluster, such a commitment holds up its whole channel until every peer has greeted the node, or the operator vouches for the absent ones.
 
-**Left.** By reading, three kinds of guarded channel hold no waiting HTLC back before a proof: one that was opened since the backup, one that LDK had closed before the recovery, and one of which the restored cluster knows more than the node's own store.
+**Left.** Three kinds of guarded channel hold no waiting HTLC back before a proof: one that was [opened since the backup](ldk-recovery-overlooks-a-newer-channel.md), one that LDK had [closed before the recovery](ldk-recovery-overlooks-a-closed-channel.md), and one of which the restored cluster [knows more](ldk-recovery-overlooks-a-given-up-channel.md) than the node's own store.

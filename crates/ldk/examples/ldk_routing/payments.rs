@@ -93,12 +93,16 @@ pub fn send_expiring(
     sat: u64,
     cltv_expiry_delta: u32,
 ) -> Result<Payment> {
+    let payment = invoice(payee, sat)?;
+    send_again(payer, hops, payee, &payment, cltv_expiry_delta)?;
+    Ok(payment)
+}
+
+pub fn invoice(payee: &Node<impl Signing>, sat: u64) -> Result<Payment> {
     let (hash, secret) =
         payee.manager.create_inbound_payment(Some(sat * 1000), 86_400, None).ok().context("no invoice")?;
     let preimage = payee.manager.get_payment_preimage(hash, secret).map_err(|cause| anyhow!("{cause:?}"))?;
-    let payment = Payment { hash, preimage, secret, sat };
-    send_again(payer, hops, payee, &payment, cltv_expiry_delta)?;
-    Ok(payment)
+    Ok(Payment { hash, preimage, secret, sat })
 }
 
 /// Pays that payment's invoice.

@@ -2,6 +2,7 @@
 //! whose nodes these are. `LDK_LOG=1` prints their logs.
 
 mod adopted_greetings;
+mod closed_channels;
 mod cooperation;
 mod declines;
 mod kept_proofs;
@@ -16,6 +17,8 @@ mod repeats;
 mod restores;
 mod scene;
 mod store;
+mod unordered_closes;
+mod unseen_forwards;
 mod waiting_closes;
 mod waiting_forwards;
 
@@ -113,6 +116,19 @@ fn main() -> Result<()> {
         waiting_forwards::a_waiting_forward_is_not_refunded_though_another_htlc_has_its_hash,
         waiting_forwards::a_lost_channel_closes_none_of_a_forward_to_another_peer,
         waiting_forwards::a_recovery_keeps_an_adopted_channel_whose_htlcs_crossed,
+        closed_channels::a_repeat_stays_held_across_a_restart_though_its_incoming_channel_has_closed,
+        closed_channels::a_channel_that_closed_before_the_backup_holds_up_no_forward,
+        closed_channels::a_channel_that_closed_after_the_backup_still_holds_up_a_repeat,
+        closed_channels::a_refund_waits_only_until_the_peers_known_commitment_is_buried,
+        closed_channels::a_close_at_a_commitment_that_the_backup_lacks_ends_no_doubt,
+        unseen_forwards::a_forward_over_a_channel_that_is_newer_than_the_backup_is_not_repeated,
+        unseen_forwards::a_forward_over_a_guarded_channel_that_has_closed_since_is_not_repeated,
+        unseen_forwards::a_forward_that_is_newer_than_both_backups_is_not_refunded,
+        unseen_forwards::an_offer_for_a_closed_channel_does_not_pass_for_another_forward,
+        unseen_forwards::a_lost_channel_closes_none_for_a_forward_that_another_peer_fails,
+        unordered_closes::a_close_that_ldk_begins_at_a_block_is_no_order,
+        unordered_closes::a_peers_error_is_no_order_after_a_crash,
+        unordered_closes::a_peers_error_is_no_order_though_no_replica_knows_the_height,
         recoveries::a_recoverys_doubt_outlives_an_early_restart,
         adopted_greetings::a_queued_claim_hides_no_peer_that_is_ahead,
         adopted_greetings::a_peer_that_is_ahead_does_not_vouch_for_a_closed_channel,

@@ -1,0 +1,82 @@
+//! A close that a peer has brought about is not the node's order, which the fee wallet would pay for at any price.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use lab::Cluster;
+use open_bug::expect_failure;
+use trace::Op;
+
+use crate::{
+    closes,
+    payments::{Hop, Path},
+    scene::{self, Guarded},
+    signing::Store,
+};
+
+fn is_unasked(world: &Guarded, hop: &Hop) -> Option<bool> {
+    Some(world.record(hop).ok()?.seal.as_ref()?.intent.is_unasked())
+}
+
+fn start(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, Path)> {
+    let mut world: Guarded = scene::start(cluster, store)?;
+    let path = world.open_path()?;
+    world.save_b()?;
+    world.books.expects_closes = true;
+    Ok((world, path))
+}
+
+/// C never answers an HTLC that is too small for an output.
+pub fn a_close_that_ldk_begins_at_a_block_is_no_order(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = start(cluster, Store::Cluster)?;
+    let payment = world.pay_from_b(&path.bc, 100)?;
+    closes::hold(&mut world, &payment)?;
+    world.save_b()?;
+    world.c.disconnect();
+    world.b.as_mut().context("B is off")?.lose_peer(1);
+    // C would close too, if it had a turn.
+    while is_unasked(&world, &path.bc).is_none() {
+        ensure!(cluster.chain().mine(1)?.height < 900, "the channel is not closed");
+        world.b().follow_chain(cluster)?;
+        world.run_b_for(Duration::from_millis(50))?;
+    }
+    let is_unasked = is_unasked(&world, &path.bc);
+    expect_failure("ldk-peers-closes-still-count-as-orders", || assert_eq!(is_unasked, Some(true)));
+    Ok(())
+}
+
+pub fn a_peers_error_is_no_order_after_a_crash(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = start(cluster, Store::Own)?;
+    world.begin_outage()?;
+    closes::force_close(&world.a, &path.ab)?;
+    // A's own commitment stays out of the mempool.
+    world.a.send()?;
+    world.run_b_until("A's error", |world| world.b().channel(path.ab.id).is_err())?;
+    world.run_b_for(Duration::from_millis(300))?;
+    let image = world.crash_b();
+    world.end_outage()?;
+    world.start_b(image)?;
+    world.run_until("the freeze", |world| {
+        world.b().monitors.rebroadcast_pending_claims();
+        is_unasked(world, &path.ab).is_some()
+    })?;
+    let is_unasked = is_unasked(&world, &path.ab);
+    expect_failure("ldk-peers-closes-still-count-as-orders", || assert_eq!(is_unasked, Some(true)));
+    Ok(())
+}
+
+pub fn a_peers_error_is_no_order_though_no_replica_knows_the_height(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = start(cluster, Store::Cluster)?;
+    world.on(0..5, |replica| Op::Kill { replica })?;
+    world.on(0..5, |replica| Op::ChainOff { replica })?;
+    world.on(0..5, |replica| Op::Start { replica })?;
+    closes::force_close(&world.a, &path.ab)?;
+    world.run_until("the freeze", |world| is_unasked(world, &path.ab).is_some())?;
+    world.on(0..5, |replica| Op::ChainOn { replica })?;
+    world.run_until("the seal to get its date", |world| {
+        world.record(&path.ab).is_ok_and(|it| it.seal.as_ref().is_some_and(|seal| seal.intent.is_dated()))
+    })?;
+    let is_unasked = is_unasked(&world, &path.ab);
+    expect_failure("ldk-peers-closes-still-count-as-orders", || assert_eq!(is_unasked, Some(true)));
+    Ok(())
+}
