@@ -2,7 +2,7 @@
 
 - State: fixed
 - Harm: money
-- Found by: a tester
+- Found by: an independent tester of the fixes
 - Test: `an_unanswered_fee_update_keeps_no_doubt` in `crates/ldk/tests/node/adopted_greetings.rs`
 
 **How it showed.** The node was killed before the answer to its `update_fee`, and recovered on a sound cluster. The channel resumed, but stayed in doubt. Its commitment was not signed when an incoming HTLC expired. A regression of 410f815.

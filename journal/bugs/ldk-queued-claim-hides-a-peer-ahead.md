@@ -2,7 +2,7 @@
 
 - State: fixed
 - Harm: money
-- Found by: a tester
+- Found by: an independent tester of the fixes
 - Test: `a_queued_claim_hides_no_peer_that_is_ahead` in `crates/ldk/tests/node/adopted_greetings.rs`
 
 **How it showed.** The node signed a forward and ended, and the stores were restored. It claimed another HTLC of that channel before the peer returned. The greeting ended the doubt, and the payer was refunded what the peer could claim. A regression of 410f815.

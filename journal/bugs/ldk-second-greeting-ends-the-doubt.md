@@ -2,7 +2,7 @@
 
 - State: fixed
 - Harm: money
-- Found by: a tester
+- Found by: an independent tester of the fixes
 - Test: `a_peer_that_is_ahead_does_not_vouch_for_a_closed_channel` in `crates/ldk/tests/node/adopted_greetings.rs`
 
 **How it showed.** The peer had a forward that the restored store lacked. LDK closed on its greeting, the line dropped, and it greeted again. The payer was refunded what the peer could claim. A close before the first greeting did the same. A regression of 410f815.

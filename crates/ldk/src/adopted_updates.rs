@@ -1,7 +1,5 @@
 //! What the node has signed for an adopted channel's peer, of which the cluster has no record.
 
-use std::{mem, sync::atomic::Ordering};
-
 use channel::{Htlc, Preimage};
 use lightning::ln::channel_state::{ChannelDetails, InboundHTLCStateDetails, OutboundHTLCStateDetails};
 
@@ -14,8 +12,6 @@ use crate::{
     durability,
 };
 
-pub(crate) const UNSIGNED: &str = "the peer would settle a payment that may have gone another way";
-
 pub(crate) struct Updates {
     name: LdkName,
     /// The HTLCs of the last commitment of theirs that is sure to be signed.
@@ -24,32 +20,24 @@ pub(crate) struct Updates {
     unsigned: Option<Vec<Htlc>>,
     /// When LDK last asked, other than in a retry, for a signature that has to wait.
     held_at: Option<Moment>,
-    /// What `unsigned` lacks from the start, by LDK's ids, though its failure may be only in the holding cell.
-    failing: Vec<(u64, Htlc)>,
-    /// The ids of those that the revocation under way must leave in the channel.
-    kept: Vec<u64>,
 }
 
 impl Updates {
     /// LDK does not tell whether a change that awaits the peer's revocation has been signed.
     pub fn at_start(ldk: &ChannelDetails) -> Option<Self> {
         use InboundHTLCStateDetails::*;
-        let (mut signed, mut unsigned, mut failing) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut signed, mut unsigned) = (Vec::new(), Vec::new());
         for htlc in ldk.pending_inbound_htlcs.iter().filter(|htlc| !htlc.is_dust) {
             let is_in = |other| matches!(&htlc.state, Some(state) if *state == Committed || *state == other);
             signed.extend(is_in(AwaitingRemoteRevokeToRemoveFail).then(|| behind::received(htlc)));
             unsigned.extend(is_in(AwaitingRemoteRevokeToAdd).then(|| behind::received(htlc)));
-            if htlc.state == Some(AwaitingRemoteRevokeToRemoveFail) {
-                failing.push((htlc.htlc_id, behind::received(htlc)));
-            }
         }
         for htlc in ldk.pending_outbound_htlcs.iter().filter(|htlc| htlc.htlc_id.is_some()) {
             let is_new = htlc.state == Some(OutboundHTLCStateDetails::AwaitingRemoteRevokeToAdd);
             signed.extend((!is_new).then(|| behind::offered(htlc)));
             unsigned.push(behind::offered(htlc));
         }
-        let name = convert::name_of(ldk)?;
-        Some(Self { name, signed, unsigned: Some(unsigned), held_at: None, failing, kept: Vec::new() })
+        Some(Self { name: convert::name_of(ldk)?, signed, unsigned: Some(unsigned), held_at: None })
     }
 
     /// For the commitment of theirs with the HTLCs `next`.
@@ -58,7 +46,6 @@ impl Updates {
         if retrying.is_some_and(|(peer, then)| desk.connections.has_connected_since(peer, then)) {
             return Err(());
         }
-        self.failing.clear();
         let now = desk.connections.now();
         let Some(objection) = desk.objection(|| Some(self.name.clone()), &self.signed, &next, collected)
         else {
@@ -75,27 +62,13 @@ impl Updates {
 
     /// After a restart LDK forgets that a signature was withheld, and would let the peer revoke without it.
     pub fn may_be_revoked(&mut self, desk: &Desk) -> Result<(), ()> {
-        let Some(mut next) = self.unsigned.take() else { return Ok(()) };
+        let Some(next) = self.unsigned.take() else { return Ok(()) };
         let peer = desk.directory.lock().peer_of(&self.name);
-        let objects = |signed: &[Htlc], next: &[Htlc]| {
-            desk.contested.lock().objection(peer, signed, next, &[]).is_some()
-        };
-        // Only what LDK makes of the revocation tells whether a failure was queued, and the handler looks at that.
-        for (id, htlc) in mem::take(&mut self.failing) {
-            if desk.has_handler.load(Ordering::Relaxed) && objects(&[htlc], &[]) {
-                next.push(htlc);
-                self.kept.push(id);
-            }
-        }
-        if objects(&self.signed, &next) {
-            desk.refuse_adopted(&self.name, UNSIGNED);
+        if desk.contested.lock().objection(peer, &self.signed, &next, &[]).is_some() {
+            desk.refuse_adopted(&self.name, "the peer would settle a payment that may have gone another way");
             return Err(());
         }
         self.signed = next;
         Ok(())
-    }
-
-    pub fn take_kept(&mut self) -> Vec<u64> {
-        mem::take(&mut self.kept)
     }
 }

@@ -31,7 +31,6 @@ use parking_lot::{Mutex, RwLock};
 use self::closes::HeldBack;
 use crate::{
     adopted::Adoption,
-    adopted_updates::{UNSIGNED, Updates},
     convert::{self, LdkChannelId},
     desk::{Desk, Guarded},
     losses::is_in_step,
@@ -185,20 +184,6 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         channels.into_iter().find(|ldk| ldk.channel_id == id)
     }
 
-    /// The peer's next message could otherwise complete the refund.
-    fn close_if_refunded(&self, peer: PublicKey, id: LdkChannelId) {
-        let keys_id = self.desk.adopted.lock().keys_of(id);
-        let Some((adoption, keys_id)) = self.adoption.as_ref().zip(keys_id) else { return };
-        let kept = adoption.updates.lock().get_mut(&keys_id).map(Updates::take_kept).unwrap_or_default();
-        if !kept.is_empty()
-            && let Some(ldk) = self.open_channel(peer, id)
-            && !kept.iter().all(|kept| ldk.pending_inbound_htlcs.iter().any(|htlc| htlc.htlc_id == *kept))
-        {
-            convert::name_of(&ldk).iter().for_each(|name| self.desk.refuse_adopted(name, UNSIGNED));
-            drop(self.manager.get_cm().force_close_broadcasting_latest_txn(&id, &peer, UNSIGNED.to_owned()));
-        }
-    }
-
     /// LDK then sends the peer an error, on which that closes from its side. It fails if LDK has closed already.
     fn leave_to_peer(&self, peer: PublicKey, channel: LdkChannelId) {
         drop(self.manager.get_cm().force_close_broadcasting_latest_txn(&channel, &peer, LOST.to_owned()));
@@ -318,7 +303,6 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
         self.desk.prepare_for_revocation(link, self.manager.get_cm());
         self.desk.limit_dust(self.manager.get_cm());
         self.ldk().handle_revoke_and_ack(peer, revocation);
-        self.close_if_refunded(peer, revocation.channel_id);
         self.desk.bursts.lock().end_revocation(link);
     }
 

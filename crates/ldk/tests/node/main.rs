@@ -134,7 +134,7 @@ fn main() -> Result<()> {
         adopted_greetings::a_peer_that_is_ahead_does_not_vouch_for_a_closed_channel,
         adopted_greetings::an_unanswered_fee_update_keeps_no_doubt,
         adopted_greetings::a_restart_closes_no_channel_for_a_refund_that_is_only_queued,
-        adopted_greetings::the_handler_closes_on_a_revocation_that_takes_a_held_refund,
+        adopted_greetings::a_revocation_that_takes_a_held_refund_closes_the_channel,
         recoveries::a_half_committed_forward_is_not_refunded,
         recoveries::a_lost_forward_is_not_repeated_over_another_channel,
         recoveries::a_waiting_forward_is_not_refunded_while_a_channel_is_in_doubt,
