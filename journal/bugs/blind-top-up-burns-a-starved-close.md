@@ -11,4 +11,4 @@
 
 **Fix.** While a claim's coins cannot pay the going rate, a block of unknown rate is no miss either (`claims/src/broadcaster/attempts.rs`).
 
-**Cost.** If the estimate is also too low, or the close is pinned, its climb begins only with the top-up, as it does after an empty wallet. That [lost an HTLC after a very late top-up](blind-top-up-climbs-too-late.md), so such blocks count again once the HTLC's own claim is due.
+**Cost.** If the estimate is also too low, or the close is pinned, its climb begins only with the top-up, as it does after an empty wallet. That [loses an HTLC after a very late top-up](blind-top-up-climbs-too-late.md).

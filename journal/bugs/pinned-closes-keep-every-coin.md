@@ -11,4 +11,4 @@
 
 **Fix.** Such a close is dealt coins last, if replacing the cluster costs more than it may pay even when all of its HTLCs are due (`claims/src/broadcaster/attempts.rs`). One whose budget will pass the pin keeps its place, since other closes would spend its coin meanwhile.
 
-**Cost.** After each block the close has its place back until the node has refused its child again. Under a smaller pin it holds its coin until its budget has grown past that.
+**Cost.** After each block the close has its place back until the node has refused its child again. Under a smaller pin it holds its coin until its budget has grown past that. Closes without HTLCs can [spend the coin that it needs when the pin ends](demoted-close-loses-its-coin.md).

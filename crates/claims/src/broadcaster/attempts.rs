@@ -166,7 +166,7 @@ impl Engine {
             let is_held_down = !may_raise || entry.is_starved();
             let is_untried = entry.awaits_its_coin()
                 || is_held_down && entry.pays_no_more_than(asked)
-                || tells_no_rate && entry.is_starved() && entry.has_blocks_to_spare(height);
+                || tells_no_rate && entry.is_starved();
             if had_room && is_miss && !is_old && !is_untried {
                 entry.miss(may_raise, self.attempts.is_replaying);
             } else if !had_room && !entry.may_be_pinned() {

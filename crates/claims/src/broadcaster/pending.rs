@@ -17,7 +17,7 @@ use crate::resolver::bidding::{Bid, promised_reach};
 use crate::resolver::claim::{Claim, Key, Slot};
 use crate::resolver::market::{Market, fee_at};
 use crate::resolver::resume::misses_behind;
-use crate::tracker::deadlines::{LEISURELY, PROMPT};
+use crate::tracker::deadlines::LEISURELY;
 
 /// A new block also ends the wait.
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
@@ -226,12 +226,6 @@ impl Entry {
         let most = || means(&self.claim, &self.coins) + self.claim.parent.fee;
         let needed = |bid: Bid| fee_at(bid.going_rate, self.claim.weight_with(self.coins.len()));
         !self.coins.is_empty() && self.bid.is_some_and(|bid| most() < needed(bid))
-    }
-
-    /// Whether its HTLCs' own claims are not due yet. A close is due that much sooner than they are.
-    pub fn has_blocks_to_spare(&self, height: u32) -> bool {
-        let lead = if self.claim.is_commitment() { PROMPT } else { 0 };
-        self.claim.stake.contested.iter().all(|htlc| height < htlc.due.saturating_add(lead))
     }
 
     /// The peer may be holding it up to take its outputs, since the last block left it out although it paid enough.

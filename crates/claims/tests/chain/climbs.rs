@@ -415,10 +415,14 @@ fn fees_after_a_top_up(block_stats: bool) -> u64 {
         world.wait(2_000);
         world.mine(1);
     }
+    assert!(has_taken_the_large_htlc(&world, id));
+    world.fees_and_anchors().0
+}
+
+fn has_taken_the_large_htlc(world: &World, id: ChannelId) -> bool {
     let close = world.chain.spender(world.funding(id)).unwrap().transaction;
     let vout = close.output.iter().position(|output| output.value.to_sat() == 5_000_000).unwrap();
-    assert!(is_taken(&world, OutPoint::new(close.compute_txid(), vout as u32)));
-    world.fees_and_anchors().0
+    is_taken(world, OutPoint::new(close.compute_txid(), vout as u32))
 }
 
 #[test]
@@ -438,9 +442,31 @@ fn a_blind_close_that_is_topped_up_with_no_block_to_spare_climbs_at_once() {
         world.wait(8_000);
         world.mine(1);
     }
-    let close = world.chain.spender(world.funding(id)).unwrap().transaction;
-    let vout = close.output.iter().position(|output| output.value.to_sat() == 5_000_000).unwrap();
-    assert!(is_taken(&world, OutPoint::new(close.compute_txid(), vout as u32)));
+    let is_won = has_taken_the_large_htlc(&world, id);
+    open_bug::expect_failure("blind-top-up-climbs-too-late", || assert!(is_won));
+}
+
+#[test]
+fn a_small_overdue_htlc_does_not_make_a_starved_close_climb_blind() {
+    let mut world = World::with_wallet(&[2_500]);
+    let nodes = NodeSettings { block_stats: false, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+    world.set_fees(10, 1);
+    let (id, expiry) = (world.open(), world.height() + 42);
+    let htlcs = [htlc(Received, 0, 5_000_000, expiry), htlc(Received, 1, 1_000, expiry - 20)];
+    world.update_with(id, 0, 0, holding(4_000_000, &htlcs));
+    world.save_facts(id, vec![Fact::Preimage(preimage(0)), Fact::Preimage(preimage(1))]);
+    while world.height() < expiry {
+        if world.height() == expiry - 12 {
+            assert!(!world.is_closed(id));
+            world.top_up_with(20, Reserve::COIN_SAT);
+        }
+        world.wait(2_000);
+        world.mine(1);
+    }
+    assert!(has_taken_the_large_htlc(&world, id));
+    let fees = world.fees_and_anchors().0;
+    assert!(fees < 50_000, "{fees}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Which HTLCs are won when the fee wallet cannot pay for everything.
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Transaction};
 use channel::Direction::{Offered, Received};
 use channel::{ChannelId, Commitment};
 use quorum::Fact;
@@ -137,12 +137,15 @@ fn a_batch_that_is_cut_to_the_wallet_keeps_its_largest_htlc() {
 }
 
 /// The peer puts its commitment in the mempool, with children that leave no room for ours and that no block takes.
-fn fill_cluster(world: &mut World, id: ChannelId, commitment: &Commitment, fee_sat: u64) {
+/// Returns the first child.
+fn fill_cluster(world: &mut World, id: ChannelId, commitment: &Commitment, fee_sat: u64) -> Transaction {
     let theirs = rival::commitment(world, id, commitment);
     let children = rival::children(world, id, &theirs, 100_650, fee_sat);
+    let first = children[0].clone();
     for transaction in [theirs].into_iter().chain(children) {
         world.chain.broadcast(&[transaction]).unwrap();
     }
+    first
 }
 
 #[test]
@@ -161,22 +164,57 @@ fn closes_that_full_clusters_pin_leave_the_coins_to_others() {
     assert!(pinned.iter().all(|id| !world.is_closed(*id)));
 }
 
-#[test]
-fn a_close_whose_budget_will_pass_a_full_cluster_keeps_its_coin() {
+/// Whether an HTLC is won while 20 idle channels close, if its own close is pinned, perhaps only until so many blocks are left.
+fn wins_beside_idle_closes(pin_sat: u64, lifted_with: Option<u32>) -> bool {
     let mut world = with_two_coins(70);
     let (idle, payer, expiry) = (world.open_many(20), world.open(), world.height() + 20);
     idle.iter().for_each(|id| drop(world.update_with(*id, 0, 0, holding(4_000_000, &[]))));
     let commitment =
         world.update_with(payer, 0, 0, holding(1_000_000, &[htlc(Received, 0, 2_000_000, expiry)]));
     world.save_facts(payer, vec![Fact::Preimage(preimage(0))]);
-    fill_cluster(&mut world, payer, &commitment, 189_000);
+    let pin = fill_cluster(&mut world, payer, &commitment, pin_sat);
     world.mine(2);
     world.close(&idle, 30);
     while world.height() < expiry - 8 {
+        let is_lifted = lifted_with == Some(expiry - world.height());
         world.wait(10_000);
+        if is_lifted {
+            world.give_to_miner([rival::withdrawal(&pin, pin_sat + 20_000)]);
+        }
         world.mine(1);
+        assert!(!is_lifted || world.chain.mempool_entry(pin.compute_txid()).is_none());
     }
-    assert_eq!(won(&mut world, payer, 2_000_000, expiry), 1);
+    won(&mut world, payer, 2_000_000, expiry) == 1
+}
+
+#[test]
+fn a_close_whose_budget_will_pass_a_full_cluster_keeps_its_coin() {
+    assert!(wins_beside_idle_closes(189_000, None));
+}
+
+#[test]
+fn idle_closes_leave_a_coin_for_a_close_whose_pin_ends() {
+    assert!(wins_beside_idle_closes(900_000, Some(15)), "the idle closes have not spent the wallet yet");
+    let is_won = wins_beside_idle_closes(900_000, Some(9));
+    open_bug::expect_failure("demoted-close-loses-its-coin", || assert!(is_won));
+}
+
+/// How many of 25 HTLCs of 270,000 sat are won, beside 25 of this value that expire 176 blocks later.
+fn won_beside_far_htlcs(far_sat: u64) -> usize {
+    let mut world = with_two_coins(50);
+    let (id, expiry) = (world.open(), world.height() + 20);
+    let near = (0..25).map(|n| htlc(Received, n, 270_000, expiry));
+    let far = (25..50).map(|n| htlc(Received, n, far_sat, expiry + 176));
+    world.update_with(id, 0, 0, holding(1_000_000, &Vec::from_iter(near.chain(far))));
+    world.save_facts(id, (0..50).map(|n| Fact::Preimage(preimage(n))).collect());
+    won(&mut world, id, 270_000, expiry)
+}
+
+#[test]
+fn a_batch_that_is_cut_to_the_wallet_keeps_the_htlcs_that_are_due() {
+    assert_eq!(won_beside_far_htlcs(265_000), 25);
+    let won = won_beside_far_htlcs(280_000);
+    open_bug::expect_failure("cut-batch-takes-far-htlcs-first", || assert_eq!(won, 25));
 }
 
 #[test]
