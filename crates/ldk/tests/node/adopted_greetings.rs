@@ -52,6 +52,23 @@ fn leave_c_ahead(world: &mut Guarded, path: &Path) -> Result<Payment> {
     Ok(payment)
 }
 
+/// C gets no answer, so it does not hear of the close.
+fn hear_c_greet_a_closed_channel(world: &Guarded, path: &Path) -> Result<()> {
+    ensure!(world.b().channel(path.bc.id).is_err(), "LDK has kept the channel");
+    let greeting = by_hand::rehearse(&world.c, world.b())?;
+    world.b().handler.handle_channel_reestablish(world.c.id(), &greeting);
+    Ok(())
+}
+
+/// B is off, and its store lacks nothing.
+fn leave_a_forward_with_c(world: &mut Guarded, path: &Path) -> Result<Payment> {
+    let payment = closes::send_held(world, path, SAT)?;
+    world.save_b()?;
+    world.crash_b();
+    world.books.expects_closes = true;
+    Ok(payment)
+}
+
 fn expect_no_refund(world: &mut Guarded, path: &Path, payment: &Payment) -> Result<()> {
     refunds::settle_with_a(world, &path.ab, payment)?;
     ensure!(!world.books.failed.contains(&payment.hash), "B has refunded what C can claim");
@@ -87,9 +104,7 @@ pub fn a_peer_that_is_ahead_does_not_vouch_for_a_closed_channel(cluster: &Arc<Cl
     let payment = leave_c_ahead(&mut world, &path)?;
     recoveries::hear_the_proof_of_c(&mut world)?;
     world.run_for(SAVE)?;
-    ensure!(world.b().channel(path.bc.id).is_err(), "LDK has kept the channel");
-    let greeting = by_hand::rehearse(&world.c, world.b())?;
-    world.b().handler.handle_channel_reestablish(world.c.id(), &greeting);
+    hear_c_greet_a_closed_channel(&world, &path)?;
     expect_no_refund(&mut world, &path, &payment)
 }
 
@@ -149,4 +164,52 @@ pub fn a_revocation_that_takes_a_held_refund_closes_the_channel(cluster: &Arc<Cl
     world.turn()?;
     ensure!(world.refusal().is_some(), "B was not told why");
     Ok(())
+}
+
+/// LDK closes C's channel as it catches up, before C can greet.
+pub fn a_forward_that_expired_before_a_recovery_is_refunded(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = adopt(cluster)?;
+    let payment = leave_a_forward_with_c(&mut world, &path)?;
+    world.mine(payments::EXPIRY_BLOCKS + 8)?;
+    start_on_backups(&mut world, Store::ClusterBackup)?;
+    world.run_until("LDK to close", |world| world.b().channel(path.bc.id).is_err())?;
+    hear_c_greet_a_closed_channel(&world, &path)?;
+    world.books.broadcast_by_b.clear();
+    recoveries::publish_the_close_of_c(&mut world, &path.bc)?;
+    world.mine(1)?;
+    ensure!(world.is_spent(&path.bc)?, "C's close is not mined");
+    world.run_until("B to time the HTLC out", |world| {
+        world.books.broadcast_by_b.iter().any(|tx| tx.input[0].previous_output != path.bc.funding)
+    })?;
+    world.mine(refunds::BURIED_BLOCKS)?;
+    refunds::settle_with_a(&mut world, &path.ab, &payment)?;
+    ensure!(world.b().channel(path.ab.id).is_ok(), "B has closed A's channel: {:?}", world.refusal());
+    let is_refunded = |world: &Guarded| world.books.failed.contains(&payment.hash);
+    open_bug::expect_failure("ldk-expired-forward-closes-the-payer", || {
+        assert!(is_refunded(&world), "A's channel is held up for an HTLC that has timed out on chain");
+    });
+    // Nothing but the doubt was in the way.
+    world.b().signing.vouch_for(path.bc.id);
+    world.run_until("the refund", is_refunded)
+}
+
+pub fn a_greeting_frees_a_closed_channels_commitment_across_a_restart(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = adopt(cluster)?;
+    leave_a_forward_with_c(&mut world, &path)?;
+    start_on_backups(&mut world, Store::ClusterBackup)?;
+    closes::force_close(world.b(), &path.bc)?;
+    world.save_b()?;
+    hear_c_greet_a_closed_channel(&world, &path)?;
+    world.run_for(SAVE)?;
+    world.save_b()?;
+    world.crash_b();
+    start_on_backups(&mut world, Store::Cluster)?;
+    let is_signed =
+        recoveries::signs_the_close_of(&mut world, &path.bc, |world| world.has_alarm("is not closed"))?;
+    open_bug::expect_failure("ldk-restart-forgets-the-greeting", || {
+        assert!(is_signed, "B withholds a commitment that C has shown to be current");
+    });
+    // Nothing but the greeting was missing.
+    hear_c_greet_a_closed_channel(&world, &path)?;
+    recoveries::await_the_close_of(&mut world, &path.bc)
 }

@@ -135,6 +135,8 @@ fn main() -> Result<()> {
         adopted_greetings::an_unanswered_fee_update_keeps_no_doubt,
         adopted_greetings::a_restart_closes_no_channel_for_a_refund_that_is_only_queued,
         adopted_greetings::a_revocation_that_takes_a_held_refund_closes_the_channel,
+        adopted_greetings::a_forward_that_expired_before_a_recovery_is_refunded,
+        adopted_greetings::a_greeting_frees_a_closed_channels_commitment_across_a_restart,
         recoveries::a_half_committed_forward_is_not_refunded,
         recoveries::a_lost_forward_is_not_repeated_over_another_channel,
         recoveries::a_waiting_forward_is_not_refunded_while_a_channel_is_in_doubt,

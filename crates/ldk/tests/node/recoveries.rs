@@ -249,9 +249,14 @@ fn recover_alone(cluster: &Arc<Cluster>, is_vouched_for_by_a: bool) -> Result<(G
     Ok((world, adopted))
 }
 
-fn await_the_close_of(world: &mut Guarded, hop: &Hop) -> Result<()> {
+/// Has LDK ask for its commitment until that is signed, or `gives_up`.
+pub fn signs_the_close_of(
+    world: &mut Guarded,
+    hop: &Hop,
+    gives_up: impl Fn(&Guarded) -> bool,
+) -> Result<bool> {
     let (started, mut is_signed) = (Instant::now(), false);
-    while !is_signed {
+    while !is_signed && !gives_up(world) {
         ensure!(started.elapsed() < PATIENCE, "B does not close the channel");
         world.b().monitors.rebroadcast_pending_claims();
         let events = world.b.as_mut().context("B is off")?.handle()?;
@@ -261,6 +266,11 @@ fn await_the_close_of(world: &mut Guarded, hop: &Hop) -> Result<()> {
         }
         thread::sleep(Duration::from_millis(100));
     }
+    Ok(is_signed)
+}
+
+pub fn await_the_close_of(world: &mut Guarded, hop: &Hop) -> Result<()> {
+    signs_the_close_of(world, hop, |_| false)?;
     ensure!(!is_behind(world), "B has stopped for a channel that it had given up");
     Ok(())
 }
