@@ -11,4 +11,6 @@
 
 **Fix.** It counts them again when the freeze is due, as it already did for the blocks that a claim may take. Both seeds then finish their freezes once the other replicas are back.
 
-**Cost.** None.
+A third seed, 700068618, failed in the same words and passes too. Its log was not read.
+
+**Cost.** With replicas away, the judge now excuses any fall below three trusted ones within those 5 s, as it did from the next block on.
