@@ -5,6 +5,11 @@
 Each table gives the first failing seed and its rule, and how many of the edited crate's tests fail. Seed numbers move with any change to the code,
 and each row is from that mutant's latest run.
 
+## The last ones of 0.4.0
+
+Of the 40 that were added or adapted after 9905501, 31 ran, most of them only against the tests of their own rule. `stored-record-hides-a-missed-one` and `outputs-of-tiny-forwards-are-cheap` survived, and each now has a test.
+`end-a-doubt-at-any-close` survives the LDK tests `closed_channels` and `recoveries`, including the one that was written for it. Why was not traced. The nine that did not run are older ones in `ldk` whose text was adapted.
+
 ## As a set, after 0.3.0
 
 All 301 mutants of 56ad129 ran. Directed tests caught 271, the simulator 26, and four survived. None is marked harmless, and none showed a bug in the product.
