@@ -18,7 +18,6 @@ pub struct Lineage {
     pub rejoined: Vector,
     pub blank: bool,
     pub holds_channels: bool,
-    #[borsh(deserialize_with = "crate::extensible::trailing")]
     pub origin: Lives,
 }
 

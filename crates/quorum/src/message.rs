@@ -3,7 +3,7 @@
 //! Within one wire version a release may only add: a request or an answer with a new number, fields after a
 //! message's last if it can do without them, and what [`extensible`] allows.
 
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
@@ -17,7 +17,7 @@ use signer::{
 use crate::{
     Background, Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Inquiry, Insight, Intent,
     Lineage, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Setback, Stamp, Status, Summary,
-    Value, ValueId, ValueSummary, Vector, Verdict, encoding, extensible,
+    Value, ValueId, ValueSummary, Vector, Verdict, extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -61,7 +61,7 @@ pub struct Head {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Body {
     Request(Request),
-    Answer(#[borsh(serialize_with = "Answer::write", deserialize_with = "Answer::read")] Answer),
+    Answer(Answer),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -198,7 +198,7 @@ pub enum Request {
         intent: Intent,
     } = 52,
     /// A majority has shown this epoch's writer no tail after `tip`, so none that an earlier writer left there may
-    /// be adopted. Release 0.3.0 refuses it.
+    /// be adopted.
     Veto {
         channel: ChannelId,
         epoch: Epoch,
@@ -247,21 +247,13 @@ pub enum Answer {
         unheard: ReplicaSet,
         /// For a client.
         advice: Option<Box<Advice>>,
-        #[borsh(deserialize_with = "extensible::trailing")]
         load: Load,
         /// What is left of its [`PROOF_WAIT`](crate::PROOF_WAIT).
-        #[borsh(deserialize_with = "extensible::trailing")]
         proof_wait_ms: u32,
-        #[borsh(deserialize_with = "extensible::trailing")]
         tombstones: Tombstones,
         /// It is trusted, and has no channel and no value.
-        #[borsh(deserialize_with = "extensible::trailing")]
         is_empty: bool,
-        /// False from a release up to 0.3.0, which takes a summary's digest for facts that it lacks.
-        #[borsh(deserialize_with = "extensible::trailing")]
-        reads_digests: bool,
         /// It may serve, but not for every channel.
-        #[borsh(deserialize_with = "extensible::trailing")]
         doubts_channels: bool,
     } = 6,
     Status(
@@ -298,12 +290,9 @@ pub enum Answer {
         saved: Option<Position>,
         tail: Option<(Stamp, Arc<Update>)>,
         /// `None` from 0.2.0.
-        #[borsh(deserialize_with = "extensible::trailing")]
         background: Option<Box<Background>>,
-        #[borsh(deserialize_with = "extensible::trailing")]
         veto: Option<Epoch>,
         /// The hashes of the channel's saved preimages.
-        #[borsh(deserialize_with = "extensible::trailing")]
         claimable: Vec<PaymentHash>,
     } = 14,
     /// The update is flushed here.
@@ -372,23 +361,6 @@ impl Answer {
             Self::Copies { copies, .. } => copies,
             _ => &mut [],
         }
-    }
-
-    /// The vetoes of its copies follow the last field, where release 0.3.0 passes over them.
-    fn write(&self, writer: &mut impl io::Write) -> io::Result<()> {
-        self.serialize(writer)?;
-        let vetoes = self.copies().iter().map(|copy| copy.record.veto);
-        if vetoes.len() == 0 { Ok(()) } else { vetoes.collect::<Vec<_>>().serialize(writer) }
-    }
-
-    fn read(reader: &mut impl io::Read) -> io::Result<Self> {
-        let mut answer = Self::deserialize_reader(reader)?;
-        if !answer.copies().is_empty() {
-            for (copy, veto) in answer.copies_mut().iter_mut().zip(extensible::trailing::<Vec<_>>(reader)?) {
-                Arc::make_mut(&mut copy.record).veto = veto;
-            }
-        }
-        Ok(answer)
     }
 }
 
@@ -512,7 +484,6 @@ pub struct Have {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct RecordCopy {
     /// Its tail is checked.
-    #[borsh(serialize_with = "encoding::write_without_veto")]
     pub record: Arc<Channel>,
     pub history: Vec<HistoryRow>,
     /// Where the history goes on, if it did not fit or the sender cannot read it.
@@ -557,15 +528,11 @@ pub struct Page {
     pub blank: bool,
     pub rejoined: Box<Vector>,
     /// The operator has given `replace` for the sender's store.
-    #[borsh(deserialize_with = "extensible::trailing")]
     pub is_replaced: bool,
-    #[borsh(deserialize_with = "extensible::trailing")]
     pub setback: Option<Box<Setback>>,
     /// The sender's store has returned in place of a stand-in, even if the setback no longer counts it.
-    #[borsh(deserialize_with = "extensible::trailing")]
     pub is_returning: bool,
     /// The setback came with a store that may be an old copy, and has yet to take a new name.
-    #[borsh(deserialize_with = "extensible::trailing")]
     pub has_inherited_setback: bool,
 }
 

@@ -60,10 +60,8 @@ pub struct OnChain {
     /// Sorted.
     pub failed_htlcs: Vec<FailedHtlc>,
     /// No replica that answered has read the channel from today's chain. What is set above is true, but more may be.
-    #[borsh(deserialize_with = "crate::extensible::trailing")]
     pub is_unknown: bool,
     /// It is unknown, but a replica is at work on it.
-    #[borsh(deserialize_with = "crate::extensible::trailing")]
     pub is_being_read: bool,
 }
 

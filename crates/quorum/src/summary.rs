@@ -12,8 +12,7 @@ pub struct Summary {
     tail: Option<Stamp>,
     /// The counterparty's commitments below this number are revoked, by updates or by facts.
     revoked: u64,
-    /// Tells apart two histories that have come equally far, or is 0. Release 0.3.0 reads this and the next as one
-    /// hash of the facts.
+    /// Tells apart two histories that have come equally far, or is 0.
     saved_digest: u32,
     /// A hash of the facts that `revoked` does not cover, of what is proven and of the veto, or 0 for none.
     other_facts: u32,
@@ -30,18 +29,6 @@ struct SealSummary {
 
 impl Summary {
     pub fn of(record: &Channel) -> Self {
-        Self::with_digest_of_facts(record).0
-    }
-
-    /// Gives it the form of release 0.3.0, whose hash of the facts takes the digest's room too. That release would
-    /// otherwise ask for every record that changes, and fall behind.
-    pub(crate) fn drop_digest(&mut self, record: &Channel) {
-        let facts = (self.other_facts != 0).then(|| Self::with_digest_of_facts(record).1).flatten();
-        self.saved_digest =
-            facts.map_or(0, |Digest([_, _, _, _, e, f, g, h, ..])| u32::from_be_bytes([e, f, g, h]));
-    }
-
-    fn with_digest_of_facts(record: &Channel) -> (Self, Option<Digest>) {
         let mut revoked = record.saved.as_ref().map_or(0, |state| state.revocations.count());
         let mut others = record.facts.as_slice();
         while let [Fact::Revocation(revocation), rest @ ..] = others
@@ -50,15 +37,12 @@ impl Summary {
             revoked = revoked.max(revocation.number.saturating_add(1));
             others = rest;
         }
-        let digest = match record.proven == Proven::default() {
-            _ if record.veto.is_some() => Some(Digest::of(&(others, record.proven, record.veto))),
-            true => (!others.is_empty()).then(|| Digest::of(&others)),
-            false => Some(Digest::of(&(others, record.proven))),
-        };
+        let has_more = !others.is_empty() || record.proven != Proven::default() || record.veto.is_some();
+        let digest = has_more.then(|| Digest::of(&(others, record.proven, record.veto)));
         let hash = |Digest([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
         // Once that is known, the two histories need meet no more.
         let saved = record.saved.as_ref().filter(|_| !record.is_forked());
-        let summary = Self {
+        Self {
             id: record.id,
             saved_count: record.saved_count(),
             tail: record.tail.as_ref().map(|tail| tail.stamp),
@@ -70,8 +54,7 @@ impl Summary {
                 Box::new(SealSummary { ballot: seal.ballot, intent: seal.intent, choice })
             }),
             pruned: record.pruned,
-        };
-        (summary, digest)
+        }
     }
 
     /// Stands for any record with this many saved updates.

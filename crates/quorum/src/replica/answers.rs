@@ -26,9 +26,7 @@ impl Replica {
                 promised,
                 unheard,
                 proof_wait_ms,
-                load,
                 is_empty,
-                reads_digests,
                 doubts_channels,
                 ..
             } => {
@@ -44,17 +42,6 @@ impl Replica {
                     core.full_replicas.remove(peer)
                 } else {
                     core.full_replicas.insert(peer)
-                }
-                // Since 0.3.0 every replica says how many workers it has, if its shell has any.
-                if load.workers == 0 && self.demand.load.workers > 0 {
-                    core.reads_no_marks.insert(peer)
-                } else {
-                    core.reads_no_marks.remove(peer)
-                }
-                if reads_digests {
-                    core.reads_no_digests.remove(peer)
-                } else {
-                    core.reads_no_digests.insert(peer)
                 }
                 self.saving.hear_pong(peer, doubts_channels);
                 core.height.reported(peer, height, core.now);

@@ -47,10 +47,6 @@ pub(super) struct Core {
     pub full_replicas: ReplicaSet,
     /// Whom each replica does not hear, by its last pong.
     pub unheard_by: [ReplicaSet; REPLICAS],
-    /// Those whose last pong was of release 0.2.0, which loses any answer that has a fee mark in it.
-    pub reads_no_marks: ReplicaSet,
-    /// Those whose last pong was of a release up to 0.3.0.
-    pub reads_no_digests: ReplicaSet,
     /// The operator's word for a lost store. It is not stored, so no copy of the disk can bring it back.
     pub is_replaced: bool,
     /// Under an earlier name of the setback, and during this rejoin.
@@ -106,8 +102,6 @@ impl Core {
             liveness: Liveness::new(now),
             backlog_until: Time::ZERO,
             started_whole: false,
-            reads_no_marks: ReplicaSet::default(),
-            reads_no_digests: ReplicaSet::default(),
             full_replicas: ReplicaSet::default(),
             unheard_by: Default::default(),
             is_replaced: false,
@@ -288,7 +282,7 @@ impl Core {
         if let Some(harmless) = forks::made_harmless(&self.record(record.id), &record) {
             record = Arc::new(harmless);
         }
-        // Release 0.3.0 summarises the same record in another way, and each write would have it ask again.
+        // A summary errs towards yes, and each needless write would have the peers ask again.
         if history.is_empty() && more_from.is_none() && !self.record(record.id).is_changed_by(&record) {
             return None;
         }

@@ -157,7 +157,6 @@ impl Replica {
                 load: self.demand.load,
                 tombstones: self.events.tombstones(self.core.census.pruned),
                 is_empty: super::proof_wait::is_empty(&self.core),
-                reads_digests: true,
                 doubts_channels: !self.core.trusted.every_channel(),
                 proof_wait_ms: self.proof_wait.left().map_or(0, |left| left.as_millis() as u32),
             },

@@ -1,12 +1,10 @@
 //! Showing what this replica holds. An unchecked tail goes through a job, which checks it first.
 
-use std::sync::Arc;
-
 use channel::ChannelId;
 
 use super::{acceptor, core::Core};
 use crate::{
-    Address, Answer, Cursor, Have, Listing, MAX_POINTS, RecordCopy, RecordId, RecordSummary, Refusal,
+    Answer, Cursor, Have, Listing, MAX_POINTS, RecordCopy, RecordId, RecordSummary, Refusal,
     job::{Export, ReplyTo, Work},
 };
 
@@ -33,7 +31,7 @@ pub(super) fn look(core: &mut Core, reply: ReplyTo, have: Have, trusted_only: bo
 
 pub(super) fn record(core: &mut Core, reply: ReplyTo, have: Have) {
     let accepts = acceptor::accept_tail_again(core, have.summary.id);
-    match export(core, reply, &have) {
+    match export(core, &have) {
         Some(export) => core.work(reply, Work::Record { export, accepts }),
         None => core.answer(reply, Answer::Record { copy: None, accepts }),
     }
@@ -42,7 +40,7 @@ pub(super) fn record(core: &mut Core, reply: ReplyTo, have: Have) {
 pub(super) fn copies(core: &mut Core, reply: ReplyTo, haves: Vec<(Have, u64)>) {
     let haves = &haves[..haves.len().min(PAGE_CHANNELS)];
     let export = |(place, (have, updates_wanted)): (u32, &(Have, u64))| {
-        let mut export = export(core, reply, have)?;
+        let mut export = export(core, have)?;
         // A busy channel nearly always has a newer tail, whose check would cost as much as its update.
         if export.record.unchecked_tail().is_some() && export.record.saved_count() >= *updates_wanted {
             export.record = export.record.without_unchecked_tail().into();
@@ -96,15 +94,7 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
             Listing { summaries, next: Cursor { scan_from, ..cursor }, complete: false }
         }
         None => match core.changes.since(cursor.index, core.now) {
-            Some((mut summaries, index, complete)) => {
-                // A scan keeps its digests: it ends, and may be for a peer that has just been upgraded.
-                if matches!(reply.to, Address::Replica(peer) if core.reads_no_digests.contains(peer)) {
-                    for summary in &mut summaries {
-                        if let RecordSummary::Channel(summary) = summary {
-                            summary.drop_digest(&core.record(summary.id));
-                        }
-                    }
-                }
+            Some((summaries, index, complete)) => {
                 Listing { summaries, next: Cursor { index, ..cursor }, complete }
             }
             None => Listing { summaries: Vec::new(), next: restart, complete: false },
@@ -113,14 +103,9 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
     core.answer_now(reply, Answer::Changes(listing));
 }
 
-fn export(core: &Core, reply: ReplyTo, have: &Have) -> Option<Export> {
+fn export(core: &Core, have: &Have) -> Option<Export> {
     let id = have.summary.id;
-    let mut record =
-        core.image.channels.get(&id).filter(|_| core.summary(id).adds_to(&have.summary))?.clone();
-    // Such a replica is never one of the three that save a mark.
-    if matches!(reply.to, Address::Replica(peer) if core.reads_no_marks.contains(peer)) {
-        Arc::make_mut(&mut record).facts.retain(|fact| fact.fee_mark().is_none());
-    }
+    let record = core.image.channels.get(&id).filter(|_| core.summary(id).adds_to(&have.summary))?.clone();
     Some(Export { record, history_from: have.history_from })
 }
 

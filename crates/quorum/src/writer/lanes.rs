@@ -30,8 +30,7 @@ use super::{
     window::{Place, Window},
 };
 use crate::{
-    Answer, Epoch, Inquiry, Insight, MAJORITY, Position, Proposal, REPLICAS, Refusal, ReplicaSet, Request,
-    Stamp, Time, Vector,
+    Answer, Epoch, MAJORITY, Position, Proposal, REPLICAS, Refusal, ReplicaSet, Request, Stamp, Time, Vector,
 };
 
 /// About a quarter of a second of the cluster's capacity. A longer queue would only add to every wait.
@@ -191,19 +190,6 @@ impl Lanes {
             && matches!(answer, Answer::Accepted(_) | Answer::Checked(_) | Answer::Signed(_));
         let is_not_ready = matches!(answer, Answer::Behind | Answer::Doubted);
         match task {
-            // Release 0.3.0 would heed no veto, so the node has only its word that it holds no tail.
-            Task::Veto(call) if matches!(answer, Answer::Refused(Refusal::BadRequest(_))) => {
-                _ = call.hear(link, from, &link.vector, Answer::Vetoed)
-            }
-            // Nor can it try an update out.
-            Task::Ask(call)
-                if matches!(
-                    (&call.request, &answer),
-                    (Request::Inquire(Inquiry::Trial(..)), Answer::Refused(Refusal::BadRequest(_)))
-                ) =>
-            {
-                _ = call.hear(link, from, &link.vector, Answer::Insight(Insight::Flaw(None)))
-            }
             Task::Read(call) | Task::Veto(call) | Task::Ask(call) => {
                 _ = call.hear(link, from, vector, answer)
             }

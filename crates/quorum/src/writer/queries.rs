@@ -20,7 +20,7 @@ use super::{
     views::{self, Horizon},
     vouching::{self, Sets, Vouching},
 };
-use crate::{Answer, Epoch, FactSet, MAX_FACTS, OnChain, Proof, Refusal, Request, Time, Vector};
+use crate::{Answer, Epoch, FactSet, MAX_FACTS, Proof, Refusal, Request, Time, Vector};
 
 pub(super) const MAX_PENDING: usize = 32_768;
 /// Replicas that only have to catch up, or to rejoin for one channel, have done so by then.
@@ -148,16 +148,9 @@ impl Queries {
 
     pub fn hear(&mut self, link: &mut Link, id: u64, from: u8, vector: &Vector, answer: Answer) {
         let Some(Query { call, .. }) = self.queries.get_mut(&id).map(Box::as_mut) else { return };
-        // A replica of 0.2.0 knows neither request.
-        let (answer, vector) = match (&call.request, answer) {
-            (Request::Recall { .. }, Answer::Refused(Refusal::BadRequest(_))) => (Answer::Sealed, vector),
-            (Request::OnChain(_), Answer::Refused(Refusal::BadRequest(_))) => {
-                (Answer::OnChain(OnChain::default()), &{ link.vector })
-            }
-            (_, Answer::OnChain(found)) if findings::is_worth_awaiting(&found, call, link) => {
-                (Answer::Behind, vector)
-            }
-            (_, answer) => (answer, vector),
+        let answer = match answer {
+            Answer::OnChain(found) if findings::is_worth_awaiting(&found, call, link) => Answer::Behind,
+            answer => answer,
         };
         let goes_well = call.hear(link, from, vector, answer) && *vector == link.vector;
         if !goes_well || call.poll.has_majority() {

@@ -265,29 +265,6 @@ fn a_step_that_meets_a_frozen_channel_late_has_only_the_rest_of_its_time() {
 }
 
 #[test]
-fn replicas_of_the_last_release_leave_a_frozen_channel_readable_and_closing() {
-    let mut bench = Bench::new();
-    let step = bench.next_step(A, 1);
-    bench.save(0, A, step.clone()).unwrap();
-    bench.close(0, A).unwrap();
-    bench.pass_only(|_, to, message| {
-        to < Address::Replica(2)
-            || !is_request(message, |asked| matches!(asked, Request::Recall { .. } | Request::OnChain(_)))
-    });
-    let mut run = |operation| {
-        let ticket = bench.submit(0, operation);
-        bench.wait(100);
-        for (_, to, asked) in std::mem::take(&mut bench.held) {
-            let (Address::Replica(old), unknown) = (to, Refusal::BadRequest(String::new())) else { panic!() };
-            bench.writers[0].receive(bench.now, old, Message::refusal(asked.id, unknown));
-        }
-        bench.result(ticket)
-    };
-    assert_eq!(run(Operation::Update { channel: A, step }).err(), Some(Error::Closing));
-    assert!(matches!(run(Operation::OnChain { channel: A }), Ok(Reply::OnChain(_))));
-}
-
-#[test]
 fn an_order_is_not_counted_from_a_height_that_no_replica_stands_by_any_more() {
     let mut bench = Bench::new();
     replicas().for_each(|index| bench.show_chain(index, 0));

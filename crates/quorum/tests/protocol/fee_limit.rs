@@ -200,30 +200,6 @@ fn has_mark(bench: &Bench, index: u8) -> bool {
     bench.record(index, THEIRS).facts.iter().any(|fact| matches!(fact, Fact::Fee(_)))
 }
 
-/// It cannot decode a mark, and would lose every other record of the same answer too.
-#[test]
-fn a_replica_of_an_old_release_that_was_away_catches_up_without_the_fee_mark() {
-    let mut bench = bench();
-    // Release 0.2.0 does not say how many it has.
-    bench.replicas.iter_mut().flatten().take(4).for_each(|replica| replica.set_workers(2));
-    bench.wait(100);
-    bench.kill(4);
-    bench.new_writer();
-    bench.wait(1_100);
-    assert!(bench.takes(Change { theirs_sat: 3_000_000, ..NONE }));
-    bench.start(4, Condition::Witnessed);
-    bench.wait(2_000);
-    assert_eq!(bench.record(4, THEIRS).newest().unwrap().seq, 1);
-    assert!(has_mark(&bench, 0) && !has_mark(&bench, 4));
-
-    bench.start(4, Condition::Witnessed);
-    bench.replicas[4].as_mut().unwrap().set_workers(2);
-    bench.wait(100);
-    assert!(bench.takes(NONE));
-    bench.wait(2_000);
-    assert!(has_mark(&bench, 4), "it has been upgraded");
-}
-
 #[test]
 fn a_step_that_is_not_valid_leaves_no_mark() {
     let mut bench = bench();
@@ -237,34 +213,6 @@ fn a_step_that_is_not_valid_leaves_no_mark() {
         Error::Refused(Invalid::BadCommitmentSignature.into())
     );
     assert!(replicas().all(|index| !has_mark(&bench, index)));
-}
-
-#[test]
-fn a_step_with_a_mark_is_saved_though_most_replicas_cannot_try_it_out() {
-    let mut bench = bench();
-    let state = bench.peers[&THEIRS].state().next(0, 0);
-    let mut step =
-        Step { holder: None, ..state.step(bench.signer().commitment_point(THEIRS, state.number())) };
-    let theirs = &mut Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment;
-    (theirs.to_counterparty_sat, theirs.fee_sat) =
-        (theirs.to_counterparty_sat - 3_000_000, theirs.fee_sat + 3_000_000);
-    bench.pass_only(|_, to, message| {
-        to == Address::Replica(0)
-            || !is_request(message, |request| matches!(request, Request::Inquire(Inquiry::Trial(..))))
-    });
-    let now = bench.now;
-    bench.writers[0].submit(now, Operation::Update { channel: THEIRS, step });
-    bench.wait(10);
-    for (_, to, question) in std::mem::take(&mut bench.held) {
-        let (Address::Replica(from), now) = (to, bench.now) else { continue };
-        bench.writers[0].receive(
-            now,
-            from,
-            Message::refusal(question.id, Refusal::BadRequest("unknown".to_owned())),
-        );
-    }
-    bench.wait(200);
-    assert!(has_mark(&bench, 0) && bench.record(0, THEIRS).saved_count() == 2);
 }
 
 #[test]

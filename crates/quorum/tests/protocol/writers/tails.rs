@@ -250,25 +250,6 @@ fn a_veto_outlasts_an_invalid_step_and_the_disks_that_took_it() {
 }
 
 #[test]
-fn a_copy_carries_its_veto_after_all_that_release_0_3_reads() {
-    let plain = Bench::new().record(0, A).clone();
-    let vetoed = Channel { veto: Some(Epoch { counter: 7, random: 9 }), ..plain.clone() };
-    let answer = |record: &Channel| {
-        let copy = RecordCopy { record: record.clone().into(), history: Vec::new(), more_from: None };
-        Answer::Record { copy: Some(copy), accepts: None }
-    };
-    let record_in = |bytes: &[u8]| match borsh::from_slice(bytes).unwrap() {
-        Body::Answer(Answer::Record { copy: Some(copy), .. }) => Channel::clone(&copy.record),
-        other => panic!("{other:?}"),
-    };
-    let as_0_3_sends = borsh::to_vec(&(1_u8, answer(&plain))).unwrap();
-    let sent = borsh::to_vec(&Body::Answer(answer(&vetoed))).unwrap();
-    assert!(sent.starts_with(&as_0_3_sends));
-    assert_eq!([record_in(&as_0_3_sends), record_in(&sent)], [plain, vetoed.clone()]);
-    assert_eq!(borsh::from_slice::<Channel>(&borsh::to_vec(&vetoed).unwrap()).unwrap(), vetoed);
-}
-
-#[test]
 fn a_step_that_may_be_late_replaces_no_commitment_under_any_writer() {
     let mut bench = Bench::new();
     let [late, anew] = rivals(&mut bench);

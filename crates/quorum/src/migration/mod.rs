@@ -1,0 +1,4 @@
+//! Reads what disk formats 1 to 4 stored into today's types. Nothing else in this crate knows their shapes.
+
+pub(crate) mod channel;
+pub(crate) mod meta;
