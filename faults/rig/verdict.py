@@ -1,4 +1,4 @@
-"""Keeps a wrong result apart from a scene that could not be set, so that only the first can be expected."""
+"""Keeps a wrong result apart from a scene that could not be set, and marks open bugs."""
 
 import pytest
 
@@ -8,16 +8,24 @@ class WrongResult(AssertionError):
 
 
 def require(is_right: object, what_happened: str) -> None:
-    """Asserts the right result. Check the scene with a plain `assert`, which no mark excuses."""
+    """Asserts the right result. Check the scene with a plain `assert`."""
     if not is_right:
         raise WrongResult(what_happened)
+
+
+def expect_race(bug: str, found: object, *, right: object, today: object) -> None:
+    """Ends a test of the bug in journal/bugs/<bug>.md, which only a race shows. Only today's result is excused."""
+    if found != right:
+        require(found == today, f"{found!r} is neither right nor the open bug {bug}")
+        pytest.xfail(bug)
+
+
+def expect_failure(bug: str, found: object, *, right: object, today: object) -> None:
+    """The same for a bug that shows on every run, so that the right result fails the test too."""
+    assert found != right, f"the open bug {bug} did not show: if it is fixed, unmark this test"
+    expect_race(bug, found, right=right, today=today)
 
 
 def open_bug(name: str) -> pytest.MarkDecorator:
     """For the bug in journal/bugs/<name>.md, which shows on every run. A pass fails the test."""
     return pytest.mark.xfail(reason=name, raises=WrongResult, strict=True)
-
-
-def open_race(name: str) -> pytest.MarkDecorator:
-    """For a bug that only a race shows. A pass is reported, and fails nothing."""
-    return pytest.mark.xfail(reason=name, raises=WrongResult, strict=False)
