@@ -29,10 +29,13 @@ static LIBRARY: LazyLock<PathBuf> = LazyLock::new(|| preloadable("failing_reads"
 pub fn preloadable(name: &str) -> PathBuf {
     let library = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{name}.so"));
     let source = format!("{}/tests/store/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    // Other tests' processes may be loading the library just now.
+    let draft = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap().into_temp_path();
     let mut compiler = Command::new("cc");
     assert!(
-        compiler.args(["-shared", "-fPIC", &source, "-ldl", "-o"]).arg(&library).status().unwrap().success()
+        compiler.args(["-shared", "-fPIC", &source, "-ldl", "-o"]).arg(&draft).status().unwrap().success()
     );
+    draft.persist(&library).unwrap();
     library
 }
 
