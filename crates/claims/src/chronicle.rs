@@ -92,7 +92,7 @@ impl Engine {
         }
         let (Some((state, _)), Some(seal)) = (record.frozen(), &record.seal) else { return };
         let story = self.chronicle.stories.entry(record.id).or_default();
-        let is_cooperative = seal.intent.cooperative;
+        let is_cooperative = seal.intent.is_cooperative();
         if story.told_cooperative.is_some_and(|was_cooperative| is_cooperative || !was_cooperative) {
             return;
         }

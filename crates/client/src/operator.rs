@@ -79,7 +79,11 @@ impl Operator {
     /// Freezes the channel for good. The cluster then broadcasts our commitment, and pays to have it
     /// confirmed within that many blocks. Repeating this is harmless.
     pub fn close(&self, channel: ChannelId, within_blocks: u32) -> Pending<Frozen> {
-        self.thread.submit(Operation::Close { channel, within_blocks, closing: None }, |reply| match reply {
+        self.freeze(Operation::Close { channel, within_blocks, closing: None })
+    }
+
+    pub(crate) fn freeze(&self, close: Operation) -> Pending<Frozen> {
+        self.thread.submit(close, |reply| match reply {
             Reply::Frozen { holder_number, .. } => Some(Ok(Frozen { holder_number })),
             _ => None,
         })

@@ -251,7 +251,7 @@ impl Writer {
     /// [`close`](Operator::close), for a close that the peer has brought about. The cluster pays no more for it than
     /// the channel is worth to us, as for one that it has decided on by itself.
     pub fn close_unordered(&self, channel: ChannelId, within_blocks: u16) -> Pending<Frozen> {
-        self.close(channel, Operation::UNORDERED + u32::from(within_blocks))
+        self.freeze(Operation::CloseUnordered { channel, within_blocks: within_blocks.into() })
     }
 
     /// Freezes a channel that has no HTLCs, and returns our signature on its closing transaction.

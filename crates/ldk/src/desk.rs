@@ -290,7 +290,7 @@ impl Desk {
     async fn follow_freeze(self: Arc<Self>, id: ChannelId) {
         let record = self.cluster.insist(|writer| writer.read(id)).await;
         let is_cooperative =
-            record.is_ok_and(|it| it.seal.as_ref().is_some_and(|seal| seal.intent.cooperative));
+            record.is_ok_and(|it| it.seal.as_ref().is_some_and(|seal| seal.intent.is_cooperative()));
         let ended = self.with_ledger(id, |ledger| {
             let name = ledger.ldk_name().filter(|_| ledger.stage == Stage::Open)?;
             ledger.reach(if is_cooperative { Stage::Cooperating } else { Stage::Frozen });

@@ -153,7 +153,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
         }
         ledger.stage = match &record.seal {
             None => Stage::Open,
-            Some(seal) if seal.intent.cooperative => Stage::Cooperating,
+            Some(seal) if seal.intent.is_cooperative() => Stage::Cooperating,
             Some(_) => Stage::Frozen,
         };
         let outbox = &ledger.outbox;

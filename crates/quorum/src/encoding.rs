@@ -10,7 +10,6 @@ use crate::{Channel, Choice, Intent, Meta, Seal, Stamp, Tail, Value, migration};
 
 fixed_encoding!(Tail { update, state, stamp, checked });
 fixed_encoding!(Seal { ballot, intent, choice });
-fixed_encoding!(Intent { cooperative, deadline });
 fixed_encoding!(Choice { ballot, state, certificate });
 fixed_encoding!(Stamp { epoch, attempt });
 fixed_encoding!(Value { id, stamp, bytes });
@@ -60,6 +59,25 @@ impl BorshDeserialize for Channel {
         }
         let (pruned, past_htlcs, proven, veto) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self { id, saved, tail, veto, facts, seal, pruned, past_htlcs, proven })
+    }
+}
+
+impl BorshSerialize for Intent {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { manner, deadline, was_cooperative } = self;
+        (VERSION, manner, deadline, was_cooperative).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Intent {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        // Its version stands where earlier formats had a bool.
+        let version = u8::deserialize_reader(reader)?;
+        if is_earlier(version, "a seal's intent")? {
+            return migration::intent::read(bool::try_from_slice(&[version])?, reader);
+        }
+        let (manner, deadline, was_cooperative) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { manner, deadline, was_cooperative })
     }
 }
 

@@ -70,8 +70,7 @@ mod tests {
     #[test]
     fn a_seal_may_not_lift_or_fall_and_a_tombstone_stays() {
         let sealed = |counter| {
-            let (ballot, intent) =
-                (Ballot { counter, random: 0 }, Intent { cooperative: false, deadline: 6 });
+            let (ballot, intent) = (Ballot { counter, random: 0 }, Intent::ordered(6));
             Channel { seal: Some(Arc::new(Seal { ballot, intent, choice: None })), ..Channel::empty(ID) }
         };
         assert_eq!(check(&sealed(1), &sealed(2)), Ok(()));

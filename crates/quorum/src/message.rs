@@ -7,17 +7,17 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    Announcement, Basepoints, ChannelId, ChannelState, Closing, Digest, Flag, HistoryRow, Invalid, Limits,
-    OverLimit, PaymentHash, Point, Secret, Signature, Step, Terms, Undefended, Update,
+    Announcement, Basepoints, ChannelId, ChannelState, Digest, Flag, HistoryRow, Invalid, Limits, OverLimit,
+    PaymentHash, Point, Secret, Signature, Step, Terms, Undefended, Update,
 };
 use signer::{
     Certificate, LockedRelease, LockedSignatures, Recalled, Receipt, Share, SignError, Vote, Voucher,
 };
 
 use crate::{
-    Background, Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Inquiry, Insight, Intent,
-    Lineage, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Setback, Stamp, Status, Summary,
-    Value, ValueId, ValueSummary, Vector, Verdict, extensible,
+    Background, Ballot, Birth, Channel, ChannelBrief, CloseKind, Epoch, Event, Fact, Gap, Inquiry, Insight,
+    Intent, Lineage, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Setback, Stamp, Status,
+    Summary, Value, ValueId, ValueSummary, Vector, Verdict, extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -83,11 +83,11 @@ pub enum Request {
     Events {
         after: Cursor,
     } = 4,
-    /// Freezes the channel. With `closing`, also signs that cooperative close.
+    /// Freezes the channel.
     Close {
         channel: ChannelId,
         within_blocks: u32,
-        closing: Option<Arc<Closing>>,
+        kind: CloseKind,
     } = 5,
 
     Keys {
@@ -576,7 +576,7 @@ impl Request {
             | Self::Look { trusted_only: true, .. } => true,
             Self::FetchValues(_) => role != Role::Operator,
             Self::Found(_) | Self::Decide(_) => role == Role::Operator,
-            Self::Close { closing: None, .. }
+            Self::Close { kind: CloseKind::Ordered, .. }
             | Self::List { .. }
             | Self::OnChain(_)
             | Self::Events { .. }

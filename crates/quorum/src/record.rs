@@ -10,7 +10,7 @@ use channel::{
 use rustc_hash::FxHashSet;
 use signer::Certificate;
 
-use crate::{Ballot, Epoch, Proven, Stamp};
+use crate::{Ballot, Epoch, Intent, Proven, Stamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Channel {
@@ -59,16 +59,6 @@ pub struct Seal {
     pub choice: Option<Choice>,
 }
 
-/// How and by when a channel is to close.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Intent {
-    /// Our commitment goes out only if the cooperative close has not confirmed by the deadline.
-    pub cooperative: bool,
-    /// As it is stored and sent, which may be [undated](Intent::undated) or [unasked](Intent::unasked). For the height
-    /// by which the close should confirm, see [`Intent::height`].
-    pub deadline: u32,
-}
-
 /// The state that a ballot proposed to freeze at.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Choice {
@@ -85,61 +75,6 @@ impl Fact {
 
     pub fn fee_mark(&self) -> Option<FeeMark> {
         if let Self::Fee(mark) = self { Some(*mark) } else { None }
-    }
-}
-
-impl Intent {
-    /// Far past any height, so that every dated deadline wins over an undated one.
-    const UNDATED: u32 = 1 << 31;
-    /// Added to the deadline of a close that nobody ordered. Release 0.3.0 takes that for a far one, which any order's beats.
-    const UNASKED: u32 = 1 << 30;
-
-    pub(crate) fn ordered(cooperative: bool, height: u32) -> Self {
-        Self { cooperative, deadline: height.min(Self::UNASKED - 1) }
-    }
-
-    /// A forced close that the cluster has decided on by itself.
-    pub fn unasked(height: u32) -> Self {
-        Self { cooperative: false, deadline: Self::UNASKED + height.min(Self::UNASKED - 1) }
-    }
-
-    pub fn is_unasked(self) -> bool {
-        !self.cooperative && (Self::UNASKED..Self::UNDATED).contains(&self.deadline)
-    }
-
-    /// By which the close should confirm, once it is dated.
-    pub fn height(self) -> u32 {
-        if self.is_unasked() { self.deadline - Self::UNASKED } else { self.deadline }
-    }
-
-    /// A forced close that is ordered before any replica knows the height. The first that does counts from there.
-    pub(crate) fn undated(within_blocks: u32) -> Self {
-        Self { cooperative: false, deadline: Self::UNDATED.saturating_add(within_blocks) }
-    }
-
-    pub fn is_dated(self) -> bool {
-        self.cooperative || self.deadline < Self::UNDATED
-    }
-
-    /// The same, with its blocks counted from `height` if it is undated.
-    pub fn dated(self, height: u32) -> Self {
-        if self.is_dated() {
-            return self;
-        }
-        let within_blocks = self.deadline - Self::UNDATED;
-        Self::ordered(false, height.saturating_add(within_blocks))
-    }
-
-    /// Forced beats cooperative, an order to force beats the cluster's own decision, and the earlier deadline wins.
-    pub fn merged(self, other: Self) -> Self {
-        let (cooperative, deadline) =
-            (self.cooperative && other.cooperative, self.height().min(other.height()));
-        let is_unasked = !cooperative && [self, other].iter().all(|one| one.cooperative || one.is_unasked());
-        if is_unasked { Self::unasked(deadline) } else { Self { cooperative, deadline } }
-    }
-
-    pub fn covers(self, other: Self) -> bool {
-        self.merged(other) == self
     }
 }
 

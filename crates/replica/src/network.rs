@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use quorum::{Action, Address, Body, Head, Message, Refusal, Request, Role, Trust};
+use quorum::{Action, Address, Body, CloseKind, Head, Message, Refusal, Request, Role, Trust};
 use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
 use tracing::{debug, error, info, warn};
 use wire::{Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig};
@@ -178,7 +178,7 @@ fn screen(
     match (&frame.1, load) {
         (Body::Answer(_), _) if role != Role::Replica => Err(Refusal::Forbidden),
         (Body::Request(request), _) if !request.allowed_for(role) => Err(Refusal::Forbidden),
-        (Body::Request(Request::Close { closing: Some(closing), .. }), _)
+        (Body::Request(Request::Close { kind: CloseKind::Cooperative(closing), .. }), _)
             if closing.holder_script.len().max(closing.counterparty_script.len()) > MAX_SCRIPT_BYTES =>
         {
             Err(Refusal::BadRequest(format!("a closing script may have up to {MAX_SCRIPT_BYTES} bytes")))
@@ -275,7 +275,7 @@ mod tests {
             Proposal { update, stamp: Stamp::default(), receipt: None, terms: None },
             Duties::default(),
         );
-        let close = Request::Close { channel, within_blocks: 6, closing: None };
+        let close = Request::Close { channel, within_blocks: 6, kind: CloseKind::Ordered };
         let (passed, dropped, refused) = (Ok(true), Ok(false), Err(Refusal::Overloaded));
         for (body, role, expected) in [
             (Body::Request(update), Role::Node, [&passed, &refused, &refused]),

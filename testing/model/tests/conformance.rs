@@ -15,7 +15,6 @@ use quorumwatch_model::record::{Choice, Record, Stamp, Tail, Update};
 use signer::{Seed, Signer};
 
 const ID: ChannelId = ChannelId(1);
-const INTENT: quorum::Intent = quorum::Intent { cooperative: false, deadline: 6 };
 
 #[derive(Clone, Copy, Debug)]
 enum Input {
@@ -137,7 +136,7 @@ impl Real {
         });
         let seal = (record.ballot > 0).then(|| quorum::Seal {
             ballot: ballot(record.ballot),
-            intent: INTENT,
+            intent: quorum::Intent::ordered(6),
             choice,
         });
         Channel {
@@ -196,12 +195,14 @@ impl Real {
             }
             Input::Judge => Request::Withdraw(ID),
             Input::Look => Request::Look { have, trusted_only: true },
-            Input::Seal { ballot: number } => Request::Seal { have, ballot: ballot(number), intent: INTENT },
+            Input::Seal { ballot: number } => {
+                Request::Seal { have, ballot: ballot(number), intent: quorum::Intent::ordered(6) }
+            }
             Input::Choose { ballot: number, update } => Request::Choose {
                 channel: ID,
                 state: self.state(update),
                 ballot: ballot(number),
-                intent: INTENT,
+                intent: quorum::Intent::ordered(6),
             },
             Input::Copy(copy) => {
                 channel.merge(&self.channel(&copy, true));

@@ -123,7 +123,7 @@ impl World {
             Deed::RivalFreezes => {
                 self.update(node, place, Deed::Update);
                 for index in self.dice.replicas(1..5).iter() {
-                    let intent = Intent { cooperative: false, deadline: self.dice.within(2..12) };
+                    let intent = Intent::ordered(self.dice.within(2..12));
                     if self.wakes_at(Address::Replica(index)).is_none() {
                         self.oracle.close_ordered(channel);
                         self.drive(index, |replica, now| replica.freeze(now, channel, intent));

@@ -53,7 +53,7 @@ impl Engine {
             record.frozen().filter(|_| !self.is_cluster_behind && !record.is_outdated())?;
         let intent = record.seal.as_ref()?.intent;
         let intent = self.tracker.shown_height(self.now).map_or(intent, |height| intent.dated(height));
-        if intent.cooperative || !self.channels.index.may_be_funded(record.id) {
+        if intent.is_cooperative() || !self.channels.index.may_be_funded(record.id) {
             return None;
         }
         let for_htlcs = htlcs_due(record, state).map_or(u32::MAX, |due| due.saturating_add(PROMPT));

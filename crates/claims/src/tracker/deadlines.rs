@@ -98,11 +98,11 @@ pub(super) fn has_no_time_to_spare(htlc: &Htlc, first: u32, height: u32) -> bool
 /// The height from which a cooperative close gives way to a forced one.
 pub(super) fn fallback_due(record: &Channel) -> Option<u32> {
     let intent = record.seal.as_ref()?.intent;
-    intent.cooperative.then_some(intent.deadline)
+    intent.is_cooperative().then_some(intent.height())
 }
 
 pub(super) fn is_forced(record: &Channel) -> bool {
-    record.seal.as_ref().is_some_and(|seal| !seal.intent.cooperative)
+    record.seal.as_ref().is_some_and(|seal| !seal.intent.is_cooperative())
 }
 
 fn with_due_heights<'a>(

@@ -11,7 +11,6 @@ use rustc_hash::FxHashMap;
 use signer::Signer;
 
 use crate::resolver::case::Vetting;
-use crate::tracker::deadlines::PROMPT;
 use crate::tracker::follow::Spend;
 
 /// How many HTLCs to read from the history at a time.
@@ -145,11 +144,8 @@ fn opens_funding_script(params: &ChannelParams, transaction: &Transaction) -> bo
 /// address that has changed since, of which nothing is kept.
 fn paid_cooperatively(signer: &Signer, record: &Channel, spend: &Spend) -> Option<ScriptBuf> {
     let transaction = &*spend.transaction;
-    // A seal forgets that it was cooperative once the close is forced. But a freeze that a spend has caused is
-    // given longer than this, so an earlier deadline shows that we were closing already.
-    let was_ordered = (record.seal.as_ref())
-        .is_some_and(|seal| seal.intent.cooperative || seal.intent.height() <= spend.height + PROMPT);
-    let outputs = transaction.output.iter().take(if was_ordered { 2 } else { 0 });
+    let was_agreed = record.seal.as_ref().is_some_and(|seal| seal.intent.was_cooperative());
+    let outputs = transaction.output.iter().take(if was_agreed { 2 } else { 0 });
     let mut scripts = [signer.sweep_script()].into_iter().chain(outputs.map(|output| &*output.script_pubkey));
     scripts.find(|ours| could_be_cooperative(signer, record, transaction, ours)).map(Script::to_owned)
 }

@@ -244,9 +244,10 @@ fn nor_is_one_that_confirms_long_before_the_deadline_of_an_order_that_forced_it(
     assert!(told(&world, id, Spender::Cooperative));
     world.change_sweep_address();
     world.mine(2);
-    open_bug::expect_failure("forced-cooperative-close-called-theft", || {
-        assert!(!world.has_alarm("matches no known state"))
-    });
+    assert!(world.has_alarm("not the sweep address") && !world.has_alarm("matches no known state"));
+    world.leap(100);
+    world.mine(1);
+    assert!(world.events.contains(&Event::Resolved { channel: id }));
 }
 
 #[test]

@@ -143,7 +143,7 @@ fn blocks_and_reorgs_that_reach_the_nodes_a_moment_apart_are_no_fault() {
 }
 
 fn deadline(world: &World, id: ChannelId) -> u32 {
-    world.machines[0].disk.image.channels[&id].seal.as_ref().unwrap().intent.deadline
+    world.machines[0].disk.image.channels[&id].seal.as_ref().unwrap().intent.height()
 }
 
 #[test]

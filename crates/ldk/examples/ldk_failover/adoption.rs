@@ -96,7 +96,7 @@ fn close_one_of_each(network: &mut Network) -> Result<()> {
     let (observer, mut cooperative) = (network.cluster.observer(), Vec::new());
     for channel in pollster::block_on(observer.list_all())? {
         cooperative
-            .extend(observer.read(channel.id).wait()?.seal.as_ref().map(|seal| seal.intent.cooperative));
+            .extend(observer.read(channel.id).wait()?.seal.as_ref().map(|seal| seal.intent.is_cooperative()));
     }
     cooperative.sort();
     ensure!(

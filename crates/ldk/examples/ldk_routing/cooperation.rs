@@ -87,7 +87,7 @@ fn expect_cooperative(world: &mut World<Guard>, path: &Path) -> Result<()> {
     for hop in [&path.ab, &path.bc] {
         let record = world.cluster.observer().read(world.cluster_id(hop)?).wait()?;
         let seal = record.seal.as_ref().context("the channel is not frozen")?;
-        ensure!(seal.intent.cooperative, "the cluster was told to force the close");
+        ensure!(seal.intent.is_cooperative(), "the cluster was told to force the close");
     }
     world.mine(1)?;
     ensure!(chain::is_spent(world.cluster.chain(), path.ab.funding)?, "A's close has not confirmed");

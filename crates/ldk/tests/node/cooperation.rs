@@ -143,7 +143,7 @@ pub fn a_payment_on_a_channel_whose_shutdown_is_forgotten_closes_it(cluster: &Ar
     world.run_until("B to close by force", |world| {
         world
             .record(&bc)
-            .is_ok_and(|record| record.seal.as_ref().is_some_and(|seal| !seal.intent.cooperative))
+            .is_ok_and(|record| record.seal.as_ref().is_some_and(|seal| !seal.intent.is_cooperative()))
     })?;
     closes::mine_until(&mut world, "the payment to fail", |world| Ok(world.has_ended(&payment)))
 }

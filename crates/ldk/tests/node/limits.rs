@@ -126,7 +126,7 @@ pub fn the_history_limit_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
     ensure!(world.refusal().is_none(), "{:?}", world.refusal());
     for hop in [path.ab, path.bc] {
         let seal = world.record(&hop)?.seal.clone();
-        let is_cooperative = seal.is_some_and(|seal| seal.intent.cooperative);
+        let is_cooperative = seal.is_some_and(|seal| seal.intent.is_cooperative());
         let objection = world.books.objections_of_b.get(&hop.id);
         if objection.is_some_and(|cause| cause.starts_with("Got add HTLC message when channel was not")) {
             open_bug::expect_race("ldk-peers-shutdown-overtakes-htlc", || assert!(is_cooperative));

@@ -77,6 +77,6 @@ pub fn a_peers_error_is_no_order_though_no_replica_knows_the_height(cluster: &Ar
         world.record(&path.ab).is_ok_and(|it| it.seal.as_ref().is_some_and(|seal| seal.intent.is_dated()))
     })?;
     let is_unasked = is_unasked(&world, &path.ab);
-    expect_failure("ldk-peers-closes-still-count-as-orders", || assert_eq!(is_unasked, Some(true)));
+    assert_eq!(is_unasked, Some(true));
     Ok(())
 }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelState, Closing};
+use channel::ChannelState;
 
 use super::core::Core;
 use crate::{
-    Answer, Channel, Epoch, Intent, Operation, Refusal,
+    Answer, Channel, CloseKind, Epoch, Intent, Refusal,
     job::{ReplyTo, Work},
 };
 
@@ -27,17 +27,12 @@ pub(super) struct Order {
     /// `None` for an operator's.
     writer: Option<Epoch>,
     within_blocks: u32,
-    closing: Option<Arc<Closing>>,
+    kind: CloseKind,
 }
 
 impl Order {
-    pub fn new(
-        reply: ReplyTo,
-        writer: Option<Epoch>,
-        within_blocks: u32,
-        closing: Option<Arc<Closing>>,
-    ) -> Self {
-        Self { reply, stage: Stage::New, writer, within_blocks, closing }
+    pub fn new(reply: ReplyTo, writer: Option<Epoch>, within_blocks: u32, kind: CloseKind) -> Self {
+        Self { reply, stage: Stage::New, writer, within_blocks, kind }
     }
 
     pub fn reach(&mut self, stage: Stage) {
@@ -46,7 +41,8 @@ impl Order {
 
     /// What to seal for, given the state that would be frozen. With `None` the client has been answered.
     pub fn intent(&self, core: &mut Core, state: Option<&ChannelState>) -> Option<Intent> {
-        if self.closing.is_some() && !core.signer.is_sweep_agreed() {
+        let cooperative = self.kind.closing().is_some();
+        if cooperative && !core.signer.is_sweep_agreed() {
             self.refuse(core, Refusal::NoMajority);
             return None;
         }
@@ -55,26 +51,18 @@ impl Order {
             core.answer_now(self.reply, core.superseded());
             return None;
         }
-        let terms = state.zip(self.closing.as_ref());
+        let terms = state.zip(self.kind.closing());
         if let Some(why) = terms.and_then(|(state, closing)| core.signer.check_closing(state, closing).err())
         {
             self.refuse(core, Refusal::BadClosing(why));
             return None;
         }
-        let cooperative = self.closing.is_some();
         let Some(height) = core.height.for_deadline(core.now, cooperative) else {
             core.answer_now(self.reply, Answer::Behind);
             return None;
         };
-        let marked = self.within_blocks.checked_sub(Operation::UNORDERED);
-        let unordered =
-            marked.filter(|blocks| *blocks <= u32::from(u16::MAX) && self.writer.is_some() && !cooperative);
-        Some(match (height, unordered) {
-            // An intent cannot be both undated and unasked.
-            (0, _) => Intent::undated(unordered.unwrap_or(self.within_blocks)),
-            (_, Some(blocks)) => Intent::unasked(height.saturating_add(blocks)),
-            (_, None) => Intent::ordered(cooperative, height.saturating_add(self.within_blocks)),
-        })
+        let intent = self.kind.within(self.within_blocks);
+        Some(if height == 0 { intent } else { intent.dated(height) })
     }
 
     pub fn refuse(&self, core: &mut Core, refusal: Refusal) {
@@ -88,7 +76,7 @@ impl Order {
 
     pub fn confirm(self, core: &mut Core, record: &Arc<Channel>) {
         let holder_number = record.frozen().and_then(|(state, _)| state.holder_number());
-        match self.closing {
+        match self.kind.closing().cloned() {
             Some(closing) => core.work(self.reply, Work::SignClosing { record: record.clone(), closing }),
             None => core.answer(self.reply, Answer::Frozen { holder_number, signature: None }),
         }

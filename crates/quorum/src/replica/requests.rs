@@ -63,12 +63,12 @@ impl Replica {
             Request::Close { channel, .. } if voter::stands_aside(core, channel, reply.to) => {
                 core.answer_now(reply, Answer::Refused(Refusal::Overloaded))
             }
-            Request::Close { channel, within_blocks, closing } => {
+            Request::Close { channel, within_blocks, kind } => {
                 self.freezer.order(
                     core,
                     &mut self.rounds,
                     channel,
-                    Order::new(reply, writer, within_blocks, closing),
+                    Order::new(reply, writer, within_blocks, kind),
                 );
             }
             Request::SignAnnouncement { channel, announcement } => {

@@ -82,6 +82,11 @@ pub enum Operation {
         within_blocks: u32,
         closing: Option<Arc<Closing>>,
     },
+    /// A forced close that the peer has brought about, which is [no order](crate::Intent::is_unasked).
+    CloseUnordered {
+        channel: ChannelId,
+        within_blocks: u32,
+    },
     /// The channels from `from` on, as a majority holds them. An empty list is the end.
     List {
         from: ChannelId,
@@ -114,12 +119,6 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// Added to a node's `within_blocks`, it makes a forced close an [unasked](crate::Intent::unasked) one. A replica
-    /// of release 0.3.0 adds it to the height, and so seals the same intent.
-    pub const UNORDERED: u32 = 1 << 30;
-}
-
-impl Operation {
     /// Whether it is an update that takes only microseconds to encode and send.
     pub fn is_ordinary_update(&self) -> bool {
         matches!(self, Self::Update { step, .. } | Self::UpdateAfter { step, .. } | Self::UpdateUnordered { step, .. } if super::window::Place::of(step).is_ordinary())
@@ -137,7 +136,8 @@ impl Operation {
             | Self::Read { channel }
             | Self::Look { channel }
             | Self::OnChain { channel }
-            | Self::Close { channel, .. } => Some(*channel),
+            | Self::Close { channel, .. }
+            | Self::CloseUnordered { channel, .. } => Some(*channel),
             _ => None,
         }
     }

@@ -50,8 +50,8 @@ use self::{
     views::Horizon,
 };
 use crate::{
-    Answer, Birth, Body, Epoch, Event, FOUNDER, FactSet, Head, MAJORITY, Message, Refusal, ReplicaSet,
-    Request, Role, Time, Trust, cadence::Cadence,
+    Answer, Birth, Body, CloseKind, Epoch, Event, FOUNDER, FactSet, Head, MAJORITY, Message, Refusal,
+    ReplicaSet, Request, Role, Time, Trust, cadence::Cadence,
 };
 
 /// After this long an operation ends with an error, even if the replicas still answer pings.
@@ -390,7 +390,9 @@ impl Writer {
                 return Err(Refusal::Forbidden.into());
             }
             // With no epoch in it, the replicas would take a node's order for an operator's.
-            Operation::Close { .. } if self.role == Role::Node && link.epoch.is_none() => {
+            Operation::Close { .. } | Operation::CloseUnordered { .. }
+                if self.role == Role::Node && link.epoch.is_none() =>
+            {
                 return Err(Refusal::NoMajority.into());
             }
             Operation::Confirm => {
@@ -453,8 +455,11 @@ impl Writer {
             }
             Operation::Keys { channel, first, count } => Request::Keys { channel, first, count },
             Operation::Close { channel, within_blocks, closing } => {
-                self.lanes.admission.close_ordered(link.now, channel);
-                Request::Close { channel, within_blocks, closing }
+                let kind = closing.map_or(CloseKind::Ordered, CloseKind::Cooperative);
+                Request::Close { channel, within_blocks, kind }
+            }
+            Operation::CloseUnordered { channel, within_blocks } => {
+                Request::Close { channel, within_blocks, kind: CloseKind::Unasked }
             }
             Operation::List { from, limit } => return self.queries.list(link, ticket, from, limit),
             Operation::Lineage { replica } => {
@@ -476,6 +481,9 @@ impl Writer {
         };
         if !request.allowed_for(self.role) {
             return Err(Refusal::Forbidden.into());
+        }
+        if let Request::Close { channel, .. } = request {
+            self.lanes.admission.close_ordered(link.now, channel);
         }
         self.errands.submit(link, ticket, request);
         Ok(())

@@ -29,7 +29,7 @@ fn return_one_by_one(bench: &mut Bench, real: &[Disk; 5]) {
     for index in replicas().rev() {
         if index >= 2 {
             assert!(bench.close(0, A).is_err());
-            let (now, intent) = (bench.now, Intent { cooperative: false, deadline: 0 });
+            let (now, intent) = (bench.now, Intent::ordered(0));
             bench.replicas.iter_mut().flatten().for_each(|replica| replica.freeze(now, A, intent));
             bench.wait(4000);
         }

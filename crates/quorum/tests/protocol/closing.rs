@@ -45,7 +45,7 @@ fn a_forced_close_after_a_cooperative_one_is_confirmed_only_by_a_majority() {
         !(spreads && from == first && to != first)
     });
     bench.run(0, FORCED).unwrap();
-    assert!(replicas().filter(|index| !intent(&bench, *index).cooperative).count() >= MAJORITY);
+    assert!(replicas().filter(|index| !intent(&bench, *index).is_cooperative()).count() >= MAJORITY);
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn an_order_sent_before_its_link_was_up_goes_out_again_when_it_is() {
 /// A freeze died after sealing replica 0.
 fn with_one_seal() -> Bench {
     let mut bench = Bench::new();
-    let intent = Intent { cooperative: false, deadline: HEIGHT };
+    let intent = Intent::ordered(HEIGHT);
     let seal = Seal { ballot: Ballot::default().next(1), intent, choice: None };
     bench.disks[0].image.apply(Change::Seal { channel: A, seal });
     bench.start(0, Condition::Witnessed);
@@ -148,7 +148,8 @@ fn a_replica_that_has_just_started_does_not_count_a_deadline_from_height_zero() 
         bench.run(0, if is_cooperative { cooperative(&bench) } else { FORCED }).unwrap();
         bench.wait(100);
         let deadline = HEIGHT + if is_cooperative { 144 } else { 6 };
-        assert_eq!(intent(&bench, 0), Intent { cooperative: is_cooperative, deadline });
+        let sealed = intent(&bench, 0);
+        assert_eq!((sealed.is_cooperative(), sealed.height()), (is_cooperative, deadline));
     }
 }
 
@@ -162,7 +163,7 @@ fn only_a_forced_close_goes_ahead_while_no_replica_has_seen_the_chain() {
     bench.wait(2000);
     bench.show_chain(4, HEIGHT);
     bench.result(close).unwrap();
-    assert_eq!(intent(&bench, first_in_turn()), Intent { cooperative: true, deadline: HEIGHT + 144 });
+    assert_eq!(intent(&bench, first_in_turn()), Intent::cooperative(HEIGHT + 144));
 }
 
 #[test]
@@ -231,7 +232,7 @@ fn a_frozen_channel_takes_the_revocation_that_only_its_frozen_state_calls_for() 
     bench.submit(0, Operation::Update { channel: A, step: step.clone() });
     bench.wait(50);
     bench.silence_writers();
-    bench.request(0, Request::Close { channel: A, within_blocks: 6, closing: None });
+    bench.request(0, Request::Close { channel: A, within_blocks: 6, kind: CloseKind::Ordered });
     bench.wait(500);
     let writer = bench.new_writer();
     bench.save(writer, A, step).unwrap();
@@ -271,7 +272,17 @@ fn an_order_is_not_counted_from_a_height_that_no_replica_stands_by_any_more() {
     bench.wait(2000);
     bench.run(0, FORCED).unwrap();
     bench.wait(100);
-    assert_eq!(intent(&bench, 0).dated(HEIGHT + 60).deadline, HEIGHT + 66);
+    assert_eq!(intent(&bench, 0).dated(HEIGHT + 60).height(), HEIGHT + 66);
+}
+
+#[test]
+fn a_close_that_nobody_ordered_stays_so_though_no_replica_knows_the_height() {
+    let mut bench = Bench::new();
+    replicas().for_each(|index| bench.show_chain(index, 0));
+    bench.wait(2000);
+    bench.run(0, Operation::CloseUnordered { channel: A, within_blocks: 6 }).unwrap();
+    bench.wait(100);
+    assert_eq!(intent(&bench, 0).dated(HEIGHT), Intent::unasked(HEIGHT + 6));
 }
 
 #[test]
@@ -307,7 +318,7 @@ fn a_choice_that_a_rival_may_replace_vouches_for_no_revocation_of_its_newest_com
     bench.submit(0, Operation::Update { channel: A, step });
     bench.wait(50);
     bench.silence_writers();
-    bench.request(0, Request::Close { channel: A, within_blocks: 6, closing: None });
+    bench.request(0, Request::Close { channel: A, within_blocks: 6, kind: CloseKind::Ordered });
     bench.wait(500);
     let chosen = bench.record(0, A).choice().unwrap();
     assert!(chosen.certificate.is_none() && chosen.state.as_ref().unwrap().seq == 1);
@@ -335,7 +346,7 @@ fn a_second_order_while_no_height_is_known_gets_its_own_blocks_and_no_fewer() {
         replicas().for_each(|index| bench.show_chain(index, HEIGHT + 10));
         bench.wait(3000);
         assert!(
-            replicas().all(|index| intent(&bench, index).deadline == deadline),
+            replicas().all(|index| intent(&bench, index).height() == deadline),
             "{:?}",
             intent(&bench, 0)
         );

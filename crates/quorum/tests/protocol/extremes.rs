@@ -73,7 +73,7 @@ fn orders_for_made_up_channels_do_not_queue_without_end() {
     let mut bench = Bench::new();
     let (now, replica) = (bench.now, bench.replicas[0].as_mut().unwrap());
     let mut is_refused = |channel| {
-        let body = Body::Request(Request::Close { channel, within_blocks: 6, closing: None });
+        let body = Body::Request(Request::Close { channel, within_blocks: 6, kind: CloseKind::Ordered });
         replica.receive(now, Address::Client(9), Message { id: 1, head: HEAD, body });
         replica.take_effects().now.iter().any(|action| {
             let Action::Send(Address::Client(9), Message { body, .. }) = action else { return false };

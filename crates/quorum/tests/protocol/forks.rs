@@ -353,7 +353,7 @@ fn three_backups_in_turn_do_not_take_a_step_that_lost_to_a_close_for_saved() {
     });
     bench.submit(0, Operation::Update { channel: A, step });
     bench.wait_until(|bench| bench.record(1, A).tail.is_some());
-    let (now, intent) = (bench.now, Intent { cooperative: false, deadline: 0 });
+    let (now, intent) = (bench.now, Intent::ordered(0));
     bench.replicas[2].as_mut().unwrap().freeze(now, A, intent);
     bench.wait_until(|bench| bench.record(2, A).frozen().is_some());
     bench.heal();

@@ -5,8 +5,6 @@ use quorumwatch_quorum::*;
 
 use crate::bench::*;
 
-const FORCED: Intent = Intent { cooperative: false, deadline: 6 };
-
 fn is_update(message: &Message) -> bool {
     is_request(message, |request| matches!(request, Request::Update(..)))
 }
@@ -53,7 +51,7 @@ fn another_replica_finishes_a_freeze_whose_proposer_died() {
     let proposer = replicas().find(|index| turn(A, *index) == 0).unwrap();
     bench
         .pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Choose { .. })));
-    bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, FORCED);
+    bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, Intent::ordered(6));
     bench.deliver();
     bench.kill(proposer);
     assert!(
@@ -134,7 +132,7 @@ fn a_close_is_not_called_refused_while_another_replica_may_act_on_it() {
 #[test]
 fn a_sealed_channel_whose_unsaved_opening_is_lost_ends_as_a_tombstone() {
     let (mut bench, channel) = (Bench::new(), ChannelId(0xc));
-    let seal = Seal { ballot: Ballot::default().next(1), intent: FORCED, choice: None };
+    let seal = Seal { ballot: Ballot::default().next(1), intent: Intent::ordered(6), choice: None };
     bench.disks[0].image.apply(Change::Seal { channel, seal });
     bench.start(0, Condition::Witnessed);
     bench.wait(5000);
@@ -153,7 +151,7 @@ fn rival_freezes_of_an_unsaved_opening_end_alike() {
     bench.submit(0, Operation::Update { channel, step });
     bench.deliver();
     bench.writers.clear();
-    let seal = Seal { ballot: Ballot::default().next(1), intent: FORCED, choice: None };
+    let seal = Seal { ballot: Ballot::default().next(1), intent: Intent::ordered(6), choice: None };
     bench.disks[0].image.apply(Change::Seal { channel, seal });
     bench.start(0, Condition::Witnessed);
 
@@ -180,7 +178,7 @@ fn rival_freezes_of_an_unsaved_opening_end_alike() {
 fn a_replica_that_slept_before_its_turn_drops_the_watchers_reason() {
     let mut bench = Bench::new();
     let last = replicas().find(|index| turn(A, *index) == 4).unwrap();
-    bench.replicas[usize::from(last)].as_mut().unwrap().freeze(bench.now, A, FORCED);
+    bench.replicas[usize::from(last)].as_mut().unwrap().freeze(bench.now, A, Intent::ordered(6));
     bench.now += Duration::from_secs(30);
     bench.wait(3000);
     assert!(replicas().all(|index| !bench.record(index, A).is_closing()));
@@ -269,7 +267,7 @@ fn a_replica_takes_no_lower_ballot_and_no_certificate_for_another_state() {
         channel: A,
         state: state.clone(),
         ballot: Ballot { counter, random: 0 },
-        intent: FORCED,
+        intent: Intent::ordered(6),
     };
     assert!(matches!(ask_alone(&mut bench, choose(2)), Some(Answer::Vote(_))));
     assert!(matches!(ask_alone(&mut bench, choose(1)), Some(Answer::Outbid(_))));
@@ -290,7 +288,7 @@ fn a_replica_keeps_the_choice_of_the_higher_ballot() {
     bench.connect_only(&[1, 2, 3, 4]);
     for (counter, state) in [(1, older), (2, newer)] {
         let ballot = Ballot { counter, random: 0 };
-        let choose = Request::Choose { channel: A, state, ballot, intent: FORCED };
+        let choose = Request::Choose { channel: A, state, ballot, intent: Intent::ordered(6) };
         assert!(matches!(ask_alone(&mut bench, choose), Some(Answer::Vote(_))));
         assert_eq!(bench.record(0, A).choice().unwrap().ballot, ballot);
     }
@@ -334,7 +332,7 @@ fn slow_rounds_do_not_make_the_others_wait_long_for_a_proposer_that_is_away() {
                 || !is_request(message, |request| matches!(request, Request::Choose { .. }))
         });
         bench.deliver_held();
-        bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, FORCED);
+        bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, Intent::ordered(6));
         bench.deliver();
         if is_away {
             bench.kill(proposer);
@@ -351,7 +349,7 @@ fn failed_tries_do_not_make_the_others_wait_long_for_a_proposer_that_is_away() {
         let proposer = replicas().find(|index| turn(A, *index) == 0).unwrap();
         let is_choice = |request: &Request| matches!(request, Request::Choose { .. });
         bench.pass_only(move |_, _, message| !is_request(message, is_choice));
-        bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, FORCED);
+        bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, Intent::ordered(6));
         bench.deliver();
         // With no majority each try fails, and doubles the wait for the next.
         bench.connect_only(&[]);
@@ -367,7 +365,7 @@ fn failed_tries_do_not_make_the_others_wait_long_for_a_proposer_that_is_away() {
 #[test]
 fn a_tombstone_that_only_the_last_replica_holds_ends_the_others_freeze() {
     let (mut bench, id) = (Bench::new(), ChannelId(0xc));
-    let seal = Seal { ballot: Ballot::default().next(1), intent: FORCED, choice: None };
+    let seal = Seal { ballot: Ballot::default().next(1), intent: Intent::ordered(6), choice: None };
     for disk in &mut bench.disks[..4] {
         disk.image.apply(Change::Seal { channel: id, seal: seal.clone() });
     }
@@ -384,15 +382,30 @@ fn a_tombstone_that_only_the_last_replica_holds_ends_the_others_freeze() {
 
 #[test]
 fn a_close_stays_unasked_until_it_is_ordered_forced_and_keeps_the_earliest_deadline() {
-    let (cooperative, unasked) = (Intent { cooperative: true, deadline: 100 }, Intent::unasked(106));
-    let order = Intent { cooperative: false, deadline: 200 };
-    assert_eq!(cooperative.merged(unasked), Intent::unasked(100));
-    assert!(unasked.is_dated() && unasked.height() == 106 && !unasked.covers(order));
+    let (cooperative, unasked, order) =
+        (Intent::cooperative(100), Intent::unasked(106), Intent::ordered(200));
+    let overdue = cooperative.merged(unasked);
+    assert!(overdue.is_unasked() && overdue.was_cooperative() && overdue.height() == 100);
+    assert!(!unasked.covers(order) && !unasked.covers(Intent::cooperative(200)));
     for [a, b, c] in
         [[cooperative, unasked, order], [order, cooperative, unasked], [unasked, order, cooperative]]
     {
-        assert_eq!(a.merged(b).merged(c), Intent { cooperative: false, deadline: 100 });
+        let all = a.merged(b).merged(c);
+        assert!(!all.is_unasked() && !all.is_cooperative() && all.was_cooperative() && all.height() == 100);
     }
-    // Release 0.3.0 keeps the lower number, which must be an order's.
-    assert!(order.deadline < unasked.deadline);
+}
+
+#[test]
+fn the_intents_of_earlier_formats_keep_their_meaning() {
+    let read = |old: (bool, u32)| {
+        let intent: Intent = borsh::from_slice(&borsh::to_vec(&old).unwrap()).unwrap();
+        assert_eq!(borsh::from_slice::<Intent>(&borsh::to_vec(&intent).unwrap()).unwrap(), intent);
+        intent
+    };
+    assert_eq!(read((true, 800)), Intent::cooperative(800));
+    assert_eq!(read((false, 800)), Intent::ordered(800));
+    assert_eq!(read((false, (1 << 30) + 800)), Intent::unasked(800));
+    let undated = read((false, (1 << 31) + 6));
+    assert!(!undated.is_dated());
+    assert_eq!(undated.dated(800), Intent::ordered(806));
 }

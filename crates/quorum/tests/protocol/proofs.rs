@@ -72,7 +72,7 @@ fn a_later_secret_stops_the_closes_of_every_channel_through_a_blackout() {
     replicas().for_each(|index| bench.start(index, Condition::Unproven));
     bench.wait(500);
     assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, BEHIND]);
-    let (now, intent) = (bench.now, Intent { cooperative: false, deadline: 0 });
+    let (now, intent) = (bench.now, Intent::ordered(0));
     bench.replicas.iter_mut().flatten().for_each(|replica| replica.freeze(now, B, intent));
     bench.replicas.iter_mut().flatten().for_each(|replica| replica.prune(B));
     bench.wait(1000);
@@ -87,7 +87,7 @@ fn a_replica_that_has_not_heard_of_it_gets_no_votes() {
     bench.pass_only(move |_, to, message| to != Address::Replica(0) || !is_request(message, tells));
     assert_eq!(check(&mut bench, writer, A, secrets[0]), Verdict::Behind);
     let now = bench.now;
-    bench.replicas[0].as_mut().unwrap().freeze(now, B, Intent { cooperative: false, deadline: 0 });
+    bench.replicas[0].as_mut().unwrap().freeze(now, B, Intent::ordered(0));
     bench.wait(2000);
     assert_eq!(behind(&bench), [1, 2, 3, 4]);
     assert!(replicas().all(|index| bench.record(index, B).choice().is_none()));
@@ -122,7 +122,7 @@ fn a_running_node_shows_its_receipts_before_anything_is_frozen() {
 fn roll_back_one_and_freeze(bench: &mut Bench, backups: &[Disk; 5]) {
     bench.restore(4, backups[4].clone());
     for _ in 0..300 {
-        let (now, intent) = (bench.now, Intent { cooperative: false, deadline: 0 });
+        let (now, intent) = (bench.now, Intent::ordered(0));
         bench.replicas.iter_mut().flatten().for_each(|replica| replica.freeze(now, B, intent));
         bench.deliver();
         bench.wait(1);

@@ -215,7 +215,7 @@ impl Details {
             forked: record.is_forked(),
             lost: record.is_wholly_lost(),
             close: intent.map(|intent| Close {
-                cooperative: intent.cooperative,
+                cooperative: intent.is_cooperative(),
                 deadline_height: intent.is_dated().then_some(intent.height()),
             }),
             commitments: ours.into_iter().chain(theirs).collect(),

@@ -190,8 +190,7 @@ fn every_channel_can_be_frozen_on_a_full_disk_whatever_its_size_and_after_a_rebo
         // Each ballot of a duel names the state, and so does each peer's record.
         for (id, counter) in ids.flat_map(|id| (1..4).map(move |counter| (id, counter))) {
             let held = Channel::clone(&model.image.channels[&id]);
-            let (ballot, intent) =
-                (Ballot { counter, random: 0 }, Intent { cooperative: false, deadline: 6 });
+            let (ballot, intent) = (Ballot { counter, random: 0 }, Intent::ordered(6));
             let choice = Some(Choice { ballot, state: held.saved.clone(), certificate: None });
             let seal = Seal { ballot, intent, choice };
             let record = Arc::new(Channel { seal: Some(Arc::new(seal.clone())), ..held });

@@ -287,7 +287,7 @@ impl Oracle {
         }
         if truth.is_forced {
             let is_held = held(&|record| {
-                record.pruned || record.seal.as_ref().is_some_and(|seal| !seal.intent.cooperative)
+                record.pruned || record.seal.as_ref().is_some_and(|seal| !seal.intent.is_cooperative())
             });
             require!(self.record, is_held, "three disks hold a forced close", "channel {id}");
         }

@@ -396,7 +396,7 @@ fn a_channel_whose_freeze_a_setback_has_stopped_can_be_read() {
     let Loss { mut bench, writer, secrets, .. } = loss();
     bench
         .pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Choose { .. })));
-    bench.request(0, Request::Close { channel: A, within_blocks: 6, closing: None });
+    bench.request(0, Request::Close { channel: A, within_blocks: 6, kind: CloseKind::Ordered });
     bench.wait_until(|bench| replicas().all(|index| bench.record(index, A).is_closing()));
     assert_eq!(check(&mut bench, writer, B, secrets[1]), Verdict::Behind);
     bench.heal();
