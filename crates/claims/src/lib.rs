@@ -17,6 +17,7 @@ mod chronicle;
 mod command;
 mod engine;
 mod node;
+mod plan;
 mod priority;
 mod resolver;
 #[cfg(feature = "simchain")]

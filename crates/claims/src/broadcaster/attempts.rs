@@ -22,10 +22,10 @@ use crate::broadcaster::untested::Untested;
 use crate::engine::{Engine, Purpose};
 
 use crate::broadcaster::plan::{Plan, Planner};
+use crate::plan::market::{Market, fee_at};
 use crate::priority::{ByPriority, Priority};
 use crate::resolver::batches::short_wallet::Means;
 use crate::resolver::claim::Claim;
-use crate::resolver::market::{Market, fee_at};
 use crate::task::{MAX_SURVEYS, Work};
 use crate::tracker::deadlines::{PENALTY, PROMPT};
 

@@ -10,9 +10,9 @@ use crate::broadcaster::pending::Entry;
 use crate::broadcaster::shared::Latest;
 use crate::broadcaster::state::{State, Watch};
 use crate::broadcaster::survey::{Sighting, Standing};
-use crate::resolver::bidding::{Bid, Offer};
+use crate::plan::bidding::{Bid, Offer};
+use crate::plan::market::{HIGHEST_BELIEVED, Market, fee_at};
 use crate::resolver::claim::Claim;
-use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
 
 /// One way to get a claim mined.
 #[derive(Clone, Debug)]

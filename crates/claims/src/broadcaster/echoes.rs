@@ -9,7 +9,7 @@ use std::time::Duration;
 use quorum::Time;
 
 use crate::engine::Engine;
-use crate::resolver::market::Market;
+use crate::plan::market::Market;
 
 /// By then the announcement that followed the block has been relayed. Doubling makes nine in a block of ten minutes.
 const FIRST_ECHO: Duration = Duration::from_secs(2);

@@ -14,9 +14,9 @@ use crate::broadcaster::pending::Trouble;
 use crate::broadcaster::send::Order;
 use crate::broadcaster::state::State;
 use crate::engine::Engine;
-use crate::resolver::bidding::Offer;
+use crate::plan::bidding::Offer;
+use crate::plan::market::Market;
 use crate::resolver::claim::Claim;
-use crate::resolver::market::Market;
 use crate::task::{MAX_SENDS, Work};
 
 /// A claim that has waited this long since its majority round needs a new one.

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelId;
 use quorum::{MAJORITY, REPLICAS, Time, replicas, turn};
 
-use crate::resolver::market::{Quote, Remarks};
+use crate::plan::market::{Quote, Remarks};
 use crate::tracker::agreement::ChainView;
 
 const BEAT_EVERY: Duration = Duration::from_millis(100);

@@ -13,9 +13,9 @@ use signer::onchain::FeeCoin;
 use crate::broadcaster::orders::means;
 use crate::broadcaster::state::{Progress, State};
 use crate::broadcaster::untested::Untested;
-use crate::resolver::bidding::{Bid, promised_reach};
+use crate::plan::bidding::{Bid, promised_reach};
+use crate::plan::market::{Market, fee_at};
 use crate::resolver::claim::{Claim, Key, Slot};
-use crate::resolver::market::{Market, fee_at};
 use crate::resolver::resume::misses_behind;
 use crate::tracker::deadlines::LEISURELY;
 

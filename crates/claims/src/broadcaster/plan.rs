@@ -17,10 +17,10 @@ use crate::broadcaster::peers::Peers;
 use crate::broadcaster::pending::{Entry, Pending};
 use crate::broadcaster::shares::{Funding, Shares};
 use crate::broadcaster::turns::{PATIENCE, Turns};
+use crate::plan::bids::{Bidder, bids};
+use crate::plan::market::{Market, fee_at};
 use crate::priority::Priority;
-use crate::resolver::bids::{Bidder, bids};
 use crate::resolver::claim::Key;
-use crate::resolver::market::{Market, fee_at};
 use crate::resolver::wallet::{ONE_MORE_COIN, Wallet, worth};
 use crate::tracker::deadlines::{PROMPT, RECEIVED_LEAD};
 

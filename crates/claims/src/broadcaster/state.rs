@@ -14,7 +14,7 @@ use bitcoin::FeeRate;
 use quorum::{Time, doubled};
 
 use crate::broadcaster::mempool_watch::Probe;
-use crate::resolver::bidding::Bid;
+use crate::plan::bidding::Bid;
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 

@@ -8,7 +8,7 @@ use quorum::Time;
 use crate::broadcaster::peers::{Peers, Rotation};
 use crate::broadcaster::pending::Entry;
 use crate::broadcaster::state::Owed;
-use crate::resolver::bidding::Bid;
+use crate::plan::bidding::Bid;
 
 /// How long each replica waits for an idle sender, before it looks for the transaction itself.
 const PENALTY_PATIENCE: Duration = Duration::from_millis(200);

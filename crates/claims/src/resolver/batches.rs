@@ -21,8 +21,8 @@ use bitcoin::{Amount, FeeRate, OutPoint, Txid, Weight};
 use signer::onchain::Swept;
 
 use self::short_wallet::Means;
+use crate::plan::market::fee_at;
 use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE, less};
-use crate::resolver::market::fee_at;
 
 /// A quarter of the largest standard transaction, so that little has to be signed again when the counterparty takes
 /// one of the inputs.

@@ -8,8 +8,8 @@ use quorum::Channel;
 use rustc_hash::FxHashSet;
 use signer::onchain::{BARE_WEIGHT, FeeCoin, HtlcClaim};
 
+use crate::plan::market::fee_at;
 use crate::resolver::claim::CHANGE_WEIGHT;
-use crate::resolver::market::fee_at;
 use crate::resolver::reserve::{Reserve, close_cost};
 use crate::resolver::wallet::worth;
 use crate::tracker::deadlines::{PREIMAGE_MARGIN, PROMPT};

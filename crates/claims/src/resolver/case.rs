@@ -8,11 +8,11 @@ use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage, Side, t
 use quorum::{Channel, Spender, Time};
 use signer::onchain::{Basis, HtlcClaim, Lock, Swept};
 
+use crate::plan::market::Market;
 use crate::resolver::batches::short_wallet::Means;
 use crate::resolver::batches::{Claimable, Path, Spends, batches};
 use crate::resolver::budget::{Contested, DELAYED_INPUT_WEIGHT, FeesPaid, Stake};
 use crate::resolver::claim::{Claim, Key, Recipe};
-use crate::resolver::market::Market;
 use crate::tracker::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT};
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::{Closure, Kind, Output, Role};

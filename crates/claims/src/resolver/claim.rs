@@ -11,9 +11,9 @@ use signer::onchain::{
 };
 use signer::{Certificate, Signer};
 
+use crate::plan::market::fee_at;
 use crate::resolver::batches::size_class;
 use crate::resolver::budget::{Stage, Stake, WHOLE, just_above, less};
-use crate::resolver::market::fee_at;
 use crate::resolver::reserve::Reserve;
 
 /// An output of the fee wallet.

@@ -13,9 +13,9 @@ use signer::onchain::HtlcClaim;
 
 use crate::Command;
 use crate::engine::Engine;
+use crate::plan::market::fee_at;
 use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE, second_stage_cost};
 use crate::resolver::case::{Case, Fate};
-use crate::resolver::market::fee_at;
 use crate::resolver::reserve::close_cost;
 use crate::resolver::wallet::{backing, worth};
 use crate::tracker::deadlines::ABANDONED;

@@ -8,10 +8,10 @@ use quorum::{Channel, Time};
 use rustc_hash::FxHashSet;
 
 use crate::engine::Engine;
+use crate::plan::market::{Market, fee_at};
 use crate::resolver::budget::{OVERHEAD_WEIGHT, Stake, second_stage_cost};
 use crate::resolver::case::{Case, Fate};
 use crate::resolver::cover::{CoverReport, Liability, Prices};
-use crate::resolver::market::{Market, fee_at};
 use crate::resolver::reserve::{CHILD_WEIGHT, Reserve};
 use crate::resolver::rush::{Crowd, Rush};
 use crate::tracker::identify::{Kind, Role};

@@ -2,18 +2,13 @@
 
 mod alarms;
 pub(crate) mod batches;
-pub(crate) mod bidding;
-pub(crate) mod bids;
-pub(crate) mod block_rates;
 pub(crate) mod budget;
 pub(crate) mod case;
 pub(crate) mod claim;
 pub(crate) mod cover;
 pub(crate) mod forecast;
-pub(crate) mod market;
 pub(crate) mod outlay;
 mod owed;
-mod price;
 pub(crate) mod reserve;
 pub(crate) mod resume;
 pub(crate) mod rush;

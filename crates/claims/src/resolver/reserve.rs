@@ -5,7 +5,7 @@ use channel::commitment_weight;
 use quorum::ChainStatus;
 use signer::onchain::FeeCoin;
 
-use crate::resolver::market::{HIGHEST_BELIEVED, fee_at};
+use crate::plan::market::{HIGHEST_BELIEVED, fee_at};
 use crate::resolver::wallet::worth;
 
 /// A commitment's child: the anchor, one coin and change.

@@ -2,9 +2,9 @@
 
 use bitcoin::FeeRate;
 
-use crate::resolver::bidding::{Bid, Competition, Urgency, scaled};
+use crate::plan::bidding::{Bid, Competition, Urgency, scaled};
+use crate::plan::market::Market;
 use crate::resolver::claim::Claim;
-use crate::resolver::market::Market;
 
 /// So many doublings take any bid to its ceiling.
 const MOST_MISSES: u32 = 40;

@@ -9,8 +9,8 @@ use bitcoin::{Amount, FeeRate, OutPoint, Txid};
 use signer::onchain::FeeCoin;
 
 use self::leaving::Leaving;
+use crate::plan::market::fee_at;
 use crate::resolver::claim::Claim;
-use crate::resolver::market::fee_at;
 use crate::resolver::reserve::Reserve;
 use crate::tracker::deadlines::{BURIED, PROMPT};
 

@@ -10,7 +10,7 @@ use signer::Signer;
 use signer::onchain::{BARE_WEIGHT, FeeCoin, Payment, output_weight};
 
 use crate::node::Node;
-use crate::resolver::market::{Market, fee_at, median};
+use crate::plan::market::{Market, fee_at, median};
 use crate::resolver::reserve::Reserve;
 use crate::resolver::wallet::MIN_COIN;
 

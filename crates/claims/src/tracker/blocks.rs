@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 
 use crate::broadcaster::survey::is_by_revocation;
 use crate::engine::Engine;
-use crate::resolver::block_rates::weight_of;
+use crate::plan::block_rates::weight_of;
 use crate::resolver::wallet::Wallet;
 use crate::task::Work;
 use crate::tracker::follow::{Spend, Step};

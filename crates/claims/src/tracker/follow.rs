@@ -7,8 +7,8 @@ use bitcoin::{Block, Transaction, Txid};
 use bitcoind::{Error, Tip};
 
 use crate::node::Node;
-use crate::resolver::block_rates::Paid;
-use crate::resolver::market::Market;
+use crate::plan::block_rates::Paid;
+use crate::plan::market::Market;
 
 /// Bounds what one step holds in memory, unless a single block is larger.
 const MAX_STEP_TRANSACTIONS: usize = 20_000;

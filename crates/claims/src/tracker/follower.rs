@@ -5,7 +5,7 @@ use std::time::Duration;
 use bitcoind::Tip;
 use quorum::Time;
 
-use crate::resolver::market::Market;
+use crate::plan::market::Market;
 use crate::tracker::follow::{Ask, Step};
 
 /// While claims are pending, whose bids follow every block and every move of the market.

@@ -39,7 +39,7 @@ use self::recent::Recent;
 use self::refunds::Refunds;
 use self::reviews::Reviews;
 use crate::engine::Engine;
-use crate::resolver::market::Market;
+use crate::plan::market::Market;
 
 #[derive(Default)]
 pub(crate) struct Tracker {

@@ -7,7 +7,7 @@ use bitcoin::{Block, Transaction};
 use crate::broadcaster::survey::is_by_revocation;
 use crate::engine::Engine;
 use crate::node::Node;
-use crate::resolver::block_rates::Paid;
+use crate::plan::block_rates::Paid;
 use crate::task::Work;
 
 #[derive(Default)]

@@ -7,8 +7,8 @@ use bitcoin::{Amount, FeeRate, Transaction, Weight};
 use signer::onchain::FeeCoin;
 
 use super::{Claimable, Grouping, Path};
+use crate::plan::market::{Market, fee_at};
 use crate::resolver::budget::{DELAYED_INPUT_WEIGHT, OVERHEAD_WEIGHT};
-use crate::resolver::market::{Market, fee_at};
 use crate::resolver::wallet::{Wallet, worth};
 
 /// What the whole wallet brings, at a rate that both the estimate and the last block ask.

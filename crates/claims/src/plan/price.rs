@@ -2,10 +2,10 @@
 
 use bitcoin::{Amount, FeeRate};
 
-use crate::resolver::bidding::{Urgency, blind_reach, scaled};
-use crate::resolver::block_rates::RECENT_BLOCKS;
+use crate::plan::bidding::{Urgency, blind_reach, scaled};
+use crate::plan::block_rates::RECENT_BLOCKS;
+use crate::plan::market::{HIGHEST_BELIEVED, Market, fee_at};
 use crate::resolver::claim::{Claim, Recipe, Slot};
-use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
 
 /// The rate that one claim takes block space to cost.
 #[derive(Clone, Copy)]

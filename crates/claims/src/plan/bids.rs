@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 
 use bitcoin::{Amount, FeeRate, Weight};
 
-use crate::resolver::bidding::{Allowance, Bid, Competition, Urgency};
+use crate::plan::bidding::{Allowance, Bid, Competition, Urgency};
+use crate::plan::market::{Market, fee_at};
 use crate::resolver::budget::{WHOLE, less};
 use crate::resolver::claim::Claim;
-use crate::resolver::market::{Market, fee_at};
 
 /// A tenth of a block. With more waiting, as when a mass cheat follows an outage, our own bids would make the market.
 const MOST_INSURED: Weight = Weight::from_wu(400_000);

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorum::{MAJORITY, Time};
 
 use crate::node::Node;
-use crate::resolver::bidding::{REACH, blind_reach, scaled};
-use crate::resolver::block_rates::{LastBlocks, RECENT_BLOCKS, Reading};
+use crate::plan::bidding::{REACH, blind_reach, scaled};
+use crate::plan::block_rates::{LastBlocks, RECENT_BLOCKS, Reading};
 
 /// About the highest rate that blocks have ever asked. No more is believed while nothing is at risk.
 pub(crate) const HIGHEST_BELIEVED: FeeRate = FeeRate::from_sat_per_vb_u32(2_000);

@@ -4,10 +4,10 @@
 use bitcoin::{Amount, FeeRate, Weight};
 
 use crate::broadcaster::survey::Standing;
+use crate::plan::market::{HIGHEST_BELIEVED, Market, fee_at};
+use crate::plan::price::{Price, believed};
 use crate::resolver::budget::{just_above, less};
 use crate::resolver::claim::{Claim, Slot};
-use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
-use crate::resolver::price::{Price, believed};
 use crate::tracker::deadlines::{LEISURELY, PENALTY};
 
 // Premiums over the going rate, in thousandths.
@@ -120,7 +120,7 @@ pub(crate) enum Offer {
     Unaffordable,
 }
 
-pub(super) fn scaled(rate: FeeRate, thousandths: u64) -> FeeRate {
+pub(crate) fn scaled(rate: FeeRate, thousandths: u64) -> FeeRate {
     FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_mul(thousandths).div_ceil(1000))
 }
 
