@@ -225,14 +225,6 @@ def history_size(site: Site, folder: str) -> str:
     return f"{len(files)} files, {sum(file.stat().st_size for file in files) / 1e6:.1f} MB"
 
 
-def roll(site: Site, node: Node, binary: Path) -> None:
-    with node.stage("replicas upgraded one at a time, under the old writer"):
-        upgrade(site, binary)
-    with node.stage("writer upgraded", may_fail=True):
-        node.stop_gateway()
-        node.start_gateway()
-
-
 def restart_together(site: Site, node: Node, binary: Path) -> None:
     with node.stage("all upgraded together", may_fail=True):
         node.stop_gateway()
@@ -280,7 +272,7 @@ def judge_settled(chain: Chain, channels: list[Channel], findings: Findings) -> 
 
 
 def run(site: Site, args: argparse.Namespace) -> Findings:
-    new, steps = args.new.resolve(), restart_together if args.together else roll
+    new = args.new.resolve()
     findings, chain, dice = Findings(), Chain(site), random.Random(1)
     node = Node(site, findings)
     chain.fund_fee_wallet(site.status()["chain"]["fee_address"])
@@ -303,7 +295,7 @@ def run(site: Site, args: argparse.Namespace) -> Findings:
         for channel in groups["frozen"]:
             node.close(channel)
         findings.figures["history in the old tables"] = history_size(site, "tables")
-        steps(site, node, new)
+        restart_together(site, node, new)
         site.chain("sim_feerate", LATER_SAT_PER_KWU, 250)
         expect_penalties(chain, groups["cheated"], findings)
         for _ in range(3):
@@ -345,9 +337,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", type=Path, help="the earlier release's quorumwatch program")
     parser.add_argument("new", type=Path, help="this release's")
-    parser.add_argument(
-        "--together", action="store_true", help="stop the node and restart all five, as 0.1.0 needs"
-    )
     parser.add_argument("--channels", type=int, default=80)
     parser.add_argument("--states", type=int, default=100, help="of each channel before the upgrade")
     parser.add_argument(

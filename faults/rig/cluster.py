@@ -68,12 +68,15 @@ class Cluster:
         self.spawn("chain", "chain", "--listen", self.chain.address, "--record", self.folder / "chain.jsonl")
         until(lambda: self.chain.rpc("getblockcount"), "the chain")
         self.chain.coins(coins, self.fee_script)
-        self.start(*ALL)
-        self.must("bootstrap", "--wait", f"{PATIENCE:.0f}")
+        self._first_start()
         self.wait_until_ready()
         self.start_gateway()
         if awaits_wallet:
             until(lambda: self._has_wallet(sum(coins)), "the scan of the fee wallet")
+
+    def _first_start(self) -> None:
+        self.start(*ALL)
+        self.must("bootstrap", "--wait", f"{PATIENCE:.0f}")
 
     def _init(self, node_hook: node_proxy.NodeHook | None) -> bytes:
         layout = f'version = 1\nnetwork = "regtest"\nsweep_address = "{SWEEP_ADDRESS}"\n'

@@ -67,6 +67,14 @@ impl Cluster {
         ClientConfig::load(&self.bundle(member)).unwrap()
     }
 
+    pub fn open_store(&self, index: usize) -> store::Opened {
+        let config = self.config(index);
+        let mut owner = store::Owner { cluster: [0; 32], replica: config.index };
+        owner.cluster[..16].copy_from_slice(&config.identity.cluster.0);
+        let (data, witness, sizes) = (config.data, config.witness, store::Sizes::default());
+        store::open(&store::Config { data, witness, owner, sizes }).unwrap()
+    }
+
     pub fn start(&mut self, index: usize) {
         self.servers[index] = Some(Server::start(self.config(index)).unwrap());
     }

@@ -6,6 +6,7 @@ mod connections;
 mod crowds;
 mod disks;
 mod folders;
+mod releases;
 mod rights;
 mod updates;
 mod upgrades;

@@ -41,11 +41,7 @@ fn each_store_opens_whole_with_its_history_and_its_certificates() {
     let signer = Signer::new(&Seed(SEED), 0, cluster.config(0).cluster.sweep_script());
     // The second time, the store has this release's format.
     for index in (0..5).chain(0..5) {
-        let config = cluster.config(index);
-        let mut owner = store::Owner { cluster: [0; 32], replica: config.index };
-        owner.cluster[..16].copy_from_slice(&config.identity.cluster.0);
-        let (data, witness, sizes) = (config.data, config.witness, store::Sizes::default());
-        let opened = store::open(&store::Config { data, witness, owner, sizes }).unwrap();
+        let opened = cluster.open_store(index);
         assert!(opened.damage.is_none());
         assert!(matches!(opened.image.meta, Meta { trusted: true, birth: Some(_), .. }));
 
