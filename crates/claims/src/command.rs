@@ -1,7 +1,9 @@
 //! What the engine asks of its replica.
 
 use channel::{ChannelId, Preimage};
-use quorum::{ChainStatus, Cover, Event, FailedHtlc, Intent, MAJORITY, Replica, Time, Trust, replicas};
+use quorum::{
+    ChainStatus, Cover, Event, FailedHtlc, FirstBids, Intent, MAJORITY, Replica, Time, Trust, replicas,
+};
 
 use crate::Heartbeat;
 
@@ -18,6 +20,7 @@ pub enum Command {
     ReadMissedHistory(ChannelId, u64),
     Freeze(ChannelId, Intent),
     LearnPreimage(ChannelId, Preimage),
+    KeepFirstBids(ChannelId, FirstBids),
     Prune(ChannelId),
     FlagMisfunded(ChannelId),
     FlagSpent(ChannelId),
@@ -43,6 +46,7 @@ impl Command {
             Self::ReadMissedHistory(id, number) => replica.read_missed_history(now, id, number),
             Self::Freeze(id, intent) => replica.freeze(now, id, intent),
             Self::LearnPreimage(id, preimage) => replica.learn_preimage(id, preimage),
+            Self::KeepFirstBids(id, bids) => replica.keep_first_bids(id, bids),
             Self::Prune(id) => replica.prune(id),
             Self::FlagMisfunded(id) => replica.flag_misfunded(id),
             Self::ReportFinalClose(id, failed) => replica.report_final_close(now, id, failed),

@@ -159,6 +159,10 @@ impl Driver {
         *self.fenced.borrow()
     }
 
+    pub fn set_cltv_expiry_delta(&self, blocks: u16) {
+        self.state.lock().machine.set_cltv_expiry_delta(blocks);
+    }
+
     pub fn stage_waits(&self) -> StageWaits {
         self.state.lock().machine.stage_waits().clone()
     }

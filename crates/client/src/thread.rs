@@ -62,6 +62,7 @@ impl Handle {
         let (states, links) = watch::channel(Default::default());
         let (fence, fenced) = watch::channel(false);
         let driver = Arc::new(Driver::new(role, birth, succession, fence));
+        config.cltv_expiry_delta.into_iter().for_each(|blocks| driver.set_cltv_expiry_delta(blocks));
         let closing = || Closing(driver.inbox.clone());
         let (inbox, for_sender) = (closing(), closing());
 
@@ -147,6 +148,10 @@ impl Handle {
             LinkState::Untried => Some("still connecting".to_owned()),
             LinkState::Down(cause) => Some(cause),
         })
+    }
+
+    pub fn set_cltv_expiry_delta(&self, blocks: u16) {
+        self.driver.upgrade().into_iter().for_each(|driver| driver.set_cltv_expiry_delta(blocks));
     }
 
     pub fn stage_waits(&self) -> StageWaits {

@@ -57,6 +57,12 @@ impl Writer {
         self.thread.finished().await
     }
 
+    /// Changes [`ClientConfig::cltv_expiry_delta`] for the HTLCs that are saved from now on. Lower it before the node
+    /// forwards with less, and raise it only once every forward that it took under the old one is saved.
+    pub fn set_cltv_expiry_delta(&self, blocks: u16) {
+        self.thread.set_cltv_expiry_delta(blocks);
+    }
+
     /// Where the wait of this writer's updates has gone since it connected.
     pub fn stage_waits(&self) -> StageWaits {
         self.thread.stage_waits()

@@ -44,7 +44,7 @@ pub(crate) struct Forwarding {
     pause: Duration,
     measure: Option<Measure>,
     /// The node takes HTLCs to intercept while forwards are open.
-    intercepts: bool,
+    pub intercepts: bool,
 }
 
 impl Forwarding {
@@ -69,13 +69,16 @@ impl Forwarding {
     }
 }
 
+/// The delta that the node gave a channel, unless that shuts it to forwards.
+pub(crate) fn own_delta(delta: u16) -> Option<u16> {
+    Some(if delta & DECLINED == 0 { delta } else { delta & !DECLINING }).filter(|own| *own <= LONGEST_DELTA)
+}
+
 /// The deltas to set in turn.
 fn changes(delta: u16, is_open: bool) -> Vec<u16> {
-    let own = delta & !DECLINING;
+    let Some(own) = own_delta(delta) else { return vec![] };
     let is_raised = delta & DECLINED != 0;
     match is_open {
-        // The node has shut this channel to forwards itself.
-        _ if own > LONGEST_DELTA || !is_raised && delta != own => vec![],
         true if is_raised => vec![own],
         false if delta != own | DECLINED => vec![own | DECLINING, own | DECLINED],
         _ => vec![],

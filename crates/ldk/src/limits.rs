@@ -15,7 +15,7 @@ use lightning::{
 };
 use parking_lot::Mutex;
 
-use crate::{Notice, bursts::Link, desk::Desk, dust::Dust};
+use crate::{Notice, bursts::Link, desk::Desk, dust::Dust, expiry_delta::LeastDelta};
 
 /// For fee rates, limits and the node's own settings, of which nothing tells the guard.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -37,6 +37,7 @@ pub(crate) struct State {
     pub new_fees: HashSet<Link>,
     /// Those that have had all the HTLCs that they may, and have yet to shut down.
     full: HashSet<Link>,
+    least_delta: LeastDelta,
     looked_at: Option<Instant>,
     /// The dust limits hold for this many incoming HTLCs.
     dust_htlcs: usize,
@@ -70,6 +71,7 @@ impl Desk {
         // The guard's own thread takes this lock, and LDK may be waiting for that thread.
         let limits = *self.limiting.limits.lock();
         let channels = manager.get_cm().list_channels();
+        self.state_expiry_delta(&mut state.least_delta, &channels, manager);
         let (mut guarded, mut full, mut links) = (Vec::new(), HashSet::new(), HashSet::new());
         for ldk in &channels {
             let script = ldk.funding_redeem_script.as_ref();

@@ -7,7 +7,7 @@ use channel::{ChannelId, ChannelState, Digest, HistoryRow, Update};
 use signer::Certificate;
 
 use crate::{
-    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, Gap, Lives, Record, Registers,
+    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, FirstBids, Gap, Lives, Record, Registers,
     ReplicaSet, Seal, Setback, Stamp, Tail, Value, Vector, invariants,
 };
 
@@ -94,6 +94,15 @@ pub enum Change {
         channel: ChannelId,
         epoch: Epoch,
     } = 11,
+    /// The node's `cltv_expiry_delta`, from the update that is accepted next.
+    ExpiryDelta {
+        channel: ChannelId,
+        blocks: u16,
+    } = 20,
+    FirstBids {
+        channel: ChannelId,
+        bids: FirstBids,
+    } = 21,
 }
 
 /// A change, with what it did to the image.
@@ -130,6 +139,8 @@ impl Change {
             | Self::Judge { channel, .. }
             | Self::Veto { channel, .. }
             | Self::Facts { channel, .. }
+            | Self::ExpiryDelta { channel, .. }
+            | Self::FirstBids { channel, .. }
             | Self::Seal { channel, .. }
             | Self::Certify { channel, .. } => Some(*channel),
         }
@@ -166,6 +177,7 @@ impl Change {
                     rows.extend(if lists_all { tail.state.history_row(None) } else { row });
                     (record.saved, record.veto) = (Some(tail.state.clone()), None);
                     record.drop_spent_facts();
+                    record.set_expiry_delta(record.expiry_deltas.current);
                 }
             }
             Self::Judge { valid, .. } => record.judge_tail(*valid),
@@ -174,6 +186,8 @@ impl Change {
                 record.apply_veto();
             }
             Self::Facts { facts, .. } => record.add_facts(facts),
+            Self::ExpiryDelta { blocks, .. } => record.set_expiry_delta(*blocks),
+            Self::FirstBids { bids, .. } => record.first_bids.merge(bids),
             Self::Seal { seal, .. } => record.merge_seal(seal),
             Self::Certify { certificate, .. } => {
                 if let Some(choice) =

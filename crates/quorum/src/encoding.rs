@@ -41,9 +41,23 @@ impl BorshDeserialize for Meta {
 
 impl BorshSerialize for Channel {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { id, saved, tail, veto, facts, seal, pruned, past_htlcs, proven } = self;
+        let Self {
+            id,
+            saved,
+            tail,
+            veto,
+            facts,
+            seal,
+            pruned,
+            past_htlcs,
+            proven,
+            expiry_deltas,
+            first_bids,
+        } = self;
         (id, saved, tail, facts, seal, VERSION).serialize(writer)?;
-        (pruned, past_htlcs, proven, veto).serialize(writer)
+        let is_plain = *expiry_deltas == Default::default() && first_bids.is_empty();
+        (pruned, past_htlcs, proven, veto, (!is_plain).then_some((expiry_deltas, first_bids)))
+            .serialize(writer)
     }
 }
 
@@ -58,7 +72,8 @@ impl BorshDeserialize for Channel {
             );
         }
         let (pruned, past_htlcs, proven, veto) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { id, saved, tail, veto, facts, seal, pruned, past_htlcs, proven })
+        let (expiry_deltas, first_bids) = Option::deserialize_reader(reader)?.unwrap_or_default();
+        Ok(Self { id, saved, tail, veto, facts, seal, pruned, past_htlcs, proven, expiry_deltas, first_bids })
     }
 }
 

@@ -407,6 +407,8 @@ pub enum Decision {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
     pub update: Arc<Update>,
+    /// The node's `cltv_expiry_delta`, for the HTLCs that the update adds.
+    pub expiry_delta: u16,
     pub stamp: Stamp,
     /// Proves that the update before is saved.
     pub receipt: Option<Receipt>,

@@ -10,7 +10,7 @@ use channel::{
 use rustc_hash::FxHashSet;
 use signer::Certificate;
 
-use crate::{Ballot, Epoch, Intent, Proven, Stamp};
+use crate::{Ballot, Epoch, ExpiryDeltas, FirstBids, Intent, Proven, Stamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Channel {
@@ -29,6 +29,8 @@ pub struct Channel {
     pub past_htlcs: u64,
     /// What the channel was proven to have reached, at a time when three trusted replicas lacked it.
     pub proven: Proven,
+    pub expiry_deltas: ExpiryDeltas,
+    pub first_bids: FirstBids,
 }
 
 /// The update after the saved state, whose fate this replica may not know.
@@ -96,8 +98,20 @@ impl Seal {
 
 impl Channel {
     pub fn empty(id: ChannelId) -> Self {
-        let (saved, tail, veto, facts, proven) = Default::default();
-        Self { id, saved, tail, veto, facts, seal: None, pruned: false, past_htlcs: 0, proven }
+        let (saved, tail, veto, facts, proven, expiry_deltas, first_bids) = Default::default();
+        Self {
+            id,
+            saved,
+            tail,
+            veto,
+            facts,
+            seal: None,
+            pruned: false,
+            past_htlcs: 0,
+            proven,
+            expiry_deltas,
+            first_bids,
+        }
     }
 
     pub fn tombstone(id: ChannelId) -> Self {
@@ -293,6 +307,12 @@ impl Channel {
             return;
         }
         self.proven = self.proven.merged(other.proven);
+        self.first_bids.merge(&other.first_bids);
+        // The deltas go with the newest state. Where that is the same, either's are right for it.
+        let progress = |record: &Self| (record.saved_count(), record.tail.as_ref().map(|tail| tail.stamp));
+        if (progress(other), &self.expiry_deltas) > (progress(self), &other.expiry_deltas) {
+            self.expiry_deltas.clone_from(&other.expiry_deltas);
+        }
         let order = other.saved_count().cmp(&self.saved_count());
         match order {
             Ordering::Greater => {

@@ -58,6 +58,8 @@ pub struct ClientConfig {
     pub bundle: PathBuf,
     pub identity: Identity,
     pub cluster: ClusterFile,
+    /// The least that the node forwards with. The cluster takes 36 for a node that states none.
+    pub cltv_expiry_delta: Option<u16>,
 }
 
 impl ClientConfig {
@@ -69,7 +71,7 @@ impl ClientConfig {
             return Err(ConfigError::new(bundle, cause));
         }
         require_private(&bundle.join(IDENTITY_FILE))?;
-        Ok(Self { bundle: bundle.to_owned(), identity, cluster })
+        Ok(Self { bundle: bundle.to_owned(), identity, cluster, cltv_expiry_delta: None })
     }
 }
 

@@ -12,7 +12,7 @@ use crate::plan::market::fee_at;
 use crate::resolver::claim::CHANGE_WEIGHT;
 use crate::resolver::reserve::{Reserve, close_cost};
 use crate::resolver::wallet::worth;
-use crate::tracker::deadlines::{PREIMAGE_MARGIN, PROMPT};
+use crate::tracker::deadlines::{PREIMAGE_MARGIN, PROMPT, close_due_for_timeout};
 
 /// The percentage of a contested output that all of its transactions together may spend. A peer that wants the
 /// output has to offer miners more than this, and the rest keeps a win better than a loss.
@@ -133,7 +133,7 @@ impl Stake {
         let unrevoked = theirs.filter(|commitment| record.revocation_fact(commitment.number).is_none());
         let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
         let due = |htlc: &Htlc| match htlc.direction {
-            Direction::Offered => Some(htlc.cltv_expiry.saturating_add(PROMPT)),
+            Direction::Offered => Some(close_due_for_timeout(record, htlc)),
             Direction::Received if known.contains(&htlc.payment_hash) => {
                 Some(htlc.cltv_expiry.saturating_sub(PREIMAGE_MARGIN + PROMPT))
             }

@@ -13,16 +13,13 @@ use crate::resolver::batches::short_wallet::Means;
 use crate::resolver::batches::{Claimable, Path, Spends, batches};
 use crate::resolver::budget::{Contested, DELAYED_INPUT_WEIGHT, FeesPaid, Stake};
 use crate::resolver::claim::{Claim, Key, Recipe};
-use crate::tracker::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT};
+use crate::tracker::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT, timeout_due};
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::{Closure, Kind, Output, Role};
 
 /// A penalty is wholly at risk this long before the cheater's delay ends. That is BOLT 2's allowance for getting a
 /// transaction confirmed and past a reorg.
 const DELAY_MARGIN: u32 = 18;
-/// So long after an HTLC that we forwarded expires, its payer may be about to take a refund. With a
-/// `cltv_expiry_delta` of twice this, a preimage that shows only then still has its full lead upstream.
-const REFUND_MARGIN: u32 = 18;
 
 pub(crate) struct Case {
     pub spend: Spend,
@@ -299,7 +296,7 @@ impl<'a> Assessor<'a> {
             (Direction::Offered, _) if self.has_reached(expiry) => {
                 // After a slow commitment it has one block to go by the estimate, and then one to follow the blocks.
                 let deadline = (expiry + PROMPT).max(confirmed + 2);
-                let due = (expiry + REFUND_MARGIN).max(confirmed + PROMPT);
+                let due = timeout_due(self.circumstances.record, *hash, expiry).max(confirmed + PROMPT);
                 self.add(place(expiry, Path::ByTimeout), swept(None), deadline, Some(due));
             }
             (Direction::Offered, _) => self.waiting_htlcs += value,

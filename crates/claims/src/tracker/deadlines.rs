@@ -36,6 +36,19 @@ pub(crate) const FUNDING_DEPTH: u32 = 6;
 /// BOLT 2's wait for a funding that the peer has promised.
 pub(crate) const ABANDONED: u32 = 2016;
 
+/// The height by which an HTLC that we offered must be timed out. A preimage that shows only then still has its full
+/// lead on the incoming channel.
+pub(crate) fn timeout_due(record: &Channel, hash: PaymentHash, expiry: u32) -> u32 {
+    let delta = u32::from(record.expiry_deltas.of(hash, expiry));
+    expiry.saturating_add(delta.saturating_sub(RECEIVED_LEAD).max(PROMPT))
+}
+
+/// The same for our commitment. It leaves the timeout time to outbid a pin.
+pub(crate) fn close_due_for_timeout(record: &Channel, htlc: &Htlc) -> u32 {
+    let due = timeout_due(record, htlc.payment_hash, htlc.cltv_expiry);
+    due.saturating_sub(2 * PROMPT).max(htlc.cltv_expiry.saturating_add(PROMPT))
+}
+
 /// The height from which an HTLC in `state` demands that the channel close.
 pub(crate) fn htlcs_due(record: &Channel, state: &ChannelState) -> Option<u32> {
     with_due_heights(record, state).map(|(due, _)| due).min()

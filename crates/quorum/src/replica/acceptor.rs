@@ -222,7 +222,7 @@ fn admit(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) -> Option
 fn hold(
     core: &mut Core,
     record: &Channel,
-    Proposal { update, stamp, receipt, terms, .. }: &Proposal,
+    Proposal { update, expiry_delta, stamp, receipt, terms, .. }: &Proposal,
     digest: Digest,
 ) -> Result<(Arc<ChannelState>, bool), Box<Answer>> {
     match update.seq.cmp(&record.saved_count()) {
@@ -257,6 +257,9 @@ fn hold(
                 if let Some(terms) = terms {
                     let admitted = terms.admit(record.saved.as_deref(), &update.step, &state);
                     admitted.map_err(|why| Answer::Refused(why.into()))?;
+                }
+                if record.expiry_deltas.current != *expiry_delta {
+                    core.commit(Change::ExpiryDelta { channel: record.id, blocks: *expiry_delta });
                 }
                 core.commit_with(
                     Change::Accept { update: update.clone(), stamp: *stamp },

@@ -1,4 +1,4 @@
-//! What the chain watcher has found out about channels, for clients to read. It finds it all again after a restart.
+//! What the chain watcher has found out about channels, for clients to read. It finds that again after a restart.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,7 +9,9 @@ use channel::ChannelId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Replica, core::Core, setback};
-use crate::{Answer, ChainStatus, Cursor, Event, FailedHtlc, OnChain, Time, outlook::prefix};
+use crate::{
+    Answer, ChainStatus, Change, Cursor, Event, FailedHtlc, FirstBids, OnChain, Time, outlook::prefix,
+};
 
 /// A replica that has not caught up for this long may have missed a whole close.
 const STALE_AFTER: Duration = Duration::from_secs(5);
@@ -58,6 +60,13 @@ impl Replica {
         let held_back = self.findings.held_back.get(&channel).map(|(_, held)| held);
         if held_back.or(told.map(|found| &found.failed_htlcs)) != Some(&unclaimable) {
             self.findings.held_back.insert(channel, (now, unclaimable));
+        }
+    }
+
+    /// A full disk keeps its reserve for freezes.
+    pub fn keep_first_bids(&mut self, channel: ChannelId, bids: FirstBids) {
+        if !self.core.disk.is_full && self.core.record(channel).exists() {
+            self.core.commit(Change::FirstBids { channel, bids });
         }
     }
 

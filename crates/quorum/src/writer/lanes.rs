@@ -325,7 +325,11 @@ impl Lanes {
         {
             link.stages.note(Stage::Queue, link.now.saturating_sub(first.since));
         }
-        let save = Box::new(Save::new(link, Proposal { update, stamp, receipt, terms }, sign));
+        let save = Box::new(Save::new(
+            link,
+            Proposal { update, expiry_delta: link.expiry_delta, stamp, receipt, terms },
+            sign,
+        ));
         self.begin_task(link, channel, Task::Save { save, purpose, for_caller });
     }
 

@@ -17,6 +17,7 @@ pub(super) struct Link {
     births: [Option<Birth>; REPLICAS],
     /// The newest epoch of this writer that a majority has heard announced.
     pub epoch: Option<Epoch>,
+    pub expiry_delta: u16,
     pub vector: Vector,
     pub peers: Peers,
     pub tracker: Tracker,
@@ -38,6 +39,7 @@ impl Link {
             birth,
             births,
             epoch: None,
+            expiry_delta: crate::DEFAULT_CLTV_EXPIRY_DELTA,
             vector,
             peers: Peers::new(now),
             tracker,

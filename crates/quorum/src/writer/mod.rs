@@ -122,6 +122,11 @@ impl Writer {
         writer
     }
 
+    /// For the HTLCs that the node offers from now on.
+    pub fn set_cltv_expiry_delta(&mut self, blocks: u16) {
+        self.link.expiry_delta = blocks;
+    }
+
     /// Known once a majority has answered, and never changed after that.
     pub fn birth(&self) -> Option<Birth> {
         self.link.birth

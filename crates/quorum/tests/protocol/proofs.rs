@@ -313,6 +313,7 @@ fn a_receipt_proves_nothing_of_another_channel_or_place() {
         let bare = Proof::Receipt { channel, seq: 1000, digest, receipt };
         bench.request(0, Request::Prove(vec![bare, Proof::Saved { update: moved.clone(), receipt }]));
         let proposal = Proposal {
+            expiry_delta: 36,
             update: moved,
             stamp: Stamp { epoch, attempt: 99 },
             receipt: Some(receipt),

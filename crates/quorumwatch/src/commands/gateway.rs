@@ -30,6 +30,9 @@ pub struct Args {
     /// Where the gateway notes that it has served, if the bundle is read-only [default: the bundle]
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
+    /// The least cltv_expiry_delta that the node forwards with. Stating more can lose an HTLC [default: 36]
+    #[arg(long, value_name = "BLOCKS", value_parser = clap::value_parser!(u16).range(18..=2016))]
+    cltv_expiry_delta: Option<u16>,
     /// Let the next start take over from whichever writer replaced this gateway, and exit
     #[arg(long)]
     allow_takeover: bool,
@@ -42,6 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 async fn serve(args: Args) -> anyhow::Result<()> {
     let config = ClientConfig::load(&args.dir).context("cannot read the bundle that --dir names")?;
+    let config = ClientConfig { cltv_expiry_delta: args.cltv_expiry_delta, ..config };
     let tenure = gateway::Tenure::new(args.state.as_ref().unwrap_or(&args.dir), args.listen);
     // It exits, or the option could be left in a unit and make every restart a takeover.
     if args.allow_takeover {

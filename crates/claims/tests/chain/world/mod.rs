@@ -147,6 +147,10 @@ impl World {
         self.writers.len() - 1
     }
 
+    pub fn state_delta(&mut self, blocks: u16) {
+        self.writers.last_mut().unwrap().set_cltv_expiry_delta(blocks);
+    }
+
     /// By the newest writer.
     pub fn submit(&mut self, operation: Operation) -> (usize, Ticket) {
         let writer = self.writers.len() - 1;
