@@ -12,3 +12,5 @@
 **Fix.** It keeps the dearest (`claims/src/resolver/batches/short_wallet.rs`). Among batches with one deadline, that with the dearest HTLC is dealt coins first (`claims/src/broadcaster/plan.rs`), or the rest would take them.
 
 **Limit.** The tester's scene still [loses nine small HTLCs](cut-batch-spends-the-wallet-early.md). Dearer HTLCs now go first [even if they have time and others are due](cut-batch-takes-far-htlcs-first.md).
+
+**Since 0.5.0.** [The ledger](../fee-wallet-ledger.md) has taken the place of this fix, and passes the same test.

@@ -1,6 +1,6 @@
 # A batch that is cut to a short fee wallet claims dearer HTLCs that have time, and loses those that are due
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
 - Test: `a_batch_that_is_cut_to_the_wallet_keeps_the_htlcs_that_are_due` in `crates/claims/tests/chain/shortages.rs`
@@ -9,4 +9,4 @@
 
 **Cause.** HTLC-successes share a batch whatever their expiry, and `cut_to_wallet` sorts them by value alone. [The fix that keeps the dearest](cut-batch-drops-the-largest.md) brought this scene in. The order before it also ignored deadlines, and won here only because the near HTLCs were the smaller.
 
-**Tried.** Nothing yet. That fix stays, because without it every cut drops the largest HTLC. The untried mend is to put the outputs that are nearly due first, and the dearest first among those.
+**Fix.** [The ledger](../fee-wallet-ledger.md) weighs an HTLC's value by 144 / (144 + blocks until its expiry), and the batch is cut by what it has reserved.

@@ -1,6 +1,6 @@
 # With a short fee wallet, a pinned close loses its coin to closes without HTLCs, and loses its HTLC although the pin ends
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
 - Test: `idle_closes_leave_a_coin_for_a_close_whose_pin_ends` in `crates/claims/tests/chain/shortages.rs`
@@ -9,4 +9,4 @@
 
 **Cause.** [The fix for pinned closes](pinned-closes-keep-every-coin.md) marks such a close as outbid. That is the first key of `rank_for_coins`, so it goes behind even the closes that have no HTLC.
 
-**Tried.** Nothing yet. That fix stays, because without it a peer that owes little can hold every coin and cost another channel its HTLC. A pin that lasts wins this HTLC either way. The untried mend is to put such a close behind the other claims that have an HTLC, and ahead of those that have none.
+**Fix.** With [the ledger](../fee-wallet-ledger.md), a pinned close gives up its coin and keeps its reservation.

@@ -1,6 +1,6 @@
 # Closes without HTLCs can empty the fee wallet ahead of a pending HTLC, which is then lost
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of clients' records
 - Test: `idle_closes_leave_the_wallet_enough_for_a_pending_htlc` in `crates/claims/tests/chain/shortages.rs`
@@ -9,4 +9,4 @@
 
 **Cause.** [Idle closes give way](late-idle-closes-drain-wallet.md) only once they are late, and only to claims that are pending. Nothing holds back the sum that admission counted on.
 
-**Tried.** No change. A close could go without a child while the wallet is under that sum, but a peer's pending HTLCs could then make ordered closes late.
+**Fix.** [The ledger](../fee-wallet-ledger.md) reserves the HTLC's cost, and closes without HTLCs have only the surplus. Admission keeps room for the promised closes, so a peer's HTLCs cannot take that from them.

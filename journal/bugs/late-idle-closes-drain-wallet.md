@@ -12,3 +12,5 @@
 **Fix.** A late close with no HTLC gives way to every claim that has one.
 
 **Cost.** While such a claim waits and coins are short, a late idle close also goes behind the closes whose deadlines come before that claim's.
+
+**Since 0.5.0.** [The ledger](../fee-wallet-ledger.md) has taken the place of this fix, and passes the same test.

@@ -14,3 +14,5 @@
 **Cost.** The cut spends the wallet at once. If fees then fall, [the rest is lost](cut-batch-spends-the-wallet-early.md) where waiting would have won all. Nothing is kept for [a larger HTLC that expires later](small-htlcs-spend-a-large-ones-fee.md), which may be lost for that. At first the cut also [dropped the largest HTLCs](cut-batch-drops-the-largest.md).
 
 **Limit.** A batch that has been sent is never cut, since no part could pay to replace it. Nor is one cut while no block tells its rate. Those HTLCs are still [lost to a short wallet](fees-outgrow-wallet.md).
+
+**Since 0.5.0.** [The ledger](../fee-wallet-ledger.md) has taken the place of this fix, and passes the same test.

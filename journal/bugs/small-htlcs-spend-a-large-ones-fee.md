@@ -1,6 +1,6 @@
 # With a short fee wallet, small HTLCs take the coins that a large one needs later, and the large one is lost
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of clients' records
 - Test: `small_htlcs_that_outgrow_the_wallet_leave_it_enough_for_a_later_large_one` in `crates/claims/tests/chain/shortages.rs`
@@ -13,4 +13,4 @@
 
 **What the cut made worse.** An independent tester of claims on chain had a payer owe 50 HTLCs of 30,000 sat, and take back what was left at their expiry. Without the cut, their batch never confirms, the peer's timeouts free the coins, and the large HTLC is won. With it, 361,000 sat go on 41 small ones, and the 5,000,000 are lost.
 
-**Why the cut stays.** Without it a short wallet loses a whole batch, however dear. The large HTLC was also lost then, unless the peer chose to free the coins.
+**Fix.** [The ledger](../fee-wallet-ledger.md) reserves for every HTLC of ours by value over cost, whether or not it has a claim yet. The small ones get what the large one leaves.

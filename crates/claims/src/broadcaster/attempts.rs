@@ -22,9 +22,9 @@ use crate::broadcaster::untested::Untested;
 use crate::engine::{Engine, Purpose};
 
 use crate::broadcaster::plan::{Plan, Planner};
+use crate::plan::grants::Grants;
 use crate::plan::market::{Market, fee_at};
 use crate::priority::{ByPriority, Priority};
-use crate::resolver::batches::short_wallet::Means;
 use crate::resolver::claim::Claim;
 use crate::task::{MAX_SURVEYS, Work};
 use crate::tracker::deadlines::{PENALTY, PROMPT};
@@ -244,25 +244,17 @@ impl Engine {
             let wanted = self.coins_wanted();
             let split = self.wallet.plan_split(wanted, self.tracker.height());
             self.pending.set(None, split.into_iter().collect());
-            self.cut_batches_to_wallet(market);
+            self.outdate_ledger();
         }
+        self.update_ledger(market);
+        let grants = Grants::new(&self.forecast.ledger, self.reserved_for_split());
         let (wallet, peers, height) = (&self.wallet, &self.peers, self.tracker.height());
-        let coming_cost = self.cost_of_unread_closes(market.planning_rate());
-        self.attempts.plan =
-            Planner { wallet, peers, market, coming_cost, height, now: self.now }.plan(&mut self.pending);
+        let planner =
+            Planner { wallet, peers, market, exposure: &self.forecast.exposure, height, now: self.now };
+        self.attempts.plan = planner.plan(&mut self.pending, grants);
         self.attempts.plan.is_punishing &= !self.attempts.is_stalled;
         self.gauge.note_own_bids(self.attempts.plan.crowd_rate);
         (self.attempts.planned, self.attempts.is_outdated) = (Some(self.now), false);
-    }
-
-    fn cut_batches_to_wallet(&mut self, market: &Market) {
-        let Some(means) = Means::of(&self.wallet, market) else { return };
-        let claims = self.pending.of_channels().map(|entry| &entry.claim);
-        let too_dear = claims.filter(|claim| {
-            claim.outpoints.len() > 1 && claim.takes_coins() && !means.pay_for(claim.usual_weight())
-        });
-        let channels: BTreeSet<_> = too_dear.filter_map(|claim| claim.key.channel).collect();
-        channels.into_iter().for_each(|id| self.refresh(id));
     }
 
     fn has_room_to_survey(&mut self, priority: Priority) -> bool {

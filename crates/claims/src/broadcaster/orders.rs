@@ -3,19 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, Weight};
+use bitcoin::{Amount, FeeRate, Weight};
 use quorum::Time;
 use signer::onchain::{FeeCoin, Payment};
 
 use super::attempts::{BATCH_CLAIMS, BATCH_WEIGHT, Cleared};
 use crate::broadcaster::draft::Draft;
 use crate::broadcaster::mempool_watch::Probe;
-use crate::broadcaster::pending::Trouble;
+use crate::broadcaster::pending::{Entry, Trouble};
 use crate::broadcaster::send::Order;
 use crate::broadcaster::state::State;
 use crate::engine::Engine;
 use crate::plan::bidding::Offer;
-use crate::plan::market::Market;
+use crate::plan::grants::Grant;
+use crate::plan::market::{Market, fee_at};
+use crate::resolver::budget::less;
 use crate::resolver::claim::Claim;
 use crate::task::{MAX_SENDS, Work};
 
@@ -30,6 +32,21 @@ const MIN_CHANGE: Amount = Amount::from_sat(330);
 pub(crate) fn means(claim: &Claim, coins: &[FeeCoin]) -> Amount {
     let total: Amount = coins.iter().map(|coin| coin.value).sum();
     claim.own_means + total.checked_sub(MIN_CHANGE).unwrap_or(Amount::ZERO)
+}
+
+/// What the coins after the first pay for their own inputs. The ledger counts each coin without that.
+fn for_further_coins(coins: usize, rate: FeeRate) -> Amount {
+    fee_at(rate, FeeCoin::INPUT_WEIGHT * coins.saturating_sub(1) as u64)
+}
+
+impl Entry {
+    /// What the wallet loses if its transaction confirms as it is.
+    pub(super) fn fee_out(&self, rate: FeeRate) -> Amount {
+        if self.coins.is_empty() && self.claim.key.channel.is_some() {
+            return Amount::ZERO;
+        }
+        less(self.paid.unwrap_or_default().max(self.offered), for_further_coins(self.coins.len(), rate))
+    }
 }
 
 /// Nodes do not announce a transaction to a peer twice, so one that was evicted has to come back as another.
@@ -112,14 +129,23 @@ impl Engine {
             return Some(Order { claim: claim.clone(), draft, payment, new_coins: Vec::new() });
         }
         let (funded, refusals) = (entry.funded, entry.refusals);
-        let mut coins = entry.coins.clone();
+        let (mut coins, mut grant, paid) = (entry.coins.clone(), entry.grant, entry.paid);
+        let (rate, surplus) = (market.planning_rate(), self.attempts.plan.surplus);
+        let draws_on_wallet = claim.takes_coins() || claim.key.channel.is_none();
+        let allowed = |grant: Grant, coins: usize| {
+            if draws_on_wallet {
+                grant.most + surplus + for_further_coins(coins, rate)
+            } else {
+                Amount::MAX_MONEY
+            }
+        };
         let may_grow = coins.is_empty() || !entry.cannot_grow;
         let mut new_coins = Vec::new();
         let (needs_coins, mut is_short) = (may_grow && draft.needs_coins(market, refusals), false);
         while needs_coins
             && let Offer::Pay(fee) = draft.offer(market, (coins.len().max(1), Amount::MAX_MONEY), refusals)
             && (coins.is_empty()
-                || fee > means(claim, &coins)
+                || fee.min(allowed(grant, coins.len())) > means(claim, &coins)
                 || funded && self.wants_spare_coin(&draft, fee, &coins, market, refusals))
         {
             if draft.would_overshoot(market, (coins.len(), means(claim, &coins)), refusals) {
@@ -150,9 +176,13 @@ impl Engine {
                 else {
                     continue;
                 };
+                grant.most += less(other.fee_out(rate), other.grant.reserved);
                 other.coins.retain(|coin| !coins.contains(coin));
                 coins.append(&mut other.coins);
-                draft.standing.conflicts += other.paid.take().unwrap_or(Amount::ZERO);
+                // The parts of one batch replace the same transaction.
+                let is_counted = |fee: &Amount| key.channel == claim.key.channel && Some(*fee) == paid;
+                draft.standing.conflicts +=
+                    other.paid.take().filter(|fee| !is_counted(fee)).unwrap_or_default();
             } else {
                 break;
             }
@@ -160,7 +190,15 @@ impl Engine {
         }
 
         self.attempts.ran_short |= is_short && funded && self.wallet.spent_in_mempool().next().is_some();
-        let offer = draft.offer(market, (coins.len(), means(claim, &coins)), refusals);
+        let allowed = allowed(grant, coins.len());
+        let within =
+            |most: Amount| draft.offer(market, (coins.len(), means(claim, &coins).min(most)), refusals);
+        // A fiftieth is kept for a replacement, which announces the claim again or drops HTLCs from it after a rise.
+        let offer = match within(allowed - allowed / 50) {
+            Offer::Unaffordable => within(allowed),
+            Offer::Leave if draft.standing.needs_announcing => within(allowed),
+            offer => offer,
+        };
         let entry = self.pending.current(claim)?;
         entry.trouble = is_short.then_some(Trouble::NoCoins);
         let since = entry.ran_short.map_or(self.now, |(since, _)| since);
@@ -171,9 +209,16 @@ impl Engine {
                 entry.progress.enter(State::Sending);
                 let returns =
                     draft.evicted_fee.is_some() || entry.missed > 0 && draft.standing.paid.is_none();
-                let most = means(claim, &coins).min(draft.bid.limit);
+                let most = means(claim, &coins).min(draft.bid.limit).min(allowed);
                 let fee =
                     if returns { varied(fee, most, draft.evicted_fee, self.tracker.height()) } else { fee };
+                if draws_on_wallet {
+                    grant.extend(
+                        less(fee, for_further_coins(coins.len(), rate)),
+                        &mut self.attempts.plan.surplus,
+                    );
+                    (entry.grant, entry.offered) = (grant, fee);
+                }
                 return Some(Order {
                     claim: claim.clone(),
                     draft,

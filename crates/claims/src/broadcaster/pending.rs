@@ -14,6 +14,7 @@ use crate::broadcaster::orders::means;
 use crate::broadcaster::state::{Progress, State};
 use crate::broadcaster::untested::Untested;
 use crate::plan::bidding::{Bid, promised_reach};
+use crate::plan::grants::Grant;
 use crate::plan::market::{Market, fee_at};
 use crate::resolver::claim::{Claim, Key, Slot};
 use crate::resolver::resume::misses_behind;
@@ -33,8 +34,11 @@ pub(crate) struct Entry {
     pub(super) claim: Arc<Claim>,
     /// Set by each plan.
     pub(super) bid: Option<Bid>,
-    /// Set by each plan: the wallet has coins for this claim once the more urgent ones have theirs.
+    /// Set by each plan: its grant can get it mined, and there are coins for it once the more urgent ones have theirs.
     pub(super) funded: bool,
+    pub(super) grant: Grant,
+    /// What any replica last had it pay, which this one's mempool may not show yet.
+    pub(super) offered: Amount,
     pub(super) progress: Progress,
     /// Set by each plan: another replica sends this claim, and this one only checks that it has.
     pub(super) is_deputy: bool,
@@ -118,6 +122,8 @@ impl Entry {
             claim: Arc::new(claim),
             bid: None,
             funded: false,
+            grant: Grant::default(),
+            offered: Amount::ZERO,
             progress: Progress::default(),
             is_deputy: false,
             paid: None,

@@ -18,8 +18,11 @@ use crate::broadcaster::pending::{Entry, Pending};
 use crate::broadcaster::shares::{Funding, Shares};
 use crate::broadcaster::turns::{PATIENCE, Turns};
 use crate::plan::bids::{Bidder, bids};
+use crate::plan::exposure::{Exposure, RESERVED_PERCENT};
+use crate::plan::grants::Grants;
 use crate::plan::market::{Market, fee_at};
 use crate::priority::Priority;
+use crate::resolver::budget::less;
 use crate::resolver::claim::Key;
 use crate::resolver::wallet::{ONE_MORE_COIN, Wallet, worth};
 use crate::tracker::deadlines::{PROMPT, RECEIVED_LEAD};
@@ -41,8 +44,10 @@ pub(crate) struct Plan {
     pub free_coins: Vec<FeeCoin>,
     /// Claims that hold coins which more urgent ones need, to be taken from the end.
     pub yielding: Vec<Key>,
-    /// What all claims will take from the wallet at the going rate, their later stages included.
-    pub cost: Amount,
+    /// What no HTLC has reserved, and no claim has been granted.
+    pub surplus: Amount,
+    /// What the closes with no HTLC of ours will take from the wallet, at the going rate.
+    pub idle_cost: Amount,
     /// Claims that the wallet is known to have too few coins for, and the fees that they need.
     pub short_of_coins: Option<Tally>,
     /// Claims whose limit is below the going rate, and what they would bring.
@@ -57,8 +62,7 @@ pub(crate) struct Planner<'a> {
     pub wallet: &'a Wallet,
     pub peers: &'a Peers,
     pub market: &'a Market,
-    /// What claims that are not pending yet will take from the wallet.
-    pub coming_cost: Amount,
+    pub exposure: &'a Exposure,
     pub height: u32,
     pub now: Time,
 }
@@ -86,16 +90,15 @@ fn crowd_rate(entries: &[&mut Entry]) -> Option<FeeRate> {
 }
 
 impl Planner<'_> {
-    pub fn plan(&self, pending: &mut Pending) -> Plan {
+    pub fn plan(&self, pending: &mut Pending, mut grants: Grants) -> Plan {
         pending.resume_climbs(self.market, self.height);
         let mut ranked: Vec<&mut Entry> = pending.entries.values_mut().collect();
         ranked.sort_by_cached_key(|entry| (!entry.claim.is_penalty, entry.deadline(self.height)));
         let (going_rate, spenders) = (self.market.planning_rate(), self.peers.spenders(self.now));
-        let owed = ranked.iter().filter(|entry| !entry.spends_nothing);
-        let costs = owed.map(|entry| entry.claim.costs_to_wallet(self.height, going_rate));
-        let [cost, doubled] = costs
-            .fold([self.coming_cost, self.coming_cost * 2], |sum, each| [sum[0] + each[0], sum[1] + each[1]]);
-        let mut plan = Plan { height: self.height, cost, ..Plan::default() };
+        let [idle_cost, idle_doubled] = self.idle_costs(&ranked);
+        let for_htlcs = Amount::from_sat(self.exposure.sums().reserved_sat) * 100 / RESERVED_PERCENT;
+        let (cost, doubled) = (idle_cost + for_htlcs, idle_doubled + for_htlcs * 2);
+        let mut plan = Plan { height: self.height, idle_cost, ..Plan::default() };
         let mut shares = Shares::default();
         if ranked.iter().any(|entry| entry.claim.takes_coins()) {
             let held = ranked.iter().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect();
@@ -111,12 +114,16 @@ impl Planner<'_> {
         let is_unscanned = !self.wallet.is_ready() && shares.worth() == Amount::ZERO;
         self.set_bids(&mut ranked, if is_unscanned { 1000 } else { headroom(shares.worth(), cost, doubled) });
         plan.crowd_rate = crowd_rate(&ranked);
-        self.rank_for_coins(&mut ranked);
+        ranked.sort_by_cached_key(|entry| self.place_for_coins(entry));
+        ranked
+            .iter_mut()
+            .for_each(|entry| entry.grant = grants.open(&entry.claim, entry.fee_out(going_rate)));
 
         // Each replica takes back its own share first, or they would all reach for the same coins.
         let mut yielding = [Vec::new(), Vec::new()];
         let mut due = Vec::new();
         let pressing_until = self.pressing_until(&ranked);
+        let least_rate = FeeRate::from_sat_per_kwu(self.exposure.rates().least.sat_per_kwu);
         let turns = Turns::new(self.peers, self.height, self.now);
         for entry in ranked {
             let (claim, Some(bid)) = (&entry.claim, entry.bid) else { continue };
@@ -129,22 +136,31 @@ impl Planner<'_> {
             let competes = entry.paid.is_some_and(|paid| paid + claim.parent.fee > going_fee);
             let mut payer = None;
             if let Some(fee) = entry.fee_from_coins(bid) {
-                // The fee includes one coin's input, which a coin's worth has already paid for.
-                let beyond_coins = worth(fee, going_rate);
+                let least = fee_at(bid.going_rate.min(least_rate), claim.usual_weight());
                 let funding =
-                    shares.take(spenders.in_turn(claim.key.channel.unwrap_or(ChannelId(0))), beyond_coins);
+                    grants.within(entry.grant, fee, less(least, claim.parent.fee)).and_then(|fee| {
+                        let turns = spenders.in_turn(claim.key.channel.unwrap_or(ChannelId(0)));
+                        // The fee includes one coin's input, which a coin's worth has already paid for.
+                        shares
+                            .take(turns, worth(fee, going_rate))
+                            .inspect(|_| grants.extend(&mut entry.grant, fee))
+                    });
                 payer = funding.map(|funding| funding.payer);
                 // One replica's shortage is the wallet's only if no other can step in, or none has.
                 let is_unhelped = |(since, last): (Time, Time)| last >= since + PATIENCE * REPLICAS as u32;
                 let is_short = match funding {
+                    Some(_) if entry.grant.most < fee.min(less(going_fee, claim.parent.fee)) => true,
                     Some(Funding { is_enough: true, .. }) => entry.ran_short.is_some_and(is_unhelped),
                     Some(_) => entry.ran_short.is_some(),
                     None => true,
                 };
                 let is_told = !entry.is_provisional && !entry.is_negligible();
                 if is_short && !competes && self.wallet.is_ready() && is_told {
+                    let closed = claim.key.channel.filter(|_| claim.is_commitment());
+                    let with_claims =
+                        Amount::from_sat(closed.map_or(0, |id| self.exposure.sums_of(id).need_sat));
                     // A quarter more allows for splitting a top-up, and for premiums that rise meanwhile.
-                    let needed = (fee + claim.stake.later_cost(going_rate)) * 5 / 4;
+                    let needed = fee.max(with_claims) * 5 / 4;
                     // A claim takes a whole coin for a block, however small its fee.
                     Tally::add(&mut plan.short_of_coins, needed.max(ONE_MORE_COIN), deadline);
                 }
@@ -174,42 +190,36 @@ impl Planner<'_> {
         // Signing thousands of claims takes seconds. Among equals, those that the next block would not take go first.
         due.sort_by_key(|(rank, _)| *rank);
         plan.queue = due.into_iter().map(|(_, claim)| claim).collect();
-        plan.yielding = yielding.concat();
+        (plan.yielding, plan.surplus) = (yielding.concat(), grants.surplus);
         plan.free_coins = shares.into_free_coins(self.peers.me, self.wallet);
         plan
     }
 
-    /// By deadline, and what cannot reach the going rate or outbid its rival gets only the coins that are left. A late
-    /// close would so stay ahead of all others, so one with no HTLC to lose soon goes just behind the last claim that has
-    /// one. One with no HTLC at all goes behind every claim that has any, or it would spend what those need later.
-    fn rank_for_coins(&self, ranked: &mut [&mut Entry]) {
-        let soon = self.height + RECEIVED_LEAD;
-        let is_at_risk = |entry: &Entry| entry.claim.stake.contested.iter().any(|htlc| htlc.due <= soon);
-        let at_risk = ranked.iter().filter(|entry| is_at_risk(entry) && !entry.claim.is_penalty);
-        let last = at_risk.map(|entry| entry.deadline(self.height)).filter(|at| *at <= soon).max();
-        let has_htlc = |entry: &Entry| !entry.claim.stake.contested.is_empty();
-        let with_htlcs = ranked
-            .iter()
-            .filter(|entry| has_htlc(entry) && !entry.claim.is_penalty && !entry.is_negligible());
-        let very_last = with_htlcs.map(|entry| entry.deadline(self.height)).max();
-        ranked.sort_by_cached_key(|entry| {
-            let last = if has_htlc(entry) { last } else { very_last };
-            let deadline = entry.deadline(self.height);
-            let gives_way = entry.claim.is_commitment() && deadline <= self.height && !is_at_risk(entry);
-            let place = last.filter(|_| gives_way).map_or(deadline, |last| last.max(deadline));
-            // The rest of a batch that was cut to the wallet must not take the coins of its dearer part.
-            let is_batch = entry.claim.takes_coins() && !entry.claim.is_commitment();
-            let dearest =
-                entry.claim.stake.contested.iter().filter(|_| is_batch).map(|htlc| htlc.value).max();
-            (
-                entry.is_outbid,
-                entry.bid.is_some_and(|bid| bid.is_priced_out),
-                !entry.claim.is_penalty,
-                place,
-                gives_way,
-                Reverse(dearest),
-            )
-        });
+    /// At the going rate, and at twice that. A close that is not worth the first takes nothing.
+    fn idle_costs(&self, entries: &[&mut Entry]) -> [Amount; 2] {
+        let rate = self.market.planning_rate();
+        let claims = entries.iter().filter(|entry| !entry.spends_nothing).map(|entry| &entry.claim);
+        let costs =
+            claims.filter(|claim| claim.has_anchor && claim.stake.contested.is_empty()).filter_map(|claim| {
+                let costs =
+                    [1, 2].map(|times| less(fee_at(rate, claim.weight_with(0)) * times, claim.parent.fee));
+                (costs[0] <= claim.limit(self.height, rate, rate)).then_some(costs)
+            });
+        costs.fold([Amount::ZERO; 2], |sum, each| [sum[0] + each[0], sum[1] + each[1]])
+    }
+
+    /// Coins go by deadline, and first to the claims that would soon lose money by missing theirs. What cannot reach the
+    /// going rate or outbid its rival comes last, and keeps its reservation.
+    fn place_for_coins(&self, entry: &Entry) -> impl Ord + use<> {
+        let stake = &entry.claim.stake;
+        let can_wait = stake.contested.iter().all(|htlc| htlc.due > self.height + RECEIVED_LEAD);
+        let is_stuck = (entry.is_outbid, entry.bid.is_some_and(|bid| bid.is_priced_out));
+        (
+            is_stuck,
+            can_wait && !entry.claim.is_penalty,
+            entry.deadline(self.height),
+            Reverse(stake.contested_value()),
+        )
     }
 
     /// The last deadline that is pressing. Each block that our claims fill leaves them one fewer to spare.

@@ -208,6 +208,7 @@ impl Engine {
             && let Some(latest) = self.attempts.shared.latest(&entry.claim, &self.wallet)
         {
             entry.coins.clone_from(&latest.payment.coins);
+            entry.offered = latest.payment.fee;
             // The sender has answered the rival, and is not raced for the next one.
             entry.progress.owed.take_if(|_| entry.progress.is_disturbed);
         }

@@ -68,7 +68,7 @@ impl Engine {
             fee_reserve_needed_sat: self
                 .agreed_reserve_needed()
                 .map_or(self.reporter.last.fee_reserve_needed_sat, Amount::to_sat),
-            pending_htlcs: self.forecast.exposure.htlcs,
+            pending_htlcs: self.forecast.exposure.sums().htlcs,
             fee_script: self.fee_script.to_bytes(),
             claims_pending: (owed + waiting) as u64,
             nearest_deadline: deadlines.clone().chain(at_risk.map(|htlcs| htlcs.due)).min(),

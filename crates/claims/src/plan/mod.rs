@@ -1,7 +1,11 @@
-//! What each claim pays, as pure functions of the market, the height and the claims.
+//! What each claim pays and what the fee wallet grants it, as pure functions of the market, the height and the claims.
 
 pub(crate) mod bidding;
 pub(crate) mod bids;
 pub(crate) mod block_rates;
+pub(crate) mod exposure;
+pub(crate) mod grants;
+pub(crate) mod ledger;
 pub(crate) mod market;
+pub(crate) mod obligations;
 pub(crate) mod price;

@@ -28,7 +28,7 @@ impl Engine {
         alarms.extend(plan.priced_out.map(Alarm::PricedOut));
         let (needed, held) =
             (self.reserve_needed(), self.wallet.unspent().map(|coin| coin.value).sum::<Amount>());
-        let htlcs = self.forecast.exposure.htlcs;
+        let htlcs = self.forecast.exposure.sums().htlcs;
         if htlcs > 0
             && held < needed
             && self.wallet.is_ready()

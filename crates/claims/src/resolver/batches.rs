@@ -9,18 +9,18 @@
 //! - Once such a batch has been attacked, it is divided. Otherwise the peer could void it again in every block, at
 //!   the price of one output.
 //! - A few revoked outputs that are too small for a penalty of their own go with our balance, which is in no danger.
-//! - A batch that the fee wallet cannot pay for is cut to what it can.
+//! - With a short fee wallet, HTLCs go only with those that the ledger has given the same rate.
 
 mod riders;
-pub(crate) mod short_wallet;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Txid, Weight};
+use quorum::HtlcBatch;
 use signer::onchain::Swept;
 
-use self::short_wallet::Means;
+use crate::plan::ledger::RatesByOutput;
 use crate::plan::market::fee_at;
 use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE, less};
 
@@ -176,12 +176,8 @@ enum Bond {
 
 type Group = (Path, Worth, Bond);
 
-/// Outputs share a transaction only with those of their own power of two, so that small ones do not spend a large
-/// one's budget. The largest come first.
 pub(crate) fn size_class(value: Amount) -> u32 {
-    /// From here on, each pays for its weight at 1,400 sat/vB or more.
-    const LARGE: u64 = 1 << 18;
-    value.to_sat().clamp(1, LARGE).leading_zeros()
+    HtlcBatch::size_class(value.to_sat())
 }
 
 struct Grouping<'a> {
@@ -189,7 +185,6 @@ struct Grouping<'a> {
     rate: FeeRate,
     height: u32,
     is_penalty: bool,
-    means: Option<Means>,
 }
 
 /// The outputs of each transaction. `mined` are the channel's outputs that blocks have spent.
@@ -199,9 +194,9 @@ pub(crate) fn batches(
     mined: &BTreeSet<OutPoint>,
     (rate, height): (FeeRate, u32),
     is_penalty: bool,
-    means: Option<Means>,
+    reserved: Option<&RatesByOutput>,
 ) -> Vec<Vec<Claimable>> {
-    let grouping = Grouping { spends, rate, height, is_penalty, means };
+    let grouping = Grouping { spends, rate, height, is_penalty };
     let mut groups: BTreeMap<Group, Vec<Claimable>> = BTreeMap::new();
     for output in outputs {
         let worth = grouping.worth(output);
@@ -216,10 +211,22 @@ pub(crate) fn batches(
     let mut batches: Vec<_> = attacked.flat_map(|(_, members)| grouping.divide(members)).collect();
     grouping.add_riders(&mut groups);
     grouping.add_newcomers(&mut groups);
-    batches.extend(groups.into_values().flat_map(|members| grouping.cut_to_wallet(members)));
+    batches.extend(groups.into_values());
+    if let Some(rates) = reserved {
+        batches = batches.into_iter().flat_map(|batch| by_reservation(batch, rates)).collect();
+    }
     grouping.carry_with_our_balance(&mut batches, mined);
     batches.iter_mut().for_each(|batch| batch.sort_by_key(|output| output.position));
     batches
+}
+
+/// Sent whole, a batch that the wallet can pay only a part of would take every coin and never confirm.
+fn by_reservation(batch: Vec<Claimable>, rates: &RatesByOutput) -> impl Iterator<Item = Vec<Claimable>> {
+    let mut parts: BTreeMap<_, Vec<Claimable>> = BTreeMap::new();
+    for output in batch {
+        parts.entry(rates.get(&output.position)).or_default().push(output);
+    }
+    parts.into_values()
 }
 
 fn value(outputs: &[Claimable]) -> Amount {

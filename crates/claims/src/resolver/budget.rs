@@ -100,12 +100,6 @@ fn balance_share(value: Amount) -> Amount {
     (value / 100).max((value / 2).min(SMALL_SHARE))
 }
 
-/// What an HTLC of our commitment costs to claim at `rate`, or nothing if it is not worth that.
-pub(crate) fn second_stage_cost(value: Amount, rate: FeeRate) -> Amount {
-    let cost = fee_at(rate, HtlcClaim::MAX_WEIGHT);
-    if cost <= value * WHOLE / 100 { cost } else { Amount::ZERO }
-}
-
 /// Whether a cooperative close that has missed its deadline should give way to our commitment at this rate. It has
 /// no HTLCs, so forcing it only brings our balance sooner.
 pub(crate) fn is_worth_forcing(record: &Channel, rate: FeeRate) -> bool {
@@ -211,12 +205,6 @@ impl Stake {
         let percent = if self.stage == Stage::Commitment { FOR_COMMITMENT } else { self.percent_left };
         let at_risk = Amount::from_sat(self.contested.iter().map(part).sum::<u64>() * percent / 100);
         at_risk.min(self.spendable(self.percent_left, going_rate))
-    }
-
-    /// What the fee wallet will pay for HTLC transactions once the claim has confirmed.
-    pub fn later_cost(&self, rate: FeeRate) -> Amount {
-        let htlcs = self.contested.iter().filter(|_| self.stage == Stage::Commitment);
-        htlcs.map(|output| second_stage_cost(output.value, rate)).sum()
     }
 
     /// So many percent of the contested outputs, as far as the transactions that follow leave that.

@@ -8,8 +8,8 @@ use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage, Side, t
 use quorum::{Channel, Spender, Time};
 use signer::onchain::{Basis, HtlcClaim, Lock, Swept};
 
+use crate::plan::ledger::RatesByOutput;
 use crate::plan::market::Market;
-use crate::resolver::batches::short_wallet::Means;
 use crate::resolver::batches::{Claimable, Path, Spends, batches};
 use crate::resolver::budget::{Contested, DELAYED_INPUT_WEIGHT, FeesPaid, Stake};
 use crate::resolver::claim::{Claim, Key, Recipe};
@@ -96,7 +96,8 @@ pub(crate) struct Circumstances<'a> {
     /// `None` until the node has first answered.
     pub market: Option<Market>,
     pub fees_paid: FeesPaid,
-    pub means: Option<Means>,
+    /// `None` unless the fee wallet is short.
+    pub reserved: Option<&'a RatesByOutput>,
 }
 
 impl Case {
@@ -402,7 +403,7 @@ impl<'a> Assessor<'a> {
             &mined,
             (rate, self.circumstances.height),
             is_penalty,
-            self.circumstances.means,
+            self.circumstances.reserved,
         );
         self.result.claims =
             batches.iter().filter_map(|batch| self.claim(batch, fees_paid.percent_left(open))).collect();

@@ -13,7 +13,7 @@ use signer::{Certificate, Signer};
 
 use crate::plan::market::fee_at;
 use crate::resolver::batches::size_class;
-use crate::resolver::budget::{Stage, Stake, WHOLE, just_above, less};
+use crate::resolver::budget::{Stage, Stake, WHOLE, just_above};
 use crate::resolver::reserve::Reserve;
 
 /// An output of the fee wallet.
@@ -233,17 +233,6 @@ impl Claim {
     /// All that its outputs can pay, if that reaches the going rate.
     fn means_if_gainful(&self, going_rate: FeeRate) -> Amount {
         if self.own_means > fee_at(going_rate, self.weight) { self.own_means } else { Amount::ZERO }
-    }
-
-    /// What it and its later stages take from the fee wallet at `rate`, and at twice that. Nothing, if it is not
-    /// worth the first.
-    pub fn costs_to_wallet(&self, height: u32, rate: FeeRate) -> [Amount; 2] {
-        let whole = fee_at(rate, self.weight_with(0));
-        if !self.takes_coins() || less(whole, self.parent.fee) > self.limit(height, rate, rate) {
-            return [Amount::ZERO; 2];
-        }
-        let later = self.stake.later_cost(rate);
-        [1, 2].map(|times| less(whole * times, self.parent.fee) + later * times)
     }
 
     pub fn is_commitment(&self) -> bool {

@@ -1,177 +1,139 @@
-//! What the pending HTLCs would take of the fee wallet and of blocks, if every peer fell silent now.
+//! Keeping the [`Exposure`] and the [`Ledger`] in step with the channels, the wallet and the market.
 
 use std::time::Duration;
 
-use bitcoin::{Amount, FeeRate, OutPoint};
-use channel::{ChannelId, Commitment, Direction, HtlcTransactions, commitment_weight};
-use quorum::{Channel, Time};
-use rustc_hash::FxHashSet;
+use bitcoin::Amount;
+use channel::ChannelId;
+use quorum::Time;
 
 use crate::engine::Engine;
-use crate::plan::market::{Market, fee_at};
-use crate::resolver::budget::{OVERHEAD_WEIGHT, Stake, second_stage_cost};
-use crate::resolver::case::{Case, Fate};
-use crate::resolver::cover::{CoverReport, Liability, Prices};
-use crate::resolver::reserve::{CHILD_WEIGHT, Reserve};
-use crate::resolver::rush::{Crowd, Rush};
-use crate::tracker::identify::{Kind, Role};
+use crate::plan::exposure::{Exposure, Rates};
+use crate::plan::grants::reserved_for_split;
+use crate::plan::ledger::Ledger;
+use crate::plan::market::Market;
+use crate::plan::obligations::{Close, Obligations, Title};
+use crate::resolver::budget::less;
+use crate::resolver::cover::CoverReport;
+use crate::resolver::reserve::{Reserve, prices_at};
+use crate::resolver::rush::Rush;
+use crate::resolver::wallet::worth;
 
-/// The channels are walked in the background, since a running total would cost every update.
-const WALK_EVERY: Duration = Duration::from_millis(500);
-const CHANNELS_PER_STEP: usize = 500;
+/// Open channels that have changed are counted in rounds, since most HTLCs are gone again by the next.
+const ROUND_EVERY: Duration = Duration::from_millis(500);
 const STEP_EVERY: Duration = Duration::from_millis(20);
-
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Exposure {
-    pub htlcs: u64,
-    /// Of closing the channels that have HTLCs, and of claiming each HTLC that is worth it.
-    pub cost: Amount,
-    liability: Liability,
-}
+const CHANNELS_PER_STEP: usize = 500;
+/// A new writer waits for a whole round, so with many channels the steps grow.
+const MOST_STEPS: usize = 50;
 
 #[derive(Default)]
 pub(crate) struct Forecast {
-    /// As of the last whole walk.
     pub exposure: Exposure,
+    pub ledger: Ledger,
+    is_ledger_outdated: bool,
     pub rush: Option<Rush>,
     pub cover: CoverReport,
-    walk: Walk,
+    /// The exposure counts every record that had come by then.
+    pub as_of: Option<Time>,
+    round: Option<Round>,
     next_step: Time,
 }
 
-#[derive(Default)]
-struct Walk {
-    began: Option<Time>,
-    next: ChannelId,
-    exposure: Exposure,
-    crowd: Crowd,
-    /// The open channels that have both HTLCs and preimages.
-    in_crowd: Vec<ChannelId>,
-}
-
-/// What these cost beside the HTLCs' own inputs and outputs.
-fn overhead(transactions: HtlcTransactions, rate: FeeRate) -> Amount {
-    let is_claimed = |sat: &u64| second_stage_cost(Amount::from_sat(*sat), rate) > Amount::ZERO;
-    fee_at(rate, OVERHEAD_WEIGHT) * transactions.largest_sats().filter(is_claimed).count() as u64
-}
-
-impl Exposure {
-    /// Every HTLC counts, since a preimage may yet make it ours.
-    fn of(commitment: &Commitment, rate: FeeRate) -> Self {
-        let close = fee_at(rate, commitment_weight(commitment.htlcs.len()) + CHILD_WEIGHT);
-        let claims =
-            commitment.htlcs.iter().map(|htlc| second_stage_cost(Amount::from_sat(htlc.amount_sat()), rate));
-        let unpaid = close.checked_sub(Amount::from_sat(commitment.fee_sat)).unwrap_or(Amount::ZERO);
-        let cost = unpaid + claims.sum() + overhead(HtlcTransactions::of(&commitment.htlcs), rate);
-        Self { htlcs: commitment.htlcs.len() as u64, cost, ..Self::default() }
-    }
-
-    /// The plan counts the close and the HTLCs of a channel that has claims.
-    fn of_frozen(commitment: &Commitment, rate: FeeRate) -> Self {
-        Self { cost: overhead(HtlcTransactions::of(&commitment.htlcs), rate), ..Self::default() }
-    }
-
-    /// The HTLCs of our confirmed commitment that are no claims yet. On theirs an HTLC pays for its own claim.
-    fn of_case(record: &Channel, case: &Case, height: u32, rate: FeeRate) -> Self {
-        let mut sum = Self::default();
-        let unresolved = case.closure.as_ref().filter(|_| !case.resolved);
-        let Some(closure) = unresolved.filter(|it| matches!(it.kind, Kind::Holder(_))) else { return sum };
-        let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
-        let mut waiting = HtlcTransactions::default();
-        for output in &closure.outputs {
-            let Role::Htlc(htlc) = output.role else { continue };
-            let is_claim = htlc.direction == Direction::Received && known.contains(&htlc.payment_hash);
-            let fate = case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
-            if height < htlc.cltv_expiry && !is_claim && !matches!(fate, Some(Fate::Spent(_))) {
-                sum.add(Self { htlcs: 1, cost: second_stage_cost(output.value, rate), ..Self::default() });
-                waiting.add(htlc.direction, htlc.cltv_expiry, output.value.to_sat());
-            }
-        }
-        sum.cost += overhead(waiting, rate);
-        sum
-    }
-
-    fn add(&mut self, other: Self) {
-        (self.htlcs, self.cost) = (self.htlcs + other.htlcs, self.cost + other.cost);
-        self.liability.add(other.liability);
-    }
+struct Round {
+    began: Time,
+    left: Vec<ChannelId>,
+    per_step: usize,
 }
 
 impl Engine {
     pub(crate) fn advance_forecast(&mut self, market: &Market) {
-        if self.now < self.forecast.next_step {
+        let (forecast, going) = (&mut self.forecast, prices_at(market.planning_rate()));
+        let least = market.block_took.map_or(going, prices_at).min(going);
+        if forecast.exposure.set_rates(Rates { going, least }) {
+            forecast.is_ledger_outdated = true;
+            forecast.cover.report_at_once();
+        }
+        if self.now < forecast.next_step {
             return;
         }
-        let mut walk = std::mem::take(&mut self.forecast.walk);
-        let ids: Vec<_> = self.channels.index.ids_from(walk.next).take(CHANNELS_PER_STEP + 1).collect();
-        let (rate, mut ids) = (market.planning_rate(), ids.into_iter());
-        let (prices, began) = (Prices::at(rate), *walk.began.get_or_insert(self.now));
-        for id in ids.by_ref().take(CHANNELS_PER_STEP) {
-            let is_unfunded = self.lacks_funding_output(id);
-            let Some((record, known)) = self.channels.index.exposure(id) else { continue };
-            if let Some(case) = self.channels.cases.get(&id) {
-                let height = self.tracker.height();
-                let liability = Liability::of_case(record, case, height, &prices);
-                walk.exposure.add(Exposure { liability, ..Exposure::of_case(record, case, height, rate) });
-                continue;
-            }
-            if is_unfunded && record.frozen().is_some() {
-                let (late, height) = (self.tracker.late_htlcs(id), self.tracker.height());
-                walk.exposure.liability.add(Liability::of_unfunded(record, late, height, &prices));
-                continue;
-            }
-            // Most channels are as they were, and reading a record takes several cache misses.
-            if let Some((_, exposure)) = known.filter(|(at, _)| *at == rate) {
-                walk.exposure.add(exposure);
-                continue;
-            }
-            let holder = record.current().and_then(|state| state.holder.as_ref());
-            let commitment = holder.map(|holder| &holder.commitment).filter(|ours| !ours.htlcs.is_empty());
-            let is_open = record.frozen().is_none();
-            let of = if is_open { Exposure::of } else { Exposure::of_frozen };
-            let mut exposure = commitment.map(|ours| of(ours, rate)).unwrap_or_default();
-            let late = self.tracker.late_htlcs(id);
-            exposure.liability = Liability::of(record, late, &prices);
-            walk.exposure.add(exposure);
-            match commitment.filter(|_| record.preimages().next().is_some()) {
-                Some(commitment) => {
-                    walk.crowd.add(record, commitment, late);
-                    walk.in_crowd.extend(is_open.then_some(id));
-                }
-                // Which of its HTLCs are late can change while the record does not.
-                None if !late.is_empty() => *known = None,
-                None => *known = Some((rate, exposure)),
-            }
+        let mut round = forecast.round.take().unwrap_or_else(|| self.begin_round());
+        for id in round.left.drain(round.left.len().saturating_sub(round.per_step)..) {
+            self.count_obligations(id);
         }
-        let next = ids.next();
-        if let Some(next) = next {
-            (self.forecast.walk, self.forecast.next_step) = (Walk { next, ..walk }, self.now + STEP_EVERY);
-            return;
+        if round.left.is_empty() {
+            self.end_round(round.began);
+        } else {
+            (self.forecast.round, self.forecast.next_step) = (Some(round), self.now + STEP_EVERY);
         }
-        let rush = walk.crowd.rush(self.tracker.height());
-        if std::mem::replace(&mut self.forecast.rush, rush) != rush {
-            self.channels.stale.extend(walk.in_crowd);
-        }
-        self.forecast.cover.measured(walk.exposure.liability, prices, began);
-        (self.forecast.exposure, self.forecast.next_step) = (walk.exposure, self.now + WALK_EVERY);
     }
 
-    /// For the HTLCs of closes that have just confirmed. They have no claims until their outputs are looked up.
-    pub(crate) fn cost_of_unread_closes(&self, rate: FeeRate) -> Amount {
-        let unread = self.channels.cases.iter().filter(|(_, case)| case.is_unread);
-        let records = unread.filter_map(|(id, _)| self.channels.index.get(*id));
-        records
-            .filter_map(|record| Some(Stake::of_channel(record, record.frozen()?.0).later_cost(rate)))
-            .sum()
+    fn begin_round(&mut self) -> Round {
+        let left = self.channels.index.take_changed();
+        // No plan may rest on a part of the first.
+        let steps = if self.forecast.as_of.is_some() { MOST_STEPS } else { 1 };
+        Round { began: self.now, per_step: left.len().div_ceil(steps).max(CHANNELS_PER_STEP), left }
+    }
+
+    fn end_round(&mut self, began: Time) {
+        let forecast = &mut self.forecast;
+        (forecast.as_of, forecast.next_step) = (Some(began), self.now + ROUND_EVERY);
+        forecast.cover.report_at_once();
+        let rush = forecast.exposure.crowd.rush(self.tracker.height());
+        if std::mem::replace(&mut forecast.rush, rush) != rush {
+            let in_crowd = forecast.exposure.channels().filter(|(_, channel)| {
+                matches!(channel.close, Close::Unconfirmed { .. })
+                    && channel.htlcs.iter().any(|htlc| htlc.title == Title::Earned)
+            });
+            self.channels.stale.extend(in_crowd.map(|(id, _)| id));
+        }
+    }
+
+    pub(crate) fn count_obligations(&mut self, id: ChannelId) {
+        let (record, case) = (self.channels.index.get(id), self.channels.cases.get(&id));
+        let (height, late) = (self.tracker.height(), self.tracker.late_htlcs(id));
+        let obligations = record.map(|record| match case {
+            Some(case) => Obligations::of_case(record, case, height, self.forecast.exposure.rates().going),
+            None if record.frozen().is_some() && self.lacks_funding_output(id) => {
+                Obligations::of_unfunded(record, late, height)
+            }
+            None => Obligations::of_unspent(record, late),
+        });
+        let is_closing = case.is_some() || record.is_some_and(|record| record.is_closing());
+        self.forecast.is_ledger_outdated |= self.forecast.exposure.set(id, obligations, is_closing);
+    }
+
+    /// After a block, a scan or a withdrawal. The HTLCs of closed channels lapse with the height.
+    pub(crate) fn outdate_ledger(&mut self) {
+        self.forecast.is_ledger_outdated = true;
+        self.forecast.exposure.closing().for_each(|(id, _)| self.channels.index.note_change(id));
+    }
+
+    /// Also regroups the HTLCs whose rates have changed.
+    pub(crate) fn update_ledger(&mut self, market: &Market) {
+        if self.pending.is_empty() || !std::mem::take(&mut self.forecast.is_ledger_outdated) {
+            return;
+        }
+        let held: Amount = self.wallet.staying().map(|coin| worth(coin.value, market.planning_rate())).sum();
+        let held = less(held, self.reserved_for_split());
+        let Forecast { exposure, ledger, .. } = &mut self.forecast;
+        let old = std::mem::replace(ledger, Ledger::reserve(exposure, held.to_sat(), self.tracker.height()));
+        let closing = exposure.closing().map(|(id, _)| id);
+        let regrouped =
+            Vec::from_iter(closing.filter(|id| old.uneven_rates(*id) != ledger.uneven_rates(*id)));
+        regrouped.into_iter().for_each(|id| self.refresh(id));
+    }
+
+    pub(crate) fn reserved_for_split(&self) -> Amount {
+        let prices = self.forecast.exposure.rates().reserved();
+        self.pending.split().map_or(Amount::ZERO, |split| reserved_for_split(split, prices))
     }
 
     /// What the pending claims and HTLCs cost at the going rate.
     pub(crate) fn reserve_needed(&self) -> Amount {
-        self.attempts.plan().cost + self.forecast.exposure.cost
+        self.attempts.plan().idle_cost + Amount::from_sat(self.forecast.exposure.sums().need_sat)
     }
 
     pub(crate) fn coins_wanted(&self) -> usize {
-        let (channels, htlcs) = (self.funded_channels(), self.forecast.exposure.htlcs);
+        let (channels, htlcs) = (self.funded_channels(), self.forecast.exposure.sums().htlcs);
         Reserve::covering(channels, htlcs, self.reserve_needed().to_sat()).coins
     }
 }

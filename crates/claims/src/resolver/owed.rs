@@ -5,7 +5,6 @@ use quorum::{Channel, Event};
 
 use crate::Command;
 use crate::engine::Engine;
-use crate::resolver::batches::short_wallet::Means;
 use crate::resolver::budget::Stake;
 use crate::resolver::case::{Circumstances, Fate, Vetting};
 use crate::resolver::claim::Claim;
@@ -35,6 +34,7 @@ impl Engine {
             self.watch_deadlines(&record);
             Some(self.commitment_claim(&record).into_iter().collect())
         };
+        self.count_obligations(id);
         let mut changed = claims.is_some_and(|claims| self.pending.set(Some(id), claims));
         if let Some(case) = self.channels.cases.get(&id) {
             let is_guess =
@@ -83,7 +83,6 @@ impl Engine {
         let (height, sweep_script) = (self.tracker.height(), &*self.sweep_script);
         let (market, fees_paid) =
             (self.gauge.planned_for(), self.outlays.fees_paid(record, case, params, &self.wallet));
-        let means = market.and_then(|market| Means::of(&self.wallet, &market));
         let mut assessment = case.assess(&Circumstances {
             record,
             params,
@@ -92,7 +91,7 @@ impl Engine {
             preimages,
             market,
             fees_paid,
-            means,
+            reserved: self.forecast.ledger.uneven_rates(id),
         });
         Claim::share_against_pins(&mut assessment.claims, case, params);
         index.set_wake(id, assessment.wake);

@@ -1,15 +1,11 @@
 //! How much the fee wallet should hold.
 
-use bitcoin::{Amount, FeeRate, Weight};
-use channel::commitment_weight;
-use quorum::ChainStatus;
+use bitcoin::{Amount, FeeRate};
+use quorum::{ChainStatus, Prices};
 use signer::onchain::FeeCoin;
 
 use crate::plan::market::{HIGHEST_BELIEVED, fee_at};
 use crate::resolver::wallet::worth;
-
-/// A commitment's child: the anchor, one coin and change.
-pub(crate) const CHILD_WEIGHT: Weight = Weight::from_wu(720);
 
 /// A fee wallet, split into coins ahead of need. A close takes one coin until it confirms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,9 +55,13 @@ impl Reserve {
     }
 }
 
+pub(crate) fn prices_at(rate: FeeRate) -> Prices {
+    Prices { sat_per_kwu: rate.to_sat_per_kwu() }
+}
+
 /// What one forced close without HTLCs costs at `rate`, the commitment's own fee included.
 pub fn close_cost(rate: FeeRate) -> Amount {
-    fee_at(rate, commitment_weight(0) + CHILD_WEIGHT)
+    Amount::from_sat(prices_at(rate).close_sat(0))
 }
 
 /// How many such closes evenly split coins can have in the mempool at once. An ordered close may spend that much.

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use bitcoin::Weight;
-use channel::{Commitment, Direction, Htlc, commitment_weight};
-use quorum::Channel;
-use rustc_hash::FxHashSet;
+use channel::{Direction, Htlc, commitment_weight};
+use quorum::Prices;
 use signer::onchain::HtlcClaim;
 
-use crate::resolver::reserve::CHILD_WEIGHT;
+use crate::plan::obligations::{Close, Obligations, Title};
 use crate::tracker::deadlines::RECEIVED_LEAD;
 
 /// What we count on getting of each block.
@@ -30,20 +29,18 @@ pub(crate) struct Rush {
 }
 
 impl Crowd {
-    pub fn add(&mut self, record: &Channel, commitment: &Commitment, late: &[Htlc]) {
-        let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
-        let is_ours = |htlc: &&Htlc| {
-            htlc.direction == Direction::Received
-                && known.contains(&htlc.payment_hash)
-                && !late.contains(htlc)
-        };
-        let expiries = commitment.htlcs.iter().filter(is_ours).map(|htlc| htlc.cltv_expiry);
+    /// Adds a channel, or takes it away.
+    pub fn count(&mut self, channel: &Obligations, change: fn(u64, u64) -> u64) {
+        let Close::Unconfirmed { outputs, .. } = channel.close else { return };
+        let expiries =
+            channel.htlcs.iter().filter(|htlc| htlc.title == Title::Earned).map(|htlc| htlc.expiry);
         let close = expiries
             .clone()
             .min()
-            .map(|first| (first, commitment_weight(commitment.htlcs.len()) + CHILD_WEIGHT));
-        for (expiry, weight) in expiries.map(|expiry| (expiry, HtlcClaim::MAX_WEIGHT)).chain(close) {
-            *self.0.entry(expiry).or_insert(Weight::ZERO) += weight;
+            .map(|first| (first, commitment_weight(outputs).to_wu() + Prices::CHILD_WU));
+        for (expiry, wu) in expiries.map(|expiry| (expiry, HtlcClaim::MAX_WEIGHT.to_wu())).chain(close) {
+            let sum = change(self.0.remove(&expiry).map_or(0, Weight::to_wu), wu);
+            self.0.extend((sum > 0).then_some((expiry, Weight::from_wu(sum))));
         }
     }
 

@@ -295,6 +295,7 @@ impl Engine {
         self.drop_case(id);
         self.channels.undone.remove(&id);
         self.channels.index.remove(id);
+        self.count_obligations(id);
         self.channels.openness.unchecked.remove(&id);
         self.tracker.expiries.forget(id);
         self.clear_funding_fault(id);

@@ -4,13 +4,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bitcoin::{FeeRate, OutPoint};
+use bitcoin::OutPoint;
 use channel::{ChannelId, ChannelParams, tx};
 use quorum::Channel;
 use rustc_hash::FxHashMap;
 
 use crate::broadcaster::peers::fingerprint;
-use crate::resolver::forecast::Exposure;
 
 /// When a record came.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,11 +28,9 @@ struct Entry {
     /// The funding output has been looked up, and is not known to be wrong.
     may_be_funded: bool,
     arrival: Arrival,
-    exposure: KnownExposure,
+    /// It is listed in [`Index::changed`].
+    has_changed: bool,
 }
-
-/// What a record adds to the forecast at one fee rate. It is forgotten when the record changes.
-pub(crate) type KnownExposure = Option<(FeeRate, Exposure)>;
 
 #[derive(Default)]
 pub(crate) struct Index {
@@ -42,6 +39,8 @@ pub(crate) struct Index {
     in_order: BTreeSet<ChannelId>,
     by_funding: BTreeSet<(u64, ChannelId)>,
     by_wake: BTreeSet<(u32, ChannelId)>,
+    /// Those whose HTLCs have to be counted again.
+    changed: Vec<ChannelId>,
 }
 
 pub(crate) fn params(record: &Channel) -> Option<&Arc<ChannelParams>> {
@@ -50,6 +49,13 @@ pub(crate) fn params(record: &Channel) -> Option<&Arc<ChannelParams>> {
 
 pub(crate) fn funding(record: &Channel) -> Option<OutPoint> {
     params(record).map(|params| tx::funding_outpoint(params))
+}
+
+impl Entry {
+    /// Returns its id, unless that is listed already.
+    fn note_change(&mut self) -> Option<ChannelId> {
+        (!std::mem::replace(&mut self.has_changed, true)).then_some(self.record.id)
+    }
 }
 
 impl Index {
@@ -65,21 +71,30 @@ impl Index {
         self.in_order.range(first..).map(|id| &self.channels[id].record)
     }
 
-    pub fn ids_from(&self, first: ChannelId) -> impl Iterator<Item = ChannelId> {
-        self.in_order.range(first..).copied()
+    pub fn note_change(&mut self, id: ChannelId) {
+        let Some(entry) = self.channels.get_mut(&id) else { return };
+        self.changed.extend(entry.note_change());
     }
 
-    pub fn exposure(&mut self, id: ChannelId) -> Option<(&Channel, &mut KnownExposure)> {
-        self.channels.get_mut(&id).map(|entry| (&*entry.record, &mut entry.exposure))
+    pub fn take_changed(&mut self) -> Vec<ChannelId> {
+        for id in &self.changed {
+            self.channels.entry(*id).and_modify(|entry| entry.has_changed = false);
+        }
+        std::mem::take(&mut self.changed)
     }
 
     /// Replaces the record of a channel, unless the channel or its parameters are new.
     pub fn update(&mut self, record: &Arc<Channel>) -> bool {
         let entry = self.channels.get_mut(&record.id).filter(|entry| params(&entry.record) == params(record));
-        entry.map(|entry| (entry.record, entry.exposure) = (record.clone(), None)).is_some()
+        let Some(entry) = entry else { return false };
+        entry.record = record.clone();
+        self.changed.extend(entry.note_change());
+        true
     }
 
     pub fn insert(&mut self, record: Arc<Channel>, funding: OutPoint) {
+        let has_htlcs = record.states().any(|state| state.live_htlcs().next().is_some());
+        self.changed.extend(has_htlcs.then_some(record.id));
         self.in_order.insert(record.id);
         self.by_funding.insert((fingerprint(funding), record.id));
         self.channels.insert(
@@ -90,7 +105,7 @@ impl Index {
                 wake: None,
                 may_be_funded: false,
                 arrival: Arrival::OffChain,
-                exposure: None,
+                has_changed: has_htlcs,
             },
         );
     }

@@ -76,7 +76,7 @@ fn a_flood_in_a_calm_is_forwarded_only_as_far_as_the_wallet_can_claim_it_in_a_sp
 
 /// Fees are at 50 sat/vB by the time of the claims.
 fn flood(sat_vb: u32, between_batches: fn(&mut World)) {
-    let mut world = World::with_small_wallet();
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT / 5; 32]);
     world.set_fees(sat_vb, 1);
     world.mine(4);
     let (onward, incoming) = (world.open(), world.open_many(4));
@@ -767,7 +767,5 @@ fn a_channels_only_htlc_counts_for_its_whole_transaction() {
     let spent_sat = held_sat - world.status(0).fee_reserve_sat;
     assert!(world.is_closed(id));
     // Claims pay a small premium.
-    open_bug::expect_failure("first-htlc-transaction-is-not-counted", || {
-        assert!(cover.needed_sat > spent_sat * 9 / 10)
-    });
+    assert!(cover.needed_sat > spent_sat * 9 / 10, "{cover:?} for {spent_sat}");
 }

@@ -71,7 +71,7 @@ fn small_htlcs_that_outgrow_the_wallet_leave_it_enough_for_a_later_large_one() {
     owing(&mut world, 49, 20_000, expiry - 30);
     let large = owing(&mut world, 1, 5_000_000, expiry);
     let won = won(&mut world, large, 5_000_000, expiry);
-    open_bug::expect_failure("small-htlcs-spend-a-large-ones-fee", || assert_eq!(won, 1));
+    assert_eq!(won, 1);
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn idle_closes_leave_the_wallet_enough_for_a_pending_htlc() {
     let payer = owing(&mut world, 1, 2_000_000, expiry);
     world.close(&idle, 6);
     let won = won(&mut world, payer, 2_000_000, expiry);
-    open_bug::expect_failure("idle-closes-spend-a-forwards-cover", || assert_eq!(won, 1));
+    assert_eq!(won, 1);
 }
 
 #[test]
@@ -196,7 +196,7 @@ fn a_close_whose_budget_will_pass_a_full_cluster_keeps_its_coin() {
 fn idle_closes_leave_a_coin_for_a_close_whose_pin_ends() {
     assert!(wins_beside_idle_closes(900_000, Some(15)), "the idle closes have not spent the wallet yet");
     let is_won = wins_beside_idle_closes(900_000, Some(9));
-    open_bug::expect_failure("demoted-close-loses-its-coin", || assert!(is_won));
+    assert!(is_won);
 }
 
 /// How many of 25 HTLCs of 270,000 sat are won, beside 25 of this value that expire 176 blocks later.
@@ -214,7 +214,7 @@ fn won_beside_far_htlcs(far_sat: u64) -> usize {
 fn a_batch_that_is_cut_to_the_wallet_keeps_the_htlcs_that_are_due() {
     assert_eq!(won_beside_far_htlcs(265_000), 25);
     let won = won_beside_far_htlcs(280_000);
-    open_bug::expect_failure("cut-batch-takes-far-htlcs-first", || assert_eq!(won, 25));
+    assert_eq!(won, 25);
 }
 
 #[test]

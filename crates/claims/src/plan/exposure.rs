@@ -1,0 +1,163 @@
+//! Every channel's obligations, with running sums, so that a change costs only the channel that it touches.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use channel::ChannelId;
+use quorum::{Cover, Prices};
+
+use crate::plan::obligations::{Close, Obligations, Title};
+use crate::resolver::rush::Crowd;
+
+/// A reservation allows for a claim's premium, or for a rise in fees.
+pub(crate) const RESERVED_PERCENT: u64 = 125;
+
+/// What the next block may ask.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Rates {
+    pub going: Prices,
+    /// What the last block took, if that was less. An estimate lags a fall in fees.
+    pub least: Prices,
+}
+
+impl Rates {
+    pub fn reserved(self) -> Prices {
+        self.going.times_percent(RESERVED_PERCENT)
+    }
+
+    /// What admission goes by.
+    pub fn stress(self) -> Prices {
+        self.going.max(Prices::at_sat_vb(Cover::LEAST_SAT_VB.into()))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Sums {
+    pub htlcs: u64,
+    pub offered: u64,
+    /// At the going rate. Every HTLC counts, since a preimage may yet make it ours.
+    pub need_sat: u64,
+    /// Of those that are ours, at the stress rate.
+    pub stress_sat: u64,
+    /// How many closes that includes.
+    pub closes: u64,
+    /// What the ledger reserves if the wallet has enough.
+    pub reserved_sat: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Exposure {
+    /// Only those that have HTLCs.
+    channels: BTreeMap<ChannelId, Obligations>,
+    /// Those of them that may have claims.
+    closing: BTreeSet<ChannelId>,
+    rates: Rates,
+    sums: Sums,
+    /// How many open channels have so many HTLCs, none of which is ours yet.
+    upstream: BTreeMap<usize, u64>,
+    pub crowd: Crowd,
+}
+
+impl Sums {
+    fn of(channel: &Obligations, rates: Rates) -> Self {
+        let htlcs = || channel.htlcs.iter();
+        let ours = || htlcs().filter(|htlc| htlc.is_ours());
+        let worth_claiming = htlcs().filter(|htlc| rates.going.is_worth_claiming(htlc.sat));
+        Self {
+            htlcs: channel.htlcs.len() as u64,
+            offered: htlcs().filter(|htlc| htlc.title == Title::Offered).count() as u64,
+            // An HTLC of any size forces the close.
+            need_sat: channel.cost_sat(rates.going, worth_claiming).max(channel.close_sat(rates.going)),
+            stress_sat: channel.cost_sat(rates.stress(), ours()),
+            closes: u64::from(ours().next().is_some() && matches!(channel.close, Close::Unconfirmed { .. })),
+            reserved_sat: channel.cost_sat(rates.reserved(), channel.worthwhile(rates.least)),
+        }
+    }
+
+    fn apply(&mut self, change: fn(u64, u64) -> u64, other: Self) {
+        *self = Self {
+            htlcs: change(self.htlcs, other.htlcs),
+            offered: change(self.offered, other.offered),
+            need_sat: change(self.need_sat, other.need_sat),
+            stress_sat: change(self.stress_sat, other.stress_sat),
+            closes: change(self.closes, other.closes),
+            reserved_sat: change(self.reserved_sat, other.reserved_sat),
+        };
+    }
+}
+
+impl Exposure {
+    pub fn rates(&self) -> Rates {
+        self.rates
+    }
+
+    pub fn sums(&self) -> Sums {
+        self.sums
+    }
+
+    pub fn channels(&self) -> impl Iterator<Item = (ChannelId, &Obligations)> {
+        self.channels.iter().map(|(id, channel)| (*id, channel))
+    }
+
+    pub fn closing(&self) -> impl Iterator<Item = (ChannelId, &Obligations)> {
+        self.closing.iter().map(|id| (*id, &self.channels[id]))
+    }
+
+    /// What one channel adds to the sums.
+    pub fn sums_of(&self, id: ChannelId) -> Sums {
+        self.channels.get(&id).map(|channel| Sums::of(channel, self.rates)).unwrap_or_default()
+    }
+
+    /// Returns whether anything has changed.
+    pub fn set(&mut self, id: ChannelId, new: Option<Obligations>, is_closing: bool) -> bool {
+        let new = new.filter(|new| !new.htlcs.is_empty());
+        let has_moved =
+            if is_closing && new.is_some() { self.closing.insert(id) } else { self.closing.remove(&id) };
+        if self.channels.get(&id) == new.as_ref() {
+            return has_moved;
+        }
+        if let Some(old) = self.channels.remove(&id) {
+            self.count(&old, |sum, part| sum - part);
+        }
+        if let Some(new) = new {
+            self.count(&new, |sum, part| sum + part);
+            self.channels.insert(id, new);
+        }
+        true
+    }
+
+    fn count(&mut self, channel: &Obligations, change: fn(u64, u64) -> u64) {
+        let sums = Sums::of(channel, self.rates);
+        self.sums.apply(change, sums);
+        self.crowd.count(channel, change);
+        if let (Close::Unconfirmed { outputs, .. }, 0) = (channel.close, sums.closes) {
+            let channels = self.upstream.entry(outputs).or_default();
+            *channels = change(*channels, 1);
+        }
+    }
+
+    /// Returns whether they are new.
+    pub fn set_rates(&mut self, rates: Rates) -> bool {
+        if std::mem::replace(&mut self.rates, rates) == rates {
+            return false;
+        }
+        self.sums = Sums::default();
+        for channel in self.channels.values() {
+            self.sums.apply(|sum, part| sum + part, Sums::of(channel, rates));
+        }
+        true
+    }
+
+    /// The closes of the channels that our offered HTLCs came in on. Those are not known, so the dearest count.
+    pub fn upstream_sat(&self, prices: Prices) -> u64 {
+        self.upstream_closes().map(|(outputs, channels)| channels * prices.close_sat(outputs)).sum()
+    }
+
+    /// How many of those have so many HTLC outputs.
+    pub fn upstream_closes(&self) -> impl Iterator<Item = (usize, u64)> {
+        self.upstream.iter().rev().scan(self.sums.offered, |left, (outputs, channels)| {
+            let counted = u64::min(*channels, *left);
+            *left -= counted;
+            Some((*outputs, counted))
+        })
+    }
+}

@@ -1,0 +1,85 @@
+//! What each pending transaction may take from the fee wallet: its reservation, and then the surplus.
+
+use std::collections::BTreeMap;
+
+use bitcoin::Amount;
+use channel::ChannelId;
+use quorum::Prices;
+
+use crate::plan::ledger::Ledger;
+use crate::resolver::budget::less;
+use crate::resolver::claim::{Claim, Slot};
+
+/// One claim's part of the wallet, as a fee with one coin. Any further coin pays for its own input.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Grant {
+    pub reserved: Amount,
+    /// The most that it may pay: that, and its part of the surplus.
+    pub most: Amount,
+}
+
+/// What a ledger has left, as the claims are gone through.
+pub(crate) struct Grants<'a> {
+    ledger: &'a Ledger,
+    for_split: Amount,
+    /// What each channel's earlier batches have been given. A divided batch has more overheads than were reserved for.
+    given_sat: BTreeMap<ChannelId, u64>,
+    pub surplus: Amount,
+}
+
+/// A split makes the coins that the reservations are paid with, so it comes before all of them.
+pub(crate) fn reserved_for_split(split: &Claim, prices: Prices) -> Amount {
+    Amount::from_sat(prices.fee_sat(split.weight.to_wu())).min(split.own_means)
+}
+
+impl<'a> Grants<'a> {
+    pub fn new(ledger: &'a Ledger, for_split: Amount) -> Self {
+        // With nothing to protect, the coins are the only limit.
+        let surplus =
+            if ledger.reserved_sat == 0 { Amount::MAX_MONEY } else { Amount::from_sat(ledger.surplus_sat) };
+        Self { ledger, for_split, given_sat: BTreeMap::new(), surplus }
+    }
+
+    /// Gives a claim its reservation. What it has `out` in a mempool may confirm whatever is planned now, so every
+    /// claim is opened before any asks for more.
+    pub fn open(&mut self, claim: &Claim, out: Amount) -> Grant {
+        let reserved = self.take_reservation(claim);
+        self.surplus = less(self.surplus, less(out, reserved));
+        Grant { reserved, most: reserved.max(out) }
+    }
+
+    fn take_reservation(&mut self, claim: &Claim) -> Amount {
+        let Some(id) = claim.key.channel else { return self.for_split };
+        let reservation = self.ledger.reservations.get(&id).filter(|_| claim.takes_coins());
+        let Some(reservation) = reservation else { return Amount::ZERO };
+        if claim.key.slot == Slot::Commitment {
+            return Amount::from_sat(reservation.close_sat);
+        }
+        let outputs = claim.outpoints.iter().zip(&claim.stake.contested);
+        let reserved =
+            outputs.filter_map(|(at, htlc)| Some((reservation.outputs.get(&at.vout)?, htlc.value.to_sat())));
+        let cost_sat: u64 =
+            reserved.enumerate().map(|(place, (prices, sat))| prices.claim_sat(sat, place == 0)).sum();
+        let given_sat = self.given_sat.entry(id).or_default();
+        let part_sat = cost_sat.min(reservation.claims_sat - *given_sat);
+        *given_sat += part_sat;
+        Amount::from_sat(part_sat)
+    }
+
+    /// As much of `wanted` as a claim can have. `None` if that is under the `least` that could get it mined.
+    pub fn within(&self, grant: Grant, wanted: Amount, least: Amount) -> Option<Amount> {
+        Some(wanted.min(grant.most + self.surplus)).filter(|fee| *fee >= least.min(wanted))
+    }
+
+    pub fn extend(&mut self, grant: &mut Grant, fee: Amount) {
+        grant.extend(fee, &mut self.surplus);
+    }
+}
+
+impl Grant {
+    /// Takes what it lacks of this fee from the surplus.
+    pub fn extend(&mut self, fee: Amount, surplus: &mut Amount) {
+        *surplus = less(*surplus, less(fee, self.most));
+        self.most = self.most.max(fee);
+    }
+}

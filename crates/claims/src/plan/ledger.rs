@@ -1,0 +1,195 @@
+//! Which part of the fee wallet is set aside for which HTLCs.
+//!
+//! [`Ledger::reserve`] is a pure function of the obligations, the wallet, the rates and the height. It goes by
+//! confirmed data alone, and is never stored. A transaction may spend its own reservation, and then the surplus.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use channel::ChannelId;
+use quorum::{HtlcBatch, Prices};
+
+use crate::plan::exposure::{Exposure, RESERVED_PERCENT, Rates};
+use crate::plan::obligations::{Obligation, Obligations, value_sat};
+
+/// An HTLC for which the usual margin is not left does with the least that beats the rate.
+const BARE_PERCENT: u64 = 103;
+/// An HTLC that is due in so many blocks counts half, since a top-up may come first.
+const HALF_WEIGHT_BLOCKS: u64 = 144;
+
+/// The rate at which each HTLC output of a confirmed commitment is reserved for, if at any.
+pub(crate) type RatesByOutput = BTreeMap<u32, Prices>;
+
+#[derive(Debug, Default)]
+pub(crate) struct Ledger {
+    /// Those of the channels that may have claims. The others' are only missing from the surplus.
+    pub reservations: BTreeMap<ChannelId, Reservation>,
+    pub reserved_sat: u64,
+    pub surplus_sat: u64,
+    /// Some HTLC has less than its whole reservation.
+    pub is_short: bool,
+}
+
+/// What is set aside for one channel.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Reservation {
+    pub close_sat: u64,
+    pub claims_sat: u64,
+    pub outputs: RatesByOutput,
+}
+
+/// A channel's reservation, as it grows.
+struct Account<'a> {
+    channel: &'a Obligations,
+    /// The worthwhile HTLCs, each with the rate that it has been given.
+    htlcs: Vec<(&'a Obligation, Option<Prices>)>,
+    /// Each transaction's overhead, and its number of HTLCs. Those at different rates do not share one.
+    batches: BTreeMap<(HtlcBatch, Prices), (u64, usize)>,
+    close_sat: u64,
+    claims_sat: u64,
+}
+
+impl<'a> Account<'a> {
+    fn new(channel: &'a Obligations, rates: Rates) -> Self {
+        let htlcs = channel.worthwhile(rates.least).map(|htlc| (htlc, None)).collect();
+        Self { channel, htlcs, batches: BTreeMap::new(), close_sat: 0, claims_sat: 0 }
+    }
+
+    fn total_sat(&self) -> u64 {
+        self.close_sat + self.claims_sat
+    }
+
+    /// Gives one HTLC this rate, if that is more than it has and what is `left` pays for it.
+    fn raise(&mut self, place: usize, prices: Prices, left_sat: &mut u64) {
+        let (htlc, had) = self.htlcs[place];
+        if had >= Some(prices) {
+            return;
+        }
+        let (batch, alone_sat) = (htlc.batch(), prices.claim_sat(htlc.sat, false));
+        let freed_sat = had.map_or(0, |had| {
+            let (overhead_sat, members) = self.batches[&(batch, had)];
+            had.claim_sat(htlc.sat, false) + if members == 1 { overhead_sat } else { 0 }
+        });
+        let claim_sat = prices.claim_sat(htlc.sat, !self.batches.contains_key(&(batch, prices)));
+        let close_sat = self.close_sat.max(self.channel.close_sat(prices));
+        let more_sat = claim_sat + close_sat - self.close_sat;
+        let Some(rest_sat) = (*left_sat + freed_sat).checked_sub(more_sat) else { return };
+
+        if let Some(old) = had.map(|had| (batch, had))
+            && let Some((overhead_sat, members @ 2..)) = self.batches.remove(&old)
+        {
+            self.batches.insert(old, (overhead_sat, members - 1));
+        }
+        self.batches.entry((batch, prices)).or_insert((claim_sat - alone_sat, 0)).1 += 1;
+        self.htlcs[place].1 = Some(prices);
+        (self.close_sat, self.claims_sat, *left_sat) =
+            (close_sat, self.claims_sat + claim_sat - freed_sat, rest_sat);
+    }
+
+    /// Puts the HTLCs in the order in which they are to be reserved for, and gives each one's value over its cost.
+    /// The first ones have to pay for the close, so they all count as the best run of them does.
+    fn rank(&mut self, prices: Prices, height: u32) -> Vec<u64> {
+        let weighed = |htlc: &Obligation| {
+            let blocks_left = u64::from(htlc.expiry.saturating_sub(height));
+            htlc.sat.saturating_mul(1000 * HALF_WEIGHT_BLOCKS) / (HALF_WEIGHT_BLOCKS + blocks_left)
+        };
+        self.htlcs.sort_by_key(|(htlc, _)| Reverse(weighed(htlc)));
+        let mut batches = BTreeSet::new();
+        let (mut value, mut cost_sat, mut best) = (0_u64, self.channel.close_sat(prices), 0);
+        let mut merits = Vec::with_capacity(self.htlcs.len());
+        for (htlc, _) in &self.htlcs {
+            let claim_sat = prices.claim_sat(htlc.sat, batches.insert(htlc.batch())).max(1);
+            (value, cost_sat) = (value.saturating_add(weighed(htlc)), cost_sat + claim_sat);
+            best = best.max(value / cost_sat);
+            merits.push((htlc.batch(), weighed(htlc) / claim_sat));
+        }
+        // Likewise, none goes before the one that pays for its transaction.
+        let mut openers = BTreeMap::new();
+        merits
+            .into_iter()
+            .map(|(batch, merit)| merit.min(*openers.entry(batch).or_insert(merit)).min(best))
+            .collect()
+    }
+
+    /// The wallet may have run out before the channel had enough HTLCs to repay its close.
+    fn gains(&self, prices: Prices) -> bool {
+        let mut chosen = Vec::from_iter(self.htlcs.iter().filter_map(|(htlc, rate)| rate.map(|_| *htlc)));
+        chosen.sort_by_key(|htlc| htlc.batch());
+        value_sat(chosen.iter().copied()) > self.channel.cost_sat(prices, chosen.iter().copied())
+    }
+
+    fn into_reservation(self) -> Reservation {
+        let outputs = self.htlcs.iter().filter_map(|(htlc, rate)| htlc.vout.zip(*rate)).collect();
+        Reservation { close_sat: self.close_sat, claims_sat: self.claims_sat, outputs }
+    }
+}
+
+impl Ledger {
+    pub fn reserve(exposure: &Exposure, held_sat: u64, height: u32) -> Self {
+        let (rates, wanted_sat) = (exposure.rates(), exposure.sums().reserved_sat);
+        let (reservations, left_sat) = match held_sat.checked_sub(wanted_sat) {
+            Some(left_sat) => (Self::in_full(exposure), left_sat),
+            None => Self::ration(exposure, held_sat, height),
+        };
+        // A preimage can turn an offered HTLC into one that we are owed upstream, which takes that channel's close.
+        let surplus_sat = left_sat.saturating_sub(exposure.upstream_sat(rates.reserved()));
+        Self {
+            reservations,
+            reserved_sat: held_sat - surplus_sat,
+            surplus_sat,
+            is_short: held_sat < wanted_sat,
+        }
+    }
+
+    /// With enough for all, the open channels need not be looked at.
+    fn in_full(exposure: &Exposure) -> BTreeMap<ChannelId, Reservation> {
+        let (rates, mut left_sat) = (exposure.rates(), exposure.sums().reserved_sat);
+        let reserve = |(id, channel)| {
+            let mut account = Account::new(channel, rates);
+            (0..account.htlcs.len()).for_each(|place| account.raise(place, rates.reserved(), &mut left_sat));
+            (id, account.into_reservation())
+        };
+        exposure.closing().map(reserve).collect()
+    }
+
+    /// Greedily, by value over cost. Returns what is left too.
+    fn ration(
+        exposure: &Exposure,
+        mut left_sat: u64,
+        height: u32,
+    ) -> (BTreeMap<ChannelId, Reservation>, u64) {
+        let rates = exposure.rates();
+        let mut accounts =
+            Vec::from_iter(exposure.channels().map(|(id, channel)| (id, Account::new(channel, rates))));
+        let mut order = Vec::new();
+        for (number, (_, account)) in accounts.iter_mut().enumerate() {
+            let merits = account.rank(rates.least, height).into_iter().enumerate();
+            order.extend(merits.map(|(place, merit)| (Reverse(merit), number, place)));
+        }
+        order.sort_unstable();
+        // As many as the lower rate pays for get that, so that a stale estimate gives none of them up.
+        for prices in [rates.least, rates.going] {
+            for (_, number, place) in &order {
+                for percent in [RESERVED_PERCENT, BARE_PERCENT] {
+                    accounts[*number].1.raise(*place, prices.times_percent(percent), &mut left_sat);
+                }
+            }
+        }
+        let mut kept = BTreeMap::new();
+        for (id, account) in accounts {
+            if account.gains(rates.least) {
+                kept.insert(id, account);
+            } else {
+                left_sat += account.total_sat();
+            }
+        }
+        let closing =
+            exposure.closing().filter_map(|(id, _)| Some((id, kept.remove(&id)?.into_reservation())));
+        (closing.collect(), left_sat)
+    }
+
+    /// For a channel whose HTLCs may not all have the same, and so cannot all share their transactions.
+    pub fn uneven_rates(&self, id: ChannelId) -> Option<&RatesByOutput> {
+        self.reservations.get(&id).filter(|_| self.is_short).map(|reservation| &reservation.outputs)
+    }
+}
