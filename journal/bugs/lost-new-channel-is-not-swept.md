@@ -1,12 +1,13 @@
-# A restored cluster does not sweep the peer's close of a channel that was opened after its backups
+# A restored cluster did not sweep the peer's close of a channel that was opened after its backups
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes, by reading
-- Test: `a_lost_channel_that_the_backups_lack_is_watched` in `crates/quorum/tests/protocol/setbacks.rs`
+- Test: `a_lost_channel_that_the_backups_lack_is_swept` in `crates/claims/tests/chain/strays.rs`
 
-**How it showed.** All five stores were restored from backups that lacked a channel, and its loss was proven and accepted. The channel [is listed](ldk-lost-new-channel-is-in-no-list.md), with no funding outpoint. Our output of the peer's close stays unspent. Nobody else can take it, and its key derives from the seed.
+**How it showed.** All five stores were restored from backups that lacked a channel. Our output of the peer's close stayed unspent.
 
-**Cause.** The stores hold nothing of the channel but the proof, so the replicas have no outpoint to watch.
+**Cause.** The output's key derived from the channel's id, which is random and was lost with the stores.
 
-**Tried.** Only the node knows the outpoint and the parameters, and no request carries them without opening a channel. A fix needs a new one.
+**Fix.** A new channel's payment key is one of 1,000 that derive from the seed alone. Every replica looks for their scripts in its scan at start and in each block, and sweeps any output that no known close explains.
+An older channel keeps its own key, so `quorumwatch recover` needs its id.

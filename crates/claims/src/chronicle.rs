@@ -158,7 +158,7 @@ impl Engine {
         if story.told_spend.replace((txid, height, by)) != story.told_spend {
             let number = match &closure.kind {
                 Kind::Holder(state) => state.holder_number(),
-                Kind::Counterparty { number, .. } => Some(*number),
+                Kind::Counterparty { number, .. } | Kind::Forgotten { number } => Some(*number),
                 Kind::Cooperative { .. } | Kind::Foreign | Kind::Unknown => None,
             };
             self.effects.milestones.push((id, Milestone::FundingSpent { by, txid, height, number }));
@@ -189,7 +189,7 @@ impl Engine {
         let close = match &closure.kind {
             Kind::Holder(_) => Some(("commitment", &case.spend, sweep_script)),
             Kind::Cooperative { paid } => Some(("cooperative_close", &case.spend, &**paid)),
-            Kind::Counterparty { .. } | Kind::Foreign | Kind::Unknown => None,
+            Kind::Counterparty { .. } | Kind::Forgotten { .. } | Kind::Foreign | Kind::Unknown => None,
         };
         let children = std::mem::take(&mut story.anchor_children);
         let children = children.iter().map(|child| ("anchor", child, sweep_script));
@@ -252,7 +252,7 @@ fn spent_by(transaction: &Transaction) -> impl Iterator<Item = OutPoint> {
     transaction.input.iter().map(|input| input.previous_output)
 }
 
-fn paid_to(transaction: &Transaction, script: &Script) -> u64 {
+pub(crate) fn paid_to(transaction: &Transaction, script: &Script) -> u64 {
     let outputs = transaction.output.iter().filter(|output| *output.script_pubkey == *script);
     outputs.map(|output| output.value.to_sat()).sum()
 }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid, block};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, Txid, block};
 use bitcoind::{
     BlockRates, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent,
 };
@@ -40,8 +40,8 @@ pub trait Node {
     fn mempool_transactions(&self, spent: &[OutPoint]) -> Result<Vec<Option<Transaction>>, Error>;
     /// `None` for a transaction that has left the mempool.
     fn mempool_entries(&self, txids: &[Txid]) -> Result<Vec<Option<MempoolEntry>>, Error>;
-    /// The confirmed, unspent outputs that pay `script`, even those too young to spend. May take minutes.
-    fn scan(&self, script: &Script) -> Result<Vec<Coin>, Error>;
+    /// The confirmed, unspent outputs that pay any of `scripts`, even those too young to spend. May take minutes.
+    fn scan(&self, scripts: &[ScriptBuf]) -> Result<Vec<Coin>, Error>;
     /// Sends each package: one transaction, or a parent and its child.
     fn broadcast(&self, packages: &[Vec<Transaction>]) -> Result<Vec<Result<(), Rejection>>, Error>;
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid, block};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, Txid, block};
 use bitcoind::{
     BlockRates, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent,
 };
@@ -129,8 +129,8 @@ impl Node for SimulatedNode<'_> {
         self.each(txids, |chain, txid| chain.node(self.place).mempool_entry(*txid))
     }
 
-    fn scan(&self, script: &Script) -> Result<Vec<Coin>, Error> {
-        let mut coins = self.with(|chain| chain.scan(&[script.to_owned()]).coins)?;
+    fn scan(&self, scripts: &[ScriptBuf]) -> Result<Vec<Coin>, Error> {
+        let mut coins = self.with(|chain| chain.scan(scripts).coins)?;
         // The chain lists them in no fixed order, and a seed must replay.
         coins.sort_by_key(Coin::outpoint);
         Ok(coins)

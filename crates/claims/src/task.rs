@@ -6,7 +6,7 @@ use bitcoin::{Amount, Block, OutPoint};
 use bitcoind::{Coin, Error, Tip};
 use channel::ChannelId;
 use quorum::History;
-use signer::Signer;
+use signer::{PaymentScripts, Signer};
 
 use crate::broadcaster::coins::check_coins;
 use crate::broadcaster::mempool_watch::{Changes, Probe, probe};
@@ -44,7 +44,7 @@ pub(crate) enum Work {
     ReadCloses { tip: u32 },
     ReadPastRates(Vec<Arc<Block>>),
     ReadFees(Vec<Unpriced>),
-    ScanWallet { era: u64 },
+    ScanWallet { era: u64, strays: Arc<PaymentScripts> },
     CheckCoins(Vec<OutPoint>),
     FindLeaving(Vec<OutPoint>),
     Check { era: u64, tips: Vec<Tip>, lead: Option<Lead> },
@@ -111,7 +111,10 @@ impl Task {
                 let fees = read_fees(node, &asked);
                 Finding::FeesRead(asked, fees)
             }
-            Work::ScanWallet { era } => Finding::WalletScanned { era, coins: node.scan(signer.fee_script()) },
+            Work::ScanWallet { era, strays } => {
+                let scripts = [signer.fee_script().to_owned()].into_iter().chain(strays.keys().cloned());
+                Finding::WalletScanned { era, coins: node.scan(&Vec::from_iter(scripts)) }
+            }
             Work::CheckCoins(coins) => {
                 let uses = check_coins(node, signer, &coins);
                 Finding::CoinsChecked(coins, uses)

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use channel::{
-    Announcement, ChannelId, ChannelState, Closing, Commitment, Digest, Invalid, Secret, Step, Update,
+    Announcement, Basepoints, ChannelId, ChannelState, Closing, Commitment, Digest, Invalid, Secret, Step,
+    Update,
 };
 use signer::{Attempt, Signer};
 
@@ -85,6 +86,8 @@ pub(crate) enum Work {
     },
     Keys {
         channel: ChannelId,
+        /// Those that it was opened with, which may have its own payment key.
+        named: Option<Box<Basepoints>>,
         first: u64,
         count: u32,
     },
@@ -266,8 +269,10 @@ impl Job {
             Work::NextTurn => return (None, Some(Outcome(Finding::NextTurn))),
             Work::List(page) => runner.list(page),
             Work::Copies { exports, asked } => runner.copies(exports, asked),
-            Work::Keys { channel, first, count } => Answer::Keys {
-                basepoints: Box::new(signer.basepoints(channel)),
+            Work::Keys { channel, named, first, count } => Answer::Keys {
+                basepoints: named
+                    .filter(|keys| signer.owns(channel, keys))
+                    .unwrap_or_else(|| signer.basepoints(channel).into()),
                 points: (first..).take(count as usize).map(|n| signer.commitment_point(channel, n)).collect(),
             },
             Work::SignAnnouncement { channel, announcement } => {

@@ -15,7 +15,7 @@ impl Signer {
     ) -> Result<(), Invalid> {
         let (step, secrets) = (&update.step, self.secrets(state.id));
         if let Some(params) = &step.open {
-            if params.holder.keys != secrets.basepoints() {
+            if !self.owns(state.id, &params.holder.keys) {
                 return Err(Invalid::ForeignBasepoints);
             }
             for point in params.counterparty.keys.all() {

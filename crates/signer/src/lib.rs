@@ -15,6 +15,7 @@ mod check;
 mod close;
 mod lock;
 pub mod onchain;
+mod payment;
 mod recall;
 mod release;
 mod secret_bytes;
@@ -25,6 +26,7 @@ mod voucher;
 
 pub use certificate::{Certificate, Motion};
 pub use close::{MAX_CLOSING_FEE_SAT, SignError};
+pub use payment::{PaymentKey, PaymentScripts};
 pub use recall::Recalled;
 pub use release::{Attempt, LockedRelease, LockedSignatures, Release};
 pub use secret_bytes::{Receipt, Seed, Share, Vote, Voucher};

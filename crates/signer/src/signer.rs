@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bitcoin::{Script, ScriptBuf};
-use channel::{Basepoints, ChannelId, Cores, Point, Revocation, Side, SideSecrets};
+use channel::{ChannelId, Cores, Point, Revocation, Side, SideSecrets};
 use zeroize::Zeroizing;
 
 use crate::{REPLICAS, Seed, onchain::FeeKey, upcoming::UpcomingByChannel};
@@ -18,6 +18,7 @@ pub struct Signer {
     channel_key: Key,
     /// Takes the place of `channel_key` in a cluster that drew a birth.
     birth_key: Arc<OnceLock<Key>>,
+    pub(crate) fixed_payment_key: Key,
     pub(crate) share_key: Key,
     pub(crate) receipt_key: Key,
     pub(crate) signatures_key: Key,
@@ -40,8 +41,9 @@ impl Signer {
             replica,
             sweep_script,
             is_sweep_agreed: true,
-            // Changing the first of these labels loses the funds of every open channel.
+            // Changing either of the first two labels loses the funds of every open channel.
             channel_key: derive("quorumwatch v1 channel keys"),
+            fixed_payment_key: derive("quorumwatch v1 fixed payment keys"),
             birth_key: Arc::default(),
             share_key: derive("quorumwatch v1 release shares"),
             receipt_key: derive("quorumwatch v1 receipts"),
@@ -91,10 +93,6 @@ impl Signer {
         if self.is_sweep_agreed { &self.sweep_script } else { self.fee_script() }
     }
 
-    pub fn basepoints(&self, channel: ChannelId) -> Basepoints {
-        self.secrets(channel).basepoints()
-    }
-
     pub fn commitment_point(&self, channel: ChannelId, number: u64) -> Point {
         self.secrets(channel).commitment_point(number)
     }
@@ -108,6 +106,7 @@ impl Signer {
         is_numbered && blake3::hash(&ours.0) == blake3::hash(&shown.0)
     }
 
+    /// Its payment key is the channel's own, which a new channel does not use.
     pub(crate) fn secrets(&self, channel: ChannelId) -> SideSecrets {
         let key = self.birth_key.get().unwrap_or(&self.channel_key);
         let output = blake3::Hasher::new_keyed(key).update(&channel.0.to_le_bytes()).finalize_xof();

@@ -10,4 +10,4 @@ mod scripts;
 pub use commitment::{CommitmentTx, HtlcOutput, commitment_number, obscuring_factor};
 pub use funding::{closing_tx, funding_outpoint, funding_script, funding_sighash, funding_witness};
 pub use keys::{Derivation, Known};
-pub use scripts::{Scripts, anchor_script, htlc_witness, to_remote_script};
+pub use scripts::{Scripts, anchor_script, htlc_witness, payment_script, to_remote_script};

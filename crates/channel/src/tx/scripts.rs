@@ -101,8 +101,13 @@ impl ToLocal {
 
 /// Guards the balance of `payee` in the other side's commitments.
 pub fn to_remote_script(params: &ChannelParams, payee: Side) -> ScriptBuf {
+    payment_script(params.party(payee).keys.payment)
+}
+
+/// The same for the payee that has this payment basepoint.
+pub fn payment_script(Point(key): Point) -> ScriptBuf {
     Builder::new()
-        .push_slice(params.party(payee).keys.payment.0)
+        .push_slice(key)
         .push_opcode(OP_CHECKSIGVERIFY)
         .push_int(1)
         .push_opcode(OP_CSV)

@@ -25,6 +25,7 @@ use crate::resolver::wallet::Wallet;
 use crate::task::{Finding, Work};
 use crate::tracker::Tracker;
 use crate::tracker::channels::Channels;
+use crate::tracker::strays::Strays;
 use crate::{Command, Report, Task};
 
 /// With the records that they replace, these fit a core's cache.
@@ -38,6 +39,7 @@ pub struct Engine {
     pub(crate) sweep_script: ScriptBuf,
     pub(crate) fee_script: ScriptBuf,
     pub(crate) channels: Channels,
+    pub(crate) strays: Strays,
     pub(crate) tracker: Tracker,
     pub(crate) forecast: Forecast,
     pub(crate) gauge: Gauge,
@@ -92,6 +94,7 @@ impl Engine {
             sweep_script: signer.sweep_script().to_owned(),
             fee_script: signer.fee_script().to_owned(),
             channels: Channels::default(),
+            strays: Strays::new(signer.fixed_payment_scripts()),
             tracker: Tracker::default(),
             forecast: Forecast::default(),
             gauge: Gauge::default(),

@@ -12,7 +12,7 @@ use crate::plan::ledger::RatesByOutput;
 use crate::plan::market::Market;
 use crate::resolver::batches::{Claimable, Path, Spends, batches};
 use crate::resolver::budget::{Contested, DELAYED_INPUT_WEIGHT, FeesPaid, Stake};
-use crate::resolver::claim::{Claim, Key, Recipe};
+use crate::resolver::claim::{Claim, Key, Keys, Recipe};
 use crate::tracker::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT, timeout_due};
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::{Closure, Kind, Output, Role};
@@ -129,7 +129,7 @@ impl Case {
             Kind::Counterparty { number, .. } if record.revocation(number).is_some() => Spender::Revoked,
             Kind::Counterparty { .. } => Spender::Counterparty,
             Kind::Cooperative { .. } => Spender::Cooperative,
-            Kind::Foreign | Kind::Unknown => Spender::Unknown,
+            Kind::Forgotten { .. } | Kind::Foreign | Kind::Unknown => Spender::Unknown,
         })
     }
 
@@ -166,6 +166,7 @@ impl Case {
             Kind::Holder(state) => {
                 state.holder_number().map_or(Basis::Unknown, |number| Basis::Holder { number })
             }
+            &Kind::Forgotten { number } => Basis::Holder { number },
             &Kind::Counterparty { number, point } => match circumstances.record.revocation(number) {
                 Some(secret) => Basis::Revoked { secret },
                 None => Basis::Counterparty { point },
@@ -227,6 +228,11 @@ impl<'a> Assessor<'a> {
                 Some(Fate::Spent(spend)) => self.spent_htlc(outpoint, htlc, spend),
                 _ => {}
             },
+            Role::ForgottenHtlc => {
+                if let Some(Fate::Spent(spend)) = self.watch(outpoint) {
+                    self.second_stage(outpoint, spend);
+                }
+            }
         }
     }
 
@@ -313,13 +319,16 @@ impl<'a> Assessor<'a> {
     }
 
     fn spent_htlc(&mut self, outpoint: OutPoint, htlc: PastHtlc, spend: &Spend) {
-        let mut inputs = spend.transaction.input.iter().enumerate();
-        let Some((index, input)) = inputs.find(|(_, input)| input.previous_output == outpoint) else {
-            return;
-        };
-        let mut shown = input.witness.iter().filter_map(|item| item.try_into().ok().map(Preimage));
+        let inputs = spend.transaction.input.iter().filter(|input| input.previous_output == outpoint);
+        let mut shown =
+            inputs.flat_map(|input| &input.witness).filter_map(|item| item.try_into().ok().map(Preimage));
         self.result.preimages.extend(shown.find(|preimage| preimage.hash() == htlc.payment_hash));
+        self.second_stage(outpoint, spend);
+    }
 
+    fn second_stage(&mut self, outpoint: OutPoint, spend: &Spend) {
+        let mut inputs = spend.transaction.input.iter();
+        let Some(index) = inputs.position(|input| input.previous_output == outpoint) else { return };
         // The signature that an HTLC transaction needs ties its output to its input's position, however
         // many of them one transaction merges.
         let Some(output) = spend.transaction.output.get(index) else { return };
@@ -382,8 +391,8 @@ impl<'a> Assessor<'a> {
                 Claim::htlcs(key, state, &inputs, stake, deadline)
             }
             _ => {
-                let recipe =
-                    Recipe::Sweep { channel: record.id, params: params.clone(), basis: self.basis, inputs };
+                let keys = Keys::Channel(record.id, params.clone());
+                let recipe = Recipe::Sweep { keys, basis: self.basis, inputs };
                 Claim::sweep(key, recipe, sweep_script, stake, deadline)
             }
         }

@@ -9,7 +9,7 @@ use channel::{ChannelId, ChannelParams, ChannelState, Side, commitment_weight, t
 use signer::onchain::{
     ANCHOR_INPUT_WEIGHT, BARE_WEIGHT, Basis, ClaimError, FeeCoin, HtlcClaim, Lock, Payment, Swept,
 };
-use signer::{Certificate, Signer};
+use signer::{Certificate, PaymentKey, Signer};
 
 use crate::plan::market::fee_at;
 use crate::resolver::batches::size_class;
@@ -47,11 +47,19 @@ pub(crate) enum Slot {
     Split,
 }
 
+/// What opens a sweep's inputs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Keys {
+    Channel(ChannelId, Arc<ChannelParams>),
+    /// Nothing else is known of the channel.
+    Payment(PaymentKey),
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Recipe {
     Commitment { state: Arc<ChannelState>, certificate: Box<Certificate> },
     Htlcs { state: Arc<ChannelState>, claims: Vec<HtlcClaim> },
-    Sweep { channel: ChannelId, params: Arc<ChannelParams>, basis: Basis, inputs: Vec<Swept> },
+    Sweep { keys: Keys, basis: Basis, inputs: Vec<Swept> },
     Split { coin: FeeCoin, pieces: usize },
 }
 
@@ -274,7 +282,10 @@ impl Claim {
                 signer.sign_commitment_with_child(state, certificate, payment)?.into()
             }
             Recipe::Htlcs { state, claims } => vec![signer.sign_htlc_claims(state, claims, payment)?],
-            Recipe::Sweep { channel, params, basis, inputs } => {
+            Recipe::Sweep { keys: Keys::Payment(key), inputs, .. } => {
+                vec![signer.sign_balances(*key, inputs, payment.fee)?]
+            }
+            Recipe::Sweep { keys: Keys::Channel(channel, params), basis, inputs } => {
                 vec![signer.sign_sweep((*channel, params), *basis, inputs, payment.fee)?]
             }
             Recipe::Split { coin, pieces } => {

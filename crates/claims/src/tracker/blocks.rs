@@ -56,6 +56,7 @@ impl Engine {
                 self.tracker.agreement.undo_above(fork);
                 self.wallet.undo_above(fork);
                 self.undo_cases_above(fork);
+                self.undo_strays_above(fork);
                 self.doubt_fundings_above(fork);
             }
             if step.has_skipped || step.fork_height.is_none() {
@@ -66,6 +67,7 @@ impl Engine {
                     self.wallet = Wallet::default();
                 }
                 self.look_up_everything();
+                self.forget_strays();
             }
         }
         self.tracker.recent.is_unread |=
@@ -129,6 +131,9 @@ impl Engine {
             for id in concerned {
                 self.settle_output(id, input.previous_output, Some(spend()));
             }
+            if self.strays.contains(input.previous_output) {
+                self.stray_spent(input.previous_output, &spend());
+            }
         }
         let is_ours = has_coin || is_concerned && self.is_our_spend(transaction, of_closes);
         if (has_coin || is_concerned)
@@ -140,6 +145,9 @@ impl Engine {
             if output.script_pubkey == self.fee_script {
                 let add = if transaction.is_coinbase() { Wallet::add_reward } else { Wallet::add_confirmed };
                 add(&mut self.wallet, OutPoint::new(spend().txid, vout), output.value, height);
+            } else if self.strays.is_paid_by(&output.script_pubkey) && !transaction.is_coinbase() {
+                let outpoint = OutPoint::new(spend().txid, vout);
+                self.strays.add_confirmed(outpoint, &output.script_pubkey, output.value, height);
             }
         }
         is_ours

@@ -72,6 +72,11 @@ pub(crate) fn is_suspect(record: &Channel, spend: &Spend) -> bool {
 }
 
 impl Channels {
+    /// Whether every funding has been looked up, and every close has been read.
+    pub fn knows_every_close(&self) -> bool {
+        self.openness.unchecked.is_empty() && self.unread.is_empty() && self.stale.is_empty()
+    }
+
     pub fn concerned_with(&self, outpoint: OutPoint) -> Vec<ChannelId> {
         self.index.funded_by(outpoint).chain(self.watched.channels(outpoint)).collect()
     }

@@ -38,6 +38,10 @@ pub(crate) struct Closure {
 #[derive(Clone, Debug)]
 pub(crate) enum Kind {
     Holder(Arc<ChannelState>),
+    /// A commitment whose state is not held, and which may be ours. It never counts as explained.
+    Forgotten {
+        number: u64,
+    },
     /// Revoked or not: that can change after it confirms.
     Counterparty {
         number: u64,
@@ -66,11 +70,13 @@ pub(crate) enum Role {
     /// Our balance in a commitment that is not ours.
     ToRemote,
     Htlc(PastHtlc),
+    /// It cannot be claimed, but an HTLC transaction that we sent earlier can still be swept.
+    ForgottenHtlc,
 }
 
 impl Closure {
     pub fn is_complete(&self) -> bool {
-        self.unexplained == 0 && !matches!(self.kind, Kind::Unknown)
+        self.unexplained == 0 && !matches!(self.kind, Kind::Forgotten { .. } | Kind::Unknown)
     }
 }
 
@@ -123,7 +129,9 @@ fn identify(signer: &Signer, history: &dyn History, close: &Unidentified) -> Clo
         let mut points: Vec<_> = revealed.map_or_else(|| listed.collect(), |point| vec![point]);
         points.dedup();
         let readings = points.into_iter().filter_map(|point| of_counterparty(history, close, number, point));
-        let best = readings.min_by_key(|closure| closure.unexplained);
+        let best = readings
+            .min_by_key(|closure| closure.unexplained)
+            .or_else(|| of_forgotten(signer, close, number));
         best.unwrap_or_else(|| Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new()))
     })
 }
@@ -182,6 +190,23 @@ fn of_holder(state: &Arc<ChannelState>, built: &CommitmentTx) -> Closure {
         delayed_script: built.to_local_script.to_p2wsh(),
         unexplained: 0,
     }
+}
+
+/// Our point follows from the number. `None` if the transaction has our balance where theirs have it.
+fn of_forgotten(signer: &Signer, close: &Unidentified, number: u64) -> Option<Closure> {
+    let Unidentified { record, params, spend, .. } = close;
+    let point = signer.commitment_point(record.id, number);
+    let delayed_script = Scripts::derive(params, Side::Holder, point).ok()?.to_local.to_p2wsh();
+    let mut matcher = Matcher::new(params, &spend.transaction);
+    if !matcher.outputs.is_empty() && !matcher.open.contains_key(delayed_script.as_script()) {
+        return None;
+    }
+    matcher.assign(&delayed_script, Role::ToLocal);
+    matcher.open.remove(tx::to_remote_script(params, Side::Counterparty).to_p2wsh().as_script());
+    for script in Vec::from_iter(matcher.open.keys().copied()) {
+        matcher.assign(script, Role::ForgottenHtlc);
+    }
+    Some(matcher.finish(Kind::Forgotten { number }, delayed_script))
 }
 
 /// `None` if the point fits nothing in a transaction that has outputs to explain.

@@ -169,7 +169,7 @@ impl Engine {
         let (era, look_ups) = (self.tracker.follower.era, &mut self.tracker.look_ups);
         if self.wallet.wants_scan() && !look_ups.scanning && self.now >= look_ups.scan_not_before {
             look_ups.scanning = true;
-            self.start(Work::ScanWallet { era });
+            self.start(Work::ScanWallet { era, strays: self.strays.scripts.clone() });
         }
         // A batch that began now would hold the node until long after those blocks had shown a cheat.
         let is_answering_cheats = self.tracker.recent.has_head_start(self.now) || self.is_answering_cheats();
@@ -184,7 +184,9 @@ impl Engine {
         let mut index_lags = false;
         for ((outpoint, channel), past) in std::mem::take(&mut batch.questions).into_iter().zip(answers.pasts)
         {
-            match (past.filter(|_| era == self.tracker.follower.era), channel) {
+            let past = past.filter(|_| era == self.tracker.follower.era);
+            past.iter().for_each(|past| self.stray_looked_up(outpoint, past, tip.height));
+            match (past, channel) {
                 (None, _) => batch.questions.push((outpoint, channel)),
                 (Some(Past::Stale), _) => {
                     index_lags = true;
@@ -223,6 +225,7 @@ impl Engine {
         look_ups.scans_failing_since = coins.is_err().then(|| since.unwrap_or(self.now));
         match coins {
             Ok(coins) if era == self.tracker.follower.era => {
+                let coins = self.take_strays(coins);
                 for coin in self.wallet.add_scan(&coins, self.tracker.height()) {
                     self.tracker.ask(coin, None);
                 }

@@ -21,6 +21,7 @@ pub(crate) mod past_rates;
 pub(crate) mod recent;
 mod refunds;
 mod reviews;
+pub(crate) mod strays;
 mod unread;
 
 use bitcoin::OutPoint;
@@ -163,6 +164,7 @@ impl Engine {
         self.judge_chain();
         self.tend_expiries();
         self.tend_channels();
+        self.tend_strays();
         self.report_refunds();
         // After the claims, since the first of them calls for a poll at once.
         self.follow();

@@ -40,6 +40,10 @@ impl Unread {
         self.queue.insert((rank, record.id));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.tasks.0.iter().all(|tasks| *tasks == 0)
+    }
+
     pub fn has_suspects(&self) -> bool {
         self.tasks[Priority::Penalty] > 0 || matches!(self.queue.first(), Some((Rank::Suspect { .. }, _)))
     }

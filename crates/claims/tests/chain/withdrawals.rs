@@ -17,8 +17,15 @@ fn plan(world: &mut World, kept_coins: u64, sat_vb: u32) -> Withdrawal {
     let node = SimulatedNode::new(Some(&mut world.chain));
     let (reserve, rate) =
         (Amount::from_sat(kept_coins * Reserve::COIN_SAT), FeeRate::from_sat_per_vb(sat_vb.into()));
-    Withdrawal::plan(&node, &signer, &node.scan(signer.fee_script()).unwrap(), reserve, FeeRate::MAX, rate)
-        .unwrap()
+    Withdrawal::plan(
+        &node,
+        &signer,
+        &node.scan(&[signer.fee_script().into()]).unwrap(),
+        reserve,
+        FeeRate::MAX,
+        rate,
+    )
+    .unwrap()
 }
 
 fn withdraw_too_cheaply(world: &mut World, kept_coins: u64) {

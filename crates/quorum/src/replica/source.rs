@@ -20,7 +20,11 @@ pub(super) fn keys(core: &mut Core, reply: ReplyTo, channel: ChannelId, first: u
         let why = format!("at most {MAX_POINTS} points at a time, numbered below 2^48");
         return core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
     }
-    core.work_now(reply, Work::Keys { channel, first, count });
+    let named = core.record(channel).states().next().map(|state| Box::new(state.params.holder.keys));
+    if named.is_none() && core.image.meta.blank {
+        return core.answer_now(reply, Answer::Doubted);
+    }
+    core.work_now(reply, Work::Keys { channel, named, first, count });
 }
 
 pub(super) fn look(core: &mut Core, reply: ReplyTo, have: Have, trusted_only: bool) {

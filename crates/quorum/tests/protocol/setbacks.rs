@@ -540,22 +540,3 @@ fn three_newer_stores_end_it_though_a_machine_is_down() {
         assert!(status.trust == Trust::Trusted && status.recovery.setback.is_none())
     });
 }
-
-#[test]
-fn a_lost_channel_that_the_backups_lack_is_watched() {
-    let mut bench = Bench::new();
-    let (backups, id) = (bench.disks.clone(), channel::ChannelId(0xc));
-    bench.open(id);
-    let secret = revoke(&mut bench, id);
-    bench.silence_writers();
-    roll_back(&mut bench, &backups);
-    let writer = bench.new_writer();
-    assert_eq!(check(&mut bench, writer, id, secret), Verdict::Behind);
-    bench.wait(500);
-    accept_loss(&mut bench);
-    let status = bench.status(0);
-    assert_eq!((status.recovery.outdated_channels, status.chain.alarms), (1, Vec::new()));
-    open_bug::expect_failure("lost-new-channel-is-not-swept", || {
-        assert!(ChannelBrief::of(bench.record(0, id)).funding.is_some())
-    });
-}

@@ -78,7 +78,7 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
     // A refusal should not have to wait for the scan.
     reserve_and_rate().context(NOTHING_SENT)?;
     output::note("Scanning for the wallet's coins, which takes minutes on the real chain.");
-    let coins = node.scan(signer.fee_script()).context("cannot scan for the wallet's coins")?;
+    let coins = node.scan(&[signer.fee_script().into()]).context("cannot scan for the wallet's coins")?;
     let plan = |least_reserve: Amount, rate| {
         let (reserve, agreed) = reserve_and_rate()?;
         let reserve = reserve.max(least_reserve);

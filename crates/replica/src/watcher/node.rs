@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use bitcoin::{Amount, Block, BlockHash, FeeRate, Network, OutPoint, Script, Transaction, Txid, block};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid, block};
 use bitcoind::{
     BlockRates, Client, Coin, Error, Header, Login, MempoolEntry, MempoolInfo, Rejection, Spender, Tip,
     Unspent,
@@ -146,8 +146,8 @@ impl Node for RpcNode {
         self.wait(self.needed.mempool_entries(txids))
     }
 
-    fn scan(&self, script: &Script) -> Result<Vec<Coin>, Error> {
-        Ok(self.wait(self.needed.scan(&[script.to_owned()]))?.coins)
+    fn scan(&self, scripts: &[ScriptBuf]) -> Result<Vec<Coin>, Error> {
+        Ok(self.wait(self.needed.scan(scripts))?.coins)
     }
 
     fn broadcast(&self, packages: &[Vec<Transaction>]) -> Result<Vec<Result<(), Rejection>>, Error> {

@@ -54,7 +54,7 @@ fn each_store_opens_whole_with_its_history_and_its_certificates() {
                 signer.verify_certificate(certificate, state).unwrap();
             }
 
-            let mut peer = Peer::new(id.0, id, signer.basepoints(id), true);
+            let mut peer = Peer::new(id.0, id, signer.original_basepoints(id), true);
             let mut hashes = BTreeSet::new();
             for number in 0..updates {
                 assert_eq!(record.revocation(number), Some(peer.state().revocation().secret));

@@ -1,7 +1,8 @@
 //! Spends that the holder can sign alone: penalties, claims on the counterparty's HTLC outputs, and balances.
 
 use bitcoin::{
-    Amount, OutPoint, Sequence, Transaction, Weight, Witness, absolute::LockTime, sighash::SighashCache,
+    Amount, OutPoint, ScriptBuf, Sequence, Transaction, Weight, Witness, absolute::LockTime,
+    secp256k1::SecretKey, sighash::SighashCache,
 };
 use channel::{
     ChannelId, ChannelParams, Invalid, PastHtlc, Point, Preimage, Secret, Side,
@@ -11,7 +12,13 @@ use channel::{
 use super::{
     ClaimError, INPUT_WEIGHT, SIGNATURE_WEIGHT, empty_transaction, for_witness, input, remainder, sign_input,
 };
-use crate::Signer;
+use crate::{PaymentKey, Signer};
+
+/// With anchors, every output but the owner's balance waits for this.
+const ONE_CONFIRMATION: Sequence = Sequence(1);
+
+/// An input's script, its key, and the witness item that chooses a path.
+type Opening = (ScriptBuf, SecretKey, Option<Vec<u8>>);
 
 /// The commitment that some outputs come from, directly or through its HTLC transactions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,10 +98,11 @@ impl Signer {
         let mut sweep = empty_transaction();
         let mut openings = Vec::with_capacity(inputs.len());
         for swept in inputs {
-            // With anchors, every output but the owner's balance waits for one confirmation.
-            let mut sequence = Sequence::from_height(1);
+            let mut sequence = ONE_CONFIRMATION;
             let (script, key, path) = match (swept.lock, basis, &derived) {
-                (Lock::ToRemote, ..) => (tx::to_remote_script(params, Side::Holder), secrets.payment, None),
+                (Lock::ToRemote, ..) => {
+                    self.open_balance(self.payment_key(channel, params.holder.keys.payment))
+                }
                 (Lock::ToLocal, Basis::Holder { .. }, Some((scripts, key))) => {
                     sequence = Sequence::from_height(params.holder.to_self_delay);
                     (scripts.to_local.clone(), *key, Some(Vec::new()))
@@ -114,6 +122,32 @@ impl Signer {
             sweep.input.push(input(swept.outpoint, sequence));
             openings.push((script, key, path));
         }
+        self.finish_sweep(sweep, inputs, openings, fee)
+    }
+
+    /// The same for balances on the counterparty's commitments, of which only the key is known.
+    pub fn sign_balances(
+        &self,
+        key: PaymentKey,
+        inputs: &[Swept],
+        fee: Amount,
+    ) -> Result<Transaction, ClaimError> {
+        let mut sweep = empty_transaction();
+        sweep.input.extend(inputs.iter().map(|swept| input(swept.outpoint, ONE_CONFIRMATION)));
+        self.finish_sweep(sweep, inputs, vec![self.open_balance(key); inputs.len()], fee)
+    }
+
+    fn open_balance(&self, key: PaymentKey) -> Opening {
+        (tx::payment_script(self.payment_point(key)), self.payment_secret(key), None)
+    }
+
+    fn finish_sweep(
+        &self,
+        mut sweep: Transaction,
+        inputs: &[Swept],
+        openings: Vec<Opening>,
+        fee: Amount,
+    ) -> Result<Transaction, ClaimError> {
         let value = inputs.iter().map(|swept| swept.value).sum();
         sweep.output.push(remainder(value, fee, self.payout_script())?);
 

@@ -12,7 +12,7 @@ fn keys_shares_receipts_and_votes_are_those_of_the_first_version() {
     let attempt = Attempt { channel, update: digest, context: Digest([3; 32]) };
     let motion = Motion { state: digest, context: Digest([3; 32]) };
     let derived = [
-        Digest::of(&(signers[0].basepoints(channel), signers[0].commitment_point(channel, 42))),
+        Digest::of(&(signers[0].original_basepoints(channel), signers[0].commitment_point(channel, 42))),
         Digest::of(&signers.each_ref().map(|signer| signer.share(&attempt))),
         Digest::of(&(signers[0].receipt(&digest), signers.each_ref().map(|signer| signer.vote(&motion)))),
     ];
@@ -28,7 +28,7 @@ fn keys_shares_receipts_and_votes_are_those_of_the_first_version() {
 
 #[test]
 fn each_birth_has_its_own_keys_and_a_replacement_signer_shares_them() {
-    let keys = |signer: &Signer| Digest::of(&signer.basepoints(ChannelId(7)));
+    let keys = |signer: &Signer| Digest::of(&signer.original_basepoints(ChannelId(7)));
     let [first, second, unbound, replacement, _] = signers(1);
     let replacement = replacement.with_birth_of(&first);
     first.bind_to_birth([1; 16]);
@@ -38,5 +38,25 @@ fn each_birth_has_its_own_keys_and_a_replacement_signer_shares_them() {
     assert_eq!(
         format!("{:?}", keys(&first)),
         "e5af325e3e2f4bf56cb74f6a0843f49438508079363e81365f1e74c0114b1118"
+    );
+}
+
+#[test]
+fn a_new_channel_pays_one_of_a_thousand_keys_that_no_birth_changes() {
+    let [signer, reborn, ..] = signers(1);
+    reborn.bind_to_birth([1; 16]);
+    let scripts = signer.fixed_payment_scripts();
+    assert_eq!(scripts.len(), 1_000);
+    for id in [0, 999, 1_000, u64::MAX].map(ChannelId) {
+        let keys = reborn.basepoints(id);
+        assert!(scripts.contains_key(&channel::tx::payment_script(keys.payment).to_p2wsh()));
+        assert!(reborn.owns(id, &keys) && reborn.owns(id, &reborn.original_basepoints(id)));
+        assert!(!signer.owns(id, &keys));
+    }
+    assert!(signers(2)[0].fixed_payment_scripts().keys().all(|script| !scripts.contains_key(script)));
+    let bytes = Vec::from_iter(scripts.keys().map(|script| script.to_bytes()));
+    assert_eq!(
+        format!("{:?}", Digest::of(&bytes)),
+        "aca59523ca8c79ad0fc2d87fcd2343ae6126a1074f10d455d3536c231a44d810"
     );
 }
