@@ -17,9 +17,9 @@ pub enum Error {
     Unreachable(String),
     #[error("the Bitcoin node refused the RPC user or password")]
     Unauthorized,
-    /// Core removes the file when it stops.
-    #[error("cannot read the Bitcoin node's cookie file {}: {cause}", path.display())]
-    Cookie { path: std::path::PathBuf, cause: String },
+    /// Core removes its cookie when it stops.
+    #[error("cannot read the login for the Bitcoin node from {}: {cause}", path.display())]
+    LoginFile { path: std::path::PathBuf, cause: String },
     #[error("the Bitcoin node forbids this address or this call: see its rpcallowip and rpcwhitelist")]
     Forbidden,
     #[error("the Bitcoin node answered with HTTP status {0}")]

@@ -1,16 +1,24 @@
 //! Who the client says it is.
 
-use std::{fmt, fs, path::PathBuf};
+use std::{
+    fmt, fs,
+    path::{Path, PathBuf},
+};
 
 use crate::Error;
 
+/// A file is read for every request, so that a change needs no restart.
 #[derive(Clone)]
 pub enum Login {
     Password {
         user: String,
         password: String,
     },
-    /// Core's cookie file. Core writes a new one at each start, so it is read for every request.
+    PasswordFile {
+        user: String,
+        path: PathBuf,
+    },
+    /// Core writes a new one at each start.
     Cookie(PathBuf),
 }
 
@@ -18,21 +26,35 @@ impl Login {
     pub(crate) fn user_and_password(&self) -> Result<(String, String), Error> {
         match self {
             Self::Password { user, password } => Ok((user.clone(), password.clone())),
+            Self::PasswordFile { user, path } => Ok((user.clone(), read_line(path)?)),
             Self::Cookie(path) => {
-                let failed = |cause| Error::Cookie { path: path.clone(), cause };
-                let text = fs::read_to_string(path).map_err(|cause| failed(cause.to_string()))?;
-                let parts = text.trim_end().split_once(':');
-                let (user, password) = parts.ok_or_else(|| failed("it is not USER:PASSWORD".to_owned()))?;
+                let line = read_line(path)?;
+                let (user, password) = line
+                    .trim_end()
+                    .split_once(':')
+                    .ok_or_else(|| unreadable(path, "it is not USER:PASSWORD"))?;
                 Ok((user.to_owned(), password.to_owned()))
             }
         }
     }
 }
 
+fn read_line(path: &Path) -> Result<String, Error> {
+    let bytes = fs::read(path).map_err(|cause| unreadable(path, cause))?;
+    match encoding_rs::UTF_8.decode(&bytes) {
+        (text, _, false) => Ok(text.trim_end_matches(['\r', '\n']).to_owned()),
+        (_, encoding, true) => Err(unreadable(path, format!("it is not valid {}", encoding.name()))),
+    }
+}
+
+fn unreadable(path: &Path, cause: impl ToString) -> Error {
+    Error::LoginFile { path: path.to_owned(), cause: cause.to_string() }
+}
+
 impl fmt::Debug for Login {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Password { user, .. } => write!(f, "user {user:?}"),
+            Self::Password { user, .. } | Self::PasswordFile { user, .. } => write!(f, "user {user:?}"),
             Self::Cookie(path) => write!(f, "cookie file {path:?}"),
         }
     }

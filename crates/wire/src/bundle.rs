@@ -97,7 +97,8 @@ impl fmt::Debug for SeedBytes {
 pub struct ChainAccess {
     pub url: String,
     pub user: String,
-    pub password: String,
+    /// Without one, the password is empty.
+    pub password_file: Option<PathBuf>,
     /// If there is one, the user and the password come from it.
     pub cookie_file: Option<PathBuf>,
 }
@@ -142,11 +143,13 @@ impl ReplicaConfig {
         let default_witness = format!("/dev/shm/quorumwatch-{}-{}", identity.cluster, identity.member);
         let witness = bundle.join(entry.witness.as_deref().unwrap_or(Path::new(&default_witness)));
         let chain = entry.chain.as_ref().unwrap_or(&cluster.chain);
-        let password = chain.password_file.as_ref().map(|file| read_text(&bundle.join(file))).transpose()?;
+        let password_file = chain.password_file.as_ref().map(|file| bundle.join(file));
+        // Only so that a bad file stops the start. Each request reads it again.
+        password_file.as_deref().map(read_text).transpose()?;
         let chain = ChainAccess {
             url: chain.url.clone(),
             user: chain.user.clone().unwrap_or_else(|| identity.member.to_string()),
-            password: password.unwrap_or_default().trim_end_matches(['\r', '\n']).to_owned(),
+            password_file,
             cookie_file: chain.cookie_file.as_ref().map(|file| bundle.join(file)),
         };
         Ok(Self { bundle: bundle.to_owned(), index, identity, cluster, seed, data, witness, chain })

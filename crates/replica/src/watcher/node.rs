@@ -46,10 +46,13 @@ impl RpcNode {
         runtime: runtime::Handle,
         running: watch::Receiver<()>,
     ) -> Result<Self, Error> {
-        let client = match &access.cookie_file {
-            Some(path) => Client::with_login(&access.url, Login::Cookie(path.clone()))?,
-            None => Client::new(&access.url, &access.user, &access.password)?,
+        let ChainAccess { url, user, password_file, cookie_file } = access.clone();
+        let login = match (cookie_file, password_file) {
+            (Some(path), _) => Login::Cookie(path),
+            (None, Some(path)) => Login::PasswordFile { user, path },
+            (None, None) => Login::Password { user, password: String::new() },
         };
+        let client = Client::with_login(&url, login)?;
         let [needed, look_ups, sends] = [NEEDED, LOOK_UP, SEND].map(|limit| client.with_patience(limit));
         Ok(Self { needed, look_ups, sends, delay: Mutex::default(), network, runtime, running })
     }

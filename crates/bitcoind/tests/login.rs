@@ -1,4 +1,4 @@
-//! Logging in with Core's cookie file.
+//! Logging in with Core's cookie file, or a password file.
 
 use std::fs;
 use std::sync::{Arc, Mutex};
@@ -8,11 +8,12 @@ use quorumwatch_bitcoind::{Client, Error, Login};
 use serde_json::json;
 use tokio::net::TcpListener;
 
-#[tokio::test]
-async fn the_cookie_is_followed_across_a_restart_of_the_node() {
-    // "__cookie__:first" and "__cookie__:second".
+/// "__cookie__:second".
+const SECOND: &str = "Basic X19jb29raWVfXzpzZWNvbmQ=";
+
+/// A node that takes only the login which the test has set, at first "__cookie__:first".
+async fn node() -> (String, Arc<Mutex<&'static str>>) {
     let accepted = Arc::new(Mutex::new("Basic X19jb29raWVfXzpmaXJzdA=="));
-    let after_restart = "Basic X19jb29raWVfXzpzZWNvbmQ=";
     let wanted = accepted.clone();
     let answer = async move |headers: HeaderMap| {
         let is_known = headers[AUTHORIZATION] == *wanted.lock().unwrap();
@@ -21,6 +22,28 @@ async fn the_cookie_is_followed_across_a_restart_of_the_node() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    (url, accepted)
+}
+
+#[tokio::test]
+async fn a_changed_password_file_is_followed_however_it_is_saved() {
+    let (url, accepted) = node().await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let login = Login::PasswordFile { user: "__cookie__".to_owned(), path: file.path().to_owned() };
+    let client = Client::with_login(&url, login).unwrap();
+    let call = async || client.rpc().call::<u32>("getblockcount", json!([])).await;
+    fs::write(&file, "first\n").unwrap();
+    assert_eq!(call().await.unwrap(), 7);
+
+    *accepted.lock().unwrap() = SECOND;
+    assert!(matches!(call().await, Err(Error::Unauthorized)));
+    fs::write(&file, "\u{feff}second\r\n").unwrap();
+    assert_eq!(call().await.unwrap(), 7);
+}
+
+#[tokio::test]
+async fn the_cookie_is_followed_across_a_restart_of_the_node() {
+    let (url, accepted) = node().await;
     let folder = tempfile::tempdir().unwrap();
     let cookie = folder.path().join(".cookie");
     let client = Client::with_login(&url, Login::Cookie(cookie.clone())).unwrap();
@@ -31,7 +54,7 @@ async fn the_cookie_is_followed_across_a_restart_of_the_node() {
     fs::write(&cookie, "__cookie__:first").unwrap();
     assert_eq!(call().await.unwrap(), 7);
 
-    *accepted.lock().unwrap() = after_restart;
+    *accepted.lock().unwrap() = SECOND;
     assert!(matches!(call().await, Err(Error::Unauthorized)));
     fs::write(&cookie, "__cookie__:second\n").unwrap();
     assert_eq!(call().await.unwrap(), 7);
