@@ -37,7 +37,8 @@ pub(crate) async fn watch(upkeep: Arc<Upkeep>, replica: Handle) {
             BTreeSet::from_iter(machine.lost_history())
         });
         if let Some(lost) = lost {
-            lost.difference(&logged).for_each(|id| error!("{}", Replica::lost_history_alarm(*id)));
+            lost.difference(&logged)
+                .for_each(|id| error!(channel = %id, "{}", Replica::lost_history_alarm(*id)));
             logged.difference(&lost).for_each(|id| info!(channel = %id, "its history is no longer missing"));
             logged = lost;
         }

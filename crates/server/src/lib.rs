@@ -1,6 +1,7 @@
 //! Running one replica as a process. `quorumwatch-server` and `quorumwatch replica` are both this.
 
 pub mod logging;
+mod repeats;
 
 use std::path::PathBuf;
 

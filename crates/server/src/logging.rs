@@ -12,7 +12,9 @@ use std::{
 
 use anyhow::Context;
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, layer::SubscriberExt, util::SubscriberInitExt};
+
+use crate::repeats::Repeats;
 
 /// About 15 MB, and all that 10,000 closes have to tell.
 const MAX_WAITING_LINES: usize = 1 << 16;
@@ -68,6 +70,7 @@ impl Args {
 struct Stream {
     dropped: Arc<OnceLock<ErrorCounter>>,
     admitted: usize,
+    repeats: Repeats,
 }
 
 impl Write for Stream {
@@ -83,6 +86,7 @@ impl Write for Stream {
         if let lines @ 1.. = dropped - std::mem::replace(&mut self.admitted, dropped) {
             tracing::warn!(lines, "the log was not being read, so lines were dropped");
         }
+        self.repeats.tell();
         Ok(())
     }
 }
@@ -95,16 +99,19 @@ fn start(args: &Args, default: &str) -> (WorkerGuard, anyhow::Result<()>) {
         // The complaint about the filter has to be logged too.
         Err(error) => (EnvFilter::new("error"), Err(error)),
     };
-    let dropped = Arc::new(OnceLock::new());
+    let (dropped, repeats) = (Arc::new(OnceLock::new()), Repeats::default());
     let queue = NonBlockingBuilder::default().buffered_lines_limit(MAX_WAITING_LINES).thread_name("log");
-    let (lines, writer) = queue.finish(Stream { dropped: dropped.clone(), admitted: 0 });
+    let (lines, writer) =
+        queue.finish(Stream { dropped: dropped.clone(), admitted: 0, repeats: repeats.clone() });
     dropped.get_or_init(|| lines.error_counter());
     // It would report a closed standard error there, and panic.
     let logs =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(lines).log_internal_errors(false);
     match args.log_format {
-        Format::Text => logs.with_ansi(stderr().is_terminal()).with_target(false).init(),
-        Format::Json => logs.json().flatten_event(true).init(),
+        Format::Text => {
+            logs.with_ansi(stderr().is_terminal()).with_target(false).finish().with(repeats).init()
+        }
+        Format::Json => logs.json().flatten_event(true).finish().with(repeats).init(),
     }
     (writer, result)
 }

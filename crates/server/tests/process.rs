@@ -78,3 +78,22 @@ fn a_replica_refuses_a_second_copy_and_stops_cleanly_on_a_signal() {
         assert!(String::from_utf8_lossy(&second.stderr).contains("in use by another replica"));
     }
 }
+
+#[test]
+fn a_foreign_caller_cannot_fill_the_log() {
+    let (mut replica, _, (_ports, [dir, _witness])) = lone_replica();
+    let address = wire::ReplicaConfig::load(&dir.path().join("replica0")).unwrap().listen();
+    let mut process = replica.spawn().unwrap();
+    let mut log = BufReader::new(process.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(log.any(|line| line.contains("listening")));
+    // Each comes from another port, so no two lines have the same text.
+    for _ in 0..200 {
+        let mut socket = TcpStream::connect(&address).unwrap();
+        socket.write_all(b"GET / HTTP/1.0\r\n\r\n").unwrap();
+        _ = socket.read_to_end(&mut Vec::new());
+    }
+    kill_process(Pid::from_child(&process), Signal::TERM).unwrap();
+    let refusals = log.filter(|line| line.contains("refused a caller")).count();
+    assert!(process.wait().unwrap().success());
+    assert!((30..40).contains(&refusals), "{refusals} lines");
+}

@@ -1,6 +1,13 @@
 //! Making connections: dialling a replica, and admitting callers.
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::HashSet,
+    io,
+    mem::{self, Discriminant},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use rustls::pki_types::ServerName;
 use tokio::{
@@ -37,7 +44,8 @@ pub struct Dialer {
     to_write: bool,
     settings: Settings,
     pause: Duration,
-    last_failure: Option<String>,
+    /// The kinds of failure since the replica was last reached, and whether each was a refusal.
+    logged: HashSet<(Discriminant<LinkError>, bool)>,
 }
 
 impl Dialer {
@@ -52,7 +60,7 @@ impl Dialer {
             to_write: false,
             settings,
             pause,
-            last_failure: None,
+            logged: HashSet::new(),
         }
     }
 
@@ -71,7 +79,7 @@ impl Dialer {
         &self.settings
     }
 
-    /// Tries once. Meant to be called in a loop: it paces itself, and logs only when the outcome changes.
+    /// Tries once. Meant to be called in a loop: it paces itself, and logs each kind of failure once in an outage.
     pub async fn dial(&mut self) -> Result<Connection, LinkError> {
         if !self.pause.is_zero() {
             sleep(self.pause).await;
@@ -79,15 +87,14 @@ impl Dialer {
         let result = self.connect().await;
         let (replica, address) = (self.replica, &self.address);
         let refused = result.as_ref().is_err_and(LinkError::is_refusal);
-        let failure = result.as_ref().err().map(LinkError::to_string);
-        match &failure {
-            _ if failure == self.last_failure => {}
-            Some(cause) if refused => warn!(replica, %address, cause, "cannot connect to a replica"),
-            Some(cause) => info!(replica, %address, cause, "a replica is out of reach"),
-            None => info!(replica, %address, "reached a replica"),
+        match &result {
+            Err(cause) if !self.logged.insert((mem::discriminant(cause), refused)) => {}
+            Err(cause) if refused => warn!(replica, %address, %cause, "cannot connect to a replica"),
+            Err(cause) => info!(replica, %address, %cause, "a replica is out of reach"),
+            Ok(_) if mem::take(&mut self.logged).is_empty() => {}
+            Ok(_) => info!(replica, %address, "reached a replica"),
         }
         self.pause = if refused { REDIAL_AFTER_REFUSAL } else { REDIAL_AFTER };
-        self.last_failure = failure;
         result
     }
 

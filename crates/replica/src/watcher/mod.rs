@@ -122,6 +122,7 @@ fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2],
 
 fn log(command: &Command) {
     match command {
+        Command::Publish(Event::Alarm { text, channel: Some(channel), .. }) => warn!(%channel, "{text}"),
         Command::Publish(Event::Alarm { text, .. }) => warn!("{text}"),
         Command::Freeze(channel, intent) => debug!(%channel, deadline = intent.height(), "freezing unasked"),
         _ => {}
