@@ -11,13 +11,13 @@ use bitcoin::{
     hex::DisplayHex,
     secp256k1::{All, PublicKey, Secp256k1, SecretKey, ecdsa::Signature},
 };
-use channel::Side;
 use lightning::{
     ln::{
         chan_utils::{
             ChannelPublicKeys, ChannelTransactionParameters as Params, ClosingTransaction,
             CommitmentTransaction, HTLCOutputInCommitment, HolderCommitmentTransaction,
         },
+        channel_state::ChannelDetails,
         msgs::UnsignedChannelAnnouncement,
     },
     sign::{ChannelSigner, HTLCDescriptor, InMemorySigner, SignerProvider, ecdsa::EcdsaChannelSigner},
@@ -27,13 +27,11 @@ use lightning::{
 use parking_lot::Mutex;
 
 use crate::{
-    ClusterStore, Notice, StartError,
-    adopted_proofs::{Finding, Numbers},
-    adopted_updates::Updates,
-    convert::{self, LdkChannelId},
-    desk::Desk,
-    losses::KeysId,
+    ClusterStore, StartError,
+    convert::{self, KeysId, LdkChannelId},
+    proofs::Numbers,
     signer::{self, ClusterSigner},
+    standing::Standing,
     store::Ticket,
 };
 
@@ -51,14 +49,14 @@ pub type EarlierSigner = Arc<dyn SignerProvider<EcdsaSigner = InMemorySigner> + 
 pub(crate) struct Adopted {
     /// With the id of each one's keys.
     ids: HashMap<LdkChannelId, KeysId>,
-    /// The name of each one's monitor, and its peer.
-    monitors: HashMap<KeysId, (String, PublicKey)>,
+    /// The name of each one's monitor.
+    monitors: HashMap<KeysId, String>,
 }
 
 impl Adopted {
-    pub fn insert(&mut self, id: LdkChannelId, keys_id: KeysId, monitor: String, peer: PublicKey) {
+    pub fn insert(&mut self, id: LdkChannelId, keys_id: KeysId, monitor: String) {
         self.ids.insert(id, keys_id);
-        self.monitors.insert(keys_id, (monitor, peer));
+        self.monitors.insert(keys_id, monitor);
     }
 
     pub fn contains(&self, id: LdkChannelId) -> bool {
@@ -67,14 +65,6 @@ impl Adopted {
 
     pub fn keys_of(&self, id: LdkChannelId) -> Option<KeysId> {
         self.ids.get(&id).copied()
-    }
-
-    pub fn is_with(&self, keys_id: KeysId, peer: PublicKey) -> bool {
-        self.monitors.get(&keys_id).is_some_and(|(_, with)| *with == peer)
-    }
-
-    pub fn all(&self) -> Vec<(LdkChannelId, KeysId)> {
-        self.ids.iter().map(|(id, keys_id)| (*id, *keys_id)).collect()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -95,15 +85,21 @@ pub(crate) struct Adoption {
     pub store: ClusterStore,
     closing: Mutex<HashMap<String, Note>>,
     pub numbers: Mutex<HashMap<KeysId, Numbers>>,
-    pub updates: Mutex<HashMap<KeysId, Updates>>,
-    /// Those of which the node has been told that their close waits for the peer.
-    withheld: Mutex<HashSet<KeysId>>,
+    /// Those that an earlier release has left to their peers.
+    given_up: HashSet<KeysId>,
+    /// The open ones that have yet to be resumed with their peers, until the store is known to be current.
+    unresumed: Mutex<Option<HashSet<LdkChannelId>>>,
     /// Those that LDK wants to close cooperatively, and whether the store has their shutdown.
     shutdowns: Mutex<HashMap<KeysId, bool>>,
 }
 
 impl Adoption {
-    pub fn new(provider: EarlierSigner, store: ClusterStore) -> Result<Arc<Self>, StartError> {
+    pub fn new(
+        provider: EarlierSigner,
+        store: ClusterStore,
+        standing: Standing,
+        given_up: HashSet<KeysId>,
+    ) -> Result<Arc<Self>, StartError> {
         let decode = |key: &str, bytes: &[u8]| {
             let (id, script) = bytes.split_first_chunk().ok_or("it is too short")?;
             Ok((key.to_owned(), (LdkChannelId::from_bytes(*id), ScriptBuf::from(script.to_vec()))))
@@ -113,27 +109,43 @@ impl Adoption {
             closing.insert(key, Note::default());
             store.desk.news.close_quietly(name);
         }
-        let kept = store.commits.proofs.all().into_iter();
-        let numbers = kept.map(|(keys_id, revoked)| (keys_id, Numbers::of_kept_proof(revoked))).collect();
-        let (closing, numbers) = (Mutex::new(closing), Mutex::new(numbers));
-        Ok(Arc::new(Self {
-            provider,
-            store,
-            closing,
-            numbers,
-            updates: Mutex::default(),
-            withheld: Mutex::default(),
-            shutdowns: Mutex::default(),
-        }))
+        let (closing, (numbers, shutdowns)) = (Mutex::new(closing), Default::default());
+        let unresumed = Mutex::new((standing != Standing::Current).then(HashSet::new));
+        Ok(Arc::new(Self { provider, store, closing, numbers, given_up, unresumed, shutdowns }))
     }
 
-    /// Passes for a channel that LDK did not have open at the start, which signs no update.
-    fn check(
-        &self,
-        keys_id: KeysId,
-        check: impl FnOnce(&mut Updates, &Desk) -> Result<(), ()>,
-    ) -> Result<(), ()> {
-        self.updates.lock().get_mut(&keys_id).map_or(Ok(()), |updates| check(updates, &self.store.desk))
+    /// Whether only the peer may close it, because our commitment may be revoked. None is adopted after a recovery.
+    pub fn is_written_off(&self, keys_id: KeysId) -> bool {
+        self.given_up.contains(&keys_id) || self.store.desk.unknown_payments.lock().has_had_recovery()
+    }
+
+    /// Only their peers can tell whether the store that was moved in was the newest.
+    pub fn expect_peers(&self, open: &[ChannelDetails]) {
+        let (desk, mut ids) = (&self.store.desk, Vec::new());
+        for ldk in open {
+            let Some(keys_id) = desk.adopted.lock().keys_of(ldk.channel_id) else { continue };
+            match convert::name_of(ldk).filter(|_| self.is_written_off(keys_id)) {
+                Some(name) => desk.news.close_quietly(name),
+                None => ids.push(ldk.channel_id),
+            }
+        }
+        self.change_unresumed(|unresumed| unresumed.extend(ids));
+    }
+
+    pub fn awaits_peer(&self, channel: LdkChannelId) -> bool {
+        self.unresumed.lock().as_ref().is_some_and(|unresumed| unresumed.contains(&channel))
+    }
+
+    pub fn note_resumed(&self, channel: LdkChannelId) {
+        self.change_unresumed(|unresumed| unresumed.remove(&channel));
+    }
+
+    fn change_unresumed<T>(&self, change: impl FnOnce(&mut HashSet<LdkChannelId>) -> T) {
+        let mut unresumed = self.unresumed.lock();
+        unresumed.as_mut().map(change);
+        if unresumed.take_if(|unresumed| unresumed.is_empty()).is_some() {
+            Standing::Current.write(&self.store.desk.store);
+        }
     }
 
     /// A node may have been replaced without knowing it, and its commitment revoked since. So it signs only once
@@ -147,22 +159,14 @@ impl Adoption {
         tx: &HolderCommitmentTransaction,
     ) -> Option<()> {
         let (key, name) = (keys_id.to_lower_hex_string(), convert::ldk_name(&convert::params(params)?));
-        let (desk, finding) =
-            (&self.store.desk, self.judge(keys_id, convert::number(tx.commitment_number())));
-        // LDK also asks while it is being read. The first `process` acts on what is known by then.
-        if !*desk.may_sign.borrow() {
+        let (desk, number) = (&self.store.desk, convert::number(tx.commitment_number()));
+        if self.is_written_off(keys_id)
+            || self.is_revoked(name.0, keys_id, number)
+            || !*desk.may_sign.borrow()
+        {
             return None;
         }
-        if finding == Finding::Revoked {
-            self.give_up(name.0, keys_id);
-            return None;
-        }
-        // The doubt can outlast the peer's word for our commitment, if it may have another of its own.
-        let is_current = finding == Finding::Current && !desk.losses.lock().is_proven(keys_id);
-        if desk.awaits_proof() || !is_current && self.is_withheld(name.0, keys_id) {
-            return None;
-        }
-        let monitor = desk.adopted.lock().monitors.get(&keys_id).map(|(name, _)| name.clone());
+        let monitor = desk.adopted.lock().monitors.get(&keys_id).cloned();
         let monitor =
             monitor.or_else(|| Some(MonitorName::V1Channel(params.funding_outpoint?).to_string()))?;
         let (commitment, mut patience) = (Some(tx.counterparty_sig), Duration::ZERO);
@@ -197,18 +201,6 @@ impl Adoption {
             }
         });
         None
-    }
-
-    fn is_withheld(&self, channel: LdkChannelId, keys_id: KeysId) -> bool {
-        let losses = self.store.desk.losses.lock();
-        if losses.contains(keys_id) && !losses.is_proven(keys_id) && self.withheld.lock().insert(keys_id) {
-            let text = format!(
-                "channel {channel} is not closed, because the node's store was a backup and its commitment may be \
-                 revoked: have its peer connect, or force-close"
-            );
-            self.store.desk.news.tell(Notice::Alarm { text });
-        }
-        losses.contains(keys_id)
     }
 }
 
@@ -261,18 +253,9 @@ impl ChannelSigner for GuardedSigner {
         }
     }
 
-    fn validate_counterparty_revocation(&self, index: u64, secret: &SecretKey) -> Result<(), ()> {
-        match &self.0 {
-            Keeper::Cluster(signer) => signer.validate_counterparty_revocation(index, secret),
-            Keeper::Node(signer, adoption) => {
-                adoption.check(signer.channel_keys_id(), Updates::may_be_revoked)?;
-                signer.validate_counterparty_revocation(index, secret)
-            }
-        }
-    }
-
     delegate! {
         fn get_per_commitment_point(index: u64, secp: &Secp) -> Result<PublicKey, ()>;
+        fn validate_counterparty_revocation(index: u64, secret: &SecretKey) -> Result<(), ()>;
         fn pubkeys(secp: &Secp) -> ChannelPublicKeys;
         fn new_funding_pubkey(parent: Txid, secp: &Secp) -> PublicKey;
         fn channel_keys_id() -> [u8; 32];
@@ -295,27 +278,6 @@ impl EcdsaChannelSigner for GuardedSigner {
         }
     }
 
-    fn sign_counterparty_commitment(
-        &self,
-        params: &Params,
-        tx: &CommitmentTransaction,
-        inbound: Vec<PaymentPreimage>,
-        outbound: Vec<PaymentPreimage>,
-        secp: &Secp,
-    ) -> Result<(Signature, Vec<Signature>), ()> {
-        match &self.0 {
-            Keeper::Cluster(signer) => {
-                signer.sign_counterparty_commitment(params, tx, inbound, outbound, secp)
-            }
-            Keeper::Node(signer, adoption) => {
-                let next = convert::commitment(tx, Side::Counterparty).htlcs.to_vec();
-                let collected: Vec<_> = signer::preimages(&inbound).collect();
-                adoption.check(signer.channel_keys_id(), |it, desk| it.may_sign(desk, next, &collected))?;
-                signer.sign_counterparty_commitment(params, tx, inbound, outbound, secp)
-            }
-        }
-    }
-
     fn sign_closing_transaction(
         &self,
         params: &Params,
@@ -332,6 +294,10 @@ impl EcdsaChannelSigner for GuardedSigner {
     }
 
     delegate! {
+        fn sign_counterparty_commitment(
+            params: &Params, tx: &CommitmentTransaction, inbound: Vec<PaymentPreimage>,
+            outbound: Vec<PaymentPreimage>, secp: &Secp
+        ) -> Result<(Signature, Vec<Signature>), ()>;
         fn sign_channel_announcement_with_funding_key(
             params: &Params, announcement: &UnsignedChannelAnnouncement, secp: &Secp
         ) -> Result<Signature, ()>;

@@ -41,13 +41,6 @@ pub(crate) fn age_of(outbox: &Outbox, state: &ChannelState) -> Age {
     }
 }
 
-/// Up to 0.3.0 a step set out beside the commit that covers it, and so could outlive it. Nobody has had its answer
-/// then, so nothing has followed it.
-pub(crate) fn is_at_most_a_step_ahead(outbox: &Outbox, state: &ChannelState) -> bool {
-    state.holder_number() <= outbox.holder_number().map(|number| number + 1)
-        && outbox.asked.is_none_or(|asked| state.counterparty_number() <= Some(asked.number + 1))
-}
-
 /// The guard takes a revocation only once the cluster has signed the next commitment, so the cluster has lost that.
 pub(crate) fn is_ahead(outbox: &Outbox, state: &ChannelState) -> bool {
     outbox.revocation.is_some_and(|revocation| Some(revocation.number) >= state.counterparty_number())
@@ -68,7 +61,7 @@ pub(crate) fn is_unused(state: &ChannelState) -> bool {
 
 /// An HTLC that LDK has sent or received, and whether it holds it for locked in on both sides.
 pub(crate) struct Known {
-    pub htlc: Htlc,
+    htlc: Htlc,
     is_committed: bool,
 }
 
@@ -84,7 +77,7 @@ pub(crate) fn known_to(channel: &ChannelDetails) -> Vec<Known> {
     incoming.chain(outgoing).collect()
 }
 
-pub(crate) fn offered(htlc: &OutboundHTLCDetails) -> Htlc {
+fn offered(htlc: &OutboundHTLCDetails) -> Htlc {
     Htlc {
         direction: Direction::Offered,
         amount_msat: htlc.amount_msat,
@@ -93,7 +86,7 @@ pub(crate) fn offered(htlc: &OutboundHTLCDetails) -> Htlc {
     }
 }
 
-pub(crate) fn received(htlc: &InboundHTLCDetails) -> Htlc {
+fn received(htlc: &InboundHTLCDetails) -> Htlc {
     Htlc {
         direction: Direction::Received,
         amount_msat: htlc.amount_msat,
@@ -149,12 +142,9 @@ mod tests {
     }
 
     #[test]
-    fn a_step_that_outlived_its_commit_is_tolerated_and_justifies_no_revocation() {
+    fn a_signature_that_the_store_lacks_justifies_no_revocation() {
         let lost = theirs(8, &[htlc(Direction::Offered, 1)]);
         let saved = state(holder(5, 1), &[theirs(7, &[]), lost]);
-        assert!(is_at_most_a_step_ahead(&outbox(4, 5, 7), &saved));
-        assert!(!is_at_most_a_step_ahead(&outbox(3, 5, 7), &saved));
-        assert!(!is_at_most_a_step_ahead(&outbox(4, 5, 6), &saved));
         assert_eq!(last_signed(&outbox(4, 5, 7), &saved), Some(theirs(7, &[])));
         assert_eq!(last_signed(&outbox(5, 6, 8), &saved), Some(theirs(7, &[])));
     }

@@ -2,12 +2,12 @@
 //!
 //! LDK shows one to its signer only when the payer is connected, and reports the payment as claimed either way.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use bitcoin::hex::DisplayHex;
-use channel::Preimage;
+use channel::{PaymentHash, Preimage};
 
-use crate::{desk::Desk, node_store::Store};
+use crate::{StartError, desk::Desk, node_store::Store, outbox::Outbox};
 
 /// The primary namespace of the node's store for preimages that are on their way to the cluster.
 pub const PREIMAGE_NAMESPACE: &str = "quorumwatch_preimages";
@@ -24,6 +24,17 @@ pub(crate) fn read_all(store: &Store) -> Result<Vec<Preimage>, String> {
     store.read_all(PREIMAGE_NAMESPACE, |_, bytes| {
         bytes.try_into().map(Preimage).map_err(|_| "it is not 32 bytes long".to_owned())
     })
+}
+
+/// Those, and the ones in the channels' records.
+pub(crate) fn known<'a>(
+    store: &Store,
+    outboxes: impl Iterator<Item = &'a Outbox>,
+) -> Result<HashMap<PaymentHash, Preimage>, StartError> {
+    let all = outboxes
+        .flat_map(|outbox| outbox.preimages.clone())
+        .chain(read_all(store).map_err(StartError::Store)?);
+    Ok(all.map(|preimage| (preimage.hash(), preimage)).collect())
 }
 
 impl Desk {

@@ -2,7 +2,7 @@
 
 use std::{sync::mpsc, time::Duration};
 
-use client::{ChannelId, ClientConfig, Connecting, Error, Fact, Writer};
+use client::{ChannelId, ClientConfig, Connecting, Error, Fact, Pending, Refusal, Writer};
 use futures_util::{StreamExt, stream};
 use tokio::runtime::{Handle, Runtime};
 
@@ -10,6 +10,8 @@ use crate::StartError;
 
 /// Short beside the 500 ms in which a replica counts as away, and long enough not to spin.
 const RETRY_AFTER: Duration = Duration::from_millis(20);
+/// That lasts until the operator has mounted the newer disks.
+const RETRY_WHILE_BEHIND: Duration = Duration::from_secs(1);
 /// A start that gets further sends the facts itself.
 const SLOW_TAKEOVER: Duration = Duration::from_secs(1);
 const FACTS_AT_ONCE: usize = 256;
@@ -82,7 +84,37 @@ impl Cluster {
         self.insist_but_for(|_| false, request).await
     }
 
-    pub async fn insist_but_for<T, F>(
+    /// The same, but [`Refusal::ClusterBehind`] is final if it is this channel's state that the cluster has lost.
+    pub async fn insist_unless_lost<T, F>(
+        &self,
+        id: ChannelId,
+        request: impl Fn(&Writer) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        const BEHIND: Error = Error::Refused(Refusal::ClusterBehind);
+        loop {
+            match self.insist_but_for(|error| *error == BEHIND, &request).await {
+                Err(BEHIND) if !self.writer.read(id).await.is_ok_and(|record| record.is_outdated()) => {
+                    tokio::time::sleep(RETRY_WHILE_BEHIND).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Blocks this thread.
+    pub fn insist_within<T: Send + 'static>(
+        &self,
+        patience: Duration,
+        request: impl Fn(&Writer) -> Pending<T> + Send + Sync + 'static,
+    ) -> Result<T, Error> {
+        let cluster = self.clone();
+        self.block_on_within(patience, async move { cluster.insist(request).await })
+    }
+
+    async fn insist_but_for<T, F>(
         &self,
         is_final: impl Fn(&Error) -> bool,
         request: impl Fn(&Writer) -> F,
@@ -112,11 +144,11 @@ impl Cluster {
         outcome.recv().unwrap_or(Err(Error::Stopped))
     }
 
-    pub fn block_on_within(
+    pub fn block_on_within<T: Send + 'static>(
         &self,
         patience: Duration,
-        work: impl Future<Output = Result<(), Error>> + Send + 'static,
-    ) -> Result<(), Error> {
+        work: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Result<T, Error> {
         self.block_on(async move |_| {
             tokio::time::timeout(patience, work).await.unwrap_or(Err(Error::Unknown))
         })

@@ -20,6 +20,8 @@ use lightning::{
 };
 
 pub(crate) type LdkChannelId = lightning::ln::types::ChannelId;
+/// The id of a channel's keys. A peer can give a channel another's id in LDK.
+pub(crate) type KeysId = [u8; 32];
 /// With the funding script, which holds our key. The id alone will not do: any peer can offer a channel with
 /// another's id, as its temporary one or by naming the same funding output, and LDK shows that to its signer.
 pub(crate) type LdkName = (LdkChannelId, ScriptBuf);

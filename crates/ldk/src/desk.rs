@@ -9,12 +9,12 @@ use std::{
 };
 
 use bitcoin::{ScriptBuf, secp256k1::PublicKey};
-use channel::{ChannelId, ChannelParams, Point, tx};
+use channel::{ChannelId, ChannelParams, tx};
 use client::{Error, Event};
 use lightning::types::payment::PaymentPreimage;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Notify, Semaphore, watch},
     task::AbortHandle,
 };
 
@@ -24,11 +24,10 @@ use crate::{
     announcing::Announcing,
     bursts::Bursts,
     cluster::Cluster,
+    comparison::Findings,
     connections::Connections,
-    contested::Contested,
     convert::LdkChannelId,
     directory::Directory,
-    doubts::Doubts,
     durability::Persister,
     earned::Earned,
     facts::Barrier,
@@ -36,15 +35,15 @@ use crate::{
     inbound::Inbound,
     ledger::{Ledger, Stage},
     limits::Limiting,
-    losses::Losses,
     news::News,
     node_store::Store,
     outbox::Outbox,
-    recovery::IfBehind,
-    restores::Restores,
+    proofs,
     stalls::Stalls,
     store::Commits,
-    subscription, worker,
+    subscription,
+    unknown_payments::UnknownPayments,
+    worker,
 };
 
 pub(crate) struct Desk {
@@ -54,19 +53,16 @@ pub(crate) struct Desk {
     /// `None` if the node has a store of its own.
     pub commits: Option<Arc<Commits>>,
     pub stalls: Stalls,
-    /// Our funding keys in the openings that never reached the cluster. LDK may still have those channels.
-    pub lost_openings: Mutex<Vec<Point>>,
+    pub findings: Mutex<Findings>,
     pub inbound: Mutex<Inbound>,
     pub barrier: Barrier,
     pub news: Arc<News>,
-    pub if_behind: IfBehind,
     /// False until LDK's channels have been compared with the cluster's, and for good if they are behind.
     pub may_sign: watch::Sender<bool>,
-    pub restores: Restores,
-    pub contested: Mutex<Contested>,
+    pub has_stopped: AtomicBool,
+    pub proof_turns: Semaphore,
     pub earned: Mutex<Earned>,
-    pub doubts: Mutex<Doubts>,
-    pub losses: Mutex<Losses>,
+    pub unknown_payments: Mutex<UnknownPayments>,
     pub adopted: Mutex<Adopted>,
     pub connections: Connections,
     /// A peer has connected through the guard's channel handler.
@@ -120,32 +116,24 @@ impl Drop for Lease {
 }
 
 impl Desk {
-    pub fn new(
-        cluster: Cluster,
-        news: Arc<News>,
-        store: Store,
-        commits: Option<Arc<Commits>>,
-        if_behind: IfBehind,
-    ) -> Arc<Self> {
-        let (inbound, barrier, may_sign, contested, adopted, channels, by_funding) = Default::default();
+    pub fn new(cluster: Cluster, news: Arc<News>, store: Store, commits: Option<Arc<Commits>>) -> Arc<Self> {
+        let (inbound, barrier, may_sign, adopted, channels, by_funding) = Default::default();
         let (connections, announcing, forwarding, directory) = Default::default();
         Arc::new(Self {
             cluster,
             store,
             persister: if commits.is_some() { Persister::Guards } else { Persister::Nodes },
-            restores: Restores::default(),
+            has_stopped: AtomicBool::new(false),
+            proof_turns: Semaphore::new(proofs::AT_ONCE),
             commits,
             stalls: Stalls::default(),
-            lost_openings: Mutex::default(),
+            findings: Mutex::default(),
             inbound,
             barrier,
             news,
-            if_behind,
             may_sign,
-            contested,
             earned: Mutex::default(),
-            doubts: Mutex::default(),
-            losses: Mutex::default(),
+            unknown_payments: Mutex::default(),
             adopted,
             connections,
             has_handler: AtomicBool::new(false),
@@ -319,24 +307,14 @@ impl Desk {
                     return;
                 }
                 self.remove(channel);
+                self.earned.lock().forget(channel);
                 self.inbound.lock().follow(channel, None);
-                // A later start removes a contested channel's record, once its payments are over.
-                if !self.contested.lock().pruned(channel) {
-                    let store = self.store.clone();
-                    tokio::task::spawn_blocking(move || Outbox::retire(&store, channel));
-                }
+                let store = self.store.clone();
+                tokio::task::spawn_blocking(move || Outbox::retire(&store, channel));
             }
             Event::Alarm { text, .. } => self.news.tell(Notice::Alarm { text }),
-            Event::FundingSpent { channel, txid, .. } => {
-                let channel = self.channels.lock().get(&channel).map(|slot| slot.channel.clone());
-                if let Some(channel) = channel
-                    && channel.ledger.lock().spent_by.replace(txid) != Some(txid)
-                {
-                    self.cluster.runtime.spawn(self.clone().follow_spend(channel));
-                }
-            }
             // LDK follows the chain itself.
-            Event::HtlcFailed { .. } => {}
+            Event::FundingSpent { .. } | Event::HtlcFailed { .. } => {}
         }
     }
 }

@@ -2,23 +2,18 @@
 //!
 //! After a blackout a takeover can wait long for three trusted replicas. Any three keep facts, and act on them.
 
-use std::collections::HashMap;
-
 use channel::{ChannelId, Direction};
 use client::Fact;
 
-use crate::{StartError, claimed, contested, node_store::Store, outbox::Outbox};
+use crate::{StartError, claimed, htlcs, node_store::Store, outbox::Outbox};
 
 /// The preimages come first, since their HTLCs expire.
 pub(crate) fn read(store: &Store) -> Result<Vec<(ChannelId, Fact)>, StartError> {
     let outboxes = Outbox::read_all(store).map_err(StartError::Store)?;
-    let claimed = claimed::read_all(store).map_err(StartError::Store)?;
-    let shown = outboxes.iter().flat_map(|(_, outbox)| &outbox.preimages);
-    let known: HashMap<_, _> = shown.chain(&claimed).map(|preimage| (preimage.hash(), *preimage)).collect();
+    let known = claimed::known(store, outboxes.iter().map(|(_, outbox)| outbox))?;
     let mut facts = Vec::new();
     for (id, outbox) in &outboxes {
-        let htlcs = outbox.holder.iter().flat_map(|ours| ours.commitment.htlcs.iter());
-        let incoming = contested::hashes(htlcs, Direction::Received);
+        let incoming = htlcs::hashes(outbox.htlcs(), Direction::Received);
         facts.extend(incoming.iter().filter_map(|hash| Some((*id, Fact::Preimage(*known.get(hash)?)))));
     }
     facts

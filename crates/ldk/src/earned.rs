@@ -8,25 +8,45 @@ use std::collections::{HashMap, HashSet};
 use bitcoin::hex::DisplayHex;
 use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
 
-use crate::{contested, node_store::Store};
+use crate::node_store::Store;
 
 /// Its keys are payment hashes. A store that has moved into the cluster counts as current after its first start.
 const NAMESPACE: &str = "quorumwatch_earned";
 
-/// By the HTLC and not by its hash, or a payer could close any channel by sending a known hash over it.
 #[derive(Default)]
-pub(crate) struct Earned(HashMap<ChannelId, Vec<Htlc>>);
+pub(crate) struct Earned {
+    /// By the HTLC and not by its hash, or a payer could close any channel by sending a known hash over it.
+    htlcs: HashMap<ChannelId, Vec<Htlc>>,
+    /// Those that a pruned channel may have carried, while LDK takes them for waiting.
+    forwarded: HashSet<PaymentHash>,
+}
 
 impl Earned {
     pub fn insert(&mut self, id: ChannelId, live: impl Iterator<Item = Htlc>, paid: &HashSet<PaymentHash>) {
         let earned: Vec<_> = live
             .filter(|htlc| htlc.direction == Direction::Received && paid.contains(&htlc.payment_hash))
             .collect();
-        self.0.extend((!earned.is_empty()).then_some((id, earned)));
+        self.htlcs.extend((!earned.is_empty()).then_some((id, earned)));
     }
 
-    pub fn has_any_on(&self, id: ChannelId) -> bool {
-        self.0.contains_key(&id)
+    pub fn forbid_forwards(&mut self, hashes: HashSet<PaymentHash>) {
+        self.forwarded = hashes;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.htlcs.is_empty()
+    }
+
+    pub fn may_object_on(&self, id: ChannelId) -> bool {
+        self.htlcs.contains_key(&id) || !self.forwarded.is_empty()
+    }
+
+    /// None of them is on that channel any more.
+    pub fn forget(&mut self, id: ChannelId) {
+        self.htlcs.remove(&id);
+        if self.is_empty() {
+            self.forwarded.clear();
+        }
     }
 
     /// Why the commitment with the HTLCs `next` must not follow the one with `signed`.
@@ -37,11 +57,23 @@ impl Earned {
         next: &[Htlc],
         collected: &[Preimage],
     ) -> Option<&'static str> {
-        let earned = self.0.get_mut(&id)?;
+        let count = |htlcs: &[Htlc], htlc: &Htlc| htlcs.iter().filter(|other| *other == htlc).count();
+        let is_repeat = |htlc: &Htlc| {
+            htlc.direction == Direction::Offered
+                && self.forwarded.contains(&htlc.payment_hash)
+                && count(next, htlc) > count(signed, htlc)
+        };
+        if next.iter().any(is_repeat) {
+            return Some("the node would forward a payment that it may have paid for before");
+        }
+        let earned = self.htlcs.get_mut(&id)?;
+        let is_collected =
+            |htlc: &Htlc| collected.iter().any(|preimage| preimage.hash() == htlc.payment_hash);
+        let is_refunded =
+            earned.iter().any(|htlc| count(next, htlc) < count(signed, htlc) && !is_collected(htlc));
         earned.retain(|htlc| signed.contains(htlc) || next.contains(htlc));
-        let is_refunded = earned.iter().any(|htlc| contested::is_refunded(htlc, signed, next, collected));
         if earned.is_empty() {
-            self.0.remove(&id);
+            self.forget(id);
         }
         is_refunded.then_some("the node would refund a payment that it may have claimed or paid for")
     }
@@ -81,5 +113,18 @@ mod tests {
         assert!(earned.objection(id, &[got], &[], &[Preimage([1; 32])]).is_none());
         assert!(earned.objection(id, &[], &[], &[]).is_none());
         assert!(earned.objection(id, &[got], &[], &[]).is_none());
+    }
+
+    #[test]
+    fn one_that_may_have_been_forwarded_is_not_sent_again_while_it_lasts() {
+        let [got, sent] = [Direction::Received, Direction::Offered].map(|direction| htlc(direction, 1));
+        let (mut earned, [incoming, outgoing]) = (Earned::default(), [1, 2].map(ChannelId));
+        earned.insert(incoming, [got].into_iter(), &[got.payment_hash].into());
+        assert!(earned.objection(outgoing, &[], &[sent], &[]).is_none());
+        earned.forbid_forwards([got.payment_hash].into());
+        assert!(earned.objection(outgoing, &[], &[sent], &[]).is_some());
+        assert!(earned.objection(outgoing, &[sent], &[sent], &[]).is_none());
+        earned.forget(incoming);
+        assert!(earned.objection(outgoing, &[], &[sent], &[]).is_none());
     }
 }

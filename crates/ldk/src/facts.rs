@@ -82,7 +82,7 @@ impl Desk {
     pub fn send_facts(self: &Arc<Self>, id: ChannelId, facts: Vec<Fact>) {
         let (desk, ticket) = (self.clone(), self.barrier.open());
         self.cluster.runtime.spawn(async move {
-            match desk.insist_unless_lost(id, |writer| writer.save_facts(id, facts.clone())).await {
+            match desk.cluster.insist_unless_lost(id, |writer| writer.save_facts(id, facts.clone())).await {
                 Ok(()) => {}
                 // One preimage whose HTLC has gone spoils the whole request.
                 Err(Error::Refused(_)) => {
@@ -98,7 +98,7 @@ impl Desk {
     }
 
     async fn save_alone(&self, id: ChannelId, fact: Fact) {
-        match (self.insist_unless_lost(id, |writer| writer.save_facts(id, vec![fact])).await, fact) {
+        match (self.cluster.insist_unless_lost(id, |writer| writer.save_facts(id, vec![fact])).await, fact) {
             (Ok(()), _) => {}
             (Err(Error::Refused(_)), Fact::Preimage(preimage)) => {
                 self.inbound.lock().wait_again(id, preimage.hash());

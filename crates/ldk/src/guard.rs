@@ -17,10 +17,7 @@ use lightning::{
     },
     sign::{SignerProvider, SpendableOutputDescriptor},
     types::payment::{PaymentHash, PaymentPreimage},
-    util::{
-        persist::{KVStoreSync, MigratableKVStore},
-        wakers::Future,
-    },
+    util::wakers::Future,
 };
 use wire::ClusterId;
 
@@ -32,17 +29,17 @@ use crate::{
     convert::{self, LdkChannelId},
     desk::Desk,
     directory::Directory,
-    doubts, durability, early_facts,
+    durability,
     home::Home,
     keys::KeyPool,
     ledger::Ledger,
-    news::{News, Unread},
-    node_store::Store,
+    migration,
+    news::Unread,
     provoked::Provoking,
-    recovery::IfBehind,
     resume,
     signer::ClusterSigner,
-    store::{self, Move, Staging},
+    standing::Standing,
+    start::Loaded,
 };
 
 /// `process` has to notice new blocks, of which LDK does not tell the guard.
@@ -50,11 +47,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// The node's other events wait meanwhile.
 const FAILURE_PATIENCE: Duration = Duration::from_secs(5);
 
-type OwnStore = Arc<dyn KVStoreSync + Send + Sync>;
-
 /// The `SignerProvider` of a node whose channels a cluster guards. Dropping it disconnects its signers and its store.
 pub struct Guard {
-    desk: Arc<Desk>,
+    pub(crate) desk: Arc<Desk>,
     keys: KeyPool,
     sweep: ShutdownScript,
     cluster: ClusterId,
@@ -67,95 +62,23 @@ pub struct Guard {
 }
 
 impl Guard {
-    /// Connects with the node's bundle, fences any earlier node, and blocks until the node's store and channels
-    /// are read from the cluster. Call [`process`](Self::process) once before any peer connects.
-    ///
-    /// `earlier` goes on signing for any channel that it opened. Every new one is guarded.
-    pub fn open(config: &ClientConfig, earlier: EarlierSigner) -> Result<(Self, ClusterStore), StartError> {
-        Self::with_cluster_store(config, earlier, IfBehind::Stop)
-    }
-
-    /// [`recover`](Self::recover), for an old backup that has been [moved in](Self::move_in).
-    pub fn open_to_recover(
+    /// `earlier` is for a store in the cluster.
+    pub(crate) fn start(
         config: &ClientConfig,
-        earlier: EarlierSigner,
-    ) -> Result<(Self, ClusterStore), StartError> {
-        Self::with_cluster_store(config, earlier, IfBehind::Recover)
-    }
-
-    /// Copies a stopped node's whole store into the cluster, and returns the number of keys. It takes a few seconds,
-    /// and fails with [`StartError::StillRunning`] if `source` changes meanwhile. If it is interrupted, call it again.
-    /// Once a node has run with a channel on the cluster's store, it fails with [`StartError::Moved`].
-    ///
-    /// The manager in `source` is put aside under another key, so that no node can start from there by mistake. In a
-    /// `FilesystemStore` so are the monitors, and a node that was left running stops at its next update.
-    pub fn move_in(
-        config: &ClientConfig,
-        source: &(impl MigratableKVStore + 'static),
-    ) -> Result<usize, StartError> {
-        let stopped = Move::of(source)?;
-        let connection = Connection::open(config)?;
-        stopped.carry_out(&*store::load(&connection.cluster, &Arc::new(News::new()))?)
-    }
-
-    /// Like [`open`](Self::open), for a node that keeps its own store. One that is behind the cluster gets
-    /// [`StartError::Behind`] here, or [`Notice::Behind`] from its first [`process`](Self::process).
-    ///
-    /// `store` is the one that holds the monitors. A write to it must be durable no later than any monitor
-    /// or manager written after it, or a crash can leave a channel that has to be force-closed. As LDK requires,
-    /// a monitor update must not be reported complete before it is durable, or a crash can lose an HTLC.
-    pub fn connect(config: &ClientConfig, store: OwnStore) -> Result<Self, StartError> {
-        Self::with_own_store(config, store, IfBehind::Stop)
-    }
-
-    /// Like [`connect`](Self::connect), for a node whose newest state is lost. The cluster force-closes each
-    /// channel that the node is behind on, and the others go on. One of those is closed too if the node tries to
-    /// refund on it a payment that can still be claimed, or to forward one a second time.
-    ///
-    /// Later starts can use `connect`.
-    pub fn recover(config: &ClientConfig, store: OwnStore) -> Result<Self, StartError> {
-        Self::with_own_store(config, store, IfBehind::Recover)
-    }
-
-    fn with_cluster_store(
-        config: &ClientConfig,
-        earlier: EarlierSigner,
-        if_behind: IfBehind,
-    ) -> Result<(Self, ClusterStore), StartError> {
-        let (connection, news) = (Connection::open(config)?, Arc::new(News::new()));
-        let commits = store::load(&connection.cluster, &news)?;
-        if commits.is_moving() {
-            return Err(StartError::MoveUnfinished);
-        }
-        commits.appender.gate.hold();
-        let staging = Store(Arc::new(Staging(commits.clone())));
-        let desk = Desk::new(connection.cluster.clone(), news, staging, Some(commits.clone()), if_behind);
-        let guard = Self::start(config, connection, desk.clone())?;
-        if if_behind == IfBehind::Recover {
-            desk.save_recovery(&commits)?;
-        }
-        let store = ClusterStore { desk, commits };
-        Ok((Self { adoption: Some(Adoption::new(earlier, store.clone())?), ..guard }, store))
-    }
-
-    fn with_own_store(
-        config: &ClientConfig,
-        store: OwnStore,
-        if_behind: IfBehind,
+        Loaded { connection, news, store, commits }: Loaded,
+        earlier: Option<EarlierSigner>,
     ) -> Result<Self, StartError> {
-        let (store, news) = (Store(store), Arc::new(News::new()));
-        let connection = Connection::open_saving(config, early_facts::read(&store)?)?;
-        if store::load(&connection.cluster, &news)?.is_in_use() {
-            return Err(StartError::Moved);
-        }
-        let desk = Desk::new(connection.cluster.clone(), news, store, None, if_behind);
-        Self::start(config, connection, desk)
-    }
-
-    fn start(config: &ClientConfig, connection: Connection, desk: Arc<Desk>) -> Result<Self, StartError> {
         let sweep = config.cluster.sweep_script().try_into().map_err(|_| StartError::SweepAddress)?;
+        let standing = Standing::read(&store)?;
+        standing.allow_start()?;
+        let given_up = migration::given_up(&store, commits.as_deref())?;
+        let desk = Desk::new(connection.cluster.clone(), news, store, commits.clone());
         desk.cluster.block_on(async |cluster| cluster.insist(Writer::ask_before_forwarding).await)?;
-        resume::resume(&desk, desk.commits.as_ref().is_some_and(|commits| commits.has_run()))?;
+        resume::resume(&desk, &given_up)?;
+        let adopt = |(earlier, commits)| {
+            Adoption::new(earlier, ClusterStore { desk: desk.clone(), commits }, standing, given_up)
+        };
+        let adoption = earlier.zip(commits).map(adopt).transpose()?;
         // So the first `process` declines forwards, if it must, before a peer can ask for one.
         let asker = desk.clone();
         desk.cluster.block_on(async move |cluster| cluster.insist(|_| asker.ask_admission()).await)?;
@@ -167,8 +90,6 @@ impl Guard {
                 news.notifier.notify();
             }
         });
-        desk.cluster.runtime.spawn(desk.clone().watch_for_restores());
-        desk.cluster.runtime.spawn(desk.clone().release_store());
         desk.cluster.runtime.spawn(desk.clone().follow_events());
         desk.cluster.runtime.spawn(desk.clone().await_successor());
         let keys = KeyPool::start(desk.cluster.clone());
@@ -179,13 +100,9 @@ impl Guard {
             cluster: config.identity.cluster,
             home: OnceLock::new(),
             compared: Once::new(),
-            adoption: None,
+            adoption,
             _connection: connection,
         })
-    }
-
-    pub(crate) fn adoption(&self) -> Option<&Adoption> {
-        self.adoption.as_deref()
     }
 
     /// For the node's `PeerManager`.
@@ -217,24 +134,28 @@ impl Guard {
         }
         self.compared.call_once(|| {
             let channels = cm.list_channels();
-            self.desk.compare_with(&channels, &doubts::own_hashes(manager), self.adoption());
+            self.desk.compare_with(manager, &channels);
+            self.adoption.iter().for_each(|adoption| adoption.expect_peers(&channels));
             *self.desk.directory.lock() = Directory::of(&channels);
             // No peer has connected, so no secret or signature is owed, but an opening may lack a point.
             cm.signer_unblocked(None);
             if let Some(commits) = &self.desk.commits {
-                // So a manager that an older release saved with a repeated claim is mended.
+                // The first commit marks the store as one that a node has run on.
                 commits.staged.lock().is_urgent = true;
                 // LDK collects what `read_monitors` has reported as saved. No peer is there to get a message yet.
                 drop(cm.get_and_clear_pending_msg_events());
             }
         });
-        self.desk.list_doubts(manager);
         self.desk.report_closes_without_store(manager);
+        if !*self.desk.may_sign.borrow() {
+            // An old manager must close nothing.
+            return self.desk.news.take().notices.into_iter().map(|(notice, _)| notice).collect();
+        }
         let notices = self.pass_on(self.desk.news.take(), manager);
         self.desk.follow_forwarding(manager);
         self.desk.keep_within_limits(manager);
         self.desk.prepare_announcements(manager);
-        if let Some(commits) = self.desk.commits.as_ref().filter(|_| *self.desk.may_sign.borrow()) {
+        if let Some(commits) = &self.desk.commits {
             if cm.get_and_clear_needs_persistence() {
                 commits.commit_soon();
             }
@@ -300,30 +221,14 @@ impl Guard {
     /// With the cluster's store it blocks until the failure is saved, for at most 5 s. It is true for as long as that
     /// fails, because a standby may still send the payment.
     pub fn may_have_been_paid(&self, id: PaymentId, hash: Option<PaymentHash>) -> bool {
-        let doubts = self.desk.doubts.lock();
-        let is_doubted = doubts.contains(&id.0) || hash.is_some_and(|hash| doubts.contains(&hash.0));
-        drop(doubts);
-        is_doubted || self.desk.commits.iter().any(|commits| !commits.is_current_within(FAILURE_PATIENCE))
+        let is_unknown = self.desk.unknown_payments.lock().contains(id.0, hash.map(|hash| hash.0));
+        is_unknown || self.desk.commits.iter().any(|commits| !commits.is_current_within(FAILURE_PATIENCE))
     }
 
     /// Whether the channel's keys are in the node, which must then handle its `BumpTransaction` and
     /// `SpendableOutputs` events as it did before it had the guard.
     pub fn is_adopted(&self, channel: LdkChannelId) -> bool {
         self.desk.adopted.lock().contains(channel)
-    }
-
-    /// The operator's word that a channel in doubt has not moved since the backup, for a peer that will never connect
-    /// again. Unless it is proven to be lost, no payment then waits for it, and an adopted one's commitment is signed.
-    /// **If it has moved, a payment can be lost, and an adopted channel's peer can take every coin.**
-    pub fn vouch_for(&self, channel: LdkChannelId) {
-        let adopted = self.desk.adopted.lock().keys_of(channel);
-        let scripts = self.desk.from_before_start.get().and_then(|all| all.get(&channel));
-        let guarded =
-            scripts.into_iter().flatten().filter_map(|script| self.desk.funded_by(&script.to_p2wsh()));
-        // The cluster may have finished with one that an alarm names.
-        let named = self.desk.losses.lock().with_id(channel);
-        let all = guarded.map(|it| convert::keys_id(it.id)).chain(adopted).chain(named);
-        all.for_each(|id| self.desk.vouch_for(id));
     }
 
     /// Whether that output of an adopted channel is the node's to sweep. One with no upfront shutdown script closes
@@ -369,7 +274,6 @@ impl SignerProvider for Guard {
         GuardedSigner(match (convert::channel_of(&keys_id), &self.adoption) {
             (Some(id), _) => Keeper::Cluster(ClusterSigner::new(self.desk.lease(id))),
             (None, Some(adoption)) => {
-                self.desk.losses.lock().note_offers(keys_id, []);
                 Keeper::Node(Arc::new(adoption.provider.derive_channel_signer(keys_id)), adoption.clone())
             }
             (None, None) => {

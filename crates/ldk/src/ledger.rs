@@ -1,17 +1,16 @@
 //! What LDK has asked of one channel, and what the cluster has answered. It does no I/O.
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use channel::{
     Basepoints, ChannelParams, ChannelState, Closing, CommitmentSignatures, CounterpartyCommitment,
-    Direction, HolderCommitment, PaymentHash, Revocation, Secret, Signature, Step,
+    HolderCommitment, Revocation, Secret, Signature, Step,
 };
 use client::Saved;
 
 use crate::{
     behind::Age,
     connections::Moment,
-    contested,
     convert::{self, LdkName},
     durability::{Call, Durability},
     keys::Points,
@@ -75,10 +74,6 @@ pub(crate) struct Ledger {
     /// What the cluster held at the start, unless the store is known to be current.
     pub found: Option<Arc<ChannelState>>,
     pub age: Age,
-    /// At the start the cluster had a proof that its commitment and the node's are both revoked.
-    pub is_proven_lost: bool,
-    /// At the start the cluster was proven to have lost updates, so it could not vouch for the node.
-    pub is_cluster_behind: bool,
     pub points: Points,
     pub withholds_next_point: bool,
     pub outbox: Outbox,
@@ -103,8 +98,6 @@ pub(crate) struct Ledger {
     /// As the cluster counts them against its limit.
     pub past_htlcs: u64,
     pub closing: Ask<Closing, Signature>,
-    /// The transaction that the cluster last saw spend the funding.
-    pub spent_by: Option<[u8; 32]>,
     pub wants_force_close: bool,
     /// LDK began that for a peer's message or a refusal, and not at the node's word.
     pub is_close_provoked: bool,
@@ -117,18 +110,6 @@ impl Ledger {
         self.params.as_deref().map(convert::ldk_name)
     }
 
-    pub fn newest_holder(&self) -> Option<&Arc<HolderCommitment>> {
-        let saved = self.found.as_ref().and_then(|state| state.holder.as_ref());
-        saved.filter(|saved| !self.outbox.covers_holder(saved)).or(self.outbox.holder.as_ref())
-    }
-
-    /// The hashes that we offer in the newest commitment of either side.
-    pub fn offered(&self) -> HashSet<PaymentHash> {
-        let ours = self.outbox.holder.iter().flat_map(|ours| ours.commitment.htlcs.iter());
-        let theirs = self.signed.iter().flat_map(|theirs| theirs.commitment.htlcs.iter());
-        contested::hashes(ours.chain(theirs), Direction::Offered)
-    }
-
     /// Those of ours that would best prove the cluster to be behind.
     pub fn newest_secrets(&self) -> [Option<Revocation>; 2] {
         match self.secret {
@@ -137,10 +118,9 @@ impl Ledger {
         }
     }
 
-    /// The node has a commitment that the cluster lacked at the start, and has not been given since.
-    pub fn holder_is_ahead(&self) -> bool {
-        let found = self.found.as_ref().map(|state| state.holder_number());
-        self.holder_is_unsaved && found.is_some_and(|number| number < self.outbox.holder_number())
+    /// Whether that secret, if it is ours, shows the node to have lost state that it still relies on.
+    pub fn would_be_behind(&self, secret: Revocation) -> bool {
+        Some(secret.number) >= self.outbox.holder_number() && !self.outbox.is_written_off()
     }
 
     pub fn is_unfunded(&self) -> bool {

@@ -21,8 +21,7 @@ pub enum Notice {
     /// The cluster refused the channel for good. LDK has been told to close it.
     Refused { channel: ChannelId, cause: String },
     /// The node's state is an old backup. It gets no signature on any channel, and must stop. Start from the
-    /// right state, or with [`Guard::recover`](crate::Guard::recover). The id is zero if the right state has
-    /// returned to the cluster since the node read its store there, and it only has to start again.
+    /// right state, or with [`Guard::recover`](crate::Guard::recover).
     Behind { channel: ChannelId },
     /// The peer claimed an HTLC on chain. The cluster uses the preimage on every other channel.
     Preimage { channel: ChannelId, preimage: PaymentPreimage },
@@ -37,9 +36,6 @@ impl fmt::Display for Notice {
         match self {
             Self::Frozen { channel } => write!(f, "the cluster is closing channel {channel}"),
             Self::Refused { channel, cause } => write!(f, "the cluster refused channel {channel}: {cause}"),
-            Self::Behind { channel } if channel.is_zero() => f.write_str(
-                "the node has read an old backup of its store, and the newer one is back: start it again",
-            ),
             Self::Behind { channel } => write!(f, "the node's state of channel {channel} is an old backup"),
             Self::Preimage { channel, .. } => write!(f, "an HTLC of channel {channel} was claimed on chain"),
             Self::Alarm { text } => write!(f, "the cluster raised an alarm: {text}"),

@@ -4,10 +4,10 @@
 //! If the node crashed before the cluster had it, the channel could never move on. So it is written here
 //! first, and can still be sent after the next start.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, CounterpartyCommitment, Digest, HolderCommitment, Preimage, Revocation};
+use channel::{ChannelId, CounterpartyCommitment, Digest, HolderCommitment, Htlc, Preimage, Revocation};
 
 use crate::node_store::Store;
 
@@ -23,16 +23,25 @@ const VERSION: u8 = 3;
 pub(crate) struct Outbox {
     /// Its fee is not filled in.
     pub holder: Option<Arc<HolderCommitment>>,
-    /// Those that came with that commitment. Once the channel is given up, also those that it may have paid for.
+    /// Those that came with that commitment.
     pub preimages: Vec<Preimage>,
     pub revocation: Option<Revocation>,
     /// Written before the cluster signs it, so that an old backup shows. Format 1 has none.
     pub asked: Option<Asked>,
-    /// The node was behind on this channel, and has recovered by closing it.
-    pub is_given_up: bool,
+    pub fate: Fate,
     /// A secret of ours that the cluster has released, which proves it to be behind if it ever forgets that.
     #[borsh(skip)]
     pub released: Option<Revocation>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Fate {
+    #[default]
+    InUse,
+    /// An [earlier release](crate::migration) has closed it in a manager that was behind, and gone on with that.
+    GivenUp,
+    /// A recovery has closed it, and put the manager that had it aside.
+    Recovered,
 }
 
 /// The last commitment of theirs that LDK wanted signed.
@@ -51,6 +60,15 @@ impl Asked {
 impl Outbox {
     pub fn holder_number(&self) -> Option<u64> {
         self.holder.as_ref().map(|holder| holder.commitment.number)
+    }
+
+    pub fn htlcs(&self) -> impl Iterator<Item = &Htlc> {
+        self.holder.iter().flat_map(|holder| holder.commitment.htlcs.iter())
+    }
+
+    /// Whether the node is known to have lost state of the channel, and has ended it for that.
+    pub fn is_written_off(&self) -> bool {
+        matches!(self.fate, Fate::GivenUp | Fate::Recovered)
     }
 
     /// Whether the node has that commitment of ours, or a later one.
@@ -75,8 +93,9 @@ impl Outbox {
         Self::remove(store, id);
     }
 
-    pub fn is_retired(store: &Store, id: ChannelId) -> bool {
-        store.0.read(RETIRED_NAMESPACE, "", &id.to_string()).is_ok()
+    pub fn list_retired(store: &Store) -> Result<HashSet<ChannelId>, String> {
+        let keys = store.0.list(RETIRED_NAMESPACE, "").map_err(|cause| cause.to_string())?;
+        Ok(keys.iter().filter_map(|key| key.parse().ok()).collect())
     }
 
     pub fn read_all(store: &Store) -> Result<Vec<(ChannelId, Self)>, String> {

@@ -1,190 +1,87 @@
-//! What becomes of a node that is behind the cluster: it signs nothing, or gives those channels up.
+//! Ending all that a lost state had open, so that the node can start with no channel.
+//!
+//! An old manager would refund or forward HTLCs whose later fate it does not know, so it is never loaded. The cluster
+//! has each channel's newest state and the preimages, and settles both ends of every forward on chain.
 
-use std::{
-    collections::{HashMap, HashSet},
-    mem,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc};
 
-use channel::{Htlc, PaymentHash};
-use lightning::ln::channel_state::ChannelDetails;
-use memchr::memmem;
+use channel::{Direction, PaymentHash, Preimage};
+use client::{Channel, Error, Fact};
+use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    Notice, StartError,
-    adopted::Adoption,
-    adopted_updates::Updates,
-    behind::{self, Age},
-    convert,
-    desk::{Desk, Guarded},
-    ledger::Stage,
-    outbox::Asked,
-    runs::Standing,
+    StartError, claimed,
+    cluster::Cluster,
+    htlcs, migration,
+    node_store::Store,
+    old_manager,
+    outbox::{Fate, Outbox},
+    standing::Standing,
     store::Commits,
+    survey::{AT_ONCE, Survey},
+    unknown_payments,
+    worker::FORCE_CLOSE_BLOCKS,
 };
 
-pub(crate) const LOST: &str = "the peer has proved that the node has lost state";
-/// Full disks refuse the mark for as long as they are full, and the node has channels to look after meanwhile.
-const MARK_PATIENCE: Duration = Duration::from_secs(5);
+/// It can be run again after an interruption at any point.
+pub(crate) fn recover(cluster: &Cluster, store: &Store, commits: Option<&Commits>) -> Result<(), StartError> {
+    let Survey { channels, .. } = Survey::take(cluster, store, commits.is_some_and(Commits::has_run))?;
+    let channels: Vec<_> = channels.into_iter().map(|(record, ledger)| (record, ledger.outbox)).collect();
+    let preimages = claimed::known(store, channels.iter().map(|(_, outbox)| outbox))?;
+    Standing::Recovering.write(store);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum IfBehind {
-    Stop,
-    Recover,
+    let to_close = channels.clone();
+    cluster.block_on(async move |cluster| {
+        let closes =
+            stream::iter(to_close).map(|(record, outbox)| close(&cluster, record, outbox, &preimages));
+        closes.buffer_unordered(AT_ONCE).try_collect::<()>().await
+    })?;
+
+    for (record, outbox) in &channels {
+        let live = record.current().into_iter().flat_map(|state| state.live_htlcs());
+        let offered = htlcs::hashes(live.chain(outbox.htlcs()), Direction::Offered);
+        offered.into_iter().for_each(|hash| unknown_payments::write(store, hash.0));
+        if record.pruned {
+            Outbox::retire(store, record.id);
+        } else if is_closable(record) || record.is_outdated() {
+            Outbox { fate: Fate::Recovered, ..Outbox::default() }.write(store, record.id);
+        } else {
+            Outbox::remove(store, record.id);
+        }
+    }
+    migration::forget(cluster, store, commits)?;
+    old_manager::put_aside(store, commits.is_some()).map_err(|cause| StartError::Store(cause.to_string()))?;
+    Standing::remove_proof(store);
+    Standing::Current.write(store);
+    Ok(commits.map_or(Ok(()), Commits::save_staged)?)
 }
 
-/// Replicas that are behind save nothing, and the proof that they have puts every channel in doubt.
-async fn is_overdue(saved: impl Future<Output = ()>, cluster_is_behind: impl Future<Output = ()>) -> bool {
-    tokio::select! {
-        () = saved => false,
-        () = cluster_is_behind => false,
-        () = tokio::time::sleep(MARK_PATIENCE) => true,
-    }
+/// Without a commitment of ours it was never funded.
+fn is_closable(record: &Channel) -> bool {
+    record.current().is_some_and(|state| state.holder.is_some())
 }
 
-impl Desk {
-    /// Tells every later start of this recovery, though the log may be held back for a minute.
-    pub fn save_recovery(self: &Arc<Self>, commits: &Commits) -> Result<(), StartError> {
-        commits.proofs.keep_recovery(&self.cluster, self.losses.lock().logged_recovery);
-        let (desk, saved) = (self.clone(), commits.proofs.saved());
-        Ok(self.cluster.block_on(async move |_| {
-            if is_overdue(saved, desk.until_cluster_is_behind()).await {
-                let text =
-                    "this recovery is not saved yet: if the node ends now, start it again only to recover";
-                desk.news.tell(Notice::Alarm { text: text.to_owned() });
-            }
-            Ok(())
-        })?)
-    }
-
-    /// Compares the channels that LDK has open with what the cluster held at the start, and lets the signers go
-    /// ahead if nothing speaks against it. `own` has the hashes of the node's own payments.
-    pub fn compare_with(
-        &self,
-        open: &[ChannelDetails],
-        own: &HashSet<PaymentHash>,
-        adoption: Option<&Adoption>,
-    ) {
-        self.expect_greetings(open);
-        self.resume_losses(open, own);
-        adoption.iter().for_each(|adoption| adoption.resume(open));
-        let open: HashMap<_, _> = open.iter().filter_map(|ldk| Some((convert::name_of(ldk)?, ldk))).collect();
-        let mut may_sign = true;
-        for (channel, is_loaded) in self.all() {
-            let mut ledger = channel.ledger.lock();
-            let Some(found) = ledger.found.clone() else { continue };
-            let known = open.get(&convert::ldk_name(&found.params)).map(|ldk| behind::known_to(ldk));
-            let is_behind = match &known {
-                _ if ledger.age == Age::Behind => true,
-                _ if behind::is_unused(&found) || behind::is_ahead(&ledger.outbox, &found) => false,
-                Some(known) => !behind::ldk_knows(known, &found),
-                None => ledger.age == Age::Unproven || !is_loaded && ledger.stage == Stage::Open,
-            };
-            if is_behind {
-                drop(ledger);
-                may_sign &=
-                    self.is_behind_on(&channel, known.iter().flatten().map(|known| known.htlc).collect());
-            } else if ledger.age == Age::Unproven {
-                // LDK could not vouch for it at a later start, once it has closed the channel.
-                ledger.outbox.asked = found.counterparty.last().map(|signed| Asked::of(signed));
-                ledger.outbox.write(&self.store, channel.id);
-            }
-        }
-        self.act_on_kept_proofs();
-        for key in mem::take(&mut *self.lost_openings.lock()) {
-            let names = open.keys().filter(|(_, script)| memmem::find(script.as_bytes(), &key.0).is_some());
-            // A peer that names this key as its own loses only its own channel.
-            names.for_each(|name| self.news.close_quietly(name.clone()));
-        }
-        if let Some(adoption) = adoption {
-            let updates = open.values().filter_map(|ldk| {
-                Some((self.adopted.lock().keys_of(ldk.channel_id)?, Updates::at_start(ldk)?))
-            });
-            let updates = updates.collect();
-            *adoption.updates.lock() = updates;
-        }
-        self.may_sign.send_modify(|may| *may = may_sign && !self.has_stopped());
-    }
-
-    /// A peer that has closed since its proof never shows it again. A plain start runs on, so that the others can.
-    fn act_on_kept_proofs(&self) {
-        let is_recovery = self.if_behind == IfBehind::Recover;
-        // The proof may be of a channel that the backup lacks.
-        let is_backup = self.commits.iter().any(|it| it.appender.origin.worst_standing() == Standing::Behind);
-        if is_recovery {
-            self.doubt_for_recovery();
-        } else if is_backup {
-            self.doubt_adopted_channels();
-        }
-        self.commits.iter().for_each(|commits| self.log_recovery(commits.proofs.last_recovery()));
-        for (channel, _) in self.all() {
-            let ledger = channel.ledger.lock();
-            let (is_proven_lost, is_cluster_behind) = (ledger.is_proven_lost, ledger.is_cluster_behind);
-            drop(ledger);
-            if is_recovery && is_cluster_behind {
-                self.give_up_to_peer(&channel);
-            } else if is_proven_lost {
-                self.record_loss(convert::keys_id(channel.id));
-            }
+/// Ends once the channel is frozen, and has the facts that only the store may have held.
+async fn close(
+    cluster: &Cluster,
+    record: Arc<Channel>,
+    outbox: Outbox,
+    preimages: &HashMap<PaymentHash, Preimage>,
+) -> Result<(), Error> {
+    let Some(state) = record.current().filter(|_| is_closable(&record)) else { return Ok(()) };
+    let (id, incoming) = (record.id, htlcs::hashes(state.live_htlcs(), Direction::Received));
+    let mut facts: Vec<_> =
+        incoming.iter().filter_map(|hash| Some(Fact::Preimage(*preimages.get(hash)?))).collect();
+    facts.extend(outbox.revocation.map(Fact::Revocation));
+    for fact in facts {
+        match cluster.insist_unless_lost(id, |writer| writer.save_facts(id, vec![fact])).await {
+            Ok(()) | Err(Error::Refused(_)) => {}
+            Err(error) => return Err(error),
         }
     }
-
-    /// In a recovery, for a channel of which the cluster may know no more than the node.
-    pub fn give_up_to_peer(&self, channel: &Guarded) {
-        self.record_loss(convert::keys_id(channel.id));
-        let mut ledger = channel.ledger.lock();
-        if !mem::replace(&mut ledger.outbox.is_given_up, true) {
-            ledger.outbox.write(&self.store, channel.id);
-        }
-        drop(ledger);
-        self.refuse(channel.id, LOST.to_owned());
+    // Only its peer can close one whose commitment is known to be revoked.
+    if record.frozen().is_none() && !record.is_outdated() {
+        cluster.insist_unless_lost(id, |writer| writer.close(id, FORCE_CLOSE_BLOCKS.into())).await?;
     }
-
-    /// Returns whether the node may go on with its other channels.
-    pub fn is_behind_on(&self, channel: &Guarded, mut known_to_node: Vec<Htlc>) -> bool {
-        let mut ledger = channel.ledger.lock();
-        let (Some(name), Some(found)) = (ledger.ldk_name(), ledger.found.clone()) else { return true };
-        if !ledger.outbox.is_given_up && self.if_behind == IfBehind::Stop {
-            self.may_sign.send_replace(false);
-            self.news.tell(Notice::Behind { channel: name.0 });
-            return false;
-        }
-        known_to_node.extend(ledger.outbox.holder.iter().flat_map(|holder| holder.commitment.htlcs.iter()));
-        if !ledger.outbox.is_given_up {
-            self.doubt_payments(known_to_node.iter().chain(found.live_htlcs()));
-        }
-        let outbox = &mut ledger.outbox;
-        outbox.is_given_up = true;
-        outbox.preimages.extend(&self.contested.lock().paid);
-        outbox.preimages.sort_unstable();
-        outbox.preimages.dedup();
-        outbox.write(&self.store, channel.id);
-        if ledger.stage == Stage::Open {
-            ledger.reach(Stage::Refused);
-            ledger.wants_force_close = true;
-            channel.changed.notify_one();
-        }
-        // The cluster's own freeze has been told already.
-        if ledger.stage != Stage::Frozen {
-            self.news.tell_ended(name, |channel| Notice::Frozen { channel });
-        }
-        drop(ledger);
-        self.contested.lock().insert(&found, &known_to_node);
-        true
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::future::{pending, ready};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_mark_that_is_never_saved_does_not_hold_up_the_start() {
-        assert!(!is_overdue(ready(()), pending()).await && !is_overdue(pending(), ready(())).await);
-        let waited = tokio::time::timeout(Duration::from_secs(30), is_overdue(pending(), pending())).await;
-        assert_eq!(waited, Ok(true));
-    }
+    Ok(())
 }

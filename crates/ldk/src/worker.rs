@@ -14,11 +14,11 @@ use crate::{
     desk::{Desk, Guarded},
     keys,
     ledger::{Stage, Work},
-    restores,
+    proofs,
 };
 
 /// LDK force-closes when an HTLC is getting late, and leaves 18 blocks for the commitment to confirm.
-const FORCE_CLOSE_BLOCKS: u16 = 6;
+pub(crate) const FORCE_CLOSE_BLOCKS: u16 = 6;
 /// A day for the fee to be agreed and the close to confirm, after which the cluster force-closes.
 const COOPERATIVE_CLOSE_BLOCKS: u32 = 144;
 /// How long a force close waits for the step before it. Full disks take no step, and still take a close.
@@ -90,24 +90,24 @@ async fn unless_holding_up_a_close<T>(channel: &Guarded, step: impl Future<Outpu
 }
 
 async fn force_close(desk: &Desk, channel: &Guarded) -> Result<(), Error> {
-    desk.await_proof_before_closing(channel).await;
     // Each try may be the first on restored stores.
     let close = async |writer: client::Writer| {
-        restores::show_secrets(writer.clone(), channel).await?;
+        proofs::show_secrets(&writer, channel).await?;
         let is_provoked = channel.ledger.lock().is_close_provoked;
         match is_provoked {
             true => writer.close_unordered(channel.id, FORCE_CLOSE_BLOCKS).await,
             false => writer.close(channel.id, FORCE_CLOSE_BLOCKS.into()).await,
         }
     };
-    desk.insist_unless_lost(channel.id, |writer| close(writer.clone())).await?;
+    desk.cluster.insist_unless_lost(channel.id, |writer| close(writer.clone())).await?;
     channel.ledger.lock().reach(Stage::Frozen);
     Ok(())
 }
 
 async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
     let began = Instant::now();
-    let update = || desk.insist_unless_lost(channel.id, |writer| writer.update(channel.id, step.clone()));
+    let update =
+        || desk.cluster.insist_unless_lost(channel.id, |writer| writer.update(channel.id, step.clone()));
     let saved = match desk.barrier.after_earlier_facts(update).await {
         // LDK or the peer has forgotten the shutdown. Only a force close ends the new step's payments.
         Err(error @ Error::Closing) if channel.ledger.lock().stage == Stage::Cooperating => {
@@ -117,11 +117,7 @@ async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
         saved => saved?,
     };
     tracing::trace!(target: TIMINGS, step_us = began.elapsed().as_micros());
-    let mut ledger = channel.ledger.lock();
-    ledger.saved(&step, saved);
-    if step.holder.is_some() && !ledger.outbox.is_given_up {
-        desk.contested.lock().remove(channel.id);
-    }
+    channel.ledger.lock().saved(&step, saved);
     Ok(())
 }
 

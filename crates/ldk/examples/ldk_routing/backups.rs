@@ -57,9 +57,8 @@ fn refuse_and_recover(world: &mut World<Guard>, path: &Path, payment: &Payment, 
 
     world.books.expects_closes = true;
     world.recover_b(backup)?;
-    ensure!(world.b().channel(path.bc.id).is_err(), "B has kept the channel that it is behind on");
+    ensure!(world.b().manager.list_channels().is_empty(), "B has kept a channel");
     world.turn_of_b()?;
-    // What it must not sign outlasts a plain restart.
     let recovered = world.crash_b();
     world.start_b(recovered)?;
     world.b.as_mut().context("B is off")?.connect(&mut world.a)?;

@@ -236,7 +236,7 @@ fn close_from_backup(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed)
     ensure!(!world.try_start_b(backup.clone())?, "B started from an old backup");
     ensure!(!world.try_start_b(Image::new())?, "B started from an empty disk");
     world.recover_b(backup)?;
-    ensure!(world.b().manager.list_channels().is_empty(), "B has kept a channel that it is behind on");
+    ensure!(world.b().manager.list_channels().is_empty(), "B has kept a channel");
     owed.less_fees(A, CHANNEL_SAT - path.ab.paid_sat);
     owed.less_fees(B, path.ab.paid_sat);
     owed.less_fees(B, CHANNEL_SAT - path.bc.paid_sat);

@@ -1,12 +1,18 @@
-//! Every replica comes back with an old disk, and none of them can tell.
+//! Every machine is rolled back to a whole image, and none of them can tell.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use quorumwatch_ldk::{Guard, Notice};
+use client::{Error, Refusal};
+use quorumwatch_ldk::{Guard, Notice, StartError};
 use trace::Op;
 
-use crate::{by_hand, chain, closes, payments::Path, world::World};
+use crate::{
+    by_hand, chain, closes,
+    disk::Image,
+    payments::{Hop, Path},
+    world::World,
+};
 
 const TO_SAVE: Duration = Duration::from_millis(500);
 
@@ -14,56 +20,78 @@ pub fn on_all(world: &World<Guard>, fault: impl Fn(u8) -> Op) -> Result<()> {
     (0..5).try_for_each(|replica| world.cluster.apply(&fault(replica)))
 }
 
-/// B starts again, after the cluster has forgotten its last two payments.
-pub fn go_back(world: &mut World<Guard>) -> Result<Path> {
+pub fn back_up(world: &World<Guard>) -> Result<()> {
+    on_all(world, |replica| Op::Snapshot { replica })
+}
+
+/// The replicas are off afterwards.
+pub fn restore_images(world: &mut World<Guard>) -> Result<()> {
+    world.books.expects_closes = true;
+    on_all(world, |replica| Op::PowerOff { replica })?;
+    on_all(world, |replica| Op::Restore { replica })
+}
+
+/// The cluster forgets B's last two payments. B is off, and this returns its disk.
+pub fn go_back(world: &mut World<Guard>) -> Result<(Path, Image)> {
     let mut path = world.open_path()?;
     closes::pay(world, &mut path)?;
     world.run_for(TO_SAVE)?;
-    on_all(world, |replica| Op::Snapshot { replica })?;
+    back_up(world)?;
     closes::pay(world, &mut path)?;
     closes::pay(world, &mut path)?;
     let image = world.crash_b();
-    on_all(world, |replica| Op::PowerOff { replica })?;
-    on_all(world, |replica| Op::Restore { replica })?;
+    restore_images(world)?;
     on_all(world, |replica| Op::Start { replica })?;
     world.run_until("the replicas to be trusted", |world| {
         let status = |replica| world.cluster.observer().status_of(replica).wait();
         (0..5).all(|replica| status(replica).is_ok()) && world.cluster_id(&path.bc).is_ok()
     })?;
-    world.books.expects_closes = true;
-    world.start_b(image)?;
-    Ok(path)
+    Ok((path, image))
 }
 
-fn expect_no_broadcast(world: &mut World<Guard>, path: &Path) -> Result<()> {
-    drop(world.cluster.observer().close(world.cluster_id(&path.bc)?, 6).wait());
+pub fn is_proven_behind(world: &World<Guard>) -> bool {
+    let status = |replica| world.cluster.observer().status_of(replica).wait();
+    (0..5).all(|replica| status(replica).is_ok_and(|status| status.recovery.setback.is_some()))
+}
+
+/// Not even for the operator.
+pub fn expect_no_broadcast(world: &mut World<Guard>, id: client::ChannelId, hop: &Hop) -> Result<()> {
+    drop(world.cluster.observer().close(id, 6).wait());
     for _ in 0..8 {
         world.run_for(Duration::from_millis(100))?;
         world.mine(1)?;
     }
     ensure!(
-        !chain::is_spent(world.cluster.chain(), path.bc.funding)?,
+        !chain::is_spent(world.cluster.chain(), hop.funding)?,
         "the cluster broadcast a revoked commitment"
     );
-    Ok(())
+    world.run_until("every replica to have the proof", is_proven_behind)
 }
 
 pub fn shown_by_the_node(world: &mut World<Guard>) -> Result<()> {
-    let path = go_back(world)?;
-    expect_no_broadcast(world, &path)?;
+    let (path, image) = go_back(world)?;
+    let (id, error) = (world.cluster_id(&path.bc)?, world.start_b(image).err());
+    let cause = error.as_ref().and_then(|error| error.downcast_ref());
+    ensure!(
+        matches!(cause, Some(StartError::Cluster(Error::Refused(Refusal::ClusterBehind)))),
+        "the start ended with {error:?}"
+    );
+    expect_no_broadcast(world, id, &path.bc)?;
     println!("B's own store showed the cluster to be behind, and the cluster broadcast nothing.");
     Ok(())
 }
 
 pub fn shown_by_a_peer(world: &mut World<Guard>) -> Result<()> {
-    let path = go_back(world)?;
+    let (path, image) = go_back(world)?;
+    let id = world.cluster_id(&path.bc)?;
+    world.start_b(image)?;
     let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
     by_hand::greet(b, &world.c)?;
     b.handler.handle_channel_reestablish(world.c.id(), &greeting);
     let notices = b.signing.process(&*b.manager);
     ensure!(notices.contains(&Notice::Behind { channel: path.bc.id }), "B was told only {notices:?}");
     world.crash_b();
-    expect_no_broadcast(world, &path)?;
+    expect_no_broadcast(world, id, &path.bc)?;
     println!(
         "A peer showed B and its cluster to be behind. B was told to stop, and the cluster broadcast nothing."
     );

@@ -109,7 +109,8 @@ impl<S: Signing> World<S> {
     }
 
     pub fn recover_b(&mut self, image: Image) -> Result<()> {
-        let identity = Identity { store: Store::Backup, ..self.b_identity };
+        let store = if self.b_identity.store == Store::Own { Store::Backup } else { Store::ClusterBackup };
+        let identity = Identity { store, ..self.b_identity };
         self.b.insert(Node::start(identity, image, &self.cluster)?).follow_chain(&self.cluster)
     }
 
@@ -287,13 +288,18 @@ impl World<KeysManager> {
     /// Stops B, moves its store into the cluster, and starts it with the guard.
     pub fn move_in(mut self) -> Result<World<Guard>> {
         self.run_for(Duration::from_millis(100))?;
-        let disk = Disk::holding(self.crash_b());
-        Guard::move_in(&self.cluster.node()?, &disk)?;
-        let Self { cluster, a, c, books, b_identity, .. } = self;
-        let b_identity = Identity { store: Store::Cluster, ..b_identity };
-        let mut world = World { cluster, a, b: None, c, books, b_identity };
+        let image = self.crash_b();
+        let mut world = self.move_image_in(image)?;
         world.restart_b(Image::new())?;
         Ok(world)
+    }
+
+    /// B is off, and stays so.
+    pub fn move_image_in(self, image: Image) -> Result<World<Guard>> {
+        Guard::move_in(&self.cluster.node()?, &Disk::holding(image))?;
+        let Self { cluster, a, c, books, b_identity, .. } = self;
+        let b_identity = Identity { store: Store::Cluster, ..b_identity };
+        Ok(World { cluster, a, b: None, c, books, b_identity })
     }
 }
 

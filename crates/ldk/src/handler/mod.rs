@@ -12,15 +12,12 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
 };
 
 use bitcoin::secp256k1::PublicKey;
-use channel::{Revocation, Secret};
-use client::{Error, Verdict};
 use lightning::{
     ln::{
-        channel_state::{ChannelDetails, ChannelShutdownState},
+        channel_state::ChannelDetails,
         channelmanager::AChannelManager,
         msgs::{self, BaseMessageHandler, ChannelMessageHandler, MessageSendEvent},
     },
@@ -29,18 +26,7 @@ use lightning::{
 use parking_lot::{Mutex, RwLock};
 
 use self::closes::HeldBack;
-use crate::{
-    adopted::Adoption,
-    convert::{self, LdkChannelId},
-    desk::{Desk, Guarded},
-    losses::is_in_step,
-    provoked::Provoking,
-    recovery::{IfBehind, LOST},
-    stalls,
-};
-
-/// The peer's messages wait meanwhile. One that is hung up on can connect again.
-const PATIENCE: Duration = Duration::from_secs(2);
+use crate::{adopted::Adoption, convert::LdkChannelId, desk::Desk, proofs, provoked::Provoking, stalls};
 
 /// The `PeerManager`'s `chan_handler`, from [`Guard::channel_handler`](crate::Guard::channel_handler).
 ///
@@ -52,28 +38,13 @@ pub struct ChannelHandler<M> {
     manager: M,
     desk: Arc<Desk>,
     adoption: Option<Arc<Adoption>>,
-    /// Of each adopted channel that LDK has greeted the peer on, until it resumes.
-    adopted_numbers: Mutex<HashMap<(PublicKey, LdkChannelId), Greeted>>,
+    /// The number of our commitment on each adopted channel that LDK has greeted the peer on, until it resumes.
+    adopted_numbers: Mutex<HashMap<(PublicKey, LdkChannelId), u64>>,
     closes: Mutex<HeldBack>,
     /// Shared by the calls that let a channel sign again, and exclusive for a fulfil. A peer can repeat one at any time.
     holding_cells: RwLock<()>,
     has_cells_to_free: AtomicBool,
     early: Mutex<Early>,
-}
-
-#[derive(Clone, Copy)]
-struct Greeted {
-    /// The number of our commitment.
-    ours: u64,
-    /// The number of their oldest that is not revoked.
-    theirs: u64,
-}
-
-impl Greeted {
-    /// How many commitments the peer has beyond `theirs`.
-    fn lead_of(self, greeting: &msgs::ChannelReestablish) -> u64 {
-        greeting.next_local_commitment_number.saturating_sub(self.theirs + 1)
-    }
 }
 
 /// LDK frees its holding cells only as it hands out messages, so those wait here for the `PeerManager`.
@@ -107,8 +78,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
                 // LDK answers with a zero for a channel that it has closed.
                 && let Some(ours) = msg.next_local_commitment_number.checked_sub(1)
             {
-                let greeted = Greeted { ours, theirs: msg.next_remote_commitment_number };
-                self.adopted_numbers.lock().insert((*node_id, msg.channel_id), greeted);
+                self.adopted_numbers.lock().insert((*node_id, msg.channel_id), ours);
             }
         }
         messages
@@ -116,24 +86,22 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
 
     fn take_greeting(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) {
         let _shared = self.holding_cells.read_recursive();
-        let link = (peer, greeting.channel_id);
-        let greeted = self.adopted_numbers.lock().get(&link).copied();
-        let greeted = greeted.filter(|it| is_in_step(greeting.next_remote_commitment_number, it.ours));
+        let id = greeting.channel_id;
+        let ours = self.adopted_numbers.lock().get(&(peer, id)).copied();
+        // The peer is at our commitment, or lacks only our last revocation.
+        let lead = ours.and_then(|ours| ours.checked_sub(greeting.next_remote_commitment_number));
+        let is_in_step = matches!(lead, Some(0 | 1));
         // The channel can move on from then. After any other greeting LDK would still weigh the next one.
-        if greeted.is_some() {
-            self.adopted_numbers.lock().remove(&link);
+        if is_in_step {
+            self.adopted_numbers.lock().remove(&(peer, id));
         }
         self.ldk().handle_channel_reestablish(peer, greeting);
         self.has_cells_to_free.store(true, Ordering::Relaxed);
-        // Only LDK knows whether it has built that commitment, and it closes if not. It checks none before it is ready.
-        let was_checked = |ldk: ChannelDetails| {
-            ldk.is_channel_ready || ldk.channel_shutdown_state != Some(ChannelShutdownState::NotShuttingDown)
-        };
-        if let Some((adoption, greeted)) = self.adoption.as_ref().zip(greeted)
-            && greeted.lead_of(greeting) == 1
-            && self.open_channel(peer, greeting.channel_id).is_some_and(was_checked)
+        // LDK closes if the peer has a commitment that it has not built.
+        if let Some(adoption) = self.adoption.as_ref().filter(|it| is_in_step && it.awaits_peer(id))
+            && self.open_channel(peer, id).is_some()
         {
-            adoption.hear(peer, greeting, Some(greeted.ours), false);
+            adoption.note_resumed(id);
         }
     }
 
@@ -141,42 +109,13 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         self.desk.named(peer, id).is_some_and(|channel| self.desk.stalls.contains(channel.id))
     }
 
-    /// A secret that the node has not released yet is either false, or proof that it has lost state. `None` if the
-    /// greeting has no such secret of that channel's. Any other goes to the cluster in the background.
-    fn show_proof(
-        &self,
-        channel: &Arc<Guarded>,
-        greeting: &msgs::ChannelReestablish,
-    ) -> Option<Result<Verdict, Error>> {
-        let number = greeting.next_remote_commitment_number.checked_sub(1)?;
-        let (id, revocation) =
-            (channel.id, Revocation { number, secret: Secret(greeting.your_last_per_commitment_secret) });
-        if Some(number) < channel.ledger.lock().outbox.holder_number() {
-            self.desk.show_greeting(channel, revocation);
-            return None;
-        }
-        let verdict = self.desk.cluster.block_on(async move |cluster| {
-            let verdict = cluster.insist(|writer| writer.check_secret(id, revocation));
-            tokio::time::timeout(PATIENCE, verdict).await.unwrap_or(Err(Error::Unknown))
-        });
-        Some(verdict.inspect_err(|_| self.desk.show_greeting(channel, revocation)))
-    }
-
     /// LDK tells the number of an adopted channel's commitment only in its own greeting.
-    fn proves_adopted_lost(
-        &self,
-        adoption: &Adoption,
-        peer: PublicKey,
-        greeting: &msgs::ChannelReestablish,
-    ) -> bool {
-        let id = greeting.channel_id;
+    fn adopted_number(&self, peer: PublicKey, id: LdkChannelId) -> Option<u64> {
         let _exclusive = self.holding_cells.write();
         if !self.adopted_numbers.lock().contains_key(&(peer, id)) {
             self.early.lock().messages.extend(self.take_messages());
         }
-        let greeted = self.adopted_numbers.lock().get(&(peer, id)).copied();
-        let is_ahead = greeted.is_some_and(|greeted| greeted.lead_of(greeting) > 0);
-        adoption.hear(peer, greeting, greeted.map(|greeted| greeted.ours), is_ahead)
+        self.adopted_numbers.lock().get(&(peer, id)).copied()
     }
 
     fn open_channel(&self, peer: PublicKey, id: LdkChannelId) -> Option<ChannelDetails> {
@@ -184,65 +123,22 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         channels.into_iter().find(|ldk| ldk.channel_id == id)
     }
 
-    /// LDK then sends the peer an error, on which that closes from its side. It fails if LDK has closed already.
-    fn leave_to_peer(&self, peer: PublicKey, channel: LdkChannelId) {
-        drop(self.manager.get_cm().force_close_broadcasting_latest_txn(&channel, &peer, LOST.to_owned()));
-    }
-
+    /// False if the greeting proves that the node has lost state, or may prove it.
     fn admits(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) -> bool {
-        let adopted = self.desk.adopted.lock().keys_of(greeting.channel_id);
+        let (id, secret) = (greeting.channel_id, proofs::secret_in(greeting));
+        let adopted = self.desk.adopted.lock().keys_of(id);
+        let ours = adopted.and_then(|_| self.adopted_number(peer, id));
+        let Some(secret) = secret else { return true };
         if let Some((adoption, keys_id)) = self.adoption.as_ref().zip(adopted)
-            && self.proves_adopted_lost(adoption, peer, greeting)
+            && !adoption.is_written_off(keys_id)
+            && !adoption.hear_secret(id, keys_id, secret, ours)
         {
-            let goes_on = adoption.give_up(greeting.channel_id, keys_id);
-            if goes_on {
-                self.leave_to_peer(peer, greeting.channel_id);
-            }
-            return goes_on;
+            return false;
         }
-        let Some(channel) = self.desk.named(peer, greeting.channel_id) else {
-            // LDK would have the peer close, which then never sends its proof again.
-            let closed = self.desk.closed_with_id(greeting.channel_id);
-            return closed.iter().all(|channel| match self.show_proof(channel, greeting) {
-                Some(Ok(Verdict::Behind)) if self.desk.if_behind == IfBehind::Recover => {
-                    self.desk.give_up_to_peer(channel);
-                    true
-                }
-                Some(Ok(Verdict::Behind)) if !channel.ledger.lock().outbox.is_given_up => {
-                    self.desk.stop_as_behind(greeting.channel_id);
-                    false
-                }
-                verdict => !verdict.is_some_and(|verdict| verdict.is_err_and(|error| error.is_transient())),
-            });
-        };
-        let Some(verdict) = self.show_proof(&channel, greeting) else {
-            let ledger = channel.ledger.lock();
-            let ours = ledger.outbox.holder_number();
-            // A commitment that it has and the node lacks may hold a forward, though none of ours is revoked.
-            let signed = ledger.signed.as_ref().map(|signed| signed.commitment.number);
-            let signed = signed.max(ledger.outbox.asked.map(|asked| asked.number)).unwrap_or(0);
-            drop(ledger);
-            if (1..=signed + 1).contains(&greeting.next_local_commitment_number)
-                && ours.is_some_and(|ours| is_in_step(greeting.next_remote_commitment_number, ours))
-            {
-                self.desk.vouch_for(convert::keys_id(channel.id));
-            }
-            return true;
-        };
-        match verdict {
-            Ok(Verdict::NotOurs) => return true,
-            Ok(verdict) if self.desk.if_behind == IfBehind::Recover => {
-                // A cluster that has the state has told the start all there is, and vouched for the other channels.
-                if verdict == Verdict::Behind || !channel.ledger.lock().outbox.is_given_up {
-                    self.desk.give_up_to_peer(&channel);
-                }
-                self.leave_to_peer(peer, greeting.channel_id);
-                return true;
-            }
-            Ok(Verdict::Current | Verdict::Behind) => self.desk.stop_as_behind(greeting.channel_id),
-            Err(_) => {}
-        }
-        false
+        // For a closed one LDK would have the peer close, which then never sends its proof again.
+        let guarded =
+            self.desk.named(peer, id).map_or_else(|| self.desk.closed_with_id(id), |open| vec![open]);
+        guarded.iter().all(|channel| self.desk.hear_secret(channel, secret))
     }
 }
 
@@ -259,7 +155,6 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
             let action = msgs::ErrorAction::DisconnectPeer { msg: None };
             return self.early.lock().messages.push(MessageSendEvent::HandleError { node_id: peer, action });
         }
-        self.desk.note_greeting(peer, greeting.channel_id);
         if !self.closes.lock().keeps_greeting(peer, greeting) {
             self.take_greeting(peer, greeting);
         }

@@ -7,26 +7,18 @@ use std::{
     time::Duration,
 };
 
-use client::{Error, Pending, Refusal, Status, VALUE_RESERVE_BYTES, ValueId, Writer};
+use client::{Error, Refusal, VALUE_RESERVE_BYTES, ValueId};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot, watch};
 
 use super::{
     delta::Bytes,
-    gate::Gate,
     log::{Change, Key, Log},
-    mending::Written,
-    origin::Origin,
     pages::{Blob, Kind, Page},
     room::{Room, Warned},
 };
-use crate::{
-    Notice,
-    cluster::Cluster,
-    news::News,
-    runs::{Runs, Standing},
-};
+use crate::{Notice, cluster::Cluster, news::News};
 
 /// A value past this size is saved apart, and then named in an entry, so that no channel waits for its bytes.
 pub(crate) const LARGE_BYTES: usize = 32 << 10;
@@ -120,9 +112,6 @@ impl State {
 pub(crate) struct Appender {
     pub cluster: Cluster,
     pub news: Arc<News>,
-    pub gate: Gate,
-    pub origin: Origin,
-    written: Written,
     state: Mutex<State>,
     queued: Notify,
     has_uploads: Notify,
@@ -132,11 +121,7 @@ pub(crate) struct Appender {
 }
 
 impl Appender {
-    /// `majority` answered before the log was read.
-    pub fn start(cluster: Cluster, news: Arc<News>, mut log: Log, majority: &[Status]) -> Arc<Self> {
-        let (runs, origin) = (Runs::of(majority), Origin::new(log.newest_entry(), Standing::of(majority)));
-        let (gate, written) = (Gate::default(), Written::default());
-        mem::take(&mut log.loaded).iter().for_each(|(blob, bytes)| written.insert(blob, bytes));
+    pub fn start(cluster: Cluster, news: Arc<News>, log: Log) -> Arc<Self> {
         let (report, progress) = watch::channel(<_>::default());
         let (queue, last, waiting, wanted, erasable, warned) = Default::default();
         let state = Mutex::new(State {
@@ -154,28 +139,11 @@ impl Appender {
             warned,
         });
         let (queued, has_uploads, admitting) = Default::default();
-        let appender = Arc::new(Self {
-            cluster,
-            news,
-            gate,
-            origin,
-            written,
-            state,
-            queued,
-            has_uploads,
-            admitting,
-            progress,
-        });
+        let appender = Arc::new(Self { cluster, news, state, queued, has_uploads, admitting, progress });
         let this = appender.clone();
         appender.cluster.runtime.spawn(async move {
-            let keep_whole = this.written.keep_whole(&this.cluster, &this.gate, runs);
-            let failure = tokio::try_join!(
-                this.write_entries(&report),
-                this.upload(),
-                this.tidy(),
-                this.probe_room(),
-                keep_whole
-            );
+            let failure =
+                tokio::try_join!(this.write_entries(&report), this.upload(), this.tidy(), this.probe_room());
             if let Err(Error::Fenced) = failure {
                 report.send_modify(|progress| progress.is_fenced = true);
             }
@@ -289,8 +257,6 @@ impl Appender {
 
     /// Every later entry waits for this one, so it is tried until the operator has made room.
     async fn put_entry(&self, blob: &Blob, bytes: &Bytes) -> Result<(), Error> {
-        self.origin.note_written(blob, bytes);
-        self.written.insert(blob, bytes);
         while let Err(error) = self.put_all(blob.pages(bytes), PAGES_AT_ONCE, IfFull::UseReserve).await {
             let Error::Refused(cause) = error else { return Err(error) };
             self.news.tell(Notice::Alarm { text: format!("the node's store cannot be written: {cause}") });
@@ -364,7 +330,6 @@ impl Appender {
     }
 
     async fn erase(&self, ids: Vec<ValueId>) -> Result<(), Error> {
-        self.written.erase(&ids);
         self.put_all(ids.iter().map(|id| (*id, Arc::from([]))), ERASURES_AT_ONCE, IfFull::Fail).await?;
         self.log().space.free(ids);
         Ok(())
@@ -374,7 +339,6 @@ impl Appender {
     async fn put_bulk(&self, bytes: &Bytes, if_full: IfFull) -> Result<Result<Blob, Refusal>, Error> {
         let if_full = if bytes.len() as u64 > VALUE_RESERVE_BYTES / 2 { IfFull::Fail } else { if_full };
         let blob = self.log().space.place(Kind::Bulk, bytes.len());
-        self.written.insert(&blob, bytes);
         match self.put_all(blob.pages(bytes), PAGES_AT_ONCE, if_full).await {
             Err(Error::Refused(cause)) => self.erase(blob.ids).await.map(|()| Err(cause)),
             outcome => outcome.map(|()| Ok(blob)),
@@ -395,26 +359,14 @@ impl Appender {
     }
 
     async fn put_page(&self, (id, bytes): Page, if_full: IfFull) -> Result<(), Error> {
-        let outcome = self.insist(|writer| writer.put_value(id, bytes.clone())).await;
+        let outcome = self.cluster.insist(|writer| writer.put_value(id, bytes.clone())).await;
         let is_refused = outcome == Err(Error::Refused(Refusal::ValuesFull));
         if !bytes.is_empty() {
             self.state.lock().room.is_refused = is_refused;
         }
         if is_refused && if_full == IfFull::UseReserve {
-            return self.insist(|writer| writer.put_value_in_reserve(id, bytes.clone())).await;
+            return self.cluster.insist(|writer| writer.put_value_in_reserve(id, bytes.clone())).await;
         }
         outcome
-    }
-
-    async fn insist(&self, put: impl Fn(&Writer) -> Pending<()>) -> Result<(), Error> {
-        let attempt = async || {
-            self.gate.open().await;
-            let outcome = put(&self.cluster.writer).await;
-            if let Err(Error::Unknown | Error::Refused(Refusal::NoMajority)) = outcome {
-                self.gate.set_unchecked(true);
-            }
-            outcome
-        };
-        self.cluster.insist(|_| attempt()).await
     }
 }

@@ -36,7 +36,6 @@ use super::{
     keys,
     log::{Change, Key},
     monitors::Prepared,
-    proofs::Proofs,
     repeated_claims::{Fields, RepeatedClaims},
 };
 use crate::{TIMINGS, convert::LdkChannelId, desk::Desk};
@@ -68,9 +67,17 @@ pub(crate) struct Staged {
     waiting: Vec<oneshot::Sender<()>>,
 }
 
+fn change_of((key, bytes): (Key, Option<Bytes>)) -> Change {
+    match bytes {
+        Some(bytes) => Change::Put(key, bytes),
+        None => Change::Remove(key),
+    }
+}
+
 pub(crate) struct Commits {
     pub appender: Arc<Appender>,
-    pub proofs: Proofs,
+    /// See [`crate::migration::PROOFS`].
+    pub old_proofs: Option<Arc<[u8]>>,
     pub staged: Mutex<Staged>,
     pub completions: Completions,
     pub caches: Arc<Caches>,
@@ -87,13 +94,13 @@ pub(crate) struct Commits {
 }
 
 impl Commits {
-    pub fn new(appender: Arc<Appender>, proofs: Proofs) -> Self {
+    pub fn new(appender: Arc<Appender>, old_proofs: Option<Arc<[u8]>>) -> Self {
         let manager = Mutex::new(Chunked::of(appender.log().get(&keys::manager()).unwrap_or_default()));
         let has_run = AtomicBool::new(appender.log().get(keys::HAS_RUN).is_some());
         let (staged, completions, caches, repeated_claims, encoding, is_in_flight) = Default::default();
         Self {
             appender,
-            proofs,
+            old_proofs,
             staged,
             completions,
             caches,
@@ -136,6 +143,12 @@ impl Commits {
         }
     }
 
+    /// Saves the guard's writes in one entry, and blocks meanwhile. It is for when no manager is loaded.
+    pub fn save_staged(&self) -> Result<(), client::Error> {
+        let changes = mem::take(&mut self.staged.lock().writes).into_iter().map(change_of).collect();
+        super::wait(self.appender.saved(self.appender.append(changes)))
+    }
+
     /// Ends once the store has the manager as it is now, or a later one.
     pub async fn next_is_saved(&self) -> Result<(), client::Error> {
         self.save_next().await.map_err(|_| client::Error::Stopped)
@@ -143,7 +156,6 @@ impl Commits {
 
     /// The same for a caller that cannot wait. The node's loop is woken once it has the answer.
     pub fn save_next(&self) -> Saving {
-        self.appender.gate.need();
         let (waiting, saved) = oneshot::channel();
         {
             let mut staged = self.staged.lock();
@@ -224,10 +236,7 @@ impl Commits {
         self.repeated_claims.lock().blank_out(&mut cut.manager, cut.fields);
         let manager = Arc::new(cut.manager);
         let mut changes = vec![Change::Patch(keys::manager(), manager.clone(), last.replace(manager))];
-        changes.extend(staged.writes.into_iter().map(|(key, bytes)| match bytes {
-            Some(bytes) => Change::Put(key, bytes),
-            None => Change::Remove(key),
-        }));
+        changes.extend(staged.writes.into_iter().map(change_of));
         if !self.has_run.swap(true, Ordering::Relaxed) {
             changes.push(Change::Put(keys::HAS_RUN.into(), Bytes::default()));
         }

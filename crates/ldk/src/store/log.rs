@@ -70,8 +70,6 @@ struct Value {
 
 pub(crate) struct Log {
     pub space: Space,
-    /// What it was read from.
-    pub loaded: Vec<(Blob, Bytes)>,
     values: BTreeMap<Key, Value>,
     /// Of the values that a snapshot would hold.
     small_bytes: usize,
@@ -105,18 +103,9 @@ impl Snapshot {
 impl Log {
     pub fn load(pages: Vec<Page>, epoch: u64) -> Result<Self, String> {
         let space = Space::around(&pages, epoch);
-        let (loaded, values, entries, obsolete) = Default::default();
-        let mut log = Self {
-            space,
-            loaded,
-            values,
-            small_bytes: 0,
-            large_bytes: 0,
-            base: None,
-            entries,
-            weight: 0,
-            obsolete,
-        };
+        let (values, entries, obsolete) = Default::default();
+        let mut log =
+            Self { space, values, small_bytes: 0, large_bytes: 0, base: None, entries, weight: 0, obsolete };
         let mut found = Found::sort(pages)?;
 
         let (mut next, mut base, mut newest_first) = (found.entries().next(), None::<Base>, Vec::new());
@@ -142,7 +131,6 @@ impl Log {
             };
             log.set(key, Some(value));
         }
-        log.loaded = mem::take(&mut found.taken);
         log.obsolete = found.rest();
         Ok(log)
     }
@@ -155,7 +143,7 @@ impl Log {
         self.values.range(Key::from(prefix)..).map_while(move |(key, _)| key.strip_prefix(prefix))
     }
 
-    pub fn newest_entry(&self) -> Option<Name> {
+    fn newest_entry(&self) -> Option<Name> {
         self.entries.back().map(|(blob, _)| blob.name)
     }
 

@@ -5,16 +5,12 @@ mod caches;
 mod commits;
 mod completions;
 mod delta;
-mod gate;
 mod keys;
 mod log;
-mod mending;
 mod monitors;
 mod moving;
 mod old_store;
-mod origin;
 mod pages;
-mod proofs;
 mod reading;
 mod repeated_claims;
 mod room;
@@ -36,14 +32,13 @@ pub use self::monitors::MonitorPersister;
 use self::{
     appender::Appender,
     log::{Change, Log},
-    proofs::Proofs,
 };
 pub(crate) use self::{
     appender::Ticket,
     commits::{Commits, Saving},
     moving::Move,
 };
-use crate::{StartError, cluster::Cluster, desk::Desk, news::News};
+use crate::{StartError, cluster::Cluster, desk::Desk, migration, news::News};
 
 type Eventually<T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send>>;
 
@@ -76,7 +71,6 @@ impl ClusterStore {
 
     pub(crate) fn is_saved_within(&self, ticket: Ticket, patience: Duration) -> bool {
         let appender = self.commits.appender.clone();
-        appender.gate.need();
         self.desk.cluster.block_on_within(patience, async move { appender.saved(ticket).await }).is_ok()
     }
 
@@ -100,7 +94,6 @@ impl ClusterStore {
         let failed = |cause| io::Error::new(io::ErrorKind::Other, cause);
         let Some(bytes) = value.map(Arc::new) else {
             self.commits.caches.forget(&key);
-            appender.gate.need();
             let ticket = appender.append(vec![Change::Remove(key)]);
             return Ok(async move { appender.saved(ticket).await.map_err(failed) }.boxed());
         };
@@ -114,7 +107,6 @@ impl ClusterStore {
             self.commits.caches.write(&appender, key, bytes);
             return Ok(Box::pin(std::future::ready(Ok(()))));
         }
-        appender.gate.need();
         Ok(appender.put(key, bytes).map_err(failed).boxed())
     }
 }
@@ -224,11 +216,9 @@ impl KVStoreSync for Staging {
 
 /// Reads the whole store. It may be written for as long as the cluster's runtime lasts.
 pub(crate) fn load(cluster: &Cluster, news: &Arc<News>) -> Result<Arc<Commits>, StartError> {
-    let (majority, mut found) = cluster.block_on(async |cluster| {
-        let majority = cluster.insist(|_| cluster.statuses()).await?;
-        Ok((majority, cluster.insist(client::Writer::read_values).await?))
-    })?;
-    let proofs = Proofs::take_from(&mut found.values).map_err(StartError::Store)?;
+    let mut found = cluster.block_on(async |cluster| cluster.insist(client::Writer::read_values).await)?;
+    let old_proofs =
+        found.values.extract_if(.., |(id, _)| *id == migration::PROOFS).last().map(|(_, bytes)| bytes);
     let log = Log::load(found.values, found.epoch).map_err(StartError::Store)?;
-    Ok(Arc::new(Commits::new(Appender::start(cluster.clone(), news.clone(), log, &majority), proofs)))
+    Ok(Arc::new(Commits::new(Appender::start(cluster.clone(), news.clone(), log), old_proofs)))
 }

@@ -112,7 +112,6 @@ impl MonitorPersister {
         let whole =
             is_whole_due.then(|| [MONITOR_UPDATING_PERSISTER_PREPEND_SENTINEL, &monitor.encode()].concat());
 
-        awaited.iter().for_each(|_| self.commits.appender.gate.need());
         let mut staged = self.commits.staged.lock();
         if let Some((update, encoded)) = update.zip(encoded) {
             let key = keys::join(UPDATES, &text, &update.update_id.to_string());
@@ -149,9 +148,8 @@ impl MonitorPersister {
         let channel = self.desk.funded_by(&monitor.get_funding_script())?;
         let theirs = monitor.counterparty_commitment_txs_from_update(update).pop();
         let their_number = theirs.as_ref().map(|tx| convert::number(tx.commitment_number()));
-        // Whether a commitment refunds a contested payment shows only when LDK asks for it.
-        let theirs = theirs.filter(|_| self.desk.contested.lock().is_empty());
-        let theirs = theirs.filter(|_| !self.desk.earned.lock().has_any_on(channel.id));
+        // Whether a commitment refunds an earned payment shows only when LDK asks for it.
+        let theirs = theirs.filter(|_| !self.desk.earned.lock().may_object_on(channel.id));
         let mut ledger = channel.ledger.lock();
         let funding = ledger.params.as_ref()?.funding;
         let theirs = theirs.map(|tx| convert::counterparty_commitment(&tx, &funding));

@@ -114,7 +114,6 @@ impl Space {
 /// The pages that a writer found, by what they are part of.
 pub(crate) struct Found {
     parts: BTreeMap<Name, Parts>,
-    pub taken: Vec<(Blob, Bytes)>,
 }
 
 struct Parts {
@@ -144,7 +143,7 @@ impl Found {
             let parts = found.entry(name).or_insert(Parts { kind, count: parts, pages: BTreeMap::new() });
             parts.pages.insert(part, (id, bytes));
         }
-        Ok(Self { parts: found, taken: Vec::new() })
+        Ok(Self { parts: found })
     }
 
     /// The newest first. One that lacks a page was never acknowledged.
@@ -159,9 +158,7 @@ impl Found {
         let (ids, bodies): (_, Vec<_>) =
             parts.pages.values().map(|(id, page)| (*id, &page[HEADER_BYTES..])).unzip();
         let version = parts.pages.values().next().map_or(VERSION, |(_, page)| page[0]);
-        let taken = (Blob { name, kind: parts.kind, ids, version }, Arc::new(bodies.concat()));
-        self.taken.push(taken.clone());
-        Ok(taken)
+        Ok((Blob { name, kind: parts.kind, ids, version }, Arc::new(bodies.concat())))
     }
 
     /// For what was written by [`pack`]. Returns its length in the cluster too.

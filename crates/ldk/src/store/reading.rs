@@ -2,8 +2,8 @@
 
 use std::{ops::Deref, sync::OnceLock};
 
-use bitcoin::{BlockHash, ScriptBuf, Transaction};
-use channel::{PaymentHash, Signature};
+use bitcoin::{BlockHash, ScriptBuf};
+use channel::Signature;
 use lightning::{
     chain::{
         chaininterface::{BroadcasterInterface, FeeEstimator},
@@ -13,20 +13,19 @@ use lightning::{
     ln::script::ShutdownScript,
     sign::{EntropySource, SignerProvider},
     util::{
-        logger::{Logger, Record},
+        logger::Logger,
         persist::{
             CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as MONITORS,
             CHANNEL_MONITOR_UPDATE_PERSISTENCE_PRIMARY_NAMESPACE as UPDATES, KVStoreSync,
             MonitorUpdatingPersister,
         },
-        ser::{ReadableArgs, Writeable},
     },
 };
 use memchr::memmem;
 use rayon::prelude::*;
 
 use super::{ClusterStore, keys, update_bytes};
-use crate::{Guard, GuardedSigner, convert, losses::KeysId};
+use crate::{Guard, GuardedSigner, convert};
 
 impl ClusterStore {
     /// Reads every monitor and replays its updates, on all cores.
@@ -49,16 +48,10 @@ impl ClusterStore {
             let reader =
                 MonitorUpdatingPersister::new(self, &*logger, 0, &*entropy, &signers, &*broadcaster, &*fees);
             let (block, monitor) = reader.read_channel_monitor_with_updates(name)?;
-            let peer = monitor.get_counterparty_node_id();
-            self.desk.losses.lock().peers.extend(signers.keys_id.get().map(|keys_id| (*keys_id, peer)));
-            self.desk.losses.lock().ids.extend(signers.keys_id.get().map(|id| (*id, monitor.channel_id())));
             if let Some(&keys_id) = signers.keys_id.get().filter(|id| convert::channel_of(id).is_none()) {
-                self.desk.adopted.lock().insert(monitor.channel_id(), keys_id, name.clone(), peer);
-                self.desk.losses.lock().note_offers(keys_id, offered_by(&monitor));
-                let spent = is_spent(&monitor).then_some(keys_id);
-                self.desk.losses.lock().spent.channels.extend(spent);
-                self.look_up_number(guard, keys_id, &monitor, &*entropy, &*fees)?;
+                self.desk.adopted.lock().insert(monitor.channel_id(), keys_id, name.clone());
             }
+            self.note_unknown_payments(&monitor);
             if monitor.get_latest_update_id() == 0 {
                 self.commits.completions.add_first_of(monitor.channel_id());
             }
@@ -67,30 +60,16 @@ impl ClusterStore {
         KVStoreSync::list(self, MONITORS, "")?.par_iter().map(read).collect()
     }
 
-    /// LDK tells the number of our commitment only by asking for its signature, so a copy of the monitor is made to.
-    /// Nothing is signed before the first `process`.
-    fn look_up_number(
-        &self,
-        guard: &Guard,
-        keys_id: KeysId,
-        monitor: &ChannelMonitor<GuardedSigner>,
-        entropy: &impl EntropySource,
-        fees: &(impl FeeEstimator + ?Sized),
-    ) -> io::Result<()> {
-        let Some(adoption) = guard.adoption().filter(|_| !*self.desk.may_sign.borrow()) else {
-            return Ok(());
-        };
-        let (has_proof, is_closed) = (adoption.has_open_proof(keys_id), monitor.has_pending_claims());
-        if has_proof || is_closed {
-            let read = <(BlockHash, ChannelMonitor<_>)>::read(&mut &monitor.encode()[..], (entropy, guard));
-            let (_, copy) = read.map_err(|cause| keys::invalid(format!("copying a monitor: {cause}")))?;
-            copy.rebroadcast_pending_claims(&Nowhere, fees, &&Nowhere);
-            if has_proof {
-                copy.broadcast_latest_holder_commitment_txn(&&Nowhere, &fees, &&Nowhere);
-            }
-            adoption.note_start(keys_id, is_closed);
+    /// In a backup that was moved in to be recovered, a monitor may have payments that the manager lacked.
+    fn note_unknown_payments(&self, monitor: &ChannelMonitor<GuardedSigner>) {
+        if self.commits.has_run() || !self.desk.unknown_payments.lock().has_had_recovery() {
+            return;
         }
-        Ok(())
+        for balance in monitor.get_claimable_balances() {
+            if let Balance::MaybeTimeoutClaimableHTLC { payment_hash, .. } = balance {
+                self.desk.unknown_payments.lock().insert(&self.desk.store, payment_hash.0);
+            }
+        }
     }
 
     /// Whether the log has that monitor with the commitment of ours on which the peer made this signature.
@@ -104,28 +83,6 @@ impl ClusterStore {
         updates.iter().any(|update| update_bytes::has_holder(update, signature))
             || whole.is_some_and(|whole| memmem::find(&whole, &signature.0).is_some())
     }
-}
-
-/// The manager lists these only while it has the channel open.
-fn offered_by(monitor: &ChannelMonitor<GuardedSigner>) -> impl Iterator<Item = PaymentHash> + use<> {
-    monitor.get_claimable_balances().into_iter().filter_map(|balance| match balance {
-        Balance::MaybeTimeoutClaimableHTLC { payment_hash, .. } => Some(PaymentHash(payment_hash.0)),
-        _ => None,
-    })
-}
-
-fn is_spent(monitor: &ChannelMonitor<GuardedSigner>) -> bool {
-    !monitor.get_claimable_balances().iter().any(|it| matches!(it, Balance::ClaimableOnChannelClose { .. }))
-}
-
-struct Nowhere;
-
-impl BroadcasterInterface for Nowhere {
-    fn broadcast_transactions(&self, _: &[&Transaction]) {}
-}
-
-impl Logger for Nowhere {
-    fn log(&self, _: Record<'_>) {}
 }
 
 /// A monitor shows whose keys its channel has only by the signer that it asks for.

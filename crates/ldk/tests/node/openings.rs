@@ -67,10 +67,9 @@ pub fn a_backup_that_lacks_an_unused_channel_is_refused(cluster: &Arc<Cluster>) 
     ensure!(!world.try_start_b(backup.clone())?, "B has started without two funded channels");
     world.books.expects_closes = true;
     world.recover_b(backup)?;
-    world.run_until("the cluster to close what B lacks", |world| {
-        [lost.ab, lost.bc].iter().all(|hop| world.record(hop).is_ok_and(|record| record.is_closing()))
-    })?;
-    ensure!(!world.record(&kept.bc)?.is_closing(), "a channel that B has is closed");
+    for hop in [kept.ab, kept.bc, lost.ab, lost.bc] {
+        ensure!(world.record(&hop)?.frozen().is_some(), "the recovery has left a channel open");
+    }
     Ok(())
 }
 

@@ -1,54 +1,55 @@
-//! A peer's proof that B and its cluster have lost state.
+//! Every machine of the cluster is rolled back to a whole image, which only a secret that it has released can show.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use lab::Cluster;
-use lightning::ln::msgs::BaseMessageHandler;
+use lightning::{ln::msgs::BaseMessageHandler, util::persist::KVStoreSync};
+use quorumwatch_ldk::Notice;
 use trace::Op;
 
 use crate::{
-    by_hand, closes, old_cluster,
-    payments::Hop,
+    by_hand, closes,
+    disk::Image,
+    old_cluster::{self, is_proven_behind},
+    payments::Path,
+    refunds,
     scene::{self, Guarded},
     signing::Store,
-    world::PATIENCE,
 };
 
-fn knows_of_loss(world: &Guarded, hop: &Hop) -> Result<bool> {
-    Ok(world.record(hop)?.is_outdated())
+fn roll_back(world: &mut Guarded) -> Result<()> {
+    old_cluster::restore_images(world)?;
+    world.on(0..5, |replica| Op::Start { replica })
 }
 
-pub fn a_proof_for_a_channel_that_ldk_has_closed_reaches_the_cluster(cluster: &Arc<Cluster>) -> Result<()> {
+/// B runs on the old store, and the replicas cannot broadcast.
+fn close_in_ldk(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
-    let path = old_cluster::go_back(&mut world)?;
+    let (path, image) = old_cluster::go_back(&mut world)?;
+    world.start_b(image)?;
     world.on(0..5, |replica| Op::ChainOff { replica })?;
     closes::force_close(world.b(), &path.bc)?;
     world.save_b()?;
     world.replace_b()?;
-    assert!(world.b().channel(path.bc.id).is_err() && !knows_of_loss(&world, &path.bc)?);
+    ensure!(world.b().channel(path.bc.id).is_err() && !is_proven_behind(&world), "the scene is not set");
+    Ok((world, path))
+}
 
-    let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
-    // A peer that is hung up on greets again.
-    let started = Instant::now();
-    while !knows_of_loss(&world, &path.bc)? {
-        ensure!(started.elapsed() < PATIENCE, "the cluster does not know that its commitment is revoked");
-        b.handler.handle_channel_reestablish(world.c.id(), &greeting);
-    }
-    Ok(())
+fn await_the_stop(world: &mut Guarded, path: &Path) -> Result<()> {
+    world.run_until("B and the cluster to stop", |world| {
+        world.b().notices.contains(&Notice::Behind { channel: path.bc.id }) && is_proven_behind(world)
+    })
+}
+
+pub fn a_proof_for_a_channel_that_ldk_has_closed_stops_both(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = close_in_ldk(cluster)?;
+    world.b().handler.handle_channel_reestablish(world.c.id(), &by_hand::rehearse(&world.c, world.b())?);
+    await_the_stop(&mut world, &path)
 }
 
 pub fn a_proof_that_meets_an_outage_is_not_lost(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
-    let path = old_cluster::go_back(&mut world)?;
-    world.on(0..5, |replica| Op::ChainOff { replica })?;
-    closes::force_close(world.b(), &path.bc)?;
-    world.save_b()?;
-    world.replace_b()?;
-
+    let (mut world, path) = close_in_ldk(cluster)?;
     let (greeting, b, c) = (by_hand::rehearse(&world.c, world.b())?, world.b(), world.c.id());
     b.handler.peer_connected(c, &by_hand::init_of(&world.c), true).map_err(scene::refused)?;
     world.begin_outage()?;
@@ -56,7 +57,83 @@ pub fn a_proof_that_meets_an_outage_is_not_lost(cluster: &Arc<Cluster>) -> Resul
     let sent = format!("{:?}", b.handler.get_and_clear_pending_msg_events());
     ensure!(!sent.contains("ErrorMessage"), "B has told C to close: {sent}");
     world.end_outage()?;
-    world.run_until("the proof", |world| knows_of_loss(world, &path.bc).unwrap_or(false))
+    await_the_stop(&mut world, &path)
+}
+
+/// The cluster loses the settlement of one payment. B is off, and its own store is current.
+fn lose_one_commitment(cluster: &Arc<Cluster>, is_b_the_payee: bool) -> Result<(Guarded, Path, Image)> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut path = world.open_path()?;
+    (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
+    let payment = if is_b_the_payee {
+        world.pay_from_c(&path.bc, 5_000)?
+    } else {
+        world.pay_from_b(&path.bc, 5_000)?
+    };
+    closes::hold(&mut world, &payment)?;
+    world.save_b()?;
+    old_cluster::back_up(&world)?;
+    if is_b_the_payee {
+        world.b().claim(payment.preimage)
+    } else {
+        world.c.claim(payment.preimage)
+    }
+    world.run_until("the settlement", |world| world.has_ended(&payment) && !world.has_htlcs(path.bc.id))?;
+    world.save_b()?;
+    let image = world.crash_b();
+    roll_back(&mut world)?;
+    Ok((world, path, image))
+}
+
+/// B has written nothing since it released its last secret.
+pub fn a_peers_proof_is_shown_though_the_node_is_current(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, _, image) = lose_one_commitment(cluster, true)?;
+    world.start_b(image)?;
+    world.b().handler.handle_channel_reestablish(world.c.id(), &by_hand::connect(&world.c, world.b())?);
+    world.run_until("the proof", is_proven_behind)
+}
+
+pub fn a_recovery_shows_the_stores_secrets_before_it_closes(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, image) = lose_one_commitment(cluster, false)?;
+    world.run_until("the replicas to be trusted", |world| world.cluster_id(&path.bc).is_ok())?;
+    let id = world.cluster_id(&path.bc)?;
+    ensure!(world.recover_b(image).is_err(), "B has recovered on a cluster that is behind");
+    old_cluster::expect_no_broadcast(&mut world, id, &path.bc)
+}
+
+pub fn a_node_that_outlives_a_restore_gets_no_revoked_commitment_closed(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    close_across_a_restore(cluster, |_| Ok(()))
+}
+
+/// Its writer has saved nothing, so it has only the secrets of its peers' greetings.
+pub fn an_idle_standby_gets_no_revoked_commitment_closed(cluster: &Arc<Cluster>) -> Result<()> {
+    close_across_a_restore(cluster, |world| {
+        world.replace_b()?;
+        world.connect_b()?;
+        world.save_b()
+    })
+}
+
+fn close_across_a_restore(cluster: &Arc<Cluster>, before: fn(&mut Guarded) -> Result<()>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut path = world.open_path()?;
+    closes::pay(&mut world, &mut path)?;
+    world.save_b()?;
+    old_cluster::back_up(&world)?;
+    (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
+    world.save_b()?;
+    before(&mut world)?;
+    let id = world.cluster_id(&path.bc)?;
+    old_cluster::restore_images(&mut world)?;
+    // C would close too.
+    world.c.hang_up();
+    closes::force_close(world.b(), &path.bc)?;
+    world.run_b_for(Duration::from_millis(300))?;
+    world.on(0..5, |replica| Op::Start { replica })?;
+    world.run_until("the proof", is_proven_behind)?;
+    old_cluster::expect_no_broadcast(&mut world, id, &path.bc)
 }
 
 /// Only the handler can pass a proof on, so a node must find out that it lacks one long before there is any.
@@ -84,35 +161,23 @@ pub fn a_node_without_the_handler_gets_no_peer_and_no_signature(cluster: &Arc<Cl
     world.run_until("the payment", |world| world.books.sent.contains(&payment.hash))
 }
 
-/// The writer shows its newest secrets to every replica that has restarted.
-pub fn a_node_that_outlives_a_restore_gets_no_revoked_commitment_closed(
-    cluster: &Arc<Cluster>,
-) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+/// One replica's word tells the node of a prune. Here the others are put back to before they had it.
+pub fn a_start_that_does_not_meet_a_prune_is_not_behind(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
     let mut path = world.open_path()?;
     closes::pay(&mut world, &mut path)?;
-    world.save_b()?;
-    world.on(0..5, |replica| Op::Snapshot { replica })?;
-    (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
-    world.save_b()?;
-    world.on(0..5, |replica| Op::PowerOff { replica })?;
-    world.on(0..5, |replica| Op::Restore { replica })?;
-    world.books.expects_closes = true;
-    closes::force_close(world.b(), &path.bc)?;
-    world.run_b_for(Duration::from_millis(300))?;
-    world.on(0..5, |replica| Op::Start { replica })?;
-    world.run_until("the proof", |world| knows_of_loss(world, &path.bc).unwrap_or(false))?;
-    world.run_for(Duration::from_secs(1))?;
-    world.mine(2)?;
-    ensure!(!world.is_spent(&path.bc)?, "the cluster has closed at a revoked commitment");
-    Ok(())
-}
-
-pub fn ldks_close_waits_for_a_proof_after_all_five_were_down(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
-    let path = old_cluster::go_back(&mut world)?;
-    closes::force_close(world.b(), &path.bc)?;
-    world.run_for(Duration::from_secs(3))?;
-    ensure!(!world.record(&path.bc)?.is_closing(), "B has ordered the close of a revoked commitment");
+    refunds::order_close(&mut world, &path.bc)?;
+    closes::mine_until(&mut world, "the close", |world| world.is_spent(&path.bc))?;
+    old_cluster::back_up(&world)?;
+    refunds::await_pruning(&mut world, &path.bc)?;
+    world.run_until("B to drop its record", |world| {
+        world.b().disk.list(quorumwatch_ldk::NAMESPACE, "").is_ok_and(|records| records.len() == 1)
+    })?;
+    world.b().disk.commit();
+    let image = world.crash_b();
+    world.on(0..5, |replica| Op::ChainOff { replica })?;
+    roll_back(&mut world)?;
+    world.start_b(image)?;
+    ensure!(!world.record(&path.bc)?.pruned, "the replicas have pruned it again");
     Ok(())
 }

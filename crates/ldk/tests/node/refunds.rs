@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
-use lightning::sign::KeysManager;
 use trace::Op;
 
 use crate::{
@@ -72,13 +71,11 @@ pub fn settle_with_a(world: &mut Guarded, ab: &Hop, payment: &Payment) -> Result
     world.connect_a()?;
     world.run_until("B to settle with A", |world| {
         world.b().manager.process_pending_htlc_forwards();
-        world.has_ended(payment) || world.b().channel(ab.id).is_err() || world.is_held_up(ab)
-    })?;
-    // The alarm alone does not show that nothing was signed.
-    if world.is_held_up(ab) { world.run_for(Duration::from_secs(1)) } else { Ok(()) }
+        world.has_ended(payment) || world.b().channel(ab.id).is_err()
+    })
 }
 
-fn expect_collected(world: &mut Guarded, payment: &Payment) -> Result<()> {
+pub fn expect_collected(world: &mut Guarded, payment: &Payment) -> Result<()> {
     closes::mine_until(world, "the payment to end", |world| Ok(world.has_ended(payment)))?;
     ensure!(
         !world.books.failed.contains(&payment.hash),
@@ -114,7 +111,7 @@ pub fn a_standby_does_not_fail_its_own_payment_that_can_be_claimed(cluster: &Arc
 }
 
 /// C is paid while A is away, and B then loses all but a backup in which the payment is pending.
-fn lose_a_settlement(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Payment, Image)> {
+pub fn lose_a_settlement(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Payment, Image)> {
     lose_a_settlement_since(cluster, |world, _, payment| {
         closes::hold(world, payment)?;
         world.save_b()
@@ -144,13 +141,6 @@ fn lose_a_settlement_since(
     Ok((world, path, payment, backup))
 }
 
-fn recover_from_before_a_settlement(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Payment)> {
-    let (mut world, path, payment, backup) = lose_a_settlement(cluster)?;
-    world.recover_b(backup)?;
-    bury_close(&mut world, &path.bc)?;
-    Ok((world, path, payment))
-}
-
 pub fn await_pruning(world: &mut Guarded, hop: &Hop) -> Result<()> {
     let id = world.cluster_id(hop)?;
     while !world.cluster.observer().read(id).wait()?.pruned {
@@ -161,13 +151,14 @@ pub fn await_pruning(world: &mut Guarded, hop: &Hop) -> Result<()> {
     Ok(())
 }
 
-pub fn recovery_refunds_nothing_if_the_paying_channel_was_pruned_before(
+/// A tombstone cannot show the backup to be old.
+pub fn a_backup_refunds_nothing_if_the_paying_channel_was_pruned_before(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
     let (mut world, path, payment, backup) = lose_a_settlement(cluster)?;
     order_close(&mut world, &path.bc)?;
     await_pruning(&mut world, &path.bc)?;
-    world.recover_b(backup)?;
+    world.start_b(backup)?;
     world.save_b()?;
     world.replace_b()?;
     expect_no_refund(&mut world, &path.ab, &payment)
@@ -181,7 +172,7 @@ pub fn a_backup_from_the_middle_of_a_forward_refunds_nothing(cluster: &Arc<Clust
     })?;
     order_close(&mut world, &path.bc)?;
     await_pruning(&mut world, &path.bc)?;
-    world.recover_b(backup)?;
+    world.start_b(backup)?;
     world.save_b()?;
     world.replace_b()?;
     expect_no_refund(&mut world, &path.ab, &payment)
@@ -232,7 +223,7 @@ pub fn a_backup_from_before_a_forward_does_not_repeat_it_after_the_prune(
     world.crash_b();
     order_close(&mut world, &small)?;
     await_pruning(&mut world, &small)?;
-    world.recover_b(backup)?;
+    world.start_b(backup)?;
     forward(&mut world)?;
     ensure!(!has_reached_c(&world, &path.bc), "B has forwarded the payment again");
     Ok(())
@@ -265,45 +256,9 @@ pub fn a_backup_refunds_nothing_that_the_node_has_claimed_since(cluster: &Arc<Cl
     expect_collected(&mut world, &payment)
 }
 
-pub fn paying_an_old_invoice_after_a_recovery_closes_nothing(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
-    let path = world.open_path()?;
-    let old = payments::send(&world, &path, 10_000)?;
-    world.run_until("a payment", |world| world.has_ended(&old) && !world.has_htlcs(path.ab.id))?;
-    let lost = world.open_path()?.bc;
-    world.save_b()?;
-    let backup = world.b().disk.image();
-    let own = world.pay_from_b(&lost, 5_000)?;
-    world.run_until("B's payment", |world| world.has_ended(&own))?;
-    world.crash_b();
-    world.books.expects_closes = true;
-    world.recover_b(backup)?;
-    world.connect_b()?;
-
-    world.books.held.insert(old.hash, false);
-    let hops = [(world.b().id(), &path.ab, 1_000), (world.c.id(), &path.bc, old.sat * 1000)];
-    payments::send_again(&world.a, &hops, &world.c, &old, payments::EXPIRY_BLOCKS)?;
-    world.run_until("the forward", |world| world.books.held[&old.hash] || world.refusal().is_some())?;
-    ensure!(world.refusal().is_none(), "{:?}", world.refusal());
-    Ok(())
-}
-
-pub fn recovery_refunds_nothing_that_was_settled_since_the_backup(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, path, payment) = recover_from_before_a_settlement(cluster)?;
-    expect_no_refund(&mut world, &path.ab, &payment)?;
-    expect_collected(&mut world, &payment)
-}
-
-pub fn recovery_refunds_nothing_after_the_paying_channel_is_pruned(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, path, payment) = recover_from_before_a_settlement(cluster)?;
-    await_pruning(&mut world, &path.bc)?;
-    world.save_b()?;
-    world.replace_b()?;
-    assert!(world.b().channel(path.ab.id).is_ok());
-    expect_no_refund(&mut world, &path.ab, &payment)
-}
-
-pub fn recovery_does_not_fail_an_own_payment_that_was_paid(cluster: &Arc<Cluster>) -> Result<()> {
+pub fn a_backup_does_not_fail_an_own_payment_that_a_pruned_channel_has_paid(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Own)?;
     let path = world.open_path()?;
     let payment = world.pay_from_b(&path.bc, SAT)?;
@@ -313,9 +268,11 @@ pub fn recovery_does_not_fail_an_own_payment_that_was_paid(cluster: &Arc<Cluster
     world.c.claim(payment.preimage);
     world.run_until("C to be paid", |world| world.has_ended(&payment) && !world.has_htlcs(path.bc.id))?;
     world.crash_b();
-    world.books.expects_closes = true;
-    world.recover_b(backup)?;
-    bury_close(&mut world, &path.bc)?;
+    order_close(&mut world, &path.bc)?;
+    await_pruning(&mut world, &path.bc)?;
+    world.start_b(backup)?;
+    world.save_b()?;
+    world.replace_b()?;
     world.run_until("LDK to give the payment up", |world| {
         world.books.failed.contains(&payment.hash) || world.books.in_doubt.contains(&payment.hash)
     })?;
@@ -326,56 +283,10 @@ pub fn recovery_does_not_fail_an_own_payment_that_was_paid(cluster: &Arc<Cluster
     Ok(())
 }
 
-/// The greeting of the lost channel comes first. The cluster has that state, so it says nothing of other channels.
-pub fn a_proof_that_the_cluster_knows_doubts_no_other_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+/// No crash leaves the cluster with a step whose commit is lost. Here the commit is taken away.
+pub fn the_clusters_own_store_is_refused_if_it_lacks_a_step(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let path = world.open_path()?;
-    let waiting = world.pay_from_b(&path.bc, SAT)?;
-    closes::hold(&mut world, &waiting)?;
-    world.save_b()?;
-    let backup = world.b().disk.image();
-    let payment = payments::send_to_b(&world, &path.ab, 5_000)?;
-    world.run_until("A's payment", |world| world.has_ended(&payment) && !world.has_htlcs(path.ab.id))?;
-    world.crash_b();
-    world.books.expects_closes = true;
-    world.recover_b(backup)?;
-    world.connect_a()?;
-    world.run_until("A to close", |world| world.a.channel(path.ab.id).is_err())?;
-    world.run_for(Duration::from_millis(300))?;
-    ensure!(!world.has_alarm("may have been paid"), "B doubts a payment on a sound channel");
-    Ok(())
-}
-
-pub fn a_payment_that_fails_after_a_recovery_is_not_in_doubt(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
-    let (kept, lost) = (world.open_path()?.bc, world.open_path()?.bc);
-    let [waiting, paid] = [world.pay_from_b(&kept, SAT)?, world.pay_from_b(&lost, SAT)?];
-    world.books.held.extend([(waiting.hash, false), (paid.hash, false)]);
-    world.run_until("both payments", |world| world.books.held.values().all(|has_arrived| *has_arrived))?;
-    world.save_b()?;
-    let backup = world.b().disk.image();
-    world.c.claim(paid.preimage);
-    world.run_until("C to be paid", |world| world.has_ended(&paid) && !world.has_htlcs(lost.id))?;
-    world.crash_b();
-    world.books.expects_closes = true;
-    world.recover_b(backup)?;
-    let alarms = world.b().notices.iter().filter(|it| it.to_string().contains("may have been paid")).count();
-    ensure!(alarms == 1, "B was told {:?}", world.b().notices);
-    world.connect_b()?;
-    world.c.manager.fail_htlc_backwards(&waiting.hash);
-    world.run_until("the failure", |world| world.books.failed.contains(&waiting.hash))
-}
-
-/// A node of 0.3.0 could leave the cluster with a step whose commit was lost. Here the commit is taken away.
-pub fn an_adopted_channel_refunds_nothing_that_a_lost_step_has_settled(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
-    let adopted = stock.open_path()?;
-    let mut world = stock.move_in()?;
-    let path = Path { ab: adopted.ab, bc: world.open_path()?.bc };
-    // LDK would forward over either.
-    world.books.expects_closes = true;
-    world.b().manager.close_channel(&adopted.bc.id, &world.c.id()).map_err(scene::refused)?;
-    closes::mine_until(&mut world, "the close", |world| world.is_spent(&adopted.bc))?;
     let payment = closes::send_held(&mut world, &path, SAT)?;
     world.save_b()?;
     world.crash_b();
@@ -394,8 +305,9 @@ pub fn an_adopted_channel_refunds_nothing_that_a_lost_step_has_settled(cluster: 
         writer.put_value(*id, before.get(id).cloned().unwrap_or_default()).wait()?;
     }
 
-    world.start_b(Image::new())?;
-    order_close(&mut world, &path.bc)?;
-    bury_close(&mut world, &path.bc)?;
-    expect_no_refund(&mut world, &path.ab, &payment)
+    ensure!(!world.try_start_b(Image::new())?, "B has started without a step that the cluster has");
+    world.books.expects_closes = true;
+    world.recover_b(Image::new())?;
+    world.connect_b()?;
+    expect_collected(&mut world, &payment)
 }

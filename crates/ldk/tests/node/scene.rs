@@ -9,15 +9,20 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
+use bitcoin::{Transaction, secp256k1::Secp256k1};
 use client::{Channel, ValueId, Writer};
 use lab::Cluster;
+use lightning::{
+    events::{Event, bump_transaction::BumpTransactionEvent},
+    sign::{KeysManager, ecdsa::EcdsaChannelSigner},
+};
 use quorumwatch_ldk::Notice;
 use trace::Op;
 
 use crate::{
-    chain,
+    chain, closes,
     disk::Image,
-    payments::{self, Hop, Payment},
+    payments::{self, Hop, Path, Payment},
     signing::{Signing, Store},
     world::{PATIENCE, World},
 };
@@ -42,6 +47,48 @@ pub fn read_values(cluster: &Cluster) -> Result<(Writer, Values)> {
     Ok((writer, values))
 }
 
+pub fn commitment_of(event: Event) -> Option<Transaction> {
+    match event {
+        Event::BumpTransaction(BumpTransactionEvent::ChannelClose { commitment_tx, .. }) => {
+            Some(commitment_tx)
+        }
+        _ => None,
+    }
+}
+
+pub fn publish_the_close_of_c(world: &mut Guarded, bc: &Hop) -> Result<()> {
+    closes::force_close(&world.c, bc)?;
+    publish_the_commitment_of_c(world)
+}
+
+/// C has no wallet, and so broadcasts nothing that LDK wants to bump.
+pub fn publish_the_commitment_of_c(world: &mut Guarded) -> Result<()> {
+    world.c.monitors.rebroadcast_pending_claims();
+    let commitment = world.c.handle()?.into_iter().find_map(commitment_of);
+    // Without HTLCs, LDK asks for no fee bump.
+    let commitment = commitment.or(world.c.send()?.pop());
+    chain::broadcast(world.cluster.chain(), &commitment.context("C has not closed")?)
+}
+
+/// For a preimage that C has claimed with, if it is its own commitment that has confirmed.
+pub fn publish_the_htlc_claim_of_c(world: &mut Guarded) -> Result<()> {
+    let htlc = world.c.handle()?.into_iter().find_map(|event| match event {
+        Event::BumpTransaction(BumpTransactionEvent::HTLCResolution { mut htlc_descriptors, .. }) => {
+            htlc_descriptors.pop()
+        }
+        _ => None,
+    });
+    let (Some(htlc), secp) = (htlc, Secp256k1::new()) else { return Ok(()) };
+    let mut tx = chain::funding(world.cluster.chain(), <_>::default(), 0)?;
+    tx.input.insert(0, htlc.unsigned_tx_input());
+    tx.output[0] = htlc.tx_output(&secp);
+    let keys = KeysManager::new(&world.c.identity.seed, 0, 0, true);
+    let signer = keys.derive_channel_keys(&htlc.channel_derivation_parameters.keys_id);
+    let signature = signer.sign_holder_htlc_transaction(&tx, 0, &htlc, &secp).map_err(refused)?;
+    tx.input[0].witness = htlc.tx_input_witness(&signature, &htlc.witness_script(&secp));
+    chain::broadcast(world.cluster.chain(), &tx)
+}
+
 impl Guarded {
     /// Unlike a partition, this never delivers what B sends meanwhile, if B is gone by `end_outage`.
     pub fn begin_outage(&self) -> Result<()> {
@@ -55,10 +102,6 @@ impl Guarded {
 
     pub fn has_alarm(&self, about: &str) -> bool {
         self.b().notices.iter().any(|notice| matches!(notice, Notice::Alarm { text } if text.contains(about)))
-    }
-
-    pub fn is_held_up(&self, hop: &Hop) -> bool {
-        self.has_alarm(&format!("channel {} is held up", hop.id))
     }
 
     pub fn refusal(&self) -> Option<&Notice> {
@@ -96,6 +139,25 @@ impl Guarded {
 
     pub fn pay_from_b(&self, bc: &Hop, sat: u64) -> Result<Payment> {
         payments::send_over(self.b(), &[(self.c.id(), bc, sat * 1000)], &self.c, sat)
+    }
+
+    pub fn pay_c(&mut self, bc: &Hop, sat: u64) -> Result<()> {
+        let payment = self.pay_from_b(bc, sat)?;
+        self.run_until("B's payment", |world| world.books.sent.contains(&payment.hash))?;
+        self.save_b()
+    }
+
+    /// A leaves without reading B's answer, so its payment to C waits in B for its revocation.
+    pub fn leave_a_forward_waiting(&mut self, path: &Path, sat: u64) -> Result<Payment> {
+        self.save_b()?;
+        let hops = [(self.b().id(), &path.ab, 1_000), (self.c.id(), &path.bc, sat * 1000)];
+        let payment = payments::send_expiring(&self.a, &hops, &self.c, sat, 500)?;
+        self.turn_of_a_and_c()?;
+        self.run_b_until("B's answer", |world| world.a.has_mail())?;
+        self.run_b_for(Duration::from_secs(1))?;
+        self.a.hang_up();
+        self.turn_of_b()?;
+        Ok(payment)
     }
 
     pub fn connect_a(&mut self) -> Result<()> {

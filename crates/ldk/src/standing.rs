@@ -1,0 +1,63 @@
+//! What a store says of itself: whether a node may start on it, and whether a recovery has anything to do.
+
+use lightning::io::ErrorKind;
+
+use crate::{ClusterStore, StartError, convert::LdkChannelId, node_store::Store, store::Ticket};
+
+const NAMESPACE: &str = "quorumwatch_standing";
+const KEY: &str = "standing";
+/// A key of its own, so that no commit which is under way can overwrite it.
+const PROOF_KEY: &str = "proven_old";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(crate) enum Standing {
+    /// It may be a backup.
+    #[default]
+    Unknown,
+    /// A recovery has made it and no plain start has followed. Or it is the cluster's, and the peer of each adopted
+    /// channel has resumed that since the move.
+    Current,
+    /// A recovery has begun to take it apart.
+    Recovering,
+    /// The peer of this adopted channel has shown a secret that the store has not released.
+    ProvenOld([u8; 32]),
+}
+
+impl Standing {
+    pub fn read(store: &Store) -> Result<Self, StartError> {
+        for key in [PROOF_KEY, KEY] {
+            let standing = match store.0.read(NAMESPACE, "", key) {
+                Err(cause) if cause.kind() == ErrorKind::NotFound => continue,
+                Err(cause) => Err(cause.to_string()),
+                Ok(bytes) => borsh::from_slice(&bytes).map_err(|cause| cause.to_string()),
+            };
+            return standing.map_err(|cause| StartError::Store(format!("{NAMESPACE}/{key}: {cause}")));
+        }
+        Ok(Self::Unknown)
+    }
+
+    pub fn allow_start(self) -> Result<(), StartError> {
+        match self {
+            Self::Unknown | Self::Current => Ok(()),
+            Self::Recovering => Err(StartError::RecoveryUnfinished),
+            Self::ProvenOld(channel) => Err(StartError::Behind(vec![LdkChannelId::from_bytes(channel)])),
+        }
+    }
+
+    pub fn write(self, store: &Store) {
+        store.write(NAMESPACE, KEY, self.encode());
+    }
+
+    /// It goes beside the commits, which have stopped.
+    pub fn save_proof(store: &ClusterStore, channel: LdkChannelId) -> Ticket {
+        store.append(NAMESPACE, PROOF_KEY, Self::ProvenOld(channel.0).encode())
+    }
+
+    pub fn remove_proof(store: &Store) {
+        store.remove(NAMESPACE, PROOF_KEY);
+    }
+
+    fn encode(self) -> Vec<u8> {
+        borsh::to_vec(&self).expect("encoding to memory cannot fail")
+    }
+}

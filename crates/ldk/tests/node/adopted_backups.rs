@@ -1,0 +1,216 @@
+//! Adopted channels, of which only their peers can tell whether the store that was moved in is old.
+
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use lab::Cluster;
+use lightning::{
+    ln::channelmanager::PaymentId,
+    sign::{KeysManager, SpendableOutputDescriptor::StaticPaymentOutput},
+};
+use quorumwatch_ldk::{Notice, StartError};
+
+use crate::{
+    by_hand, closes,
+    disk::Image,
+    payments::{self, Hop, Path, Payment},
+    refunds,
+    scene::{self, Guarded},
+    signing::Store,
+    world::{CHANNEL_SAT, PATIENCE},
+};
+
+const SAT: u64 = 1_000_000;
+const SAVE: Duration = Duration::from_secs(1);
+
+fn adopt(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
+    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let adopted = stock.open_path()?;
+    Ok((stock.move_in()?, adopted))
+}
+
+/// In the backup B's payment to C is pending, and it has been settled since. B is off.
+fn move_a_backup_in(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment)> {
+    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let bc = stock.open_path()?.bc;
+    let payment = payments::send_over(stock.b(), &[(stock.c.id(), &bc, SAT * 1000)], &stock.c, SAT)?;
+    stock.books.held.insert(payment.hash, false);
+    stock.run_until("the payment to arrive", |world| world.books.held[&payment.hash])?;
+    let backup = stock.b().disk.image();
+    stock.c.claim(payment.preimage);
+    stock.run_until("the settlement", |world| {
+        world.books.sent.contains(&payment.hash) && !world.has_htlcs(bc.id)
+    })?;
+    stock.crash_b();
+    stock.books.expects_closes = true;
+    Ok((stock.move_image_in(backup)?, bc, payment))
+}
+
+/// Has LDK ask for its commitment until that is signed.
+fn signs_the_close_within(world: &mut Guarded, hop: &Hop, patience: Duration) -> Result<bool> {
+    let started = Instant::now();
+    while started.elapsed() < patience {
+        world.b().monitors.rebroadcast_pending_claims();
+        let events = world.b.as_mut().context("B is off")?.handle()?;
+        let mut signed = events.into_iter().filter_map(scene::commitment_of).chain(world.b().send()?);
+        if signed.any(|tx| tx.input[0].previous_output == hop.funding) {
+            return Ok(true);
+        }
+        thread::sleep(Duration::from_millis(100));
+    }
+    Ok(false)
+}
+
+fn expect_no_later_start(world: &mut Guarded, bc: &Hop) -> Result<()> {
+    world.run_until("B to stop", |world| world.b().notices.contains(&Notice::Behind { channel: bc.id }))?;
+    world.crash_b();
+    ensure!(!world.try_start_b(Image::new())?, "B runs on a store that is proven to be old");
+    Ok(())
+}
+
+/// B signs nothing, also after a restart. C closes when it connects, and B's old monitor finds B's money there.
+fn recover(world: &mut Guarded, bc: &Hop, payment: &Payment) -> Result<()> {
+    world.recover_b(Image::new())?;
+    for _ in 0..2 {
+        ensure!(world.b().manager.list_channels().is_empty(), "B has resumed an old manager");
+        ensure!(!signs_the_close_within(world, bc, 3 * SAVE)?, "B has signed a revoked commitment");
+        world.replace_b()?;
+    }
+    world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
+    world.run_until("C to close", |world| world.c.channel(bc.id).is_err())?;
+    scene::publish_the_commitment_of_c(world)?;
+    closes::mine_until(world, "B's balance", |world| {
+        Ok(world.books.outputs_of_b.iter().any(|(id, output)| {
+            let least_sat = CHANNEL_SAT - SAT - closes::FEES_SAT;
+            world.b().signing.is_adopted(*id)
+                && matches!(output, StaticPaymentOutput(ours) if ours.output.value.to_sat() > least_sat)
+        }))
+    })?;
+    let is_unknown = world.b().signing.may_have_been_paid(PaymentId([0; 32]), Some(payment.hash));
+    ensure!(is_unknown && !world.books.failed.contains(&payment.hash), "the payment is said to have failed");
+    Ok(())
+}
+
+pub fn a_proof_stops_every_start_until_a_recovery(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, bc, payment) = move_a_backup_in(cluster)?;
+    world.start_b(Image::new())?;
+    world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
+    expect_no_later_start(&mut world, &bc)?;
+    recover(&mut world, &bc, &payment)
+}
+
+pub fn a_recovery_needs_no_proof(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, bc, payment) = move_a_backup_in(cluster)?;
+    recover(&mut world, &bc, &payment)
+}
+
+/// A's channel has not moved since the backup, so A resumes it.
+pub fn a_plain_start_does_not_make_a_backup_current(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, bc, payment) = move_a_backup_in(cluster)?;
+    world.start_b(Image::new())?;
+    world.connect_a()?;
+    world.run_until("A to reconnect", |world| !world.b().manager.list_usable_channels().is_empty())?;
+    world.save_b()?;
+    world.crash_b();
+    recover(&mut world, &bc, &payment)
+}
+
+/// As LDK does at its start, for an HTLC that is overdue in the backup.
+pub fn a_proof_counts_for_a_channel_that_ldk_has_closed(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, bc, _) = move_a_backup_in(cluster)?;
+    world.start_b(Image::new())?;
+    closes::force_close(world.b(), &bc)?;
+    world.b().handler.handle_channel_reestablish(world.c.id(), &by_hand::rehearse(&world.c, world.b())?);
+    expect_no_later_start(&mut world, &bc)
+}
+
+/// A node exits when it is told. The proof comes twice in one read, before B can hang up, and LDK would panic on it.
+pub fn a_node_is_told_to_stop_only_once_the_proof_is_saved(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, bc, _) = move_a_backup_in(cluster)?;
+    world.start_b(Image::new())?;
+    let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
+    by_hand::greet(b, &world.c)?;
+    world.begin_outage()?;
+    (0..2).for_each(|_| b.handler.handle_channel_reestablish(world.c.id(), &greeting));
+    world.run_until("the alarm", |world| world.has_alarm("not saved yet"))?;
+    let is_told = world.b().notices.contains(&Notice::Behind { channel: bc.id });
+    world.end_outage()?;
+    ensure!(!is_told, "B would exit with the only copy of the proof");
+    expect_no_later_start(&mut world, &bc)
+}
+
+/// Release 0.4.0 kept it in a value of its own.
+pub fn an_earlier_releases_proof_stops_every_start_until_a_recovery(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, bc, payment) = move_a_backup_in(cluster)?;
+    let proof = [&[128, 1, 0, 0, 0][..], &[7; 32], &1u64.to_le_bytes()].concat();
+    scene::read_values(cluster)?.0.put_value(client::ValueId(client::MAX_VALUES - 1), proof.into()).wait()?;
+    let error = world.start_b(Image::new()).err().and_then(|error| error.downcast().ok());
+    ensure!(matches!(error, Some(StartError::EarlierRecoveryUnfinished)), "the start ended with {error:?}");
+    recover(&mut world, &bc, &payment)
+}
+
+/// B is off, and its store lacks nothing.
+fn leave_a_forward_with_c(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Payment)> {
+    let (mut world, path) = adopt(cluster)?;
+    let payment = closes::send_held(&mut world, &path, SAT)?;
+    world.save_b()?;
+    world.crash_b();
+    world.books.expects_closes = true;
+    Ok((world, path, payment))
+}
+
+/// C stays away.
+pub fn a_needless_recovery_withholds_no_commitment(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, _) = leave_a_forward_with_c(cluster)?;
+    world.recover_b(Image::new())?;
+    closes::force_close(world.b(), &path.bc)?;
+    world.save_b()?;
+    world.replace_b()?;
+    ensure!(signs_the_close_within(&mut world, &path.bc, PATIENCE)?, "B withholds a current commitment");
+    Ok(())
+}
+
+/// LDK closes C's channel as it catches up, before C can connect.
+pub fn a_needless_recovery_refunds_a_forward_that_has_expired(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, payment) = leave_a_forward_with_c(cluster)?;
+    world.mine(payments::EXPIRY_BLOCKS + 8)?;
+    world.recover_b(Image::new())?;
+    world.run_until("LDK to close", |world| world.b().channel(path.bc.id).is_err())?;
+    world.books.broadcast_by_b.clear();
+    scene::publish_the_close_of_c(&mut world, &path.bc)?;
+    world.mine(1)?;
+    world.run_until("B to time the HTLC out", |world| {
+        world.books.broadcast_by_b.iter().any(|tx| tx.input[0].previous_output != path.bc.funding)
+    })?;
+    world.mine(refunds::BURIED_BLOCKS)?;
+    expect_the_refund(&mut world, &path, &payment)
+}
+
+pub fn a_needless_recovery_closes_nothing_for_a_queued_refund(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = adopt(cluster)?;
+    let payment = world.leave_a_forward_waiting(&path, SAT)?;
+    world.crash_b();
+    world.recover_b(Image::new())?;
+    world.connect_a()?;
+    world.run_for(SAVE)?;
+    // A gets a commitment for another payment, and its revocation is lost.
+    payments::send_to_b(&world, &path.ab, 50_000)?;
+    world.turn_of_a_and_c()?;
+    world.run_b_for(SAVE)?;
+    world.turn_of_a_and_c()?;
+    world.a.hang_up();
+    world.forward_for(SAVE)?;
+    world.replace_b()?;
+    expect_the_refund(&mut world, &path, &payment)
+}
+
+fn expect_the_refund(world: &mut Guarded, path: &Path, payment: &Payment) -> Result<()> {
+    refunds::settle_with_a(world, &path.ab, payment)?;
+    ensure!(world.b().channel(path.ab.id).is_ok(), "B has closed A's channel: {:?}", world.refusal());
+    ensure!(world.books.failed.contains(&payment.hash), "A is not refunded");
+    Ok(())
+}

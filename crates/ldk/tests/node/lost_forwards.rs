@@ -1,0 +1,231 @@
+//! A forward waits in a backup, and is made afterwards. An old manager would refund it, or make it a second time.
+//!
+//! Each scene is judged by B's coins on chain, which a revoked commitment, a refund or a repeat would leave short.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use lab::Cluster;
+use lightning::sign::KeysManager;
+
+use crate::{
+    closes,
+    disk::Image,
+    node::{Identity, Node},
+    old_cluster,
+    payments::{self, Hop, Path, Payment},
+    recoveries::expect_swept,
+    refunds,
+    scene::{self, Guarded},
+    signing::Store,
+    world::CHANNEL_SAT,
+};
+
+const SAT: u64 = 1_000_000;
+
+type Peer = Node<KeysManager>;
+
+/// B is off, and C holds the payment.
+struct Lost {
+    world: Guarded,
+    payment: Payment,
+    backup: Image,
+    /// What B has in its channels if the forward is paid at both ends, or at neither.
+    balance_sat: u64,
+}
+
+/// Of B's disk, and of the replicas'.
+fn back_up(world: &Guarded) -> Result<Image> {
+    old_cluster::back_up(world)?;
+    Ok(world.b().disk.image())
+}
+
+fn forward(
+    mut world: Guarded,
+    payment: Payment,
+    over: &Hop,
+    backup: Image,
+    balance_sat: u64,
+) -> Result<Lost> {
+    world.connect_a()?;
+    closes::hold(&mut world, &payment)?;
+    ensure!(!world.c.channel(over.id)?.pending_inbound_htlcs.is_empty(), "B has used another channel");
+    world.save_b()?;
+    Ok(Lost::at_a_crash(world, payment, backup, balance_sat))
+}
+
+/// LDK forwards over the smallest channel with a peer, whichever the payer has named.
+fn open_another_channel(world: &mut Guarded, first: &Hop, sat: u64) -> Result<Hop> {
+    world.offer_c_a_channel(sat, 0)?;
+    closes::mine_until(world, "the channel", |world| {
+        let ends = [
+            world.c.manager.list_channels(),
+            world.b().manager.list_channels_with_counterparty(&world.c.id()),
+        ];
+        Ok(ends.iter().flatten().filter(|end| end.is_usable).count() == 4)
+    })?;
+    let other = world.c.manager.list_channels().into_iter().find(|it| it.channel_id != first.id);
+    Hop::of(&world.b().channel(other.context("C has no new channel")?.channel_id)?)
+}
+
+/// The world has two peers, so C and D take turns in C's place. The other one reads nothing meanwhile.
+fn swap_in(world: &mut Guarded, other: &mut Peer) -> Result<()> {
+    mem::swap(&mut world.c, other);
+    world.c.follow_chain(&world.cluster)
+}
+
+/// Returns with C in its place, D, and D's channel with B.
+fn start_with_d(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, Path, Peer, Hop)> {
+    let mut world: Guarded = scene::start(cluster, store)?;
+    let path = world.open_path()?;
+    let identity = Identity { name: 'D', seed: rand::random(), ..world.c.identity };
+    let mut other = Node::start(identity, Image::new(), cluster)?;
+    swap_in(&mut world, &mut other)?;
+    world.connect_c()?;
+    world.save_b()?;
+    world.offer_c_a_channel(CHANNEL_SAT, 0)?;
+    closes::mine_until(&mut world, "D's channel", |world| {
+        Ok(world.c.manager.list_usable_channels().len() == 1
+            && world.b().manager.list_usable_channels().len() == 3)
+    })?;
+    let bd = Hop::of(&world.b().channel(world.c.manager.list_channels()[0].channel_id)?)?;
+    world.save_b()?;
+    swap_in(&mut world, &mut other)?;
+    world.save_b()?;
+    Ok((world, path, other, bd))
+}
+
+fn over_a_newer_channel(cluster: &Arc<Cluster>, store: Store) -> Result<Lost> {
+    const SMALLER_SAT: u64 = CHANNEL_SAT - 700_000;
+    let mut world: Guarded = scene::start(cluster, store)?;
+    let path = world.open_path()?;
+    let payment = world.leave_a_forward_waiting(&path, SAT)?;
+    let backup = back_up(&world)?;
+    let newer = open_another_channel(&mut world, &path.bc, SMALLER_SAT)?;
+    forward(world, payment, &newer, backup, CHANNEL_SAT + SMALLER_SAT)
+}
+
+fn over_a_channel_that_has_closed(cluster: &Arc<Cluster>, store: Store) -> Result<Lost> {
+    const LARGER_SAT: u64 = CHANNEL_SAT + 700_000;
+    let mut world: Guarded = scene::start(cluster, store)?;
+    let first = world.open_path()?;
+    let path = Path { ab: first.ab, bc: open_another_channel(&mut world, &first.bc, LARGER_SAT)? };
+    let payment = world.leave_a_forward_waiting(&path, SAT)?;
+    let backup = back_up(&world)?;
+    let mut lost = forward(world, payment, &first.bc, backup, CHANNEL_SAT + LARGER_SAT)?;
+    scene::publish_the_close_of_c(&mut lost.world, &first.bc)?;
+    lost.world.mine(refunds::BURIED_BLOCKS)?;
+    Ok(lost)
+}
+
+/// The replicas' backups have a later state of C's channel than B's has.
+fn after_two_backups(cluster: &Arc<Cluster>, store: Store) -> Result<Lost> {
+    let mut world: Guarded = scene::start(cluster, store)?;
+    let path = world.open_path()?;
+    let payment = world.leave_a_forward_waiting(&path, SAT)?;
+    let backup = world.b().disk.image();
+    world.pay_c(&path.bc, 5_000)?;
+    back_up(&world)?;
+    forward(world, payment, &path.bc, backup, CHANNEL_SAT - 5_000)
+}
+
+/// The forward goes to D, and B has paid C since the backup.
+fn to_a_third_peer(cluster: &Arc<Cluster>, store: Store) -> Result<Lost> {
+    let (mut world, path, mut other, bd) = start_with_d(cluster, store)?;
+    swap_in(&mut world, &mut other)?;
+    let payment = world.leave_a_forward_waiting(&Path { ab: path.ab, bc: bd }, SAT)?;
+    let backup = back_up(&world)?;
+    swap_in(&mut world, &mut other)?;
+    world.pay_c(&path.bc, 5_000)?;
+    swap_in(&mut world, &mut other)?;
+    forward(world, payment, &bd, backup, 2 * CHANNEL_SAT - 5_000)
+}
+
+/// A pays one hash to D over a channel that then closes, and to C over another.
+fn beside_an_orphaned_offer(cluster: &Arc<Cluster>, store: Store) -> Result<Lost> {
+    let (mut world, path, d, bd) = start_with_d(cluster, store)?;
+    world.a.manager.create_channel(world.b().id(), CHANNEL_SAT, 0, 0, None, None).map_err(scene::refused)?;
+    closes::mine_until(&mut world, "the channel", |world| {
+        Ok(world.a.manager.list_usable_channels().len() == 2
+            && world.b().manager.list_usable_channels().len() == 4)
+    })?;
+    let closed = world.a.manager.list_channels().into_iter().find(|it| it.channel_id != path.ab.id);
+    let closed = Hop::of(&closed.context("A has no new channel")?)?;
+    world.save_b()?;
+    let payment = payments::invoice(&world.c, SAT)?;
+    let over = |world: &Guarded, ab: &Hop, next, onward: &Hop, sat: u64| {
+        let hops = [(world.b().id(), ab, 1_000), (next, onward, sat * 1000)];
+        payments::send_again(&world.a, &hops, &world.c, &payment, 500)
+    };
+    over(&world, &closed, d.id(), &bd, 5_000)?;
+    world.run_until("the offer to D", |world| {
+        world.b().manager.process_pending_htlc_forwards();
+        world.has_htlcs(bd.id)
+    })?;
+    world.books.expects_closes = true;
+    closes::force_close(world.b(), &closed)?;
+    world.save_b()?;
+    // In a plain turn B then forwards nothing.
+    world.c.disconnect();
+    world.b.as_mut().context("B is off")?.lose_peer(1);
+    over(&world, &path.ab, world.c.id(), &path.bc, payment.sat)?;
+    world.run_until("the HTLC", |world| world.b().manager.needs_pending_htlc_processing())?;
+    world.run_for(Duration::from_secs(1))?;
+    let backup = back_up(&world)?;
+    world.books.held.insert(payment.hash, false);
+    world.connect_c()?;
+    world.run_until("C to get it", |world| {
+        world.b().manager.process_pending_htlc_forwards();
+        world.books.held[&payment.hash]
+    })?;
+    Ok(Lost::at_a_crash(world, payment, backup, 2 * CHANNEL_SAT - 5_000))
+}
+
+impl Lost {
+    fn at_a_crash(mut world: Guarded, payment: Payment, backup: Image, balance_sat: u64) -> Self {
+        world.books.expects_closes = true;
+        world.crash_b();
+        Self { world, payment, backup, balance_sat }
+    }
+
+    fn recover(mut self) -> Result<Self> {
+        ensure!(!self.world.try_start_b(self.backup.clone())?, "B has started from an old backup");
+        self.world.recover_b(self.backup.clone())?;
+        self.world.connect_b()?;
+        self.world.forward_for(Duration::from_secs(1))?;
+        Ok(self)
+    }
+
+    fn claim(mut self) -> Result<()> {
+        self.world.c.claim(self.payment.preimage);
+        scene::publish_the_htlc_claim_of_c(&mut self.world)?;
+        refunds::expect_collected(&mut self.world, &self.payment)?;
+        expect_swept(&mut self.world, self.balance_sat)
+    }
+
+    /// The payee can only let it expire.
+    fn fail(mut self) -> Result<()> {
+        self.world.c.manager.fail_htlc_backwards(&self.payment.hash);
+        expect_swept(&mut self.world, self.balance_sat)
+    }
+}
+
+pub fn a_recovery_repeats_none_over_a_newer_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    over_a_newer_channel(cluster, Store::Own)?.recover()?.claim()
+}
+
+pub fn a_recovery_repeats_none_over_a_channel_that_has_closed(cluster: &Arc<Cluster>) -> Result<()> {
+    over_a_channel_that_has_closed(cluster, Store::Own)?.recover()?.claim()
+}
+
+pub fn a_recovery_refunds_none_over_a_channel_that_has_moved(cluster: &Arc<Cluster>) -> Result<()> {
+    after_two_backups(cluster, Store::Own)?.recover()?.claim()
+}
+
+pub fn a_recovery_refunds_none_beside_an_orphaned_offer(cluster: &Arc<Cluster>) -> Result<()> {
+    beside_an_orphaned_offer(cluster, Store::Own)?.recover()?.claim()
+}
+
+pub fn a_recovery_loses_none_that_a_third_peer_fails(cluster: &Arc<Cluster>) -> Result<()> {
+    to_a_third_peer(cluster, Store::Own)?.recover()?.fail()
+}
