@@ -25,6 +25,14 @@ from faults.rig.transaction import (
 BASEPOINTS = ("funding", "revocation", "payment", "delayed_payment", "htlc")
 
 
+@dataclass(frozen=True)
+class Fee:
+    """A fee of which the node declares its part."""
+
+    sat: int
+    own: int
+
+
 @dataclass
 class Draft:
     """A step that is not yet saved, with the commitments that it holds."""
@@ -46,11 +54,12 @@ class Channel:
         our_delay: int = 144,
         their_delay: int = 144,
         we_fund: bool = False,
+        limits: pb.ChannelLimits | None = None,
         fund: Callable[[int, bytes], Outpoint] | None = None,
     ) -> None:
         """`fund` pays an amount to a script. Without it, the funding counts as confirmed long ago."""
         self.cluster, self.sat, self.we_fund = cluster, sat, we_fund
-        self.our_delay, self.their_delay = our_delay, their_delay
+        self.our_delay, self.their_delay, self.limits = our_delay, their_delay, limits
         keys = cluster.writer.new_channel()
         self.id, self.node, self.next_point = keys.channel, keys.basepoints, keys.points[0]
         self.secrets = {name: os.urandom(32) for name in (*BASEPOINTS, "commitments")}
@@ -73,13 +82,15 @@ class Channel:
     def _htlc_secret(self, point: bytes) -> bytes:
         return PrivateKey(self.secrets["htlc"]).add(sha256(point + self.peer.htlc)).secret
 
-    def _terms(self, number: int, to_us: int, htlcs: Sequence[Htlc], fee: int | None) -> pb.Commitment:
-        fee = fee or (1124 + 172 * len(htlcs)) // 2
+    def _terms(self, number: int, to_us: int, htlcs: Sequence[Htlc], fee: int | Fee | None) -> pb.Commitment:
+        own = fee.own if isinstance(fee, Fee) else None
+        fee = fee.sat if isinstance(fee, Fee) else fee or (1124 + 172 * len(htlcs)) // 2
         return pb.Commitment(
             number=number,
             to_holder_sat=to_us,
             to_counterparty_sat=self.sat - to_us - fee - 2 * ANCHOR_SAT - sum(htlc.sat for htlc in htlcs),
             fee_sat=fee,
+            own_fee_sat=own,
             htlcs=[htlc.listed() for htlc in htlcs],
         )
 
@@ -114,7 +125,7 @@ class Channel:
     def _peer_signs(self, tx: Tx) -> bytes:
         return sign(self.secrets["funding"], tx.sighash(0, self.script, self.sat))
 
-    def our_step(self, to_us: int, htlcs: Sequence[Htlc] = (), fee: int | None = None) -> Draft:
+    def our_step(self, to_us: int, htlcs: Sequence[Htlc] = (), fee: int | Fee | None = None) -> Draft:
         """For the peer's `commitment_signed`."""
         terms = self._terms(len(self.ours), to_us, htlcs, fee)
         ours = self._build(True, terms, self.next_point, htlcs)
@@ -126,7 +137,7 @@ class Channel:
         holder = pb.HolderCommitment(commitment=terms, counterparty_signatures=signatures)
         return Draft(pb.Step(holder=holder), ours=ours)
 
-    def their_step(self, to_us: int, htlcs: Sequence[Htlc] = (), fee: int | None = None) -> Draft:
+    def their_step(self, to_us: int, htlcs: Sequence[Htlc] = (), fee: int | Fee | None = None) -> Draft:
         """For our `commitment_signed`."""
         number = len(self.theirs)
         terms = self._terms(number, to_us, htlcs, fee)
@@ -136,7 +147,7 @@ class Channel:
             step.revocation.CopyFrom(self.revocation(number - 2))
         return Draft(step, theirs=theirs)
 
-    def joint_step(self, to_us: int, htlcs: Sequence[Htlc] = (), fee: int | None = None) -> Draft:
+    def joint_step(self, to_us: int, htlcs: Sequence[Htlc] = (), fee: int | Fee | None = None) -> Draft:
         """Moves both commitments. The first one opens the channel."""
         ours, theirs = self.our_step(to_us, htlcs, fee), self.their_step(to_us, htlcs, fee)
         ours.step.MergeFrom(theirs.step)
@@ -146,6 +157,7 @@ class Channel:
                 holder_is_funder=self.we_fund,
                 holder=pb.Party(keys=self.node, to_self_delay=self.our_delay),
                 counterparty=pb.Party(keys=self.peer, to_self_delay=self.their_delay),
+                limits=self.limits,
             )
             ours.step.open.CopyFrom(params)
         return Draft(ours.step, ours.ours, theirs.theirs)
@@ -170,17 +182,17 @@ class Channel:
         self.seq = shown.seq
         return shown
 
-    def move_ours(self, to_us: int, htlcs: Sequence[Htlc] = (), fee: int | None = None) -> pb.Saved:
+    def move_ours(self, to_us: int, htlcs: Sequence[Htlc] = (), fee: int | Fee | None = None) -> pb.Saved:
         return self.save(self.our_step(to_us, htlcs, fee))
 
-    def move_theirs(self, to_us: int, htlcs: Sequence[Htlc] = (), fee: int | None = None) -> pb.Saved:
+    def move_theirs(self, to_us: int, htlcs: Sequence[Htlc] = (), fee: int | Fee | None = None) -> pb.Saved:
         return self.save(self.their_step(to_us, htlcs, fee))
 
     def peer_revokes(self) -> None:
         """Its last commitment but one."""
         self.cluster.writer.save_facts(self.id, revocations=[self.revocation(len(self.theirs) - 2)])
 
-    def update(self, to_us: int, htlcs: Sequence[Htlc] = (), fee: int | None = None) -> pb.Saved:
+    def update(self, to_us: int, htlcs: Sequence[Htlc] = (), fee: int | Fee | None = None) -> pb.Saved:
         """Moves both commitments in one step, and the peer revokes its old one."""
         saved = self.save(self.joint_step(to_us, htlcs, fee))
         if len(self.theirs) > 1:

@@ -34,9 +34,10 @@ class Writer:
         self._timeout = timeout
 
     @typed_errors()
-    def settings(self) -> pb.Settings:
-        """The sweep script, and the limits to hold peers to."""
-        return self._stub.GetSettings(pb.GetSettingsRequest(), self._timeout)
+    def settings(self, funding_sat: int | None = None) -> pb.Settings:
+        """The sweep script, and the limits to hold peers to. With `funding_sat`, also those for a new channel."""
+        request = pb.GetSettingsRequest(funding_sat=funding_sat)
+        return self._stub.GetSettings(request, self._timeout)
 
     @typed_errors()
     def new_channel(self) -> pb.Keys:

@@ -45,9 +45,10 @@ class Writer:
         self._timeout = timeout
         self._queues = Queues(self._stub, timeout)
 
-    async def settings(self) -> pb.Settings:
-        """The sweep script, and the limits to hold peers to."""
-        return await _call(self._stub.GetSettings(pb.GetSettingsRequest(), timeout=self._timeout))
+    async def settings(self, funding_sat: int | None = None) -> pb.Settings:
+        """The sweep script, and the limits to hold peers to. With `funding_sat`, also those for a new channel."""
+        request = pb.GetSettingsRequest(funding_sat=funding_sat)
+        return await _call(self._stub.GetSettings(request, timeout=self._timeout))
 
     async def new_channel(self) -> pb.Keys:
         return await _call(self._stub.NewChannel(pb.NewChannelRequest(), timeout=self._timeout))

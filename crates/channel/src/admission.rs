@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChannelParams, ChannelState, Commitment, Step, commitment_weight};
+use crate::{ChannelLimits, ChannelParams, Side, commitment_weight};
 
 /// What one past HTLC takes of a store, with its share of the index.
 const BYTES_PER_PAST_HTLC: u64 = 49;
@@ -34,24 +34,14 @@ pub struct Limits {
     pub max_unfunded_channels: u64,
 }
 
-/// How the replicas judge a step that opens a channel, and every step while the writer or one of them is of 0.2.0.
-///
-/// The writer sends every replica the same terms, and every release gives the same verdict on them. So if one refuses
-/// the update, none has stored it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Terms {
-    pub limits: Limits,
-    pub unfunded_channels: u64,
-    pub flag: Option<Flag>,
-}
-
-/// What the replicas have found out about one channel, the mildest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Flag {
-    /// It has reached [`Limits::max_past_htlcs`].
-    Full,
-    /// The output that it names as its funding has another script or value.
-    Misfunded,
+/// What a node can do about a step that is refused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Node {
+    /// It sends its own HTLCs and `update_fee` only once their step is saved.
+    #[default]
+    TakesBack,
+    /// It can only close the channel, so it asks before it forwards.
+    AsksFirst,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
@@ -73,6 +63,10 @@ pub enum OverLimit {
     UnfundedChannels { most: u64 },
     #[error("the funding output on chain is not the one that the channel names")]
     Misfunded,
+    #[error("a commitment has more HTLCs one way than the {most} that the channel was opened with")]
+    Slots { most: u16 },
+    #[error("the channel's limits allow a fee of {fee_sat} sat, and the cluster's only {limit_sat} sat")]
+    LimitsTooHigh { fee_sat: u64, limit_sat: u64 },
 }
 
 /// Why the holder may not offer an HTLC now. It fails the incoming one back, and nothing closes.
@@ -88,7 +82,9 @@ pub enum Undefended {
     ChannelFull,
     #[error("the commitment that it came in on has too many smaller HTLCs to be worth confirming for it")]
     IncomingPadded,
-    #[error("the onward channel would have too many small HTLCs to be worth closing for its larger ones")]
+    #[error(
+        "the holder would offer more small HTLCs on the onward channel than its balance there can confirm"
+    )]
     OnwardPadded,
 }
 
@@ -116,66 +112,39 @@ impl Limits {
         Self { max_past_htlcs: self.max_past_htlcs.max(share), ..self }
     }
 
-    pub(crate) fn fee_by_rate_sat(&self, htlcs: usize) -> u64 {
-        commitment_weight(htlcs).to_vbytes_ceil() * u64::from(self.max_feerate_sat_vb)
-    }
-
-    /// The most that a commitment with this many HTLCs may leave to the miner, of the holder's money.
-    pub fn fee_limit_sat(&self, funding_sat: u64, htlcs: usize) -> u64 {
-        let by_size = |htlcs| self.fee_by_rate_sat(htlcs).saturating_add(self.max_dust_sat);
+    /// The most that a commitment with this many HTLCs may leave to the miner, of the holder's money, on a channel
+    /// that has no limits of its own.
+    pub fn fee_limit_sat(&self, funding_sat: u64, htlcs: usize, funder: Side, node: Node) -> u64 {
+        let by_rate = |htlcs| commitment_weight(htlcs).to_vbytes_ceil() * u64::from(self.max_feerate_sat_vb);
+        let by_size = |htlcs| by_rate(htlcs).saturating_add(self.max_dust_sat);
         let by_funding = funding_sat.saturating_mul(self.max_fee_percent.into()) / 100;
         // In a fee spike, even a bare commitment takes a large part of a small channel.
         let for_small_channels = by_size(0).min(funding_sat / 3);
-        by_size(htlcs).min(by_funding.max(for_small_channels))
-    }
-}
-
-impl Terms {
-    /// Judges the valid `step` that makes `state` from `previous`.
-    pub fn admit(
-        &self,
-        previous: Option<&ChannelState>,
-        step: &Step,
-        state: &ChannelState,
-    ) -> Result<(), OverLimit> {
-        if let Some(params) = &step.open {
-            self.admit_opening(params)?;
-        }
-        // A channel that is over the limit has to shrink and close, at the fee that it pays already.
-        let paid_sat = previous.into_iter().flat_map(newest_commitments).map(|last| last.fee_sat).max();
-        let ours = step.holder.iter().map(|holder| &holder.commitment);
-        for Commitment { fee_sat, htlcs, .. } in ours.chain(step.counterparty.iter().map(|c| &c.commitment)) {
-            let limit_sat = self.limits.fee_limit_sat(state.params.funding.value_sat, htlcs.len());
-            if *fee_sat > limit_sat.max(paid_sat.unwrap_or(0)) {
-                return Err(OverLimit::Fee { fee_sat: *fee_sat, limit_sat });
-            }
-        }
-        match self.flag {
-            Some(Flag::Misfunded) => Err(OverLimit::Misfunded),
-            Some(Flag::Full) if state.history_row(previous).is_some() => {
-                Err(OverLimit::PastHtlcs { most: self.limits.max_past_htlcs })
-            }
-            Some(Flag::Full) | None => Ok(()),
-        }
+        // Refusing such a funder's own `update_fee` would force a close in the same spike.
+        let least = if (funder, node) == (Side::Holder, Node::AsksFirst) { by_rate(0) } else { 0 };
+        by_size(htlcs).min(by_funding.max(for_small_channels)).max(least)
     }
 
-    fn admit_opening(&self, params: &ChannelParams) -> Result<(), OverLimit> {
-        let Limits { min_counterparty_delay: least, max_holder_delay: most, .. } = self.limits;
+    /// The limits that a node should open such a channel with.
+    pub fn for_channel(&self, funding_sat: u64, funder: Side, node: Node) -> ChannelLimits {
+        ChannelLimits::within(self.fee_limit_sat(funding_sat, 0, funder, node))
+    }
+
+    pub fn admit_opening(&self, params: &ChannelParams, unfunded: u64, node: Node) -> Result<(), OverLimit> {
+        let Self { min_counterparty_delay: least, max_holder_delay: most, .. } = *self;
         if params.counterparty.to_self_delay < least {
             return Err(OverLimit::DelayTooShort { blocks: params.counterparty.to_self_delay, least });
         }
         if params.holder.to_self_delay > most {
             return Err(OverLimit::DelayTooLong { blocks: params.holder.to_self_delay, most });
         }
-        let most = self.limits.max_unfunded_channels;
-        if !params.holder_is_funder && self.unfunded_channels >= most {
-            return Err(OverLimit::UnfundedChannels { most });
+        if !params.holder_is_funder && unfunded >= self.max_unfunded_channels {
+            return Err(OverLimit::UnfundedChannels { most: self.max_unfunded_channels });
         }
-        Ok(())
+        let limit_sat = self.fee_limit_sat(params.funding.value_sat, 0, params.funder(), node);
+        match params.limits.map(|limits| limits.fee_sat()) {
+            Some(fee_sat) if fee_sat > limit_sat => Err(OverLimit::LimitsTooHigh { fee_sat, limit_sat }),
+            _ => Ok(()),
+        }
     }
-}
-
-fn newest_commitments(state: &ChannelState) -> impl Iterator<Item = &Commitment> {
-    let ours = state.holder.iter().map(|holder| &holder.commitment);
-    ours.chain(state.counterparty.last().map(|newest| &newest.commitment))
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::Weight;
 use borsh::{BorshDeserialize, BorshSerialize};
+use rustc_hash::FxHashMap;
 
 use crate::{Invalid, PastHtlc, PaymentHash, Point, Side, Signature};
 
@@ -108,7 +109,7 @@ impl Commitment {
         let figures = |one: &Self| {
             (one.number, one.to_holder_sat, one.to_counterparty_sat, one.fee_sat, one.htlcs.len())
         };
-        figures(self) == figures(other) && crate::ledger::added(&self.htlcs, &other.htlcs).is_empty()
+        figures(self) == figures(other) && added(&self.htlcs, &other.htlcs).is_empty()
     }
 
     pub fn balance_sat(&self, side: Side) -> u64 {
@@ -123,16 +124,21 @@ impl Commitment {
         self.balance_sat(side) > 0 || !self.htlcs.is_empty()
     }
 
+    /// The HTLCs of the direction that has more.
+    pub fn htlcs_one_way(&self) -> usize {
+        let offered = self.htlcs.iter().filter(|htlc| htlc.direction == Direction::Offered).count();
+        offered.max(self.htlcs.len() - offered)
+    }
+
     /// Checks that these outputs make a transaction that spends `funding_sat` and would relay.
     pub(crate) fn validate(&self, funding_sat: u64) -> Result<(), Invalid> {
-        let offered = self.htlcs.iter().filter(|htlc| htlc.direction == Direction::Offered).count();
-        if offered.max(self.htlcs.len() - offered) > MAX_HTLCS / 2 {
+        if self.htlcs_one_way() > MAX_HTLCS / 2 {
             return Err(Invalid::TooManyHtlcs);
         }
         if self.htlcs.iter().any(|htlc| htlc.cltv_expiry >= bitcoin::absolute::LOCK_TIME_THRESHOLD) {
             return Err(Invalid::ExpiryNotAHeight);
         }
-        let sides = [Side::Holder, Side::Counterparty].into_iter();
+        let sides = Side::BOTH.into_iter();
         let balances = sides.clone().map(|side| self.balance_sat(side)).filter(|&sat| sat > 0);
         let anchors = sides.filter(|&side| self.has_anchor(side)).map(|_| ANCHOR_SAT);
         let outputs = balances.chain(anchors).chain(self.htlcs.iter().map(Htlc::amount_sat));
@@ -144,4 +150,23 @@ impl Commitment {
         }
         Ok(())
     }
+}
+
+/// The HTLCs that `after` has beyond `before`. Twins count each.
+pub fn added(before: &[Htlc], after: &[Htlc]) -> Vec<Htlc> {
+    let shared = before.iter().zip(after).take_while(|(old, new)| old == new).count();
+    let (before, after) = (&before[shared..], &after[shared..]);
+    if before.is_empty() || after.is_empty() {
+        return after.to_vec();
+    }
+    let mut unmatched: FxHashMap<Htlc, usize> = FxHashMap::default();
+    before.iter().for_each(|htlc| *unmatched.entry(*htlc).or_default() += 1);
+    let is_new = |htlc: &&Htlc| match unmatched.get_mut(*htlc) {
+        Some(count @ 1..) => {
+            *count -= 1;
+            false
+        }
+        _ => true,
+    };
+    after.iter().filter(is_new).copied().collect()
 }

@@ -10,6 +10,7 @@ mod commitment;
 mod cores;
 pub mod curve;
 mod encoding;
+mod fees;
 mod invalid;
 mod ledger;
 mod params;
@@ -21,16 +22,17 @@ mod transition;
 pub mod tx;
 mod update;
 
-pub use admission::{Flag, Limits, OverLimit, Terms, Undefended};
+pub use admission::{Limits, Node, OverLimit, Undefended};
 pub use batching::HtlcTransactions;
 pub use bytes::{Announcement, ChannelId, Digest, PaymentHash, Point, Preimage, Secret, Signature};
 pub use commitment::{
     ANCHOR_SAT, Closing, Commitment, CommitmentSignatures, CounterpartyCommitment, DUST_SAT, Direction,
-    HolderCommitment, Htlc, MAX_HTLCS, commitment_weight,
+    HolderCommitment, Htlc, MAX_HTLCS, added, commitment_weight,
 };
 pub use cores::{Cores, MAX_HTLCS_ON_ONE_THREAD};
+pub use fees::{ChannelLimits, Fees, OwnFees};
 pub use invalid::Invalid;
-pub use ledger::{FeeMark, Ledger, added};
+pub use ledger::Ledger;
 pub use params::{Basepoints, ChannelParams, Funding, Party, Side};
 pub use revocations::{Revocation, Revocations};
 pub use rules::MAX_VERSIONS;

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Point;
+use crate::{ChannelLimits, Point};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Side {
@@ -11,6 +11,8 @@ pub enum Side {
 }
 
 impl Side {
+    pub const BOTH: [Self; 2] = [Self::Holder, Self::Counterparty];
+
     pub fn other(self) -> Self {
         match self {
             Self::Holder => Self::Counterparty,
@@ -50,6 +52,8 @@ pub struct ChannelParams {
     pub holder_is_funder: bool,
     pub holder: Party,
     pub counterparty: Party,
+    /// Without them the channel has 483 slots each way, and the fee limit of the cluster's settings.
+    pub limits: Option<ChannelLimits>,
 }
 
 impl Basepoints {

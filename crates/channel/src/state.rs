@@ -5,8 +5,8 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use crate::{
-    ChannelId, ChannelParams, Commitment, CounterpartyCommitment, Digest, Direction, HolderCommitment, Htlc,
-    PaymentHash, Revocations, Step,
+    ChannelId, ChannelParams, Commitment, CounterpartyCommitment, Digest, Direction, Fees, HolderCommitment,
+    Htlc, PaymentHash, Revocations, Step,
 };
 
 /// A function of the channel's updates alone, so replicas that hold the same digest hold the same state.
@@ -24,6 +24,7 @@ pub struct ChannelState {
     /// Every version of every commitment of theirs that no update has revoked, oldest first.
     pub counterparty: Vec<Arc<CounterpartyCommitment>>,
     pub revocations: Revocations,
+    pub fees: Fees,
 }
 
 /// What a penalty needs to know of an HTLC.
@@ -54,7 +55,7 @@ impl ChannelState {
 
     /// Whether the step holds something, and nothing that this state lacks.
     pub fn includes(&self, step: &Step) -> bool {
-        let Step { open, holder, counterparty, revocation } = step;
+        let Step { open, holder, counterparty, revocation, own_fees: _ } = step;
         (holder.is_some() || counterparty.is_some() || revocation.is_some())
             && open.as_ref().is_none_or(|params| *params == self.params)
             && holder.as_ref().is_none_or(|ours| {

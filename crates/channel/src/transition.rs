@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{ChannelState, Digest, Invalid, Revocations, Update};
+use crate::{ChannelState, Digest, Fees, Invalid, Revocations, Update};
 
 impl ChannelState {
     /// The state after an update that was once found valid. It fails only if the update has no place here.
@@ -12,6 +12,7 @@ impl ChannelState {
             Some(previous) => previous.followed_by(update, digest)?,
         };
         let step = &update.step;
+        state.fees = state.fees.after(step);
         if let Some(holder) = &step.holder {
             state.holder = Some(Arc::clone(holder));
         }
@@ -47,6 +48,7 @@ impl ChannelState {
             holder: None,
             counterparty: Vec::new(),
             revocations: Revocations::default(),
+            fees: Fees::default(),
         })
     }
 
@@ -68,6 +70,7 @@ impl ChannelState {
             holder: self.holder.clone(),
             counterparty: Vec::new(),
             revocations: self.revocations.clone(),
+            fees: self.fees,
         })
     }
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    ChannelId, ChannelParams, ChannelState, CounterpartyCommitment, Digest, HolderCommitment, Revocation,
+    ChannelId, ChannelParams, ChannelState, Commitment, CounterpartyCommitment, Digest, HolderCommitment,
+    OwnFees, Revocation, Side,
 };
 
 /// What a node asks to save: a commitment for either side, or both.
@@ -17,6 +18,7 @@ pub struct Step {
     pub counterparty: Option<Arc<CounterpartyCommitment>>,
     /// The counterparty's newest revocation. Its commitment n is signed only once n - 2 is revoked here.
     pub revocation: Option<Revocation>,
+    pub own_fees: OwnFees,
 }
 
 /// A step, placed in its channel's sequence.
@@ -28,6 +30,19 @@ pub struct Update {
     /// The digest of the update before, or [`Digest::NONE`].
     pub previous: Digest,
     pub step: Step,
+}
+
+impl Step {
+    pub(crate) fn commitment(&self, owner: Side) -> Option<&Commitment> {
+        match owner {
+            Side::Holder => self.holder.as_ref().map(|ours| &ours.commitment),
+            Side::Counterparty => self.counterparty.as_ref().map(|theirs| &theirs.commitment),
+        }
+    }
+
+    pub(crate) fn commitments(&self) -> impl Iterator<Item = (Side, &Commitment)> {
+        Side::BOTH.into_iter().filter_map(|side| Some((side, self.commitment(side)?)))
+    }
 }
 
 impl Update {

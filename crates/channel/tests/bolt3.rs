@@ -72,7 +72,13 @@ fn params(local: &SideSecrets, remote: &SideSecrets, funding: Funding) -> Channe
     let party = |secrets: &SideSecrets| Party { keys: secrets.basepoints(), to_self_delay: 144 };
     let holder_is_funder = local.side == Side::Holder;
     let (holder, counterparty) = if holder_is_funder { (local, remote) } else { (remote, local) };
-    ChannelParams { funding, holder_is_funder, holder: party(holder), counterparty: party(counterparty) }
+    ChannelParams {
+        funding,
+        holder_is_funder,
+        holder: party(holder),
+        counterparty: party(counterparty),
+        limits: None,
+    }
 }
 
 fn secret_generation(vectors: Value) {

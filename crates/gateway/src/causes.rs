@@ -62,6 +62,8 @@ fn of_limit(limit: &OverLimit) -> Cause {
         OverLimit::DelayTooShort { .. } => Cause::DelayTooShort,
         OverLimit::DelayTooLong { .. } => Cause::DelayTooLong,
         OverLimit::Fee { .. } => Cause::FeeOverLimit,
+        OverLimit::Slots { .. } => Cause::SlotsOverLimit,
+        OverLimit::LimitsTooHigh { .. } => Cause::LimitsTooHigh,
         OverLimit::PastHtlcs { .. } => Cause::TooManyPastHtlcs,
         OverLimit::UnfundedChannels { .. } => Cause::TooManyUnfundedChannels,
         OverLimit::Misfunded => Cause::Misfunded,

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use channel::{
-    Announcement, Basepoints, ChannelParams, Commitment, CommitmentSignatures, CounterpartyCommitment,
-    Direction, Funding, HolderCommitment, Htlc, Party, PaymentHash, Point, Preimage, Revocation, Secret,
-    Signature, Step,
+    Announcement, Basepoints, ChannelLimits, ChannelParams, Commitment, CommitmentSignatures,
+    CounterpartyCommitment, Direction, Funding, HolderCommitment, Htlc, OwnFees, Party, PaymentHash, Point,
+    Preimage, Revocation, Secret, Signature, Step,
 };
 
 use crate::pb;
@@ -145,20 +145,9 @@ impl<P, T: Proto<P>> Proto<P> for Arc<T> {
     }
 }
 
-/// Pairs a type with the message that has the same fields. Protobuf makes every nested message optional,
-/// so the second impl is for the places where ours is not.
-macro_rules! message {
-    ($($type:ident = $message:ident { $($field:ident),* })*) => {$(
-        impl Proto<pb::$message> for $type {
-            fn from_proto(message: pb::$message) -> Result<Self, BadField> {
-                Ok(Self { $($field: field(stringify!($field), message.$field)?),* })
-            }
-
-            fn to_proto(&self) -> pb::$message {
-                pb::$message { $($field: Proto::to_proto(&self.$field)),* }
-            }
-        }
-
+/// Protobuf makes every nested message optional, so this is for the places where ours is not.
+macro_rules! required {
+    ($type:ident = $message:ident) => {
         impl Proto<Option<pb::$message>> for $type {
             fn from_proto(message: Option<pb::$message>) -> Result<Self, BadField> {
                 Proto::<pb::$message>::from_proto(message.ok_or_else(|| BadField::new("is missing"))?)
@@ -168,13 +157,30 @@ macro_rules! message {
                 Some(self.to_proto())
             }
         }
+    };
+}
+
+/// Pairs a type with the message that has the same fields.
+macro_rules! message {
+    ($($type:ident = $message:ident { $($field:ident),* $(; $unset:ident: None)? })*) => {$(
+        impl Proto<pb::$message> for $type {
+            fn from_proto(message: pb::$message) -> Result<Self, BadField> {
+                Ok(Self { $($field: field(stringify!($field), message.$field)?),* })
+            }
+
+            fn to_proto(&self) -> pb::$message {
+                pb::$message { $($field: Proto::to_proto(&self.$field)),* $(, $unset: None)? }
+            }
+        }
+        required!($type = $message);
     )*};
 }
 
 message! {
     Basepoints = Basepoints { funding, revocation, payment, delayed_payment, htlc }
-    ChannelParams = ChannelParams { funding, holder_is_funder, holder, counterparty }
-    Commitment = Commitment { number, to_holder_sat, to_counterparty_sat, fee_sat, htlcs }
+    ChannelLimits = ChannelLimits { feerate_sat_vb, htlcs_each_way, dust_sat }
+    ChannelParams = ChannelParams { funding, holder_is_funder, holder, counterparty, limits }
+    Commitment = Commitment { number, to_holder_sat, to_counterparty_sat, fee_sat, htlcs; own_fee_sat: None }
     CommitmentSignatures = Signatures { commitment, htlcs }
     CounterpartyCommitment = CounterpartyCommitment { commitment, point }
     Funding = Funding { txid, vout, value_sat }
@@ -182,5 +188,40 @@ message! {
     Htlc = Htlc { direction, amount_msat, payment_hash, cltv_expiry }
     Party = Party { keys, to_self_delay }
     Revocation = Revocation { number, secret }
-    Step = Step { open, holder, counterparty, revocation }
 }
+
+/// A declaration travels in its commitment, and is the step's here.
+impl Proto<pb::Step> for Step {
+    fn from_proto(step: pb::Step) -> Result<Self, BadField> {
+        let declared = |commitment: &Option<pb::Commitment>| commitment.as_ref()?.own_fee_sat;
+        Ok(Self {
+            own_fees: OwnFees {
+                holder: step.holder.as_ref().and_then(|ours| declared(&ours.commitment)),
+                counterparty: step.counterparty.as_ref().and_then(|theirs| declared(&theirs.commitment)),
+            },
+            open: field("open", step.open)?,
+            holder: field("holder", step.holder)?,
+            counterparty: field("counterparty", step.counterparty)?,
+            revocation: field("revocation", step.revocation)?,
+        })
+    }
+
+    fn to_proto(&self) -> pb::Step {
+        let declaring = |commitment: &Commitment, own_fee_sat| {
+            Some(pb::Commitment { own_fee_sat, ..commitment.to_proto() })
+        };
+        pb::Step {
+            open: self.open.to_proto(),
+            holder: self.holder.as_ref().map(|ours| pb::HolderCommitment {
+                commitment: declaring(&ours.commitment, self.own_fees.holder),
+                counterparty_signatures: ours.counterparty_signatures.to_proto(),
+            }),
+            counterparty: self.counterparty.as_ref().map(|theirs| pb::CounterpartyCommitment {
+                commitment: declaring(&theirs.commitment, self.own_fees.counterparty),
+                point: theirs.point.to_proto(),
+            }),
+            revocation: self.revocation.to_proto(),
+        }
+    }
+}
+required!(Step = Step);

@@ -29,10 +29,17 @@ pub(crate) fn saved(saved: &Saved) -> pb::Saved {
 }
 
 /// `None` until three replicas agree on the sweep address.
-pub(crate) fn settings(statuses: &[Option<Status>], limits: Limits) -> Option<pb::Settings> {
+pub(crate) fn settings(
+    statuses: &[Option<Status>],
+    limits: Limits,
+    funding_sat: Option<u64>,
+) -> Option<pb::Settings> {
     let sweep_address = statuses.iter().flatten().find_map(|status| status.settings.sweep_address.clone())?;
     let sweep_script =
         sweep_address.parse::<Address<_>>().ok()?.assume_checked().script_pubkey().into_bytes();
+    // For a node that can take a step back, it makes no difference who funds.
+    let channel_limits = funding_sat
+        .map(|sat| limits.for_channel(sat, channel::Side::Holder, channel::Node::TakesBack).to_proto());
     let limits = pb::Limits {
         min_counterparty_delay: limits.min_counterparty_delay.into(),
         max_holder_delay: limits.max_holder_delay.into(),
@@ -45,7 +52,7 @@ pub(crate) fn settings(statuses: &[Option<Status>], limits: Limits) -> Option<pb
         min_output_sat: channel::DUST_SAT,
         max_closing_fee_sat: signer::MAX_CLOSING_FEE_SAT,
     };
-    Some(pb::Settings { sweep_script, sweep_address, limits: Some(limits) })
+    Some(pb::Settings { sweep_script, sweep_address, limits: Some(limits), channel_limits })
 }
 
 pub(crate) fn channel(record: &Channel, on_chain: &OnChain) -> pb::Channel {

@@ -121,9 +121,10 @@ impl pb::gateway_server::Gateway for Service {
     type ListStream = BoxStream<'static, Result<pb::ChannelBrief, Status>>;
     type EventsStream = BoxStream<'static, Result<pb::Event, Status>>;
 
-    async fn get_settings(&self, _: Request<pb::GetSettingsRequest>) -> Answer<pb::Settings> {
-        let writer = self.writer()?;
-        let settings = || async { Ok(replies::settings(&writer.status().await, writer.limits().await?)) };
+    async fn get_settings(&self, request: Request<pb::GetSettingsRequest>) -> Answer<pb::Settings> {
+        let (writer, funding_sat) = (self.writer()?, request.get_ref().funding_sat);
+        let settings =
+            || async { Ok(replies::settings(&writer.status().await, writer.limits().await?, funding_sat)) };
         Ok(self.turns.reads.pass(settings).await?.ok_or_else(|| refused(Refusal::NoMajority))?.into())
     }
 

@@ -45,13 +45,10 @@ pub(crate) struct Bursts {
     /// When each outgoing HTLC was first seen to be saved, unless it is from before the start.
     saved_at: HashMap<(LdkChannelId, u64), Option<Instant>>,
     looked_at: Option<Instant>,
-    /// All of the node's incoming HTLCs.
-    pub incoming: usize,
 }
 
 impl Bursts {
     pub fn added(&mut self, link: Link, amount_msat: u64) {
-        self.incoming += 1;
         self.unsigned.entry(link).or_default().push(amount_msat / 1000);
     }
 
@@ -112,8 +109,6 @@ impl Bursts {
         }
         let links: HashSet<_> = channels.iter().map(link_of).collect();
         self.unsigned.retain(|link, _| links.contains(link));
-        let listed = channels.iter().map(|channel| channel.pending_inbound_htlcs.len());
-        self.incoming = listed.chain(self.unsigned.values().map(Vec::len)).sum();
         (self.saved_at, self.signed, self.free) = (saved_at, HashMap::new(), Vec::new());
         for channel in channels {
             let (link, mut signed, mut free) = (link_of(channel), Vec::new(), Vec::new());

@@ -97,10 +97,17 @@ pub(crate) fn params(ldk: &ChannelTransactionParameters) -> Option<ChannelParams
             keys: basepoints(&peer.pubkeys),
             to_self_delay: ldk.holder_selected_contest_delay,
         },
+        limits: None,
     })
 }
 
-/// The fee is left for [`with_fee`], since a channel's first commitment may come before its value.
+/// What the funder pays, without the dust.
+pub(crate) fn base_fee_sat(tx: &CommitmentTransaction) -> u64 {
+    let weight = channel::commitment_weight(tx.nondust_htlcs().len());
+    u64::from(tx.negotiated_feerate_per_kw()) * weight.to_wu() / 1000
+}
+
+/// The dust is left for [`with_fee`], since a channel's first commitment may come before its value.
 pub(crate) fn commitment(tx: &CommitmentTransaction, owner: Side) -> Commitment {
     let ours = owner == Side::Holder;
     let (owners, others) = (tx.to_broadcaster_value_sat(), tx.to_countersignatory_value_sat());
@@ -114,7 +121,7 @@ pub(crate) fn commitment(tx: &CommitmentTransaction, owner: Side) -> Commitment 
         number: number(tx.commitment_number()),
         to_holder_sat: if ours { owners } else { others },
         to_counterparty_sat: if ours { others } else { owners },
-        fee_sat: 0,
+        fee_sat: base_fee_sat(tx),
         htlcs: htlcs.collect(),
     }
 }

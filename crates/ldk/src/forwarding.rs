@@ -168,7 +168,7 @@ impl Desk {
     }
 
     pub async fn ask_admission(&self) -> Result<(), Error> {
-        *self.limiting.limits.lock() = self.cluster.writer.limits().await?;
+        *self.limiting.terms.limits.lock() = self.cluster.writer.limits().await?;
         let room = self.commits.as_ref().map(|commits| commits.appender.room());
         let objection = match room.filter(|room| !room.fits_forwards()) {
             Some(room) => Some(room.describe()),

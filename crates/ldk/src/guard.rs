@@ -22,7 +22,7 @@ use lightning::{
 use wire::ClusterId;
 
 use crate::{
-    ChannelHandler, ClusterStore, EarlierSigner, GuardedSigner, Notice, PeerGate, StartError,
+    CappedFees, ChannelHandler, ClusterStore, EarlierSigner, GuardedSigner, Notice, PeerGate, StartError,
     adopted::{Adoption, Keeper},
     claimed,
     cluster::Connection,
@@ -113,6 +113,12 @@ impl Guard {
     /// For the node's `PeerManager`, in place of the manager itself. Without it the guard signs nothing.
     pub fn channel_handler<M: Deref<Target: AChannelManager>>(&self, manager: M) -> ChannelHandler<M> {
         ChannelHandler::new(manager, self.desk.clone(), self.adoption.clone())
+    }
+
+    /// For the node's `ChannelManager`, in place of `estimator`. It holds the commitments of channels that the node
+    /// funds to 25 sat/vB, so that neither a fee spike nor a payer takes them over the cluster's fee limit.
+    pub fn fee_estimator<F>(&self, estimator: F) -> CappedFees<F> {
+        self.desk.limiting.terms.cap(estimator)
     }
 
     /// Completes when [`process`](Self::process) has something to do. Await it, or wait on it.

@@ -93,6 +93,8 @@ pub(crate) struct Ledger {
     pub greeting: Option<Revocation>,
     pub is_proof_queued: bool,
     pub signing: Ask<Arc<CounterpartyCommitment>, CommitmentSignatures>,
+    /// Of the newest commitment of theirs that LDK has built.
+    pub their_base_fee_sat: u64,
     /// The newest commitment of theirs that a majority has saved.
     pub signed: Option<Arc<CounterpartyCommitment>>,
     /// As the cluster counts them against its limit.
@@ -177,6 +179,7 @@ impl Ledger {
             revocation: self.outbox.revocation.filter(|_| counterparty.is_some()),
             holder,
             counterparty,
+            ..Step::default()
         })
     }
 

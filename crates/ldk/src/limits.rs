@@ -5,7 +5,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use channel::Limits;
 use lightning::{
     ln::{
         channel_state::{ChannelDetails, ChannelShutdownState},
@@ -15,32 +14,30 @@ use lightning::{
 };
 use parking_lot::Mutex;
 
-use crate::{Notice, bursts::Link, desk::Desk, dust::Dust, expiry_delta::LeastDelta};
+use crate::{
+    Notice,
+    bursts::Link,
+    desk::Desk,
+    expiry_delta::LeastDelta,
+    fees::{self, Terms},
+};
 
-/// For fee rates, limits and the node's own settings, of which nothing tells the guard.
+/// For limits and the node's own settings, of which nothing tells the guard.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
-/// What most peers take at once, which the node's own payments can reach.
-const LEAST_DUST_HTLCS: usize = 50;
 
 #[derive(Default)]
 pub(crate) struct Limiting {
-    /// What the replicas last agreed on.
-    pub limits: Mutex<Limits>,
+    pub terms: Terms,
     /// Held across calls to LDK, so the guard's own thread must not take it.
     pub state: Mutex<State>,
 }
 
 #[derive(Default)]
 pub(crate) struct State {
-    pub dust: Dust,
-    /// The channels whose peers have yet to sign for an `update_fee`.
-    pub new_fees: HashSet<Link>,
     /// Those that have had all the HTLCs that they may, and have yet to shut down.
     full: HashSet<Link>,
     least_delta: LeastDelta,
     looked_at: Option<Instant>,
-    /// The dust limits hold for this many incoming HTLCs.
-    dust_htlcs: usize,
 }
 
 impl State {
@@ -50,14 +47,6 @@ impl State {
 }
 
 impl Desk {
-    /// For a revocation that LDK is about to take. Any incoming HTLC can be forwarded as dust.
-    pub fn limit_dust(&self, manager: &impl AChannelManager) {
-        let mut state = self.limiting.state.lock();
-        if self.bursts.lock().incoming > state.dust_htlcs {
-            self.look_at_limits(&mut state, manager);
-        }
-    }
-
     pub fn keep_within_limits(&self, manager: &impl AChannelManager) {
         let mut state = self.limiting.state.lock();
         if state.looked_at.is_none_or(|then| then.elapsed() >= LOOK_EVERY) {
@@ -69,10 +58,10 @@ impl Desk {
 
     fn look_at_limits(&self, state: &mut State, manager: &impl AChannelManager) {
         // The guard's own thread takes this lock, and LDK may be waiting for that thread.
-        let limits = *self.limiting.limits.lock();
+        let limits = *self.limiting.terms.limits.lock();
         let channels = manager.get_cm().list_channels();
         self.state_expiry_delta(&mut state.least_delta, &channels, manager);
-        let (mut guarded, mut full, mut links) = (Vec::new(), HashSet::new(), HashSet::new());
+        let mut full = HashSet::new();
         for ldk in &channels {
             let script = ldk.funding_redeem_script.as_ref();
             let Some(channel) = script.and_then(|script| self.funded_by(&script.to_p2wsh())) else {
@@ -86,12 +75,11 @@ impl Desk {
                 }
                 full.insert(link);
             }
-            guarded.push(ldk);
-            links.insert(link);
+            let params = channel.ledger.lock().params.clone();
+            if let Some(cap_sat) = params.and_then(|params| fees::dust_cap_sat(&params, &limits)) {
+                fees::cap_dust(ldk, cap_sat, manager);
+            }
         }
-        state.dust_htlcs = self.bursts.lock().incoming.next_power_of_two().max(LEAST_DUST_HTLCS);
-        state.dust.cap(&guarded, state.dust_htlcs, &limits, &self.store, manager);
-        state.new_fees.retain(|link| links.contains(link));
         (state.full, state.looked_at) = (full, Some(Instant::now()));
     }
 

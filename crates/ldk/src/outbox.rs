@@ -21,7 +21,7 @@ const VERSION: u8 = 3;
 /// Only the newest of each is needed: the peer cannot send another until the cluster has saved this one.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Outbox {
-    /// Its fee is not filled in.
+    /// Its `fee_sat` is only the base fee, without the dust.
     pub holder: Option<Arc<HolderCommitment>>,
     /// Those that came with that commitment.
     pub preimages: Vec<Preimage>,

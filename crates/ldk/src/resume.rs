@@ -15,7 +15,6 @@ use crate::{
     comparison::Findings,
     convert::{self, KeysId, LdkChannelId},
     desk::Desk,
-    dust::Dust,
     earned, htlcs,
     ledger::{Ledger, Stage},
     outbox::{Asked, Fate, Outbox},
@@ -29,7 +28,6 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>) -> Result<(),
     let is_current = desk.commits.as_ref().is_some_and(|commits| commits.has_run());
     let claimed = claimed::read_all(&desk.store).map_err(StartError::Store)?;
     *desk.unknown_payments.lock() = UnknownPayments::read(&desk.store).map_err(StartError::Store)?;
-    desk.limiting.state.lock().dust = Dust::read(&desk.store).map_err(StartError::Store)?;
     let mut survey = Survey::take(&desk.cluster, &desk.store, is_current)?;
     for (record, ledger) in &mut survey.channels {
         if given_up.contains(&convert::keys_id(record.id)) {

@@ -15,7 +15,13 @@ pub fn params() -> Arc<ChannelParams> {
         Basepoints { funding: POINT, revocation: POINT, payment: POINT, delayed_payment: POINT, htlc: POINT };
     let party = Party { keys, to_self_delay: 144 };
     let funding = Funding { txid: [0; 32], vout: 0, value_sat: 1000 };
-    Arc::new(ChannelParams { funding, holder_is_funder: true, holder: party, counterparty: party })
+    Arc::new(ChannelParams {
+        funding,
+        holder_is_funder: true,
+        holder: party,
+        counterparty: party,
+        limits: None,
+    })
 }
 
 pub fn htlc(direction: Direction, preimage: u8) -> Htlc {
@@ -37,6 +43,7 @@ pub fn theirs(number: u64, htlcs: &[Htlc]) -> Arc<CounterpartyCommitment> {
 
 pub fn state(holder: Arc<HolderCommitment>, counterparty: &[Arc<CounterpartyCommitment>]) -> ChannelState {
     ChannelState {
+        fees: channel::Fees::default(),
         id: ChannelId(1),
         seq: 0,
         digest: Digest::NONE,

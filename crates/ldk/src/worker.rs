@@ -27,7 +27,7 @@ const STEP_PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) async fn run(desk: Arc<Desk>, channel: Arc<Guarded>) {
     let mut may_sign = desk.may_sign.subscribe();
     while may_sign.wait_for(|may| *may).await.is_ok() {
-        let work = channel.ledger.lock().next_work();
+        let work = next_work(&desk, &channel);
         let is_force_close = matches!(work, Some(Work::ForceClose));
         let is_idle = work.is_none();
         let (outcome, _) = tokio::join!(carry_out(&desk, &channel, work), top_up_points(&desk, &channel));
@@ -42,6 +42,15 @@ pub(crate) async fn run(desk: Arc<Desk>, channel: Arc<Guarded>) {
             }
         }
     }
+}
+
+fn next_work(desk: &Desk, channel: &Guarded) -> Option<Work> {
+    let limits = *desk.limiting.terms.limits.lock();
+    let ledger = channel.ledger.lock();
+    Some(match ledger.next_work()? {
+        Work::Save(step) => Work::Save(Step { own_fees: ledger.own_fees(&step, &limits), ..step }),
+        other => other,
+    })
 }
 
 async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result<(), Error> {

@@ -12,8 +12,8 @@ use channel::{
 use signer::{Attempt, Signer};
 
 use crate::{
-    Address, Answer, Birth, Body, Channel, ChannelBrief, Epoch, Gap, Head, History, Insight, Message, Place,
-    Position, RecordCopy, Refusal, Rows, Stamp, Vector, offered::Offered,
+    Address, Answer, Birth, Body, Channel, ChannelBrief, Epoch, Gap, Head, History, Message, Place, Position,
+    RecordCopy, Refusal, Rows, Stamp, Vector, offered::Offered,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -50,8 +50,6 @@ pub(crate) enum Work {
         state: Arc<ChannelState>,
         unchecked: Option<Unchecked>,
     },
-    /// The same check, for an update that is not stored.
-    Trial(Arc<ChannelState>, Unchecked),
     Sign(Arc<ChannelState>),
     CheckFacts(Vec<Offered>),
     Vouch(Vec<Secret>),
@@ -140,7 +138,6 @@ impl Job {
     pub fn is_heavy(&self) -> bool {
         match &self.work {
             Work::Check { unchecked, .. } => unchecked.as_ref().is_some_and(|u| is_long_to_check(&u.update)),
-            Work::Trial(_, unchecked) => is_long_to_check(&unchecked.update),
             Work::Sign(state) => state.counterparty.last().is_some_and(|newest| is_large(&newest.commitment)),
             Work::Judge(record)
             | Work::Tip(record)
@@ -173,12 +170,7 @@ impl Job {
     pub fn is_for_update(&self) -> bool {
         matches!(
             self.work,
-            Work::Check { .. }
-                | Work::Trial(..)
-                | Work::Sign(_)
-                | Work::CheckFacts(_)
-                | Work::Vouch(_)
-                | Work::Keys { .. }
+            Work::Check { .. } | Work::Sign(_) | Work::CheckFacts(_) | Work::Vouch(_) | Work::Keys { .. }
         )
     }
 
@@ -234,9 +226,6 @@ impl Job {
                 let checked =
                     unchecked.map_or(Ok(()), |u| signer.check(u.previous.as_deref(), &u.update, &state));
                 answer_or_refusal(checked.map(|()| Answer::Checked(signer.lock_release(&attempt, &state))))
-            }
-            Work::Trial(state, Unchecked { previous, update }) => {
-                Answer::Insight(Insight::Flaw(signer.check(previous.as_deref(), &update, &state).err()))
             }
             Work::Sign(state) => answer_or_refusal(signer.lock_signatures(&state).map(Answer::Signed)),
             Work::CheckFacts(mut offered) => {
@@ -317,14 +306,16 @@ pub(crate) fn tip(signer: &Signer, record: &Channel) -> Answer {
         receipt: signer.receipt(&state.digest),
     });
     let ledger = record.saved.as_ref().map(|state| channel::Ledger::of(state, record.past_htlcs));
-    let mark = record.facts.last().and_then(crate::Fact::fee_mark);
-    let background = Some(Box::new(crate::Background { ledger, mark }));
     Answer::Tip {
         saved,
         tail: record.tail.as_ref().map(|tail| (tail.stamp, tail.update.clone())),
-        background,
+        ledger: ledger.map(Box::new),
         veto: record.veto,
-        claimable: record.preimages().map(|preimage| preimage.hash()).collect(),
+        earlier_excess_sat: if let Some(crate::Fact::Fee(mark)) = record.facts.last() {
+            mark.excess_sat
+        } else {
+            0
+        },
     }
 }
 

@@ -7,17 +7,17 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    Announcement, Basepoints, ChannelId, ChannelState, Digest, Flag, HistoryRow, Invalid, Limits, OverLimit,
-    PaymentHash, Point, Secret, Signature, Step, Terms, Undefended, Update,
+    Announcement, Basepoints, ChannelId, ChannelState, Digest, HistoryRow, Invalid, Ledger, Limits,
+    OverLimit, Point, Secret, Signature, Step, Undefended, Update,
 };
 use signer::{
     Certificate, LockedRelease, LockedSignatures, Recalled, Receipt, Share, SignError, Vote, Voucher,
 };
 
 use crate::{
-    Background, Ballot, Birth, Channel, ChannelBrief, CloseKind, Epoch, Event, Fact, Gap, Inquiry, Insight,
-    Intent, Lineage, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Setback, Stamp, Status,
-    Summary, Value, ValueId, ValueSummary, Vector, Verdict, extensible,
+    Ballot, Birth, Channel, ChannelBrief, CloseKind, Epoch, Event, Fact, Gap, Inquiry, Insight, Intent,
+    Lineage, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Setback, Stamp, Status, Summary,
+    Value, ValueId, ValueSummary, Vector, Verdict, extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -289,11 +289,11 @@ pub enum Answer {
     Tip {
         saved: Option<Position>,
         tail: Option<(Stamp, Arc<Update>)>,
-        /// `None` from 0.2.0.
-        background: Option<Box<Background>>,
+        /// As of the saved update.
+        ledger: Option<Box<Ledger>>,
         veto: Option<Epoch>,
-        /// The hashes of the channel's saved preimages.
-        claimable: Vec<PaymentHash>,
+        /// From a [`Fact::Fee`].
+        earlier_excess_sat: u64,
     } = 14,
     /// The update is flushed here.
     Accepted(Share) = 15,
@@ -412,18 +412,16 @@ pub struct Proposal {
     pub stamp: Stamp,
     /// Proves that the update before is saved.
     pub receipt: Option<Receipt>,
-    /// `None` for an update that the writer has judged, or that may be saved already and so no limit may stop.
-    pub terms: Option<Terms>,
 }
 
-/// One replica's say in the [`Terms`] of new updates.
+/// One replica's say in which new updates are admitted.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Advice {
     pub limits: Limits,
     pub unfunded_channels: u64,
     pub value_bytes: u64,
-    /// Some of the channels that it has flagged. A flag stays for as long as the replica runs.
-    pub flagged: Vec<(ChannelId, Flag)>,
+    /// Some of the channels whose funding output has another script or value. That holds for as long as it runs.
+    pub misfunded: Vec<ChannelId>,
 }
 
 /// How much curve work there is, and how much of it a replica can do. All zero from one that does not say.

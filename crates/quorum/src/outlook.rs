@@ -1,13 +1,9 @@
 //! What the writer asks the replicas, to decide whether a forward could be defended on chain.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{
-    ChannelId, DUST_SAT, FeeMark, Htlc, HtlcTransactions, Invalid, Ledger, PaymentHash, Update,
-    commitment_weight,
-};
-use signer::Receipt;
+use channel::{ChannelId, DUST_SAT, Htlc, HtlcTransactions, PaymentHash, commitment_weight};
 
 /// The start of a payment hash. A payer who makes two collide gains no more than by using one hash twice.
 pub type HashPrefix = u64;
@@ -22,8 +18,6 @@ pub enum Inquiry {
     Outlook { run: u64, read: u64 },
     /// Whether any channel has received an HTLC with one of these hashes.
     Incoming(Vec<HashPrefix>),
-    /// Whether an update is valid. It is not stored, and releases nothing. The receipt is for the update before.
-    Trial(Arc<Update>, Option<Receipt>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -31,8 +25,6 @@ pub enum Insight {
     Outlook(Box<Outlook>),
     /// For each hash.
     Incoming(Vec<bool>),
-    /// `None` if the update is valid, or if only sending it can tell.
-    Flaw(Option<Invalid>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -66,14 +58,6 @@ pub struct Cover {
     pub least_htlc_sat: u64,
     /// The need counts every update that the replica held this long ago.
     pub age_ms: u64,
-}
-
-/// What one replica knows of a channel's past, for a writer that is new to it.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Background {
-    /// As of the saved update, if there is one.
-    pub ledger: Option<Ledger>,
-    pub mark: Option<FeeMark>,
 }
 
 impl Cover {

@@ -4,13 +4,12 @@ use std::{cmp::Ordering, mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    ChannelId, ChannelState, Commitment, Direction, FeeMark, Htlc, PaymentHash, Preimage, Revocation, Secret,
-    Update,
+    ChannelId, ChannelState, Commitment, Direction, Htlc, PaymentHash, Preimage, Revocation, Secret, Update,
 };
 use rustc_hash::FxHashSet;
 use signer::Certificate;
 
-use crate::{Ballot, Epoch, ExpiryDeltas, FirstBids, Intent, Proven, Stamp};
+use crate::{Ballot, Epoch, ExpiryDeltas, FirstBids, Intent, Proven, Stamp, migration::fee_mark::FeeMark};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Channel {
@@ -48,7 +47,7 @@ pub struct Tail {
 pub enum Fact {
     Revocation(Revocation),
     Preimage(Preimage),
-    /// The writer saves it before a step whose fee is over the limit.
+    /// Only stores of disk formats 3 and 4 bring one.
     Fee(FeeMark),
 }
 
@@ -73,10 +72,6 @@ pub struct Choice {
 impl Fact {
     pub fn preimage(&self) -> Option<Preimage> {
         if let Self::Preimage(preimage) = self { Some(*preimage) } else { None }
-    }
-
-    pub fn fee_mark(&self) -> Option<FeeMark> {
-        if let Self::Fee(mark) = self { Some(*mark) } else { None }
     }
 }
 
@@ -269,10 +264,9 @@ impl Channel {
         // This sort merges the two runs in one pass.
         self.facts.sort();
         self.facts.dedup();
-        // Marks sort last, and a channel keeps one that covers them all.
-        while let [.., Fact::Fee(lower), Fact::Fee(higher)] = &mut self.facts[..] {
-            *lower = lower.joined(*higher);
-            self.facts.pop();
+        // Marks sort last, and the highest covers them all.
+        while let [.., Fact::Fee(_), Fact::Fee(_)] = self.facts[..] {
+            self.facts.swap_remove(self.facts.len() - 2);
         }
     }
 

@@ -34,6 +34,7 @@ impl Peer {
             holder_is_funder,
             holder: party(holder),
             counterparty: party(identity.secrets().basepoints()),
+            limits: None,
         });
         let peer = Self { newest: State { identity, params, ledger: Ledger::new() }, changes: Vec::new() };
         let txid = peer.funding_tx().compute_txid();
@@ -48,6 +49,12 @@ impl Peer {
         let funding = &mut Arc::make_mut(&mut self.newest.params).funding;
         funding.txid = outpoint.txid.to_byte_array();
         funding.vout = outpoint.vout.try_into().expect("a funding output is among the first 65,536");
+        self
+    }
+
+    /// Opens the channel with these limits, and has its steps declare their fees. Do this before taking any state.
+    pub fn limited_to(mut self, limits: channel::ChannelLimits) -> Self {
+        Arc::make_mut(&mut self.newest.params).limits = Some(limits);
         self
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use channel::{
     ChannelId, ChannelParams, Commitment, CommitmentSignatures, CounterpartyCommitment, HolderCommitment,
-    Invalid, PaymentHash, Point, Preimage, Revocation, Side, Step,
+    Invalid, OwnFees, PaymentHash, Point, Preimage, Revocation, Side, Step,
     tx::{CommitmentTx, Derivation, Known},
 };
 
@@ -83,11 +83,18 @@ impl State {
         let (commitment, number) = (self.commitment(), self.number());
         let point = point_of(&self.revocation().secret).expect("a hash is a key");
         Step {
+            own_fees: self.params.limits.map(|_| self.own_fees(&commitment)).unwrap_or_default(),
             open: (number == 0).then(|| Arc::clone(&self.params)),
             holder: Some(self.sign(holder_point, commitment.clone())),
             counterparty: Some(Arc::new(CounterpartyCommitment { commitment, point })),
             revocation: number.checked_sub(2).map(|revoked| self.revocation_of(revoked)),
         }
+    }
+
+    /// No HTLC is trimmed, so the whole fee is the funder's.
+    pub fn own_fees(&self, commitment: &Commitment) -> OwnFees {
+        let own = Some(if self.params.holder_is_funder { commitment.fee_sat } else { 0 });
+        OwnFees { holder: own, counterparty: own }
     }
 
     /// Signs any contents as a commitment of the holder's, planned or not.

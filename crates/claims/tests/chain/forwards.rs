@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use bitcoind::Unfit;
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, Commitment, Direction, Htlc, Undefended};
+use channel::{ChannelId, ChannelLimits, Commitment, Direction, Htlc, OverLimit, Undefended};
 use counterparty::Peer;
 use quorum::{Condition, Error, Operation, Refusal, Reply, replicas};
 use quorumwatch_claims::Reserve;
@@ -26,6 +26,32 @@ fn is_short(cause: Option<Undefended>) -> bool {
 }
 
 impl World {
+    fn open_with_slots(&mut self) -> ChannelId {
+        let id = ChannelId(self.remotes.len() as u64 + 1);
+        let peer = Peer::new(id.0, id, self.signer().basepoints(id), false);
+        self.open_with(peer.limited_to(ChannelLimits::USUAL))
+    }
+
+    /// We have 10,000 sat beside these HTLCs.
+    fn hold_on_no_balance(&mut self, id: ChannelId, htlcs: &[Htlc]) -> Result<(), Error> {
+        let state = self.state(id).next(0, 0);
+        let first = self.remotes[&id].peer.state_at(0).unwrap().commitment();
+        let ours_sat = 10_000 + htlcs.iter().map(Htlc::amount_sat).sum::<u64>();
+        let commitment = Commitment {
+            number: state.number(),
+            to_holder_sat: 10_000,
+            to_counterparty_sat: first.to_counterparty_sat + first.to_holder_sat - ours_sat,
+            htlcs: htlcs.into(),
+            ..first
+        };
+        let holder = state.sign(self.signer().commitment_point(id, state.number()), commitment.clone());
+        let saved = self.carry_with(id, &[], |step| {
+            step.holder = Some(holder);
+            Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment = commitment;
+        });
+        saved.map(drop)
+    }
+
     fn receive(&mut self, id: ChannelId, payments: Range<u32>) {
         let htlcs = Vec::from_iter(payments.map(|payment| self.htlc(Received, payment, SAT, 40)));
         self.carry(id, &htlcs).unwrap();
@@ -320,31 +346,32 @@ fn the_padding_of_a_pending_forwards_incoming_channel_goes_on_counting() {
     assert!((5..=7).contains(&made), "{made}");
 }
 
+/// The bound is 5,500 sat for each sat/vB: a full commitment and its child have 4,800 vB, and may take 90% of an HTLC.
 #[test]
-fn an_htlc_is_claimed_though_its_commitment_is_padded_after_the_forward() {
-    let mut world = World::new();
-    world.set_fees(50, 1);
-    world.mine(1);
-    let [incoming, onward] = [world.open(), world.open()];
-    let owed = world.htlc(Received, 0, 500_000, 60);
-    let hold = |world: &mut World, htlcs: Vec<Htlc>| {
-        world.update_with(incoming, 0, 0, |commitment| {
-            commitment.to_counterparty_sat += commitment.to_holder_sat - 10_000;
-            commitment.to_counterparty_sat -= htlcs.iter().map(Htlc::amount_sat).sum::<u64>();
-            (commitment.to_holder_sat, commitment.htlcs) = (10_000, htlcs.as_slice().into());
-        })
-    };
-    hold(&mut world, vec![owed]);
-    world.carry(onward, &[world.htlc(Offered, 0, 500_000, 20)]).unwrap();
-    world.save_preimages(incoming, [0]);
-    world.carry(onward, &[]).unwrap();
-    let padding =
-        Vec::from_iter((1..480).map(|payment| world.htlc(Received, payment, 354, 500)).chain([owed]));
-    hold(&mut world, padding);
-    world.leap(40);
-    world.mine(19);
-    assert!(world.is_sealed_anywhere(incoming));
-    open_bug::expect_failure("padding-after-the-forward", || assert!(world.is_closed(incoming)));
+fn an_htlc_over_the_bound_is_claimed_though_its_commitment_is_padded_after_the_forward() {
+    for sat_vb in [50, 200] {
+        let (mut world, sat) = (World::new(), 5_500 * u64::from(sat_vb));
+        world.set_fees(sat_vb, 1);
+        world.mine(1);
+        let [incoming, onward] = [world.open_with_slots(), world.open()];
+        let mut htlcs = vec![world.htlc(Received, 0, sat, 60)];
+        world.hold_on_no_balance(incoming, &htlcs).unwrap();
+        world.carry(onward, &[world.htlc(Offered, 0, sat, 20)]).unwrap();
+        world.save_preimages(incoming, [0]);
+        world.carry(onward, &[]).unwrap();
+        htlcs.extend((1..51).map(|payment| world.htlc(Offered, payment, 354, 500)));
+        htlcs.extend((51..530).map(|payment| world.htlc(Received, payment, 354, 500)));
+        let refusal = Refusal::from(OverLimit::Slots { most: 50 });
+        assert_eq!(world.hold_on_no_balance(incoming, &htlcs), Err(refusal.into()));
+        world.hold_on_no_balance(incoming, &htlcs[..100]).unwrap();
+        world.leap(40);
+        world.mine(19);
+        let txid =
+            world.chain.confirmed_spender(world.funding(incoming)).expect("the commitment is confirmed");
+        // Two anchors, the padding and our balance are smaller.
+        let htlc = bitcoin::OutPoint { txid, vout: 102 };
+        assert!(world.chain.confirmed_spender(htlc).is_some(), "at {sat_vb} sat/vB");
+    }
 }
 
 #[test]
@@ -395,25 +422,9 @@ fn our_own_small_forwards_price_no_commitment_out() {
         if asks {
             world.run(Operation::AskBeforeForwarding).unwrap();
         }
-        let [padded, other, payers] = [world.open(), world.open(), world.open()];
-        let hold = |world: &mut World, htlcs: &[Htlc]| {
-            let sat = htlcs.iter().map(Htlc::amount_sat).sum::<u64>();
-            let state = world.state(padded).next(0, 0);
-            let first = world.remotes[&padded].peer.state_at(0).unwrap().commitment();
-            let commitment = Commitment {
-                number: state.number(),
-                to_holder_sat: 10_000,
-                to_counterparty_sat: first.to_counterparty_sat + first.to_holder_sat - 10_000 - sat,
-                htlcs: htlcs.into(),
-                ..first
-            };
-            let holder =
-                state.sign(world.signer().commitment_point(padded, state.number()), commitment.clone());
-            cause(world.carry_with(padded, &[], |step| {
-                step.holder = Some(holder);
-                Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment = commitment;
-            }))
-        };
+        let padded = if asks { world.open_with_slots() } else { world.open() };
+        let [other, payers] = [world.open(), world.open()];
+        let hold = |world: &mut World, htlcs: &[Htlc]| world.hold_on_no_balance(padded, htlcs).err();
         let small = |world: &World, direction| {
             Vec::from_iter((1..480).map(|payment| world.htlc(direction, payment, 354, 500)))
         };
@@ -422,16 +433,11 @@ fn our_own_small_forwards_price_no_commitment_out() {
         if direction == Offered {
             world.carry(other, &[world.htlc(Received, 0, 500_000, 100)]).unwrap();
         }
-        if !comes_first {
-            assert_eq!(hold(&mut world, &small), None, "they put nothing at stake");
-            assert!(hold(&mut world, &[&small[..], &[large]].concat()).is_some());
-            continue;
-        }
-        assert_eq!(hold(&mut world, &[large]), None);
+        let mut held = if comes_first { vec![large] } else { Vec::new() };
+        assert_eq!(hold(&mut world, &held), None);
         if direction == Received {
             world.save_preimages(padded, [0]);
         }
-        let mut held = vec![large];
         for batch in small.chunks(50) {
             let more = [&held, batch].concat();
             let may = !asks || world.run(Operation::MayForward(batch.to_vec())).is_ok();
@@ -439,13 +445,16 @@ fn our_own_small_forwards_price_no_commitment_out() {
                 held = more;
             }
         }
+        if !comes_first {
+            held.push(large);
+            assert_eq!(hold(&mut world, &held), None);
+        }
         assert!(held.len() > 50);
         world.set_fees(50, 1);
         world.leap(if direction == Offered { 60 } else { 40 });
         world.mine(12);
         assert!(world.is_sealed_anywhere(padded));
-        let judge = || assert!(world.is_closed(padded), "{direction:?}, beside {} HTLCs", held.len() - 1);
-        if asks { open_bug::expect_failure("asking-node-pads-onward", judge) } else { judge() }
+        assert!(world.is_closed(padded), "{direction:?}, beside {} HTLCs", held.len() - 1);
     }
 }
 
@@ -613,7 +622,7 @@ fn a_peers_own_htlcs_stop_no_forward_onto_its_channel() {
     let sat = balance_sat - 10_000;
     world.carry(incoming, &[world.htlc(Received, 0, sat, 100)]).unwrap();
     let cause = cause(world.carry(onward, &[htlcs, vec![world.htlc(Offered, 0, sat, 60)]].concat()));
-    open_bug::expect_failure("peers-own-htlc-stops-forwards", || assert_eq!(cause, None));
+    assert_eq!(cause, None);
 }
 
 /// A coin pays for one transaction in each of an HTLC's 18 blocks, and a forward takes two.

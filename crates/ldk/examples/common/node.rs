@@ -34,7 +34,7 @@ use tokio::{net::TcpListener, time::sleep};
 
 use crate::{
     block_sync::Chain,
-    services::Services,
+    services::{Fees, Services},
     storage::{Persister, Stored},
 };
 
@@ -52,7 +52,7 @@ pub type Gate = Arc<dyn SendOnlyMessageHandler + Send + Sync>;
 pub type Monitors<S> =
     ChainMonitor<<S as SignerProvider>::EcdsaSigner, NoFilter, Host, Host, Host, Persister<S>, Keys>;
 pub type Manager<S> =
-    ChannelManager<Arc<Monitors<S>>, Host, Keys, Keys, Arc<S>, Host, Host, Arc<NullMessageRouter>, Host>;
+    ChannelManager<Arc<Monitors<S>>, Host, Keys, Keys, Arc<S>, Fees, Host, Arc<NullMessageRouter>, Host>;
 pub type Handler = Arc<dyn ChannelMessageHandler + Send + Sync>;
 pub type Graph = NetworkGraph<Host>;
 type Gossip = P2PGossipSync<Arc<Graph>, Arc<dyn UtxoLookup + Send + Sync>, Host>;
@@ -122,15 +122,30 @@ impl<S: Signer> Node<S> {
         let monitors =
             Arc::new(ChainMonitor::new(None, h(), h(), h(), persister, k(), keys.get_peer_storage_key()));
         let (router, watch) = (Arc::new(NullMessageRouter {}), monitors.clone());
+        let fees: Fees = match &guard {
+            Some(guard) => Arc::new(guard.fee_estimator(h())),
+            None => h(),
+        };
         let manager = Arc::new(if let Some(bytes) = manager {
             let all = saved.iter().map(|(_, monitor)| monitor).collect();
-            let args =
-                ChannelManagerReadArgs::new(k(), k(), signer, h(), watch, h(), h(), router, h(), config, all);
+            let args = ChannelManagerReadArgs::new(
+                k(),
+                k(),
+                signer,
+                fees,
+                watch,
+                h(),
+                h(),
+                router,
+                h(),
+                config,
+                all,
+            );
             let read = <(BlockHash, Manager<S>)>::read(&mut &bytes[..], args);
             read.map_err(|cause| anyhow!("reading the manager: {cause}"))?.1
         } else {
             let start = ChainParameters { network: Network::Regtest, best_block: chain.best_block().await? };
-            ChannelManager::new(h(), watch, h(), h(), router, h(), k(), k(), signer, config, start, seconds)
+            ChannelManager::new(fees, watch, h(), h(), router, h(), k(), k(), signer, config, start, seconds)
         });
         stages.end("reading the manager");
         let tip = chain.catch_up(&manager, &monitors, saved, &host).await?;

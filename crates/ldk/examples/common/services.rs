@@ -1,5 +1,7 @@
 //! The small things that LDK asks its host for.
 
+use std::sync::Arc;
+
 use bitcoin::{
     Transaction,
     secp256k1::{PublicKey, Secp256k1, Signing, Verification},
@@ -20,6 +22,8 @@ use parking_lot::Mutex;
 const FEERATE: u32 = 2_500;
 /// What B earns on each payment.
 pub const ROUTING_FEE_MSAT: u64 = 1_000;
+
+pub type Fees = Arc<dyn FeeEstimator + Send + Sync>;
 
 pub struct Services {
     pub name: char,

@@ -114,6 +114,7 @@ impl ChannelMessageHandler for Unruly {
         handle_commitment_signed(&msgs::CommitmentSigned),
     }
 
+    pass_on! { stock: handle_open_channel(&msgs::OpenChannel), handle_accept_channel(&msgs::AcceptChannel) }
     pass_on_all_but_updates!(stock);
 }
 

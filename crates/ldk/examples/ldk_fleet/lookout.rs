@@ -40,6 +40,7 @@ impl ChannelMessageHandler for Lookout {
         handle_update_fulfill_htlc(msgs::UpdateFulfillHTLC),
     }
 
+    pass_on! { ldk: handle_open_channel(&msgs::OpenChannel), handle_accept_channel(&msgs::AcceptChannel) }
     pass_on_all_but_updates!(ldk);
 }
 

@@ -71,8 +71,14 @@ impl<S: Signing> World<S> {
     }
 
     pub fn with_store(cluster: &Arc<Cluster>, store: Store, verbose: bool) -> Result<Self> {
-        let identity =
-            |name| Identity { name, seed: rand::random(), verbose, store: Store::Own, has_handler: true };
+        let identity = |name| Identity {
+            name,
+            seed: rand::random(),
+            verbose,
+            store: Store::Own,
+            has_handler: true,
+            caps_fees: true,
+        };
         let mut world = Self {
             cluster: cluster.clone(),
             a: Node::start(identity('A'), Image::new(), cluster)?,

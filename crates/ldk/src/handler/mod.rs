@@ -15,6 +15,7 @@ use std::{
 };
 
 use bitcoin::secp256k1::PublicKey;
+use channel::Side;
 use lightning::{
     ln::{
         channel_state::ChannelDetails,
@@ -71,7 +72,9 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
     fn take_messages(&self) -> Vec<MessageSendEvent> {
         self.has_cells_to_free.store(false, Ordering::Relaxed);
         let take = || self.manager.get_cm().get_and_clear_pending_msg_events();
-        let messages = self.desk.commits.as_ref().map_or_else(take, |commits| commits.completions.ask(take));
+        let mut messages =
+            self.desk.commits.as_ref().map_or_else(take, |commits| commits.completions.ask(take));
+        self.desk.limiting.terms.lower_our_slots(&mut messages, self.manager.get_cm());
         for message in &messages {
             if let MessageSendEvent::SendChannelReestablish { node_id, msg } = message
                 && self.desk.adopted.lock().contains(msg.channel_id)
@@ -175,33 +178,32 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     }
 
     fn handle_commitment_signed(&self, peer: PublicKey, commitment: &msgs::CommitmentSigned) {
-        let (link, take) =
-            ((peer, commitment.channel_id), || self.ldk().handle_commitment_signed(peer, commitment));
-        let mut limiting = self.desk.limiting.state.lock();
-        if limiting.new_fees.remove(&link) {
-            limiting.dust.lifted_for(link, self.manager.get_cm(), take);
-            drop(limiting);
-        } else {
-            drop(limiting);
-            take();
-        }
-        self.desk.bursts.lock().signed(link);
+        self.ldk().handle_commitment_signed(peer, commitment);
+        self.desk.bursts.lock().signed((peer, commitment.channel_id));
     }
 
-    fn handle_update_fee(&self, peer: PublicKey, fee: &msgs::UpdateFee) {
-        self.desk.limiting.state.lock().new_fees.insert((peer, fee.channel_id));
-        self.ldk().handle_update_fee(peer, fee);
+    fn handle_open_channel(&self, peer: PublicKey, open: &msgs::OpenChannel) {
+        let mut open = open.clone();
+        self.desk.limiting.terms.lower_slots_in_open(&mut open, Side::Counterparty);
+        self.ldk().handle_open_channel(peer, &open);
+    }
+
+    fn handle_accept_channel(&self, peer: PublicKey, accept: &msgs::AcceptChannel) {
+        let (mut accept, channels) =
+            (accept.clone(), self.manager.get_cm().list_channels_with_counterparty(&peer));
+        self.desk.limiting.terms.lower_slots_in_accept(&mut accept, Side::Counterparty, &channels);
+        self.ldk().handle_accept_channel(peer, &accept);
     }
 
     fn handle_revoke_and_ack(&self, peer: PublicKey, revocation: &msgs::RevokeAndACK) {
         let link = (peer, revocation.channel_id);
         self.desk.prepare_for_revocation(link, self.manager.get_cm());
-        self.desk.limit_dust(self.manager.get_cm());
         self.ldk().handle_revoke_and_ack(peer, revocation);
         self.desk.bursts.lock().end_revocation(link);
     }
 
     pass_on! { ldk:
+        handle_update_fee(&msgs::UpdateFee),
         handle_update_fail_htlc(&msgs::UpdateFailHTLC),
         handle_update_fail_malformed_htlc(&msgs::UpdateFailMalformedHTLC),
     }

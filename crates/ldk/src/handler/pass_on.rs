@@ -9,13 +9,11 @@ macro_rules! pass_on {
     };
 }
 
-/// All that is not part of updating a channel's commitments, or of resuming that.
+/// All that is not part of offering a channel, of updating its commitments, or of resuming that.
 macro_rules! pass_on_all_but_updates {
     ($inner:ident) => {
         pass_on! { $inner:
-            handle_open_channel(&msgs::OpenChannel),
             handle_open_channel_v2(&msgs::OpenChannelV2),
-            handle_accept_channel(&msgs::AcceptChannel),
             handle_accept_channel_v2(&msgs::AcceptChannelV2),
             handle_funding_created(&msgs::FundingCreated),
             handle_funding_signed(&msgs::FundingSigned),

@@ -152,6 +152,7 @@ impl MonitorPersister {
         let theirs = theirs.filter(|_| !self.desk.earned.lock().may_object_on(channel.id));
         let mut ledger = channel.ledger.lock();
         let funding = ledger.params.as_ref()?.funding;
+        theirs.iter().for_each(|tx| ledger.their_base_fee_sat = convert::base_fee_sat(tx));
         let theirs = theirs.map(|tx| convert::counterparty_commitment(&tx, &funding));
         let theirs = theirs.filter(|theirs| !ledger.has_forgotten_theirs(theirs));
         if let Some(theirs) = &theirs {

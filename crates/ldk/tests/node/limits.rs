@@ -8,103 +8,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use channel::Limits;
 use lab::Cluster;
-use lightning::util::config::{MaxDustHTLCExposure, UserConfig};
 use trace::{Op, Party};
 
 use crate::{
-    closes, faults,
-    payments::{self, Hop, Path},
-    scene::{self, Guarded, refused},
-    services,
+    faults, payments,
+    scene::{self, Guarded},
     signing::Store,
     world::PATIENCE,
 };
-
-fn allowing_many_htlcs() -> UserConfig {
-    let mut config = services::config();
-    config.channel_handshake_config.our_max_accepted_htlcs = 483;
-    config.channel_handshake_config.max_inbound_htlc_value_in_flight_percent_of_channel = 100;
-    config
-}
-
-/// At 20 sat/vB, with C's channel yet to be offered.
-fn with_a_large_payer(cluster: &Arc<Cluster>) -> Result<Guarded> {
-    let world: Guarded = scene::start(cluster, Store::Cluster)?;
-    world.b().manager.set_current_config(allowing_many_htlcs());
-    world.c.manager.set_current_config(allowing_many_htlcs());
-    for host in [&world.a.host, &world.b().host, &world.c.host] {
-        *host.feerate.lock() = 5_000;
-    }
-    world.a.manager.create_channel(world.b().id(), 10_000_000, 0, 0, None, None).map_err(refused)?;
-    Ok(world)
-}
-
-/// C holds all that reach it.
-fn send_small_payments(world: &mut Guarded, count: usize, sat: u64) -> Result<()> {
-    closes::mine_until(world, "both channels", |world| {
-        let ends = [world.a.manager.list_usable_channels(), world.c.manager.list_usable_channels()];
-        Ok(ends.iter().all(|ends| ends.len() == 1) && world.b().manager.list_usable_channels().len() == 2)
-    })?;
-    let path = Path::new(&world.a.manager.list_channels()[0], &world.c.manager.list_channels()[0])?;
-    world.books.expects_closes = true;
-    let small = (0..count).map(|_| payments::send(world, &path, sat)).collect::<Result<Vec<_>>>()?;
-    world.books.held.extend(small.iter().map(|payment| (payment.hash, false)));
-    world.run_until("the payments", |world| {
-        world.refusal().is_some() || small.iter().all(|it| world.books.held[&it.hash] || world.has_ended(it))
-    })
-}
-
-pub fn a_payers_dust_closes_no_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = with_a_large_payer(cluster)?;
-    world.c.manager.create_channel(world.b().id(), 100_000, 70_000_000, 0, None, None).map_err(refused)?;
-    send_small_payments(&mut world, 110, 350)?;
-    ensure!(world.refusal().is_none(), "{:?}", world.refusal());
-    ensure!(world.books.held.values().any(|has_arrived| *has_arrived), "no payment has arrived");
-    Ok(())
-}
-
-/// None is dust. B pays 860 sat for each output, and its limit is 240,500.
-pub fn the_fee_of_a_payers_small_htlcs_closes_no_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = with_a_large_payer(cluster)?;
-    world.offer_c_a_channel(1_000_000, 0)?;
-    send_small_payments(&mut world, 300, 400)?;
-    open_bug::expect_failure("ldk-htlc-fees-close-channel", || assert_eq!(world.refusal(), None));
-    Ok(())
-}
-
-pub fn a_peers_new_fee_is_judged_by_the_nodes_own_dust_limit(cluster: &Arc<Cluster>) -> Result<()> {
-    take_a_new_fee(cluster, services::config(), 25_000_000)
-}
-
-pub fn a_peers_new_fee_is_judged_by_the_nodes_own_fixed_limit(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut config = services::config();
-    config.channel_config.max_dust_htlc_exposure = MaxDustHTLCExposure::FixedLimitMsat(50_000_000);
-    take_a_new_fee(cluster, config, Limits::default().fee_limit_sat(160_000, 0) * 1000 / 2)
-}
-
-/// The guard's limit on that channel is under 27,000 sat, and the new fee is 39,000 sat over B's estimate.
-fn take_a_new_fee(cluster: &Arc<Cluster>, config_of_b: UserConfig, cap_msat: u64) -> Result<()> {
-    const FEERATE: u32 = 55_000;
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
-    world.b().manager.set_current_config(config_of_b);
-    world.a.manager.create_channel(world.b().id(), 160_000, 0, 0, None, None).map_err(refused)?;
-    closes::mine_until(&mut world, "the channel", |world| {
-        Ok(!world.a.manager.list_usable_channels().is_empty())
-    })?;
-    let id = world.a.manager.list_channels()[0].channel_id;
-    let limit = world.b().channel(id)?.config.map(|config| config.max_dust_htlc_exposure);
-    ensure!(limit == Some(MaxDustHTLCExposure::FixedLimitMsat(cap_msat)), "the limit is {limit:?}");
-    world.save_b()?;
-    world.replace_b()?;
-    world.connect_b()?;
-    (*world.a.host.feerate.lock(), *world.b().host.feerate.lock()) = (FEERATE, 20_000);
-    world.a.manager.timer_tick_occurred();
-    world.run_until("the new fee", |world| {
-        world.b().channel(id).is_ok_and(|end| end.feerate_sat_per_1000_weight == Some(FEERATE))
-    })
-}
 
 /// A full channel takes 1,932 more HTLCs before the cluster refuses one.
 pub fn the_history_limit_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
@@ -134,22 +46,6 @@ pub fn the_history_limit_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
             ensure!(is_cooperative, "a close was not cooperative: {objection:?}");
         }
     }
-    Ok(())
-}
-
-pub fn a_fee_update_of_the_nodes_own_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
-    const FEERATE: u32 = 250_000;
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
-    let Hop { id, .. } = world.open_path()?.bc;
-    world.books.expects_closes = true;
-    *world.b().host.feerate.lock() = FEERATE;
-    *world.c.host.feerate.lock() = FEERATE;
-    world.b().manager.timer_tick_occurred();
-    world.run_until("the new fee", |world| {
-        world.refusal().is_some()
-            || world.c.channel(id).is_ok_and(|end| end.feerate_sat_per_1000_weight == Some(FEERATE))
-    })?;
-    open_bug::expect_failure("ldk-own-fee-update-closes", || assert_eq!(world.refusal(), None));
     Ok(())
 }
 

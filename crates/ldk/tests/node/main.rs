@@ -4,6 +4,7 @@
 mod adopted_backups;
 mod cooperation;
 mod declines;
+mod fees;
 mod limits;
 mod lost_forwards;
 mod moves;
@@ -156,12 +157,15 @@ fn main() -> Result<()> {
         declines::forwards_onto_an_adopted_channel_count_against_the_wallet,
         declines::only_a_close_that_the_node_orders_is_paid_for_at_any_price,
         declines::no_htlc_is_intercepted_while_forwards_are_declined,
-        limits::a_peers_new_fee_is_judged_by_the_nodes_own_dust_limit,
-        limits::a_peers_new_fee_is_judged_by_the_nodes_own_fixed_limit,
-        limits::a_payers_dust_closes_no_channel,
-        limits::the_fee_of_a_payers_small_htlcs_closes_no_channel,
+        fees::a_payers_dust_closes_no_channel,
+        fees::the_fee_of_a_payers_small_htlcs_closes_no_channel,
+        fees::a_channel_without_limits_of_its_own_has_its_dust_capped,
+        fees::a_peer_is_told_of_the_slots_whoever_funds,
+        fees::a_peer_with_a_high_dust_limit_gets_no_channel,
+        fees::a_peers_new_fee_is_judged_by_the_nodes_own_dust_limit,
+        fees::a_peers_new_fee_is_judged_by_the_nodes_own_fixed_limit,
+        fees::a_fee_update_of_the_nodes_own_forces_no_close,
         limits::the_history_limit_forces_no_close => Limits { max_past_htlcs: 16, ..Limits::default() },
-        limits::a_fee_update_of_the_nodes_own_forces_no_close,
         limits::a_new_channel_does_not_block_while_the_cluster_is_away,
         limits::openings_that_wait_for_keys_go_on_once_the_cluster_is_back,
         moves::a_move_that_cannot_retire_the_old_store_leaves_it_as_it_was,

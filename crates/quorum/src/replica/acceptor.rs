@@ -7,8 +7,7 @@ use signer::{Attempt, Receipt};
 
 use super::{core::Core, fetcher::Want, setback};
 use crate::{
-    Answer, Change, Channel, Duties, Epoch, Fact, Insight, Meta, Position, Proof, Proposal, Refusal, Request,
-    Stamp,
+    Answer, Change, Channel, Duties, Epoch, Fact, Meta, Position, Proof, Proposal, Refusal, Request, Stamp,
     durable::next_state,
     job::{self, ReplyTo, Unchecked, Verdict, Work},
 };
@@ -108,23 +107,6 @@ pub(super) fn accept(core: &mut Core, reply: ReplyTo, proposal: Proposal, duties
     core.answer(reply, Answer::Accepted(core.signer.share(&attempt)));
 }
 
-/// Checks an update without storing it. Whatever else stands in its way will meet it when it is sent.
-pub(super) fn try_out(core: &mut Core, reply: ReplyTo, update: Arc<Update>, receipt: Option<Receipt>) {
-    receipt.iter().for_each(|receipt| settle(core, update.channel, receipt));
-    let record = core.record(update.channel);
-    let follows_saved = record.saved.as_ref().is_some_and(|saved| saved.digest == update.previous);
-    let flaw = match next_state(&record, &update, update.digest()) {
-        _ if record.saved_count() < update.seq && !record.is_closing() => {
-            core.lacking.push((None, Want::reaching(record.id, update.seq)));
-            return core.answer_now(reply, Answer::Behind);
-        }
-        _ if !follows_saved || record.is_closing() => None,
-        Ok(state) => return core.work_now(reply, Work::Trial(state, left_to_check(&record, update))),
-        Err(flaw) => Some(flaw),
-    };
-    core.answer_now(reply, Answer::Insight(Insight::Flaw(flaw)));
-}
-
 /// A certificate is true whoever holds it, so this needs no trust.
 pub(super) fn recall(core: &mut Core, reply: ReplyTo, id: ChannelId, step: Box<Step>) {
     let record = core.record(id);
@@ -222,7 +204,7 @@ fn admit(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) -> Option
 fn hold(
     core: &mut Core,
     record: &Channel,
-    Proposal { update, expiry_delta, stamp, receipt, terms, .. }: &Proposal,
+    Proposal { update, expiry_delta, stamp, receipt }: &Proposal,
     digest: Digest,
 ) -> Result<(Arc<ChannelState>, bool), Box<Answer>> {
     match update.seq.cmp(&record.saved_count()) {
@@ -254,10 +236,6 @@ fn hold(
             _ => {
                 let state =
                     next_state(record, update, digest).map_err(|why| Answer::Refused(Refusal::from(why)))?;
-                if let Some(terms) = terms {
-                    let admitted = terms.admit(record.saved.as_deref(), &update.step, &state);
-                    admitted.map_err(|why| Answer::Refused(why.into()))?;
-                }
                 if record.expiry_deltas.current != *expiry_delta {
                     core.commit(Change::ExpiryDelta { channel: record.id, blocks: *expiry_delta });
                 }

@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use channel::{ChannelId, Flag, Limits};
+use channel::{ChannelId, Limits};
 
-use super::{acceptor, core::Core, hashes::received_by};
+use super::{core::Core, hashes::received_by};
 use crate::{
     Advice, Answer, Channel, Cover, DiskStatus, HistoryReport, Image, Inquiry, Insight, Outlook, Time,
     job::ReplyTo,
@@ -33,9 +33,9 @@ pub(super) struct Adviser {
     pub unfunded_channels: u64,
     /// The watcher's last report, and when it came.
     cover: Option<(Time, Cover)>,
-    flagged: BTreeSet<(ChannelId, Flag)>,
+    misfunded: BTreeSet<ChannelId>,
     /// Pages go round.
-    listed_up_to: Option<(ChannelId, Flag)>,
+    listed_up_to: ChannelId,
     closed: ClosedList,
 }
 
@@ -114,26 +114,19 @@ impl Adviser {
         } else {
             self.nearly_full.remove(&record.id);
         }
-        if !record.is_closing() && record.past_htlcs >= most {
-            self.flag(record, Flag::Full);
-        } else {
-            self.flagged.remove(&(record.id, Flag::Full));
-        }
         if record.is_closing() {
-            self.flagged.remove(&(record.id, Flag::Misfunded));
+            self.misfunded.remove(&record.id);
         }
         if record.is_closing() || self.closed.places.contains_key(&record.id) {
             self.note_closed(record);
         }
     }
 
-    pub fn flag(&mut self, record: &Channel, flag: Flag) {
+    pub fn note_misfunded(&mut self, record: &Channel) {
         if !record.is_closing() {
-            self.flagged.insert((record.id, flag));
+            self.misfunded.insert(record.id);
         }
-        if flag == Flag::Misfunded {
-            self.note_closed(record);
-        }
+        self.note_closed(record);
     }
 
     pub fn note_closed(&mut self, record: &Channel) {
@@ -141,11 +134,11 @@ impl Adviser {
     }
 
     pub fn next_advice(&mut self, value_bytes: u64) -> Advice {
-        let from = self.listed_up_to.unwrap_or((ChannelId::default(), Flag::Full));
-        let page = self.flagged.range(from..).chain(self.flagged.range(..from)).take(PAGE);
-        let flagged: Vec<_> = page.copied().collect();
-        self.listed_up_to = flagged.last().copied();
-        Advice { limits: self.limits(), unfunded_channels: self.unfunded_channels, value_bytes, flagged }
+        let from = self.listed_up_to;
+        let page = self.misfunded.range(from..).chain(self.misfunded.range(..from)).take(PAGE);
+        let misfunded: Vec<_> = page.copied().collect();
+        self.listed_up_to = misfunded.last().copied().unwrap_or_default();
+        Advice { limits: self.limits(), unfunded_channels: self.unfunded_channels, value_bytes, misfunded }
     }
 }
 
@@ -156,7 +149,6 @@ pub(super) fn answer(core: &mut Core, reply: ReplyTo, inquiry: Inquiry) {
         }
         // A saved HTLC is on a majority, but only of disks that are current.
         Inquiry::Incoming(_) if !core.trusted.every_channel() => Answer::Doubted,
-        Inquiry::Trial(update, receipt) => return acceptor::try_out(core, reply, update, receipt),
         Inquiry::Incoming(hashes) => Answer::Insight(Insight::Incoming(
             hashes.iter().map(|hash| core.hashes.is_received(*hash)).collect(),
         )),

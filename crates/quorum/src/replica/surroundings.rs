@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use channel::{ChannelId, Flag, Limits};
+use channel::{ChannelId, Limits};
 use signer::Signer;
 
 use super::Replica;
@@ -68,7 +68,7 @@ impl Replica {
     /// its new updates are refused.
     pub fn flag_misfunded(&mut self, id: ChannelId) {
         self.findings.note_misfunded(id);
-        self.core.adviser.flag(&self.core.record(id), Flag::Misfunded);
+        self.core.adviser.note_misfunded(&self.core.record(id));
     }
 
     /// The channel's funding output is spent. Nothing that came in on it is forwarded from now on.

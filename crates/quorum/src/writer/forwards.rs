@@ -84,18 +84,18 @@ impl Forwards {
         let (cover, as_of) = match self.outlooks.view(now) {
             View::Known { cover, as_of } if as_of >= self.took_over_at || htlcs.is_empty() => (cover, as_of),
             View::Known { .. } if may_wait => return Verdict::Wait,
-            View::Unknown { .. } if self.outlooks.is_mostly_old() => return Verdict::Defended(0),
             // After a start or a burst of blocks, the replicas are soon current again.
             View::Unknown { since } if may_wait && now < since + LONGEST_WAIT => return Verdict::Wait,
             View::Known { .. } | View::Unknown { .. } => return Verdict::Refused(Undefended::ChainUnknown),
         };
-        let Some(padding_sat) = self.padding.cost_sat(htlcs, &cover) else {
+        let output_sat = cover.output_sat_in_a_spike();
+        if htlcs.iter().any(|htlc| self.padding.prices_out(htlc, output_sat)) {
             return Verdict::Refused(Undefended::IncomingPadded);
-        };
-        if onward.is_some_and(|onward| padding::prices_out(onward, &cover)) {
+        }
+        if onward.is_some_and(|onward| padding::offers_too_many_small(onward, output_sat)) {
             return Verdict::Refused(Undefended::OnwardPadded);
         }
-        let booked_sat = cover.cost_of_offers(htlcs) + padding_sat;
+        let booked_sat = cover.cost_of_offers(htlcs);
         let cost_sat =
             if htlcs.is_empty() { cover.cost_of_forwards([u64::MAX].into_iter()) } else { booked_sat };
         let uncounted_sat = self.in_flight_sat + self.saved.since(as_of) + self.promised.since(as_of);

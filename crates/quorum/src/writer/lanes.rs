@@ -8,7 +8,7 @@ mod deciding;
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
-use channel::{ChannelId, Digest, Invalid, Step, Terms, Update};
+use channel::{ChannelId, Digest, Invalid, Step, Update};
 use rustc_hash::FxHashMap;
 use signer::{Receipt, Release};
 
@@ -273,7 +273,7 @@ impl Lanes {
         }
         for queued in mem::take(&mut lane.queue) {
             self.quota.give_back(channel);
-            link.finish(queued.ticket, Err(error(queued.sent || queued.case.may_have_left_a_mark())));
+            link.finish(queued.ticket, Err(error(queued.sent)));
         }
     }
 
@@ -311,7 +311,6 @@ impl Lanes {
         epoch: Epoch,
         update: Arc<Update>,
         receipt: Option<Receipt>,
-        terms: Option<Terms>,
         purpose: Purpose,
     ) {
         self.attempts += 1;
@@ -327,7 +326,7 @@ impl Lanes {
         }
         let save = Box::new(Save::new(
             link,
-            Proposal { update, expiry_delta: link.expiry_delta, stamp, receipt, terms },
+            Proposal { update, expiry_delta: link.expiry_delta, stamp, receipt },
             sign,
         ));
         self.begin_task(link, channel, Task::Save { save, purpose, for_caller });
@@ -435,22 +434,20 @@ impl Lanes {
         self.admission.align(channel, &mut first.step);
         let (next, proposed) = match self.tips.place(channel, first.follows, first.step.clone()) {
             Placed::New(update) => {
-                let receipt = self.tips.position(channel).map(|tip| tip.receipt);
-                let next = self.admission.review(link.now, &update, receipt, &mut first.case);
+                let next = self.admission.review(link.now, &update, &mut first.case);
                 (next, Some((update, Purpose::NewStep)))
             }
-            Placed::Repeat(update) => (Next::Send(None), Some((update, Purpose::Repeat))),
+            Placed::Repeat(update) => (Next::Send, Some((update, Purpose::Repeat))),
             Placed::OutOfOrder => (Next::Refuse(Invalid::OutOfOrder.into()), None),
         };
         match next {
-            Next::Send(terms) => {
+            Next::Send => {
                 let ((update, purpose), receipt) = (proposed?, self.tips.take_receipt(channel));
-                self.begin_save(link, epoch, update.into(), receipt, terms, purpose);
+                self.begin_save(link, epoch, update.into(), receipt, purpose);
             }
             Next::Ask(request) => {
                 self.begin_task(link, channel, Task::Ask(Box::new(Call::new(link, request))))
             }
-            Next::ReadAgain => self.tips.forget(channel),
             Next::Refuse(refusal) => {
                 self.leave_window(channel);
                 self.refuse_first(link, channel, refusal);
@@ -517,7 +514,7 @@ impl Lanes {
         match tail {
             Some((_, update)) => {
                 let receipt = saved.as_ref().map(|at| at.receipt);
-                self.begin_save(link, epoch, update.clone(), receipt, None, Purpose::Tail(certainty));
+                self.begin_save(link, epoch, update.clone(), receipt, Purpose::Tail(certainty));
             }
             // The channel stays cold, so a tail that this majority lacked can still be found and saved.
             None if lane.is_idle() => {
@@ -568,7 +565,6 @@ impl Lanes {
         }
         if matches!(purpose, Purpose::NewStep | Purpose::Tail(_)) {
             self.admission.saved(link.now, channel, &update.step);
-            self.admission.lower_mark(update).into_iter().for_each(|mark| link.tell_the_live(mark));
         }
         self.tips.tell_again(channel);
     }

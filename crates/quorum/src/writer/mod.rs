@@ -417,12 +417,11 @@ impl Writer {
                 return self.lanes.admission.forwards.ask_beforehand(link, ticket, htlcs);
             }
             Operation::AskBeforeForwarding => {
-                self.lanes.admission.node_asks_first = true;
+                self.lanes.admission.node = channel::Node::AsksFirst;
                 link.finish(ticket, Ok(Reply::Confirmed));
                 return Ok(());
             }
             Operation::Facts { channel, facts } => {
-                self.lanes.admission.note_facts(channel, &facts);
                 let receipt = self.lanes.take_receipt(channel);
                 let set = FactSet { channel, receipt, facts, least_saved: 0, voucher: None };
                 return self.queries.save_facts(link, ticket, set, self.updates.is_brisk(link.now));
@@ -449,10 +448,7 @@ impl Writer {
             Operation::OnChain { channel } => return self.queries.on_chain(link, ticket, channel),
             Operation::Limits if self.greeted.len() < MAJORITY => return Err(Refusal::NoMajority.into()),
             Operation::Limits => {
-                link.finish(
-                    ticket,
-                    Ok(Reply::Limits(self.lanes.admission.terms(ChannelId::default()).limits)),
-                );
+                link.finish(ticket, Ok(Reply::Limits(self.lanes.admission.limits())));
                 return Ok(());
             }
             Operation::SignAnnouncement { channel, announcement } => {

@@ -9,13 +9,12 @@ use rustc_hash::FxHashSet;
 use self::foreseen::Foreseen;
 use super::link::Link;
 use crate::{
-    Answer, Cover, HashPrefix, Inquiry, Insight, MAJORITY, Outlook, REPLICAS, Refusal, ReplicaSet, Request,
-    Time, replicas,
+    Answer, Cover, HashPrefix, Inquiry, Insight, Outlook, REPLICAS, ReplicaSet, Request, Time, replicas,
 };
 
 /// A block that closes a channel takes about as long to be read.
 const ASK_EVERY: Duration = Duration::from_millis(100);
-/// For an answer that was lost, and for a replica of 0.2.0, which may have been upgraded.
+/// For an answer that was lost.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// As long as a replica trusts its own view of the chain.
 const OUTLOOK_LASTS: Duration = Duration::from_secs(3);
@@ -31,8 +30,6 @@ struct Source {
     /// The question that is out, and when it went.
     asked: Option<(u64, Time)>,
     ask_at: Time,
-    /// It runs 0.2.0, which gives no outlook and cannot store a fee mark.
-    is_old: bool,
     last: Option<Heard>,
     run: u64,
     read: u64,
@@ -98,23 +95,8 @@ impl Outlooks {
                     source.ask(link, from);
                 }
             }
-            Answer::Refused(Refusal::BadRequest(_)) => source.is_old = true,
             _ => source.ask_at = asked_at + ASK_EVERY,
         }
-    }
-
-    pub fn note_old(&mut self, replica: u8) {
-        self.sources[usize::from(replica)].is_old = true;
-    }
-
-    pub fn has_old_replica(&self) -> bool {
-        self.sources.iter().any(|source| source.is_old)
-    }
-
-    /// Whether a lack of outlooks may be due to the release. One replica that is never upgraded must not excuse it.
-    pub fn is_mostly_old(&self) -> bool {
-        let upgraded = self.sources.iter().filter(|source| !source.is_old && source.last.is_some());
-        self.has_old_replica() && upgraded.count() < MAJORITY
     }
 
     /// One replica's word is enough, since a spend that only its node has seen may be the newest block's.
@@ -177,7 +159,7 @@ impl Source {
         let has_pruned =
             is_whole && self.closed_channels > outlook.closed_channels && asked_at >= self.read_again_at;
         (self.run, self.read) = (outlook.run, if has_pruned { 0 } else { outlook.read });
-        (self.is_old, self.ask_at) = (false, asked_at + ASK_EVERY);
+        self.ask_at = asked_at + ASK_EVERY;
         self.last = Some(Heard { asked_at, cover: outlook.cover, is_whole });
     }
 }

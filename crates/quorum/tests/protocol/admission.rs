@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, Commitment, Direction, Limits, OverLimit, Step, Undefended};
+use channel::{ChannelId, Commitment, Direction, Limits, Node, OverLimit, Side, Step, Undefended};
 use counterparty::{Peer, Routed};
 use quorumwatch_quorum::*;
 
@@ -76,9 +76,12 @@ fn the_default_limits_let_an_honest_fee_spike_pass() {
         (100_000_000, 966, 200, 0),
     ] {
         let fee_sat = channel::commitment_weight(htlcs).to_vbytes_ceil() * sat_vb + dust_sat;
-        assert!(fee_sat <= Limits::default().fee_limit_sat(funding_sat, htlcs), "{funding_sat}");
+        assert!(
+            fee_sat <= Limits::default().fee_limit_sat(funding_sat, htlcs, Side::Holder, Node::TakesBack),
+            "{funding_sat}"
+        );
     }
-    assert_eq!(Limits::default().fee_limit_sat(90_000, 966), 30_000);
+    assert_eq!(Limits::default().fee_limit_sat(90_000, 966, Side::Holder, Node::TakesBack), 30_000);
 }
 
 #[test]
@@ -276,32 +279,4 @@ fn a_misfunded_channel_stops_on_a_majoritys_word() {
     assert_eq!(bench.refusal(0, A, step), OverLimit::Misfunded);
     bench.advance(0, B, 0);
     assert_eq!(bench.close(0, A), Ok(1));
-}
-
-#[test]
-fn forwards_are_judged_beside_replicas_of_the_last_release_until_none_can_tell() {
-    let ask = |upgraded: u8| {
-        let mut bench = Bench::new();
-        bench.pass_only(move |_, to, message| {
-            to < Address::Replica(upgraded)
-                || !is_request(message, |asked| matches!(asked, Request::Inquire(_)))
-        });
-        let writer = bench.new_writer();
-        bench.wait(100);
-        for (from, to, asked) in std::mem::take(&mut bench.held) {
-            if let (true, Address::Replica(old)) = (from == Address::Client(writer as u64), to) {
-                let unknown = Message::refusal(asked.id, Refusal::BadRequest(String::new()));
-                bench.writers[writer].receive(bench.now, old, unknown);
-            }
-        }
-        let incoming =
-            Routed { payment: 1, direction: Direction::Received, amount_sat: 1_000, expiry: 1_000 };
-        let state = bench.peers[&A].state().next_with(&[incoming]);
-        bench.save(writer, A, state.step(bench.signer().commitment_point(A, 1))).unwrap();
-        bench.close(writer, A).unwrap();
-        bench.wait(4000);
-        bench.run(writer, Operation::MayForward(state.commitment().htlcs.to_vec())).err()
-    };
-    assert_eq!(ask(4), Some(Refusal::Forward(Undefended::IncomingClosed).into()));
-    assert_eq!(ask(0), None);
 }

@@ -2,23 +2,25 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, Commitment, Direction, Htlc, Invalid, Limits, OverLimit, Preimage, Step};
+use channel::{
+    ChannelId, ChannelLimits, Commitment, Direction, Htlc, Invalid, Limits, OverLimit, OwnFees, Preimage,
+    Step,
+};
 use counterparty::Peer;
 use quorumwatch_quorum::*;
 
-use crate::bench::{A, Bench, is_request};
+use crate::bench::{A, Bench};
 
 /// The peer funds it.
 const THEIRS: ChannelId = ChannelId(0xc);
+/// The same, with limits of its own.
+const FIXED: ChannelId = ChannelId(0xd);
 const LIMIT_SAT: u64 = 240_500;
 const PREIMAGE: Preimage = Preimage([1; 32]);
 
 fn bench() -> Bench {
     let mut bench = Bench::new();
-    let peer = Peer::new(1, THEIRS, bench.signer().basepoints(THEIRS), false);
-    let opening = peer.state().step(bench.signer().commitment_point(THEIRS, 0));
-    bench.peers.insert(THEIRS, peer);
-    bench.save(0, THEIRS, opening).unwrap();
+    bench.open_theirs(THEIRS, None).unwrap();
     bench
 }
 
@@ -28,6 +30,8 @@ struct Change {
     /// In the fee, from each side's balance.
     ours_sat: u64,
     theirs_sat: u64,
+    /// The trimmed HTLCs in `theirs_sat` that we pay onward.
+    onward_sat: u64,
     /// From the peer, as balance or as an HTLC.
     paid_sat: u64,
     htlc_sat: u64,
@@ -38,14 +42,22 @@ struct Change {
 }
 
 const NONE: Change =
-    Change { ours_sat: 0, theirs_sat: 0, paid_sat: 0, htlc_sat: 0, offered_sat: 0, crowd: 0 };
+    Change { ours_sat: 0, theirs_sat: 0, onward_sat: 0, paid_sat: 0, htlc_sat: 0, offered_sat: 0, crowd: 0 };
 
 impl Bench {
-    /// Returns whether the newest writer saves the step.
-    fn takes_apart(&mut self, id: ChannelId, holder: Change, counterparty: Change) -> bool {
+    fn open_theirs(&mut self, id: ChannelId, limits: Option<ChannelLimits>) -> Result<Saved, Error> {
+        let peer = Peer::new(1, id, self.signer().basepoints(id), false);
+        let peer = limits.into_iter().fold(peer, Peer::limited_to);
+        let opening = peer.state().step(self.signer().commitment_point(id, 0));
+        self.peers.insert(id, peer);
+        self.save(0, id, opening)
+    }
+
+    /// With what an honest node declares.
+    fn step_to(&self, id: ChannelId, holder: Change, counterparty: Change) -> Step {
         let (state, first) =
             (self.peers[&id].state().next(0, 0), self.peers[&id].state_at(0).unwrap().commitment());
-        let commitment = |Change { ours_sat, theirs_sat, paid_sat, htlc_sat, offered_sat, crowd }| {
+        let commitment = |Change { ours_sat, theirs_sat, paid_sat, htlc_sat, offered_sat, crowd, .. }| {
             let payment_hash = PREIMAGE.hash();
             let htlc = |(direction, sat): (Direction, u64)| {
                 (sat > 0).then_some(Htlc {
@@ -72,6 +84,16 @@ impl Bench {
         let point = self.signer().commitment_point(id, state.number());
         let mut step = Step { holder: Some(state.sign(point, commitment(holder))), ..state.step(point) };
         Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment = commitment(counterparty);
+        let own = |change: Change| Some(state.own_fees(&first).holder? + change.ours_sat + change.onward_sat);
+        Step { own_fees: OwnFees { holder: own(holder), counterparty: own(counterparty) }, ..step }
+    }
+
+    fn takes_apart(&mut self, id: ChannelId, holder: Change, counterparty: Change) -> bool {
+        self.takes_step(id, self.step_to(id, holder, counterparty))
+    }
+
+    /// Returns whether the newest writer saves the step.
+    fn takes_step(&mut self, id: ChannelId, step: Step) -> bool {
         match self.save(self.writers.len() - 1, id, step) {
             Ok(_) => self.peers.get_mut(&id).unwrap().advance(0, 0).number() > 0,
             Err(Error::Refused(Refusal::OverLimit(OverLimit::Fee { .. }))) => false,
@@ -83,22 +105,18 @@ impl Bench {
         self.takes_apart(THEIRS, change, change)
     }
 
-    /// As beside a replica of 0.2.0, which leaves no mark.
-    fn takes_under_the_whole_fee_rule(&mut self, change: Change) {
-        self.hear_that_a_replica_is_old();
-        assert!(self.takes(change));
-        self.heal();
-    }
-
-    fn hear_that_a_replica_is_old(&mut self) {
-        self.pass_only(|_, to, message| {
-            to != Address::Replica(4)
-                || !is_request(message, |request| matches!(request, Request::Inquire(_)))
-        });
-        self.wait(200);
-        let (.., question) = self.held.pop().unwrap();
-        let refusal = Message::refusal(question.id, Refusal::BadRequest("unknown".to_owned()));
-        self.writers[0].receive(self.now, 4, refusal);
+    /// Gives three stores the fact that disk formats 3 and 4 kept.
+    fn restart_with_a_mark(&mut self, excess_sat: u64, holders_part: u64) {
+        self.wait(100);
+        let mark: Fact =
+            borsh::from_slice(&borsh::to_vec(&(2_u8, excess_sat, holders_part)).unwrap()).unwrap();
+        for disk in &mut self.disks[2..] {
+            let mut record = Channel::clone(&disk.image.channels[&THEIRS]);
+            record.facts.push(mark);
+            let others = disk.image.channels.values().filter(|other| other.id != THEIRS).cloned();
+            disk.image.channels = others.chain([record.into()]).map(|one| (one.id, one)).collect();
+        }
+        self.restart_everything();
     }
 
     fn restart_everything(&mut self) {
@@ -161,8 +179,13 @@ fn our_dust_cannot_hide_behind_an_htlc_that_comes_back_to_us() {
 #[test]
 fn an_incoming_htlc_that_only_the_peers_commitment_trims_is_our_money() {
     let mut bench = bench();
-    let mut takes =
-        |sat| bench.takes_apart(THEIRS, Change { htlc_sat: sat, ..NONE }, Change { theirs_sat: sat, ..NONE });
+    let mut takes = |sat| {
+        bench.takes_apart(
+            THEIRS,
+            Change { htlc_sat: sat, ..NONE },
+            Change { theirs_sat: sat, onward_sat: sat, ..NONE },
+        )
+    };
     assert!(!takes(3_000_000));
     assert!(takes(200_000));
 }
@@ -180,39 +203,78 @@ fn only_a_funder_that_cannot_take_a_fee_back_may_always_pay_the_highest_rate() {
     assert!(!bench.takes(over_a_third));
 }
 
-/// Such a replica would refuse what the others store, and could not read a fee mark.
 #[test]
-fn the_whole_fee_is_limited_while_a_replica_of_the_last_release_is_there() {
+fn a_commitment_that_declares_nothing_has_its_whole_fee_counted() {
     let mut bench = bench();
-    bench.hear_that_a_replica_is_old();
     let dear = Change { theirs_sat: 3_000_000, ..NONE };
-    assert!(!bench.takes(dear) && bench.takes(NONE));
-    // Beside newer replicas, a fee over half the limit would get one too.
-    assert!(bench.takes(Change { theirs_sat: 200_000, ..NONE }));
-    assert!(replicas().all(|index| !has_mark(&bench, index)));
-
-    bench.heal();
-    bench.wait(1_100);
-    assert!(bench.takes(dear) && has_mark(&bench, 0));
-}
-
-fn has_mark(bench: &Bench, index: u8) -> bool {
-    bench.record(index, THEIRS).facts.iter().any(|fact| matches!(fact, Fact::Fee(_)))
+    for _ in 0..2 {
+        let step = bench.step_to(THEIRS, dear, dear);
+        for own_fees in
+            [OwnFees { holder: None, ..step.own_fees }, OwnFees { counterparty: None, ..step.own_fees }]
+        {
+            assert!(!bench.takes_step(THEIRS, Step { own_fees, ..step.clone() }));
+        }
+        assert!(bench.takes_step(THEIRS, step));
+    }
 }
 
 #[test]
-fn a_step_that_is_not_valid_leaves_no_mark() {
+fn a_step_is_the_same_when_it_is_sent_again_with_another_declaration() {
     let mut bench = bench();
-    let state = bench.peers[&THEIRS].state().next(0, 0);
-    let mut step = state.step(bench.signer().commitment_point(THEIRS, state.number() + 1));
-    let theirs = &mut Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment;
-    (theirs.to_counterparty_sat, theirs.fee_sat) =
-        (theirs.to_counterparty_sat - 3_000_000, theirs.fee_sat + 3_000_000);
-    assert_eq!(
-        bench.save(0, THEIRS, step).unwrap_err(),
-        Error::Refused(Invalid::BadCommitmentSignature.into())
-    );
-    assert!(replicas().all(|index| !has_mark(&bench, index)));
+    let dear = Change { theirs_sat: 3_000_000, ..NONE };
+    let step = bench.step_to(THEIRS, dear, dear);
+    let saved = bench.save(0, THEIRS, step.clone()).unwrap();
+    bench.restart_everything();
+    assert_eq!(bench.save(1, THEIRS, Step { own_fees: OwnFees::default(), ..step }), Ok(saved));
+}
+
+#[test]
+fn a_dear_commitment_that_is_refused_bounds_nothing() {
+    let mut bench = bench();
+    let dear = Change { theirs_sat: 30_000_000, ..NONE };
+    let mut step = bench.step_to(THEIRS, dear, dear);
+    let signed_for_less = bench.step_to(THEIRS, NONE, NONE).holder.unwrap().counterparty_signatures.clone();
+    Arc::make_mut(step.holder.as_mut().unwrap()).counterparty_signatures = signed_for_less;
+    assert_eq!(bench.save(0, THEIRS, step), Err(Error::Refused(Invalid::BadCommitmentSignature.into())));
+    for paid_sat in [40_000_000, 45_000_000] {
+        assert!(bench.takes(Change { paid_sat, ..NONE }));
+        bench.restart_everything();
+    }
+}
+
+#[test]
+fn a_channels_own_limits_hold_whatever_the_settings_become() {
+    let mut bench = bench();
+    bench.open_theirs(FIXED, Some(ChannelLimits::USUAL)).unwrap();
+    for max_dust_sat in [1_000, 5_000_000] {
+        bench.restart_everything();
+        bench.limit_fees_to(max_dust_sat);
+        let mut takes = |change| bench.takes_apart(FIXED, change, change);
+        assert!(!takes(Change { ours_sat: 164_526, crowd: 50, ..NONE }));
+        assert!(takes(Change { ours_sat: 164_525, ..NONE }) && takes(Change { crowd: 50, ..NONE }));
+    }
+    let crowded = bench.step_to(FIXED, Change { crowd: 51, ..NONE }, NONE);
+    assert_eq!(bench.save(2, FIXED, crowded), Err(Refusal::from(OverLimit::Slots { most: 50 }).into()));
+}
+
+#[test]
+fn no_channel_is_opened_with_higher_limits_than_the_clusters() {
+    let mut bench = bench();
+    let with_dust = |dust_sat| Some(ChannelLimits { dust_sat, ..ChannelLimits::USUAL });
+    let too_high = OverLimit::LimitsTooHigh { fee_sat: LIMIT_SAT + 1, limit_sat: LIMIT_SAT };
+    assert_eq!(bench.open_theirs(FIXED, with_dust(125_976)), Err(Refusal::from(too_high).into()));
+    assert!(bench.open_theirs(FIXED, with_dust(u64::MAX)).is_err());
+    bench.open_theirs(FIXED, with_dust(125_975)).unwrap();
+}
+
+#[test]
+fn a_peer_that_keeps_to_the_channels_rate_may_pay_us_all_that_it_has() {
+    let mut bench = bench();
+    bench.open_theirs(FIXED, Some(ChannelLimits::USUAL)).unwrap();
+    let first = bench.peers[&FIXED].state().commitment();
+    let full = Change { theirs_sat: ChannelLimits::USUAL.fee_sat() - first.fee_sat, crowd: 50, ..NONE };
+    let drained = Change { paid_sat: first.to_counterparty_sat - 330, ..NONE };
+    assert!(bench.takes_apart(FIXED, full, full) && bench.takes_apart(FIXED, drained, drained));
 }
 
 #[test]
@@ -242,26 +304,33 @@ fn a_new_writer_knows_whose_a_fee_just_under_the_limit_is() {
 }
 
 #[test]
-fn a_mark_of_the_last_release_says_nothing_of_a_fee_under_the_limit() {
-    let mut bench = bench();
-    let set = |facts| Operation::Facts { channel: THEIRS, facts };
-    // That release left it as it was while this dust came.
-    let old_mark = borsh::from_slice(&borsh::to_vec(&(10_000_u64, 0_u64)).unwrap()).unwrap();
-    bench.run(0, set(vec![Fact::Fee(old_mark)])).unwrap();
-    bench.takes_under_the_whole_fee_rule(Change { ours_sat: 200_000, ..NONE });
-    bench.restart_everything();
-    assert!(!bench.takes(Change { ours_sat: 400_000, ..NONE }));
+fn the_excess_that_an_old_store_has_marked_stays_the_peers() {
+    let first = bench().peers[&THEIRS].state().commitment();
+    // Format 3 kept a plain sum beside it, and format 4 a flag and a `seq` too.
+    for holders_part in [0, 1 << 63 | 7 << 32 | 5_000] {
+        let mut bench = bench();
+        bench.restart_with_a_mark(30_000_000, holders_part);
+        let most_sat = counterparty::FUNDING_SAT - 30_000_000 - first.to_holder_sat;
+        assert!(!bench.takes(Change { paid_sat: most_sat + 1, ..NONE }));
+        assert!(bench.takes(Change { paid_sat: most_sat, ..NONE }));
+    }
 }
 
 #[test]
 fn received_dust_that_is_settled_hides_no_dust_of_ours() {
     let mut bench = bench();
-    // Twice, 170,000 sat come in HTLCs that both sides trim. We settle them as we offer as much, which changes nothing.
-    let rounds = [170_000, 340_000].map(|theirs_sat| [Change { theirs_sat, ..NONE }; 2]);
-    let is_saved = rounds.concat().into_iter().all(|change| bench.takes(change));
-    open_bug::expect_failure("received-dust-hides-ours", || {
-        assert!(!is_saved, "340,000 sat of ours are in the fee")
-    });
+    // 170,000 sat come in HTLCs that both sides trim. We settle them as we offer as much, which changes no output.
+    let mut round = |before_sat| {
+        assert!(bench.takes(Change {
+            theirs_sat: 170_000,
+            ours_sat: before_sat,
+            paid_sat: before_sat,
+            ..NONE
+        }));
+        bench.takes(Change { ours_sat: before_sat + 170_000, paid_sat: before_sat + 170_000, ..NONE })
+    };
+    assert!(round(0));
+    assert!(!round(170_000), "340,000 sat of ours are in the fee");
 }
 
 #[test]
@@ -284,7 +353,7 @@ fn the_peers_dust_that_is_failed_makes_no_room_for_ours() {
         assert!(!bench.takes_apart(
             id,
             Change { htlc_sat: 400_000, ..dust },
-            Change { theirs_sat: 400_000, ..NONE }
+            Change { theirs_sat: 400_000, onward_sat: 400_000, ..NONE }
         ));
     }
 }
@@ -317,36 +386,14 @@ fn dust_that_has_gone_does_not_add_up_over_new_writers() {
     }
 }
 
-#[test]
-fn a_lower_mark_that_arrives_late_wipes_out_no_newer_dust() {
-    let mut bench = bench();
-    let trimmed = Change { ours_sat: 200_000, ..NONE };
-    assert!(bench.takes_apart(THEIRS, NONE, trimmed));
-    assert!(bench.takes_apart(THEIRS, Change { offered_sat: 200_000, ..NONE }, trimmed));
-    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Facts(_))));
-    assert!(bench.takes(NONE));
-    bench.wait(10);
-    let Body::Request(Request::Facts(lower)) = std::mem::take(&mut bench.held).remove(0).2.body else {
-        panic!()
-    };
-    bench.heal();
-    bench.restart_everything();
-    assert!(bench.takes(Change { ours_sat: 198_000, ..NONE }));
-    bench.run(1, Operation::Facts { channel: THEIRS, facts: lower.facts }).unwrap();
-    bench.restart_everything();
-    assert!(!bench.takes(Change { ours_sat: 380_000, ..NONE }));
-}
-
 impl Bench {
     /// Beside a high fee of the peer's, in payments that both sides trim. Returns the state that they leave.
-    fn settles_all_the_dust_that_it_may(&mut self) -> Change {
+    fn settles_as_much_dust_as_the_limit(&mut self) -> Change {
         let mut idle = Change { theirs_sat: 600_000, paid_sat: 1_000_000, ..NONE };
         assert!(self.takes(idle));
         for _ in 0..12 {
             let dust = Change { ours_sat: 20_000, ..idle };
-            if !self.takes_apart(THEIRS, idle, dust) {
-                break;
-            }
+            assert!(self.takes_apart(THEIRS, idle, dust));
             let settled = Change { paid_sat: idle.paid_sat - 20_000, ..idle };
             assert!(self.takes(dust) && self.takes_apart(THEIRS, settled, dust) && self.takes(settled));
             idle = settled;
@@ -380,7 +427,7 @@ fn settled_dust_hides_no_cost_of_outputs_from_a_funder() {
     };
     let rounds = (0..30).take_while(|n| bench.takes_apart(A, terms(*n, n.saturating_sub(1)), terms(*n, *n)));
     let paid_sat = 42_150 + OUTPUT_SAT * rounds.last().unwrap();
-    assert!((133_333 - 3 * OUTPUT_SAT..=133_333).contains(&paid_sat), "{paid_sat}");
+    assert!((133_333 - OUTPUT_SAT..=133_333).contains(&paid_sat), "{paid_sat}");
 }
 
 #[test]
@@ -408,7 +455,7 @@ fn what_outputs_may_have_cost_a_funder_does_not_add_up_over_new_writers() {
         bench.restart_everything();
         is_saved && bench.takes_apart(A, idle, idle)
     });
-    open_bug::expect_failure("new-writer-forgets-presumed-cost", || assert!(is_saved));
+    assert!(is_saved);
 }
 
 #[test]
@@ -439,7 +486,7 @@ fn an_incoming_htlc_is_saved_after_dust_that_is_long_settled() {
         if !can_take_back {
             bench.run(0, Operation::AskBeforeForwarding).unwrap();
         }
-        let idle = bench.settles_all_the_dust_that_it_may();
+        let idle = bench.settles_as_much_dust_as_the_limit();
         let busy = Change { theirs_sat: 691_900, htlc_sat, ..idle };
         let scene = format!("{can_take_back} {htlc_sat} {is_late}");
         assert!(bench.takes_apart(THEIRS, busy, if is_late { idle } else { busy }), "{scene}");
@@ -451,22 +498,23 @@ fn an_incoming_htlc_is_saved_after_dust_that_is_long_settled() {
 #[test]
 fn an_incoming_htlc_that_the_peer_trims_is_saved_after_dust_that_is_long_settled() {
     let mut bench = bench();
-    let idle = bench.settles_all_the_dust_that_it_may();
+    let idle = bench.settles_as_much_dust_as_the_limit();
     let ours = Change { theirs_sat: 691_900, htlc_sat: 100_000, ..idle };
-    let is_saved = bench.takes_apart(THEIRS, ours, Change { theirs_sat: 700_000, ..idle });
-    open_bug::expect_failure("settled-dust-then-incoming", || assert!(is_saved));
+    let is_saved =
+        bench.takes_apart(THEIRS, ours, Change { theirs_sat: 700_000, onward_sat: 100_000, ..idle });
+    assert!(is_saved);
 }
 
 #[test]
-fn a_mark_of_the_last_release_says_nothing_once_the_limits_are_lowered() {
+fn an_old_mark_allows_no_more_once_the_limits_are_lowered() {
     let mut bench = bench();
-    let old_mark = borsh::from_slice(&borsh::to_vec(&(10_000_u64, 0_u64)).unwrap()).unwrap();
-    bench.run(0, Operation::Facts { channel: THEIRS, facts: vec![Fact::Fee(old_mark)] }).unwrap();
-    bench.takes_under_the_whole_fee_rule(Change { ours_sat: 200_000, ..NONE });
-    bench.restart_everything();
+    let trimmed = Change { ours_sat: 200_000, ..NONE };
+    let undeclared = Step { own_fees: OwnFees::default(), ..bench.step_to(THEIRS, trimmed, trimmed) };
+    assert!(bench.takes_step(THEIRS, undeclared));
+    bench.restart_with_a_mark(10_000, 0);
     bench.limit_fees_to(190_000);
     let is_saved = bench.takes(Change { ours_sat: 380_000, ..NONE });
-    open_bug::expect_failure("old-mark-under-lowered-limits", || assert!(!is_saved));
+    assert!(!is_saved);
 }
 
 #[test]
@@ -478,7 +526,7 @@ fn a_payers_dust_that_comes_beside_a_settled_htlc_of_ours_is_not_the_funders() {
     let pending = Change { ours_sat: 173_000, offered_sat: 130_000, ..idle };
     assert!(bench.takes_apart(A, idle, idle) && bench.takes_apart(A, pending, pending));
     let is_saved = bench.takes_apart(A, Change { theirs_sat: 110_000, paid_sat: 0, ..idle }, pending);
-    open_bug::expect_failure("dust-beside-settled-htlc-closes", || assert!(is_saved));
+    assert!(is_saved);
 }
 
 #[test]
@@ -492,5 +540,5 @@ fn a_funders_outputs_are_not_priced_at_a_rate_that_it_has_lowered() {
     };
     assert!(takes(28_100, 0, 0) && takes(28_100, 30_000, 0) && takes(14_050, 30_000, 0));
     let is_saved = (1..14).all(|crowd| takes(14_050 + 2_150 * crowd, 30_000, crowd));
-    open_bug::expect_failure("old-rate-prices-new-outputs", || assert!(is_saved));
+    assert!(is_saved);
 }

@@ -317,7 +317,6 @@ fn a_receipt_proves_nothing_of_another_channel_or_place() {
             update: moved,
             stamp: Stamp { epoch, attempt: 99 },
             receipt: Some(receipt),
-            terms: None,
         };
         bench.request(0, Request::Update(proposal, Duties::default()));
     }

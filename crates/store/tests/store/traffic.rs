@@ -30,7 +30,13 @@ fn params(id: ChannelId) -> Arc<ChannelParams> {
     let keys = Basepoints { funding: key, revocation: key, payment: key, delayed_payment: key, htlc: key };
     let party = Party { keys, to_self_delay: 144 };
     let funding = Funding { txid: noise(id, 0, 2), vout: 0, value_sat: FUNDING_SAT };
-    Arc::new(ChannelParams { funding, holder_is_funder: true, holder: party, counterparty: party })
+    Arc::new(ChannelParams {
+        funding,
+        holder_is_funder: true,
+        holder: party,
+        counterparty: party,
+        limits: None,
+    })
 }
 
 /// The channel's next update. Each has two HTLCs, one of them new.
@@ -59,6 +65,7 @@ pub fn accept_with(image: &Image, id: ChannelId, htlcs: u64) -> Change {
         CommitmentSignatures { commitment: signature, htlcs: vec![signature; htlcs as usize] };
     let step = Step {
         open: saved.is_none().then(|| params(id)),
+        own_fees: channel::OwnFees::default(),
         holder: Some(Arc::new(HolderCommitment { commitment: commitment.clone(), counterparty_signatures })),
         counterparty: Some(Arc::new(CounterpartyCommitment {
             commitment,

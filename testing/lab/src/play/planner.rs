@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, ops::Range};
 
 use anyhow::Result;
-use channel::{ANCHOR_SAT, Commitment, Direction, Point, Revocation, Step, tx};
+use channel::{ANCHOR_SAT, ChannelLimits, Commitment, Direction, Point, Revocation, Step, tx};
 use client::{ChannelKeys, Error, Pending, Writer};
 use counterparty::{Peer, State};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -17,6 +17,8 @@ use trace::{
 
 use super::{audit::Expected, stage::Stage, window};
 
+/// A trace has up to 483 HTLCs each way at 2.5 sat/vB, and no dust.
+const LIMITS: ChannelLimits = ChannelLimits { feerate_sat_vb: 3, htlcs_each_way: 483, dust_sat: 0 };
 /// A request for this many points takes a replica a few milliseconds.
 const POINTS_PER_FETCH: u32 = 256;
 /// Bounds the memory of answers on their way into the plans.
@@ -121,7 +123,7 @@ impl Planner {
         let keys = fetch(stage, &openings, |writer, _| writer.new_channel())?;
         let open = |(order, keys): (&&Order, &ChannelKeys)| {
             let seed = self.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(order.ch.into());
-            let peer = Peer::new(seed, keys.id, keys.basepoints, order.ch % 2 == 0);
+            let peer = Peer::new(seed, keys.id, keys.basepoints, order.ch % 2 == 0).limited_to(LIMITS);
             (peer.state(), (tx::funding_outpoint(peer.params()), peer.funding_output()))
         };
         let (states, outputs): (Vec<_>, Vec<_>) =

@@ -76,7 +76,8 @@ impl Payer<'_> {
 
     /// Returns whether the step is saved. A node sends it again for as long as the outcome is open.
     fn save(&mut self, channel: usize, state: State) -> bool {
-        let (node, id, step) = (self.node(), state.id(), self.world.step_to(&state));
+        let (node, id, mut step) = (self.node(), state.id(), self.world.step_to(&state));
+        step.own_fees = state.own_fees(&state.commitment());
         self.world.oracle.introduce(&step, &state, true);
         while !self.world.record.has_failed() {
             self.world.book(node, id).planned = [(step.clone(), Some(state.clone()))].into();

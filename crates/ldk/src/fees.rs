@@ -1,0 +1,139 @@
+//! Keeps a channel's fee within its limit whatever a payer does, since LDK can take nothing back.
+//!
+//! A channel is opened with so many slots each way and a highest rate. LDK accepts no dust limit over 546 sat, so a
+//! trimmed HTLC costs less than an output does at that rate, and the slots bound the dust too.
+
+use std::{
+    ops::Deref,
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+use bitcoin::FeeRate;
+use channel::{ChannelLimits, ChannelParams, Commitment, Limits, Node, OwnFees, Side, Step};
+use lightning::{
+    chain::chaininterface::{ConfirmationTarget, FeeEstimator},
+    ln::{
+        channel_state::ChannelDetails,
+        channelmanager::AChannelManager,
+        msgs::{AcceptChannel, MessageSendEvent, OpenChannel},
+    },
+    util::config::{ChannelConfigUpdate, MaxDustHTLCExposure::FixedLimitMsat},
+};
+use parking_lot::Mutex;
+
+use crate::ledger::Ledger;
+
+/// The `ChannelManager`'s fee estimator, from [`Guard::fee_estimator`](crate::Guard::fee_estimator).
+pub struct CappedFees<F>(F);
+
+impl<F: Deref<Target: FeeEstimator>> FeeEstimator for CappedFees<F> {
+    fn get_est_sat_per_1000_weight(&self, target: ConfirmationTarget) -> u32 {
+        const MOST: FeeRate = FeeRate::from_sat_per_vb_u32(ChannelLimits::USUAL.feerate_sat_vb);
+        let estimate = self.0.get_est_sat_per_1000_weight(target);
+        match target {
+            ConfirmationTarget::AnchorChannelFee => estimate.min(MOST.to_sat_per_kwu() as u32),
+            _ => estimate,
+        }
+    }
+}
+
+/// What the limits of new channels follow from.
+#[derive(Default)]
+pub(crate) struct Terms {
+    /// What the replicas last agreed on.
+    pub limits: Mutex<Limits>,
+    is_rate_capped: AtomicBool,
+}
+
+impl Terms {
+    pub fn cap<F>(&self, estimator: F) -> CappedFees<F> {
+        self.is_rate_capped.store(true, Ordering::Relaxed);
+        CappedFees(estimator)
+    }
+
+    fn for_channel(&self, funding_sat: u64, funder: Side) -> ChannelLimits {
+        self.limits.lock().for_channel(funding_sat, funder, Node::AsksFirst)
+    }
+
+    /// A funder states no limits whose rate it might pass.
+    pub fn stated_in(&self, params: ChannelParams) -> ChannelParams {
+        let limits = self.for_channel(params.funding.value_sat, params.funder());
+        let keeps_rate = self.is_rate_capped.load(Ordering::Relaxed)
+            && limits.feerate_sat_vb == ChannelLimits::USUAL.feerate_sat_vb;
+        if params.holder_is_funder && !keeps_rate {
+            tracing::warn!("a new channel's fee rate is not capped: give the manager Guard::fee_estimator");
+            return params;
+        }
+        ChannelParams { limits: Some(limits), ..params }
+    }
+
+    /// For the message of either side. LDK has no setting for the HTLCs that it offers, and goes by the peer's word.
+    pub fn lower_slots_in_open(&self, open: &mut OpenChannel, sender: Side) {
+        let fields = &mut open.common_fields;
+        let most = self.for_channel(fields.funding_satoshis, sender).htlcs_each_way;
+        fields.max_accepted_htlcs = fields.max_accepted_htlcs.min(most);
+    }
+
+    /// The same. `channels` are those that LDK has with the peer.
+    pub fn lower_slots_in_accept(
+        &self,
+        accept: &mut AcceptChannel,
+        sender: Side,
+        channels: &[ChannelDetails],
+    ) {
+        let fields = &mut accept.common_fields;
+        if let Some(channel) =
+            channels.iter().find(|channel| channel.channel_id == fields.temporary_channel_id)
+        {
+            let most = self.for_channel(channel.channel_value_satoshis, sender.other()).htlcs_each_way;
+            fields.max_accepted_htlcs = fields.max_accepted_htlcs.min(most);
+        }
+    }
+
+    pub fn lower_our_slots(&self, messages: &mut [MessageSendEvent], manager: &impl AChannelManager) {
+        for message in messages {
+            match message {
+                MessageSendEvent::SendOpenChannel { msg, .. } => self.lower_slots_in_open(msg, Side::Holder),
+                MessageSendEvent::SendAcceptChannel { node_id, msg } => {
+                    let channels = manager.get_cm().list_channels_with_counterparty(node_id);
+                    self.lower_slots_in_accept(msg, Side::Holder, &channels);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Only a channel without limits of its own needs a cap on its dust.
+pub(crate) fn dust_cap_sat(params: &ChannelParams, limits: &Limits) -> Option<u64> {
+    let limit_sat = limits.fee_limit_sat(params.funding.value_sat, 0, params.funder(), Node::TakesBack);
+    params.limits.is_none().then_some(ChannelLimits::USUAL.dust_sat.min(limit_sat / 2))
+}
+
+pub(crate) fn cap_dust(channel: &ChannelDetails, cap_sat: u64, manager: &impl AChannelManager) {
+    let set = channel.config.map(|config| config.max_dust_htlc_exposure);
+    if !matches!(set, Some(FixedLimitMsat(msat)) if msat <= cap_sat * 1000) {
+        let max_dust_htlc_exposure_msat = Some(FixedLimitMsat(cap_sat * 1000));
+        let update = ChannelConfigUpdate { max_dust_htlc_exposure_msat, ..ChannelConfigUpdate::default() };
+        let (peer, id) = (channel.counterparty.node_id, channel.channel_id);
+        // It fails only if LDK has closed the channel.
+        drop(manager.get_cm().update_partial_channel_config(&peer, &[id], &update));
+    }
+}
+
+impl Ledger {
+    /// The base fee if we fund, and all dust. LDK neither offers nor forwards any beyond a cap.
+    pub fn own_fees(&self, step: &Step, limits: &Limits) -> OwnFees {
+        let own_sat = |whole: &Commitment, base_sat: u64| {
+            let (params, base_sat) = (self.params.as_ref()?, base_sat.min(whole.fee_sat));
+            let dust_sat = (whole.fee_sat - base_sat).min(dust_cap_sat(params, limits).unwrap_or(u64::MAX));
+            Some(if params.holder_is_funder { base_sat + dust_sat } else { dust_sat })
+        };
+        let (ours, theirs) =
+            (step.holder.as_ref().zip(self.outbox.holder.as_ref()), step.counterparty.as_ref());
+        OwnFees {
+            holder: ours.and_then(|(ours, shown)| own_sat(&ours.commitment, shown.commitment.fee_sat)),
+            counterparty: theirs.and_then(|theirs| own_sat(&theirs.commitment, self.their_base_fee_sat)),
+        }
+    }
+}
