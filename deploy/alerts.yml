@@ -89,7 +89,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The cluster is proven to have lost updates, and closes no channel.
-          action: Start each replica on its newer store, one at a time. See the runbook.
+          action: Start each replica on its real disk, one at a time. See the runbook.
 
       - alert: QuorumwatchTwin
         expr: max(quorumwatch_twins) > 0

@@ -8,7 +8,7 @@ from quorumwatch import pb
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.disks import back_up, swap_disk
-from faults.rig.scenes import channels
+from faults.rig.scenes import channels, refusal
 from faults.rig.transaction import named
 from faults.rig.verdict import require
 from faults.rig.waiting import until, within
@@ -101,8 +101,8 @@ def test_the_cluster_serves_once_all_five_newer_stores_are_back(cluster: Cluster
     require(within(15, lambda: bystander.save(draft)), "a channel that neither history touched takes no step")
 
 
-def test_the_gateway_lists_as_open_no_channel_that_the_backups_lack(cluster: Cluster) -> None:
-    kept = Channel(cluster)
+def test_the_gateway_gives_no_list_once_the_backups_are_proven_to_lack_a_channel(cluster: Cluster) -> None:
+    Channel(cluster)
     back_up_all(cluster, [])
     lost = Channel(cluster)
     lost.update(4_100_000)
@@ -111,7 +111,6 @@ def test_the_gateway_lists_as_open_no_channel_that_the_backups_lack(cluster: Clu
     cluster.start_gateway()
     proof = pb.Revocation(number=1, secret=lost.released[1])
     until(lambda: cluster.writer.check_secret(lost.id, proof), "a verdict")
-    until(lambda: cluster.status()["behind"], "the setback")
-    until(lambda: f"{lost.id:016x}" in cluster.must("channel", "list", "--ids"), "the operator's list")
-    listed = [brief.channel for brief in cluster.writer.channels()]
-    require(listed == [kept.id], "the node is shown an open channel that it cannot read")
+    until(lambda: cluster.status()["behind"], "the stores to trip")
+    cause = refusal(lambda: list(cluster.writer.channels()))
+    require(cause == "CAUSE_CLUSTER_BEHIND", "the node is shown a list that lacks a channel")

@@ -71,9 +71,9 @@ def test_a_replica_is_not_ready_before_it_has_scanned_the_wallet(cleanup: ExitSt
 
 # In the wire format: what an operator may ask, and a replica answers only after its next flush.
 WAIT_FOR_THE_FLUSH = {
-    "an accept-loss that applies to nothing": struct.pack("<BBI", 32, 2, 9),
+    "a replace that applies to nothing": struct.pack("<BBQ", 32, 0, 9),
     "events": struct.pack("<BQQB", 4, 0, 0, 0),
-    "a look": b"\x02" + bytes(8 + 8 + 1 + 8 + 4 + 4 + 1 + 1 + 1) + b"\x01",
+    "a look": b"\x02" + bytes(8 + 8 + 1 + 8 + 4 + 2 + 4 + 1 + 1 + 1) + b"\x01",
     "the lineage": b"\x17",
 }
 

@@ -8,7 +8,7 @@ use signer::Certificate;
 
 use crate::{
     Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, FirstBids, Gap, Lives, Record, Registers,
-    ReplicaSet, Seal, Setback, Stamp, Tail, Value, Vector, invariants,
+    ReplicaSet, Seal, Setback, Stamp, Tail, Tripwire, Value, Vector, invariants,
 };
 
 /// After this many new HTLCs a channel's history row lists the older pending ones again. A penalty reads back only
@@ -32,8 +32,8 @@ pub struct Meta {
     pub excluded: ReplicaSet,
     /// Tells this cluster from others of the first release's birth. Empty for any other birth.
     pub origin: Lives,
-    /// The last time that the cluster was proven to be behind.
-    pub setback: Option<Setback>,
+    pub tripwire: Tripwire,
+    pub setback: Setback,
 }
 
 /// What the store could prove about itself when it opened.
@@ -153,6 +153,9 @@ impl Change {
         state: Option<Arc<ChannelState>>,
     ) -> Result<(Channel, Vec<HistoryRow>), Breach> {
         let mut rows = Vec::new();
+        // An invalid tail never had a secret or a receipt.
+        let may_displace = record.tail.is_some() && !matches!(self, Self::Judge { .. } | Self::Settle(_));
+        let accepted = may_displace.then(|| record.held());
         match self {
             Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) | Self::Gap(_) => {}
             Self::Merge { record: theirs, .. } if record.pruned => record.merge(theirs),
@@ -200,6 +203,9 @@ impl Change {
                 record.merge(theirs);
                 rows.clone_from(history);
             }
+        }
+        if let Some(accepted) = accepted.filter(|_| !record.pruned) {
+            record.keep_accepted(accepted);
         }
         Ok((record, rows))
     }

@@ -19,10 +19,21 @@ const VERSION: u8 = 5;
 
 impl BorshSerialize for Meta {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { vector, promised, announced, trusted, blank, birth, rejoined, excluded, origin, setback } =
-            self;
+        let Self {
+            vector,
+            promised,
+            announced,
+            trusted,
+            blank,
+            birth,
+            rejoined,
+            excluded,
+            origin,
+            tripwire,
+            setback,
+        } = self;
         (vector, promised, announced, trusted, VERSION).serialize(writer)?;
-        (blank, birth, rejoined, excluded, origin, setback).serialize(writer)
+        (blank, birth, rejoined, excluded, origin, tripwire, setback).serialize(writer)
     }
 }
 
@@ -33,9 +44,21 @@ impl BorshDeserialize for Meta {
             let meta = Self { vector, promised, announced, trusted, ..Self::default() };
             return migration::meta::read(meta, version, reader);
         }
-        let (blank, birth, rejoined, excluded, origin, setback) =
+        let (blank, birth, rejoined, excluded, origin, tripwire, setback) =
             BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { vector, promised, announced, trusted, blank, birth, rejoined, excluded, origin, setback })
+        Ok(Self {
+            vector,
+            promised,
+            announced,
+            trusted,
+            blank,
+            birth,
+            rejoined,
+            excluded,
+            origin,
+            tripwire,
+            setback,
+        })
     }
 }
 
@@ -51,12 +74,14 @@ impl BorshSerialize for Channel {
             pruned,
             past_htlcs,
             proven,
+            displaced,
             expiry_deltas,
             first_bids,
         } = self;
         (id, saved, tail, facts, seal, VERSION).serialize(writer)?;
-        let is_plain = *expiry_deltas == Default::default() && first_bids.is_empty();
-        (pruned, past_htlcs, proven, veto, (!is_plain).then_some((expiry_deltas, first_bids)))
+        let is_plain =
+            *expiry_deltas == Default::default() && first_bids.is_empty() && *displaced == Default::default();
+        (pruned, past_htlcs, proven, veto, (!is_plain).then_some((expiry_deltas, first_bids, displaced)))
             .serialize(writer)
     }
 }
@@ -72,8 +97,21 @@ impl BorshDeserialize for Channel {
             );
         }
         let (pruned, past_htlcs, proven, veto) = BorshDeserialize::deserialize_reader(reader)?;
-        let (expiry_deltas, first_bids) = Option::deserialize_reader(reader)?.unwrap_or_default();
-        Ok(Self { id, saved, tail, veto, facts, seal, pruned, past_htlcs, proven, expiry_deltas, first_bids })
+        let (expiry_deltas, first_bids, displaced) = Option::deserialize_reader(reader)?.unwrap_or_default();
+        Ok(Self {
+            id,
+            saved,
+            tail,
+            veto,
+            facts,
+            seal,
+            pruned,
+            past_htlcs,
+            proven,
+            displaced,
+            expiry_deltas,
+            first_bids,
+        })
     }
 }
 

@@ -46,15 +46,6 @@ pub(crate) mod refusal {
     }
 }
 
-/// A field at the very end of a message, which an earlier release does not send.
-pub(crate) fn trailing<T: BorshDeserialize + Default>(reader: &mut impl io::Read) -> io::Result<T> {
-    let mut first = [0];
-    match reader.read(&mut first)? {
-        0 => Ok(T::default()),
-        _ => T::deserialize_reader(&mut io::Read::chain(&first[..], reader)),
-    }
-}
-
 /// Fields added at the end are ignored.
 fn known<T: BorshDeserialize>(mut bytes: &[u8]) -> Option<T> {
     T::deserialize(&mut bytes).ok()

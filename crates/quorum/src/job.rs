@@ -303,7 +303,7 @@ pub(crate) fn tip(signer: &Signer, record: &Channel) -> Answer {
         seq: state.seq,
         digest: state.digest,
         previous: state.previous,
-        receipt: signer.receipt(&state.digest),
+        receipt: signer.receipt(state),
     });
     let ledger = record.saved.as_ref().map(|state| channel::Ledger::of(state, record.past_htlcs));
     Answer::Tip {

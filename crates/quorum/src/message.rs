@@ -16,8 +16,8 @@ use signer::{
 
 use crate::{
     Ballot, Birth, Channel, ChannelBrief, CloseKind, Epoch, Event, Fact, Gap, Inquiry, Insight, Intent,
-    Lineage, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Setback, Stamp, Status, Summary,
-    Value, ValueId, ValueSummary, Vector, Verdict, extensible,
+    Lineage, Loss, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Stamp, Status, Summary, Value,
+    ValueId, ValueSummary, Vector, Verdict, extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -177,8 +177,6 @@ pub enum Request {
     Decide(Decision) = 32,
     /// Shows how far channels have come, in case the cluster has lost updates. Answered with the gravest verdict.
     Prove(Vec<Proof>) = 33,
-    /// Not answered.
-    Setback(Box<Setback>) = 34,
     /// The sender's [`Meta::rejoined`](crate::Meta::rejoined). Not answered.
     Rejoined(Box<Vector>) = 35,
 
@@ -205,8 +203,6 @@ pub enum Request {
         /// `None` for a channel that is not open.
         tip: Option<Box<Position>>,
     } = 53,
-    /// The tails with which the sender's store came back after another had stood in for it. Not answered.
-    Brought(Vec<(ChannelId, Stamp)>) = 57,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -255,6 +251,10 @@ pub enum Answer {
         is_empty: bool,
         /// It may serve, but not for every channel.
         doubts_channels: bool,
+        /// What its store has tripped on.
+        loss: Option<Box<Loss>>,
+        /// See [`Setback::Marked`](crate::Setback::Marked).
+        has_accepted_a_loss: bool,
     } = 6,
     Status(
         #[borsh(serialize_with = "extensible::json::write", deserialize_with = "extensible::json::read")]
@@ -400,8 +400,6 @@ pub enum Decision {
     Replace { run: u64 },
     /// This other replica will be away for long.
     Exclude(u8),
-    /// The stores that were lost in this setback will not return.
-    AcceptLoss { setback: u32 },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -529,11 +527,6 @@ pub struct Page {
     pub rejoined: Box<Vector>,
     /// The operator has given `replace` for the sender's store.
     pub is_replaced: bool,
-    pub setback: Option<Box<Setback>>,
-    /// The sender's store has returned in place of a stand-in, even if the setback no longer counts it.
-    pub is_returning: bool,
-    /// The setback came with a store that may be an old copy, and has yet to take a new name.
-    pub has_inherited_setback: bool,
 }
 
 impl Message {
@@ -608,9 +601,7 @@ impl Request {
             | Self::Fetch(_)
             | Self::Rows { .. }
             | Self::Page { .. }
-            | Self::Setback(_)
             | Self::Rejoined(_)
-            | Self::Brought(_)
             | Self::Gossip(_) => role == Role::Replica,
         }
     }

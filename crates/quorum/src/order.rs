@@ -52,16 +52,8 @@ impl Ballot {
 }
 
 impl Epoch {
-    /// More turns than writers take between a backup and its restore.
-    const LEAP: u32 = 1 << 16;
-
-    /// An epoch far ahead that is no writer's. A replica that promises it makes the writer take a new one.
+    /// A later epoch that is no writer's. A replica that promises it makes the writer take a new one.
     pub(crate) fn leap(self) -> Self {
-        Self { counter: self.counter.saturating_add(Self::LEAP), random: 0 }
-    }
-
-    /// The shortest leap, for one replica alone. Its peers may not hear of it, and would refuse a bid that is far ahead.
-    pub(crate) fn short_leap(self) -> Self {
         Self { counter: self.counter.saturating_add(1), random: 0 }
     }
 
@@ -137,11 +129,20 @@ pub struct Lives([u32; REPLICAS]);
 
 impl From<&Vector> for Lives {
     fn from(vector: &Vector) -> Self {
-        Self(vector.0.map(|life| if life.is_retired() { 0 } else { life.random as u32 }))
+        Self(vector.0.map(Self::cut_down))
     }
 }
 
 impl Lives {
+    fn cut_down(life: Incarnation) -> u32 {
+        if life.is_retired() { 0 } else { life.random as u32 }
+    }
+
+    pub(crate) fn includes(self, replica: u8, life: Incarnation) -> bool {
+        let own = self.0[usize::from(replica)];
+        own != 0 && own == Self::cut_down(life)
+    }
+
     pub fn is_empty(self) -> bool {
         self == Self::default()
     }

@@ -30,6 +30,8 @@ pub struct Channel {
     pub proven: Proven,
     pub expiry_deltas: ExpiryDeltas,
     pub first_bids: FirstBids,
+    /// How far any tail had come that was dropped, where that is beyond the saved state.
+    pub displaced: Proven,
 }
 
 /// The update after the saved state, whose fate this replica may not know.
@@ -93,7 +95,7 @@ impl Seal {
 
 impl Channel {
     pub fn empty(id: ChannelId) -> Self {
-        let (saved, tail, veto, facts, proven, expiry_deltas, first_bids) = Default::default();
+        let (saved, tail, veto, facts, proven, displaced, expiry_deltas, first_bids) = Default::default();
         Self {
             id,
             saved,
@@ -104,6 +106,7 @@ impl Channel {
             pruned: false,
             past_htlcs: 0,
             proven,
+            displaced,
             expiry_deltas,
             first_bids,
         }
@@ -307,6 +310,8 @@ impl Channel {
         if (progress(other), &self.expiry_deltas) > (progress(self), &other.expiry_deltas) {
             self.expiry_deltas.clone_from(&other.expiry_deltas);
         }
+        self.displaced = self.displaced.merged(other.displaced);
+        let accepted = self.held().merged(other.held());
         let order = other.saved_count().cmp(&self.saved_count());
         match order {
             Ordering::Greater => {
@@ -324,6 +329,7 @@ impl Channel {
         if let Some(theirs) = &other.seal {
             self.merge_seal(theirs);
         }
+        self.keep_accepted(accepted);
         // Only a later saved state can make a fact useless, so those of the record that is ahead all stay.
         let mut ahead = other.facts.clone();
         if order != Ordering::Greater {

@@ -132,6 +132,13 @@ pub struct Status {
     pub history: HistoryReport,
 }
 
+impl Status {
+    /// Whether the cluster has lost data, and so saves no update and signs no commitment until the real disks return.
+    pub fn only_salvages(&self) -> bool {
+        self.recovery.behind.is_some() || matches!(self.trust, Trust::Doubted { too_many_lost: true, .. })
+    }
+}
+
 /// How near the open channels are to their limit of past HTLCs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct HistoryReport {
@@ -176,7 +183,7 @@ pub enum NodeContact {
     Absent,
 }
 
-/// What a replica knows of lost, doubled and returning stores.
+/// What a replica knows of lost and doubled stores.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(default)]
 pub struct RecoveryStatus {
@@ -190,8 +197,8 @@ pub struct RecoveryStatus {
     pub twins: Vec<u8>,
     /// The peers whose stores are of another cluster that the first release formed.
     pub strangers: Vec<u8>,
-    /// Set while none of our commitments is published.
-    pub setback: Option<SetbackStatus>,
+    /// The channel whose proof has shown this store to be behind, and so lost.
+    pub behind: Option<u64>,
     /// Channels whose commitment is proven to be revoked, and is never published.
     pub outdated_channels: u64,
     /// Those among them that have two histories.
@@ -200,16 +207,6 @@ pub struct RecoveryStatus {
     pub first_forked: Vec<u64>,
     /// How much longer closes that nobody ordered wait for a proof, after all five replicas were down at once.
     pub proof_wait_ms: Option<u64>,
-}
-
-/// An open [`Setback`](crate::Setback).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
-pub struct SetbackStatus {
-    pub number: u32,
-    /// The channel of the first proof.
-    pub channel: u64,
-    /// The replicas that are back on a store from before the loss.
-    pub returned: Vec<u8>,
 }
 
 impl RecoveryStatus {
@@ -231,11 +228,11 @@ impl RecoveryStatus {
     }
 
     fn loss_alarm(&self) -> Option<String> {
-        match (&self.setback, self.outdated_channels) {
-            (Some(SetbackStatus { channel, .. }), _) => Some(format!(
+        match (self.behind, self.outdated_channels) {
+            (Some(channel), _) => Some(format!(
                 "The cluster is behind: channel {} is proven to have had a later state than the stores hold. \
                  No update is saved and none of our commitments is published, on any channel.",
-                ChannelId(*channel)
+                ChannelId(channel)
             )),
             (None, 0) => None,
             (None, channels) => Some(format!(

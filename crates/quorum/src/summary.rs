@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, Digest};
 
-use crate::{Ballot, Channel, Fact, Intent, Proven, Stamp};
+use crate::{Ballot, Channel, Fact, Intent, Stamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
@@ -14,7 +14,9 @@ pub struct Summary {
     revoked: u64,
     /// Tells apart two histories that have come equally far, or is 0.
     saved_digest: u32,
-    /// A hash of the facts that `revoked` does not cover, of what is proven and of the veto, or 0 for none.
+    /// The low bits of the highest commitment of ours ever accepted. A tail with a lower stamp may have it.
+    accepted: u16,
+    /// A hash of the facts that `revoked` does not cover, of what is proven or displaced and of the veto, or 0 for none.
     other_facts: u32,
     seal: Option<Box<SealSummary>>,
     pruned: bool,
@@ -37,8 +39,9 @@ impl Summary {
             revoked = revoked.max(revocation.number.saturating_add(1));
             others = rest;
         }
-        let has_more = !others.is_empty() || record.proven != Proven::default() || record.veto.is_some();
-        let digest = has_more.then(|| Digest::of(&(others, record.proven, record.veto)));
+        let marks = (record.proven, record.displaced, record.veto);
+        let has_more = !others.is_empty() || marks != Default::default();
+        let digest = has_more.then(|| Digest::of(&(others, marks)));
         let hash = |Digest([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
         // Once that is known, the two histories need meet no more.
         let saved = record.saved.as_ref().filter(|_| !record.is_forked());
@@ -48,6 +51,7 @@ impl Summary {
             tail: record.tail.as_ref().map(|tail| tail.stamp),
             revoked,
             saved_digest: saved.map_or(0, |state| hash(state.digest)),
+            accepted: record.accepted().revoked_count as u16,
             other_facts: digest.map_or(0, hash),
             seal: record.seal.as_ref().map(|seal| {
                 let choice = seal.choice.as_ref().map(|choice| choice.rank());
@@ -88,6 +92,7 @@ impl Summary {
             || is_of_another_history
             || (self.saved_count, self.tail) > (mine.saved_count, mine.tail)
             || self.revoked > mine.revoked
+            || self.accepted.wrapping_sub(mine.accepted).cast_signed() > 0
             || facts_add
             || seal_adds
     }

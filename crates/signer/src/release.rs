@@ -45,8 +45,17 @@ impl Signer {
     }
 
     /// It opens nothing, but makes a replica take the update as saved. Give it out only for one that is.
-    pub fn receipt(&self, update: &Digest) -> Receipt {
-        Receipt(blake3::keyed_hash(&self.receipt_key, &update.0).into())
+    pub fn receipt(&self, state: &ChannelState) -> Receipt {
+        self.receipt_for(state.id, state.seq, &state.digest)
+    }
+
+    /// It covers the birth, the channel and the `seq`, so that it proves nothing of any other.
+    pub fn receipt_for(&self, channel: ChannelId, seq: u64, update: &Digest) -> Receipt {
+        let mut named = [0; 48];
+        named[..8].copy_from_slice(&channel.0.to_le_bytes());
+        named[8..16].copy_from_slice(&seq.to_le_bytes());
+        named[16..].copy_from_slice(&update.0);
+        Receipt(blake3::keyed_hash(&self.birth_keys().receipts, &named).into())
     }
 
     /// Funds are lost if `state` has not passed [`Signer::check`].
@@ -55,7 +64,7 @@ impl Signer {
         let revoked = state.holder_number().and_then(|number| number.checked_sub(1));
         let next = self.upcoming.move_on(&secrets, state);
         let release = Release {
-            receipt: self.receipt(&state.digest),
+            receipt: self.receipt(state),
             signatures_key: self.signatures_key(state),
             secret: revoked.map(|number| (number, next.run.secret(&secrets, number))),
             next_point: next.point,

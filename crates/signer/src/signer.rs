@@ -10,17 +10,23 @@ use crate::{REPLICAS, Seed, onchain::FeeKey, upcoming::UpcomingByChannel};
 
 type Key = Zeroizing<[u8; 32]>;
 
+/// The keys of all that can prove a cluster to be behind. No two births share them.
+#[derive(Clone, PartialEq)]
+pub(crate) struct BirthKeys {
+    pub channels: Key,
+    pub receipts: Key,
+}
+
 /// One replica's signer. Each use of the seed has its own key, so that no output can stand in for another.
 pub struct Signer {
     pub(crate) replica: u8,
     pub(crate) sweep_script: ScriptBuf,
     is_sweep_agreed: bool,
-    channel_key: Key,
-    /// Takes the place of `channel_key` in a cluster that drew a birth.
-    birth_key: Arc<OnceLock<Key>>,
+    /// Those of a cluster that drew no birth.
+    root_keys: BirthKeys,
+    birth_keys: Arc<OnceLock<BirthKeys>>,
     pub(crate) fixed_payment_key: Key,
     pub(crate) share_key: Key,
-    pub(crate) receipt_key: Key,
     pub(crate) signatures_key: Key,
     pub(crate) vote_key: Key,
     pub(crate) voucher_key: Key,
@@ -41,12 +47,14 @@ impl Signer {
             replica,
             sweep_script,
             is_sweep_agreed: true,
-            // Changing either of the first two labels loses the funds of every open channel.
-            channel_key: derive("quorumwatch v1 channel keys"),
+            // Changing the label of the channel keys or the payment keys loses the funds of every open channel.
+            root_keys: BirthKeys {
+                channels: derive("quorumwatch v1 channel keys"),
+                receipts: derive("quorumwatch v1 receipts"),
+            },
+            birth_keys: Arc::default(),
             fixed_payment_key: derive("quorumwatch v1 fixed payment keys"),
-            birth_key: Arc::default(),
             share_key: derive("quorumwatch v1 release shares"),
-            receipt_key: derive("quorumwatch v1 receipts"),
             signatures_key: derive("quorumwatch v1 locked signatures"),
             vote_key: derive("quorumwatch v1 freeze votes"),
             voucher_key: derive("quorumwatch v1 revocation vouchers"),
@@ -61,14 +69,22 @@ impl Signer {
     /// # Panics
     /// If the signer is bound to another birth.
     pub fn bind_to_birth(&self, birth: [u8; 16]) {
-        let material = Zeroizing::new([&self.channel_key[..], &birth].concat());
-        let key = Key::new(blake3::derive_key("quorumwatch v1 channel keys of a birth", &material));
-        assert!(*self.birth_key.get_or_init(|| key.clone()) == key, "a signer serves one birth");
+        let material = Zeroizing::new([&self.root_keys.channels[..], &birth].concat());
+        let derive = |label| Key::new(blake3::derive_key(label, &material));
+        let keys = BirthKeys {
+            channels: derive("quorumwatch v1 channel keys of a birth"),
+            receipts: derive("quorumwatch v1 receipts of a birth"),
+        };
+        assert!(*self.birth_keys.get_or_init(|| keys.clone()) == keys, "a signer serves one birth");
+    }
+
+    pub(crate) fn birth_keys(&self) -> &BirthKeys {
+        self.birth_keys.get().unwrap_or(&self.root_keys)
     }
 
     /// Makes a signer that takes another's place share its threads and its birth, even one that it is bound to later.
     pub fn with_birth_of(self, other: &Self) -> Self {
-        Self { birth_key: other.birth_key.clone(), cores: other.cores.clone(), ..self }
+        Self { birth_keys: other.birth_keys.clone(), cores: other.cores.clone(), ..self }
     }
 
     pub fn with_cores(self, cores: Cores) -> Self {
@@ -108,7 +124,7 @@ impl Signer {
 
     /// Its payment key is the channel's own, which a new channel does not use.
     pub(crate) fn secrets(&self, channel: ChannelId) -> SideSecrets {
-        let key = self.birth_key.get().unwrap_or(&self.channel_key);
+        let key = &self.birth_keys().channels;
         let output = blake3::Hasher::new_keyed(key).update(&channel.0.to_le_bytes()).finalize_xof();
         SideSecrets::from_hash(Side::Holder, output)
     }

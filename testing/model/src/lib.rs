@@ -10,6 +10,7 @@ mod disks;
 mod exclusion;
 mod freezing;
 mod looking;
+mod proofs;
 mod properties;
 mod pruning;
 pub mod record;
@@ -23,6 +24,7 @@ mod values;
 mod writing;
 
 pub use bounds::{Bounds, Focus};
+pub use proofs::{ProofRule, explore_proofs};
 pub use properties::Property;
 pub use restores::{RestoreRule, explore_restores};
 pub use rules::{Rule, Rules};

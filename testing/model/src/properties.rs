@@ -19,6 +19,10 @@ pub enum Property {
     SavedNeverLost,
     /// No earlier writer's update that a read did not show is saved or frozen.
     ReadStaysTrue,
+    /// No proof trips a cluster that has lost nothing.
+    SoundNeverTrips,
+    /// No real disk that returns to a tripped cluster counts as lost.
+    RealDisksResume,
 }
 
 impl State {

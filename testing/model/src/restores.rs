@@ -1,5 +1,5 @@
-//! One channel, while three to five stores are restored from a backup, take updates, and are replaced by the newer
-//! stores in any order. A round is one step, and the loss is proven on another channel.
+//! One channel, while three to five machines are restored from whole images, take updates, trip on a proof, and are
+//! replaced by the real ones in any order. A round is one step, and the loss is proven on another channel.
 
 use std::fmt::Arguments;
 
@@ -13,12 +13,13 @@ const MAJORITY: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RestoreRule {
-    RefuseUpdatesWhileBehind,
+    TripOnlyStoresInService,
+    ForgetRejoins,
     NoteProgress,
     DigestInSummary,
     MarkForks,
-    ThreeStoresReturn,
-    ThreeReplicasRecover,
+    ThreeDisksReturn,
+    CatchUpBeforeEach,
 }
 
 /// Visits every state with up to this many updates after the backup, and as many on the restored stores.
@@ -54,9 +55,19 @@ struct Replica {
     record: Record,
     /// What its newer store holds, while a backup stands in for that.
     put_aside: Option<History>,
-    knows_setback: bool,
-    has_returned: bool,
-    has_recovered: bool,
+    store: Store,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Store {
+    #[default]
+    InService,
+    Tripped,
+    /// A real disk that is back, and doubted.
+    Returned,
+    /// One that has been taken for lost.
+    Disowned,
+    Resumed,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -93,7 +104,7 @@ impl Record {
     }
 }
 
-fn trios() -> impl Iterator<Item = [usize; MAJORITY]> {
+pub(crate) fn trios() -> impl Iterator<Item = [usize; MAJORITY]> {
     let after = |one: usize| one + 1..REPLICAS;
     (0..REPLICAS).flat_map(move |a| after(a).flat_map(move |b| after(b).map(move |c| [a, b, c])))
 }
@@ -132,20 +143,13 @@ impl Restores {
         peers.into_iter().fold(own, |view, peer| self.copied(view, state.replicas[peer].record))
     }
 
-    fn has_ended(&self, state: &State) -> bool {
-        let recovered = state.replicas.iter().filter(|replica| replica.has_recovered);
-        recovered.count() >= self.needed(RestoreRule::ThreeReplicasRecover)
-    }
-
     fn save(&self, mut state: State, trio: [usize; MAJORITY], moves_ours: bool) -> Option<State> {
         let newest = self.view(&state, Record::default(), trio);
-        let refuses = |at: &usize| {
-            state.replicas[*at].knows_setback && self.keeps(RestoreRule::RefuseUpdatesWhileBehind)
-        };
+        let refuses = |at: &usize| state.replicas[*at].store != Store::InService;
         let next = newest.saved.after(moves_ours, state.is_restored);
         let is_too_many =
             if state.is_restored { next.count - next.shared } else { next.count } > self.updates;
-        if trio.iter().any(refuses) || newest.is_outdated() || is_too_many || self.has_ended(&state) {
+        if trio.iter().any(refuses) || newest.is_outdated() || is_too_many {
             return None;
         }
         // An update that follows neither history would be a third.
@@ -170,39 +174,48 @@ impl Restores {
         Some(state)
     }
 
-    fn hear_of_setback(&self, mut state: State, at: usize) -> Option<State> {
-        let Replica { record, knows_setback, .. } = &mut state.replicas[at];
-        if !state.is_restored || std::mem::replace(knows_setback, true) {
-            return None;
-        }
+    fn noted(&self, mut record: Record) -> Record {
         if self.keeps(RestoreRule::NoteProgress) {
             record.proven_count = record.proven_count.max(record.saved.count);
             record.proven_revoked = record.proven_revoked.max(record.saved.holder_number);
         }
+        record
+    }
+
+    fn trip(&self, mut state: State, at: usize) -> Option<State> {
+        let Replica { record, store, .. } = &mut state.replicas[at];
+        if !state.is_restored || *store != Store::InService {
+            return None;
+        }
+        (*record, *store) = (self.noted(*record), Store::Tripped);
         Some(state)
     }
 
-    fn bring_back(&self, mut state: State, at: usize, peers: [usize; MAJORITY]) -> Option<State> {
-        if peers.contains(&at) || peers.iter().any(|peer| !state.replicas[*peer].knows_setback) {
+    /// The operator waits until all five have tripped, and until each has caught up.
+    fn bring_back(&self, mut state: State, at: usize) -> Option<State> {
+        let lags = |one: &Replica| self.view(&state, one.record, 0..REPLICAS) != one.record;
+        let is_early = |one: &Replica| {
+            one.store == Store::InService || (lags(one) && self.keeps(RestoreRule::CatchUpBeforeEach))
+        };
+        if state.replicas.iter().any(is_early) {
             return None;
         }
-        let record = Record { saved: state.replicas[at].put_aside?, ..Record::default() };
-        let has_recovered = state.replicas[at].has_recovered;
-        state.replicas[at] = Replica { record, has_returned: true, has_recovered, ..Replica::default() };
-        state = self.hear_of_setback(state, at)?;
-        state.replicas[at].record = self.view(&state, state.replicas[at].record, peers);
+        let record = self.noted(Record { saved: state.replicas[at].put_aside?, ..Record::default() });
+        let is_disowned = !self.keeps(RestoreRule::ForgetRejoins)
+            || (record.saved != state.lost && !self.keeps(RestoreRule::TripOnlyStoresInService));
+        let store = if is_disowned { Store::Disowned } else { Store::Returned };
+        state.replicas[at] = Replica { record, put_aside: None, store };
         Some(state)
     }
 
-    fn recover(&self, mut state: State, at: usize, sources: [usize; MAJORITY]) -> Option<State> {
-        let sources = &sources[..self.needed(RestoreRule::ThreeStoresReturn)];
-        if !state.replicas[at].knows_setback
-            || sources.iter().any(|source| !state.replicas[*source].has_returned)
-        {
+    /// The comparison of five, with `replace` given for whatever asks for it.
+    fn rejoin(&self, mut state: State, at: usize) -> Option<State> {
+        let whole = state.replicas.iter().filter(|one| matches!(one.store, Store::Returned | Store::Resumed));
+        if whole.count() < self.needed(RestoreRule::ThreeDisksReturn) {
             return None;
         }
-        state.replicas[at].record = self.view(&state, state.replicas[at].record, sources.iter().copied());
-        state.replicas[at].has_recovered = true;
+        state.replicas[at].record = self.view(&state, state.replicas[at].record, 0..REPLICAS);
+        state.replicas[at].store = Store::Resumed;
         Some(state)
     }
 }
@@ -228,27 +241,27 @@ impl Model for Restores {
             step(self.save(*state, trio, false), format_args!("{trio:?} save one of theirs"));
         }
         for at in 0..REPLICAS {
-            step(self.hear_of_setback(*state, at), format_args!("replica {at} hears of the setback"));
+            step(self.trip(*state, at), format_args!("replica {at} trips"));
+            step(self.bring_back(*state, at), format_args!("disk {at} returns"));
+            step(self.rejoin(*state, at), format_args!("replica {at} rejoins"));
             for peer in 0..REPLICAS {
                 step(self.restore(*state, &[at, peer]), format_args!("all but {at} and {peer} are restored"));
                 let mut next = *state;
                 next.replicas[at].record = self.view(state, state.replicas[at].record, [peer]);
                 step(Some(next), format_args!("replica {at} copies from {peer}"));
             }
-            for trio in trios() {
-                step(self.bring_back(*state, at, trio), format_args!("store {at} returns beside {trio:?}"));
-                step(self.recover(*state, at, trio), format_args!("replica {at} copies all from {trio:?}"));
-            }
         }
     }
 
     fn broken_property(&self, state: &State) -> Option<Property> {
-        if !self.has_ended(state) {
-            return None;
+        if state.replicas.iter().any(|replica| replica.store == Store::Disowned) {
+            return Some(Property::RealDisksResume);
         }
         let State { lost, second, .. } = *state;
         let revoked = lost.holder_number.max(second.map_or(0, |second| second.holder_number));
-        let views = trios().flat_map(|trio| trio.map(|at| self.view(state, state.replicas[at].record, trio)));
+        let resumed =
+            trios().filter(|trio| trio.iter().all(|at| state.replicas[*at].store == Store::Resumed));
+        let views = resumed.flat_map(|trio| trio.map(|at| self.view(state, state.replicas[at].record, trio)));
         views.filter(|view| !view.is_outdated()).find_map(|view| match second {
             _ if view.saved.holder_number < revoked => Some(Property::NeverRevoked),
             Some(second) if second.count == lost.count && second != lost => Some(Property::OneUpdatePerSeq),
@@ -257,8 +270,10 @@ impl Model for Restores {
     }
 
     fn is_complete(&self, state: &State) -> bool {
-        self.has_ended(state)
-            && state.second.is_some()
-            && state.replicas.iter().all(|replica| replica.put_aside.is_none())
+        state.second.is_some()
+            && state
+                .replicas
+                .iter()
+                .all(|replica| replica.put_aside.is_none() && replica.store == Store::Resumed)
     }
 }

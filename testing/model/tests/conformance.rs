@@ -184,12 +184,18 @@ impl Real {
                 )
             }
             Input::Settle(update) => {
-                Request::Settle(vec![(ID, self.signer.receipt(&self.updates[&update].1.digest))])
+                Request::Settle(vec![(ID, self.signer.receipt(&self.updates[&update].1))])
             }
             Input::Veto { epoch: number, tip } => {
                 let saved = self.state(tip);
                 let tip = saved.as_deref().map(|&ChannelState { seq, digest, previous, .. }| {
-                    quorum::Position { seq, digest, previous, receipt: self.signer.receipt(&digest) }.into()
+                    quorum::Position {
+                        seq,
+                        digest,
+                        previous,
+                        receipt: self.signer.receipt_for(ID, seq, &digest),
+                    }
+                    .into()
                 });
                 Request::Veto { channel: ID, epoch: epoch(number), tip }
             }

@@ -31,8 +31,8 @@ impl World {
         }
         let recovery = process.replica.status(process.clock.read(now)).recovery;
         self.blackouts.judge(index, recovery.proof_wait_ms.is_some(), now, &self.record);
-        let setback = recovery.setback;
-        require!(self.record, setback.is_none(), "no false setback", "replica {index}: {setback:?}");
+        let behind = recovery.behind;
+        require!(self.record, behind.is_none(), "no sound cluster trips", "replica {index}: {behind:?}");
         let (mut disk, gaps) = upkeep.status();
         disk.is_hung = process.flushing_since.is_some_and(|since| now > since + HUNG_AFTER);
         self.record.path(disk.is_hung, "a hung disk");

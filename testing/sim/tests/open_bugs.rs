@@ -1,7 +1,7 @@
 //! The rules that an open bug breaks. The simulator counts those breaches under the bug's name, and fails on all others.
 
-use open_bug::{expect_failure, expect_race};
-use quorumwatch_sim::{Outcome, besiege, restore};
+use open_bug::expect_failure;
+use quorumwatch_sim::{Outcome, besiege};
 
 /// Any change to the replicas changes what each seed does, so a common bug is searched for.
 /// A rare one has a directed test in the claims crate.
@@ -19,11 +19,4 @@ fn first_to_show(
 fn a_rival_that_only_the_miner_sees_makes_no_claim_late() {
     let seed = first_to_show("unseen-rival-delays-claim", besiege, 0..SIEGES);
     expect_failure("unseen-rival-delays-claim", || assert_eq!(seed, None));
-}
-
-/// Too rare to search for, so a change to the replicas may make this seed pass.
-#[test]
-fn newer_stores_end_a_setback_beside_a_late_proof_of_an_accepted_loss() {
-    let violation = restore(703_000_893, false).violation;
-    expect_race("late-proof-of-accepted-loss-stays-behind", || assert_eq!(violation, None));
 }

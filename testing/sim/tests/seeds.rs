@@ -90,29 +90,13 @@ fn the_first_restores_sign_nothing_revoked_and_end_by_the_runbook() {
         assert_eq!(outcome.violation, None, "restore {seed}");
         met.extend(outcome.coverage);
     }
-    let restores =
-        ["three stores", "four stores", "five stores", "the loss is accepted"].map(|name| ("restore", name));
-    let paths = [
-        "a channel has forked",
-        "a second loss",
-        "a loss after an accepted one",
-        "a copy from a setback",
-        "a loss back to a setback",
-    ]
-    .map(|name| ("path", name));
+    let restores = ["three stores", "four stores", "five stores"].map(|name| ("restore", name));
+    let paths =
+        ["a channel has forked", "a second loss", "a tripped store comes back", "a blackout on the way back"]
+            .map(|name| ("path", name));
     for wanted in restores.iter().chain(&paths) {
         assert!(met.contains_key(wanted), "no restore met {wanted:?}");
     }
-}
-
-#[test]
-fn a_reboot_during_the_way_back_forgets_no_store_that_has_returned() {
-    assert_eq!(restore(460_197_456, false).violation, None);
-}
-
-#[test]
-fn stores_that_have_written_a_channel_off_return_to_a_setback_that_it_proved() {
-    assert_eq!(restore(620_000_643, false).violation, None);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A cluster that is proven to have lost updates publishes no commitment, and claims all else.
 
 use channel::{ChannelId, Revocation};
-use quorum::{Answer, Body, Condition, Decision, Operation, PROOF_WAIT, Reply, Verdict, replicas};
+use quorum::{Answer, Body, Condition, Operation, PROOF_WAIT, Reply, Verdict, replicas};
 
 use crate::cheats::revoked;
 use crate::world::{Disk, World};
@@ -11,27 +11,24 @@ fn backups(world: &World) -> Vec<Disk> {
 }
 
 /// Moves the channel on, and puts every store back. The node's receipts then show the loss.
-fn lose_an_update(world: &mut World, id: ChannelId, backups: Vec<Disk>) {
+fn lose_an_update(world: &mut World, id: ChannelId, old: Vec<Disk>) -> Vec<Disk> {
     world.update(id, 0, 500);
-    for (index, disk) in replicas().zip(backups) {
+    let real = backups(world);
+    start_on(world, old);
+    assert!(world.full_status(0).recovery.behind.is_some());
+    real
+}
+
+fn start_on(world: &mut World, disks: Vec<Disk>) {
+    for (index, disk) in replicas().zip(disks) {
         world.machine(index).disk = disk;
         world.start(index, Condition::Unproven);
     }
     world.wait(1000);
-    assert!(world.full_status(0).recovery.setback.is_some());
-}
-
-fn accept_the_loss(world: &mut World) {
-    let head = quorum::Head::default();
-    let setback = world.full_status(0).recovery.setback.unwrap().number;
-    let body = quorum::Body::Request(quorum::Request::Decide(Decision::AcceptLoss { setback }));
-    let now = world.now;
-    let (replica, ..) = world.machine(0).running.as_mut().unwrap();
-    replica.receive(now, quorum::Address::Client(0), quorum::Message { id: 0, head, body });
 }
 
 #[test]
-fn a_cheat_is_punished_while_due_and_frozen_channels_wait_for_the_operator() {
+fn a_cheat_is_punished_while_due_and_frozen_channels_wait_for_the_real_disks() {
     let mut world = World::new();
     let cheated = revoked(&mut world, 2);
     let [outdated, due, frozen] = [(); 3].map(|()| world.open());
@@ -41,7 +38,7 @@ fn a_cheat_is_punished_while_due_and_frozen_channels_wait_for_the_operator() {
     world.close(&[frozen], 6);
     world.wait(500);
     let backups = backups(&world);
-    lose_an_update(&mut world, outdated, backups);
+    let real = lose_an_update(&mut world, outdated, backups);
     world.machines.iter_mut().for_each(|machine| machine.is_read_only = false);
     world.restart_all();
 
@@ -51,14 +48,14 @@ fn a_cheat_is_punished_while_due_and_frozen_channels_wait_for_the_operator() {
     world.mine(60);
     assert_eq!([outdated, due, frozen].map(|id| world.is_closed(id)), [false; 3]);
 
-    accept_the_loss(&mut world);
-    world.wait(20_000);
+    start_on(&mut world, real);
+    world.wait(PROOF_WAIT_MS + 20_000);
     world.mine(6);
     assert_eq!([outdated, due, frozen].map(|id| world.is_closed(id)), [false, true, true]);
 }
 
 #[test]
-fn a_replica_that_has_yet_to_copy_a_fork_publishes_nothing_once_the_setback_has_ended() {
+fn a_replica_that_has_yet_to_copy_a_fork_publishes_nothing_once_the_real_disks_are_back() {
     let mut world = World::new();
     let [forked, prover] = [world.open(), world.open()];
     world.wait(100);
@@ -84,13 +81,14 @@ fn a_replica_that_has_yet_to_copy_a_fork_publishes_nothing_once_the_setback_has_
     let mut lagging = world.machine(4).disk.clone();
     let record = &lagging.image.channels[&forked];
     assert!(record.frozen().is_some() && !record.is_outdated());
-    for index in 0..3 {
+    for index in replicas() {
         put_in(&mut world, index, &newer);
         world.wait(2000);
     }
-    assert!(world.full_status(4).recovery.setback.is_none());
+    assert!(world.full_status(4).recovery.behind.is_none());
+    world.wait(PROOF_WAIT_MS);
 
-    // It has heard that the setback is over, and copied nothing.
+    // It is trusted, and its record is that of the images.
     lagging.image.meta = world.machine(4).disk.image.meta;
     world.machine(4).disk = lagging;
     world.drops = |message| matches!(message.body, Body::Answer(Answer::Changes(_) | Answer::Copies { .. }));

@@ -51,7 +51,7 @@ pub fn go_back(world: &mut World<Guard>) -> Result<(Path, Image)> {
 
 pub fn is_proven_behind(world: &World<Guard>) -> bool {
     let status = |replica| world.cluster.observer().status_of(replica).wait();
-    (0..5).all(|replica| status(replica).is_ok_and(|status| status.recovery.setback.is_some()))
+    (0..5).all(|replica| status(replica).is_ok_and(|status| status.recovery.behind.is_some()))
 }
 
 /// Not even for the operator.

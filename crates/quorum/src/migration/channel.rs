@@ -15,6 +15,8 @@ pub(crate) fn read(mut record: Channel, version: u8, reader: &mut impl io::Read)
     (record.pruned, record.past_htlcs) = BorshDeserialize::deserialize_reader(reader)?;
     if version >= 3 {
         record.proven = BorshDeserialize::deserialize_reader(reader)?;
+        // The setback that this proof opened is over, so it stops only its channel.
+        record.displaced = record.proven;
     }
     if version >= 4 {
         record.veto = BorshDeserialize::deserialize_reader(reader)?;

@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::BorshDeserialize;
 
-use crate::{Birth, Forerunners, Meta, Setback, Vector};
+use crate::{Birth, Meta, Vector};
 
 /// Reads what follows the version. `meta` has the fields that come before it.
 pub(crate) fn read(mut meta: Meta, version: u8, reader: &mut impl io::Read) -> io::Result<Meta> {
@@ -17,15 +17,7 @@ pub(crate) fn read(mut meta: Meta, version: u8, reader: &mut impl io::Read) -> i
     (meta.blank, meta.birth, meta.rejoined, meta.excluded) = BorshDeserialize::deserialize_reader(reader)?;
     if version >= 3 {
         meta.origin = BorshDeserialize::deserialize_reader(reader)?;
-        meta.setback = read_setback(version, reader)?;
+        meta.setback = super::setback::read(version, reader)?;
     }
     Ok(meta)
-}
-
-fn read_setback(version: u8, reader: &mut impl io::Read) -> io::Result<Option<Setback>> {
-    let Some(first_fields) = Option::deserialize_reader(reader)? else { return Ok(None) };
-    let (number, channel, proven, returned, recovered, accepted_under) = first_fields;
-    let forerunners =
-        if version >= 4 { Forerunners::deserialize_reader(reader)? } else { Forerunners::default() };
-    Ok(Some(Setback { number, channel, proven, returned, recovered, accepted_under, forerunners }))
 }

@@ -4,3 +4,4 @@ pub(crate) mod channel;
 pub(crate) mod fee_mark;
 pub(crate) mod intent;
 pub(crate) mod meta;
+pub(crate) mod setback;

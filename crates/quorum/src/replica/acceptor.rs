@@ -5,9 +5,9 @@ use std::{cmp::Ordering, sync::Arc};
 use channel::{ChannelId, ChannelState, Digest, Invalid, Step, Update};
 use signer::{Attempt, Receipt};
 
-use super::{core::Core, fetcher::Want, setback};
+use super::{core::Core, fetcher::Want, suspicions};
 use crate::{
-    Answer, Change, Channel, Duties, Epoch, Fact, Meta, Position, Proof, Proposal, Refusal, Request, Stamp,
+    Answer, Change, Channel, Duties, Epoch, Fact, Meta, Position, Proposal, Refusal, Request, Stamp,
     durable::next_state,
     job::{self, ReplyTo, Unchecked, Verdict, Work},
 };
@@ -36,14 +36,9 @@ pub(super) fn promise(core: &mut Core, reply: ReplyTo, epoch: Epoch, announce: b
 }
 
 pub(super) fn read(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) {
-    // No freeze ends during a setback, so a node's read must not wait for one.
-    let is_half_frozen = |record: &Channel| record.seal.is_some() && record.frozen().is_none();
-    if core.trusted.channel(id) && setback::is_open(core) && is_half_frozen(&core.record(id)) {
-        return core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind));
-    }
     match admit(core, reply, id, epoch) {
         // The writer would judge the node's next step by a state that is known to be old.
-        Some(_) if setback::is_behind_on(core, id) => {
+        Some(_) if suspicions::is_behind_on(core, id) => {
             core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind))
         }
         Some(record) if record.unchecked_tail().is_some() => core.work(reply, Work::Tip(record)),
@@ -57,12 +52,12 @@ pub(super) fn veto(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch,
     tip.into_iter().for_each(|tip| settle(core, id, &tip.receipt));
     let Some(record) = admit(core, reply, id, epoch) else { return };
     let saved_count = tip.map_or(0, |tip| tip.seq.saturating_add(1));
-    let declined = if setback::is_behind_on(core, id) {
+    let declined = if suspicions::is_behind_on(core, id) {
         Answer::Refused(Refusal::ClusterBehind)
     } else if core.disk.is_full {
         Answer::Refused(Refusal::Overloaded)
     } else if record.saved_count() < saved_count {
-        fetch_up_to(core, id, saved_count, tip.map(|tip| (tip.digest, tip.receipt)));
+        core.lacking.push((None, Want::reaching(id, saved_count)));
         Answer::Behind
     } else if record.saved.as_ref().map(|saved| saved.digest) != tip.map(|tip| tip.digest) {
         Answer::Refused(Invalid::OutOfOrder.into())
@@ -73,14 +68,6 @@ pub(super) fn veto(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch,
         return core.answer(reply, Answer::Vetoed);
     };
     core.answer_now(reply, declined);
-}
-
-/// `last` is the digest and the receipt of the last of those updates.
-fn fetch_up_to(core: &mut Core, channel: ChannelId, saved_count: u64, last: Option<(Digest, Receipt)>) {
-    core.lacking.push((None, Want::reaching(channel, saved_count)));
-    if let Some((digest, receipt)) = last {
-        setback::note_receipt(core, Proof::Receipt { channel, seq: saved_count - 1, digest, receipt });
-    }
 }
 
 pub(super) fn accept(core: &mut Core, reply: ReplyTo, proposal: Proposal, duties: Duties) {
@@ -120,7 +107,7 @@ pub(super) fn recall(core: &mut Core, reply: ReplyTo, id: ChannelId, step: Box<S
 /// A receipt exists only for an update that three replicas flushed and one checked.
 pub(super) fn settle(core: &mut Core, id: ChannelId, receipt: &Receipt) {
     let tail = core.image.channels.get(&id).and_then(|record| record.tail.as_ref());
-    if tail.is_some_and(|tail| core.signer.receipt(&tail.state.digest) == *receipt) {
+    if tail.is_some_and(|tail| core.signer.receipt(&tail.state) == *receipt) {
         core.commit(Change::Settle(id));
     }
 }
@@ -128,7 +115,7 @@ pub(super) fn settle(core: &mut Core, id: ChannelId, receipt: &Receipt) {
 /// The stamp of a tail that it has accepted, or would if it came again. A tail that was copied under a
 /// higher promise, or after a seal, is no acceptance: a rival may have been told that it was not there.
 pub(super) fn accept_tail_again(core: &mut Core, id: ChannelId) -> Option<Stamp> {
-    if setback::holds_updates(core, id) {
+    if suspicions::holds_updates(core, id) {
         return None;
     }
     let record =
@@ -204,14 +191,14 @@ fn admit(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) -> Option
 fn hold(
     core: &mut Core,
     record: &Channel,
-    Proposal { update, expiry_delta, stamp, receipt }: &Proposal,
+    Proposal { update, expiry_delta, stamp, .. }: &Proposal,
     digest: Digest,
 ) -> Result<(Arc<ChannelState>, bool), Box<Answer>> {
     match update.seq.cmp(&record.saved_count()) {
         // Copies would use up the room that is kept for freezes.
         Ordering::Greater if core.disk.is_full => Err(Answer::Behind.into()),
         Ordering::Greater => {
-            fetch_up_to(core, record.id, update.seq, receipt.map(|receipt| (update.previous, receipt)));
+            core.lacking.push((None, Want::reaching(record.id, update.seq)));
             Err(Answer::Behind.into())
         }
         Ordering::Less => match &record.saved {
@@ -219,7 +206,7 @@ fn hold(
             _ => Err(core.superseded().into()),
         },
         // Not a refusal, which would let the writer offer a rival to a tail that other replicas hold.
-        Ordering::Equal if setback::holds_updates(core, record.id) => Err(Answer::Behind.into()),
+        Ordering::Equal if suspicions::holds_updates(core, record.id) => Err(Answer::Behind.into()),
         Ordering::Equal if Some(stamp.epoch) < record.veto => Err(core.superseded().into()),
         Ordering::Equal => match &record.tail {
             Some(tail) if tail.stamp == *stamp && tail.state.digest == digest => {

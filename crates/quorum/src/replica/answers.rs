@@ -2,22 +2,13 @@
 
 use std::time::Duration;
 
-use super::{
-    Replica,
-    exclusion::Exclusion,
-    fetcher::Fetched,
-    merge::Merge,
-    missed,
-    rejoin::Rejoin,
-    setback::{self, Recovery},
-};
-use crate::{Answer, Vector};
+use super::{Replica, exclusion::Exclusion, fetcher::Fetched, merge::Merge, missed, rejoin::Rejoin};
+use crate::{Answer, Change, Meta, Setback, Vector};
 
 impl Replica {
     pub(super) fn hear(&mut self, peer: u8, id: u64, vector: &Vector, answer: Answer) {
         let core = &mut self.core;
         core.liveness.heard(peer, core.now);
-        let sweeps = (&mut self.exclusion, &mut self.recovery);
         match answer {
             Answer::Pong {
                 serving,
@@ -28,6 +19,8 @@ impl Replica {
                 proof_wait_ms,
                 is_empty,
                 doubts_channels,
+                loss,
+                has_accepted_a_loss,
                 ..
             } => {
                 if id == core.run {
@@ -45,12 +38,19 @@ impl Replica {
                 }
                 self.saving.hear_pong(peer, doubts_channels);
                 core.height.reported(peer, height, core.now);
+                if has_accepted_a_loss && core.image.meta.setback == Setback::None {
+                    core.commit(Change::Meta(Meta { setback: Setback::Marked, ..core.image.meta }));
+                }
+                if let Some(loss) = loss.filter(|_| self.unborn.is_none()) {
+                    self.hear_loss(*loss);
+                }
             }
             Answer::Lineage(theirs) => self.origins.hear(core, peer, &theirs),
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
             Answer::Copies { copies, values, covered } => {
                 let fetched = Fetched { copies, values, covered };
-                match open_page(&mut self.rejoin, sweeps, |merge| merge.awaits_copies(peer, id)) {
+                match open_page(&mut self.rejoin, &mut self.exclusion, |merge| merge.awaits_copies(peer, id))
+                {
                     Some(merge) => {
                         merge.copied(core, peer, id, vector, fetched);
                         self.turn_pages();
@@ -64,17 +64,17 @@ impl Replica {
             Answer::Rows(_) => self.mender.hear(core, peer, id, answer),
             _ if self.mender.awaits(id) => self.mender.hear(core, peer, id, answer),
             Answer::Page(page) => {
-                self.merge_rejoined(&page.rejoined);
-                setback::hear_page(&mut self.core, &page);
-                self.proof_wait.hear_page(&mut self.core, &page);
-                let sweeps = (&mut self.exclusion, &mut self.recovery);
-                if let Some(merge) = open_page(&mut self.rejoin, sweeps, |merge| merge.awaits_page(id)) {
+                self.merge_rejoined(peer, &page.rejoined);
+                if let Some(merge) =
+                    open_page(&mut self.rejoin, &mut self.exclusion, |merge| merge.awaits_page(id))
+                {
                     merge.listed(&self.core, peer, vector, page);
                     self.turn_pages();
                 }
             }
             Answer::Doubted
-                if let Some(merge) = open_page(&mut self.rejoin, sweeps, |merge| merge.awaits_page(id)) =>
+                if let Some(merge) =
+                    open_page(&mut self.rejoin, &mut self.exclusion, |merge| merge.awaits_page(id)) =>
             {
                 merge.ask_later(core, peer)
             }
@@ -83,16 +83,11 @@ impl Replica {
     }
 }
 
-/// The page of the rejoin or of a sweep that an answer belongs to.
+/// The page of the rejoin or of an exclusion that an answer belongs to.
 fn open_page<'a>(
     rejoin: &'a mut Option<Rejoin>,
-    (exclusion, recovery): (&'a mut Exclusion, &'a mut Recovery),
+    exclusion: &'a mut Exclusion,
     awaits: impl Fn(&Merge) -> bool,
 ) -> Option<&'a mut Merge> {
-    rejoin
-        .iter_mut()
-        .flat_map(Rejoin::merges)
-        .chain(exclusion.page())
-        .chain(recovery.page())
-        .find(|merge| awaits(merge))
+    rejoin.iter_mut().flat_map(Rejoin::merges).chain(exclusion.page()).find(|merge| awaits(merge))
 }

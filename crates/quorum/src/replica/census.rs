@@ -16,6 +16,8 @@ pub(super) struct Census {
     pub outdated: u64,
     pub wholly_lost: u64,
     pub forked: BTreeSet<ChannelId>,
+    /// Those with a proof of more than they have ever accepted.
+    pub unexplained: BTreeSet<ChannelId>,
 }
 
 impl Census {
@@ -24,12 +26,14 @@ impl Census {
         if before.is_forked() {
             self.forked.remove(&before.id);
         }
+        self.unexplained.remove(&before.id);
         self.add(after);
     }
 
     fn add(&mut self, record: &Channel) {
         self.count(record, u64::wrapping_add);
         self.forked.extend(record.is_forked().then_some(record.id));
+        self.unexplained.extend((!record.explains(record.proven)).then_some(record.id));
     }
 
     pub fn channels(&self) -> u64 {

@@ -11,7 +11,7 @@ use signer::{Signer, Vote};
 use super::{
     advice::Adviser, census::Census, change_log::ChangeLog, epochs::EpochAllowance, fetcher::Want, forks,
     hashes::Hashes, height::Height, late_tails::LateTails, missed::Missed, rejoin_quorum::Lack,
-    setback::Suspicions, trusted::Trusted, turn::Turn, unsettled::Unsettled,
+    suspicions::Suspicions, trusted::Trusted, turn::Turn, unsettled::Unsettled,
 };
 use crate::{
     Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, MAJORITY,
@@ -41,18 +41,12 @@ pub(super) struct Core {
     pub liveness: Liveness,
     /// Until then, more of the writer's requests are taken to be waiting in the socket.
     pub backlog_until: Time,
-    /// This process started on a store that was neither damaged nor half rebuilt, and has not been trusted yet.
-    pub started_whole: bool,
     /// Those whose last pong said that their disk is full.
     pub full_replicas: ReplicaSet,
     /// Whom each replica does not hear, by its last pong.
     pub unheard_by: [ReplicaSet; REPLICAS],
     /// The operator's word for a lost store. It is not stored, so no copy of the disk can bring it back.
     pub is_replaced: bool,
-    /// Under an earlier name of the setback, and during this rejoin.
-    pub was_counted_as_returned: bool,
-    /// A setback was open in a store which could not prove itself: this one, or one that it has been compared with.
-    pub has_inherited_setback: bool,
     /// What this replica's rejoin waits for, if that is more than answers.
     pub lack: Option<Lack>,
     pub suspicions: Suspicions,
@@ -101,12 +95,9 @@ impl Core {
             epochs: EpochAllowance::default(),
             liveness: Liveness::new(now),
             backlog_until: Time::ZERO,
-            started_whole: false,
             full_replicas: ReplicaSet::default(),
             unheard_by: Default::default(),
             is_replaced: false,
-            was_counted_as_returned: false,
-            has_inherited_setback: false,
             lack: None,
             suspicions: Suspicions::default(),
             missed: Missed::default(),

@@ -1,7 +1,7 @@
 //! What the operator may decide, and what a replica shows the operator to decide by.
 
-use super::{Replica, rejoin_quorum::Lack, setback};
-use crate::{Answer, Decision, RecoveryStatus, Setback, SetbackStatus, Time, job::ReplyTo};
+use super::{Replica, rejoin_quorum::Lack};
+use crate::{Answer, Decision, RecoveryStatus, Time, job::ReplyTo};
 
 const FORKS_NAMED: usize = 10;
 
@@ -12,7 +12,6 @@ impl Replica {
         match decision {
             Decision::Replace { run } => core.is_replaced |= run == core.run && core.image.meta.blank,
             Decision::Exclude(absent) => self.exclusion.order(absent, core.now),
-            Decision::AcceptLoss { setback } => setback::accept(core, setback),
         }
         let status = Box::new(self.status(self.core.now));
         self.core.answer(reply, Answer::Status(status));
@@ -20,11 +19,6 @@ impl Replica {
 
     pub(super) fn recovery_status(&self, now: Time) -> RecoveryStatus {
         let core = &self.core;
-        let shown = |Setback { number, channel, returned, .. }| SetbackStatus {
-            number,
-            channel: channel.0,
-            returned: returned.iter().collect(),
-        };
         RecoveryStatus {
             run: Some(core.run),
             awaits_replace: core.lack == Some(Lack::Replacement)
@@ -33,7 +27,7 @@ impl Replica {
             is_replaced: core.is_replaced,
             twins: self.twins.known(core, now),
             strangers: self.strangers.iter().collect(),
-            setback: core.image.meta.setback.filter(Setback::is_open).map(shown),
+            behind: core.image.meta.tripwire.tripped().map(|loss| loss.channel.0),
             outdated_channels: core.census.outdated,
             forked_channels: core.census.forked.len() as u64,
             first_forked: core.census.forked.iter().take(FORKS_NAMED).map(|id| id.0).collect(),

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, mem};
 
 use channel::{ChannelId, Invalid, Secret};
 
-use super::{acceptor, core::Core, fetcher::Want, setback};
+use super::{acceptor, core::Core, fetcher::Want, suspicions};
 use crate::{
     Answer, Change, Channel, Fact, FactSet, MAX_FACTS, Refusal, Standing,
     cadence::Cadence,
@@ -151,9 +151,9 @@ fn conclude(core: &mut Core, Offered { reply, channel, trusted, facts, standing,
         Ok(_) if trusted => core.answer(reply, Answer::FactsSaved(standing)),
         // The stores that were lost may hold what it is for, so the node must keep it and send it again.
         Err(Invalid::UnknownPaymentHash | Invalid::UnknownCommitment | Invalid::UnknownChannel)
-            if trusted && setback::holds_updates(core, channel) =>
+            if trusted && suspicions::holds_updates(core, channel) =>
         {
-            match setback::is_behind_on(core, channel) {
+            match suspicions::is_behind_on(core, channel) {
                 true => core.answer(reply, Answer::Refused(Refusal::ClusterBehind)),
                 // Until its look has ended, this replica may be the only one that is behind.
                 false => core.answer_now(reply, Answer::Behind),

@@ -11,32 +11,48 @@ use crate::{Change, Channel, Fact, MAX_FACTS, Proven};
 /// Writes into each record how far it has come here. That outlasts any merge, and makes the records of two histories
 /// differ in their summaries, so that each side gets to see the other.
 pub(super) fn note_progress(core: &mut Core) {
-    for id in ids_where(core, |record| !record.pruned) {
-        let record = core.record(id);
+    let open = Vec::from_iter(core.image.channels.values().filter(|record| !record.pruned).cloned());
+    for record in open {
         // It may be saved, and its secret released.
         if let Some(tail) = record.unchecked_tail() {
             let valid = core.signer.check(record.saved.as_deref(), &tail.update, &tail.state).is_ok();
-            core.commit(Change::Judge { channel: id, valid });
+            core.commit(Change::Judge { channel: record.id, valid });
         }
-        keep_proven(core, id, progress_of(&core.record(id)));
+        let record = core.record(record.id);
+        mark(
+            core,
+            Channel {
+                proven: progress_of(&record),
+                displaced: record.accepted(),
+                ..Channel::empty(record.id)
+            },
+        );
     }
 }
 
-/// The tail counts if it is checked.
-pub(super) fn progress_of(record: &Channel) -> Proven {
-    Proven { saved_count: record.saved_count(), revoked_count: revoked_count(record) }
+/// The other history may have displaced a saved tail already. A certificate shows that no tail beside it was saved, but
+/// it may be the other history's too.
+fn progress_of(record: &Channel) -> Proven {
+    let accepted = Some(record.accepted().revoked_count).filter(|count| *count != u64::MAX);
+    Proven {
+        saved_count: record.saved_count(),
+        revoked_count: accepted.unwrap_or(record.held().revoked_count),
+    }
 }
 
-pub(super) fn ids_where(core: &Core, is_wanted: impl Fn(&Channel) -> bool) -> Vec<ChannelId> {
-    core.image.channels.values().filter(|record| is_wanted(record)).map(|record| record.id).collect()
-}
-
-/// The channel keeps it for ever, whatever the operator decides about the others.
+/// The channel keeps it for ever, and is not signed below it.
 pub(super) fn keep_proven(core: &mut Core, id: ChannelId, proven: Proven) {
-    let kept = core.record(id).proven;
-    if kept.merged(proven) != kept {
-        let record = Arc::new(Channel { proven, ..Channel::empty(id) });
-        core.commit(Change::Merge { record, history: Vec::new() });
+    mark(core, Channel { proven, ..Channel::empty(id) });
+}
+
+/// The same for what concerns this channel alone, and must never be taken for a loss of the cluster's.
+pub(super) fn keep_explained(core: &mut Core, id: ChannelId, proven: Proven) {
+    mark(core, Channel { proven, displaced: proven, ..Channel::empty(id) });
+}
+
+fn mark(core: &mut Core, marks: Channel) {
+    if core.record(marks.id).is_changed_by(&marks) {
+        core.commit(Change::Merge { record: marks.into(), history: Vec::new() });
     }
 }
 
@@ -49,9 +65,10 @@ pub(super) fn made_harmless(mine: &Channel, theirs: &Channel) -> Option<Channel>
     if !have_forked && !frozen_apart && !merge_falls_short(mine, theirs) {
         return None;
     }
-    // A secret of the history that gives way then proves nothing new. No store could end a setback for that.
+    // A secret of the history that gives way then proves nothing new.
     let forked = Proven { revoked_count: revoked_count(mine).max(revoked_count(theirs)), ..Proven::FORKED };
-    let mut harmless = Channel { proven: theirs.proven.merged(forked), ..theirs.clone() };
+    let displaced = theirs.accepted().merged(forked);
+    let mut harmless = Channel { proven: theirs.proven.merged(forked), displaced, ..theirs.clone() };
     if have_forked {
         (harmless.tail, harmless.veto) = (None, None);
     }

@@ -370,7 +370,7 @@ fn place(core: &Core, id: ChannelId) -> u32 {
 fn spread(core: &mut Core, channel: ChannelId, intent: Intent, choice: Choice) {
     // A store that has just returned may have brought a certificate of its own.
     if core.record(channel).frozen().is_some_and(|(state, _)| Some(state) != choice.state.as_ref()) {
-        return forks::keep_proven(core, channel, Proven::FORKED);
+        return forks::keep_explained(core, channel, Proven::FORKED);
     }
     if let Some(certificate) = &choice.certificate {
         for peer in core.peers() {

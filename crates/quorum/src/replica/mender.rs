@@ -211,7 +211,7 @@ impl Repair {
         for peer in core.peers() {
             if core.liveness.is_live(peer, core.now) && self.poll.take_due(peer, core.now) {
                 let saved = core.record(self.wanted.first.0).saved.clone();
-                let receipt = saved.map(|state| core.signer.receipt(&state.digest));
+                let receipt = saved.map(|state| core.signer.receipt(&state));
                 let (wanted, least_saved) = (self.wanted, self.least_saved);
                 core.ask_after_flush(peer, id, Request::Rows { wanted, least_saved, receipt });
             }

@@ -5,7 +5,6 @@ use std::mem;
 use super::{
     core::Core,
     fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher},
-    setback,
 };
 use crate::{Change, MAJORITY, Page, RecordId, Request, Scope, Time, Vector, poll::Poll};
 
@@ -174,9 +173,7 @@ impl Copying {
         let mut meta = core.image.meta;
         for (peer, page) in poll.answers_mut() {
             meta.promised = meta.promised.max(page.promised);
-            if !setback::is_unaware(core, page) {
-                meta.announced = meta.announced.max(page.announced);
-            }
+            meta.announced = meta.announced.max(page.announced);
             // A page that has an end is in order, and holds only channels or only values.
             let mut covered = mem::take(&mut page.summaries);
             covered.truncate(covered.partition_point(|summary| end.is_none_or(|end| summary.id() < end)));

@@ -10,7 +10,6 @@ use channel::ChannelId;
 use super::{
     core::Core,
     rounds::{Phase, Purpose, Rounds},
-    setback,
 };
 use crate::{Action, Channel, Notice};
 
@@ -50,7 +49,7 @@ fn watches_alone(core: &Core) -> bool {
 
 pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
     let may_look = core.trusted.every_channel() && core.liveness.majority_serving(core.now);
-    if !core.disk.is_full || !may_look || setback::is_open(core) || !watches_alone(core) {
+    if !core.disk.is_full || !may_look || !watches_alone(core) {
         return;
     }
     let Missed { unseen, last, looking, .. } = &mut core.missed;

@@ -4,7 +4,6 @@ mod acceptor;
 mod advice;
 mod answers;
 mod birth;
-mod brought_tails;
 mod catch_up;
 mod census;
 mod change_log;
@@ -35,9 +34,10 @@ mod rejoin_quorum;
 mod requests;
 mod rounds;
 mod saving;
-mod setback;
 mod source;
 mod surroundings;
+mod suspicions;
+mod tripwire;
 mod trusted;
 mod turn;
 mod twins;
@@ -54,7 +54,6 @@ use signer::Signer;
 pub(crate) use self::values::VALUE_BYTES_PER_ANSWER;
 use self::{
     birth::Unborn,
-    brought_tails::BroughtTails,
     catch_up::CatchUp,
     core::Core,
     event_log::EventLog,
@@ -65,7 +64,6 @@ use self::{
     proof_wait::ProofWait,
     rejoin::{Herald, Rejoin},
     rounds::{Phase, Purpose, Rounds},
-    setback::Recovery,
     twins::Twins,
 };
 pub use self::{exclusion::EXCLUDE_AFTER, pages::SCAN_CHANNELS, proof_wait::PROOF_WAIT, turn::TURN_WORK};
@@ -73,7 +71,7 @@ use crate::{
     Action, Address, Body, ChainStatus, Change, Condition, Effects, Event, Image, Intent, Message, Meta,
     Notice, Outcome, ReplicaSet, Request, SettingsReport, Time, Vector,
     job::{Finding, Work},
-    replicas,
+    migration, replicas,
 };
 
 /// Feed it events, then carry out [`Replica::take_effects`].
@@ -89,9 +87,7 @@ pub struct Replica {
     herald: Herald,
     origins: kinship::Origins,
     exclusion: Exclusion,
-    recovery: Recovery,
     proof_wait: ProofWait,
-    brought_tails: BroughtTails,
     twins: Twins,
     /// The peers of this birth that are of another cluster all the same.
     strangers: ReplicaSet,
@@ -121,9 +117,8 @@ impl Replica {
         let proven = condition == Condition::Witnessed && image.meta.trusted && !is_retired;
         let closing: Vec<_> =
             image.channels.unordered().filter(|record| record.seal.is_some()).cloned().collect();
-        // A witness against it may be that of a backup which stood in for it. Damage is marked in the image.
-        let started_whole = image.meta.birth.is_some() && !image.meta.blank;
         let mut core = Core::new(index, signer, image, random_seed, now);
+        migration::setback::marks(&core.image).into_iter().for_each(|mark| core.commit(mark));
         let mut replica = Self {
             rounds: Rounds::default(),
             freezer: Freezer::default(),
@@ -135,9 +130,7 @@ impl Replica {
             herald: Herald::default(),
             origins: kinship::Origins::default(),
             exclusion: Exclusion::new(now),
-            recovery: Recovery::new(&core),
-            proof_wait: ProofWait::new(&mut core, proven),
-            brought_tails: BroughtTails::new(&core, started_whole && !proven),
+            proof_wait: ProofWait::new(&core, proven),
             twins: Twins::default(),
             strangers: ReplicaSet::default(),
             unborn: None,
@@ -151,10 +144,7 @@ impl Replica {
             pulses: vitals::Pulses::default(),
             core,
         };
-        replica.core.started_whole = started_whole;
-        if setback::is_open(&replica.core) {
-            setback::tell_watcher(&mut replica.core);
-        }
+        tripwire::tell_watcher(&mut replica.core);
         if replica.core.image.meta.birth.is_some() {
             birth::take_up_birth(&mut replica.core);
             if !proven {
@@ -216,7 +206,6 @@ impl Replica {
         core.now = now;
         if core.liveness.take_ping(now) {
             replicas().for_each(|peer| core.ask(peer, core.run, Request::Ping));
-            setback::repeat_if_open(core);
             if self.unborn.is_some() {
                 core.peers().for_each(|peer| core.ask(peer, 0, Request::Lineage));
             }
@@ -242,8 +231,7 @@ impl Replica {
         self.exclusion.tick(core);
         self.herald.tick(core);
         self.origins.tick(core);
-        self.recovery.copy(core);
-        setback::start_looks(core, &mut self.rounds);
+        suspicions::start_looks(core, &mut self.rounds);
         missed::start_looks(core, &mut self.rounds);
         self.catch_up();
         self.follow_up();
@@ -312,9 +300,6 @@ impl Replica {
     /// trusted look. With no majority nothing happens, and the caller must try again.
     pub fn freeze(&mut self, now: Time, id: ChannelId, intent: Intent) {
         self.core.now = now;
-        if setback::is_open(&self.core) {
-            return;
-        }
         self.freezer.want(&mut self.core, &mut self.rounds, id, intent);
         self.follow_up();
     }
@@ -344,13 +329,12 @@ impl Replica {
     }
 
     /// A store that knows nothing of its replica's last rejoin is an old one, and counts as lost.
-    fn merge_rejoined(&mut self, theirs: &Vector) {
+    fn merge_rejoined(&mut self, peer: u8, theirs: &Vector) {
         let (meta, me) = (self.core.image.meta, self.core.index);
         let rejoined = meta.rejoined.merged(theirs);
-        if rejoined != meta.rejoined {
+        if rejoined != meta.rejoined && !tripwire::disregards(&self.core, peer, theirs) {
             // In one record, or a crash could leave the store with no sign that it is old.
             let is_exposed = rejoined.of(me) != meta.rejoined.of(me) && !meta.blank;
-            let is_exposed = is_exposed && !self.recovery.stands_in(&self.core);
             let (blank, trusted) = (meta.blank || is_exposed, meta.trusted && !is_exposed);
             self.core.commit(Change::Meta(Meta { rejoined, blank, trusted, ..meta }));
             if is_exposed {
@@ -366,18 +350,14 @@ impl Replica {
     fn turn_pages(&mut self) {
         match &mut self.rejoin {
             Some(rejoin) => rejoin.tick(&mut self.core),
-            None => {
-                self.exclusion.copy(&mut self.core);
-                self.recovery.copy(&mut self.core);
-            }
+            None => self.exclusion.copy(&mut self.core),
         }
     }
 
     /// Passes on what one role has left for another.
     fn follow_up(&mut self) {
-        let core = &mut self.core;
-        self.brought_tails.follow(core);
-        while let Some(ended) = self.rounds.next_ended(core) {
+        while let Some(ended) = self.rounds.next_ended(&mut self.core) {
+            let core = &mut self.core;
             match ended.purpose {
                 Purpose::Watch { token } => {
                     let view = ended.result.ok().map(|agreed| Arc::new(agreed.view));
@@ -395,11 +375,7 @@ impl Replica {
                     }
                 }
                 Purpose::Suspicion => {
-                    let view = ended.result.as_ref().ok().map(|agreed| &agreed.view);
-                    if let Some(alarm) = setback::looked(core, ended.id, view) {
-                        self.events.push(alarm);
-                        self.proof_wait.hear_proof(core);
-                    }
+                    self.settle_suspicion(ended.id, ended.result.ok().map(|agreed| agreed.view))
                 }
                 Purpose::Missed => {
                     missed::looked(core, ended.id, ended.result.ok().map(|agreed| agreed.view))
@@ -407,6 +383,7 @@ impl Replica {
                 Purpose::Freeze => self.freezer.advance(core, &mut self.rounds, ended),
             }
         }
+        let core = &mut self.core;
         for (id, was_frozen) in mem::take(&mut core.seal_changes) {
             if let Some((state, _)) = core.record(id).frozen().filter(|_| !was_frozen) {
                 self.events.push(Event::Frozen { channel: id, holder_number: state.holder_number() });
@@ -417,9 +394,7 @@ impl Replica {
         self.proof_wait.end_if_due(core);
         if core.trusted.everything() && self.rejoin.take().is_some() {
             // Until its next ping, a peer would go on refusing closes for want of a majority.
-            for peer in replicas() {
-                self.pong(self.core.reply_to(Address::Replica(peer), 0));
-            }
+            self.pong_to_peers();
         }
     }
 }

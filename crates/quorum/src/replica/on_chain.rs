@@ -8,7 +8,7 @@ use std::{
 use channel::ChannelId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Replica, core::Core, setback};
+use super::{Replica, core::Core};
 use crate::{
     Answer, ChainStatus, Change, Cursor, Event, FailedHtlc, FirstBids, OnChain, Time, outlook::prefix,
 };
@@ -92,7 +92,7 @@ impl Replica {
     /// Leaves only a tombstone, here and in time on every replica. The caller must have made a trusted look.
     pub fn prune(&mut self, id: ChannelId) {
         // A store that returns may hold the revocation that makes the close a cheat.
-        if setback::is_open(&self.core) {
+        if self.core.image.meta.tripwire.tripped().is_some() {
             return;
         }
         // It cannot wait any longer: a full disk does not catch up until pruning has made room.
@@ -108,10 +108,7 @@ impl Replica {
 
     pub(super) fn tell_final_closes(&mut self) {
         let current = self.catch_up.current_as_of();
-        if current == self.findings.current_as_of
-            || !self.core.trusted.every_channel()
-            || setback::is_open(&self.core)
-        {
+        if current == self.findings.current_as_of || !self.core.trusted.every_channel() {
             return;
         }
         self.findings.current_as_of = current;

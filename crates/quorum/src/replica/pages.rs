@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use super::{core::Core, setback, source};
+use super::{core::Core, source};
 use crate::{Answer, Meta, Page, RecordId, RecordSummary, Scope, job::ReplyTo};
 
 /// A rejoin's page. Each one waits for a flush and its turn behind the updates, so with shorter pages a returning
@@ -94,7 +94,7 @@ impl Draft {
 }
 
 fn heading(core: &Core) -> Page {
-    let Meta { promised, announced, blank, rejoined, excluded, setback, .. } = core.image.meta;
+    let Meta { promised, announced, blank, rejoined, excluded, .. } = core.image.meta;
     Page {
         summaries: Vec::new(),
         end: None,
@@ -106,8 +106,5 @@ fn heading(core: &Core) -> Page {
         blank,
         rejoined: Box::new(rejoined),
         is_replaced: core.is_replaced,
-        setback: setback.map(Box::new),
-        has_inherited_setback: core.has_inherited_setback,
-        is_returning: setback::is_returning(core),
     }
 }

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use super::{core::Core, setback};
-use crate::{Action, MAJORITY, Notice, Page, ReplicaSet, Time};
+use super::core::Core;
+use crate::{Action, MAJORITY, Notice, ReplicaSet, Time};
 
 /// Time for a node to connect, and for its peers to. A block takes ten times as long.
 pub const PROOF_WAIT: Duration = Duration::from_secs(60);
@@ -28,8 +28,7 @@ pub(super) fn is_empty(core: &Core) -> bool {
 }
 
 impl ProofWait {
-    pub fn new(core: &mut Core, is_witnessed: bool) -> Self {
-        core.has_inherited_setback = setback::is_open(core) && !is_witnessed;
+    pub fn new(core: &Core, is_witnessed: bool) -> Self {
         Self {
             left: Some(PROOF_WAIT),
             ticked: core.now,
@@ -52,14 +51,10 @@ impl ProofWait {
 
     pub fn end_if_due(&mut self, core: &mut Core) {
         let Some(left) = self.left.filter(|_| core.trusted.every_channel()) else { return };
-        // One that has turned out to be over proves nothing of these stores.
-        let is_proven = core.has_inherited_setback
-            && setback::is_open(core)
-            && core.peers().all(|peer| self.waiting_peers.contains(peer));
         // A new cluster has nothing to close from old data. One store may only have been away for all of it.
         let is_new = is_empty(core) && self.empty_peers.is_none_or(|peers| peers.len() + 1 >= MAJORITY);
-        if left.is_zero() || is_proven || is_new {
-            self.end_here(core);
+        if left.is_zero() || is_new {
+            self.end(core);
         }
     }
 
@@ -75,31 +70,7 @@ impl ProofWait {
         }
     }
 
-    /// Whichever replica is trusted first must rename the setback, and the one that brought it may be the last.
-    pub fn hear_page(&self, core: &mut Core, page: &Page) {
-        let is_rejoining = !core.trusted.every_channel() && self.left.is_some();
-        core.has_inherited_setback |= page.has_inherited_setback && is_rejoining && setback::is_open(core);
-    }
-
-    /// A setback that came with a store waits for the peers' pongs, which tell a blackout from one reboot.
-    pub fn hear_proof(&mut self, core: &mut Core) {
-        if setback::is_open(core) && !core.has_inherited_setback {
-            self.end(core);
-        }
-    }
-
-    /// With no word from a peer.
-    fn end_here(&mut self, core: &mut Core) {
-        // The stores may be backups from a setback that has ended since, and that ending must not pass for this one's.
-        // Whatever its name is by now, since that may have come from another such backup.
-        if core.has_inherited_setback {
-            setback::begin_again(core);
-        }
-        self.end(core);
-    }
-
     fn end(&mut self, core: &mut Core) {
-        core.has_inherited_setback = false;
         if self.left.take().is_some() {
             core.effects.now.push(Action::Notify(Notice::ProofWaitOver));
         }

@@ -21,9 +21,6 @@ pub(super) struct Store {
     pub is_lost: bool,
     /// The operator has said that the disk which it stands in for is gone for good.
     pub is_replaced: bool,
-    /// It has brought back a state that the cluster had lost. It is old only beside the backup that stood in for it,
-    /// and if three such stores stopped the cluster for good, so would all the right disks.
-    pub has_returned: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,13 +56,11 @@ pub(super) fn quorum(
     let trusted = pages.clone().filter(|page| page.is_trusted);
     let doubted = pages.clone().filter(|page| !page.is_trusted).map(|page| page.store).chain([mine]);
     let lost = doubted.filter(|store| store.is_lost);
-    // The operator has put its stand-in aside on purpose, and three other stores hold what that one saved.
-    let is_covered = |store: Store| store.has_returned && lost.clone().count() <= BAD_DISKS;
     let lack = match () {
         () if trusted.clone().count() >= MAJORITY => return Ok(Quorum::Full),
         () if pages.count() < REPLICAS - 1 => Lack::Pages,
-        () if lost.clone().filter(|store| !store.has_returned).count() > BAD_DISKS => Lack::Stores,
-        () if lost.clone().any(|store| !store.is_replaced && !is_covered(store)) => Lack::Replacement,
+        () if lost.clone().count() > BAD_DISKS => Lack::Stores,
+        () if lost.clone().any(|store| !store.is_replaced) => Lack::Replacement,
         () => return Ok(Quorum::Full),
     };
     let excluders = |absent: u8| trusted.clone().filter(|page| page.excluded.contains(absent)).count();

@@ -1,10 +1,10 @@
 //! Hands each request to the role that answers it.
 
 use super::{
-    Replica, acceptor, advice, exclusion, facts, hung, kinship, mender, orders::Order, setback, source,
+    Replica, acceptor, advice, exclusion, facts, hung, kinship, mender, orders::Order, source, suspicions,
     values, voter,
 };
-use crate::{Action, Address, Answer, Epoch, Notice, Refusal, Request, job::ReplyTo};
+use crate::{Action, Address, Answer, Epoch, Notice, Refusal, Request, Setback, job::ReplyTo};
 
 impl Replica {
     /// `writer` is the epoch of a node that asks.
@@ -13,8 +13,8 @@ impl Replica {
         match request {
             Request::Echo => core.answer_now(reply, Answer::Echo),
             Request::Prove(proofs) if !core.disk.is_hung => {
-                setback::prove(core, reply, writer, &proofs);
-                setback::start_looks(core, &mut self.rounds);
+                suspicions::prove(core, reply, &proofs);
+                suspicions::start_looks(core, &mut self.rounds);
             }
             // A fact is true whoever brings it.
             _ if core.is_fenced(writer) && !matches!(request, Request::Facts(_)) => {
@@ -38,15 +38,9 @@ impl Replica {
             Request::Ping => self.pong(reply),
             Request::Decide(decision) => self.decide(reply, decision),
             Request::Prove(_) => core.answer_now(reply, Answer::Behind),
-            Request::Rejoined(theirs) => self.merge_rejoined(&theirs),
-            Request::Setback(theirs) => {
+            Request::Rejoined(theirs) => {
                 if let Address::Replica(peer) = reply.to {
-                    setback::hear(core, peer, *theirs);
-                }
-            }
-            Request::Brought(tails) => {
-                if let Address::Replica(peer) = reply.to {
-                    self.brought_tails.hear(core, peer, &tails);
+                    self.merge_rejoined(peer, &theirs);
                 }
             }
             Request::Status => {
@@ -57,7 +51,7 @@ impl Replica {
                 let events = self.events_after(after);
                 self.core.answer(reply, events)
             }
-            Request::Close { channel, .. } if setback::is_behind_on(core, channel) => {
+            Request::Close { channel, .. } if suspicions::is_behind_on(core, channel) => {
                 core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind))
             }
             Request::Close { channel, .. } if voter::stands_aside(core, channel, reply.to) => {
@@ -87,10 +81,11 @@ impl Replica {
                 mender::serve(core, reply, wanted, least_saved, receipt)
             }
             Request::Page { scope, rejoined, readmit } => {
-                if let (Address::Replica(peer), true) = (reply.to, readmit) {
+                let Address::Replica(peer) = reply.to else { return };
+                if readmit {
                     exclusion::readmit(core, peer);
                 }
-                self.merge_rejoined(&rejoined);
+                self.merge_rejoined(peer, &rejoined);
                 self.pages.begin(&mut self.core, reply, scope);
             }
             Request::Lineage => self.tell_lineage(reply),
@@ -133,7 +128,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn pong(&mut self, reply: ReplyTo) {
+    /// For news that should not wait for their next pings.
+    pub(super) fn pong_to_peers(&mut self) {
+        crate::replicas().for_each(|peer| self.pong(self.core.reply_to(Address::Replica(peer), 0)));
+    }
+
+    fn pong(&mut self, reply: ReplyTo) {
         let holds_back = !self.core.trusted.every_channel()
             && self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_head_start(self.core.now));
         let serving = self.core.trusted.anything() && !holds_back && !self.core.disk.is_hung;
@@ -158,6 +158,8 @@ impl Replica {
                 tombstones: self.events.tombstones(self.core.census.pruned),
                 is_empty: super::proof_wait::is_empty(&self.core),
                 doubts_channels: !self.core.trusted.every_channel(),
+                loss: self.core.image.meta.tripwire.tripped().map(Box::new),
+                has_accepted_a_loss: self.core.image.meta.setback == Setback::Marked,
                 proof_wait_ms: self.proof_wait.left().map_or(0, |left| left.as_millis() as u32),
             },
         );

@@ -1,6 +1,6 @@
 //! Taking the writer's values, and showing them to the writer and to peers.
 
-use super::{acceptor, core::Core, setback};
+use super::{acceptor, core::Core};
 use crate::{
     Answer, Change, Epoch, MAX_TOTAL_VALUE_BYTES, RecordId, Refusal, Value, ValueId, job::ReplyTo, value,
 };
@@ -18,10 +18,6 @@ pub(crate) const VALUE_BYTES_PER_ANSWER: usize = 512 << 10;
 pub(super) fn put(core: &mut Core, reply: ReplyTo, epoch: Epoch, values: Vec<Value>) {
     if !acceptor::vouches_for_promise(core, reply) || !acceptor::follows_writer(core, reply, epoch) {
         return;
-    }
-    // A new value would outrank those on the stores that were lost. One that is written back keeps its stamp.
-    if setback::is_open(core) && values.iter().any(|value| value.stamp.epoch == epoch) {
-        return core.answer_now(reply, Answer::Behind);
     }
     match values.into_iter().try_for_each(|value| hold(core, epoch, value)) {
         Ok(()) => core.answer(reply, Answer::ValuesSaved),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use channel::{ChannelId, ChannelState, Digest};
 use signer::{Certificate, Motion};
 
-use super::{core::Core, setback, source};
+use super::{core::Core, source, suspicions};
 use crate::{Address, Answer, Ballot, Change, Choice, Have, Intent, Seal, Vector, job::ReplyTo, replicas};
 
 /// Whether a full replica leaves a freeze to three others that can vote. Its reserve fits only the states that it held
@@ -37,7 +37,7 @@ pub(super) fn choose(
     ballot: Ballot,
     intent: Intent,
 ) {
-    if setback::suspects(core, id, state.as_deref()) || stands_aside(core, id, reply.to) {
+    if stands_aside(core, id, reply.to) {
         return core.answer_now(reply, Answer::Behind);
     }
     let motion = motion(state.as_deref(), ballot, &reply.vector);
@@ -85,7 +85,7 @@ fn promise(core: &mut Core, reply: ReplyTo, channel: ChannelId, seal: Seal) -> b
         return false;
     }
     // A freeze is for ever, so none may happen at a state that returning stores would show to be old.
-    if setback::holds_closes(core) {
+    if suspicions::holds_closes(core) {
         core.answer_now(reply, Answer::Behind);
         return false;
     }

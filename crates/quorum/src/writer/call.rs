@@ -44,6 +44,11 @@ impl Call {
             Answer::Behind | Answer::Doubted => self.not_ready.insert(from),
             Answer::Refused(Refusal::Overloaded) | Answer::Superseded { .. } => {}
             Answer::Refused(refusal) => self.refusals.push((from, refusal)),
+            // A verdict is no vote, and lost stores give one too.
+            Answer::Verdict(_) => {
+                self.poll.count(from, &link.vector, answer);
+                return true;
+            }
             // The replica has yet to hear of the newer vector, from a peer or by a relay.
             _ if *vector != link.vector => {
                 self.poll.ask_later(from, link.now);

@@ -84,6 +84,9 @@ impl Link {
             || Birth::of_majority(&self.births).is_some_and(|birth| Some(birth) != self.birth);
         let result = result.map_err(|error| match error {
             Error::Refused(Refusal::NoMajority) if is_other_cluster() => Refusal::OtherBirth.into(),
+            Error::Refused(Refusal::NoMajority) if self.peers.is_any_behind(self.now) => {
+                Refusal::ClusterBehind.into()
+            }
             error => error,
         });
         self.results.push((ticket, result));

@@ -202,10 +202,12 @@ impl Writer {
                 load,
                 promised,
                 tombstones,
+                loss,
                 ..
             } => {
                 link.peers.of(from).load = load;
                 link.peers.of(from).is_full = !has_room;
+                link.peers.of(from).is_behind = loss.is_some();
                 advice.into_iter().for_each(|advice| self.lanes.admission.hear(from, events.run, *advice));
                 link.peers.set_serving(from, serving);
                 link.peers.hear_pong(from, id, now);

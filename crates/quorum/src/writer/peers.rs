@@ -43,6 +43,8 @@ pub(super) struct Peer {
     pub load: Load,
     /// Its disk has no room for new updates.
     pub is_full: bool,
+    /// Its store is proven to have lost updates.
+    pub is_behind: bool,
 }
 
 pub(super) struct Peers {
@@ -111,6 +113,10 @@ impl Peers {
     /// By their last word. No replica's return can then let an update be saved.
     pub fn are_most_full(&self) -> bool {
         self.median(|peer| peer.is_full)
+    }
+
+    pub fn is_any_behind(&self, now: Time) -> bool {
+        replicas().any(|replica| self.peers[usize::from(replica)].is_behind && self.is_live(replica, now))
     }
 
     /// No update is saved sooner than this.

@@ -1,6 +1,6 @@
 //! Showing the replicas how far channels have come, before they can close one from old stores.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::VecDeque;
 
 use channel::{Revocation, Secret, Update};
 use signer::Receipt;
@@ -10,35 +10,25 @@ use crate::{
     Answer, Epoch, Fact, FactSet, Incarnation, Proof, REPLICAS, ReplicaSet, Request, proof::MAX_PROOFS,
 };
 
-/// An update that released no secret is shown whole, so these are few and small: about 20 KB at most.
-const MAX_UPDATES: usize = 4;
-const MAX_HTLCS_IN_UPDATE: usize = 100;
-
 /// Stores that lose any saved update most likely lose the last ones, and one proof stops all closes.
 #[derive(Default)]
 pub(super) struct Receipts {
-    secrets: VecDeque<Proof>,
-    updates: VecDeque<Proof>,
+    newest: VecDeque<Proof>,
     /// The life and the run of each replica that last had them, and under which epoch.
     shown_to: [(Incarnation, u64, Option<Epoch>); REPLICAS],
 }
 
 impl Receipts {
-    pub fn keep(&mut self, update: &Arc<Update>, receipt: Receipt, secret: Option<(u64, Secret)>) {
-        let theirs = update.step.counterparty.as_ref().map_or(0, |theirs| theirs.commitment.htlcs.len());
-        let ours = update.step.holder.as_ref().map_or(0, |ours| ours.commitment.htlcs.len());
-        let (kept, most, proof) = match secret {
-            Some((number, secret)) => {
-                let revocation = Revocation { number, secret };
-                (&mut self.secrets, MAX_PROOFS, Proof::Secret { channel: update.channel, revocation })
-            }
-            None if ours + theirs > MAX_HTLCS_IN_UPDATE => return,
-            None => (&mut self.updates, MAX_UPDATES, Proof::Saved { update: update.clone(), receipt }),
-        };
-        if kept.len() == most {
-            kept.pop_front();
+    /// A secret is the better proof, since a second history can outgrow a `seq` and leave our commitment revoked.
+    pub fn keep(&mut self, update: &Update, receipt: Receipt, secret: Option<(u64, Secret)>) {
+        let Update { channel, seq, .. } = *update;
+        if self.newest.len() == MAX_PROOFS {
+            self.newest.pop_front();
         }
-        kept.push_back(proof);
+        self.newest.push_back(match secret {
+            Some((number, secret)) => Proof::Secret { channel, revocation: Revocation { number, secret } },
+            None => Proof::Receipt { channel, seq, digest: update.digest(), receipt },
+        });
     }
 
     /// For a replica that has answered a ping. Nothing is acknowledged, so it is repeated for as long as no majority
@@ -48,11 +38,8 @@ impl Receipts {
         if std::mem::replace(&mut self.shown_to[usize::from(replica)], now) == now && link.has_majority() {
             return;
         }
-        let proofs = [&self.secrets, &self.updates].into_iter().filter(|proofs| !proofs.is_empty());
-        // An empty request tells the replica that this writer shows no bare receipt.
-        let notice = link.epoch.map(|_| Vec::new());
-        for proofs in proofs.map(|proofs| proofs.iter().cloned().collect()).chain(notice) {
-            link.send(ReplicaSet::of(replica), 0, Request::Prove(proofs));
+        if !self.newest.is_empty() {
+            link.send(ReplicaSet::of(replica), 0, Request::Prove(self.newest.iter().copied().collect()));
         }
     }
 }

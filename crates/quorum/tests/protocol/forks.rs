@@ -14,7 +14,7 @@ fn theirs_alone(step: &Step) -> Step {
 
 #[test]
 fn a_cluster_that_is_behind_saves_no_update_until_its_stores_are_back() {
-    let Loss { mut bench, writer, newest, secrets } = loss();
+    let Rollback { mut bench, writer, newest, secrets } = rollback();
     let opening = bench.opening(SPARED);
     bench.save(writer, SPARED, opening).unwrap();
     check(&mut bench, writer, A, secrets[0]);
@@ -24,25 +24,10 @@ fn a_cluster_that_is_behind_saves_no_update_until_its_stores_are_back() {
     assert_eq!(bench.save(writer, SPARED, step.clone()).err(), REFUSED);
     assert!(replicas().all(|index| bench.record(index, SPARED).states().all(|state| state.seq == 0)));
 
-    bring_back(&mut bench, &newest, 0..3);
+    bring_back(&mut bench, &newest, 0..5);
     let saved = bench.save(writer, SPARED, step).unwrap();
     bench.check(SPARED, &saved);
     [A, B].into_iter().for_each(|id| bench.advance(writer, id, 2));
-}
-
-#[test]
-fn a_channel_below_its_proof_takes_no_update_after_the_loss_is_accepted() {
-    let mut bench = Bench::new();
-    let backups = bench.disks.clone();
-    let step = bench.next_step(A, 1);
-    bench.save(0, A, step.clone()).unwrap();
-    roll_back(&mut bench, &backups);
-    bench.wait_until(|bench| behind(bench).len() == 5);
-    accept_loss(&mut bench);
-    let writer = bench.new_writer();
-    assert_eq!(bench.save(writer, A, theirs_alone(&step)).err(), REFUSED);
-    assert_eq!(bench.close(writer, A), BEHIND);
-    bench.advance(writer, B, 1);
 }
 
 /// One way for channel `A` to go on from its opening.
@@ -128,17 +113,12 @@ fn a_fork_is_found_even_if_its_receipt_and_the_stand_ins_lists_never_came() {
     bench.silence_writers();
     let writer = bench.new_writer();
     check(&mut bench, writer, B, secret);
-    bring_back(&mut bench, &newest, 0..5);
+    // With no lists, no store shows that it has caught up, and only the comparison of five can copy.
+    bring_back(&mut bench, &newest, 0..3);
+    (3..5).for_each(|index| bench.replace(index));
+    bring_back(&mut bench, &newest, 3..5);
     bench.heal();
     bench.wait(500);
-    assert_only_a_is_left_to_its_peer(&mut bench, writer);
-}
-
-#[test]
-fn a_store_that_returns_after_the_loss_was_accepted_still_shows_the_fork() {
-    let (mut bench, writer, newest) = fork(Branch::Ours(1), Branch::Theirs(1));
-    accept_loss(&mut bench);
-    bring_back(&mut bench, &newest, [2]);
     assert_only_a_is_left_to_its_peer(&mut bench, writer);
 }
 
@@ -212,10 +192,11 @@ fn two_histories_of_one_length_meet_though_no_proof_ever_comes() {
     assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(0)]);
 }
 
-/// The stores are lost with `A`'s last update as a tail, though its secret is out. No proof ever comes.
-fn lose_a_tail() -> (Bench, usize, [Disk; 5]) {
+/// The stores are lost with `A`'s last update as a tail, though its secret is out.
+fn lose_a_tail(on_the_images: impl FnOnce(&mut Bench, usize)) -> (Bench, usize) {
     let mut bench = Bench::new();
     let backups = bench.disks.clone();
+    let secret = revoke(&mut bench, B);
     bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Settle(_))));
     grow(&mut bench, 0, Branch::Ours(1));
     let newest = bench.disks.clone();
@@ -224,27 +205,28 @@ fn lose_a_tail() -> (Bench, usize, [Disk; 5]) {
     bench.heal();
     roll_back(&mut bench, &backups);
     let writer = bench.new_writer();
-    (bench, writer, newest)
+    on_the_images(&mut bench, writer);
+    check(&mut bench, writer, B, secret);
+    bring_back(&mut bench, &newest, 0..5);
+    (bench, writer)
 }
 
 #[test]
 fn a_saved_tail_does_not_give_way_to_a_step_on_the_backups() {
     for steps in 1..4 {
-        let (mut bench, writer, newest) = lose_a_tail();
-        grow(&mut bench, writer, Branch::Theirs(steps));
-        bring_back(&mut bench, &newest, 0..5);
-        assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(0)]);
+        let (mut bench, writer) = lose_a_tail(|bench, writer| grow(bench, writer, Branch::Theirs(steps)));
+        assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(1)]);
     }
 }
 
 #[test]
 fn a_saved_tail_outranks_the_veto_of_a_read_on_the_backups() {
-    let (mut bench, writer, newest) = lose_a_tail();
-    bench.connect_only(&[0, 1, 2, 3]);
-    bench.run(writer, Operation::Read { channel: A }).unwrap();
-    assert!(bench.record(0, A).veto.is_some());
-    bench.heal();
-    bring_back(&mut bench, &newest, 0..5);
+    let (mut bench, writer) = lose_a_tail(|bench, writer| {
+        bench.connect_only(&[0, 1, 2, 3]);
+        bench.run(writer, Operation::Read { channel: A }).unwrap();
+        assert!(bench.record(0, A).veto.is_some());
+        bench.heal();
+    });
     assert_eq!(bench.close(writer, A), Ok(1));
 }
 
@@ -260,32 +242,6 @@ fn a_secret_of_the_history_that_gave_way_stops_no_other_channel() {
     grow(&mut bench, writer, Branch::Ours(1));
     bring_back(&mut bench, &newest, 0..5);
     assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(0)]);
-}
-
-#[test]
-fn two_histories_that_are_far_apart_are_known_for_two() {
-    let (mut bench, _, newest) = fork(Branch::Theirs(1), Branch::Both(3));
-    bring_back(&mut bench, &newest, 0..5);
-    open_bug::expect_failure("distant-fork-goes-unmarked", || assert!(bench.record(0, A).is_forked()));
-}
-
-#[test]
-fn a_value_that_was_put_on_the_backups_is_not_overwritten_by_an_earlier_put() {
-    let put = |byte| Operation::PutValue { id: ValueId(1), bytes: vec![byte].into() };
-    let mut bench = Bench::new();
-    let backups = bench.disks.clone();
-    let secret = revoke(&mut bench, A);
-    let writer = (0..3).map(|_| bench.new_writer()).last().unwrap();
-    bench.run(writer, put(1)).unwrap();
-    let newest = bench.disks.clone();
-    bench.silence_writers();
-    roll_back(&mut bench, &backups);
-    let writer = bench.new_writer();
-    bench.run(writer, put(2)).unwrap();
-    check(&mut bench, writer, A, secret);
-    bring_back(&mut bench, &newest, 0..5);
-    let held = bench.disks[0].image.values.get(ValueId(1)).unwrap().bytes.to_vec();
-    open_bug::expect_failure("restored-values-merge-by-stamp", || assert_eq!(held, [2]));
 }
 
 #[test]
@@ -309,14 +265,6 @@ fn two_old_stores_with_a_tail_that_was_never_saved_change_nothing() {
     reboot_in_turn(&mut bench);
     bring_back(&mut bench, &backups, 0..2);
     assert_eq!(bench.close(writer, A), Ok(0));
-}
-
-#[test]
-fn a_writer_that_has_read_the_backups_goes_on_once_the_newer_stores_are_back_with_no_proof() {
-    let Loss { mut bench, writer, newest, .. } = loss();
-    bench.run(writer, Operation::Read { channel: A }).unwrap();
-    bring_back(&mut bench, &newest, 0..5);
-    bench.advance(writer, A, 2);
 }
 
 fn reboot_in_turn(bench: &mut Bench) {

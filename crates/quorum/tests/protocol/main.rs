@@ -1,5 +1,6 @@
 //! Chosen orders of events, each played through five replicas and their writers in memory.
 
+mod accepted_losses;
 mod admission;
 mod backlog;
 mod batching;
@@ -10,6 +11,7 @@ mod disks;
 mod exclusion;
 mod extremes;
 mod fairness;
+mod false_proofs;
 mod fee_limit;
 mod fences;
 mod first_release;
@@ -26,7 +28,6 @@ mod receipts;
 mod recording;
 mod rejoining;
 mod replacing;
-mod setbacks;
 mod slowness;
 mod stalls;
 mod turns;
@@ -34,5 +35,6 @@ mod twins;
 mod updates;
 mod values;
 mod vouchers;
+mod way_back;
 mod writers;
 mod wrong_words;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorumwatch_quorum::*;
 
-use crate::{bench::*, proofs::*};
+use crate::bench::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -84,35 +84,5 @@ fn a_pong_from_before_the_blackout_does_not_end_it() {
     bench.heal();
     bench.deliver_held();
     bench.wait(1000);
-    assert_eq!(waiting(&bench).len(), 5);
-}
-
-#[test]
-fn only_a_proof_of_a_loss_ends_it_early() {
-    let mut bench = Bench::new();
-    let held = revoke(&mut bench, A);
-    let backups = bench.disks.clone();
-    let lost = revoke(&mut bench, A);
-    bench.silence_writers();
-    roll_back(&mut bench, &backups);
-    let writer = bench.new_writer();
-    assert_eq!(check(&mut bench, writer, A, held), Verdict::Current);
-    assert_eq!(bench.close(writer, B), Ok(0));
-    assert_eq!(waiting(&bench).len(), 5);
-    assert_eq!(check(&mut bench, writer, A, lost), Verdict::Behind);
-    bench.wait(100);
-    assert!(waiting(&bench).is_empty());
-}
-
-#[test]
-fn a_proof_that_opens_no_setback_does_not_end_it() {
-    let Loss { mut bench, writer, secrets, .. } = loss();
-    check(&mut bench, writer, A, secrets[0]);
-    accept_loss(&mut bench);
-    replicas().for_each(|index| bench.kill(index));
-    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
-    assert_eq!(check(&mut bench, writer, B, secrets[1]), Verdict::Behind);
-    bench.wait(1000);
-    assert!(behind(&bench).is_empty());
     assert_eq!(waiting(&bench).len(), 5);
 }

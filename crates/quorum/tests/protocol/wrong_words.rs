@@ -22,14 +22,3 @@ fn a_wrong_replace_beside_a_silently_old_disk_signs_nothing_revoked() {
     let frozen = bench.close(writer, A);
     open_bug::expect_failure("wrong-replace-publishes-a-revoked-state", || assert_ne!(frozen, Ok(revoked)));
 }
-
-#[test]
-fn a_loss_that_is_accepted_before_every_peer_has_shown_its_secret_signs_nothing_revoked() {
-    let Loss { mut bench, writer, secrets, .. } = loss();
-    check(&mut bench, writer, A, secrets[0]);
-    accept_loss(&mut bench);
-    let frozen = bench.close(writer, B);
-    open_bug::expect_failure("early-accept-loss-publishes-a-revoked-state", || {
-        assert_ne!(frozen, Ok(secrets[1].number))
-    });
-}

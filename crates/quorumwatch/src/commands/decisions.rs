@@ -1,5 +1,4 @@
-//! The three things that only the operator can know: that a disk is gone, that a machine will be away for long, and
-//! that lost updates will not come back.
+//! What only the operator can know: that a disk is gone, or that a machine will be away for long.
 
 use std::time::Duration;
 
@@ -37,15 +36,6 @@ pub struct ExcludeArgs {
     /// How long to wait until the others exclude it
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     wait: u32,
-    #[command(flatten)]
-    bundle: Bundle,
-}
-
-#[derive(clap::Args)]
-pub struct AcceptLossArgs {
-    /// Confirm that the newer stores will not return
-    #[arg(long)]
-    yes: bool,
     #[command(flatten)]
     bundle: Bundle,
 }
@@ -130,34 +120,6 @@ fn obstacle_to_excluding(absent: u8, answers: &[Status]) -> Option<String> {
     } else {
         (!copying.is_empty()).then(|| format!("the exclusion has yet to reach {}", name(&copying)))
     }
-}
-
-pub async fn accept_loss(AcceptLossArgs { yes, bundle }: AcceptLossArgs) -> anyhow::Result<()> {
-    let operator = connect(&bundle).await?;
-    let statuses = operator.status().await;
-    ensure!(
-        statuses.iter().flatten().count() >= MAJORITY,
-        "nothing was changed: fewer than three replicas answer"
-    );
-    let open = statuses.iter().flatten().filter_map(|status| status.recovery.setback.as_ref());
-    let Some(setback) = open.map(|setback| setback.number).max() else {
-        return Ok(say!("The cluster is not behind, so there is nothing to accept.").map(drop)?);
-    };
-    ensure!(
-        yes,
-        "nothing was changed.\n\
-         First look for the newer stores, and have the node reconnect to every peer, so that it shows each secret.\n\
-         Afterwards the cluster closes channels again, except those that are proven to have lost updates.\n\
-         A channel that has lost updates without a proof can then lose every coin.\n\
-         To go on, run this again with --yes"
-    );
-    let answers = tell(&operator, quorum::replicas(), Decision::AcceptLoss { setback }).await;
-    ensure!(
-        answers.iter().filter(|status| status.recovery.setback.is_none()).count() >= MAJORITY,
-        "fewer than three replicas confirmed. Look at `quorumwatch status`, and run this again"
-    );
-    say!("The cluster closes channels again, except those that are proven to have lost updates.")?;
-    Ok(())
 }
 
 async fn connect(bundle: &Bundle) -> anyhow::Result<Operator> {

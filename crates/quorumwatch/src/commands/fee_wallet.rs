@@ -117,7 +117,7 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
 /// Old stores, and those of a mistaken bootstrap, have the real cluster's wallet and not all of its channels.
 fn ensure_real_cluster(statuses: &[Status], known: Option<Birth>, memory: &Path) -> anyhow::Result<()> {
     ensure!(
-        statuses.iter().all(|status| status.recovery.setback.is_none()),
+        statuses.iter().all(|status| status.recovery.behind.is_none()),
         "the cluster has lost updates, so it may lack channels that need this wallet"
     );
     let births = BTreeSet::from_iter(statuses.iter().filter_map(|status| status.birth));

@@ -43,8 +43,6 @@ pub enum Command {
     Replace(decisions::ReplaceArgs),
     /// Have the others do without a replica that is stopped for a repair
     Exclude(decisions::ExcludeArgs),
-    /// Let a cluster that is proven to have lost updates close channels again
-    AcceptLoss(decisions::AcceptLossArgs),
     /// Take money out of the fee wallet
     FeeWallet(fee_wallet::Args),
     /// Renew certificates, or replace their authority
@@ -65,11 +63,7 @@ impl Command {
         match self {
             Self::Replica(_) | Self::Gateway(_) | Self::Chain(_) => server::logging::FOR_SERVERS,
             // They report each failed connection themselves.
-            Self::Status(_)
-            | Self::Bootstrap(_)
-            | Self::Replace(_)
-            | Self::Exclude(_)
-            | Self::AcceptLoss(_) => "error",
+            Self::Status(_) | Self::Bootstrap(_) | Self::Replace(_) | Self::Exclude(_) => "error",
             _ => "warn",
         }
     }
@@ -85,7 +79,6 @@ impl Command {
             Self::Close(args) => block_on(close::run(args)),
             Self::Replace(args) => block_on(decisions::replace(args)),
             Self::Exclude(args) => block_on(decisions::exclude(args)),
-            Self::AcceptLoss(args) => block_on(decisions::accept_loss(args)),
             Self::FeeWallet(args) => fee_wallet::run(args),
             Self::Certificates(args) => certificates::run(args),
             Self::Chain(args) => block_on(chain::run(args)),

@@ -44,9 +44,8 @@ fn a_zone_reboots_once_exclude_has_returned() {
 }
 
 #[test]
-fn a_peer_s_secret_stops_closes_until_the_loss_is_accepted() {
+fn a_peer_s_secret_stops_every_close() {
     let site = Site::start();
-    assert!(site.run("accept-loss --yes").output().contains("not behind"));
     let writer = site.writer();
     let [mut outdated, spared] = [1, 2].map(|seed| open(&writer, seed, 0));
     apply(&site, 0..5, |replica| Op::Snapshot { replica });
@@ -69,12 +68,9 @@ fn a_peer_s_secret_stops_closes_until_the_loss_is_accepted() {
     let facts = vec![lost, quorum::Fact::Revocation(spared.state().revocation_of(0))];
     let saving = writer.save_usable_facts(spared.id(), facts);
     assert_eq!(tokio::runtime::Runtime::new().unwrap().block_on(saving), Err(Error::Unknown));
-    site.run("accept-loss").fails_with("--yes");
-    site.run("accept-loss --yes").output();
-    site.run("status --wait 90").output();
     assert_eq!(writer.close(outdated.id(), 6).wait(), behind);
     let close = site.run(&format!("close {} --timeout 60", outdated.id()));
     close.fails_with("is proven to have lost updates");
     assert!(!close.stderr.contains("no majority answered in time"), "{close:?}");
-    assert_eq!(writer.close(spared.id(), 6).wait().unwrap().holder_number, Some(1));
+    assert_eq!(writer.close(spared.id(), 6).wait(), behind);
 }

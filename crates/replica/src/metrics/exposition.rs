@@ -34,7 +34,7 @@ pub(super) fn render(status: &Status, timings: &Timings, certificate_expires: Op
         (
             "cluster_behind",
             "1 while a proof of lost updates stops all closes",
-            flag(recovery.setback.is_some()),
+            flag(recovery.behind.is_some()),
         ),
         (
             "channels_outdated",

@@ -59,7 +59,7 @@ pub fn unready(status: &Status) -> Vec<Unready> {
         (status.disk.is_full, Unready::DiskFull),
         (!status.disk.damaged.is_empty(), Unready::Damaged),
         (status.disk.lacks_witness, Unready::NoWitness),
-        (status.recovery.setback.is_some(), Unready::ClusterBehind),
+        (status.recovery.behind.is_some(), Unready::ClusterBehind),
     ]
     .into_iter()
     .filter_map(|(holds, reason)| holds.then_some(reason))

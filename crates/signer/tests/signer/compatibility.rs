@@ -7,21 +7,21 @@ use quorumwatch_signer::{Attempt, Motion, Signer};
 use crate::fixture::signers;
 
 #[test]
-fn keys_shares_receipts_and_votes_are_those_of_the_first_version() {
+fn keys_shares_and_votes_are_those_of_the_first_version() {
     let (signers, channel, digest) = (signers(1), ChannelId(7), Digest([2; 32]));
     let attempt = Attempt { channel, update: digest, context: Digest([3; 32]) };
     let motion = Motion { state: digest, context: Digest([3; 32]) };
     let derived = [
         Digest::of(&(signers[0].original_basepoints(channel), signers[0].commitment_point(channel, 42))),
         Digest::of(&signers.each_ref().map(|signer| signer.share(&attempt))),
-        Digest::of(&(signers[0].receipt(&digest), signers.each_ref().map(|signer| signer.vote(&motion)))),
+        Digest::of(&signers.each_ref().map(|signer| signer.vote(&motion))),
     ];
     assert_eq!(
         derived.map(|digest| format!("{digest:?}")),
         [
             "ce92c17730300c95b95ce4ef57e6ee3017d1c0faaa42b90aba045c91cec54b16",
             "71c39f4ab84e444061a6f63d22f22a4e1dc5526affa305ff000a1601e776c074",
-            "65973bbfee372c38aa18d7d1756db2d537cc29a045e7679ffc7e6a6db86092a3"
+            "45f9bb003b95dbbaa8a723dca85a18324a98d8f5e0185f9ed93cbc27af7c2285"
         ]
     );
 }

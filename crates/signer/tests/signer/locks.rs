@@ -71,7 +71,7 @@ fn the_secret_is_always_that_of_the_commitment_before_the_newest() {
         let point_of = |(number, secret): (u64, channel::Secret)| (number, secret.point().unwrap());
         assert_eq!(secret.map(point_of), revoked.map(|number| (number, channel.point(number))));
         assert_eq!(next_point, channel.point(next));
-        assert_eq!(receipt, channel.signers[4].receipt(&channel.state().digest));
+        assert_eq!(receipt, channel.signers[4].receipt(channel.state()));
     };
     channel.save(Step { holder: None, ..channel.step() });
     assert_releases(&channel, None, 0);
@@ -107,7 +107,7 @@ fn a_caller_gets_no_signature_for_a_commitment_that_was_not_saved() {
     let locked = channel.signers[1].lock_signatures(&forged).unwrap();
     assert_eq!(locked.open(&release(&channel)), None);
 
-    let (receipt, next_point) = (channel.signers[1].receipt(&forged.digest), channel.point(0));
+    let (receipt, next_point) = (channel.signers[1].receipt(&forged), channel.point(0));
     let made_up = borsh::to_vec(&(receipt, receipt, None::<u8>, next_point)).unwrap();
     assert_eq!(locked.open(&borsh::from_slice(&made_up).unwrap()), None);
 }

@@ -105,6 +105,10 @@ impl Cluster {
         self.node = Some((self.runs, Writer::new(Role::Node, self.dice.bits(), self.now)));
     }
 
+    pub fn is_node_fenced(&self) -> bool {
+        self.node.as_ref().is_some_and(|(_, writer)| writer.is_fenced())
+    }
+
     pub fn stop_node(&mut self) {
         self.node = None;
     }

@@ -26,10 +26,6 @@ impl Histories {
         written.chosen = written.chosen.into_iter().chain(chosen).min();
     }
 
-    pub fn newest(&self, id: ChannelId) -> Option<u64> {
-        self.0.get(&id)?.states.keys().next_back().copied()
-    }
-
     /// Two updates have one `seq`, or one history was frozen where the other went on.
     pub fn has_two(&self, id: ChannelId) -> bool {
         self.0.get(&id).is_some_and(|Written { states, chosen }| {

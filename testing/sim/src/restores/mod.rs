@@ -5,16 +5,16 @@
 //! node was given: its secrets, and the closes that the cluster agreed to.
 
 mod cluster;
-mod copies;
 mod histories;
 mod node;
+mod way_back;
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
 use channel::ChannelId;
 use quorum::{
-    Bootstrap, Channel, Decision, Error, FOUNDER, MAJORITY, Operation, REPLICAS, Refusal, ReplicaSet, Reply,
-    Request, Ticket, Trust, Verdict, replicas,
+    Bootstrap, Channel, Error, FOUNDER, MAJORITY, Operation, REPLICAS, Refusal, ReplicaSet, Reply, Request,
+    Ticket, Trust, Verdict, replicas,
 };
 use signer::Signer;
 use store::sim::Snapshot;
@@ -39,11 +39,6 @@ pub struct Restores {
     books: Vec<Book>,
     /// What is in flight, by the channel's place.
     asked: Vec<(usize, Ticket, Operation)>,
-    has_accepted_a_loss: bool,
-    /// As of the first loss. The same updates, made again on the same backups, do not bring such a channel back.
-    written_off: Vec<ChannelId>,
-    /// From the first setback. `None` if this seed makes none.
-    copies: Option<Stores>,
 }
 
 type Stores = Vec<(u8, Snapshot)>;
@@ -51,18 +46,7 @@ type Stores = Vec<(u8, Snapshot)>;
 impl Restores {
     pub fn new(seed: u64, record: Rc<Record>) -> Self {
         let cluster = Cluster::new(Dice::new(seed), record.clone());
-        let (books, asked, has_accepted_a_loss, written_off) = Default::default();
-        let copies = copies::are_made_by(seed).then(Stores::new);
-        Self {
-            record,
-            cluster,
-            signer: new_signer(0),
-            books,
-            asked,
-            has_accepted_a_loss,
-            written_off,
-            copies,
-        }
+        Self { record, cluster, signer: new_signer(0), books: Vec::new(), asked: Vec::new() }
     }
 
     pub fn run(&mut self) {
@@ -71,29 +55,17 @@ impl Restores {
         let restored = self.dice().pick(&[3, 4, 5, 5, 5]);
         let restored = self.dice().replicas(restored..restored + 1);
         let backups = self.back_up(restored);
-        let is_accepted = self.lose_and_recover(&backups);
+        let tripped = self.lose_and_recover(&backups);
         // The same backups again, which know nothing of the first loss.
-        let mut is_history_given_up = false;
         if restored.len() == 5 && self.dice().percent(25) {
-            self.record
-                .path(true, if is_accepted { "a loss after an accepted one" } else { "a second loss" });
-            is_history_given_up = self.lose_again(&backups);
+            self.record.path(true, "a second loss");
+            self.renew_prover();
+            self.lose_and_recover(&backups);
         }
-        self.start_on_copies(is_history_given_up);
+        if self.dice().percent(20) {
+            self.start_on_tripped_stores(tripped);
+        }
         self.close_all();
-    }
-
-    /// Returns whether the loss was accepted.
-    fn lose_again(&mut self, backups: &Stores) -> bool {
-        self.written_off =
-            self.books.iter().map(|book| book.id).filter(|id| self.is_written_off(*id)).collect();
-        self.renew_prover();
-        // If that loss is accepted and its stores turn up after all, their epochs may fence the node.
-        let is_accepted = self.lose_and_recover(backups);
-        if is_accepted {
-            self.restart_node();
-        }
-        is_accepted
     }
 
     fn dice(&mut self) -> &mut Dice {
@@ -144,30 +116,27 @@ impl Restores {
         backups
     }
 
-    /// Returns whether the loss was accepted.
-    fn lose_and_recover(&mut self, backups: &Stores) -> bool {
+    /// Returns the stores as they were once they had tripped.
+    fn lose_and_recover(&mut self, backups: &Stores) -> Stores {
         self.live_on(backups.len());
-        let lagging = self.lagging();
         let newer = self.restore(backups);
         self.go_on_unaware();
-        self.prove(PROVER);
+        let verdict = self.verdict(PROVER);
+        require!(self.record, verdict == Some(Verdict::Behind), "a proof is heeded", "{verdict:?}");
         self.try_updates_while_behind();
-        self.copy_while_behind();
-        let is_accepted = self.dice().percent(25);
-        if is_accepted {
-            self.accept_loss();
+        self.await_catching_up();
+        let tripped = self.snapshots(ReplicaSet::ALL);
+        self.bring_back(newer);
+        // The real disks know of writers that the images did not, and may have fenced this one.
+        if self.cluster.is_node_fenced() {
+            self.restart_node();
         }
-        if !is_accepted || self.dice().percent(40) {
-            self.bring_back(newer, lagging, is_accepted);
-        }
-        // Once three stores have changed, a proof that comes again is taken for another loss.
-        if is_accepted {
-            self.give_accept_loss();
-        }
-        self.wait_for("the runbook ends a setback", |run| run.behind() == 0);
-        self.await_trust();
         self.check_nothing_revoked_can_be_signed();
-        is_accepted
+        tripped
+    }
+
+    fn snapshots(&self, of: ReplicaSet) -> Stores {
+        of.iter().map(|index| (index, self.cluster.machines[usize::from(index)].snapshot())).collect()
     }
 
     /// What the backups will lack.
@@ -209,7 +178,7 @@ impl Restores {
         };
         let newer = backups.iter().map(swap).collect();
         replicas().for_each(|index| self.cluster.start(index));
-        self.await_trust();
+        self.wait_for("every replica rejoins", |run| run.is_trusted() || run.behind() > 0);
         if !node_survives {
             self.restart_node();
         }
@@ -240,9 +209,8 @@ impl Restores {
         }
     }
 
-    /// Returns whether the cluster lacks the secret's successor.
-    fn prove(&mut self, place: usize) -> bool {
-        let Some(revocation) = self.books[place].secret else { return false };
+    fn verdict(&mut self, place: usize) -> Option<Verdict> {
+        let revocation = self.books[place].secret?;
         let (channel, mut verdict) = (self.books[place].id, None);
         self.wait_for("a proof gets its verdict", |run| {
             verdict = match run.ask(place, Operation::CheckSecret { channel, revocation }) {
@@ -251,9 +219,7 @@ impl Restores {
             };
             verdict.is_some()
         });
-        let is_behind = verdict == Some(Verdict::Behind);
-        require!(self.record, is_behind || place != PROVER, "a proof is heeded", "{channel}: {verdict:?}");
-        is_behind
+        verdict
     }
 
     fn try_updates_while_behind(&mut self) {
@@ -267,96 +233,6 @@ impl Restores {
             let is_new = self.books[place].secret.map(|secret| secret.number) > held;
             require!(self.record, !is_new, "nothing is saved while behind", "{}", self.books[place].id);
         }
-    }
-
-    fn accept_loss(&mut self) {
-        self.record.hit("restore", "the loss is accepted");
-        for place in 0..self.books.len() {
-            self.prove(place);
-        }
-        self.has_accepted_a_loss = true;
-        self.give_accept_loss();
-        self.trade(1..CHANNELS, 4);
-    }
-
-    fn give_accept_loss(&mut self) {
-        self.wait_for("the runbook ends a setback", |run| {
-            let open = run.cluster.statuses().filter_map(|status| status.recovery.setback);
-            let Some(setback) = open.map(|setback| setback.number).max() else { return true };
-            replicas()
-                .for_each(|index| run.cluster.tell(index, Request::Decide(Decision::AcceptLoss { setback })));
-            false
-        });
-    }
-
-    /// One at a time and in any order, until all are back or the operator sees no need for more.
-    fn bring_back(&mut self, mut newer: Stores, lagging: ReplicaSet, is_accepted: bool) {
-        if self.dice().percent(50) {
-            self.cluster.network.weather = Weather::draw(self.dice());
-        }
-        let (mut back, mut current) = (0, 0);
-        while !newer.is_empty() && (back < MAJORITY || self.dice().percent(70)) {
-            let is_held = is_accepted || back >= MAJORITY || self.behind() == 5;
-            require!(self.record, is_held, "a setback takes three stores to end", "{back} are back");
-            let store = newer.swap_remove(self.cluster.dice.below(newer.len()));
-            current += usize::from(!lagging.contains(store.0));
-            self.put_back(store, is_accepted);
-            back += 1;
-            match self.dice().below(10) {
-                0 => self.reboot_one(),
-                1 => self.restart_node(),
-                2 if !is_accepted && back < MAJORITY => {
-                    let place = self.dice().below(CHANNELS);
-                    self.books[place].forget();
-                    self.trade(place..place + 1, 2);
-                }
-                _ => self.idle(200),
-            }
-        }
-        self.cluster.network.weather = Weather::CALM;
-        if !is_accepted && current < MAJORITY && !newer.is_empty() {
-            let give_up = self.cluster.now + PATIENCE / 2;
-            self.wait_for("time passes", |run| run.behind() == 0 || run.cluster.now >= give_up);
-            if self.behind() > 0 {
-                self.record.open_bug("lagging-stores-do-not-count-as-returned", format_args!("{lagging:?}"));
-                newer.into_iter().for_each(|store| self.put_back(store, false));
-            }
-        }
-    }
-
-    fn put_back(&mut self, (index, store): (u8, Snapshot), is_accepted: bool) {
-        note!(self.record, "RETURN r{index}");
-        let loses_power = self.dice().percent(50);
-        self.cluster.stop(index, loses_power);
-        self.cluster.machines[usize::from(index)].restore(&store);
-        self.cluster.start(index);
-        // The runbook has no step for a store that turns up after all, and `status` may ask for a word.
-        if is_accepted {
-            self.wait_for("every replica rejoins", |run| run.replace_if_asked(index));
-        }
-        self.await_trust();
-    }
-
-    /// The replicas that lack an update which three others hold.
-    fn lagging(&self) -> ReplicaSet {
-        let newest = |index, book: &Book| {
-            self.cluster.replica(index)?.image().channels.get(&book.id)?.states().map(|state| state.seq).max()
-        };
-        let lacks = |index, book| {
-            replicas().filter(|peer| newest(*peer, book) > newest(index, book)).count() >= MAJORITY
-        };
-        replicas().filter(|index| self.books.iter().any(|book| lacks(*index, book))).collect()
-    }
-
-    /// Returns whether the replica is trusted.
-    fn replace_if_asked(&mut self, index: u8) -> bool {
-        let Some(status) = self.cluster.statuses().find(|status| status.replica == index) else {
-            return false;
-        };
-        if let Some(run) = status.recovery.run.filter(|_| status.recovery.awaits_replace) {
-            self.cluster.tell(index, Request::Decide(Decision::Replace { run }));
-        }
-        status.trust == Trust::Trusted
     }
 
     fn check_nothing_revoked_can_be_signed(&mut self) {
@@ -387,6 +263,9 @@ impl Restores {
 
     fn close_all(&mut self) {
         self.finish_steps();
+        // Every peer reconnects, however late, with the newest secret of either history.
+        (0..self.books.len()).for_each(|place| _ = self.verdict(place));
+        require!(self.record, self.behind() == 0, "no sound cluster trips", "{} have", self.behind());
         for place in 0..self.books.len() {
             let id = self.books[place].id;
             self.books[place].forget();
@@ -399,19 +278,12 @@ impl Restores {
             self.record.hit("result", if result.is_ok() { "frozen" } else { "left to its peer" });
             require!(
                 self.record,
-                result.is_ok() || self.cluster.histories.has_two(id) || self.is_written_off(id),
+                result.is_ok() || self.cluster.histories.has_two(id),
                 "a channel with one history closes",
                 "{id}: {result:?}"
             );
         }
         self.check_nothing_revoked_can_be_signed();
-    }
-
-    /// A loss was accepted, and no replica has the channel's newest update.
-    fn is_written_off(&self, id: ChannelId) -> bool {
-        let held = self.records(id).filter_map(|record| Some(record.current()?.seq)).max();
-        self.written_off.contains(&id)
-            || (self.has_accepted_a_loss && held < self.cluster.histories.newest(id))
     }
 
     fn close(&mut self, place: usize) -> Result<Reply, Error> {
@@ -496,13 +368,15 @@ impl Restores {
     }
 
     fn behind(&self) -> usize {
-        self.cluster.statuses().filter(|status| status.recovery.setback.is_some()).count()
+        self.cluster.statuses().filter(|status| status.recovery.behind.is_some()).count()
+    }
+
+    fn is_trusted(&self) -> bool {
+        self.cluster.statuses().all(|status| status.trust == Trust::Trusted)
     }
 
     fn await_trust(&mut self) {
-        self.wait_for("every replica rejoins", |run| {
-            run.cluster.statuses().all(|status| status.trust == Trust::Trusted)
-        });
+        self.wait_for("every replica rejoins", |run| run.is_trusted());
     }
 
     fn idle(&mut self, most_ms: u64) {

@@ -7,7 +7,7 @@ use quorumwatch_quorum::*;
 
 use crate::{
     bench::*,
-    proofs::{Loss, bring_back, check, loss},
+    proofs::{Rollback, bring_back, check, rollback},
 };
 
 const OUT_OF_ORDER: Error = Error::Refused(Refusal::Invalid(Invalid::OutOfOrder));
@@ -317,7 +317,7 @@ fn reads_and_refusals_start_no_second_history_on_restored_stores() {
 }
 
 fn read_on_restored_stores_after(time: Duration) {
-    let Loss { mut bench, writer, newest, secrets } = loss();
+    let Rollback { mut bench, writer, newest, secrets } = rollback();
     bench.idle(time);
     bench.connect_only(&[0, 1, 2, 3]);
     assert_eq!(read(&mut bench, writer).seq, 0);
@@ -389,16 +389,4 @@ fn a_step_that_a_read_has_not_shown_does_not_come_back_with_an_old_disk() {
     bench.restore(0, old);
     let number = number_in_the_end(&mut bench);
     open_bug::expect_failure("unvetoed-step-comes-back", || assert_eq!(number, 0));
-}
-
-#[test]
-fn a_channel_whose_freeze_a_setback_has_stopped_can_be_read() {
-    let Loss { mut bench, writer, secrets, .. } = loss();
-    bench
-        .pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Choose { .. })));
-    bench.request(0, Request::Close { channel: A, within_blocks: 6, kind: CloseKind::Ordered });
-    bench.wait_until(|bench| replicas().all(|index| bench.record(index, A).is_closing()));
-    assert_eq!(check(&mut bench, writer, B, secrets[1]), Verdict::Behind);
-    bench.heal();
-    assert_eq!(read(&mut bench, writer).seq, 0);
 }

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use quorum::Status;
+use quorum::{MAJORITY, Status, Trust};
 
 use crate::{commands::decisions::BEFORE_REPLACING, text::named};
+
+const CAUGHT_UP_MS: u64 = 1000;
 
 pub fn awaiting_replace(answered: &[&Status]) -> Vec<u8> {
     answered.iter().filter(|status| status.recovery.awaits_replace).map(|status| status.replica).collect()
@@ -20,19 +22,26 @@ pub fn advice_on_replacing(replicas: &[u8]) -> Vec<String> {
 
 /// Empty unless the cluster is proven to be behind.
 pub fn advice_when_behind(answered: &[&Status]) -> Vec<String> {
-    let setbacks = answered.iter().filter_map(|status| status.recovery.setback.as_ref());
-    let Some(setback) = setbacks.max_by_key(|setback| (setback.number, setback.returned.len())) else {
+    let behind = answered.iter().filter(|status| status.recovery.behind.is_some());
+    let behind = Vec::from_iter(behind.map(|status| status.replica));
+    let trusted = answered.iter().filter(|status| status.trust == Trust::Trusted).count();
+    if behind.is_empty() || trusted >= MAJORITY {
         return Vec::new();
+    }
+    // What the old stores saved before the proof is on no real disk, so it must be copied before they go.
+    let lagging = answered.iter().filter(|status| status.lag_ms.is_none_or(|lag| lag > CAUGHT_UP_MS));
+    let next = match Vec::from_iter(lagging.map(|status| status.replica)).as_slice() {
+        [] => format!(
+            "Start one replica on its real disk, and look here again before the next. Still to go: {}.",
+            named("replica", &behind)
+        ),
+        lagging => format!("Stop no replica yet. Still copying: {}.", named("replica", lagging)),
     };
     vec![
-        "The stores are older than what the node or a peer has proven, so updates and closes wait. Penalties and other claims go on."
+        "The stores are older than what the node or a peer has proven, so updates and closes have stopped. Penalties and sweeps go on."
             .to_owned(),
-        format!(
-            "Start each replica on its newer store, one at a time. Both resume once three are back: so far {}.",
-            named("replica", &setback.returned)
-        ),
-        "If those stores are gone, have the node reconnect to every peer, and run `quorumwatch accept-loss`."
-            .to_owned(),
+        next,
+        "If those disks are gone, keep the replicas running, and ask every peer to force-close.".to_owned(),
     ]
 }
 

@@ -17,14 +17,18 @@ pub fn render(assessment: &Assessment) -> String {
 }
 
 fn headline(assessment: &Assessment) -> Vec<String> {
+    if let Some(advice) = &assessment.behind {
+        let first =
+            format!("{}. The cluster has lost updates, and only salvages.", style("BEHIND").red().bold());
+        return [first].into_iter().chain(advice.iter().cloned()).collect();
+    }
     if let Some(waiting) = &assessment.waiting {
         let whom = named("replica", &waiting.replicas);
         let votes = |view: &&ReplicaView| {
             view.state == State::Trusted && view.disk.as_ref().is_some_and(|disk| !disk.is_hung)
         };
         let can_close = assessment.replicas.iter().filter(votes).count() >= quorum::MAJORITY
-            && assessment.closes_held.is_none()
-            && assessment.behind.is_none();
+            && assessment.closes_held.is_none();
         let held = if can_close { "Updates are" } else { "Updates and closes are" };
         let first = format!("{} for {whom}. {held} on hold.", style("WAITING").red().bold());
         let is_unborn =
@@ -35,11 +39,6 @@ fn headline(assessment: &Assessment) -> Vec<String> {
             first
         };
         return [first].into_iter().chain(waiting.advice.iter().cloned()).collect();
-    }
-    if let Some(advice) = &assessment.behind {
-        let first =
-            format!("{}. The cluster has lost updates, so closes are on hold.", style("BEHIND").red().bold());
-        return [first].into_iter().chain(advice.iter().cloned()).collect();
     }
     let word = style("SERVING").bold();
     if let Some(reason) = assessment.closes_held {
