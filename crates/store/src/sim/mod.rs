@@ -45,7 +45,8 @@ impl Machine {
     pub fn new(seed: u64, replica: u8) -> Self {
         let mut state = State::new(seed);
         let sizes = Sizes {
-            segment_bytes: 256 << state.rng.random_range(0..5),
+            // Like a real one, the smallest holds a sealed channel's record without its states.
+            segment_bytes: (256 << state.rng.random_range(0..5)).max(512),
             checkpoint_bytes: 1024 << state.rng.random_range(0..5),
         };
         Self { state: Arc::new(Mutex::new(state)), owner: Owner { cluster: [0; 32], replica }, sizes }
