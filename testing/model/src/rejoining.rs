@@ -136,6 +136,10 @@ impl Steps<'_> {
         }
         let Replica { acceptor, rejoining, is_bad, vector, .. } = &mut next.replicas[replica];
         *vector |= poll.vector;
+        // Three trusted peers hold nothing past its saved state.
+        if !poll.is_marked && poll.view.record.newest().seq() <= acceptor.record.saved.seq() {
+            acceptor.record.tail = None;
+        }
         acceptor.record.merge(&poll.view.record);
         if rules.hold(Rule::RejoinKeepsPromise) {
             acceptor.promised = acceptor.promised.max(poll.view.promised);
