@@ -6,17 +6,20 @@ import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Event
 
 import grpc
 import pytest
 import quorumwatch
 from quorumwatch import aio, pb
+from quorumwatch.v1.gateway_pb2_grpc import GatewayStub
 
 from faults.rig.channel import Channel
 from faults.rig.cluster import NODE, PROGRAM, Cluster
 from faults.rig.links import Link
-from faults.rig.verdict import open_bug, require
-from faults.rig.waiting import until
+from faults.rig.verdict import require
+from faults.rig.waiting import PATIENCE, until
 
 
 def connect(cluster: Cluster, address: str) -> quorumwatch.Writer:
@@ -57,7 +60,7 @@ def test_a_fenced_gateway_says_so_of_a_step_that_was_overtaken(cluster: Cluster)
 def test_failing_back_leaves_the_standby_fenced_across_its_restart(cluster: Cluster) -> None:
     channel, address = Channel(cluster), cluster.free_address()
     assert standing(start_standby(cluster, address), channel) == "serves"
-    subprocess.run([PROGRAM, "gateway", "--dir", cluster.bundle(NODE), "--allow-takeover"], check=True)
+    allow_takeover(cluster.bundle(NODE))
     cluster.restart_gateway()
     cluster.end("standby")
     require(
@@ -66,14 +69,70 @@ def test_failing_back_leaves_the_standby_fenced_across_its_restart(cluster: Clus
     assert standing(cluster.writer, channel) == "serves"
 
 
-@open_bug("restored-gateway-takes-over")
+def start_from(cluster: Cluster, folder: Path) -> quorumwatch.Writer:
+    """In place of the last gateway that this has started."""
+    if "copy" in cluster.processes:
+        cluster.end("copy")
+    address = cluster.free_address()
+    cluster.spawn("copy", "gateway", "--dir", folder, "--listen", address)
+    return connect(cluster, address)
+
+
+def allow_takeover(folder: Path) -> None:
+    subprocess.run([PROGRAM, "gateway", "--dir", folder, "--allow-takeover"], check=True)
+
+
 def test_a_replaced_gateway_stays_fenced_when_its_folder_is_restored(cluster: Cluster) -> None:
     channel, bundle, backup = Channel(cluster), cluster.bundle(NODE), cluster.folder / "backup"
-    assert standing(start_standby(cluster, cluster.free_address()), channel) == "serves"
+    standby = start_standby(cluster, cluster.free_address())
+    assert standing(standby, channel) == "serves"
     cluster.end("gateway")
     shutil.copytree(bundle, backup)
     cluster.spawn("gateway", "gateway", "--dir", backup, "--listen", cluster.gateway_address)
     require(standing(connect(cluster, cluster.gateway_address), channel) == "fenced", "it has taken over")
+    require(standing(standby, channel) == "serves", "it has fenced its successor")
+
+
+@pytest.mark.parametrize("lacks", ["nothing", "gateway-tenure.json"])
+def test_a_standby_takes_over_only_at_the_operators_word(cluster: Cluster, lacks: str) -> None:
+    channel, old, copy = Channel(cluster), cluster.writer, cluster.folder / "copy"
+    shutil.copytree(cluster.bundle(NODE), copy, ignore=shutil.ignore_patterns(lacks))
+    for _ in range(2):
+        require(standing(start_from(cluster, copy), channel) == "fenced", "the copy has taken over")
+        channel.update(4_000_000)
+
+    events = old.events(timeout=PATIENCE)
+    allow_takeover(copy)
+    cluster.writer = start_from(cluster, copy)
+    require(standing(cluster.writer, channel) == "serves", "the word was ignored")
+    with pytest.raises(quorumwatch.Fenced):
+        list(events)
+    cluster.end("gateway")
+    cluster.spawn("gateway", "gateway", "--dir", cluster.bundle(NODE), "--listen", cluster.gateway_address)
+    require(standing(old, channel) == "fenced", "the old gateway has taken over again")
+    with pytest.raises(quorumwatch.Fenced):
+        old.close(channel.id)
+    channel.update(4_100_000)
+
+
+def test_the_word_is_stale_once_another_writer_has_come(cluster: Cluster) -> None:
+    channel, copy = Channel(cluster), cluster.folder / "copy"
+    shutil.copytree(cluster.bundle(NODE), copy)
+    allow_takeover(copy)
+    cluster.restart_gateway()
+    require(
+        standing(start_from(cluster, copy), channel) == "fenced", "an old word has replaced a later writer"
+    )
+    channel.update(4_000_000)
+
+
+def test_an_image_of_a_gateways_disk_is_stale_once_that_gateway_has_restarted(cluster: Cluster) -> None:
+    """Hard links keep each file's inode and creation time, as an image does."""
+    channel, image = Channel(cluster), cluster.folder / "image"
+    shutil.copytree(cluster.bundle(NODE), image, copy_function=os.link)
+    cluster.restart_gateway()
+    require(standing(start_from(cluster, image), channel) == "fenced", "the image has taken over")
+    channel.update(4_000_000)
 
 
 def test_a_gateway_that_reaches_only_a_minority_gets_no_announcement_signed(cluster: Cluster) -> None:
@@ -149,18 +208,50 @@ def test_a_calls_headers_count_against_the_gateways_memory(
     require(any("too many calls" in cause for cause in causes) == are_refused, f"the gateway says {causes}")
 
 
-@open_bug("late-request-follows-read")
 def test_a_step_that_is_held_up_is_not_saved_after_a_read(cluster: Cluster) -> None:
+    """The node's next run reads the channel, and then the step of its last run arrives."""
+    channel = Channel(cluster)
+    with quorumwatch.connect(cluster.gateway_address, cluster.bundle(NODE)) as link:
+        last_run = GatewayStub(link)
+        before = last_run.Read(pb.ReadRequest(channel=channel.id))
+        step = channel.their_step(3_900_000).step
+        assert channel.read().seq == before.seq
+        for ticket in (before.ticket, 0):
+            with pytest.raises(grpc.RpcError):
+                last_run.Update(
+                    pb.UpdateRequest(channel=channel.id, step=step, follows=before.seq, ticket=ticket)
+                )
+    require(channel.read().seq == before.seq, "the step was saved after the read")
+
+
+def test_a_cancelled_step_is_not_sent_again_with_a_new_ticket(cluster: Cluster) -> None:
     channel, link = Channel(cluster), Link(cluster.cleanup, cluster.gateway_address)
-    earlier_run = connect(cluster, link.address)
-    follows = until(lambda: earlier_run.read(channel.id), "a read").seq
-    link.is_stalled = True
-    with ThreadPoolExecutor() as pool:
-        sent = pool.submit(
-            earlier_run.update, channel.id, channel.their_step(3_900_000).step, follows=follows
-        )
-        shown = cluster.writer.read(channel.id).seq
-        assert shown == follows
-        link.is_stalled = False
-        sent.exception()
-    require(cluster.writer.read(channel.id).seq == shown, "the step was saved after the read")
+
+    async def node() -> list[int]:
+        async with aio.connect(link.address, cluster.bundle(NODE)) as line:
+            writer = aio.Writer(line)
+            await writer.read(channel.id)
+            link.is_stalled = True
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(writer.update(channel.id, channel.their_step(3_900_000).step, 0), 1)
+            shown = channel.read().seq
+            link.is_stalled = False
+            return [shown, (await writer.read(channel.id)).seq]
+
+    require(asyncio.run(node()) == [0, 0], "the step was saved after the read")
+
+
+def test_steady_reads_of_a_channel_do_not_starve_its_steps(cluster: Cluster) -> None:
+    channel, reader, is_over = Channel(cluster), connect(cluster, cluster.gateway_address), Event()
+
+    def read() -> None:
+        while not is_over.is_set():
+            reader.read(channel.id)
+
+    with ThreadPoolExecutor(16) as pool:
+        try:
+            for _ in range(16):
+                pool.submit(read)
+            require([channel.move_ours(4_000_000).seq for _ in range(20)][-1] == 20, "a step is missing")
+        finally:
+            is_over.set()

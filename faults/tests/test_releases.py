@@ -47,6 +47,11 @@ class Upgraded(Cluster):
             self.chain.mine()
         self.start(*ALL)
 
+    def start_gateway(self) -> None:
+        # The folder that comes out of the archive is a copy.
+        subprocess.run([PROGRAM, "gateway", "--dir", self.bundle("node"), "--allow-takeover"], check=True)
+        super().start_gateway()
+
 
 def owed(*commitments: Parsed) -> list[Outpoint]:
     return [(decode(one["tx"]).id, index) for one in commitments for index in one["owed"]]

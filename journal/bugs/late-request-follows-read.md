@@ -1,6 +1,6 @@
 # A step that is held up on its way to the gateway can be saved after a read has not shown it
 
-- State: open
+- State: fixed
 - Harm: wrong answer
 - Found by: an independent tester of clients' requests
 - Test: `test_a_step_that_is_held_up_is_not_saved_after_a_read` in `faults/tests/test_core_gateway.py`
@@ -20,4 +20,4 @@
 | Refuse steps on connections that are older than the read's, or ping those | A proxy keeps its connections and answers pings itself. A node may use four connections, and any reader could refuse its next step. |
 | Go by `grpc-timeout` | It counts from the request's arrival. |
 
-So a step must carry something that the read has given out, such as a token to send back with `follows`. That is a new field, which protects only the nodes that are changed to set it. A Rust or LDK node is not affected, since each of its runs has an epoch.
+**Fix.** A step carries a [ticket](../tickets.md), and a read voids the earlier ones. A Rust or LDK node was not affected, since each of its runs has an epoch. The test used to keep the earlier run alive and waiting. Such a call may rightly be saved after the read, so the test now sends what a dead run leaves behind.

@@ -1,6 +1,6 @@
 # A replaced gateway that is started from a backup of its folder takes over again
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: a developer
 - Test: `test_a_replaced_gateway_stays_fenced_when_its_folder_is_restored` in `faults/tests/test_core_gateway.py`
@@ -9,4 +9,6 @@
 
 **Cause.** A standby is made by copying the folder too, and must take over. Nothing in a copy tells the two apart.
 
-**Tried.** No rule can tell them apart. A backup from before the fencing has the same bytes as a standby's copy from that time, and meets the same cluster if the successor has just died, when the standby must take over. Keeping every copy fenced until `--allow-takeover` would add that step to every documented failover.
+**Tried.** No rule can tell them apart. A backup from before the fencing has the same bytes as a standby's copy from that time, and meets the same cluster if the successor has just died, when the standby must take over.
+
+**Fix.** Every copy stays fenced until `--allow-takeover`, which [names the writer](../takeovers.md) that it may replace. The scene `fenced_node_not_told.py` relied on a copy taking over. It is now `test_a_standby_takes_over_only_at_the_operators_word`, with that one command added.

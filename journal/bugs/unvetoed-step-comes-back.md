@@ -1,12 +1,16 @@
-# A step that a read did not show can come back with an old disk, or if three disks were full or the cluster was behind
+# A step that a read did not show can come back with an old disk, if that returns while fewer than three replicas are trusted
 
-- State: open
+- State: limit
 - Harm: wrong answer
 - Found by: a developer
-- Test: `a_step_that_a_read_has_not_shown_does_not_come_back_with_an_old_disk` in `crates/quorum/tests/protocol/writers/tails.rs`
+- Test: `a_step_that_a_read_has_not_shown_does_not_come_back_with_an_old_disk`, `in_a_blackout_it_can_but_only_until_the_channels_next_step` and `a_read_for_which_full_disks_can_flush_no_veto_says_so` in `crates/quorum/tests/protocol/writers/tails.rs`
 
 **How it showed.** Only in a test. A writer dies with a step on two replicas, which then get new disks. The next writer's read lacks the step. One of the old disks is put back, and a later writer adopts it.
 
 **Cause.** A read that all five answer flushes no veto. Nor can one while three disks are full or the cluster is behind, and the node needs its preimages then, so it cannot wait.
 
 **Tried.** A veto for every first read would end the first case. But on restored stores it would stand against [the last update of every channel](last-update-gives-way.md), which risks a revoked state for the sake of a rarer and smaller harm.
+
+**Fix.** A rejoin [drops a tail](../lone-tails.md) that three trusted peers lack. A read that can flush no veto is marked as undecided.
+
+**The limit.** With fewer than three trusted replicas the tail must be kept, since it may be a saved update. The channel's next step ends that.

@@ -1,5 +1,6 @@
 """A client for `quorumwatch gateway`. The messages in `pb` are documented in gateway.proto."""
 
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TypeVar
@@ -7,7 +8,8 @@ from typing import TypeVar
 import grpc
 
 from quorumwatch._connection import OPTIONS, credentials
-from quorumwatch._errors import Closing, Error, Fenced, Refused, Unknown, typed_errors
+from quorumwatch._errors import Closing, Error, Fenced, Refused, StaleTicket, Unknown, typed_errors
+from quorumwatch._tickets import Tickets
 from quorumwatch.v1 import gateway_pb2 as pb
 from quorumwatch.v1.gateway_pb2_grpc import GatewayStub
 
@@ -32,6 +34,7 @@ class Writer:
     def __init__(self, channel: grpc.Channel, timeout: float = 30.0) -> None:
         self._stub = GatewayStub(channel)
         self._timeout = timeout
+        self._tickets = Tickets()
 
     @typed_errors()
     def settings(self, funding_sat: int | None = None) -> pb.Settings:
@@ -48,13 +51,20 @@ class Writer:
         request = pb.GetKeysRequest(channel=channel, first_point=first_point, point_count=point_count)
         return self._stub.GetKeys(request, self._timeout)
 
-    @typed_errors()
     def update(self, channel: int, step: pb.Step, follows: int | None = None) -> pb.Saved:
         """Saves a step, and returns what may now go to the peer. A step with `open` opens the channel.
 
         `follows` is the `seq` that the step was built on. Only with it can a step replace a commitment.
         """
-        return self._stub.Update(pb.UpdateRequest(channel=channel, step=step, follows=follows), self._timeout)
+        request = pb.UpdateRequest(channel=channel, step=step, follows=follows, ticket=self._tickets.newest)
+        deadline = time.monotonic() + self._timeout
+        while True:
+            try:
+                with typed_errors():
+                    return self._tickets.take_from(self._stub.Update(request, deadline - time.monotonic()))
+            except StaleTicket as refusal:
+                self._tickets.renew(refusal)
+                request.ticket = refusal.ticket
 
     @typed_errors()
     def may_forward(self, htlcs: Iterable[pb.Htlc] = ()) -> None:
@@ -78,11 +88,13 @@ class Writer:
 
     @typed_errors()
     def read(self, channel: int) -> pb.Channel:
-        return self._stub.Read(pb.ReadRequest(channel=channel), self._timeout)
+        return self._tickets.take_from(self._stub.Read(pb.ReadRequest(channel=channel), self._timeout))
 
     @typed_errors()
-    def close(self, channel: int, within_blocks: int = 6) -> pb.CloseResponse:
-        return self._stub.Close(pb.CloseRequest(channel=channel, within_blocks=within_blocks), self._timeout)
+    def close(self, channel: int, within_blocks: int = 6, *, is_unordered: bool = False) -> pb.CloseResponse:
+        """Set `is_unordered` if the peer has brought the close about, so that it costs no more than it saves."""
+        request = pb.CloseRequest(channel=channel, within_blocks=within_blocks, is_unordered=is_unordered)
+        return self._stub.Close(request, self._timeout)
 
     @typed_errors()
     def close_cooperatively(self, request: pb.CloseCooperativelyRequest) -> bytes:

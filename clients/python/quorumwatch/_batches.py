@@ -8,7 +8,8 @@ from typing import TYPE_CHECKING, Any
 
 import grpc
 
-from quorumwatch._errors import Error, Refused, Unknown, of_call, of_item
+from quorumwatch._errors import Error, Refused, StaleTicket, Unknown, of_call, of_item
+from quorumwatch._tickets import Tickets
 from quorumwatch.v1 import gateway_pb2 as pb
 
 if TYPE_CHECKING:
@@ -19,6 +20,7 @@ MAX_ITEMS = 256
 MAX_BYTES = 64 << 10
 # A field's tag and length.
 FRAMING_BYTES = 4
+TICKET_BYTES = 9
 # The gateway works on this many updates at once, and refuses a backlog that it has no memory for.
 MAX_IN_FLIGHT = 4096
 # The least time between two batches. A call that follows a quiet spell leaves at once.
@@ -40,10 +42,15 @@ class Batcher:
     """Calls `ended` once for each item. Items are independent, and end in any order."""
 
     def __init__(
-        self, stub: "GatewayAsyncStub", timeout: float, ended: Callable[[Item, Outcome], None]
+        self,
+        stub: "GatewayAsyncStub",
+        timeout: float,
+        tickets: Tickets,
+        ended: Callable[[Item, Outcome], None],
     ) -> None:
         self._stub = stub
         self._timeout = timeout
+        self._tickets = tickets
         self._ended = ended
         self._waiting: deque[Item] = deque()
         self._in_flight = 0
@@ -67,7 +74,7 @@ class Batcher:
         room = MAX_BYTES - FRAMING_BYTES
         while self._waiting and self._in_flight < MAX_IN_FLIGHT and len(batch) < MAX_ITEMS:
             item = self._waiting[0]
-            size = item.request.ByteSize() + FRAMING_BYTES
+            size = item.request.ByteSize() + FRAMING_BYTES + TICKET_BYTES
             is_large = size > MAX_BYTES // 2
             if size > room and not is_large:
                 break
@@ -110,13 +117,16 @@ class Batcher:
             error = Unknown(grpc.StatusCode.CANCELLED, str(failure))
         finally:
             for item in unanswered.values():
-                self._end(item, type(error)(error.code, str(error), error.cause))
+                own = error if len(unanswered) == 1 else type(error)(error.code, str(error), error.cause)
+                self._end(item, own)
 
     async def _send_alone(self, unanswered: dict[int, Item]) -> None:
         request = unanswered[0].request
         outcome: Outcome
         if isinstance(request, pb.UpdateRequest):
-            outcome = await self._stub.Update(request, timeout=self._timeout)
+            ticketed = pb.UpdateRequest(ticket=self._tickets.newest)
+            ticketed.MergeFrom(request)
+            outcome = await self._stub.Update(ticketed, timeout=self._timeout)
         else:
             outcome = await self._stub.SaveFacts(request, timeout=self._timeout)
         self._end(unanswered.pop(0), outcome)
@@ -128,6 +138,8 @@ class Batcher:
             facts=[request for request in requests if isinstance(request, pb.SaveFactsRequest)],
             group_results=True,
         )
+        for update in batch.updates:
+            update.ticket = self._tickets.newest
         async for first in self._stub.Batch(batch, timeout=self._timeout):
             for result in (first, *first.others):
                 outcome = _outcome(result)
@@ -135,7 +147,11 @@ class Batcher:
 
     def _end(self, item: Item, outcome: Outcome) -> None:
         self._in_flight -= 1
-        self._ended(item, outcome)
+        if isinstance(outcome, StaleTicket):
+            self._tickets.renew(outcome)
+            self._waiting.appendleft(item)
+        else:
+            self._ended(item, self._tickets.take_from(outcome) if isinstance(outcome, pb.Saved) else outcome)
         self._schedule()
 
 

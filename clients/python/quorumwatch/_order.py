@@ -9,6 +9,7 @@ import grpc
 
 from quorumwatch._batches import Batcher, Item, Outcome, Request
 from quorumwatch._errors import Closing, Error, Fenced, Refused
+from quorumwatch._tickets import Tickets
 from quorumwatch.v1 import gateway_pb2 as pb
 
 if TYPE_CHECKING:
@@ -31,8 +32,8 @@ class Queues:
     Doubted replicas keep a fact at once, though its call then waits in vain. It must not hold up the next.
     """
 
-    def __init__(self, stub: "GatewayAsyncStub", timeout: float) -> None:
-        self._batcher = Batcher(stub, timeout, self._ended)
+    def __init__(self, stub: "GatewayAsyncStub", timeout: float, tickets: Tickets) -> None:
+        self._batcher = Batcher(stub, timeout, tickets, self._ended)
         self._timeout = timeout
         self._lines: dict[int, _Line] = {}
 

@@ -9,6 +9,7 @@ import grpc
 from quorumwatch._connection import OPTIONS, credentials
 from quorumwatch._errors import typed_errors
 from quorumwatch._order import Queues
+from quorumwatch._tickets import Tickets
 from quorumwatch.v1 import gateway_pb2 as pb
 from quorumwatch.v1.gateway_pb2_grpc import GatewayStub
 
@@ -43,7 +44,8 @@ class Writer:
     def __init__(self, channel: grpc.aio.Channel, timeout: float = 30.0) -> None:
         self._stub = GatewayStub(channel)
         self._timeout = timeout
-        self._queues = Queues(self._stub, timeout)
+        self._tickets = Tickets()
+        self._queues = Queues(self._stub, timeout, self._tickets)
 
     async def settings(self, funding_sat: int | None = None) -> pb.Settings:
         """The sweep script, and the limits to hold peers to. With `funding_sat`, also those for a new channel."""
@@ -88,11 +90,14 @@ class Writer:
         """The channel, once its earlier steps and facts have ended."""
         # A step that a read did not show must not be saved afterwards, so a read overtakes none.
         await self._queues.wait_for_earlier_calls(channel)
-        return await _call(self._stub.Read(pb.ReadRequest(channel=channel), timeout=self._timeout))
+        shown = await _call(self._stub.Read(pb.ReadRequest(channel=channel), timeout=self._timeout))
+        return self._tickets.take_from(shown)
 
-    async def close(self, channel: int, within_blocks: int = 6) -> pb.CloseResponse:
+    async def close(
+        self, channel: int, within_blocks: int = 6, *, is_unordered: bool = False
+    ) -> pb.CloseResponse:
         """Waits for no earlier call, since a close may be urgent. A step that it overtakes gets `Closing`."""
-        request = pb.CloseRequest(channel=channel, within_blocks=within_blocks)
+        request = pb.CloseRequest(channel=channel, within_blocks=within_blocks, is_unordered=is_unordered)
         return await _call(self._stub.Close(request, timeout=self._timeout))
 
     async def close_cooperatively(self, request: pb.CloseCooperativelyRequest) -> bytes:

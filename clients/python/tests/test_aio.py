@@ -280,4 +280,5 @@ async def test_metrics_count_each_stage_and_each_refusal_once(cluster: Cluster, 
         'failures_total{kind="refused"}': 2,
         'refusals_total{cause="CAUSE_OUT_OF_ORDER"}': 1,
         'refusals_total{cause="CAUSE_BAD_REQUEST"}': 1,
+        'refusals_total{cause="CAUSE_STALE_TICKET"}': 1,
     }

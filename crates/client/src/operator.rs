@@ -6,7 +6,7 @@ use quorum::{Operation, REPLICAS, Reply, Role};
 
 use crate::{
     Channel, ChannelBrief, ChannelId, ClientConfig, ConnectError, Decision, Error, Events, OnChain, Pending,
-    Refusal, Status, thread::Handle,
+    Refusal, Status, View, thread::Handle,
 };
 
 /// A replica makes a page under its lock, so this many keep updates waiting for well under a millisecond.
@@ -41,10 +41,18 @@ impl Operator {
         Ok(operator)
     }
 
-    /// The channel as a majority holds it.
+    /// The channel as a majority holds it, and whether its newest update is decided.
+    pub fn view(&self, channel: ChannelId) -> Pending<View> {
+        self.thread.submit(Operation::Read { channel }, |reply| match reply {
+            Reply::Channel(view) => Some(Ok(view)),
+            _ => None,
+        })
+    }
+
+    /// Only the record of a [`view`](Self::view), whose `tail` may be undecided.
     pub fn read(&self, channel: ChannelId) -> Pending<Arc<Channel>> {
         self.thread.submit(Operation::Read { channel }, |reply| match reply {
-            Reply::Channel(record) => Some(Ok(record)),
+            Reply::Channel(view) => Some(Ok(view.record)),
             _ => None,
         })
     }
@@ -87,6 +95,20 @@ impl Operator {
             Reply::Frozen { holder_number, .. } => Some(Ok(Frozen { holder_number })),
             _ => None,
         })
+    }
+
+    /// The epoch of the last node to take over, for [`Succession::or_after`](crate::Succession::or_after). It needs
+    /// the node's bundle.
+    pub async fn last_writer(&self) -> Result<quorum::Epoch, ConnectError> {
+        let ask = async {
+            self.thread.submit(Operation::Connect, |_| Some(Ok(()))).await?;
+            let asked = self.thread.submit(Operation::LastWriter, |reply| match reply {
+                Reply::LastWriter(epoch) => Some(Ok(epoch)),
+                _ => None,
+            });
+            asked.await
+        };
+        ask.await.map_err(|cause| self.connect_error(cause))
     }
 
     /// One replica's account of itself.

@@ -14,7 +14,6 @@ use tokio::{
 use tonic::Status;
 
 use crate::{
-    arrivals::Arriving,
     calls::Call,
     errors::{failure, refused},
     pb::{self, batch_result::Outcome},
@@ -29,12 +28,7 @@ const GROUP_WITHIN: Duration = Duration::from_millis(1);
 
 pub(crate) type Results = BoxStream<'static, Result<pb::BatchResult, Status>>;
 
-pub(crate) fn begin(
-    service: Service,
-    call: Arc<Call>,
-    arriving: Arriving,
-    batch: pb::BatchRequest,
-) -> Result<Results, Status> {
+pub(crate) fn begin(service: Service, call: Arc<Call>, batch: pb::BatchRequest) -> Result<Results, Status> {
     let count = batch.updates.len() + batch.facts.len();
     if count > MAX_ITEMS {
         return Err(refused(Refusal::BadRequest(format!("a batch may have up to {MAX_ITEMS} items"))));
@@ -46,12 +40,8 @@ pub(crate) fn begin(
         let (service, call) = (&service, &*call);
         let mut items = FuturesUnordered::new();
         items.extend((0..).zip(batch.updates).map(|(index, update)| {
-            service
-                .save_update(call, arriving.clone(), update)
-                .map(move |saved| (index, saved.map(Outcome::Saved)))
-                .boxed()
+            service.save_update(call, update).map(move |saved| (index, saved.map(Outcome::Saved))).boxed()
         }));
-        drop(arriving);
         items.extend((items.len() as u32..).zip(batch.facts).map(|(index, facts)| {
             service.save_fact_set(facts).map(move |saved| (index, saved.map(Outcome::FactsSaved))).boxed()
         }));

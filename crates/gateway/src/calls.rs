@@ -24,7 +24,6 @@ use tonic::{Status, body::Body, service::Routes};
 
 use crate::{
     MAX_REQUEST_BYTES,
-    arrivals::{Arrival, Arrivals, Arriving},
     errors::{self, busy, refused},
     uncancellable::Uncancellable,
 };
@@ -58,8 +57,6 @@ pub(crate) struct Pool {
     bytes: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
     decoding: Arc<Semaphore>,
-    /// Only whole requests, so that a connection which dies halfway through one holds up no other's reads.
-    arrivals: Arrivals,
     /// Where a large request goes, so that it holds up no other call on its connection's thread.
     workers: Handle,
 }
@@ -70,7 +67,6 @@ pub(crate) struct Caller {
     bytes: Arc<Semaphore>,
     streams: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
-    arrivals: Arrivals,
     last_saved: Mutex<Option<Instant>>,
 }
 
@@ -92,7 +88,6 @@ impl Pool {
             bytes: permits(SHARED_BYTES),
             subscriptions: permits(MAX_SUBSCRIPTIONS),
             decoding: permits(MAX_DECODING),
-            arrivals: Arrivals::default(),
             workers: Handle::current(),
         }
     }
@@ -101,38 +96,16 @@ impl Pool {
 impl Caller {
     pub fn new(pool: Pool) -> Self {
         let [bytes, streams, subscriptions] = [OWN_BYTES, MAX_STREAMS, MAX_OWN_SUBSCRIPTIONS].map(permits);
-        Self {
-            pool,
-            bytes,
-            streams,
-            subscriptions,
-            arrivals: Arrivals::default(),
-            last_saved: Mutex::default(),
-        }
+        Self { pool, bytes, streams, subscriptions, last_saved: Mutex::default() }
     }
 
     pub fn last_saved(&self) -> Option<Instant> {
         *self.last_saved.lock().expect("no holder panics")
     }
 
-    /// To be called in the order in which the connection's requests begin.
-    pub fn serve(
-        self: Arc<Self>,
-        routes: Routes,
-        request: Request<Incoming>,
-    ) -> impl Future<Output = Response<Body>> {
-        let arrival = matches!(method_of(request.uri()), "Update" | "Batch").then(|| self.arrivals.enter());
-        self.answer(routes, request, arrival)
-    }
-
-    async fn answer(
-        self: Arc<Self>,
-        routes: Routes,
-        request: Request<Incoming>,
-        arrival: Option<Arrival>,
-    ) -> Response<Body> {
+    pub async fn serve(self: Arc<Self>, routes: Routes, request: Request<Incoming>) -> Response<Body> {
         let call = Arc::new(Call { caller: self, held: Mutex::default() });
-        let request = match call.take_in(request, arrival).await {
+        let request = match call.take_in(request).await {
             Ok(request) => request,
             Err(refusal) => return refusal.into_http(),
         };
@@ -171,12 +144,6 @@ impl Call {
         is_held.then_some(()).ok_or_else(|| busy("too many calls are unfinished, or their answers unread"))
     }
 
-    /// Until the steps that came before this call are in line.
-    pub async fn wait_for_earlier_steps(&self) {
-        self.caller.arrivals.wait_for_earlier().await;
-        self.caller.pool.arrivals.wait_for_earlier().await;
-    }
-
     pub fn note_saved(&self) {
         *self.caller.last_saved.lock().expect("no holder panics") = Some(Instant::now());
     }
@@ -187,11 +154,7 @@ impl Call {
         true
     }
 
-    async fn take_in(
-        self: &Arc<Self>,
-        request: Request<Incoming>,
-        arrival: Option<Arrival>,
-    ) -> Result<Request<Body>, Status> {
+    async fn take_in(self: &Arc<Self>, request: Request<Incoming>) -> Result<Request<Body>, Status> {
         let (mut head, body) = request.into_parts();
         let method = method_of(&head.uri);
         let Caller { streams, subscriptions, pool, .. } = &*self.caller;
@@ -213,9 +176,6 @@ impl Call {
             Body::new(Full::from(whole.map_err(|_| busy("the request did not arrive whole in 10 s"))??))
         };
         head.extensions.insert(self.clone());
-        if let Some(arrival) = arrival {
-            head.extensions.insert(Arriving::new([arrival, pool.arrivals.enter()]));
-        }
         Ok(Request::from_parts(head, body))
     }
 

@@ -3,13 +3,15 @@
 use client::{Error, Refusal};
 use tonic::{Code, Status, metadata::MetadataValue};
 
-use crate::{BadField, causes, metrics, pb};
+use crate::{BadField, causes, metrics, pb, resending::ticket_of, tickets::StaleTicket};
 
 /// The trailer that says what became of a failed call. Codes alone cannot, because gRPC libraries make up
 /// the same codes for a lost connection, after which the outcome is unknown.
 pub const ERROR_TRAILER: &str = "quorumwatch-error";
 /// The trailer of a refusal that names its [`pb::Cause`].
 pub const CAUSE_TRAILER: &str = "quorumwatch-cause";
+/// The trailer with the newest ticket, in decimal, for a step whose own was void.
+pub const TICKET_TRAILER: &str = "quorumwatch-ticket";
 
 /// Every failure passes through here once, and is counted.
 pub(crate) fn status(error: Error) -> Status {
@@ -62,12 +64,26 @@ pub(crate) fn failure(status: &Status) -> pb::Failure {
         code: status.code().into(),
         message: status.message().to_owned(),
         cause: trailer(CAUSE_TRAILER).and_then(pb::Cause::from_str_name).unwrap_or_default().into(),
+        ticket: ticket_of(status).unwrap_or_default(),
     }
 }
 
 fn with_trailer(mut status: Status, name: &'static str, value: &'static str) -> Status {
     status.metadata_mut().insert(name, MetadataValue::from_static(value));
     status
+}
+
+/// Callers send the step again at once, so it does not count as a failure.
+impl From<StaleTicket> for Status {
+    fn from(StaleTicket(newest): StaleTicket) -> Self {
+        let mut status = Status::unavailable(
+            "refused, and nothing changed: the step's ticket is missing or void, so send it again with this refusal's",
+        );
+        status.metadata_mut().insert(TICKET_TRAILER, newest.into());
+        metrics::count_refusal(pb::Cause::StaleTicket);
+        let status = with_trailer(status, ERROR_TRAILER, "refused");
+        with_trailer(status, CAUSE_TRAILER, pb::Cause::StaleTicket.as_str_name())
+    }
 }
 
 impl From<BadField> for Status {

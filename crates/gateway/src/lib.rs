@@ -1,6 +1,5 @@
 //! The writer's API over gRPC, with health checks and reflection. `proto/` documents the calls.
 
-mod arrivals;
 mod batch;
 mod calls;
 mod causes;
@@ -10,9 +9,11 @@ mod health;
 mod listener;
 mod metrics;
 mod replies;
+mod resending;
 mod service;
 mod tenure;
 mod threads;
+mod tickets;
 mod turns;
 mod uncancellable;
 
@@ -25,7 +26,7 @@ use tracing::{error, info, warn};
 use wire::Credentials;
 
 pub use convert::{BadField, Proto};
-pub use errors::{CAUSE_TRAILER, ERROR_TRAILER};
+pub use errors::{CAUSE_TRAILER, ERROR_TRAILER, TICKET_TRAILER};
 pub use tenure::Tenure;
 
 /// The generated messages, client and server.
@@ -86,7 +87,7 @@ pub async fn serve(
             health::follow(&reporter, writer).await;
         }
         error!(
-            "another writer has taken over, so this gateway refuses every call. To make it the writer again, \
+            "the cluster has another writer, so this gateway refuses every call. To make it the writer, \
              stop the other node, run this command once with --allow-takeover, and restart the gateway"
         );
         // It stays up, since only it can tell its node.

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use bitcoin::Address;
 use channel::{Basepoints, ChannelId, Limits, Point, Revocation};
-use quorum::{Channel, ChannelBrief, Event, FailedHtlc, OnChain, Saved, Spender, Status, Trust};
+use quorum::{ChannelBrief, Event, FailedHtlc, OnChain, Saved, Spender, Status, Trust, View};
 
 use crate::{
     Proto, health,
@@ -19,12 +19,13 @@ pub(crate) fn keys(id: ChannelId, basepoints: &Basepoints, points: &[Point]) -> 
     }
 }
 
-pub(crate) fn saved(saved: &Saved) -> pb::Saved {
+pub(crate) fn saved(saved: &Saved, ticket: u64) -> pb::Saved {
     pb::Saved {
         seq: saved.seq,
         revocation: saved.secret.map(|(number, secret)| Revocation { number, secret }.to_proto()),
         signatures: saved.signatures.to_proto(),
         next_point: saved.next_point.to_proto(),
+        ticket,
     }
 }
 
@@ -55,7 +56,7 @@ pub(crate) fn settings(
     Some(pb::Settings { sweep_script, sweep_address, limits: Some(limits), channel_limits })
 }
 
-pub(crate) fn channel(record: &Channel, on_chain: &OnChain) -> pb::Channel {
+pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Channel {
     let state = record.current();
     // A replica that has told of a failure may have yet to copy a preimage that came after it.
     let paid: HashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
@@ -71,6 +72,8 @@ pub(crate) fn channel(record: &Channel, on_chain: &OnChain) -> pb::Channel {
         failed_htlcs: unpaid.map(failed).collect(),
         is_close_final: on_chain.is_close_final || record.pruned,
         is_chain_unknown: on_chain.is_unknown,
+        is_undecided: record.is_undecided,
+        ticket,
     }
 }
 
@@ -87,6 +90,7 @@ pub(crate) fn brief(brief: &ChannelBrief) -> pb::ChannelBrief {
         holder_number: brief.holder_number,
         to_holder_sat: brief.to_holder_sat,
         htlcs: brief.htlcs,
+        is_undecided: brief.is_undecided,
     }
 }
 

@@ -17,13 +17,12 @@ use quorum::MAX_FACTS;
 use tonic::{Request, Response, Status};
 
 use crate::{
-    Proto,
-    arrivals::Arriving,
-    batch,
+    Proto, batch,
     calls::Call,
     convert::field,
     errors::{refused, status},
     pb, replies,
+    tickets::Tickets,
     turns::Turns,
 };
 
@@ -42,30 +41,24 @@ pub(crate) struct Service {
     writer: Seat,
     connecting: Connecting,
     turns: Arc<Turns>,
+    tickets: Arc<Tickets>,
 }
 
 impl Service {
     pub fn new(writer: Seat, connecting: Connecting) -> Self {
-        Self { writer, turns: Arc::new(Turns::new()), connecting }
+        Self { writer, turns: Arc::new(Turns::new()), tickets: Arc::new(Tickets::new()), connecting }
     }
 
-    pub async fn save_update(
-        &self,
-        call: &Call,
-        arriving: Arriving,
-        request: pb::UpdateRequest,
-    ) -> Result<pb::Saved, Status> {
+    pub async fn save_update(&self, call: &Call, request: pb::UpdateRequest) -> Result<pb::Saved, Status> {
         let step: Step = field("step", request.step)?;
         let (writer, id) = (self.writer()?, ChannelId(request.channel));
         let save = || match request.follows {
             Some(seq) => writer.update_after(id, seq, step),
             None => writer.update_unordered(id, step),
         };
-        let in_line = self.turns.update(id, save)?;
-        drop(arriving);
-        let saved = in_line.await?;
+        let saved = self.turns.update(id, || Ok(self.tickets.admit(id, request.ticket, save)?)).await?;
         call.note_saved();
-        Ok(replies::saved(&saved))
+        Ok(replies::saved(&saved, self.tickets.newest()))
     }
 
     pub async fn save_fact_set(
@@ -160,7 +153,7 @@ impl pb::gateway_server::Gateway for Service {
     }
 
     async fn update(&self, request: Request<pb::UpdateRequest>) -> Answer<pb::Saved> {
-        Ok(self.save_update(&Call::of(&request), Arriving::of(&request), request.into_inner()).await?.into())
+        Ok(self.save_update(&Call::of(&request), request.into_inner()).await?.into())
     }
 
     async fn may_forward(&self, request: Request<pb::MayForwardRequest>) -> Answer<pb::MayForwardResponse> {
@@ -193,30 +186,27 @@ impl pb::gateway_server::Gateway for Service {
     }
 
     async fn batch(&self, request: Request<pb::BatchRequest>) -> Answer<Self::BatchStream> {
-        Ok(batch::begin(self.clone(), Call::of(&request), Arriving::of(&request), request.into_inner())?
-            .into())
+        Ok(batch::begin(self.clone(), Call::of(&request), request.into_inner())?.into())
     }
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Answer<pb::Channel> {
         let (writer, id) = (self.writer()?, ChannelId(request.get_ref().channel));
         let both = || async {
-            let record = writer.read(id).await?;
+            let record = writer.view(id).await?;
             // Nodes take an open channel to have its parameters.
             if record.is_wholly_lost() {
                 return Err(Error::Refused(Invalid::UnknownChannel.into()));
             }
             if record.frozen().is_none() {
-                return Ok(replies::channel(&record, &OnChain::default()));
+                return Ok(replies::channel(&record, &OnChain::default(), self.tickets.newest()));
             }
             let on_chain = writer.on_chain(id).await?;
             // The chain may have shown a preimage meanwhile.
-            let record = writer.read(id).await?;
-            Ok(replies::channel(&record, &on_chain))
+            let record = writer.view(id).await?;
+            Ok(replies::channel(&record, &on_chain, self.tickets.newest()))
         };
-        let call = Call::of(&request);
-        call.wait_for_earlier_steps().await;
-        self.turns.wait_for_updates_in_line(id).await;
-        read_out(&call, self.turns.reads.pass(both).await?)
+        self.tickets.void_for_read(id).await;
+        read_out(&Call::of(&request), self.turns.reads.pass(both).await?)
     }
 
     async fn list(&self, _: Request<pb::ListRequest>) -> Answer<Self::ListStream> {
@@ -236,9 +226,13 @@ impl pb::gateway_server::Gateway for Service {
     }
 
     async fn close(&self, request: Request<pb::CloseRequest>) -> Answer<pb::CloseResponse> {
-        let pb::CloseRequest { channel, within_blocks } = request.into_inner();
+        let pb::CloseRequest { channel, within_blocks, is_unordered } = request.into_inner();
         let (writer, within_blocks) = (self.writer()?, within(within_blocks)?);
-        let frozen = self.turns.closes.pass(|| writer.close(ChannelId(channel), within_blocks)).await?;
+        let close = || match is_unordered {
+            true => writer.close_unordered(ChannelId(channel), within_blocks.try_into().unwrap_or(u16::MAX)),
+            false => writer.close(ChannelId(channel), within_blocks),
+        };
+        let frozen = self.turns.closes.pass(close).await?;
         Ok(pb::CloseResponse { holder_number: frozen.holder_number }.into())
     }
 

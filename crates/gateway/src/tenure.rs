@@ -1,4 +1,4 @@
-//! What a gateway remembers between starts, so that one which was replaced does not take over again.
+//! What a gateway remembers between starts, so that neither one which was replaced nor a copy takes over.
 
 use std::{
     fs::{self, File},
@@ -11,11 +11,14 @@ use std::{
 
 use anyhow::Context;
 use client::Succession;
+use quorum::Epoch;
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "gateway-tenure.json";
+/// Replicas that have gone back in time may know only an earlier run than the last.
+const RUNS_OF_A_GATEWAY: usize = 16;
 /// Only a program that picks a new port at every start gets near this.
-const MAX_GATEWAYS: usize = 64;
+const MAX_RUNS: usize = 256;
 
 /// The place of one gateway, which is known by its folder and the address that it listens on.
 pub struct Tenure {
@@ -25,7 +28,7 @@ pub struct Tenure {
 
 #[derive(Serialize, Deserialize)]
 struct Memory {
-    /// The inode and creation time of the file itself. A copy has others, and belongs to a standby that has yet to serve.
+    /// The inode and creation time of the file itself. A copy has others.
     file: (u64, Option<SystemTime>),
     #[serde(flatten)]
     roll: Roll,
@@ -34,14 +37,17 @@ struct Memory {
 #[derive(Default, Serialize, Deserialize)]
 struct Roll {
     /// The last to start is last.
-    gateways: Vec<Gateway>,
-    /// The operator's word, which lasts until a gateway of this folder serves.
+    #[serde(rename = "gateways")]
+    runs: Vec<Run>,
     #[serde(default)]
-    is_takeover_allowed: bool,
+    is_copy: bool,
+    /// The epoch that the operator has allowed to be replaced. It lasts until a gateway of this folder serves.
+    may_replace: Option<(u32, u64)>,
 }
 
+/// Each has a new mark, so even an image of the whole disk is stale once its original has restarted.
 #[derive(Serialize, Deserialize)]
-struct Gateway {
+struct Run {
     address: SocketAddr,
     mark: u32,
     has_served: bool,
@@ -52,43 +58,47 @@ impl Tenure {
         Self { folder: folder.to_owned(), address }
     }
 
-    /// Lets the next gateway that starts from this folder take over from any writer. The others stay on the roll,
-    /// so that the one which it replaces does not pass for a newcomer afterwards.
-    pub fn allow_takeover(&self) -> anyhow::Result<()> {
+    /// Lets the next gateway that starts from this folder take over from the writer of that epoch. The runs stay on
+    /// the roll, so that the gateway which it replaces does not pass for a newcomer afterwards.
+    pub fn allow_takeover(&self, Epoch { counter, random }: Epoch) -> anyhow::Result<()> {
         let path = self.folder.join(FILE);
-        // No file is no error, and leaves none that a gateway under another user could not read.
-        if !path.exists() {
-            return Ok(());
+        if recall(&path).is_err_and(|error| error.is::<serde_json::Error>()) {
+            fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
         }
-        if recall(&path).is_err() {
-            return fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"));
-        }
-        self.edit(|roll| roll.is_takeover_allowed = true)
+        self.edit(|roll| roll.may_replace = Some((counter, random)))
     }
 
     /// Whom this gateway may replace. The mark is flushed before any replica hears it.
     pub(crate) fn begin(&self) -> anyhow::Result<Succession> {
-        self.edit(|Roll { gateways, is_takeover_allowed }| {
-            let known = gateways.extract_if(.., |gateway| gateway.address == self.address).next();
-            let own =
-                known.unwrap_or(Gateway { address: self.address, mark: rand::random(), has_served: false });
-            let (mark, is_restart) = (own.mark, own.has_served);
-            let has_neighbour = gateways.iter().any(|gateway| gateway.has_served);
-            gateways.drain(..gateways.len().saturating_sub(MAX_GATEWAYS - 1));
-            gateways.push(own);
+        self.edit(|Roll { runs, is_copy, may_replace }| {
+            let is_own = |run: &Run| run.address == self.address;
+            // Starts that never get to serve share a mark, so that they push no other off the roll.
+            let unserved = runs.extract_if(.., |run| is_own(run) && !run.has_served).next();
+            let mark = unserved
+                .map_or_else(|| rand::random_range(Succession::UNMARKED + 1..=u32::MAX), |run| run.mark);
+            let earlier = runs.iter().filter(|run| is_own(run)).count();
+            runs.extract_if(.., |run| is_own(run))
+                .take(earlier.saturating_sub(RUNS_OF_A_GATEWAY))
+                .for_each(drop);
+            runs.drain(..runs.len().saturating_sub(MAX_RUNS));
+            runs.push(Run { address: self.address, mark, has_served: false });
             // A new address may be a standby beside the others, or one of them that has moved.
-            let neighbours = has_neighbour.then(|| gateways.iter().map(|gateway| gateway.mark).collect());
-            let only_after = if is_restart { Some(vec![mark]) } else { neighbours };
-            Succession { mark, only_after: only_after.filter(|_| !*is_takeover_allowed) }
+            let marks = runs.iter().filter(|run| earlier == 0 || is_own(run)).map(|run| run.mark);
+            let is_first = !*is_copy && !runs.iter().any(|run| run.has_served);
+            Succession {
+                mark,
+                only_after: Some(marks.chain(is_first.then_some(Succession::UNMARKED)).collect()),
+                or_after: may_replace.map(|(counter, random)| Epoch { counter, random }),
+            }
         })
     }
 
     /// Must succeed before the first call is served.
     pub(crate) fn note_serving(&self, mark: u32) -> anyhow::Result<()> {
-        self.edit(|Roll { gateways, is_takeover_allowed }| {
-            *is_takeover_allowed = false;
-            gateways.retain(|gateway| gateway.address != self.address);
-            gateways.push(Gateway { address: self.address, mark, has_served: true });
+        self.edit(|Roll { runs, may_replace, .. }| {
+            *may_replace = None;
+            runs.retain(|run| run.mark != mark);
+            runs.push(Run { address: self.address, mark, has_served: true });
         })
     }
 
@@ -102,7 +112,8 @@ impl Tenure {
             let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
             // Root's `--allow-takeover` must leave a file that the service's user can still read.
             let new = file.as_file().metadata()?;
-            if let Some(old) = fs::metadata(&path).ok().filter(|old| old.uid() != new.uid()) {
+            let old = fs::metadata(&path).or_else(|_| folder.metadata())?;
+            if new.uid() == 0 && old.uid() != 0 {
                 std::os::unix::fs::fchown(file.as_file(), Some(old.uid()), Some(old.gid()))?;
             }
             let memory = Memory { file: identity(&file.as_file().metadata()?), roll };
@@ -126,7 +137,11 @@ fn recall(path: &Path) -> anyhow::Result<Roll> {
         metadata => metadata?,
     };
     let memory: Memory = serde_json::from_slice(&fs::read(path)?)?;
-    Ok(if memory.file == identity(&metadata) { memory.roll } else { Roll::default() })
+    Ok(if memory.file == identity(&metadata) {
+        memory.roll
+    } else {
+        Roll { is_copy: true, ..Roll::default() }
+    })
 }
 
 fn identity(metadata: &fs::Metadata) -> (u64, Option<SystemTime>) {
@@ -148,22 +163,35 @@ mod tests {
     }
 
     #[test]
-    fn only_a_gateway_that_has_never_served_may_replace_a_stranger() {
+    fn a_gateway_replaces_only_its_own_runs_and_the_epoch_that_the_operator_names() {
         let [folder, standby] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let first = at(folder.path(), 1);
-        assert_eq!(first.begin().unwrap().only_after, None);
-        let Succession { mark, only_after } = serve(&first);
-        assert_eq!(only_after, None, "its first start never got to serve");
+        let unserved = first.begin().unwrap();
+        assert_eq!(unserved.only_after, Some(vec![unserved.mark, Succession::UNMARKED]));
+        assert_eq!(serve(&first), unserved);
 
         let beside = serve(&at(folder.path(), 2));
-        assert_eq!(beside.only_after, Some(vec![mark, beside.mark]));
-        assert_eq!(first.begin().unwrap(), Succession { mark, only_after: Some(vec![mark]) });
+        assert_eq!(beside.only_after, Some(vec![unserved.mark, beside.mark]));
+        let restart = first.begin().unwrap();
+        assert_eq!(restart.only_after, Some(vec![unserved.mark, restart.mark]));
 
+        let named = Epoch { counter: 7, random: 8 };
+        first.allow_takeover(named).unwrap();
         fs::copy(folder.path().join(FILE), standby.path().join(FILE)).unwrap();
-        let copy = at(standby.path(), 1).begin().unwrap();
-        assert!(copy.mark != mark && copy.only_after.is_none());
+        for _ in 0..2 {
+            let copy = at(standby.path(), 1).begin().unwrap();
+            assert_eq!((copy.only_after, copy.or_after), (Some(vec![copy.mark]), None));
+        }
+        assert_eq!(serve(&first).or_after, Some(named));
+        assert_eq!(serve(&first).or_after, None);
+    }
 
-        first.allow_takeover().unwrap();
-        assert_eq!(first.begin().unwrap().only_after, None);
+    #[test]
+    fn one_gateways_restarts_make_no_newcomer_of_the_one_that_it_replaced() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let replaced = serve(&at(folder.path(), 1));
+        (0..MAX_RUNS).for_each(|_| drop(serve(&at(folder.path(), 2))));
+        let restart = at(folder.path(), 1).begin().unwrap();
+        assert_eq!(restart.only_after, Some(vec![replaced.mark, restart.mark]));
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Mutex, time::Duration};
 
 use client::{ChannelId, Error};
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::{Semaphore, SemaphorePermit},
     time::timeout,
 };
 use tonic::Status;
@@ -33,15 +33,7 @@ pub(crate) struct Turns {
     many_facts: Line,
     few_points: Line,
     many_points: Line,
-    updating: Mutex<HashMap<ChannelId, Updates>>,
-}
-
-/// Those of one channel that wait or are in flight.
-#[derive(Default)]
-struct Updates {
-    count: usize,
-    /// Each is closed once the writer has its update, or never will.
-    in_line: Vec<watch::Receiver<()>>,
+    updating: Mutex<HashMap<ChannelId, usize>>,
 }
 
 /// First come, first served.
@@ -79,46 +71,27 @@ impl Turns {
         if count <= FEW_POINTS { &self.few_points } else { &self.many_points }
     }
 
-    /// Reads wait for the update from this call on. `request` must give it to the writer when it is called.
-    pub fn update<T, F>(
+    /// `request` gives the update to the writer when its turn has come, or refuses it.
+    pub async fn update<T, F>(
         &self,
         channel: ChannelId,
-        request: impl FnOnce() -> F,
-    ) -> Result<impl Future<Output = Result<T, Status>>, Status>
+        request: impl FnOnce() -> Result<F, Status>,
+    ) -> Result<T, Status>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let (in_line, place) = watch::channel(());
-        let updating = self.updating(channel, place)?;
-        Ok(async move {
-            let _updating = updating;
-            let hand_over = || {
-                let answer = request();
-                drop(in_line);
-                answer
-            };
-            self.updates.pass(hand_over).await
-        })
+        let _updating = self.updating(channel)?;
+        let _turn = self.updates.turn().await?;
+        request()?.await.map_err(status)
     }
 
-    /// The writer puts a read behind the channel's updates, but only behind those that it has been given.
-    pub async fn wait_for_updates_in_line(&self, channel: ChannelId) {
-        let in_line =
-            self.updating.lock().expect("no holder panics").get(&channel).map(|all| all.in_line.clone());
-        for mut place in in_line.unwrap_or_default() {
-            let _ = place.changed().await;
-        }
-    }
-
-    fn updating(&self, channel: ChannelId, place: watch::Receiver<()>) -> Result<Updating<'_>, Status> {
+    fn updating(&self, channel: ChannelId) -> Result<Updating<'_>, Status> {
         let mut updating = self.updating.lock().expect("no holder panics");
-        let updates = updating.entry(channel).or_default();
-        if updates.count == MAX_UPDATES_OF_A_CHANNEL {
+        let count = updating.entry(channel).or_default();
+        if *count == MAX_UPDATES_OF_A_CHANNEL {
             return Err(busy("too many updates of this channel are waiting"));
         }
-        updates.count += 1;
-        updates.in_line.retain(|earlier| earlier.has_changed().is_ok());
-        updates.in_line.push(place);
+        *count += 1;
         Ok(Updating(self, channel))
     }
 }
@@ -129,8 +102,7 @@ impl Line {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let turn = timeout(LONGEST_WAIT, self.turns.acquire()).await;
-        let turn = turn.map_err(|_| busy("too many calls of this kind are waiting"))?;
+        let turn = self.turn().await?;
         let mut answer = std::pin::pin!(request());
         let early = timeout(self.longest_turn, &mut answer).await;
         drop(turn);
@@ -140,37 +112,25 @@ impl Line {
         }
         .map_err(status)
     }
+
+    async fn turn(&self) -> Result<SemaphorePermit<'_>, Status> {
+        let turn = timeout(LONGEST_WAIT, self.turns.acquire()).await;
+        turn.ok().and_then(Result::ok).ok_or_else(|| busy("too many calls of this kind are waiting"))
+    }
 }
 
 impl Drop for Updating<'_> {
     fn drop(&mut self) {
         let mut updating = self.0.updating.lock().expect("no holder panics");
-        if let Some(Updates { count: count @ 2.., in_line }) = updating.remove(&self.1) {
-            updating.insert(self.1, Updates { count: count - 1, in_line });
+        if let Some(count @ 2..) = updating.remove(&self.1) {
+            updating.insert(self.1, count - 1);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{future::pending, pin::pin};
-
-    use futures_util::poll;
-
     use super::*;
-
-    #[tokio::test]
-    async fn a_read_waits_for_its_own_channels_updates_until_the_writer_has_them() {
-        let (turns, id) = (Turns::new(), ChannelId(7));
-        let backlog = turns.updates.turns.try_acquire_many(4096).unwrap();
-        let mut update = pin!(turns.update(id, pending::<Result<(), Error>>).unwrap());
-        assert!(poll!(&mut update).is_pending());
-        let mut read = pin!(turns.wait_for_updates_in_line(id));
-        assert!(poll!(&mut read).is_pending());
-        assert!(poll!(pin!(turns.wait_for_updates_in_line(ChannelId(8)))).is_ready());
-        drop(backlog);
-        assert!(poll!(&mut update).is_pending() && poll!(&mut read).is_ready());
-    }
 
     #[test]
     fn a_line_that_is_full_takes_no_turn_from_updates_or_few_facts() {

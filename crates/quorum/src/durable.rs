@@ -94,6 +94,8 @@ pub enum Change {
         channel: ChannelId,
         epoch: Epoch,
     } = 11,
+    /// A rejoin has found that the tail was never saved.
+    DropTail(ChannelId) = 12,
     /// The node's `cltv_expiry_delta`, from the update that is accepted next.
     ExpiryDelta {
         channel: ChannelId,
@@ -136,6 +138,7 @@ impl Change {
             Self::Accept { update, .. } => Some(update.channel),
             Self::Merge { record, .. } => Some(record.id),
             Self::Settle(channel)
+            | Self::DropTail(channel)
             | Self::Judge { channel, .. }
             | Self::Veto { channel, .. }
             | Self::Facts { channel, .. }
@@ -184,6 +187,7 @@ impl Change {
                 }
             }
             Self::Judge { valid, .. } => record.judge_tail(*valid),
+            Self::DropTail(_) => record.tail = None,
             Self::Veto { epoch, .. } => {
                 record.veto = record.veto.max(Some(*epoch));
                 record.apply_veto();

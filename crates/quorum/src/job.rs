@@ -113,6 +113,7 @@ pub(crate) struct Unchecked {
 pub(crate) struct Export {
     pub record: Arc<Channel>,
     pub history_from: Option<(u64, u64)>,
+    pub is_doubted: bool,
 }
 
 /// What a job has to tell the replica.
@@ -244,7 +245,7 @@ impl Job {
             Work::RecordAlone { record, history_from } => {
                 let record = runner.checked(record);
                 let more_from = history_from.filter(|from| from.1 < record.saved_count());
-                let copy = RecordCopy { record, history: Vec::new(), more_from };
+                let copy = RecordCopy { record, history: Vec::new(), more_from, is_doubted: true };
                 Answer::Record { copy: Some(copy), accepts: None }
             }
             Work::Rows { wanted, lacks_from } => {
@@ -380,7 +381,7 @@ impl Runner<'_> {
         history.retain(|row| row.seq < saved_count && gap_at.is_none_or(|gap| (row.number, row.seq) < gap));
         let live: usize = record.states().map(|state| state.live_htlcs().count()).sum();
         self.htlcs_left = self.htlcs_left.saturating_sub(htlcs + live);
-        RecordCopy { record, history, more_from }
+        RecordCopy { record, history, more_from, is_doubted: export.is_doubted }
     }
 
     fn copies(&mut self, exports: Vec<(u32, Export)>, asked: u32) -> Answer {

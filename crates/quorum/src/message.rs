@@ -486,6 +486,8 @@ pub struct RecordCopy {
     pub history: Vec<HistoryRow>,
     /// Where the history goes on, if it did not fit or the sender cannot read it.
     pub more_from: Option<(u64, u64)>,
+    /// The sender is not trusted for this channel.
+    pub is_doubted: bool,
 }
 
 /// A place in a replica's recent changes or events. It means nothing to another run of that replica.

@@ -332,6 +332,10 @@ pub struct ChannelBrief {
     pub sealed: bool,
     pub frozen: bool,
     pub pruned: bool,
+    /// Of the update that the figures are from.
+    pub seq: Option<u64>,
+    /// That update is not known to be saved.
+    pub is_undecided: bool,
 }
 
 impl ChannelBrief {
@@ -347,6 +351,9 @@ impl ChannelBrief {
             sealed: record.seal.is_some(),
             frozen: record.frozen().is_some(),
             pruned: record.pruned,
+            seq: state.map(|state| state.seq),
+            is_undecided: record.frozen().is_none()
+                && state.is_some_and(|state| state.seq >= record.saved_count()),
         }
     }
 }

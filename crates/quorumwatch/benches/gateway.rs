@@ -6,7 +6,10 @@
 mod support;
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -39,16 +42,19 @@ const LOADS: [Load; 2] = [
 #[derive(Clone)]
 enum Route {
     Direct(Writer),
-    Gateway(GatewayClient<Channel>),
+    /// With the newest ticket.
+    Gateway(GatewayClient<Channel>, Arc<AtomicU64>),
 }
 
 impl Route {
     async fn update(&self, id: ChannelId, step: Step) {
         match self {
             Self::Direct(writer) => drop(writer.update(id, step).await.unwrap()),
-            Self::Gateway(client) => {
-                let request = pb::UpdateRequest { channel: id.0, step: step.to_proto(), follows: None };
-                client.clone().update(request).await.unwrap();
+            Self::Gateway(client, newest) => {
+                let ticket = newest.load(Relaxed);
+                let request =
+                    pb::UpdateRequest { channel: id.0, step: step.to_proto(), follows: None, ticket };
+                newest.fetch_max(client.clone().save(request).await.unwrap().ticket, Relaxed);
             }
         }
     }
@@ -113,7 +119,8 @@ fn main() {
             let gateway = site.gateway();
             let channel = runtime.block_on(gateway.connect(&site.cluster.bundle(Member::Node)));
             runtime.block_on(Gateway::wait_for_health(channel.clone(), true));
-            let mut through_now = play(&runtime, &Route::Gateway(GatewayClient::new(channel)), load, &second);
+            let mut through_now =
+                play(&runtime, &Route::Gateway(GatewayClient::new(channel), Arc::default()), load, &second);
 
             let [a, b] = [&mut direct_now, &mut through_now].map(|waits| percentiles_ms(waits));
             eprintln!("round {round}, [p50, p99] in ms: writer {a:.2?}, gateway {b:.2?}");

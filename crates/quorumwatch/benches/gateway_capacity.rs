@@ -4,7 +4,10 @@
 use std::{
     net::SocketAddr,
     path::PathBuf,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -75,6 +78,9 @@ enum Route {
     Batched(mpsc::UnboundedSender<(Item, oneshot::Sender<Outcome>)>),
 }
 
+/// The newest.
+static TICKET: AtomicU64 = AtomicU64::new(0);
+
 enum Item {
     Update(Box<pb::UpdateRequest>),
     Facts(pb::SaveFactsRequest),
@@ -97,8 +103,12 @@ impl Route {
     }
 
     async fn update(&self, update: pb::UpdateRequest) -> pb::Saved {
+        let update = pb::UpdateRequest { ticket: TICKET.load(Relaxed), ..update };
         match self.send(Item::Update(update.into())).await {
-            Outcome::Saved(saved) => saved,
+            Outcome::Saved(saved) => {
+                TICKET.fetch_max(saved.ticket, Relaxed);
+                saved
+            }
             other => panic!("{other:?}"),
         }
     }
@@ -189,7 +199,7 @@ impl Script {
 }
 
 fn request(state: &State, point: Point) -> pb::UpdateRequest {
-    pb::UpdateRequest { channel: state.id().0, step: state.step(point).to_proto(), follows: None }
+    pb::UpdateRequest { channel: state.id().0, step: state.step(point).to_proto(), ..Default::default() }
 }
 
 fn prepare(args: &Args, runtime: &Runtime, client: &GatewayClient<Channel>) -> Vec<Arc<Script>> {
@@ -202,7 +212,8 @@ fn prepare(args: &Args, runtime: &Runtime, client: &GatewayClient<Channel>) -> V
     let keys: Vec<_> = runtime.block_on(keys.buffer_unordered(OPENED_AT_ONCE).collect());
     let scripts: Vec<_> = keys.into_par_iter().map(Script::write).map(Arc::new).collect();
     runtime.block_on(stream::iter(&scripts).for_each_concurrent(OPENED_AT_ONCE, async |script| {
-        client.clone().update(request(&script.opening, script.points[0])).await.unwrap();
+        let opened = client.clone().save(request(&script.opening, script.points[0])).await.unwrap();
+        TICKET.fetch_max(opened.ticket, Relaxed);
     }));
     scripts
 }

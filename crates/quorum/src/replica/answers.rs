@@ -48,14 +48,22 @@ impl Replica {
             Answer::Lineage(theirs) => self.origins.hear(core, peer, &theirs),
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
             Answer::Copies { copies, values, covered } => {
-                let fetched = Fetched { copies, values, covered };
+                let mut fetched = Fetched { copies, values, covered };
+                // An answer that has outlived its sender's disk is as old as that disk.
+                let is_outlived = vector.of(peer) != core.vector().of(peer);
+                fetched.copies.iter_mut().for_each(|copy| copy.is_doubted |= is_outlived);
                 match open_page(&mut self.rejoin, &mut self.exclusion, |merge| merge.awaits_copies(peer, id))
                 {
                     Some(merge) => {
                         merge.copied(core, peer, id, vector, fetched);
                         self.turn_pages();
                     }
-                    None => self.catch_up.copied(core, peer, id, fetched),
+                    None => {
+                        if core.liveness.majority_serving(core.now) {
+                            fetched.copies.iter_mut().for_each(super::lone_tails::leave_out_if_doubted);
+                        }
+                        self.catch_up.copied(core, peer, id, fetched)
+                    }
                 }
             }
             Answer::Rows(rows) if missed::history::awaits(core, id) => {

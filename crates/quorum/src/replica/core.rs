@@ -10,8 +10,8 @@ use signer::{Signer, Vote};
 
 use super::{
     advice::Adviser, census::Census, change_log::ChangeLog, epochs::EpochAllowance, fetcher::Want, forks,
-    hashes::Hashes, height::Height, late_tails::LateTails, missed::Missed, rejoin_quorum::Lack,
-    suspicions::Suspicions, trusted::Trusted, turn::Turn, unsettled::Unsettled,
+    hashes::Hashes, height::Height, late_tails::LateTails, lone_tails::DoubtedTails, missed::Missed,
+    rejoin_quorum::Lack, suspicions::Suspicions, trusted::Trusted, turn::Turn, unsettled::Unsettled,
 };
 use crate::{
     Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, MAJORITY,
@@ -56,6 +56,7 @@ pub(super) struct Core {
     pub changes: ChangeLog,
     pub unsettled: Unsettled,
     pub late_tails: LateTails,
+    pub doubted_tails: DoubtedTails,
     pub missed: Missed,
     /// Channels whose seal has changed, and whether each was frozen before.
     pub seal_changes: Vec<(ChannelId, bool)>,
@@ -85,6 +86,7 @@ impl Core {
             census: image.channels.unordered().map(Arc::as_ref).collect(),
             unsettled: image.channels.unordered().map(Arc::as_ref).collect(),
             late_tails: LateTails::all_in(&image),
+            doubted_tails: DoubtedTails::default(),
             hashes: Hashes::of(image.channels.unordered().map(Arc::as_ref), now),
             adviser: Adviser::of(image.channels.unordered().map(Arc::as_ref)),
             summaries: image.channels.unordered().map(|record| Summary::of(record)).collect(),
@@ -265,7 +267,7 @@ impl Core {
     /// history. Returns what is left to fetch.
     pub fn take_wanted_copy(&mut self, mut copy: RecordCopy) -> Option<Want> {
         super::fetcher::spare_reserve(self, &mut copy);
-        let RecordCopy { mut record, history, more_from } = copy;
+        let RecordCopy { mut record, history, more_from, .. } = copy;
         let summary = Summary::of(&record);
         if !self.lacks_of_channel(&summary) {
             return None;

@@ -5,6 +5,7 @@ use std::mem;
 use super::{
     core::Core,
     fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher},
+    lone_tails,
 };
 use crate::{Change, MAJORITY, Page, RecordId, Request, Scope, Time, Vector, poll::Poll};
 
@@ -26,6 +27,8 @@ struct Copying {
     vector: Vector,
     end: Option<RecordId>,
     channels: u64,
+    /// Three trusted stores take part, this one included.
+    has_trusted_majority: bool,
     /// Worked out when the disk is first found full.
     fits_reserve: Option<bool>,
 }
@@ -108,9 +111,12 @@ impl Merge {
         self.copying.as_ref().is_some_and(|copying| copying.fetcher.awaits(peer, id))
     }
 
-    pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, vector: &Vector, fetched: Fetched) {
+    pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, vector: &Vector, mut fetched: Fetched) {
         // A copy from a later life of the peer may lack what its page listed.
         if let Some(copying) = self.copying.as_mut().filter(|c| c.vector.of(peer) == vector.of(peer)) {
+            if copying.has_trusted_majority {
+                fetched.copies.iter_mut().for_each(lone_tails::leave_out_if_doubted);
+            }
             copying.fetcher.copied(core, peer, id, fetched);
         }
     }
@@ -168,8 +174,16 @@ impl Copying {
 
     fn begin(core: &mut Core, poll: &mut Poll<Page>) -> Self {
         let end = poll.answers().filter_map(|(_, page)| page.end).min();
-        let mut copying =
-            Self { fetcher: Fetcher::default(), vector: core.vector(), end, channels: 0, fits_reserve: None };
+        let trusted = poll.answers().filter(|(_, page)| lone_tails::vouches(core, page)).count();
+        let has_trusted_majority = trusted + usize::from(core.trusted.everything()) >= MAJORITY;
+        let mut copying = Self {
+            fetcher: Fetcher::default(),
+            vector: core.vector(),
+            end,
+            channels: 0,
+            has_trusted_majority,
+            fits_reserve: None,
+        };
         let mut meta = core.image.meta;
         for (peer, page) in poll.answers_mut() {
             meta.promised = meta.promised.max(page.promised);

@@ -22,6 +22,7 @@ mod height;
 mod hung;
 mod kinship;
 mod late_tails;
+mod lone_tails;
 mod mender;
 mod merge;
 mod missed;

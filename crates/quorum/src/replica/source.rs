@@ -60,7 +60,7 @@ pub(super) fn send_copies(core: &mut Core, reply: ReplyTo, mut answer: Answer) {
     for copy in answer.copies_mut() {
         let record = core.record(copy.record.id);
         if record.pruned {
-            *copy = RecordCopy { record, history: Vec::new(), more_from: None };
+            *copy = RecordCopy { record, history: Vec::new(), more_from: None, ..*copy };
         }
     }
     core.answer_now(reply, answer);
@@ -110,7 +110,7 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
 fn export(core: &Core, have: &Have) -> Option<Export> {
     let id = have.summary.id;
     let record = core.image.channels.get(&id).filter(|_| core.summary(id).adds_to(&have.summary))?.clone();
-    Some(Export { record, history_from: have.history_from })
+    Some(Export { record, history_from: have.history_from, is_doubted: !core.trusted.channel(id) })
 }
 
 /// Adds summaries of one kind, channels or values, and returns the first record that did not fit.

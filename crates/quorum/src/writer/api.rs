@@ -8,8 +8,8 @@ use channel::{
 };
 
 use crate::{
-    Birth, Channel, ChannelBrief, Cover, Decision, Fact, Lineage, OnChain, Refusal, Status, ValueId, Vector,
-    Verdict,
+    Birth, ChannelBrief, Cover, Decision, Epoch, Fact, Lineage, OnChain, Refusal, Status, ValueId, Vector,
+    Verdict, View,
 };
 
 /// Ties a result to its operation. Every ticket gets exactly one result.
@@ -21,6 +21,8 @@ pub enum Operation {
     Connect,
     /// Succeeds only if no later node had connected when it began.
     Confirm,
+    /// The epoch of the last node to take over. It needs the node's certificate, and disturbs nobody.
+    LastWriter,
     /// A channel's basepoints, and `count` of our per-commitment points from number `first` on.
     Keys {
         channel: ChannelId,
@@ -155,9 +157,10 @@ pub enum Reply {
     FactsSaved,
     Verdict(Verdict),
     Confirmed,
+    LastWriter(Epoch),
     /// The measure by which a forward was allowed, with its age as of now. Replicas of 0.2.0 give none.
     Covered(Option<Cover>),
-    Channel(Arc<Channel>),
+    Channel(View),
     OnChain(OnChain),
     Limits(Limits),
     Frozen {

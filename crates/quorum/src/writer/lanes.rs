@@ -468,7 +468,7 @@ impl Lanes {
             (Ending::Refused(refusal), _) => {
                 self.refuse_unsent(link, channel, &refusal);
                 // A cluster that is behind decides nothing. Any other refusal will meet the reads too.
-                self.clear_reads(channel, Horizon::None, |_| true);
+                self.clear_reads(channel, Horizon::Behind, |_| true);
             }
             (Ending::Agreed, Some(Task::Veto(_))) => self.tips.note_vetoed(channel),
             (Ending::Agreed, Some(Task::Read(call))) => self.read(link, channel, epoch, &call),

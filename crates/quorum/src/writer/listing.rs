@@ -28,5 +28,5 @@ pub(super) fn merge(call: &Call, limit: u32) -> Vec<ChannelBrief> {
 
 /// A freeze may have passed over a later tail, so the frozen state outranks any number.
 fn progress(brief: &ChannelBrief) -> impl Ord {
-    (brief.pruned, brief.frozen, brief.holder_number, brief.funding.is_some())
+    (brief.pruned, brief.frozen, brief.seq, !brief.is_undecided, brief.holder_number)
 }

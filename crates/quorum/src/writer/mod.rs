@@ -36,6 +36,7 @@ use channel::{ChannelId, Step};
 pub use api::{Error, Operation, Reply, Saved, Ticket, Values};
 pub use stages::{Stage, StageWaits};
 pub use takeover::Succession;
+pub use views::View;
 
 use self::{
     errands::{Asker, Errands},
@@ -406,6 +407,7 @@ impl Writer {
                 let epoch = link.epoch.ok_or(Refusal::NoMajority)?;
                 return self.queries.confirm(link, ticket, epoch);
             }
+            Operation::LastWriter => return self.queries.confirm(link, ticket, Epoch::default()),
             Operation::Update { channel, step } => {
                 return self.update(ticket, channel, Order::AsCalled, step);
             }

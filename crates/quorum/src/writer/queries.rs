@@ -167,8 +167,8 @@ impl Queries {
         let Query { ticket, channel, ref mut call, horizon, ref mut is_split } = **entry.get_mut();
         let ending = call.ending(link).filter(|_| !findings::lacks_a_reader(call, link));
         let result = match (ending, &call.request) {
-            (Some(Ending::Agreed), Request::Look { .. }) => match horizon.cut(views::merge(channel, call)) {
-                Some(view) if view.exists() => Ok(Reply::Channel(view.into())),
+            (Some(Ending::Agreed), Request::Look { .. }) => match horizon.view(channel, call) {
+                Some(view) if view.exists() => Ok(Reply::Channel(view)),
                 Some(_) => Err(Error::Refused(Invalid::UnknownChannel.into())),
                 None if call.is_hopeless(link) => Err(Refusal::NoMajority.into()),
                 None => {
@@ -198,6 +198,9 @@ impl Queries {
                 _ => Ok(Reply::FactsSaved),
             },
             (Some(Ending::Agreed), Request::Prove(_)) => proofs::gravest(call),
+            (Some(Ending::Agreed), Request::Promise(epoch)) if *epoch == Epoch::default() => {
+                Ok(Reply::LastWriter(super::takeover::last_writer(call)))
+            }
             (Some(Ending::Agreed), _) => Ok(Reply::Confirmed),
             (Some(Ending::Refused(refusal)), Request::Facts(set)) => {
                 proofs::show_refused(link, set);

@@ -16,10 +16,22 @@ const GRACE: Duration = Duration::from_millis(100);
 /// Tells a restart from a takeover, for a program that its supervisor starts again whether or not it was fenced.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Succession {
-    /// Goes into each of this writer's epochs. The program draws it at random once, and keeps it.
+    /// Goes into each of this writer's epochs. The program draws it at random, and keeps it.
     pub mark: u32,
     /// This writer is fenced, and disturbs nobody, unless the last one had one of these marks. `None` allows any.
     pub only_after: Option<Vec<u32>>,
+    /// Also allows the writer of this epoch, which an operator has named.
+    pub or_after: Option<Epoch>,
+}
+
+impl Succession {
+    /// The mark of every writer that has no succession.
+    pub const UNMARKED: u32 = 0;
+
+    fn allows(&self, rival: Epoch) -> bool {
+        self.or_after.is_some_and(|named| named.random == rival.random)
+            || self.only_after.as_ref().is_none_or(|marks| marks.contains(&((rival.random >> 32) as u32)))
+    }
 }
 
 /// A change that the writer must act on.
@@ -43,17 +55,17 @@ pub(super) struct Takeover {
     /// The epoch held or being taken. Its random half is the same in all of this writer's epochs.
     epoch: Epoch,
     highest_seen: Epoch,
-    only_after: Option<Vec<u32>>,
+    succession: Option<Succession>,
     turn: Option<Turn>,
 }
 
 impl Takeover {
     pub fn new(link: &mut Link, wanted: bool, succession: Option<Succession>) -> Self {
         let fresh: u64 = link.random.random();
-        let random = succession.as_ref().map_or(fresh, |own| u64::from(own.mark) << 32 | fresh >> 32);
-        let (epoch, only_after) = (Epoch { counter: 0, random }, succession.and_then(|own| own.only_after));
+        let mark = succession.as_ref().map_or(Succession::UNMARKED, |own| own.mark);
+        let epoch = Epoch { counter: 0, random: u64::from(mark) << 32 | (fresh >> 32).max(1) };
         let stage = if wanted { Stage::Pausing(link.now) } else { Stage::Idle };
-        Self { stage, epoch, highest_seen: epoch, only_after, turn: None }
+        Self { stage, epoch, highest_seen: epoch, succession, turn: None }
     }
 
     pub fn is_fenced(&self) -> bool {
@@ -124,12 +136,12 @@ impl Takeover {
                 self.ask(link, Request::Promise(self.epoch));
             }
             // So does asking for the lowest epoch, while a bid would make the rightful writer read every channel again.
-            Stage::Pausing(_) if self.epoch.counter == 0 && self.only_after.is_some() => {
+            Stage::Pausing(_) if self.epoch.counter == 0 && self.succession.is_some() => {
                 self.ask(link, Request::Promise(Epoch::default()));
             }
             Stage::Pausing(until) if *until <= link.now => self.outbid(link),
             Stage::Asking(id, call) => match call.ending(link) {
-                Some(Ending::Agreed) if !may_follow(self.only_after.as_deref(), self.epoch, call) => {
+                Some(Ending::Agreed) if !may_follow(self.succession.as_ref(), self.epoch, call) => {
                     self.fence()
                 }
                 Some(Ending::Agreed) if self.epoch.counter == 0 => self.outbid(link),
@@ -184,12 +196,16 @@ impl Takeover {
     }
 }
 
-/// Whether `only_after` allows the last writer that the call's majority has heard announced.
-fn may_follow(only_after: Option<&[u32]>, own: Epoch, call: &Call) -> bool {
+/// The newest epoch that the call's majority has heard announced.
+pub(super) fn last_writer(call: &Call) -> Epoch {
     let announced = call.poll.answers().filter_map(|(_, answer)| match answer {
         Answer::Epochs { announced, .. } => Some(*announced),
         _ => None,
     });
-    let rival = announced.max().filter(|last| *last != Epoch::default() && last.random != own.random);
-    only_after.zip(rival).is_none_or(|(marks, rival)| marks.contains(&((rival.random >> 32) as u32)))
+    announced.max().unwrap_or_default()
+}
+
+fn may_follow(succession: Option<&Succession>, own: Epoch, call: &Call) -> bool {
+    let last = last_writer(call);
+    last == Epoch::default() || last.random == own.random || succession.is_none_or(|own| own.allows(last))
 }

@@ -1,9 +1,19 @@
 //! A channel as the records of a majority show it.
 
+use std::{ops::Deref, sync::Arc};
+
 use channel::{ChannelId, Digest};
 
 use super::call::Call;
-use crate::{Answer, Channel, Have, Request, Summary};
+use crate::{Answer, Channel, Have, MAJORITY, Request, Summary};
+
+/// What a read shows.
+#[derive(Clone, Debug)]
+pub struct View {
+    pub record: Arc<Channel>,
+    /// The newest update shown may yet be lost. In a node's read, one that is not shown may also yet be saved.
+    pub is_undecided: bool,
+}
 
 /// How much of a majority's records a read may show.
 #[derive(Clone, Copy)]
@@ -11,7 +21,11 @@ pub(super) enum Horizon {
     /// All, with a tail that may yet be lost.
     None,
     /// What is saved, and no tail but this update or an earlier one. `None` for a channel that is not open.
-    Update(Option<(u64, Digest)>),
+    Decided(Option<(u64, Digest)>),
+    /// The same, where full disks can save neither that update nor a veto after it.
+    Undecided(Option<(u64, Digest)>),
+    /// All, from a cluster that decides nothing.
+    Behind,
     /// The freeze has decided, so the read waits for a record that says how.
     Frozen,
 }
@@ -21,29 +35,39 @@ pub(super) fn look(channel: ChannelId) -> Request {
     Request::Look { have, trusted_only: true }
 }
 
-pub(super) fn merge(channel: ChannelId, look: &Call) -> Channel {
-    let mut view = Channel::empty(channel);
-    for (_, answer) in look.poll.answers() {
-        if let Answer::Record { copy: Some(copy), .. } = answer {
-            view.merge(&copy.record);
-        }
-    }
-    view
-}
-
 impl Horizon {
     /// `None` if the replicas must be asked again.
-    pub fn cut(self, mut view: Channel) -> Option<Channel> {
-        match self {
-            _ if view.pruned || view.frozen().is_some() => {}
-            Self::None => {}
-            Self::Frozen => return None,
-            Self::Update(newest) => {
-                view.tail = view.tail.filter(|tail| {
-                    newest.is_some_and(|(seq, digest)| tail.state.seq < seq || tail.state.digest == digest)
-                });
+    pub fn view(self, channel: ChannelId, look: &Call) -> Option<View> {
+        let (mut record, mut accepted) = (Channel::empty(channel), Vec::new());
+        for (_, answer) in look.poll.answers() {
+            if let Answer::Record { copy, accepts } = answer {
+                copy.iter().for_each(|copy| record.merge(&copy.record));
+                accepted.extend(*accepts);
             }
         }
-        Some(view)
+        let is_undecided = match self {
+            _ if record.pruned || record.frozen().is_some() => false,
+            Self::Frozen => return None,
+            Self::Behind => true,
+            Self::None => record
+                .tail
+                .as_ref()
+                .is_some_and(|tail| accepted.iter().filter(|stamp| **stamp == tail.stamp).count() < MAJORITY),
+            Self::Decided(newest) | Self::Undecided(newest) => {
+                record.tail = record.tail.filter(|tail| {
+                    newest.is_some_and(|(seq, digest)| tail.state.seq < seq || tail.state.digest == digest)
+                });
+                matches!(self, Self::Undecided(_))
+            }
+        };
+        Some(View { record: record.into(), is_undecided })
+    }
+}
+
+impl Deref for View {
+    type Target = Channel;
+
+    fn deref(&self) -> &Channel {
+        &self.record
     }
 }

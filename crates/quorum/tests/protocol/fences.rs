@@ -134,7 +134,8 @@ fn no_epoch_that_a_node_names_keeps_the_next_node_out() {
 fn a_restart_takes_over_only_from_its_own_earlier_life() {
     let mut bench = Bench::new();
     let start = |bench: &mut Bench, mark, only_after| {
-        let (succession, number) = (Some(Succession { mark, only_after }), bench.writers.len());
+        let (succession, number) =
+            (Some(Succession { mark, only_after, or_after: None }), bench.writers.len());
         bench.writers.push(Writer::in_succession(
             succession,
             None,

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use channel::{Commitment, Direction};
-use quorum::{Channel, ChannelBrief, HistoryReport};
+use quorum::{ChannelBrief, HistoryReport, View};
 use serde::Serialize;
 
 use crate::{
@@ -79,6 +79,8 @@ struct Line {
     holder_number: Option<u64>,
     to_holder_sat: u64,
     htlc_count: u32,
+    /// The figures are from an update that is not known to be saved.
+    undecided: bool,
 }
 
 /// A record holds secrets, so only these fields of it are ever printed.
@@ -143,7 +145,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                     Directory::of(&all_channels(&operator).await?).find(&operator, name).await?
                 }
             };
-            let record = operator.read(id).await.with_context(|| format!("cannot read channel {id}"))?;
+            let record = operator.view(id).await.with_context(|| format!("cannot read channel {id}"))?;
             let statuses = operator.status().await;
             let limit = history::in_force(statuses.iter().flatten()).map(|report| report.max_past_htlcs);
             let details = Details::new(&record, limit);
@@ -161,7 +163,8 @@ fn list_table(lines: impl Iterator<Item = Line>) -> String {
         [
             line.id,
             line.phase.name().to_owned(),
-            line.holder_number.map_or("-".to_owned(), |number| number.to_string()),
+            line.holder_number.map_or("-".to_owned(), |number| number.to_string())
+                + if line.undecided { " (undecided)" } else { "" },
             grouped(line.capacity_sat),
             grouped(line.to_holder_sat),
             line.htlc_count.to_string(),
@@ -180,6 +183,7 @@ impl Line {
             holder_number: brief.holder_number,
             to_holder_sat: brief.to_holder_sat,
             htlc_count: brief.htlcs,
+            undecided: brief.is_undecided,
         }
     }
 }
@@ -198,7 +202,7 @@ impl CommitmentView {
 }
 
 impl Details {
-    fn new(record: &Channel, max_past_htlcs: Option<u64>) -> Self {
+    fn new(record: &View, max_past_htlcs: Option<u64>) -> Self {
         let state = record.current();
         let ours = state.and_then(|state| state.holder.as_ref());
         let ours = ours.map(|holder| CommitmentView::new("holder", &holder.commitment, record.is_outdated()));
@@ -208,7 +212,7 @@ impl Details {
         });
         let intent = record.seal.as_ref().map(|seal| seal.intent);
         Self {
-            line: Line::new(&ChannelBrief::of(record)),
+            line: Line { undecided: record.is_undecided, ..Line::new(&ChannelBrief::of(record)) },
             holder_is_funder: state.map(|state| state.params.holder_is_funder),
             past_htlcs: record.past_htlcs,
             max_past_htlcs,
@@ -225,6 +229,10 @@ impl Details {
     fn render(&self) -> String {
         let line = &self.line;
         let mut lines = vec![format!("Channel   {}", line.id), format!("Phase     {}", line.phase.name())];
+        if line.undecided {
+            lines
+                .push("Undecided The update below is not known to be saved, and may yet be lost.".to_owned());
+        }
         if self.forked {
             lines.push(
                 "Forked    Restored stores gave it a second history. Ask its peer to force-close.".to_owned(),

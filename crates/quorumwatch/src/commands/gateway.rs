@@ -33,7 +33,7 @@ pub struct Args {
     /// The least cltv_expiry_delta that the node forwards with. Stating more can lose an HTLC [default: 36]
     #[arg(long, value_name = "BLOCKS", value_parser = clap::value_parser!(u16).range(18..=2016))]
     cltv_expiry_delta: Option<u16>,
-    /// Let the next start take over from whichever writer replaced this gateway, and exit
+    /// Let the next start take over from the cluster's present writer, and exit
     #[arg(long)]
     allow_takeover: bool,
 }
@@ -49,8 +49,16 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let tenure = gateway::Tenure::new(args.state.as_ref().unwrap_or(&args.dir), args.listen);
     // It exits, or the option could be left in a unit and make every restart a takeover.
     if args.allow_takeover {
-        tenure.allow_takeover()?;
-        say!("The next start of this gateway takes over. Stop the other node first.")?;
+        let epoch = client::Operator::connect(&config)
+            .await?
+            .last_writer()
+            .await
+            .context("cannot learn which writer is to be replaced")?;
+        tenure.allow_takeover(epoch)?;
+        say!(
+            "The next start of this gateway takes over from the writer of epoch {}, and from no later one. Stop that node first.",
+            epoch.counter
+        )?;
         return Ok(());
     }
     // Bound first, so that a second gateway started by mistake fails before it fences the first.

@@ -64,12 +64,16 @@ async fn opening(client: &mut GatewayClient<Channel>) -> pb::UpdateRequest {
     let keys = client.new_channel(pb::NewChannelRequest {}).await.unwrap().into_inner();
     let points: Vec<Point> = Proto::from_proto(keys.points).unwrap();
     let peer = Peer::new(1, ChannelId(keys.channel), Basepoints::from_proto(keys.basepoints).unwrap(), true);
-    pb::UpdateRequest { channel: keys.channel, step: peer.state().step(points[0]).to_proto(), follows: None }
+    pb::UpdateRequest {
+        channel: keys.channel,
+        step: peer.state().step(points[0]).to_proto(),
+        ..Default::default()
+    }
 }
 
 async fn open_a_channel(client: &mut GatewayClient<Channel>) {
     let opening = opening(client).await;
-    client.update(opening).await.unwrap();
+    client.save(opening).await.unwrap();
 }
 
 #[test]
@@ -119,7 +123,7 @@ fn one_channels_queue_is_short_and_spare_connections_give_way() {
         let opening = opening(&mut client).await;
         // With no majority the updates wait, and do not pass as fast as they come.
         (0..3).for_each(|replica| site.cluster.apply(&Op::Pause { replica }).unwrap());
-        let update = |_| async { client.clone().update(opening.clone()).await.unwrap_err().code() };
+        let update = |_| async { client.clone().save(opening.clone()).await.unwrap_err().code() };
         let codes: Vec<_> = (0..100).map(update).collect::<FuturesUnordered<_>>().collect().await;
         (0..3).for_each(|replica| site.cluster.apply(&Op::Resume { replica }).unwrap());
         assert!(codes.contains(&Code::ResourceExhausted), "{codes:?}");

@@ -90,8 +90,9 @@ fn the_largest_update_goes_through_and_an_outage_is_reported() {
         let mut peer = Peer::new(1, ChannelId(keys.channel), basepoints, true);
         let client = GatewayClient::new(channel.clone());
         let update = async |step: &Step| {
-            let request = pb::UpdateRequest { channel: keys.channel, step: step.to_proto(), follows: None };
-            client.clone().update(request).await.map(tonic::Response::into_inner)
+            let request =
+                pb::UpdateRequest { channel: keys.channel, step: step.to_proto(), ..Default::default() };
+            client.clone().save(request).await
         };
 
         update(&peer.state().step(points[0])).await.unwrap();
@@ -143,8 +144,12 @@ fn a_batch_answers_each_item_alone_and_one_past_its_limits_is_refused_whole() {
         let points: Vec<Point> = Proto::from_proto(keys.points).unwrap();
         let basepoints = Basepoints::from_proto(keys.basepoints).unwrap();
         let mut peer = Peer::new(1, ChannelId(keys.channel), basepoints, true);
-        let update =
-            |step: Step| pb::UpdateRequest { channel: keys.channel, step: step.to_proto(), follows: None };
+        let update = |step: Step, ticket| pb::UpdateRequest {
+            channel: keys.channel,
+            step: step.to_proto(),
+            follows: None,
+            ticket,
+        };
         let run = async |updates, facts| {
             let batch = pb::BatchRequest { updates, facts, group_results: false };
             let mut results = GatewayClient::new(channel.clone()).batch(batch).await?.into_inner();
@@ -155,25 +160,35 @@ fn a_batch_answers_each_item_alone_and_one_past_its_limits_is_refused_whole() {
             Ok::<Vec<_>, Status>(outcomes.into_values().collect())
         };
 
-        let opening = update(peer.state().step(points[0]));
+        let opening = update(peer.state().step(points[0]), 0);
         for copies in [256, 40_000] {
             let updates = [vec![opening.clone()], vec![pb::UpdateRequest::default(); copies]].concat();
             let refusal = run(updates, vec![]).await.unwrap_err();
             assert_eq!(verdict(&refusal), (Code::InvalidArgument, Some("refused")));
         }
-        run(vec![opening], vec![]).await.unwrap();
+        let outcomes = run(vec![opening.clone()], vec![]).await.unwrap();
+        let [Outcome::Failure(stale)] = &outcomes[..] else { panic!() };
+        assert_eq!((&*stale.kind, stale.cause()), ("refused", pb::Cause::StaleTicket));
+        let outcomes =
+            run(vec![pb::UpdateRequest { ticket: stale.ticket, ..opening }], vec![]).await.unwrap();
+        let [Outcome::Saved(opened)] = &outcomes[..] else { panic!() };
         let (revocation, next) = (peer.state().revocation(), peer.advance(2, 5_000));
-        let outcomes = run(vec![pb::UpdateRequest::default(), update(next.step(points[1]))], vec![]).await;
+        let outcomes =
+            run(vec![pb::UpdateRequest::default(), update(next.step(points[1]), opened.ticket)], vec![])
+                .await;
         let [Outcome::Failure(failure), Outcome::Saved(saved)] = &outcomes.unwrap()[..] else { panic!() };
         assert_eq!((&*failure.kind, Code::from(failure.code)), ("refused", Code::InvalidArgument));
         next.verify(&CommitmentSignatures::from_proto(saved.signatures.clone()).unwrap()).unwrap();
 
         let revocations = vec![revocation.to_proto()];
         let facts = pb::SaveFactsRequest { channel: keys.channel, preimages: vec![], revocations };
-        let outcomes = run(vec![update(next.step(points[1]))], vec![facts]).await.unwrap();
+        let outcomes = run(vec![update(next.step(points[1]), saved.ticket)], vec![facts]).await.unwrap();
         assert_eq!(
             outcomes,
-            [Outcome::Saved(saved.clone()), Outcome::FactsSaved(pb::SaveFactsResponse::default())]
+            [
+                Outcome::Saved(pb::Saved { ticket: saved.ticket + 1, ..saved.clone() }),
+                Outcome::FactsSaved(pb::SaveFactsResponse::default())
+            ]
         );
     });
 }

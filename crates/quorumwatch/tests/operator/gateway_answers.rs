@@ -35,12 +35,14 @@ fn a_request_that_was_overtaken_replaces_no_commitment() {
         let mut peer =
             Peer::new(1, ChannelId(keys.channel), Proto::from_proto(keys.basepoints).unwrap(), true);
         let update = async |over: &Channel, step: &Step, follows| {
-            let request = pb::UpdateRequest { channel: keys.channel, step: step.to_proto(), follows };
-            GatewayClient::new(over.clone()).update(request).await.map(|_| ()).map_err(|status| status.code())
+            let request =
+                pb::UpdateRequest { channel: keys.channel, step: step.to_proto(), follows, ticket: 0 };
+            GatewayClient::new(over.clone()).save(request).await.map(|_| ()).map_err(|status| status.code())
         };
         let read = async |over: &Channel| {
             let request = pb::ReadRequest { channel: keys.channel };
-            GatewayClient::new(over.clone()).read(request).await.unwrap().into_inner()
+            let shown = GatewayClient::new(over.clone()).read(request).await.unwrap().into_inner();
+            pb::Channel { ticket: 0, ..shown }
         };
         update(&dead, &peer.state().step(points[0]), None).await.unwrap();
         let [late, anew] =

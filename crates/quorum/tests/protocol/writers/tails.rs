@@ -295,19 +295,47 @@ fn an_opening_that_a_read_has_not_shown_never_appears() {
     assert_eq!(later.err(), Some(unknown));
 }
 
+/// Our newest commitment's number and whether it is marked as undecided, in a read and in a list.
+fn shown_to(bench: &mut Bench, client: usize) -> [(u64, bool); 2] {
+    let Ok(Reply::Channel(view)) = bench.run(client, Operation::Read { channel: A }) else { panic!() };
+    let Ok(Reply::List(page)) = bench.run(client, Operation::List { from: A, limit: 1 }) else { panic!() };
+    let read = (view.current().unwrap().holder_number().unwrap(), view.is_undecided);
+    [read, (page[0].holder_number.unwrap(), page[0].is_undecided)]
+}
+
 #[test]
-fn an_operators_read_shows_only_what_is_saved() {
+fn lists_and_an_operators_reads_show_nothing_undecided_as_saved() {
     let mut bench = Bench::new();
     let step = bench.next_step(A, 1);
     strand(&mut bench, A, step);
-    bench.connect_only(&[1, 2, 3]);
+    bench.pass_only(|from, to, message| {
+        let is_away = |address| matches!(address, Address::Replica(0 | 4));
+        !is_away(from) && !is_away(to) && !is_request(message, |r| matches!(r, Request::Fetch(_)))
+    });
     bench.writers.push(Writer::new(Role::Operator, 99, bench.now));
     bench.run(1, Operation::Connect).unwrap();
-    let shown = read(&mut bench, 1).holder_number();
-    let is_saved =
-        (1..4).filter(|index| bench.record(*index, A).states().any(|state| state.seq == 1)).count() == 3;
-    assert!(!is_saved);
-    open_bug::expect_failure("lists-show-unsaved-step", || assert_eq!(shown, Some(0)));
+    assert_eq!(shown_to(&mut bench, 1), [(1, true); 2]);
+    assert!(bench.record(2, A).tail.is_none());
+    let writer = bench.new_writer();
+    assert_eq!(read(&mut bench, writer).seq, 1);
+    bench.wait(100);
+    assert_eq!(shown_to(&mut bench, 1), [(1, false); 2]);
+}
+
+#[test]
+fn a_read_for_which_full_disks_can_flush_no_veto_says_so() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    strand(&mut bench, A, step);
+    let writer = bench.new_writer();
+    for is_full in [true, false] {
+        for replica in bench.replicas[2..].iter_mut().flatten() {
+            replica.set_disk(DiskStatus { is_full, ..DiskStatus::default() }, &Gaps::default());
+        }
+        bench.wait(500);
+        assert_eq!(shown_to(&mut bench, writer)[0], (0, is_full));
+    }
+    assert_eq!(number_in_the_end(&mut bench), 0);
 }
 
 #[test]
@@ -374,19 +402,71 @@ fn no_read_overtakes_a_step_just_after_a_blackout() {
     assert!(matches!(bench.result(ticket), Ok(Reply::Channel(view)) if view.current().unwrap().seq == 1));
 }
 
-#[test]
-fn a_step_that_a_read_has_not_shown_does_not_come_back_with_an_old_disk() {
+/// A read that all five have answered, and the disks that hold the step which it has not shown.
+fn read_past_old_disks() -> (Bench, [Disk; 2]) {
     let mut bench = Bench::new();
     let step = bench.next_step(A, 1);
     strand(&mut bench, A, step);
-    let old = bench.disks[0].clone();
+    let old = [0, 1].map(|index| bench.disks[index].clone());
     (0..2).for_each(|index| bench.restore(index, Disk::default()));
     bench.heal();
     bench.wait_until(|bench| bench.trusted().len() == 5);
     let writer = bench.new_writer();
     bench.wait(500);
     assert_eq!(read(&mut bench, writer).holder_number(), Some(0));
-    bench.restore(0, old);
-    let number = number_in_the_end(&mut bench);
-    open_bug::expect_failure("unvetoed-step-comes-back", || assert_eq!(number, 0));
+    assert!(bench.record(2, A).veto.is_none());
+    (bench, old)
+}
+
+#[test]
+fn a_step_that_a_read_has_not_shown_does_not_come_back_with_an_old_disk() {
+    for (count, rejoin_ms) in [(1, 0), (2, 0), (2, 5000)] {
+        let (mut bench, old) = read_past_old_disks();
+        (0..count).zip(old).for_each(|(index, disk)| bench.restore(index, disk));
+        bench.pass_only(|_, _, message| !is_request(message, |r| matches!(r, Request::Page { .. })));
+        bench.wait(rejoin_ms);
+        assert_eq!(number_in_the_end(&mut bench), 0, "{count} disks, {rejoin_ms} ms");
+    }
+}
+
+/// The five then hold what they would if the step had been saved on these two and on a disk that is now old.
+#[test]
+fn in_a_blackout_it_can_but_only_until_the_channels_next_step() {
+    for has_moved in [false, true] {
+        let before = Bench::new().peers[&A].clone();
+        let (mut bench, [old, _]) = read_past_old_disks();
+        let unshown = old.image.channels[&A].tail.as_ref().unwrap().state.digest;
+        if has_moved {
+            bench.peers.insert(A, before);
+            bench.advance(1, A, 2);
+        }
+        bench.disks[0].image.channels = old.image.channels;
+        replicas().for_each(|index| bench.start(index, Condition::Unproven));
+        bench.wait_until(|bench| bench.trusted().len() == 5);
+        let writer = restart(&mut bench);
+        assert_eq!(read(&mut bench, writer).digest == unshown, !has_moved);
+    }
+}
+
+#[test]
+fn a_saved_update_that_is_a_tail_everywhere_outlasts_every_rejoin() {
+    for (rolled_back, rebooted) in [(0..0, 0..2), (0..0, 0..5), (0..2, 0..3)] {
+        let mut bench = Bench::new();
+        let before = bench.disks.clone();
+        bench.pass_only(|from, to, message| {
+            let is_away = |address| matches!(address, Address::Replica(3..));
+            !is_away(from) && !is_away(to) && !is_request(message, |r| matches!(r, Request::Settle(_)))
+        });
+        let step = bench.next_step(A, 1);
+        assert!(bench.save(0, A, step).unwrap().secret.is_some());
+        bench.silence_writers();
+        bench.held.clear();
+        assert!(bench.record(2, A).tail.is_some());
+        rolled_back.for_each(|index: usize| bench.disks[index] = before[index].clone());
+        rebooted.for_each(|index| bench.start(index, Condition::Unproven));
+        bench.pass_only(|_, _, message| !is_request(message, |r| matches!(r, Request::Changes(_))));
+        bench.wait_until(|bench| bench.trusted().len() == 5);
+        let writer = bench.new_writer();
+        assert_eq!(read(&mut bench, writer).holder_number(), Some(1));
+    }
 }

@@ -1,0 +1,72 @@
+//! The tails that a doubted store brings along.
+//!
+//! A read that all five answer leaves no veto, so an old disk may hold a tail that the node was told is not saved.
+//! Three trusted replicas hold every saved update between them, so a tail that they all lack can go. Any wider rule
+//! would freeze a revoked state, since a saved update may be only a tail wherever it is held.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use channel::ChannelId;
+
+use super::{core::Core, merge::Merge};
+use crate::{Change, Channel, Image, MAJORITY, Page, RecordCopy, RecordId, RecordSummary, Scope, Stamp};
+
+/// Those held when the rejoin began. A later copy may be of an update that is newer than the pages.
+#[derive(Default)]
+pub(super) struct DoubtedTails(BTreeMap<ChannelId, Stamp>);
+
+impl DoubtedTails {
+    pub fn all_in(image: &Image) -> Self {
+        let stamp = |record: &Arc<Channel>| Some((record.id, record.tail.as_ref()?.stamp));
+        Self(image.channels.unordered().filter_map(stamp).collect())
+    }
+}
+
+/// To be called once the pages are a rejoin's quorum.
+pub(super) fn drop_those_that_three_lack(core: &mut Core, merge: &Merge) {
+    let pages: Vec<_> = merge.pages().map(|(_, page)| page).filter(|page| vouches(core, page)).collect();
+    if pages.len() < MAJORITY {
+        return;
+    }
+    let is_lone = |id: &ChannelId, stamp: &Stamp| {
+        let record = core.record(*id);
+        !core.trusted.channel(*id)
+            && record.tail.as_ref().is_some_and(|tail| tail.stamp == *stamp)
+            && pages.iter().all(|page| {
+                update_count(&merge.scope, page, *id).is_some_and(|count| count <= record.saved_count())
+            })
+            && !Channel { tail: None, ..Channel::clone(&record) }.is_outdated()
+    };
+    let lone: Vec<_> =
+        core.doubted_tails.0.iter().filter(|(id, stamp)| is_lone(id, stamp)).map(|(id, _)| *id).collect();
+    lone.into_iter().for_each(|id| core.commit(Change::DropTail(id)));
+}
+
+pub(super) fn vouches(core: &Core, page: &Page) -> bool {
+    !page.doubted && !page.excluded.contains(core.index)
+}
+
+/// `None` if the page does not cover the channel.
+fn update_count(scope: &Scope, page: &Page, channel: ChannelId) -> Option<u64> {
+    let id = RecordId::Channel(channel);
+    let listed = page.summaries.binary_search_by_key(&id, RecordSummary::id).map(|at| &page.summaries[at]);
+    match (listed, scope) {
+        (Ok(RecordSummary::Channel(summary)), _) => Some(summary.update_count()),
+        (_, Scope::From(from)) if *from <= id && page.end.is_none_or(|end| id < end) => Some(0),
+        _ => None,
+    }
+}
+
+/// For a replica that can do without them, since three are trusted. Else a tail would spread before it is dropped.
+pub(super) fn leave_out_if_doubted(copy: &mut RecordCopy) {
+    if copy.is_doubted && copy.record.tail.is_some() {
+        Arc::make_mut(&mut copy.record).tail = None;
+    }
+}
+
+/// Peers may have left out the tails that have outlasted the rejoin.
+pub(super) fn list_the_rest(core: &mut Core) {
+    for id in mem::take(&mut core.doubted_tails).0.into_keys() {
+        core.changes.push(core.now, RecordSummary::Channel(core.summary(id)));
+    }
+}

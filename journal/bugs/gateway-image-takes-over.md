@@ -1,0 +1,10 @@
+# An image of a gateway's whole disk can replace the run during which it was taken
+
+- State: limit
+- Harm: stops
+- Found by: a developer, by reading
+- Test: `test_an_image_of_a_gateways_disk_is_stale_once_that_gateway_has_restarted` in `faults/tests/test_core_gateway.py`
+
+**Cause.** An image keeps the tenure file's inode and creation time. A gateway that starts on it has the same bytes, and meets the same cluster, as the original after a crash. That one must take over by itself.
+
+**The bound.** Each run has a new mark, so the image replaces only that run, and no later one and no successor. The original then stays fenced, and nothing that was saved is lost.

@@ -1,0 +1,19 @@
+# A rejoin drops a tail that three trusted peers lack
+
+**The problem.** A read that all five answer flushes no veto. A disk that was put aside before it could still hold the step that it did not show,
+and [brought that back](bugs/unvetoed-step-comes-back.md).
+
+| option | result |
+| --- | --- |
+| Veto at every first read | It ends every case, but costs a flush for each channel at each start of a node. On whole images it also outranks the last update of every real disk that returns, which signs a revoked state. |
+| A rejoin drops its tail unless most peers hold it | The model freezes a revoked state (`DropOnlyWhatAllLack`). A saved update may be a tail on all who hold it. |
+| The comparison of five drops a tail that only one store holds | Likewise, beside two bad disks (`DropOnlyBesideTrusted`). |
+| **Drop only what three trusted pages all lack** | Safe in both models. It leaves the store as an empty one would be after the same rejoin. |
+
+**A wrong guess.** Dropping was thought to be enough. But peers copy from a doubted store while it rejoins, and two old disks copy from each other, so the tail
+was on a trusted replica before it was dropped (`TakeNoDoubtedTail`). A copy now says whether its sender is doubted, and its tail is left out while three replicas are trusted.
+With fewer it is taken, as it is by a chain watcher's look, since it may hold the only revocation that punishes a cheat.
+
+Only tails from before the rejoin are dropped. A later copy may be newer than the pages, and no peer would list it again.
+
+**What is left** is the old disk that returns while fewer than three replicas are trusted. The five then hold what they would if the step had been saved on that disk and two that are now old, so it must be kept.
