@@ -24,20 +24,21 @@ impl Fate {
 
 impl Oracle {
     pub(super) fn hold_to_its_word(&mut self, asked: &Asked, result: &Result<Reply, Error>) {
-        if !self.nodes.contains_key(&asked.client) {
-            return;
+        let is_node = self.nodes.contains_key(&asked.client);
+        if let (Operation::Read { .. }, Ok(Reply::Channel(view))) = (&asked.operation, result)
+            && (is_node || !view.is_undecided)
+        {
+            require!(
+                self.record,
+                self.is_decided(view),
+                "what a read shows stays",
+                "{}",
+                describe_record(view)
+            );
         }
         match (&asked.operation, result) {
-            (Operation::Read { channel }, Ok(Reply::Channel(view))) => {
-                require!(
-                    self.record,
-                    self.is_decided(view),
-                    "what a read shows stays",
-                    "{}",
-                    describe_record(view)
-                );
-                self.write_off(asked, *channel, None);
-            }
+            _ if !is_node => {}
+            (Operation::Read { channel }, Ok(Reply::Channel(_))) => self.write_off(asked, *channel, None),
             (
                 Operation::Update { channel, step },
                 Err(Error::Refused(Refusal::Invalid(_) | Refusal::OverLimit(_) | Refusal::Forward(_))),
