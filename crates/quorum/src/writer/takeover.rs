@@ -29,8 +29,9 @@ impl Succession {
     pub const UNMARKED: u32 = 0;
 
     fn allows(&self, rival: Epoch) -> bool {
+        let mark = if rival.random as u32 == 0 { Self::UNMARKED } else { (rival.random >> 32) as u32 };
         self.or_after.is_some_and(|named| named.random == rival.random)
-            || self.only_after.as_ref().is_none_or(|marks| marks.contains(&((rival.random >> 32) as u32)))
+            || self.only_after.as_ref().is_none_or(|marks| marks.contains(&mark))
     }
 }
 
@@ -61,9 +62,10 @@ pub(super) struct Takeover {
 
 impl Takeover {
     pub fn new(link: &mut Link, wanted: bool, succession: Option<Succession>) -> Self {
-        let fresh: u64 = link.random.random();
-        let mark = succession.as_ref().map_or(Succession::UNMARKED, |own| own.mark);
-        let epoch = Epoch { counter: 0, random: u64::from(mark) << 32 | (fresh >> 32).max(1) };
+        let fresh = (link.random.random::<u64>() >> 32).max(1);
+        // The upper half alone must rank two writers, since a read of values gives out only that.
+        let random = succession.as_ref().map_or(fresh << 32, |own| u64::from(own.mark) << 32 | fresh);
+        let epoch = Epoch { counter: 0, random };
         let stage = if wanted { Stage::Pausing(link.now) } else { Stage::Idle };
         Self { stage, epoch, highest_seen: epoch, succession, turn: None }
     }
