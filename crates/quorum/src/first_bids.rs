@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// For each contested output of a channel, the height since which blocks have left its claim out. The watcher names
-/// outputs by a fingerprint. These travel with any copy or view of the record, and losing one only slows a bid's climb.
+/// outputs by a fingerprint. Replicas copy these from each other, and losing one only slows a bid's climb.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct FirstBids(Box<[(u64, u32)]>);
 

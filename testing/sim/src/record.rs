@@ -73,6 +73,12 @@ impl Record {
         self.hit("bug", name);
     }
 
+    /// The same for what no node could prevent. See [`crate::ceiling`].
+    pub fn limit(&self, name: &'static str, detail: impl fmt::Display) {
+        note!(self, "LIMIT [{name}] {detail}");
+        self.hit("limit", name);
+    }
+
     pub fn has_failed(&self) -> bool {
         self.violation.borrow().is_some()
     }

@@ -14,11 +14,11 @@ use crate::broadcaster::pending::{Entry, Trouble};
 
 use crate::broadcaster::draft::Draft;
 use crate::broadcaster::echoes::Echoes;
+use crate::broadcaster::misses::Block;
 use crate::broadcaster::preimages::PreimageWatch;
 use crate::broadcaster::shared::Shared;
 use crate::broadcaster::state::State;
 use crate::broadcaster::survey::{Sighting, Survey};
-use crate::broadcaster::untested::Untested;
 use crate::engine::{Engine, Purpose};
 
 use crate::broadcaster::plan::{Plan, Planner};
@@ -54,16 +54,6 @@ const RIVAL_PATIENCE: u32 = 1;
 /// do not say that they took less, it stops once a penalty is late, unless the cheater can evict it at any time.
 const ANNOUNCED_MISSES: u32 = 40;
 
-/// A transaction reaches nearly every miner within this. A block that came sooner says nothing of it, unless the
-/// transaction had most of the time that there was since the block before.
-const LONGEST_RELAY: Duration = Duration::from_secs(15);
-
-/// A node that is catching up connects its next block within this. Nine in ten new blocks take longer.
-const SLOWEST_REPLAY: Duration = Duration::from_secs(60);
-
-/// One that is dated this long ago, and follows another within [`SLOWEST_REPLAY`], was mined well before we read that one.
-const OLD_BLOCK: Duration = Duration::from_secs(120);
-
 /// One block may have been made before the claim reached its miner.
 pub(super) const SKIPS_BEFORE_OUTBIDDING_SPLIT: u32 = 2;
 
@@ -83,8 +73,6 @@ pub(crate) struct Attempts {
     /// Those that a majority round has cleared, and when.
     pub(super) cleared: Vec<(Cleared, Time)>,
     paused_until: Time,
-    /// The last block ended a quick run that began with an old one.
-    is_replaying: bool,
     pub(super) has_sent: bool,
     /// When the node refused the last call to broadcast.
     pub(super) refused_at: Option<Time>,
@@ -148,41 +136,10 @@ impl Attempts {
 }
 
 impl Engine {
-    /// `had_room` is false if the new blocks were full of our own claims, which a higher bid cannot mend.
-    pub(crate) fn block_passed(&mut self, had_room: bool, is_under_old_header: bool, age: Duration) {
-        let is_soon = self.now < self.attempts.echoes.block_read + SLOWEST_REPLAY;
-        // A header may stay ahead while new blocks come, as on the shorter side of a fork.
-        let is_old = is_under_old_header && is_soon;
-        // With no header ahead, only a block's date shows a replay, whose last blocks may be young.
-        self.attempts.is_replaying = is_soon && (self.attempts.is_replaying || age > OLD_BLOCK);
-        let height = self.tracker.height();
-        let asked = self.gauge.last_block();
-        let (tells_no_rate, may_raise) =
-            (asked.is_none(), self.peers.has_heard_a_majority_for(Duration::ZERO, self.now));
-        for entry in self.pending.entries.values_mut() {
-            // A blind climb takes all of a penalty's blocks, also one that a rival kept it out of.
-            let is_miss = entry.was_offered() || tells_no_rate && entry.claim.is_penalty && entry.was_blocked;
-            // Without a majority or the coins, a claim that has fallen below the blocks' rate cannot follow it.
-            let is_held_down = !may_raise || entry.is_starved();
-            let is_untried = entry.awaits_its_coin()
-                || is_held_down && entry.pays_no_more_than(asked)
-                || tells_no_rate && entry.is_starved();
-            if had_room && is_miss && !is_old && !is_untried {
-                entry.miss(may_raise, self.attempts.is_replaying);
-            } else if !had_room && !entry.may_be_pinned() {
-                (entry.missed, entry.untested) = (0, Untested::default());
-            }
-        }
-        let relay_time = LONGEST_RELAY.min((self.now - self.attempts.echoes.block_read) / 2);
-        for entry in self.pending.entries.values_mut() {
-            let latest = self.attempts.shared.latest(&entry.claim, &self.wallet);
-            // Announcing it again does not make it new.
-            let sent_at = entry.first_echo.take().or(latest.map(|latest| latest.sent_at));
-            let is_recent = sent_at.is_some_and(|sent_at| self.now < sent_at + relay_time);
-            entry.block_passed(self.gauge.last_block(), is_recent);
-        }
+    pub(crate) fn block_passed(&mut self, block: Block) {
+        self.judge_block(block);
         self.attempts.echoes = Echoes::after_block(self.now);
-        self.attempts.shared.block_passed(height);
+        self.attempts.shared.block_passed(self.tracker.height());
         self.attempts.wants_coin_check |= self.wallet.spent_in_mempool().next().is_some();
         self.attempts.wallet_changed();
         self.retry_claims();
@@ -408,6 +365,7 @@ impl Engine {
     fn take_sighting(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Draft> {
         let split = self.pending.split().map(|split| (split.outpoints[0], split.weight));
         let entry = self.pending.current(claim)?;
+        let rate_before = entry.rate_paid();
         // A replica that lost a race with another has not been outbid.
         let to_replace = |paid| paid + fee_at(market.increment, claim.weight);
         if sighting.standing.paid.is_some_and(|paid| entry.refused_fee < to_replace(paid)) {
@@ -419,12 +377,13 @@ impl Engine {
             // penalty only time.
             draft.standing.conflicts = draft.bid.fee(claim, entry.coins.len()).max(Amount::ONE_SAT);
         }
+        let waited = entry.waited(self.tracker.height());
         let is_pressing = !claim.stake.contested.is_empty()
             || claim.is_penalty
             || claim.deadline <= self.tracker.height() + 1
-            || entry.missed >= PROMPT;
+            || waited >= PROMPT;
         let paid = draft.standing.paid;
-        let skipped = entry.passed_over_at.filter(|(_, rate)| {
+        let skipped = entry.passed_over_at().filter(|(_, rate)| {
             is_pressing && !entry.was_on_its_way && *rate > self.gauge.block_took(market)
         });
         draft.was_skipped = skipped.is_some_and(|(fee, _)| paid == Some(fee));
@@ -439,8 +398,7 @@ impl Engine {
         } else {
             PENALTY + 1
         };
-        let is_worth_it =
-            entry.missed <= most_misses || !claim.is_penalty && !claim.stake.contested.is_empty();
+        let is_worth_it = waited <= most_misses || !claim.is_penalty && !claim.stake.contested.is_empty();
         let is_due = draft.was_skipped && is_worth_it || paid.is_some() && paid == entry.to_echo;
         draft.standing.needs_announcing = is_due && is_whole && !sighting.inputs.is_empty();
         // The coins of a transaction that is being split stay with one part, or the parts would conflict.
@@ -453,17 +411,20 @@ impl Engine {
         // Miners may hold a split of its coin that our node never had. That pays less than blocks take.
         if let Some(((coin, weight), took)) = split.zip(market.block_took)
             && draft.standing.needs_announcing
-            && entry.missed >= SKIPS_BEFORE_OUTBIDDING_SPLIT
+            && waited >= SKIPS_BEFORE_OUTBIDDING_SPLIT
             && entry.coins.iter().any(|held| held.outpoint == coin)
             && fee_at(took, weight) * 2 <= draft.bid.limit
         {
             // After a reorg, what was paid from the split's pieces hangs on it too.
-            let times = if entry.missed > SKIPS_BEFORE_OUTBIDDING_SPLIT { 2 } else { 1 };
+            let times = if waited > SKIPS_BEFORE_OUTBIDDING_SPLIT { 2 } else { 1 };
             let hidden = (fee_at(took, weight) * times).min(draft.bid.limit * 3 / 4);
             draft.standing.conflicts = draft.standing.conflicts.max(hidden);
         }
         draft.standing.coins = paid.filter(|_| is_whole).map(|_| entry.coins.len());
-        entry.was_evicted |= entry.paid.is_some() && paid.is_none();
+        if entry.paid.is_some() && paid.is_none() {
+            (entry.was_evicted, entry.rate_offered) = (true, entry.rate_offered.max(rate_before));
+        }
+        entry.rival_fee = sighting.standing.has_rival.then_some(sighting.standing.conflicts);
         entry.is_coming_back = entry.was_evicted && sighting.spends.is_empty();
         (entry.paid, entry.trouble, entry.rival_price) = (paid, None, None);
         entry.spends_nothing &= sighting.spends.is_empty();

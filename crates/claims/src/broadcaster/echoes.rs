@@ -34,7 +34,9 @@ impl Engine {
         }
         echoes.next = self.now + (self.now - echoes.block_read).max(FIRST_ECHO);
         let (height, took) = (self.tracker.height(), self.gauge.block_took(market));
-        for entry in self.pending.entries.values_mut().filter(|entry| entry.missed_at > Some(took)) {
+        for entry in
+            self.pending.entries.values_mut().filter(|entry| entry.miss.is_some_and(|miss| miss.rate > took))
+        {
             let (claim, Some((bid, paid))) = (&entry.claim, entry.bid.zip(entry.paid)) else { continue };
             let is_pressing_close =
                 claim.is_commitment() && (!claim.stake.contested.is_empty() || claim.deadline <= height + 1);

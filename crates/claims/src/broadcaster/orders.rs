@@ -208,7 +208,7 @@ impl Engine {
                 entry.coins.clone_from(&coins);
                 entry.progress.enter(State::Sending);
                 let returns =
-                    draft.evicted_fee.is_some() || entry.missed > 0 && draft.standing.paid.is_none();
+                    draft.evicted_fee.is_some() || entry.since.is_some() && draft.standing.paid.is_none();
                 let most = means(claim, &coins).min(draft.bid.limit).min(allowed);
                 let fee =
                     if returns { varied(fee, most, draft.evicted_fee, self.tracker.height()) } else { fee };

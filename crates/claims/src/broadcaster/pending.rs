@@ -1,5 +1,6 @@
 //! The claims that have not confirmed, and what this replica knows of each.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,12 +13,11 @@ use signer::onchain::FeeCoin;
 
 use crate::broadcaster::orders::means;
 use crate::broadcaster::state::{Progress, State};
-use crate::broadcaster::untested::Untested;
-use crate::plan::bidding::{Bid, promised_reach};
+use crate::plan::bidding::Bid;
 use crate::plan::grants::Grant;
-use crate::plan::market::{Market, fee_at};
+use crate::plan::market::fee_at;
+use crate::plan::price::{Miss, promised_reach};
 use crate::resolver::claim::{Claim, Key, Slot};
-use crate::resolver::resume::misses_behind;
 use crate::tracker::deadlines::LEISURELY;
 
 /// A new block also ends the wait.
@@ -48,12 +48,10 @@ pub(crate) struct Entry {
     pub(super) coins: Vec<FeeCoin>,
     /// How many the mempool last showed it to have, whether or not the wallet knows them yet.
     pub(super) coins_seen: usize,
-    pub(super) missed: u32,
-    pub(super) untested: Untested,
-    /// Those of the misses that it chose, by not following a dear block.
-    pub(super) sat_out: u32,
-    /// Set by its first plan: it had one block left, or none.
-    pub(super) came_late: Option<bool>,
+    /// The height of its first bid that a block could have taken and did not. Nothing resets it.
+    pub(super) since: Option<u32>,
+    /// Its own, or that of the batch that it was then a part of.
+    pub(super) miss: Option<Miss>,
     /// Replacements that the node found underpaid, in a row.
     pub(super) refusals: u32,
     /// What the last of them offered.
@@ -65,21 +63,17 @@ pub(crate) struct Entry {
     pub(super) is_provisional: bool,
     /// A commitment whose funding output the node did not know. A peer may never publish it.
     pub(super) spends_nothing: bool,
-    /// What it paid when the last block passed it over, in all and for its weight.
-    pub(super) passed_over_at: Option<(Amount, FeeRate)>,
-    /// That block asked less than it paid, or than the batch did that it was then a part of.
-    paid_enough: bool,
+    /// What it paid in the mempool when the last block passed it over.
+    fee_passed_over: Option<Amount>,
     /// A penalty that had been sent too shortly before that block to have reached its miner. Dividing it, as if it were
     /// pinned, would replace what the next block is about to take.
     pub(super) was_on_its_way: bool,
-    /// The rate at which it was passed over, or that of the batch that it was then a part of.
-    pub(super) missed_at: Option<FeeRate>,
     /// The fee at which it is to be announced again, before the next block.
     pub(super) to_echo: Option<Amount>,
     /// When it was first due for that since the last block. It had been sent by then.
     pub(super) first_echo: Option<Time>,
-    /// Another replica has sent this penalty since the last block. This one may not have looked for it yet.
-    pub(super) was_heard_of: bool,
+    /// Its highest rate since the last block, in a transaction that was evicted or that another replica sent.
+    pub(super) rate_offered: Option<FeeRate>,
     /// The node took it last time, and its mempool lacked it just after.
     was_queued: bool,
     /// It has lost its place in the mempool since the last block.
@@ -92,6 +86,8 @@ pub(crate) struct Entry {
     pub(super) was_kept_out: bool,
     /// When it was last looked at, no number of coins would have got it past a rival.
     pub(super) is_outbid: bool,
+    /// What a rival paid then.
+    pub(super) rival_fee: Option<Amount>,
     /// What outbidding a rival, or paying for their commitment, would take from the fee wallet.
     pub(super) rival_price: Option<Amount>,
     /// Our anchor on a commitment of theirs whose mempool cluster had no room for a child, since the last block.
@@ -129,28 +125,25 @@ impl Entry {
             paid: None,
             coins: Vec::new(),
             coins_seen: 0,
-            missed: 0,
-            untested: Untested::default(),
-            sat_out: 0,
-            came_late: None,
+            since: None,
+            miss: None,
             refusals: 0,
             refused_fee: Amount::ZERO,
             trouble: None,
             ran_short: None,
             is_provisional: false,
-            passed_over_at: None,
-            paid_enough: false,
+            fee_passed_over: None,
             was_on_its_way: false,
-            missed_at: None,
             to_echo: None,
             first_echo: None,
-            was_heard_of: false,
+            rate_offered: None,
             was_queued: false,
             was_evicted: false,
             is_coming_back: false,
             was_blocked: false,
             was_kept_out: false,
             is_outbid: false,
+            rival_fee: None,
             rival_price: None,
             full_cluster: None,
             cannot_grow: false,
@@ -202,29 +195,23 @@ impl Entry {
 
     /// Whether miners could have taken it since the last block, but for a rival.
     pub fn was_offered(&self) -> bool {
-        self.paid.is_some() || self.was_evicted || self.was_heard_of
+        self.paid.is_some() || self.rate_offered.is_some()
     }
 
-    fn rate_paid(&self) -> Option<FeeRate> {
+    pub(super) fn rate_paid(&self) -> Option<FeeRate> {
         let coins = if self.coins.is_empty() { self.coins_seen } else { self.coins.len() };
         Some((self.paid? + self.claim.parent.fee) / self.claim.weight_with(coins))
     }
 
-    pub fn pays_no_more_than(&self, asked: Option<FeeRate>) -> bool {
-        self.rate_paid().is_some_and(|rate| Some(rate) <= asked)
+    pub fn passed_over_at(&self) -> Option<(Amount, FeeRate)> {
+        self.fee_passed_over.zip(self.miss.map(|miss| miss.rate))
     }
 
-    /// Counts a block that left it in the mempool.
-    pub fn miss(&mut self, may_raise: bool, is_replayed: bool) {
-        self.missed += 1;
-        let has_raised = self.passed_over_at.is_some_and(|(fee, _)| self.paid > Some(fee));
-        let is_tested = may_raise || has_raised && !self.untested.is_empty();
-        if is_replayed || !is_tested {
-            let is_too_cheap = self.pays_no_more_than(self.bid.map(|bid| bid.going_rate));
-            self.untested.add(is_replayed || is_too_cheap);
-        } else {
-            self.untested = Untested::default();
+    pub fn set_bid(&mut self, bid: Bid) {
+        if self.is_outbid && self.bid.is_some_and(|last| bid.rival_limit > last.rival_limit) {
+            self.progress.wake();
         }
+        self.bid = Some(bid);
     }
 
     /// The coins that it holds cannot pay even the going rate, so it has yet to make its bid.
@@ -234,26 +221,12 @@ impl Entry {
         !self.coins.is_empty() && self.bid.is_some_and(|bid| most() < needed(bid))
     }
 
-    /// The peer may be holding it up to take its outputs, since the last block left it out although it paid enough.
-    pub fn may_be_pinned(&self) -> bool {
-        self.paid_enough && !self.claim.is_penalty && !self.claim.stake.contested.is_empty()
-    }
-
-    /// `asked` is the rate that got into it, if that is known.
-    pub fn block_passed(&mut self, asked: Option<FeeRate>, was_just_sent: bool) {
-        // Not if a rival or an earlier miss had it sent again, or a peer could keep it new for ever.
-        self.was_on_its_way =
-            self.claim.is_penalty && was_just_sent && !self.was_evicted && !self.paid_enough;
-        let paid = self.paid.filter(|_| self.missed > 0);
-        self.passed_over_at = paid.zip(self.rate_paid());
-        let was_too_cheap = self.passed_over_at.is_some_and(|(_, rate)| Some(rate) <= asked);
-        (self.missed_at, self.to_echo) = (self.passed_over_at.map(|(_, rate)| rate), None);
-        self.paid_enough = self.passed_over_at.is_some() && !was_too_cheap;
-        let has_sat_out = was_too_cheap && self.bid.is_some_and(|bid| !bid.heeds_block);
-        self.sat_out = self.missed.min(self.sat_out + u32::from(has_sat_out));
+    pub(super) fn block_passed(&mut self, miss: Option<Miss>, was_just_sent: bool) {
+        (self.miss, self.fee_passed_over) = (miss, miss.and(self.paid));
+        self.was_on_its_way = self.claim.is_penalty && was_just_sent;
         // One that is not worth its fee has an alarm of its own.
         self.was_kept_out = self.was_blocked && !self.bid.is_some_and(|bid| bid.is_priced_out);
-        self.was_heard_of = false;
+        (self.rate_offered, self.to_echo) = (None, None);
         self.progress.wake();
         (self.was_evicted, self.full_cluster, self.cannot_grow) = (false, None, false);
     }
@@ -293,8 +266,6 @@ pub(crate) struct Pending {
     pub(super) entries: BTreeMap<Key, Entry>,
     /// Penalties on new outputs, until their first attempt is seen to have ended.
     untried: BTreeSet<Key>,
-    /// The height of this process's first plan.
-    first_planned: Option<u32>,
 }
 
 fn keys_of(channel: Option<ChannelId>) -> RangeInclusive<Key> {
@@ -306,25 +277,18 @@ impl Pending {
     pub fn set(&mut self, channel: Option<ChannelId>, claims: Vec<Claim>) -> bool {
         let mut old: BTreeMap<_, _> = self.entries.extract_if(keys_of(channel), |_, _| true).collect();
         // Regrouping outputs must not take their bid back to its start, or lower its end.
-        let late = old.values().filter(|entry| entry.missed > 0);
-        let climbs: BTreeMap<_, _> = late
-            .flat_map(|entry| {
-                let climb = (
-                    entry.missed,
-                    promised_reach(&entry.claim),
-                    entry.missed_at,
-                    entry.paid_enough,
-                    entry.untested,
-                );
-                entry.claim.outpoints.iter().map(move |outpoint| (*outpoint, climb))
-            })
-            .collect();
+        let mut climbs = BTreeMap::new();
+        for entry in old.values().filter(|entry| entry.since.is_some() || entry.miss.is_some()) {
+            let reach = promised_reach(&entry.claim).max(entry.claim.inherited_reach);
+            let climb = (entry.since.map(Reverse), entry.miss, reach);
+            climbs.extend(entry.claim.outpoints.iter().map(|outpoint| (*outpoint, climb)));
+        }
         let in_batches: BTreeSet<_> = old.values().flat_map(|entry| entry.claim.outpoints.clone()).collect();
         let mut changed = false;
         for mut claim in claims {
             let climb = claim.outpoints.iter().filter_map(|outpoint| climbs.get(outpoint)).max();
-            let (missed, reach, missed_at, paid_enough, untested) =
-                climb.copied().unwrap_or((0, FeeRate::ZERO, None, false, Untested::default()));
+            let (since, miss, reach) = climb.copied().unwrap_or((None, None, FeeRate::ZERO));
+            let since = since.map(|Reverse(height)| height);
             let earlier = old.remove(&claim.key);
             let same = earlier.as_ref().filter(|entry| entry.claim.outpoints == claim.outpoints);
             if claim.is_penalty {
@@ -339,27 +303,16 @@ impl Pending {
                 Some(entry) if *entry.claim == claim => entry,
                 Some(entry) if entry.claim.outpoints == claim.outpoints => {
                     changed = true;
-                    let Entry { coins, sat_out, paid, passed_over_at, came_late, .. } = entry;
-                    Entry {
-                        coins,
-                        missed,
-                        untested,
-                        missed_at,
-                        sat_out,
-                        paid,
-                        passed_over_at,
-                        paid_enough,
-                        coins_seen: entry.coins_seen,
-                        was_on_its_way: entry.was_on_its_way,
-                        came_late,
-                        ..Entry::new(claim)
-                    }
+                    let Entry {
+                        coins, coins_seen, paid, rate_offered, fee_passed_over, was_on_its_way, ..
+                    } = entry;
+                    let new = Entry { since, miss, ..Entry::new(claim) };
+                    Entry { coins, coins_seen, paid, rate_offered, fee_passed_over, was_on_its_way, ..new }
                 }
                 earlier => {
                     changed = true;
                     let coins = earlier.map_or(Vec::new(), |entry| entry.coins);
-                    let mut entry =
-                        Entry { coins, missed, untested, missed_at, paid_enough, ..Entry::new(claim) };
+                    let mut entry = Entry { coins, since, miss, ..Entry::new(claim) };
                     // The many parts of a batch may be more than their sender has coins for.
                     entry.progress.is_disturbed = is_regrouped && entry.claim.takes_coins();
                     entry
@@ -386,19 +339,6 @@ impl Pending {
             self.untried.pop_first();
         }
         !self.untried.is_empty()
-    }
-
-    /// Until a block has passed over them, claims that were climbing before this process began go by what they pay.
-    pub fn resume_climbs(&mut self, market: &Market, height: u32) {
-        if *self.first_planned.get_or_insert(height) != height || market.awaits_blocks {
-            return;
-        }
-        for entry in self.entries.values_mut().filter(|entry| entry.missed == 0) {
-            let offer = entry.bid.zip(entry.rate_paid());
-            if let Some((bid, paid)) = offer.filter(|_| !entry.claim.stake.contested.is_empty()) {
-                entry.missed = misses_behind(&entry.claim, bid.opening_rate, paid, market, height);
-            }
-        }
     }
 
     /// Of the claims that miners could have taken since the last block.

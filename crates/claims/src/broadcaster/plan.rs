@@ -91,7 +91,6 @@ fn crowd_rate(entries: &[&mut Entry]) -> Option<FeeRate> {
 
 impl Planner<'_> {
     pub fn plan(&self, pending: &mut Pending, mut grants: Grants) -> Plan {
-        pending.resume_climbs(self.market, self.height);
         let mut ranked: Vec<&mut Entry> = pending.entries.values_mut().collect();
         ranked.sort_by_cached_key(|entry| (!entry.claim.is_penalty, entry.deadline(self.height)));
         let (going_rate, spenders) = (self.market.planning_rate(), self.peers.spenders(self.now));
@@ -106,7 +105,8 @@ impl Planner<'_> {
             // But taking its coin serves only one of them, so for several it first gets a block at a higher bid.
             let patience = u32::from(ranked.iter().filter(|entry| entry.lacks_coins()).nth(1).is_some());
             let is_split_stuck = ranked.iter().any(|entry| {
-                entry.claim.key.channel.is_none() && (entry.missed > patience || entry.was_blocked)
+                entry.claim.key.channel.is_none()
+                    && (entry.waited(self.height) > patience || entry.was_blocked)
             });
             shares = Shares::deal(self.wallet, is_split_stuck, &held, spenders, going_rate);
         }
@@ -235,12 +235,12 @@ impl Planner<'_> {
     fn is_split_awaited(&self, ranked: &[&mut Entry]) -> bool {
         let Some(split) = ranked.iter().find(|entry| entry.claim.key.channel.is_none()) else { return false };
         let is_skipped = |entry: &Entry| {
-            let paid = entry.passed_over_at.map(|(_, rate)| rate);
-            entry.missed > SKIPS_BEFORE_OUTBIDDING_SPLIT
+            let paid = entry.passed_over_at().map(|(_, rate)| rate);
+            entry.waited(self.height) > SKIPS_BEFORE_OUTBIDDING_SPLIT
                 && self.market.block_took.is_some_and(|took| paid > Some(took))
         };
         let waits = |entry: &Entry| {
-            let is_pressed = split.missed > 0 || entry.deadline(self.height) <= self.height + 2;
+            let is_pressed = split.since.is_some() || entry.deadline(self.height) <= self.height + 2;
             if entry.coins.is_empty() { entry.lacks_coins() && is_pressed } else { is_skipped(entry) }
         };
         self.wallet.usable(false).next().is_none()
@@ -249,21 +249,17 @@ impl Planner<'_> {
 
     fn set_bids(&self, ranked: &mut [&mut Entry], headroom: u64) {
         let is_split_awaited = self.is_split_awaited(ranked);
-        let bidders = ranked.iter_mut().map(|entry| {
-            let deadline = entry.deadline(self.height);
-            let came_late = *entry.came_late.get_or_insert(deadline <= self.height + 1);
-            Bidder {
-                claim: &entry.claim,
-                deadline,
-                paid: entry.paid,
-                is_coming_back: entry.is_coming_back,
-                missed: entry.missed - entry.untested.set_aside(&entry.claim, self.height),
-                sat_out: entry.sat_out,
-                came_late,
-                holds_others_up: is_split_awaited && entry.claim.key.channel.is_none(),
-            }
+        let bidders = ranked.iter().map(|entry| Bidder {
+            claim: &entry.claim,
+            deadline: entry.deadline(self.height),
+            paid: entry.paid,
+            is_coming_back: entry.is_coming_back,
+            rival_fee: entry.rival_fee.filter(|_| entry.paid.is_none()),
+            waited: entry.waited(self.height),
+            miss: entry.miss,
+            holds_others_up: is_split_awaited && entry.claim.key.channel.is_none(),
         });
         let bids = bids(&bidders.collect::<Vec<_>>(), self.market, self.height, headroom);
-        ranked.iter_mut().zip(bids).for_each(|(entry, bid)| entry.bid = Some(bid));
+        ranked.iter_mut().zip(bids).for_each(|(entry, bid)| entry.set_bid(bid));
     }
 }

@@ -27,7 +27,7 @@ pub(crate) enum News {
     Sent(Vec<Sent>),
     Preimages(ChannelId, Vec<Preimage>),
     /// Blocks pass over the batch with these outputs, which the others cannot see in their mempools.
-    Divided(ChannelId, Vec<(Spent, Label)>),
+    Divided(ChannelId, Vec<Spent>),
 }
 
 impl News {
@@ -35,26 +35,12 @@ impl News {
     const TAG: u8 = 0x80;
 
     pub fn divided<'a>(channel: ChannelId, parts: impl Iterator<Item = &'a Claim>) -> Self {
-        let outputs =
-            parts.flat_map(|part| part.outpoints.iter().map(|outpoint| (outpoint.into(), Label::of(part))));
+        let outputs = parts.flat_map(|part| part.outpoints.iter().map(Spent::from));
         Self::Divided(channel, outputs.collect())
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         borsh::from_slice(bytes.strip_prefix(&[Self::TAG])?).ok()
-    }
-}
-
-/// Tells one batch from another. Wire format 3 has it, and replicas of 0.2.0 group outputs by it.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Label {
-    lock_time: u32,
-    print: ClaimPrint,
-}
-
-impl Label {
-    fn of(claim: &Claim) -> Self {
-        Self { lock_time: 0, print: ClaimPrint::of(claim) }
     }
 }
 
@@ -64,8 +50,10 @@ pub(crate) struct Sent {
     channel: Option<ChannelId>,
     claim: ClaimPrint,
     /// Its outputs, so that the others group them alike.
-    batch: Option<(Label, Vec<Spent>)>,
+    batch: Option<Vec<Spent>>,
     their_anchor: Option<Spent>,
+    /// The sender's height.
+    bid_at: u32,
     fee_sat: u64,
     coins: Vec<Spent>,
 }
@@ -103,8 +91,9 @@ impl Sent {
             channel: claim.key.channel,
             claim: ClaimPrint::of(claim),
             batch: matches!(claim.key.slot, Slot::Batch { .. })
-                .then(|| (Label::of(claim), claim.outpoints.iter().map(Spent::from).collect())),
+                .then(|| claim.outpoints.iter().map(Spent::from).collect()),
             their_anchor: draft.their_anchor.as_ref().map(Spent::from),
+            bid_at: draft.watch.height,
             fee_sat: payment.fee.to_sat(),
             coins: payment.coins.iter().map(|coin| Spent::from(&coin.outpoint)).collect(),
         }
@@ -120,6 +109,8 @@ pub(crate) struct Latest {
     pub has_arrived: bool,
     /// When this replica sent it, or heard of it.
     pub sent_at: Time,
+    /// Its sender's height then, and ours.
+    pub bid_at: u32,
     height: u32,
 }
 
@@ -149,7 +140,7 @@ impl Shared {
         let their_anchor = sent.their_anchor.as_ref().map(OutPoint::from);
         self.latest.insert(
             (sent.channel, sent.claim),
-            Latest { payment, their_anchor, has_arrived, sent_at, height },
+            Latest { payment, their_anchor, has_arrived, sent_at, bid_at: sent.bid_at, height },
         );
     }
 
@@ -181,10 +172,7 @@ impl Engine {
         match news {
             News::Sent(sent) => sent.iter().for_each(|sent| self.hear_of(sent)),
             News::Divided(channel, outputs) => {
-                self.record_passed_over(
-                    channel,
-                    outputs.iter().map(|(outpoint, _)| outpoint.into()).collect(),
-                );
+                self.record_passed_over(channel, outputs.iter().map(OutPoint::from).collect());
             }
             News::Preimages(channel, preimages) => drop(self.take_preimages(channel, &preimages)),
         }
@@ -193,7 +181,7 @@ impl Engine {
     fn hear_of(&mut self, sent: &Sent) {
         self.attempts.shared.record(sent, &mut self.wallet, (self.tracker.height(), self.now), false);
         let Some(id) = sent.channel else { return };
-        if let Some((_, outpoints)) = &sent.batch {
+        if let Some(outpoints) = &sent.batch {
             self.record_sent(
                 id,
                 outpoints.iter().map(OutPoint::from).collect(),
@@ -202,7 +190,8 @@ impl Engine {
         }
         let mut entries = self.pending.of_channel(id);
         let Some(entry) = entries.find(|entry| ClaimPrint::of(&entry.claim) == sent.claim) else { return };
-        entry.was_heard_of = entry.claim.is_penalty;
+        let fee = Amount::from_sat(sent.fee_sat).min(Amount::MAX_MONEY) + entry.claim.parent.fee;
+        entry.rate_offered = entry.rate_offered.max(Some(fee / entry.claim.weight_with(sent.coins.len())));
         // Should the sender fail, its coins pass to the others, who must not take these for free.
         if !entry.progress.is_busy()
             && let Some(latest) = self.attempts.shared.latest(&entry.claim, &self.wallet)

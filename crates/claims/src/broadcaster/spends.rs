@@ -64,7 +64,8 @@ impl Engine {
         let is_whole =
             matches!(sighting.spends.as_slice(), [only] if only.inputs.starts_with(&claim.outpoints));
         // One half has to replace the whole, which it cannot once that pays over a fifth of the outputs.
-        let is_last_call = entry.missed >= BLIND_MISSES || draft.bid.fee(claim, 1) > claim.stake.value() / 5;
+        let is_last_call = entry.waited(self.tracker.height()) >= BLIND_MISSES
+            || draft.bid.fee(claim, 1) > claim.stake.value() / 5;
         let may_be_pinned = (draft.was_skipped && is_whole || draft.was_skipped_and_dropped)
             && claim.outpoints.len() > 1
             && (claim.is_penalty || claim.is_for_htlcs() && (market.last_block.is_some() || is_last_call));
@@ -112,6 +113,7 @@ impl Engine {
         let richest = parts.iter().max_by_key(|part| part.claim.stake.value());
         let is_outpriced = *fee <= fee_at(draft.bid.to_beat, *weight);
         parts.len() > 1
-            && richest.is_some_and(|part| part.claim.key == claim.key && (part.missed > 0 || is_outpriced))
+            && richest
+                .is_some_and(|part| part.claim.key == claim.key && (part.since.is_some() || is_outpriced))
     }
 }

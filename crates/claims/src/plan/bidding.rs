@@ -4,71 +4,16 @@
 use bitcoin::{Amount, FeeRate, Weight};
 
 use crate::broadcaster::survey::Standing;
-use crate::plan::market::{HIGHEST_BELIEVED, Market, fee_at};
-use crate::plan::price::{Price, believed};
+use crate::plan::market::{Market, REACH, fee_at, scaled};
+use crate::plan::price::{
+    BASE_PREMIUM, PENALTY_PREMIUM, Price, Urgency, believed, insured_rate, promised_reach,
+};
 use crate::resolver::budget::{just_above, less};
-use crate::resolver::claim::{Claim, Slot};
-use crate::tracker::deadlines::{LEISURELY, PENALTY};
-
-// Premiums over the going rate, in thousandths.
-/// Paying exactly the going rate loses the tie.
-const BASE_PREMIUM: u64 = 20;
-/// Reached at the deadline, and shared out as 1/(blocks left + 1) before it. Since it falls with every
-/// block of time left, miners take our own claims in order of deadline. With the backlog's premium it covers a
-/// rise of a half in the last block, and it costs a tenth with the usual six blocks left.
-const DEADLINE_PREMIUM: u64 = 600;
-/// Keeps that order among claims that are already late.
-const PREMIUM_PER_BLOCK_LATE: u64 = 10;
-/// By then lateness has added half, and a claim that still waits is held up by something other than its fee.
-const MAX_BLOCKS_LATE: u64 = 50;
-/// Reached when our own claims need every block that is left: then a rise in fees must not cost a block.
-const BACKLOG_PREMIUM: u64 = 300;
-/// The same once a block has proved the estimate wrong. Blocks full of our claims will not show a further rise.
-const UNWARNED_BACKLOG_PREMIUM: u64 = 600;
-/// A penalty is small beside what it takes and has three blocks, so it insures against fees doubling in one.
-const PENALTY_PREMIUM: u64 = 1000;
-/// A wallet with nothing to spare still pays this many thousandths of each premium, which keeps the order.
-const LEAST_HEADROOM: u64 = 30;
-
-// How far a claim climbs when blocks pass it over, while nothing is at risk.
-/// Times the going rate. Blocks have shown their price, so this only allows for it to double twice more.
-pub(super) const REACH: u64 = 4;
-/// With only estimates to go by, which may be far too low: so many times the estimate, and this much more.
-/// The factor meets a tenfold jump, and the sum a jump from the floor to a busy day's rate.
-const BLIND_REACH: (u64, FeeRate) = (12, FeeRate::from_sat_per_vb_u32(50));
-/// With no estimate either. Blocks have seldom asked more, and one fee coin pays for a close at this rate.
-const UNGUIDED_REACH: FeeRate = FeeRate::from_sat_per_vb_u32(500);
-/// A penalty has a promise to keep: up to this rate, while that is under so many thousandths of what it takes.
-/// That keeps a penalty that no block ever wanted under 1% of the channel.
-const BLIND_PENALTY_REACH: (FeeRate, u64) = (FeeRate::from_sat_per_vb_u32(1_000), 8);
-/// The most that one block multiplies a bid by, so that it pays at most twice what would have beaten a hidden rival.
-const STEP: f64 = 2.0;
-/// The same where blocks tell nothing. Two steps take a penalty from the floor to its reach, for its third block.
-const BLIND_STEP: f64 = 24.0;
+use crate::resolver::claim::Claim;
+use crate::tracker::deadlines::LEISURELY;
 
 /// Far past any budget, and far from overflow.
 const MAX_REFUSALS: u32 = 40;
-
-/// How pressed a claim is.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Urgency {
-    pub height: u32,
-    /// Negative once the deadline has passed.
-    pub blocks_left: i64,
-    /// The blocks that can be lost before this claim, or one behind it, is late. `None` while all of our
-    /// claims fit in one block.
-    pub slack: Option<i64>,
-    /// The blocks in a row that left it in the mempool, and were not full of our own claims.
-    pub missed: u32,
-    /// Those of them that asked more than it paid, while it had time to go by the estimate.
-    pub sat_out: u32,
-    /// The premium that the fee wallet could pay on all claims at once, in thousandths.
-    pub headroom: u64,
-    /// A penalty that gets one block at most, so no block can correct its bid in time.
-    pub has_one_chance: bool,
-    /// A split of the wallet's only coin, which another claim is waiting for.
-    pub holds_others_up: bool,
-}
 
 /// A claim's part of a budget that it shares with the other claims on its channel's HTLCs.
 #[derive(Clone, Copy, Debug)]
@@ -90,6 +35,8 @@ pub(crate) struct Competition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Bid {
     pub rate: FeeRate,
+    /// How far announcements between blocks may raise that.
+    echo_rate: FeeRate,
     /// What `rate` would be, had no block passed the claim over.
     pub opening_rate: FeeRate,
     /// The market's rate that both rest on.
@@ -102,8 +49,6 @@ pub(crate) struct Bid {
     pub to_beat: FeeRate,
     /// The limit does not reach what blocks ask.
     pub is_priced_out: bool,
-    /// It has no time to find out whether the last block was a fluke.
-    pub heeds_block: bool,
     /// The next block is its last in time.
     pub is_last_chance: bool,
     /// There is time and room, so a commitment that beats the going rate needs no child.
@@ -118,94 +63,6 @@ pub(crate) enum Offer {
     Pay(Amount),
     /// No fee within the limit gets it into the mempool.
     Unaffordable,
-}
-
-pub(crate) fn scaled(rate: FeeRate, thousandths: u64) -> FeeRate {
-    FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_mul(thousandths).div_ceil(1000))
-}
-
-impl Urgency {
-    /// The blocks that the claim can count on.
-    pub(super) fn target(&self, claim: &Claim) -> u32 {
-        let blocks = self.slack.map_or(self.blocks_left, |slack| slack + 1);
-        if claim.is_penalty { 1 } else { blocks.try_into().unwrap_or(0) }
-    }
-
-    /// Whether one more block that leaves the claim out would make it late, or one that is behind it. A backlog keeps
-    /// its last spare block in hand, since blocks that are full of our claims show no further rise.
-    pub(super) fn has_no_block_to_spare(&self) -> bool {
-        self.blocks_left <= 1 || self.slack.is_some_and(|slack| slack <= 1)
-    }
-
-    fn premium(&self, claim: &Claim, follows_block: bool) -> u64 {
-        let left = self.blocks_left.max(0).unsigned_abs();
-        let late = self.blocks_left.min(0).unsigned_abs().min(MAX_BLOCKS_LATE);
-        if claim.is_penalty {
-            return PENALTY_PREMIUM + PREMIUM_PER_BLOCK_LATE * late;
-        }
-        let most = if follows_block { UNWARNED_BACKLOG_PREMIUM } else { BACKLOG_PREMIUM };
-        // The tail of a backlog fits in one block, and must not lose its insurance just when it has none to spare.
-        let slack = self.slack.or((follows_block && left <= 1).then_some(0));
-        let backlog = slack.map_or(0, |slack| most / (slack.max(0).unsigned_abs() + 1));
-        BASE_PREMIUM + DEADLINE_PREMIUM / (left + 1) + PREMIUM_PER_BLOCK_LATE * late + backlog
-    }
-
-    fn opening_rate(&self, claim: &Claim, going_rate: FeeRate, follows_block: bool) -> FeeRate {
-        let premium = self.premium(claim, follows_block);
-        let in_full = scaled(going_rate, 1000 + premium);
-        if !claim.takes_coins() {
-            return in_full;
-        }
-        // Premiums for the first claims must not leave the last ones without coins.
-        let affordable = (premium * self.headroom.max(LEAST_HEADROOM)).div_ceil(1000);
-        scaled(going_rate, 1000 + affordable).min(in_full)
-    }
-
-    /// Two thirds of the most that its promise is worth, and all of that for the latest, which so go first.
-    fn insured_rate(&self, claim: &Claim) -> FeeRate {
-        let late = self.blocks_left.min(0).unsigned_abs().min(MAX_BLOCKS_LATE);
-        let share = |late| 1000 + PREMIUM_PER_BLOCK_LATE * late;
-        scaled(promised_reach(claim), 1000 * share(late) / share(MAX_BLOCKS_LATE))
-    }
-
-    /// From `opening` towards `top` by equal or growing factors, to be there for the last block in time.
-    fn climb(&self, claim: &Claim, opening: FeeRate, top: FeeRate, is_blind: bool) -> FeeRate {
-        let blocks_left = match self.slack {
-            _ if claim.key.slot == Slot::Split => LEISURELY.into(),
-            Some(slack) if is_blind => slack + 1,
-            _ => self.blocks_left,
-        };
-        let missed = f64::from(self.missed);
-        let progress = missed / (missed + (blocks_left - 1).max(0) as f64);
-        // An estimate for several blocks is expected to miss the first few. A penalty's is for the next.
-        let progress = if claim.is_penalty { progress } else { progress * progress };
-        let (opening, top) = (opening.to_sat_per_kwu() as f64, top.to_sat_per_kwu() as f64);
-        let steepest = if is_blind { BLIND_STEP } else { STEP }.powf(missed);
-        let factor = (top / opening).powf(progress).clamp(1.0, steepest);
-        FeeRate::from_sat_per_kwu((opening * factor).round() as u64)
-    }
-}
-
-/// How far the market may have jumped from this rate, unseen.
-pub(super) fn blind_reach(rate: FeeRate) -> FeeRate {
-    let (times, more) = BLIND_REACH;
-    FeeRate::from_sat_per_kwu(scaled(rate, 1000 * times).to_sat_per_kwu() + more.to_sat_per_kwu())
-}
-
-/// How high a claim climbs while nothing is at risk.
-fn reach(claim: &Claim, market: &Market, going_rate: FeeRate) -> FeeRate {
-    if !market.is_blind() {
-        return scaled(going_rate, 1000 * REACH);
-    }
-    let blind = blind_reach(going_rate);
-    let blind = if market.has_estimate { blind } else { blind.max(UNGUIDED_REACH) };
-    if claim.is_penalty { blind.max(promised_reach(claim)) } else { blind }
-}
-
-/// How high a penalty goes for its promise, where blocks do not say what they took or there is no time to ask them.
-pub(crate) fn promised_reach(claim: &Claim) -> FeeRate {
-    let (most, thousandths) = BLIND_PENALTY_REACH;
-    (claim.stake.value() / 1000 * thousandths / claim.usual_weight()).min(most).max(claim.inherited_reach)
 }
 
 /// The limit with which a claim can get ahead of our own backlog, if that leaves it worth sending.
@@ -227,12 +84,9 @@ fn limit_against(
 fn rival_limit(claim: &Claim, urgency: &Urgency, opening_rate: FeeRate, going_rate: FeeRate) -> Amount {
     let stake = &claim.stake;
     if claim.is_penalty {
-        // We take a rival's output too, so the first block may as well take the rival.
-        let for_time =
-            if urgency.blocks_left < i64::from(PENALTY) { claim.against_pins } else { Amount::ZERO };
         // One that has held us up for as long as a sweep may take is worth what a sweep is.
         let is_overdue = urgency.blocks_left < -i64::from(LEISURELY);
-        (fee_at(opening_rate, claim.weight) + for_time)
+        fee_at(opening_rate, claim.weight)
             .max(if is_overdue { stake.value() / 100 } else { Amount::ZERO })
             .max(stake.at_risk(urgency.height, going_rate))
     } else if claim.is_for_htlcs() {
@@ -262,7 +116,8 @@ fn after_refusals(fee: Amount, refusals: u32, replaces_ours: bool) -> Amount {
 }
 
 impl Bid {
-    /// A penalty that can pay the going rate stays a tenth above our other claims, and any claim just above a backlog.
+    /// A penalty that can pay the going rate stays a tenth above our other claims, unless they go by one block.
+    /// Any claim stays just above a backlog.
     pub fn new(
         claim: &Claim,
         market: &Market,
@@ -270,63 +125,41 @@ impl Bid {
         allowance: Option<Allowance>,
         competition: Competition,
     ) -> Self {
-        let Urgency { height, blocks_left, slack, missed, .. } = urgency;
+        let Urgency { height, blocks_left, slack, waited, .. } = urgency;
         let price = Price::of(claim, market, &urgency);
-        let Price { going_rate, next_block, heeds_block, is_priced_out, .. } = price;
-        let follows_block = market.is_corrected() && heeds_block;
+        let Price { going_rate, is_priced_out, .. } = price;
         let backlog_limit = Some(competition.backlog)
             .filter(|backlog| *backlog > going_rate && !is_priced_out)
             .and_then(|backlog| limit_against(backlog, going_rate, claim, market, height));
         let to_beat = if backlog_limit.is_some() { competition.backlog } else { going_rate };
         let above = match (claim.is_penalty && !is_priced_out, backlog_limit) {
+            (true, _) if market.going_rate(1) > market.borne_out() && blocks_left > 1 => {
+                scaled(to_beat, 1100)
+            }
             (true, _) => scaled(competition.highest.max(to_beat), 1100),
             (false, Some(_)) => scaled(to_beat, 1000 + BASE_PREMIUM),
             (false, None) => FeeRate::ZERO,
         };
-        let above = if heeds_block { above.max(market.last_resort) } else { above };
-        let opening_rate = believed(
-            urgency.opening_rate(claim, going_rate, follows_block).max(above),
-            claim,
-            market,
-            height,
-            going_rate,
-        );
+        let opening_rate = price.opening_rate(claim, market, &urgency, above);
         let at_risk = allowance
             .map_or(claim.stake.at_risk(height, going_rate), |allowance| allowance.at_risk)
             / Weight::from_wu(4 * claim.usual_weight().to_vbytes_ceil());
-        // A miss that the block's own rate explains is mended by following that rate.
-        let unexplained = if follows_block { missed.saturating_sub(urgency.sat_out + 1) } else { missed };
-        let rate = if urgency.has_one_chance {
-            opening_rate.max(urgency.insured_rate(claim))
-        } else if unexplained == 0 {
-            opening_rate
-        } else {
-            let top = reach(claim, market, next_block).min(HIGHEST_BELIEVED).max(at_risk);
-            let urgency = Urgency { missed: unexplained, ..urgency };
-            // Where a block's cheapest may be parents, what it asked lies anywhere up to the rate beyond them.
-            let hidden = market.beyond_parents.filter(|rate| heeds_block && *rate > going_rate);
-            let hidden =
-                scaled(hidden.unwrap_or(FeeRate::ZERO), 1000 + PENALTY_PREMIUM).min(HIGHEST_BELIEVED);
-            let to_hidden = urgency.climb(claim, opening_rate, hidden, true);
-            urgency.climb(claim, opening_rate, top, market.is_blind()).max(to_hidden)
-        };
-        // With nothing to go by, a climb from the floor takes blocks that money at risk does not have.
-        let is_unguided = market.is_unguided && !market.awaits_blocks;
-        let rate = if is_unguided { rate.max(at_risk.min(UNGUIDED_REACH)) } else { rate };
+        let rate = price.rate(claim, market, &urgency, opening_rate, at_risk);
+        let insured = insured_rate(claim, market, &urgency);
         // What it borrows beyond its own outputs it cannot pay, and must not count as held back.
         let means = if claim.takes_coins() { Amount::MAX_MONEY } else { claim.own_means };
         let alone = price.limit(claim, market, &urgency, opening_rate).max(backlog_limit.unwrap_or_default());
         Self {
-            rate,
+            rate: rate.max(insured.unwrap_or(rate)),
+            echo_rate: scaled(rate, 2000).max(insured.map_or(rate, |_| promised_reach(claim))),
             opening_rate,
             going_rate,
             limit: allowance.map_or(alone, |allowance| allowance.limit.min(means)),
             rival_limit: rival_limit(claim, &urgency, opening_rate, going_rate),
             to_beat,
             is_priced_out: is_priced_out && (claim.has_anchor || !claim.is_commitment()),
-            heeds_block,
             is_last_chance: blocks_left == 1,
-            relaxed: slack.is_none() && blocks_left > 0 && missed == 0 && !claim.is_penalty,
+            relaxed: slack.is_none() && blocks_left > 0 && waited == 0 && !claim.is_penalty,
         }
     }
 
@@ -390,7 +223,8 @@ impl Bid {
     /// back for the announcements after blocks, and a peer that pins the claim can at most double its fee.
     pub fn has_room_to_echo(&self, claim: &Claim, market: &Market, paid: Amount) -> bool {
         let increment = fee_at(market.increment, claim.usual_weight());
-        let most = (self.fee(claim, 1) * 2).min(self.limit - self.held_back(claim));
+        let most = (self.fee(claim, 1) * 2).min(fee_at(self.echo_rate, claim.usual_weight()));
+        let most = most.min(self.limit - self.held_back(claim));
         (paid + increment).max(at_same_rate(paid, claim, 0)) <= most
     }
 

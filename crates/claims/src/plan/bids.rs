@@ -1,17 +1,19 @@
 //! What all of the claims bid, side by side: they compete for the same blocks, and a channel's share one budget.
 //!
-//! [`bids`] is a pure function of the claims, what each has paid and missed, the market, the height and the wallet.
+//! [`bids`] is a pure function of the claims, how each has fared, the market, the height and the wallet.
 
 use std::collections::BTreeMap;
 
 use bitcoin::{Amount, FeeRate, Weight};
 
-use crate::plan::bidding::{Allowance, Bid, Competition, Urgency};
+use crate::plan::bidding::{Allowance, Bid, Competition};
 use crate::plan::market::{Market, fee_at};
+use crate::plan::price::{Cause, Miss, Urgency};
 use crate::resolver::budget::{WHOLE, less};
 use crate::resolver::claim::Claim;
+use crate::tracker::deadlines::PENALTY;
 
-/// A tenth of a block. With more waiting, as when a mass cheat follows an outage, our own bids would make the market.
+/// A tenth of a block. With more penalties waiting, as when a mass cheat follows an outage, our own bids would make the market.
 const MOST_INSURED: Weight = Weight::from_wu(400_000);
 /// A quarter of a block. Fewer dear claims than this set no rate, even for those that have no room to spare.
 const CROWD: Weight = Weight::from_wu(1_000_000);
@@ -26,14 +28,19 @@ pub(crate) struct Bidder<'a> {
     pub paid: Option<Amount>,
     /// It has dropped out of the mempool, with no rival in its place.
     pub is_coming_back: bool,
-    /// The blocks in a row that left it there, and were not full of our own claims.
-    pub missed: u32,
-    /// Those of them that asked more than it paid, while it had time to go by the estimate.
-    pub sat_out: u32,
-    /// It had one block left, or none, when it first became possible.
-    pub came_late: bool,
+    /// What a rival pays there in its place.
+    pub rival_fee: Option<Amount>,
+    /// The blocks since its first bid.
+    pub waited: u32,
+    pub miss: Option<Miss>,
     /// It is a split of the wallet's only coin, which another claim is waiting for.
     pub holds_others_up: bool,
+}
+
+impl Bidder<'_> {
+    fn was_skipped(&self) -> bool {
+        self.miss.is_some_and(|miss| miss.cause == Cause::Unexplained)
+    }
 }
 
 /// One for each of `ranked`, which has penalties first and is otherwise in order of deadline. `headroom` is the
@@ -82,7 +89,29 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
             bids[place] = bid(place, Some(allowance), competitions[place]);
         }
     }
+    let penalties = ranked.partition_point(|bidder| bidder.claim.is_penalty);
+    let mut on_cheats: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (bidder, bid) in ranked[..penalties].iter().zip(&mut bids) {
+        on_cheats.entry(bidder.claim.key.channel).or_default().push((bidder, bid));
+    }
+    on_cheats.into_values().for_each(|penalties| outbid_pins(penalties, height));
     bids
+}
+
+/// Spends what is left of one cheat's budget on its pins, the cheapest first.
+fn outbid_pins(mut penalties: Vec<(&Bidder, &mut Bid)>, height: u32) {
+    let paid = penalties.iter().filter_map(|(Bidder { claim, paid, .. }, bid)| {
+        Some(Claim::paid_for_haste((*paid)?, claim.weight, bid.going_rate))
+    });
+    let mut left = less(penalties[0].0.claim.for_haste, paid.sum());
+    // We take a rival's output too, so the first block may as well take the rival.
+    penalties.retain(|(bidder, _)| bidder.rival_fee.is_some() && bidder.deadline < height + PENALTY);
+    penalties.sort_by_key(|(bidder, _)| bidder.rival_fee);
+    for (Bidder { claim, rival_fee, .. }, bid) in penalties {
+        let (usual, most) = (fee_at(bid.opening_rate, claim.weight), left.min(claim.most_against_pins()));
+        bid.rival_limit = bid.rival_limit.max(usual + most);
+        left -= rival_fee.map(|fee| less(fee, usual)).filter(|more| *more <= most).unwrap_or_default();
+    }
 }
 
 /// What the less urgent claims offer miners.
@@ -101,7 +130,7 @@ impl Behind {
         // A fee is never lowered, so it may be far above today's bid.
         let paid = bidder
             .paid
-            .filter(|_| bidder.missed < STUCK_AFTER)
+            .filter(|_| bidder.waited < STUCK_AFTER || !bidder.was_skipped())
             .map(|paid| (paid + claim.parent.fee) / weight);
         *self.weights.entry(paid.map_or(opening, |paid| paid.max(opening))).or_default() += weight.to_wu();
         self.weight += weight.to_wu();
@@ -134,16 +163,27 @@ fn urgencies(ranked: &[Bidder], height: u32, headroom: u64) -> Vec<Urgency> {
     for place in (1..slacks.len()).rev() {
         slacks[place - 1] = slacks[place - 1].min(slacks[place]);
     }
+    let mut cheats: BTreeMap<_, u64> = BTreeMap::new();
+    for Bidder { claim, .. } in ranked.iter().take_while(|bidder| bidder.claim.is_penalty) {
+        *cheats.entry(claim.key.channel).or_default() += claim.weight.to_wu();
+    }
+    let are_few = cheats.values().sum::<u64>() <= MOST_INSURED.to_wu();
     let urgency = |(bidder, slack): (&Bidder, i64)| {
-        let &Bidder { claim, missed, sat_out, came_late, holds_others_up, .. } = bidder;
+        let &Bidder { claim, waited, miss, holds_others_up, .. } = bidder;
+        let is_last_block = blocks_left(bidder) <= 1;
+        let cheat = cheats.get(&claim.key.channel).filter(|_| claim.is_penalty && !is_last_block);
         Urgency {
             height,
             blocks_left: blocks_left(bidder),
             slack: (backlog > Weight::MAX_BLOCK && !claim.is_penalty).then_some(slack),
-            missed,
-            sat_out,
+            waited,
+            miss,
             headroom,
-            has_one_chance: claim.is_penalty && came_late && missed == 0 && backlog <= MOST_INSURED,
+            is_insured: claim.is_penalty
+                && is_last_block
+                && (are_few && blocks_left(bidder) == 1 || bidder.was_skipped()),
+            most_for_one_block: cheat
+                .map_or(FeeRate::MAX, |weight| claim.for_haste / Weight::from_wu(*weight)),
             holds_others_up,
         }
     };
@@ -157,7 +197,7 @@ fn urgencies(ranked: &[Bidder], height: u32, headroom: u64) -> Vec<Urgency> {
 /// nothing tells the two apart, so each keeps half. Were they all to confirm, they would pay no more than the whole.
 fn share_budget(members: &[(&Bidder, Bid)], height: u32) -> Vec<Allowance> {
     let paid = |bidder: &Bidder| bidder.paid.unwrap_or(Amount::ZERO);
-    let is_late = |bidder: &Bidder| bidder.missed > 0 && (bidder.paid.is_some() || bidder.is_coming_back);
+    let is_late = |bidder: &Bidder| bidder.waited > 0 && (bidder.paid.is_some() || bidder.is_coming_back);
     let at_risk = |(bidder, bid): &(&Bidder, Bid)| bidder.claim.stake.at_risk(height, bid.going_rate);
     let kept = |(bidder, bid): &(&Bidder, Bid)| {
         let Claim { stake, .. } = bidder.claim;

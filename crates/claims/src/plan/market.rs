@@ -9,7 +9,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorum::{MAJORITY, Time};
 
 use crate::node::Node;
-use crate::plan::bidding::{REACH, blind_reach, scaled};
 use crate::plan::block_rates::{LastBlocks, RECENT_BLOCKS, Reading};
 
 /// About the highest rate that blocks have ever asked. No more is believed while nothing is at risk.
@@ -20,6 +19,21 @@ const TARGETS: [u32; 5] = [1, 3, 6, 24, 144];
 const SETTLING: Duration = Duration::from_millis(150);
 /// A floor of over so many times the going rate is that node's own affair.
 const WILD_FLOOR: u64 = 2;
+/// How far a bid goes beyond the going rate while nothing is at risk. That allows for it to double twice more.
+pub(super) const REACH: u64 = 4;
+/// With only estimates to go by, which may be far too low: so many times the estimate, and this much more.
+/// The factor meets a tenfold jump, and the sum a jump from the floor to a busy day's rate.
+const BLIND_REACH: (u64, FeeRate) = (12, FeeRate::from_sat_per_vb_u32(50));
+
+pub(crate) fn scaled(rate: FeeRate, thousandths: u64) -> FeeRate {
+    FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_mul(thousandths).div_ceil(1000))
+}
+
+/// How far the market may have jumped from this rate, unseen.
+pub(super) fn blind_reach(rate: FeeRate) -> FeeRate {
+    let (times, more) = BLIND_REACH;
+    FeeRate::from_sat_per_kwu(scaled(rate, 1000 * times).to_sat_per_kwu() + more.to_sat_per_kwu())
+}
 
 pub(crate) fn fee_at(rate: FeeRate, weight: Weight) -> Amount {
     // Nodes round sizes up to whole virtual bytes, for each transaction of a package.
@@ -112,6 +126,11 @@ impl Market {
         self.estimate(blocks).max(self.last_block.unwrap_or(FeeRate::ZERO))
     }
 
+    /// The next block's rate, as far as it rests on more than one block.
+    pub fn borne_out(&self) -> FeeRate {
+        self.estimate(1).max(self.twice_asked)
+    }
+
     /// The rate at which an output has to be worth its fee, to share a transaction with those that are.
     pub fn grouping_rate(&self, is_penalty: bool) -> FeeRate {
         if is_penalty { self.planning_rate() } else { self.estimate(1).min(HIGHEST_BELIEVED) }
@@ -195,7 +214,7 @@ fn highest_of_a_majority(rates: impl Iterator<Item = u64>) -> FeeRate {
 }
 
 /// Nodes round a block's rates down to whole sat/vB.
-fn rounded_up(rate: FeeRate) -> FeeRate {
+pub(crate) fn rounded_up(rate: FeeRate) -> FeeRate {
     FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_add(250))
 }
 

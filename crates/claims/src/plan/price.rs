@@ -1,22 +1,162 @@
-//! Which of the market's rates a claim goes by: the estimate, or what the last block took.
+//! The one rule for the rate that a claim bids.
+//!
+//! It opens at the going rate and a premium. If the last block asked more than it paid, it follows that block. If that
+//! block left it out for no reason that shows, it climbs, by as many blocks as have passed since its first bid.
 
 use bitcoin::{Amount, FeeRate};
 
-use crate::plan::bidding::{Urgency, blind_reach, scaled};
 use crate::plan::block_rates::RECENT_BLOCKS;
-use crate::plan::market::{HIGHEST_BELIEVED, Market, fee_at};
+use crate::plan::market::{HIGHEST_BELIEVED, Market, REACH, blind_reach, fee_at, scaled};
 use crate::resolver::claim::{Claim, Recipe, Slot};
+use crate::tracker::deadlines::{LEISURELY, PROMPT};
 
-/// The rate that one claim takes block space to cost.
-#[derive(Clone, Copy)]
-pub(super) struct Price {
-    /// For the blocks that the claim can count on, and for the next.
-    pub going_rate: FeeRate,
-    pub next_block: FeeRate,
-    pub heeds_block: bool,
-    pub is_priced_out: bool,
-    /// Nothing is lost by sending it only once fees have fallen.
-    waits: bool,
+// Premiums over the going rate, in thousandths.
+/// Paying exactly the going rate loses the tie.
+pub(super) const BASE_PREMIUM: u64 = 20;
+/// Reached at the deadline, and shared out as 1/(blocks left + 1) before it. Since it falls with every
+/// block of time left, miners take our own claims in order of deadline. With the backlog's premium it covers a
+/// rise of a half in the last block, and it costs a tenth with the usual six blocks left.
+const DEADLINE_PREMIUM: u64 = 600;
+/// Keeps that order among claims that are already late.
+const PREMIUM_PER_BLOCK_LATE: u64 = 10;
+/// By then lateness has added half, and a claim that still waits is held up by something other than its fee.
+const MAX_BLOCKS_LATE: u64 = 50;
+/// Reached when our own claims need every block that is left: then a rise in fees must not cost a block.
+const BACKLOG_PREMIUM: u64 = 300;
+/// The same once a block has proved the estimate wrong. Blocks full of our claims will not show a further rise.
+const UNWARNED_BACKLOG_PREMIUM: u64 = 600;
+/// A penalty is small beside what it takes and has three blocks, so it insures against fees doubling in one.
+pub(super) const PENALTY_PREMIUM: u64 = 1000;
+/// A wallet with nothing to spare still pays this many thousandths of each premium, which keeps the order.
+const LEAST_HEADROOM: u64 = 30;
+
+/// With no estimate and no block's rate. Blocks have seldom asked more, and one fee coin pays for a close at this rate.
+const UNGUIDED_REACH: FeeRate = FeeRate::from_sat_per_vb_u32(500);
+/// What the promise of three blocks is worth, in thousandths. With the ordinary fees that stays under 1%.
+pub(crate) const FOR_HASTE: u64 = 8;
+/// The highest rate that a penalty pays for that promise alone.
+const PROMISED_REACH: FeeRate = FeeRate::from_sat_per_vb_u32(1_000);
+/// The most that one block multiplies a bid by, so that it pays at most twice what would have beaten a hidden rival.
+const STEP: f64 = 2.0;
+/// The same where blocks tell nothing. Two steps take a penalty from the floor to its reach, for its third block.
+const BLIND_STEP: f64 = 24.0;
+
+/// The last block left out a bid at this rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Miss {
+    pub cause: Cause,
+    pub rate: FeeRate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cause {
+    /// The block may be older than the bid, or was full of our own claims.
+    Untested,
+    /// It asked more.
+    TooCheap,
+    /// Miners may hold a rival, or ask more than shows.
+    Unexplained,
+}
+
+/// How pressed a claim is.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Urgency {
+    pub height: u32,
+    /// Negative once the deadline has passed.
+    pub blocks_left: i64,
+    /// The blocks that can be lost before this claim, or one behind it, is late. `None` while all of our
+    /// claims fit in one block.
+    pub slack: Option<i64>,
+    /// The blocks since its first bid.
+    pub waited: u32,
+    pub miss: Option<Miss>,
+    /// The premium that the fee wallet could pay on all claims at once, in thousandths.
+    pub headroom: u64,
+    /// A penalty whose bid no block can correct in time.
+    pub is_insured: bool,
+    /// The most that it pays on one block's word, while it has time to see another.
+    pub most_for_one_block: FeeRate,
+    /// A split of the wallet's only coin, which another claim is waiting for.
+    pub holds_others_up: bool,
+}
+
+impl Urgency {
+    /// The blocks that the claim can count on.
+    fn target(&self, claim: &Claim) -> u32 {
+        let blocks = self.slack.map_or(self.blocks_left, |slack| slack + 1);
+        if claim.is_penalty { 1 } else { blocks.try_into().unwrap_or(0) }
+    }
+
+    /// Whether one more block that leaves the claim out would make it late, or one that is behind it. A backlog keeps
+    /// its last spare block in hand, since blocks that are full of our claims show no further rise.
+    fn has_no_block_to_spare(&self) -> bool {
+        self.blocks_left <= 1 || self.slack.is_some_and(|slack| slack <= 1)
+    }
+
+    fn premium_for_lateness(&self) -> u64 {
+        PREMIUM_PER_BLOCK_LATE * self.blocks_left.min(0).unsigned_abs().min(MAX_BLOCKS_LATE)
+    }
+
+    fn premium(&self, claim: &Claim, follows_block: bool) -> u64 {
+        if claim.is_penalty {
+            return PENALTY_PREMIUM + self.premium_for_lateness();
+        }
+        let left = self.blocks_left.max(0).unsigned_abs();
+        let most = if follows_block { UNWARNED_BACKLOG_PREMIUM } else { BACKLOG_PREMIUM };
+        // The tail of a backlog fits in one block, and must not lose its insurance just when it has none to spare.
+        let slack = self.slack.or((follows_block && left <= 1).then_some(0));
+        let backlog = slack.map_or(0, |slack| most / (slack.max(0).unsigned_abs() + 1));
+        let premium = BASE_PREMIUM + DEADLINE_PREMIUM / (left + 1) + self.premium_for_lateness() + backlog;
+        (premium * self.share_of_premium(claim)).div_ceil(1000)
+    }
+
+    /// In thousandths. Premiums for the first claims must not leave the last ones without coins.
+    fn share_of_premium(&self, claim: &Claim) -> u64 {
+        if claim.takes_coins() { self.headroom.clamp(LEAST_HEADROOM, 1000) } else { 1000 }
+    }
+
+    /// From `opening` towards `top` by equal or growing factors, to be there for the last block in time.
+    fn climb(&self, claim: &Claim, opening: FeeRate, top: FeeRate, is_blind: bool) -> FeeRate {
+        let blocks_left = match self.slack {
+            _ if claim.key.slot == Slot::Split => LEISURELY.into(),
+            Some(slack) if is_blind => slack + 1,
+            _ => self.blocks_left,
+        };
+        let waited = f64::from(self.waited.max(1));
+        let progress = waited / (waited + (blocks_left - 1).max(0) as f64);
+        // An estimate for several blocks is expected to miss the first few. A penalty's is for the next.
+        let progress = if claim.is_penalty { progress } else { progress * progress };
+        let (opening, top) = (opening.to_sat_per_kwu() as f64, top.to_sat_per_kwu() as f64);
+        let steepest = if is_blind { BLIND_STEP } else { STEP }.powf(waited);
+        let factor = (top / opening).powf(progress).clamp(1.0, steepest);
+        FeeRate::from_sat_per_kwu((opening * factor).round() as u64)
+    }
+}
+
+/// How high a claim climbs while nothing is at risk.
+fn reach(claim: &Claim, market: &Market, going_rate: FeeRate) -> FeeRate {
+    if !market.is_blind() {
+        return scaled(going_rate, 1000 * REACH);
+    }
+    let blind = blind_reach(going_rate);
+    let blind = if market.has_estimate { blind } else { blind.max(UNGUIDED_REACH) };
+    if claim.is_penalty { blind.max(promised_reach(claim)).max(claim.inherited_reach) } else { blind }
+}
+
+/// How high a penalty goes for its promise, where blocks do not say what they took or there is no time to ask them.
+pub(crate) fn promised_reach(claim: &Claim) -> FeeRate {
+    (claim.stake.value() / 1000 * FOR_HASTE / claim.usual_weight()).min(PROMISED_REACH)
+}
+
+/// Two thirds of the most that the promise is worth, and all of that for the latest, which so go first. A bid that the
+/// last block would not have taken either gains nothing.
+pub(super) fn insured_rate(claim: &Claim, market: &Market, urgency: &Urgency) -> Option<FeeRate> {
+    let share =
+        1000 * (1000 + urgency.premium_for_lateness()) / (1000 + PREMIUM_PER_BLOCK_LATE * MAX_BLOCKS_LATE);
+    urgency
+        .is_insured
+        .then(|| scaled(promised_reach(claim), share))
+        .filter(|rate| Some(*rate) > market.block_took)
 }
 
 /// As much of `rate` as a claim pays on the market's word alone.
@@ -33,6 +173,19 @@ pub(super) fn believed(
     rate.min(HIGHEST_BELIEVED.max(at_risk).max(scaled(shown.unwrap_or(FeeRate::ZERO), 1100)))
 }
 
+/// The rate that one claim takes block space to cost: the estimate, or what the last block asked.
+#[derive(Clone, Copy)]
+pub(super) struct Price {
+    /// For the blocks that the claim can count on, and for the next.
+    pub going_rate: FeeRate,
+    next_block: FeeRate,
+    /// It has no time to find out whether the last block was a fluke.
+    heeds_block: bool,
+    pub is_priced_out: bool,
+    /// Nothing is lost by sending it only once fees have fallen.
+    waits: bool,
+}
+
 impl Price {
     pub fn of(claim: &Claim, market: &Market, urgency: &Urgency) -> Self {
         let (height, weight, target) = (urgency.height, claim.usual_weight(), urgency.target(claim));
@@ -41,8 +194,12 @@ impl Price {
                 && claim.limit(height, rate, rate) + claim.parent.fee >= fee_at(rate, weight)
         };
         let (estimate, shown) = (market.estimate(target), market.going_rate(target));
-        // In its last block, no later one can show that a lone estimate was right.
-        let shown = if urgency.blocks_left == 1 { shown.max(market.unvouched) } else { shown };
+        let shown = match urgency.blocks_left {
+            // No later block can show that a lone estimate was right.
+            1 => shown.max(market.unvouched),
+            _ if shown >= urgency.most_for_one_block => market.borne_out(),
+            _ => shown,
+        };
         let cannot_wait_at = |rate| {
             claim.is_penalty
                 || claim.is_rushed
@@ -51,12 +208,12 @@ impl Price {
                 || claim.stake.at_risk(height, rate) / weight >= rate
         };
         // Most blocks hold parents that paid their own way, so this takes a miss that the block's rate does not explain.
-        // With no block left to find that out, any miss will do.
-        let explained = if urgency.blocks_left <= 1 { 0 } else { urgency.sat_out };
-        let beyond_parents = market.beyond_parents.filter(|_| urgency.missed > explained);
-        // A claim climbs towards one that is far off, for as long as it has a block to spare.
-        let beyond_parents =
-            beyond_parents.filter(|rate| urgency.blocks_left <= 1 || *rate <= blind_reach(shown));
+        // With no block left to find that out, any miss will do. Until then it climbs towards a rate that is far off.
+        let beyond_parents = market.beyond_parents.filter(|rate| match urgency.miss {
+            _ if urgency.blocks_left <= 1 => urgency.waited > 0,
+            Some(Miss { cause: Cause::Unexplained, .. }) => *rate <= blind_reach(shown),
+            _ => false,
+        });
         let shown =
             shown.max(beyond_parents.filter(|rate| cannot_wait_at(*rate) && affords(*rate)).unwrap_or(shown));
         let cannot_wait = cannot_wait_at(shown);
@@ -68,11 +225,14 @@ impl Price {
             waits: false,
         };
         if cannot_wait && affords(shown) {
-            return Self { heeds_block: true, ..at(shown, market.going_rate(1), false) };
+            return Self {
+                heeds_block: true,
+                ..at(shown, shown.min(market.going_rate(1)).max(market.estimate(1)), false)
+            };
         }
         // An HTLC is not left open for as long as an estimate lags a rise, nor does it wait as long for each further rise.
-        let has_waited = urgency.sat_out as usize >= RECENT_BLOCKS;
-        let lasting = if has_waited { market.twice_asked } else { market.lasting };
+        let lasting =
+            if urgency.waited as usize >= RECENT_BLOCKS { market.twice_asked } else { market.lasting };
         if claim.is_for_htlcs() && lasting > estimate && affords(lasting) {
             return at(lasting, lasting.max(market.estimate(1)), cannot_wait);
         }
@@ -86,11 +246,66 @@ impl Price {
         }
     }
 
+    /// What it bids until a block passes it over. `least` keeps it ahead of our less urgent claims.
+    pub fn opening_rate(&self, claim: &Claim, market: &Market, urgency: &Urgency, least: FeeRate) -> FeeRate {
+        let premium = 1000 + urgency.premium(claim, market.is_corrected() && self.heeds_block);
+        let most = scaled(market.borne_out(), premium).max(urgency.most_for_one_block);
+        let mut rate = scaled(self.going_rate, premium).min(most).max(least);
+        if self.heeds_block {
+            rate = rate.max(market.last_resort);
+        }
+        // Nodes round a block's rates down to whole sat/vB. Only a bid above the next one can show a pin.
+        if claim.is_for_htlcs() && urgency.share_of_premium(claim) == 1000 {
+            let next_whole =
+                FeeRate::from_sat_per_kwu((self.going_rate.to_sat_per_vb_floor() + 1).saturating_mul(250));
+            rate = rate.max(scaled(next_whole, 1000 + BASE_PREMIUM / 2));
+        }
+        believed(rate, claim, market, urgency.height, self.going_rate)
+    }
+
+    /// What it bids now. `at_risk` is the rate that the money at risk would pay for.
+    pub fn rate(
+        &self,
+        claim: &Claim,
+        market: &Market,
+        urgency: &Urgency,
+        opening: FeeRate,
+        at_risk: FeeRate,
+    ) -> FeeRate {
+        let reach = reach(claim, market, self.next_block).min(HIGHEST_BELIEVED);
+        let climb = |top, is_blind| urgency.climb(claim, opening, top, is_blind);
+        let rate = match (urgency.miss, market.block_took) {
+            (Some(Miss { cause: Cause::TooCheap, .. }), Some(asked)) if opening <= asked => {
+                climb(reach.max(at_risk).min(scaled(asked, 2000)), market.is_blind())
+            }
+            // Where blocks tell nothing, the estimate may explain a miss.
+            (Some(miss), None) if miss.rate <= self.going_rate && !self.is_priced_out => opening,
+            (Some(Miss { cause: Cause::Unexplained, .. }), _) => {
+                // Where a block's cheapest may be parents, what it asked lies anywhere up to the rate beyond them.
+                let hidden = market.beyond_parents.filter(|rate| self.heeds_block && *rate > self.going_rate);
+                let hidden = scaled(hidden.unwrap_or(FeeRate::ZERO), 2000).min(HIGHEST_BELIEVED);
+                climb(reach.max(at_risk), market.is_blind()).max(climb(hidden, true))
+            }
+            _ => opening,
+        };
+        // Where blocks tell nothing, a climb takes blocks that the money at risk may not have.
+        rate.max(match market.last_block {
+            Some(_) => FeeRate::ZERO,
+            None if market.awaits_blocks => FeeRate::ZERO,
+            None if market.is_unguided => at_risk.min(UNGUIDED_REACH),
+            None => {
+                let is_overdue = |due: u32| due.saturating_add(PROMPT) <= urgency.height;
+                let overdue = claim.stake.contested.iter().filter(|output| is_overdue(output.due));
+                (overdue.map(|output| output.value).sum::<Amount>() / claim.usual_weight()).min(reach)
+            }
+        })
+    }
+
     pub fn limit(&self, claim: &Claim, market: &Market, urgency: &Urgency, opening_rate: FeeRate) -> Amount {
         // An HTLC is not given up for what a stale estimate says that its later transactions will cost.
         let for_later = market
             .block_took
-            .filter(|_| self.is_priced_out || claim.is_for_htlcs() && urgency.missed > 0)
+            .filter(|_| self.is_priced_out || claim.is_for_htlcs() && urgency.waited > 0)
             .map_or(self.going_rate, |took| took.min(self.going_rate));
         if self.waits { Amount::ZERO } else { claim.limit(urgency.height, opening_rate, for_later) }
     }

@@ -84,8 +84,8 @@ pub(crate) struct Claim {
     pub is_penalty: bool,
     /// How far the penalty that this one was split from could climb with no blocks to go by.
     pub inherited_reach: FeeRate,
-    /// What a penalty may add to its fee, to outbid a rival that would make it late.
-    pub against_pins: Amount,
+    /// What all of this cheat's penalties may still pay for being in time.
+    pub for_haste: Amount,
     /// A close that was ordered within two blocks. For whoever gave the order, the last block may be the first of them.
     pub is_rushed: bool,
 }
@@ -126,7 +126,7 @@ impl Claim {
             deadline,
             is_penalty: false,
             inherited_reach: FeeRate::ZERO,
-            against_pins: Amount::ZERO,
+            for_haste: Amount::ZERO,
             is_rushed: false,
         })
     }
@@ -160,7 +160,7 @@ impl Claim {
             deadline,
             is_penalty,
             inherited_reach: FeeRate::ZERO,
-            against_pins: Amount::ZERO,
+            for_haste: Amount::ZERO,
             is_rushed: false,
         }
         .unless_dust()
@@ -192,7 +192,7 @@ impl Claim {
             deadline,
             is_penalty: false,
             inherited_reach: FeeRate::ZERO,
-            against_pins: Amount::ZERO,
+            for_haste: Amount::ZERO,
             is_rushed: false,
         }
         .unless_dust()
@@ -212,7 +212,7 @@ impl Claim {
             deadline,
             is_penalty: false,
             inherited_reach: FeeRate::ZERO,
-            against_pins: Amount::ZERO,
+            for_haste: Amount::ZERO,
             is_rushed: false,
         }
     }

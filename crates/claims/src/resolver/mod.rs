@@ -10,7 +10,6 @@ pub(crate) mod forecast;
 pub(crate) mod outlay;
 mod owed;
 pub(crate) mod reserve;
-pub(crate) mod resume;
 pub(crate) mod rush;
 pub(crate) mod wallet;
 pub(crate) mod withdrawal;

@@ -36,6 +36,7 @@ impl Engine {
         };
         self.count_obligations(id);
         let mut changed = claims.is_some_and(|claims| self.pending.set(Some(id), claims));
+        self.pending.recall_first_bids(&record);
         if let Some(case) = self.channels.cases.get(&id) {
             let is_guess =
                 case.vetting == Vetting::Own && (case.is_incomplete() || case.is_in_doubt(&record));
@@ -93,7 +94,8 @@ impl Engine {
             fees_paid,
             reserved: self.forecast.ledger.uneven_rates(id),
         });
-        Claim::share_against_pins(&mut assessment.claims, case, params);
+        let going_rate = market.map_or(bitcoin::FeeRate::ZERO, |market| market.planning_rate());
+        Claim::budget_for_haste(&mut assessment.claims, case, params, going_rate);
         index.set_wake(id, assessment.wake);
         (case.resolved, case.waiting) = (assessment.resolved, assessment.waiting);
         case.is_unread &= case.closure.is_none() || assessment.is_partial;

@@ -8,6 +8,7 @@ use bitcoind::{Error, Tip};
 use channel::tx::funding_script;
 use rustc_hash::FxHashSet;
 
+use crate::broadcaster::misses;
 use crate::broadcaster::survey::is_by_revocation;
 use crate::engine::Engine;
 use crate::plan::block_rates::weight_of;
@@ -89,10 +90,12 @@ impl Engine {
         self.tracker.agreement.add_block(step.tip);
         self.wallet.forget_buried(step.tip.height);
         self.wallet.take_matured(step.tip.height).into_iter().for_each(|coin| self.tracker.ask(coin, None));
-        // Blocks that a node catches up on were mined before any bid since the last one. Only a new header is news.
-        let ahead = Some(step.header_height).filter(|height| *height > step.tip.height);
-        let was_ahead = std::mem::replace(&mut self.tracker.follower.header_ahead, ahead);
-        self.block_passed(had_room, was_ahead == Some(step.header_height), step.age);
+        let is_old = self.tracker.follower.replay.note(self.now, step);
+        self.block_passed(match (had_room, is_old) {
+            (false, _) => misses::Block::FullOfOurs,
+            (true, true) => misses::Block::Old,
+            (true, false) => misses::Block::HadRoom,
+        });
         self.review_incomplete_cases();
     }
 

@@ -7,6 +7,7 @@ use quorum::Time;
 
 use crate::plan::market::Market;
 use crate::tracker::follow::{Ask, Step};
+use crate::tracker::replay::Replay;
 
 /// While claims are pending, whose bids follow every block and every move of the market.
 const POLL_EVERY: Duration = Duration::from_millis(40);
@@ -46,8 +47,7 @@ enum Poll {
 pub(super) struct Follower {
     /// The last block read.
     pub tip: Option<Tip>,
-    /// The node's best header when that block was read, if it was further on.
-    pub header_ahead: Option<u32>,
+    pub replay: Replay,
     /// Counts reorgs and skips. An answer to a question from before one is void.
     pub era: u64,
     pub contact: Contact,
@@ -76,7 +76,7 @@ impl Default for Follower {
         let poll = Poll::Due;
         Self {
             tip,
-            header_ahead: None,
+            replay: Replay::default(),
             era,
             contact,
             delay,

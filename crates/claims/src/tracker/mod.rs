@@ -20,6 +20,7 @@ pub(crate) mod past;
 pub(crate) mod past_rates;
 pub(crate) mod recent;
 mod refunds;
+mod replay;
 mod reviews;
 pub(crate) mod strays;
 mod unread;

@@ -156,7 +156,11 @@ fn passes_our_closes(sat: u64, closes_come_first: bool) -> bool {
     world.wait(4000);
     world.chain.mine();
     assert!(!crowd.iter().all(|id| world.is_closed(*id)));
-    targets.iter().all(|target| is_taken(&world, target.outpoint))
+    let are_taken = |world: &World| targets.iter().all(|target| is_taken(world, target.outpoint));
+    let went_first = are_taken(&world);
+    world.chain.mine();
+    assert!(are_taken(&world), "the first block with room takes them");
+    went_first
 }
 
 /// With a third of its budget held back, the penalty would bid less than the closes.
@@ -167,10 +171,10 @@ fn a_penalty_on_small_htlcs_goes_ahead_of_our_closes_whichever_came_first() {
     }
 }
 
+/// An input costs 12,500 sat at the going rate, and 14,500 at the rate of the closes.
 #[test]
-fn a_penalty_that_is_only_just_worth_its_fee_goes_ahead_of_our_closes() {
-    let passes = passes_our_closes(14_000, true);
-    open_bug::expect_failure("barely-worthwhile-penalty-waits", || assert!(passes));
+fn a_penalty_goes_ahead_of_our_closes_unless_that_costs_more_than_it_takes() {
+    assert_eq!([15_000, 14_000].map(|sat| passes_our_closes(sat, true)), [true, false]);
 }
 
 #[test]

@@ -247,13 +247,13 @@ fn old_blocks_that_come_without_headers_ahead_raise_no_fee() {
 #[test]
 fn old_blocks_that_come_without_headers_until_a_claim_is_overdue_raise_no_fee() {
     let fee = fee_after_catching_up(20, false);
-    open_bug::expect_failure("long-outage-burns-an-htlc", || assert!(fee < 20_000, "{fee}"));
+    assert!(fee < 20_000, "{fee}");
 }
 
 #[test]
 fn old_blocks_of_which_one_is_slow_to_come_raise_no_fee() {
     let fee = fee_after(|world| catch_up_with_stall(world, 18, false, Some(16)));
-    open_bug::expect_failure("slow-block-in-a-catch-up-burns", || assert!(fee < 20_000, "{fee}"));
+    assert!(fee < 20_000, "{fee}");
 }
 
 /// What it costs to beat a pin of 150,000 sat, if blocks come 2 s apart and seem so many seconds old.
@@ -278,7 +278,7 @@ fn fee_past_a_pin(age: u32) -> u64 {
 fn a_clock_that_is_fast_does_not_make_a_pin_dearer_to_beat() {
     let [right, fast] = [0, 180].map(fee_past_a_pin);
     assert!(right < 1_000_000, "{right}");
-    open_bug::expect_failure("set-aside-misses-help-a-pin", || assert!(fast < 1_000_000, "{fast}"));
+    assert!(fast < 1_000_000, "{fast}");
 }
 
 #[test]
@@ -311,12 +311,13 @@ fn fee_after_an_outage(mut world: World, sat_vb: u32, blocks: u32, sat_kwu: u64)
     let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
     world.leap(closed.expiry - world.height());
     outage(&mut world, blocks, sat_kwu);
-    let node = world.chain.node(0);
-    let claim = node.mempool_spender(closed.targets[0].outpoint).unwrap();
-    let fee = node.mempool_entry(claim).unwrap().fees.base.to_sat();
+    fee_in_the_next_block(&mut world, closed.targets[0])
+}
+
+fn fee_in_the_next_block(world: &mut World, target: Target) -> u64 {
     world.mine(1);
-    assert!(is_taken(&world, closed.targets[0].outpoint));
-    fee
+    assert!(is_taken(world, target.outpoint));
+    target.sat - world.chain.spender(target.outpoint).unwrap().transaction.output[0].value.to_sat()
 }
 
 #[test]
@@ -325,17 +326,23 @@ fn dearer_blocks_that_pass_without_a_majority_are_no_pin() {
     assert!(fee < 10_000, "{fee}");
 }
 
-/// Nodes round a block's rates down, so 2.9 sat/vB reads as 2.
+/// Nodes round a block's rates down, so 2.9 sat/vB reads as 2. A claim sent at 2 pays a little over 3.
+const FRACTIONS: [u64; 3] = [725, 975, 1_225];
+
 #[test]
 fn blocks_that_are_dearer_by_a_fraction_without_a_majority_are_no_pin() {
-    let fee = fee_after_an_outage(rival::world(), 2, 17, 725);
-    assert!(fee < 10_000, "{fee}");
+    for sat_kwu in FRACTIONS {
+        let fee = fee_after_an_outage(rival::world(), 2, 17, sat_kwu);
+        assert!(fee < 10_000, "{fee}");
+    }
 }
 
 #[test]
 fn a_rise_by_a_fraction_that_the_estimates_miss_without_a_majority_is_no_pin() {
-    let fee = fee_after_an_outage(world_of(stale_estimates()), 2, 16, 725);
-    assert!(fee < 10_000, "{fee}");
+    for sat_kwu in FRACTIONS {
+        let fee = fee_after_an_outage(world_of(stale_estimates()), 2, 16, sat_kwu);
+        assert!(fee < 10_000, "{fee}");
+    }
 }
 
 #[test]
@@ -347,23 +354,25 @@ fn blocks_of_unknown_rate_that_pass_without_a_majority_are_no_pin() {
 
 #[test]
 fn a_block_that_openly_asks_more_after_an_outage_is_no_pin() {
-    let mut world = rival::world();
-    world.set_fees(2, 1);
-    let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
-    world.leap(closed.expiry - world.height());
-    outage(&mut world, 16, 725);
-    world.set_fees(20, 1);
-    world.mine(1);
-    let node = world.chain.node(0);
-    let claim = node.mempool_spender(closed.targets[0].outpoint).unwrap();
-    let fee = node.mempool_entry(claim).unwrap().fees.base.to_sat();
-    open_bug::expect_failure("dearer-block-releases-the-misses", || assert!(fee < 50_000, "{fee}"));
+    for sat_kwu in FRACTIONS {
+        let mut world = rival::world();
+        world.set_fees(2, 1);
+        let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
+        world.leap(closed.expiry - world.height());
+        outage(&mut world, 16, sat_kwu);
+        world.set_fees(20, 1);
+        world.mine(1);
+        let fee = fee_in_the_next_block(&mut world, closed.targets[0]);
+        assert!(fee < 50_000, "{fee}");
+    }
 }
 
 #[test]
 fn blocks_that_are_dearer_by_a_fraction_until_a_claim_is_overdue_are_no_pin() {
-    let fee = fee_after_an_outage(rival::world(), 2, 19, 725);
-    open_bug::expect_failure("long-outage-burns-an-htlc", || assert!(fee < 10_000, "{fee}"));
+    for sat_kwu in FRACTIONS {
+        let fee = fee_after_an_outage(rival::world(), 2, 19, sat_kwu);
+        assert!(fee < 10_000, "{fee}");
+    }
 }
 
 #[test]
@@ -381,7 +390,38 @@ fn a_pin_is_outbid_between_two_outages_although_no_block_comes() {
     (2..5).for_each(|replica| world.kill(replica));
     world.mine(22);
     let is_won = is_taken(&world, targets[0].outpoint);
-    open_bug::expect_failure("set-aside-misses-help-a-pin", || assert!(is_won));
+    assert!(is_won);
+}
+
+/// Only the replicas that were up for its first miss have stored it, and they no longer reach the chain.
+#[test]
+fn a_climb_outlasts_a_blackout_and_passes_to_replicas_that_never_saw_it() {
+    let (mut world, targets) = pinned();
+    (0..2).for_each(|replica| world.kill(replica));
+    world.wait(5_000);
+    world.mine(1);
+    replicas().for_each(|replica| world.kill(replica));
+    world.mine(13);
+    (2..5).for_each(|replica| world.machine(replica).reaches_chain = false);
+    world.restart_all();
+    for _ in 0..2 {
+        world.wait(10_000);
+        world.mine(1);
+    }
+    assert!(is_taken(&world, targets[0].outpoint));
+}
+
+/// Its raised bid is in the node's mempool while the old blocks come, and the last of them would have taken it.
+#[test]
+fn old_blocks_do_not_test_a_bid_that_followed_them() {
+    for has_headers in [true, false] {
+        let fee = fee_after(|world| {
+            world.mine(1);
+            world.set_fees(20, 1);
+            catch_up(world, 17, has_headers);
+        });
+        assert!(fee < 10_000, "{fee}");
+    }
 }
 
 /// The timeout is due in block 18. Blocks go on asking 4 sat/vB, or rise to 4.9.
@@ -443,7 +483,7 @@ fn a_blind_close_that_is_topped_up_with_no_block_to_spare_climbs_at_once() {
         world.mine(1);
     }
     let is_won = has_taken_the_large_htlc(&world, id);
-    open_bug::expect_failure("blind-top-up-climbs-too-late", || assert!(is_won));
+    assert!(is_won);
 }
 
 #[test]
@@ -550,7 +590,7 @@ fn our_commitments_that_a_cheater_has_filled_and_paid_for_hide_no_rise_from_a_pe
 #[test]
 fn a_mass_of_small_commitments_hides_no_rise_from_a_penalty() {
     let is_punished = is_punished_behind_commitments(Side::Counterparty, 10, 10);
-    open_bug::expect_failure("mass-of-closes-hides-a-rise", || assert!(is_punished));
+    assert!(is_punished);
 }
 
 /// A start takes such blocks for ours, since it has yet to learn what their transactions spend.

@@ -430,18 +430,30 @@ fn pins_on_revoked_htlcs_cost_under_a_hundredth_of_the_channel_in_all() {
     }
 }
 
-/// Outbidding it would take 2% of the channel, and save only time.
+/// The channel has 100,000,000 sat. A dearer pin costs us only time.
 #[test]
-fn a_dear_pin_on_a_revoked_htlc_makes_no_penalty_late() {
-    let mut world = rival::world();
-    world.set_fees(30, 1);
-    let Closed { id, targets, .. } = closed(&mut world, Close::Revoked, Offered, &[9_000_000]);
-    let fee_sat = world.state(id).params().funding.value_sat / 50;
-    let pin = rival::claim(&mut world, &targets, fee_sat, 2_200);
-    world.chain.broadcast(&[pin]).unwrap();
-    world.wait(1_000);
-    world.mine(3);
-    open_bug::expect_failure("dear-pin-delays-penalty", || assert!(is_taken(&world, targets[0].outpoint)));
+fn a_pin_delays_a_penalty_only_by_offering_a_third_of_its_htlc_or_eight_thousandths_of_the_channel() {
+    for (sat, fee_sat, is_in_time) in [
+        (9_000_000, 800_000, true),
+        (9_000_000, 2_000_000, false),
+        (900_000, 300_000, true),
+        (900_000, 350_000, false),
+    ] {
+        let mut world = rival::world();
+        world.set_fees(30, 1);
+        let targets = closed(&mut world, Close::Revoked, Offered, &[sat]).targets;
+        let pin = rival::claim(&mut world, &targets, fee_sat, 2_200);
+        world.chain.broadcast(std::slice::from_ref(&pin)).unwrap();
+        world.wait(1_000);
+        world.mine(3);
+        assert_eq!(is_taken(&world, targets[0].outpoint), is_in_time, "{fee_sat}");
+        if !is_in_time {
+            world.chain.broadcast(&[rival::withdrawal(&pin, fee_sat + 1_000)]).unwrap();
+            world.wait(1_000);
+            world.mine(1);
+            assert!(is_taken(&world, targets[0].outpoint));
+        }
+    }
 }
 
 /// Blocks now ask more than their commitment pays.

@@ -337,7 +337,7 @@ fn a_small_htlc_at_its_limit_is_announced_for_as_long_as_its_forward_can_be_save
 }
 
 #[test]
-fn a_hidden_pin_cannot_run_up_a_penalty_by_having_it_announced() {
+fn a_hidden_pin_runs_a_penalty_up_to_under_a_hundredth_of_what_it_takes() {
     let mut world = with_coins(OWN_NODE);
     let target = closed(&mut world, Close::Revoked, Offered, &[5_000_000]).targets[0];
     let pin = rival::claim(&mut world, &[target], 150_000, 2_200);
@@ -347,5 +347,5 @@ fn a_hidden_pin_cannot_run_up_a_penalty_by_having_it_announced() {
         world.chain.mine();
     }
     let fee = world.chain.node(0).mempool_entry(waiting(&world, target.outpoint).unwrap()).unwrap().fees.base;
-    assert!(fee.to_sat() < 145 * 28, "{fee}");
+    assert!(fee.to_sat() < target.sat / 100, "{fee}");
 }

@@ -1,63 +1,55 @@
-//! What penalties pay to outbid a cheater's pins.
+//! What one cheat's penalties may pay for being in time.
 //!
 //! A pin on a revoked HTLC costs us only time, and costs the cheater nothing once it is replaced. So the promise of
-//! three blocks gets a small part of the channel. It is shared by what blocks show, so no restart or order of pins
-//! has it spent twice.
+//! three blocks gets one small part of the channel. The chain shows what is left of it, also after a restart.
 
-use bitcoin::{Amount, OutPoint};
+use std::collections::BTreeMap;
+
+use bitcoin::{Amount, FeeRate, Transaction};
 use channel::ChannelParams;
 use signer::onchain::Lock;
 
 use super::{Claim, Recipe};
+use crate::broadcaster::survey::is_by_revocation;
+use crate::plan::market::fee_at;
+use crate::plan::price::FOR_HASTE;
+use crate::resolver::budget::less;
 use crate::resolver::case::{Case, Fate};
-use crate::tracker::identify::Role;
-
-/// Of the channel. With the ordinary fees that stays under 1%.
-const THOUSANDTHS: u64 = 8;
-
-fn most_of(htlc: Amount) -> Amount {
-    htlc / 3
-}
-
-/// The most that any one HTLC gets, where the small ones have all that they may and the rest share evenly.
-fn largest_share(mut left: Amount, mut wanted: Vec<Amount>) -> Amount {
-    wanted.sort_unstable();
-    for (served, amount) in wanted.iter().enumerate() {
-        let even = left / (wanted.len() - served) as u64;
-        if *amount > even {
-            return even;
-        }
-        left -= *amount;
-    }
-    Amount::MAX_MONEY
-}
 
 impl Claim {
-    pub fn share_against_pins(claims: &mut [Self], case: &Case, params: &ChannelParams) {
-        let Some(closure) = case.closure.as_ref().filter(|_| claims.iter().any(Self::takes_revoked_htlcs))
-        else {
+    /// The part of a penalty's fee that its usual premium does not explain.
+    pub fn paid_for_haste(fee: Amount, weight: bitcoin::Weight, going_rate: FeeRate) -> Amount {
+        less(fee, fee_at(going_rate, weight) * 2)
+    }
+
+    /// A third of its revoked HTLCs.
+    pub fn most_against_pins(&self) -> Amount {
+        let Recipe::Sweep { inputs, .. } = &self.recipe else { return Amount::ZERO };
+        inputs.iter().filter(|input| matches!(input.lock, Lock::Htlc(..))).map(|htlc| htlc.value / 3).sum()
+    }
+
+    pub fn budget_for_haste(claims: &mut [Self], case: &Case, params: &ChannelParams, going_rate: FeeRate) {
+        if !claims.iter().any(|claim| claim.is_penalty) {
             return;
-        };
-        // Nothing is outbid before the first block, so what that took has spent none of it.
-        let went_at_once = |vout| {
-            let fate = case.fates.get(&OutPoint::new(case.spend.txid, vout));
-            matches!(fate, Some(Fate::Spent(spend)) if spend.height <= case.spend.height + 1)
-        };
-        let htlcs = closure.outputs.iter().filter(|output| matches!(output.role, Role::Htlc(_)));
-        let htlcs = Vec::from_iter(htlcs.filter(|htlc| !went_at_once(htlc.vout)).map(|htlc| htlc.value));
-        let whole = Amount::from_sat(params.funding.value_sat / 1000 * THOUSANDTHS);
-        // Half goes by value, or a crowd of small HTLCs would leave a large one next to nothing.
-        let all = htlcs.iter().map(|htlc| u128::from(htlc.to_sat())).sum::<u128>().max(1);
-        let by_value = |htlc: Amount| {
-            let part = u128::from(whole.to_sat() / 2) * u128::from(htlc.to_sat()) / all;
-            Amount::from_sat(part as u64).min(most_of(htlc))
-        };
-        let left = whole - htlcs.iter().copied().map(by_value).sum();
-        let even = largest_share(left, htlcs.iter().map(|htlc| most_of(*htlc) - by_value(*htlc)).collect());
-        for claim in claims {
-            let Recipe::Sweep { inputs, .. } = &claim.recipe else { continue };
-            let htlcs = inputs.iter().filter(|input| matches!(input.lock, Lock::Htlc(..)));
-            claim.against_pins = htlcs.map(|htlc| most_of(htlc.value).min(by_value(htlc.value) + even)).sum();
         }
+        let cheat = &case.spend;
+        // Nothing is outbid before the first block.
+        let later = case.fates.values().filter_map(|fate| match fate {
+            Fate::Spent(spend) if spend.height > cheat.height + 1 => Some((spend.txid, &*spend.transaction)),
+            _ => None,
+        });
+        let paid = |penalty: &Transaction| {
+            let inputs = penalty.input.iter().map(|input| {
+                let is_ours = input.previous_output.txid == cheat.txid && is_by_revocation(&input.witness);
+                let spent = cheat.transaction.output.get(input.previous_output.vout as usize);
+                spent.filter(|_| is_ours).map(|output| output.value)
+            });
+            let fee =
+                less(inputs.sum::<Option<_>>()?, penalty.output.iter().map(|output| output.value).sum());
+            Some(Self::paid_for_haste(fee, penalty.weight(), going_rate))
+        };
+        let paid = BTreeMap::from_iter(later).into_values().filter_map(paid).sum();
+        let left = less(Amount::from_sat(params.funding.value_sat / 1000 * FOR_HASTE), paid);
+        claims.iter_mut().for_each(|claim| claim.for_haste = left);
     }
 }

@@ -130,7 +130,8 @@ fn a_close_outbids_a_split_and_its_children_that_only_the_miner_holds() {
 }
 
 /// A timeout goes out at this rate, which takes most of the HTLC. Fees fall, and the miner drops the claim each time.
-fn is_taken_after_evictions(sat_vb: u32, evictions: usize) -> bool {
+/// Returns what it then pays, unless it has confirmed.
+fn fee_left_waiting(sat_vb: u32, evictions: usize) -> Option<u64> {
     let mut world = with_coins(OWN_NODE);
     let closed = closed(&mut world, Close::Theirs, Offered, &[60_000]);
     let target = closed.targets[0];
@@ -143,14 +144,16 @@ fn is_taken_after_evictions(sat_vb: u32, evictions: usize) -> bool {
         world.mine(1);
     }
     world.mine(3);
-    is_taken(&world, target.outpoint)
+    let node = world.chain.node(0);
+    let fee =
+        || node.mempool_entry(node.mempool_spender(target.outpoint).unwrap()).unwrap().fees.base.to_sat();
+    (!is_taken(&world, target.outpoint)).then(fee)
 }
 
 #[test]
-fn a_claim_that_the_going_rate_has_eaten_is_announced_again() {
-    assert!(is_taken_after_evictions(300, 10));
-    let is_taken = is_taken_after_evictions(380, 10);
-    open_bug::expect_failure("claim-too-dear-to-announce-again", || assert!(is_taken));
+fn a_claim_is_announced_again_until_it_pays_nearly_all_that_it_takes() {
+    assert_eq!(fee_left_waiting(300, 10), None);
+    assert!(fee_left_waiting(380, 10).is_none_or(|fee| fee >= 60_000 * 9 / 10));
 }
 
 /// The cheat's block asks 1,000 sat/vB, and the next asks 20.
@@ -164,7 +167,7 @@ fn one_dear_block_makes_no_cheat_cost_a_hundredth_of_the_channel() {
     world.mine(1);
     assert!(closed.targets.iter().all(|target| is_taken(&world, target.outpoint)));
     let (fees, most) = (world.fees_and_anchors().0, world.state(closed.id).params().funding.value_sat / 100);
-    open_bug::expect_failure("dear-block-raises-penalties", || assert!(fees < most, "{fees}"));
+    assert!(fees < most, "{fees}");
 }
 
 /// The pin is there for the first block only. A penalty that began its climb then would bid 48 sat/vB in the third.

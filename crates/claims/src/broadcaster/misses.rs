@@ -1,0 +1,107 @@
+//! What a block says about the claims that it left out.
+//!
+//! Only the last block is judged, and nothing is counted. All that outlasts it is the height of a claim's first bid.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bitcoin::FeeRate;
+use quorum::Channel;
+
+use crate::Command;
+use crate::broadcaster::peers::fingerprint;
+use crate::broadcaster::pending::{Entry, Pending};
+use crate::engine::Engine;
+use crate::plan::market::rounded_up;
+use crate::plan::price::{Cause, Miss};
+
+/// A transaction reaches nearly every miner within this. A block that came sooner says nothing of it, unless the
+/// transaction had most of the time that there was since the block before.
+const LONGEST_RELAY: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Block {
+    /// It could have taken any claim that paid enough.
+    HadRoom,
+    /// No higher bid mends that.
+    FullOfOurs,
+    /// It was mined before the last bid was made.
+    Old,
+}
+
+impl Entry {
+    /// The blocks since its first bid, once one of them has left it out.
+    pub fn waited(&self, height: u32) -> u32 {
+        self.since.map_or(0, |since| height.saturating_sub(since))
+    }
+
+    /// `asked` is the rate that surely got into the block, if that is known.
+    fn miss_in(&self, block: Block, asked: Option<FeeRate>, was_just_sent: bool) -> Option<Miss> {
+        let rate = self.rate_paid().max(self.rate_offered)?;
+        let was = self.miss.map(|miss| miss.cause);
+        let is_dearer = asked.is_some_and(|asked| rate >= asked);
+        let cause = match block {
+            // It has yet to make its bid.
+            _ if self.awaits_its_coin() || self.is_starved() && !is_dearer => return None,
+            Block::FullOfOurs if was != Some(Cause::Unexplained) || self.claim.is_penalty => return None,
+            Block::FullOfOurs | Block::Old => Cause::Untested,
+            Block::HadRoom if asked.is_some() && !is_dearer => Cause::TooCheap,
+            Block::HadRoom if was_just_sent && was.is_some() && !self.claim.is_penalty => Cause::Untested,
+            Block::HadRoom => Cause::Unexplained,
+        };
+        Some(Miss { cause, rate })
+    }
+}
+
+impl Pending {
+    /// Takes what any replica has stored.
+    pub fn recall_first_bids(&mut self, record: &Channel) {
+        for entry in self.of_channel(record.id).filter(|_| !record.first_bids.is_empty()) {
+            let stored = entry.claim.outpoints.iter().filter_map(|at| record.first_bids.of(fingerprint(*at)));
+            entry.since = stored.chain(entry.since).min();
+        }
+    }
+}
+
+impl Engine {
+    pub(super) fn judge_block(&mut self, block: Block) {
+        let (height, asked) = (self.tracker.height(), self.gauge.last_block().map(rounded_up));
+        let relay_time = LONGEST_RELAY.min((self.now - self.attempts.echoes.block_read) / 2);
+        for entry in self.pending.entries.values_mut() {
+            let latest = self.attempts.shared.latest(&entry.claim, &self.wallet).map(|latest| &*latest);
+            // Its sender's node may have had the block before ours.
+            let block = if latest.is_some_and(|latest| latest.bid_at == height) { Block::Old } else { block };
+            // Neither an announcement nor a rival makes it new, or a peer could keep it so for ever.
+            let sent_at = entry.first_echo.take().or(latest.map(|latest| latest.sent_at));
+            let was_just_sent = sent_at.is_some_and(|sent_at| self.now < sent_at + relay_time)
+                && !entry.was_evicted
+                && entry.miss.is_none_or(|miss| miss.cause != Cause::Unexplained);
+            let miss = entry.miss_in(block, asked, was_just_sent);
+            if miss.is_some_and(|miss| miss.cause != Cause::Untested) {
+                entry.since = Some(height.saturating_sub(1).min(entry.since.unwrap_or(height)));
+            }
+            entry.block_passed(miss, was_just_sent);
+        }
+        self.store_first_bids();
+    }
+
+    /// Only a contested claim has a long climb, and something to lose by starting it again.
+    fn store_first_bids(&mut self) {
+        if !self.tracker.has_say_on_fees(self.now) {
+            return;
+        }
+        let mut news: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for entry in self.pending.of_channels().filter(|entry| !entry.claim.stake.contested.is_empty()) {
+            let record = entry.claim.key.channel.and_then(|id| self.channels.index.get(id));
+            let Some((record, since)) = record.zip(entry.since) else { continue };
+            for output in entry.claim.outpoints.iter().copied().map(fingerprint) {
+                if record.first_bids.of(output).is_none_or(|stored| since < stored) {
+                    news.entry(record.id).or_default().push((output, since));
+                }
+            }
+        }
+        for (id, heights) in news {
+            self.command(Command::KeepFirstBids(id, heights.into_iter().collect()));
+        }
+    }
+}
