@@ -159,6 +159,12 @@ impl Client {
         Ok(none_on(RpcError::INVALID_ADDRESS_OR_KEY, found)?.and_then(|transaction| transaction.fee))
     }
 
+    /// For each transaction of a block, the scripts of the outputs that it spends.
+    pub async fn spent_scripts(&self, hash: BlockHash) -> Result<Vec<Vec<ScriptBuf>>, Error> {
+        let block: crate::reply::BlockInputs = self.rpc.call("getblock", json!([hash, 3])).await?;
+        Ok(block.into_scripts())
+    }
+
     pub async fn mempool_info(&self) -> Result<MempoolInfo, Error> {
         self.rpc.call("getmempoolinfo", json!([])).await
     }

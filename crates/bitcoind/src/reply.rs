@@ -154,6 +154,42 @@ pub struct Estimate {
     pub blocks: u16,
 }
 
+/// What is read of `getblock` at verbosity 3.
+#[derive(Deserialize)]
+pub(crate) struct BlockInputs {
+    tx: Vec<Inputs>,
+}
+
+#[derive(Deserialize)]
+struct Inputs {
+    vin: Vec<Input>,
+}
+
+#[derive(Deserialize)]
+struct Input {
+    /// A coinbase has none.
+    prevout: Option<Prevout>,
+}
+
+#[derive(Deserialize)]
+struct Prevout {
+    #[serde(rename = "scriptPubKey")]
+    script: PrevoutScript,
+}
+
+#[derive(Deserialize)]
+struct PrevoutScript {
+    hex: ScriptBuf,
+}
+
+impl BlockInputs {
+    pub fn into_scripts(self) -> Vec<Vec<ScriptBuf>> {
+        let scripts =
+            |Inputs { vin }| vin.into_iter().filter_map(|input| Some(input.prevout?.script.hex)).collect();
+        self.tx.into_iter().map(scripts).collect()
+    }
+}
+
 #[derive(Deserialize)]
 pub(crate) struct MinedTransaction {
     #[serde(with = "as_btc::opt", default)]

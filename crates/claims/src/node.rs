@@ -31,6 +31,8 @@ pub trait Node {
     fn block_rates(&self, hash: BlockHash) -> Result<BlockRates, Error>;
     /// What a transaction of the best chain's block at this height paid, if it is there and the node can tell.
     fn mined_fee(&self, txid: Txid, height: u32) -> Result<Option<Amount>, Error>;
+    /// For each transaction of a block, the scripts of the outputs that it spends.
+    fn spent_scripts(&self, hash: BlockHash) -> Result<Vec<Vec<ScriptBuf>>, Error>;
     fn mempool_info(&self) -> Result<MempoolInfo, Error>;
     /// What spends each output, in the mempool or on the best chain. `None` must mean that nothing does:
     /// a node that answers from an unfinished index would hide a cheat.

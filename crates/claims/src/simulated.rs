@@ -102,6 +102,10 @@ impl Node for SimulatedNode<'_> {
         Ok(BlockRates { sat_vb, weight: rates.weight })
     }
 
+    fn spent_scripts(&self, hash: BlockHash) -> Result<Vec<Vec<ScriptBuf>>, Error> {
+        self.with(|chain| chain.spent_scripts(hash))?.ok_or(Error::Forbidden)
+    }
+
     fn mined_fee(&self, txid: Txid, height: u32) -> Result<Option<Amount>, Error> {
         self.with(|chain| chain.mined_fee(txid, chain.block_hash(height)?))
     }

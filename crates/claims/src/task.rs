@@ -30,6 +30,7 @@ use crate::tracker::look_ups::{Batch, Lane};
 use crate::tracker::past::{Answers, look_up};
 use crate::tracker::past_rates::read_past_rates;
 use crate::tracker::recent::read_closes;
+use crate::tracker::siblings::Siblings;
 
 /// To be run off the engine's thread, in any order. Its [`Report`] must always go back to the engine.
 ///
@@ -40,9 +41,9 @@ pub struct Task(pub(crate) Work);
 pub struct Report(pub(crate) Finding);
 
 pub(crate) enum Work {
-    Follow(follow::Ask),
+    Follow(follow::Ask, Siblings),
     ReadCloses { tip: u32 },
-    ReadPastRates(Vec<Arc<Block>>),
+    ReadPastRates(Vec<Arc<Block>>, Siblings),
     ReadFees(Vec<Unpriced>),
     ScanWallet { era: u64, strays: Arc<PaymentScripts> },
     CheckCoins(Vec<OutPoint>),
@@ -57,9 +58,9 @@ pub(crate) enum Work {
 }
 
 pub(crate) enum Finding {
-    Followed(Result<Step, Error>),
+    Followed(Box<Result<Step, Error>>),
     ClosesRead((Vec<Spend>, Vec<Arc<Block>>)),
-    PastRatesRead(Vec<(Arc<Block>, Paid)>),
+    PastRatesRead(Vec<(Arc<Block>, Paid, Vec<bool>)>),
     FeesRead(Vec<Unpriced>, Vec<Option<Amount>>),
     WalletScanned { era: u64, coins: Result<Vec<Coin>, Error> },
     CoinsChecked(Vec<OutPoint>, Result<Vec<Option<CoinUse>>, Error>),
@@ -87,9 +88,9 @@ impl Task {
     /// Whether a penalty, or a claim near its deadline, may be waiting for it. The others can give way to updates.
     pub fn is_urgent(&self) -> bool {
         match &self.0 {
-            Work::Follow(_)
+            Work::Follow(..)
             | Work::ReadCloses { .. }
-            | Work::ReadPastRates(_)
+            | Work::ReadPastRates(..)
             | Work::ScanWallet { .. }
             | Work::Check { .. }
             | Work::Probe(_)
@@ -104,9 +105,11 @@ impl Task {
 
     pub fn run(self, signer: &Signer, history: &dyn History, node: &dyn Node) -> Report {
         Report(match self.0 {
-            Work::Follow(ask) => Finding::Followed(follow::step(node, ask)),
+            Work::Follow(ask, siblings) => Finding::Followed(follow::step(node, ask, &siblings).into()),
             Work::ReadCloses { tip } => Finding::ClosesRead(read_closes(node, tip)),
-            Work::ReadPastRates(blocks) => Finding::PastRatesRead(read_past_rates(node, blocks)),
+            Work::ReadPastRates(blocks, siblings) => {
+                Finding::PastRatesRead(read_past_rates(node, blocks, &siblings))
+            }
             Work::ReadFees(asked) => {
                 let fees = read_fees(node, &asked);
                 Finding::FeesRead(asked, fees)

@@ -123,6 +123,8 @@ pub struct ReplicaConfig {
     pub data: PathBuf,
     pub witness: PathBuf,
     pub chain: ChainAccess,
+    /// The scripts of the fee wallets of the operator's clusters on this chain.
+    pub siblings: Vec<bitcoin::ScriptBuf>,
 }
 
 impl ReplicaConfig {
@@ -152,7 +154,8 @@ impl ReplicaConfig {
             password_file,
             cookie_file: chain.cookie_file.as_ref().map(|file| bundle.join(file)),
         };
-        Ok(Self { bundle: bundle.to_owned(), index, identity, cluster, seed, data, witness, chain })
+        let siblings = crate::siblings::load(bundle, cluster.network)?;
+        Ok(Self { bundle: bundle.to_owned(), siblings, index, identity, cluster, seed, data, witness, chain })
     }
 
     /// This replica's table in the cluster file.

@@ -23,6 +23,7 @@ mod outbox;
 mod pace;
 mod seats;
 mod settings;
+mod siblings;
 mod tls;
 
 pub use addresses::bind;
@@ -43,4 +44,5 @@ pub use lobby::{Newcomer, listen};
 pub use pace::Pace;
 pub use seats::{MAX_OBSERVERS, Purpose};
 pub use settings::Settings;
+pub use siblings::{SIBLINGS_FILE, make_siblings};
 pub use tls::{ALPN, Credentials};

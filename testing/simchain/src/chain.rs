@@ -213,6 +213,11 @@ impl Chain {
         self.ledger.rates(hash)
     }
 
+    /// For each transaction of a block on the best chain, the scripts of the outputs that it spends.
+    pub fn spent_scripts(&self, hash: BlockHash) -> Option<Vec<Vec<ScriptBuf>>> {
+        self.ledger.spent_scripts(hash)
+    }
+
     pub fn mined_fee(&self, txid: Txid, block: BlockHash) -> Option<Amount> {
         self.ledger.fee(txid, block)
     }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bitcoin::constants::genesis_block;
 use bitcoin::{
-    Amount, Block, BlockHash, FeeRate, Network, OutPoint, Transaction, TxOut, Txid, absolute, relative,
+    Amount, Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, TxOut, Txid, absolute,
+    relative,
 };
 use bitcoind::{Header, Tip};
 use rustc_hash::FxHashMap;
@@ -115,6 +116,20 @@ impl Ledger {
         let value_of = |input| spent.iter().find(|(at, _)| *at == input).map(|(_, coin)| coin.output.value);
         let taken: Amount = candidate.inputs().map(value_of).sum::<Option<_>>()?;
         taken.checked_sub(candidate.outputs().map(|(_, output)| output.value).sum())
+    }
+
+    /// `None` off the best chain.
+    pub fn spent_scripts(&self, hash: BlockHash) -> Option<Vec<Vec<ScriptBuf>>> {
+        let Stored { height, block, .. } = self.blocks.get(&hash)?;
+        let connected = self.best.get(*height as usize).filter(|at| at.hash == hash)?;
+        let spent: FxHashMap<_, _> = connected.spent.iter().map(|(at, coin)| (at, &coin.output)).collect();
+        let scripts = |one: &Transaction| {
+            one.input
+                .iter()
+                .filter_map(|input| Some(spent.get(&input.previous_output)?.script_pubkey.clone()))
+                .collect()
+        };
+        Some(block.txdata.iter().map(scripts).collect())
     }
 
     pub fn background_at(&self, height: u32) -> FeeRate {

@@ -174,7 +174,7 @@ impl Engine {
     pub fn finished(&mut self, now: Time, report: Report) {
         self.now = now;
         match report.0 {
-            Finding::Followed(step) => self.followed(step),
+            Finding::Followed(step) => self.followed(*step),
             Finding::ClosesRead((closes, blocks)) => self.closes_read(closes, blocks),
             Finding::PastRatesRead(blocks) => self.past_rates_read(blocks),
             Finding::FeesRead(asked, fees) => self.fees_read(asked, fees),
@@ -238,7 +238,11 @@ impl Engine {
         });
         let market =
             self.gauge.agreed(&self.tracker.market(self.now)?, quotes, self.peers.is_only_sender(self.now));
-        Some(Market { awaits_blocks: market.last_block.is_none() && self.is_reading_past_rates(), ..market })
+        Some(Market {
+            awaits_blocks: market.last_block.is_none() && self.is_reading_past_rates(),
+            clusters: self.tracker.siblings.clusters(),
+            ..market
+        })
     }
 
     pub(crate) fn command(&mut self, command: Command) {

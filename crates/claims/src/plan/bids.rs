@@ -38,6 +38,14 @@ pub(crate) struct Bidder<'a> {
 }
 
 impl Bidder<'_> {
+    /// Small outputs may wait for lower fees for years.
+    fn room_taken(&self, market: &Market) -> Weight {
+        let weight = self.claim.usual_weight();
+        let waits =
+            !self.claim.is_commitment() && self.claim.stake.value() < fee_at(market.estimate(1), weight);
+        if waits { Weight::ZERO } else { weight }
+    }
+
     fn was_skipped(&self) -> bool {
         self.miss.is_some_and(|miss| miss.cause == Cause::Unexplained)
     }
@@ -46,16 +54,11 @@ impl Bidder<'_> {
 /// One for each of `ranked`, which has penalties first and is otherwise in order of deadline. `headroom` is the
 /// premium that the fee wallet could pay on all of them at once, in thousandths.
 pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u64) -> Vec<Bid> {
-    let urgencies = urgencies(ranked, height, headroom);
+    let urgencies = urgencies(ranked, market, height, headroom);
     let bid = |place: usize, allowance, competition| {
         Bid::new(ranked[place].claim, market, urgencies[place], allowance, competition)
     };
-    // Small outputs may wait for lower fees for years.
-    let room_taken = |Bidder { claim, .. }: &Bidder| {
-        let weight = claim.usual_weight();
-        let waits = !claim.is_commitment() && claim.stake.value() < fee_at(market.estimate(1), weight);
-        if waits { Weight::ZERO } else { weight }
-    };
+    let room_taken = |bidder: &Bidder| bidder.room_taken(market);
     let mut ahead: Weight = ranked.iter().map(room_taken).sum();
     let (mut bids, mut competitions) = (Vec::with_capacity(ranked.len()), Vec::with_capacity(ranked.len()));
     // From the least urgent up, so that each knows what those behind it offer. Equals do not outbid each other.
@@ -151,12 +154,15 @@ impl Behind {
     }
 }
 
-fn urgencies(ranked: &[Bidder], height: u32, headroom: u64) -> Vec<Urgency> {
+fn urgencies(ranked: &[Bidder], market: &Market, height: u32, headroom: u64) -> Vec<Urgency> {
     let blocks_left = |bidder: &Bidder| i64::from(bidder.deadline) - i64::from(height);
     let mut backlog = Weight::ZERO;
     let mut slacks = Vec::with_capacity(ranked.len());
     for bidder in ranked {
         backlog += bidder.claim.usual_weight();
+        if market.clusters > 1 {
+            backlog += bidder.room_taken(market) * (market.clusters - 1);
+        }
         slacks.push(blocks_left(bidder) - backlog.to_wu().div_ceil(Weight::MAX_BLOCK.to_wu()) as i64);
     }
     // No claim is more relaxed than one that has to wait for it.

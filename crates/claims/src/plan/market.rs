@@ -74,6 +74,10 @@ pub(crate) struct Market {
     pub last_resort: FeeRate,
     /// What a replacement pays on its own size, on top of the fees that it replaces.
     pub increment: FeeRate,
+    /// This one and its siblings. Each is taken to have a backlog like ours, so that they need not talk.
+    pub clusters: u64,
+    /// Half of the last block was theirs.
+    pub siblings_fill_blocks: bool,
 }
 
 impl Market {
@@ -113,6 +117,8 @@ impl Market {
             has_wild_floor: false,
             last_resort: FeeRate::ZERO,
             increment: mempool.replacement_increment,
+            clusters: 1,
+            siblings_fill_blocks: false,
         }
     }
 
@@ -186,6 +192,7 @@ impl Quote {
 #[derive(Default)]
 pub(crate) struct Gauge {
     blocks: LastBlocks,
+    pub siblings_fill_blocks: bool,
     /// The last block proved the estimate wrong. One that then catches up with it is still as far behind the market.
     was_wrong: bool,
     /// This replica's own view, which it tells the others.
@@ -351,6 +358,7 @@ impl Gauge {
             floor,
             has_wild_floor,
             last_resort: if has_wild_floor && is_only_sender { node.floor } else { FeeRate::ZERO },
+            siblings_fill_blocks: self.siblings_fill_blocks,
             ..*node
         }
     }

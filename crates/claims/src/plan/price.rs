@@ -27,6 +27,8 @@ const BACKLOG_PREMIUM: u64 = 300;
 const UNWARNED_BACKLOG_PREMIUM: u64 = 600;
 /// A penalty is small beside what it takes and has three blocks, so it insures against fees doubling in one.
 pub(super) const PENALTY_PREMIUM: u64 = 1000;
+/// Of the going rate. We cannot see what our siblings' closes bid, and overdue ones open at up to 2.7 times that.
+const PAST_SIBLINGS: u64 = 3000;
 /// A wallet with nothing to spare still pays this many thousandths of each premium, which keeps the order.
 const LEAST_HEADROOM: u64 = 30;
 
@@ -253,6 +255,11 @@ impl Price {
         let mut rate = scaled(self.going_rate, premium).min(most).max(least);
         if self.heeds_block {
             rate = rate.max(market.last_resort);
+        }
+        let is_at_risk =
+            || claim.stake.at_risk(urgency.height, self.going_rate) / claim.usual_weight() >= self.going_rate;
+        if market.siblings_fill_blocks && !self.is_priced_out && (claim.is_penalty || is_at_risk()) {
+            rate = rate.max(scaled(self.next_block, PAST_SIBLINGS));
         }
         // Nodes round a block's rates down to whole sat/vB. Only a bid above the next one can show a pin.
         if claim.is_for_htlcs() && urgency.share_of_premium(claim) == 1000 {

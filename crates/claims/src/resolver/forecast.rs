@@ -77,7 +77,7 @@ impl Engine {
         let forecast = &mut self.forecast;
         (forecast.as_of, forecast.next_step) = (Some(began), self.now + ROUND_EVERY);
         forecast.cover.report_at_once();
-        let rush = forecast.exposure.crowd.rush(self.tracker.height());
+        let rush = forecast.exposure.crowd.rush(self.tracker.height(), self.tracker.siblings.clusters());
         if std::mem::replace(&mut forecast.rush, rush) != rush {
             let in_crowd = forecast.exposure.channels().filter(|(_, channel)| {
                 matches!(channel.close, Close::Unconfirmed { .. })

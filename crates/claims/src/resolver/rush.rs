@@ -44,10 +44,11 @@ impl Crowd {
         }
     }
 
-    pub fn rush(&self, height: u32) -> Option<Rush> {
+    /// The room is shared with so many clusters, this one included.
+    pub fn rush(&self, height: u32, clusters: u64) -> Option<Rush> {
         let (mut ahead, mut rush) = (Weight::ZERO, None);
         for (&expiry, &weight) in &self.0 {
-            ahead += weight;
+            ahead += weight * clusters;
             let blocks = ahead.to_wu().div_ceil(ROOM_PER_BLOCK.to_wu());
             let extra_lead = blocks.saturating_sub(BLOCKS_IN_LEAD).min(MAX_EXTRA_LEAD) as u32;
             if extra_lead > 0 && expiry <= height + RECEIVED_LEAD + extra_lead {

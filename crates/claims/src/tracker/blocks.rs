@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::hashes::Hash;
-use bitcoin::{Block, OutPoint, ScriptBuf, Transaction, TxIn, WPubkeyHash, Weight};
+use bitcoin::{Block, OutPoint, Transaction, TxIn, Weight};
 use bitcoind::{Error, Tip};
 use channel::tx::funding_script;
 use rustc_hash::FxHashSet;
@@ -16,6 +15,7 @@ use crate::resolver::wallet::Wallet;
 use crate::task::Work;
 use crate::tracker::follow::{Spend, Step};
 use crate::tracker::index::params;
+use crate::tracker::siblings::script_by_witness;
 
 const FULL_OF_OURS: Weight = Weight::from_wu(Weight::MAX_BLOCK.to_wu() / 2);
 /// Two balances, two anchors and ten HTLCs. With more, a few channels let a peer fill blocks at a rate of its choice.
@@ -24,7 +24,7 @@ const PLAIN_CLOSE_OUTPUTS: usize = 14;
 impl Engine {
     pub(super) fn follow(&mut self) {
         if let Some(ask) = self.tracker.follower.take_poll(self.now, self.pending.is_empty()) {
-            self.start(Work::Follow(ask));
+            self.start(Work::Follow(ask, self.tracker.siblings.clone()));
         }
     }
 
@@ -77,9 +77,10 @@ impl Engine {
         // A block that the node will not give is full of our claims only if they are enough to fill it.
         let mut had_room = step.block_failure.is_some() && self.pending.weight_offered() < FULL_OF_OURS;
         let mut ours = Vec::new();
-        for (height, block) in (first..).zip(&step.blocks) {
+        for ((height, block), of_siblings) in (first..).zip(&step.blocks).zip(&step.of_siblings) {
             self.tracker.agreement.add_block(Tip { height, hash: block.block_hash() });
             ours = self.connect(height, block);
+            self.count_as_ours(block, of_siblings, &mut ours);
             had_room |= weight_of(block, &ours) < FULL_OF_OURS;
         }
         if step.market.is_some() {
@@ -97,6 +98,11 @@ impl Engine {
             (true, false) => misses::Block::HadRoom,
         });
         self.review_incomplete_cases();
+    }
+
+    pub(super) fn count_as_ours(&mut self, block: &Block, of_siblings: &[bool], ours: &mut [bool]) {
+        ours.iter_mut().zip(of_siblings).for_each(|(is_ours, is_siblings)| *is_ours |= is_siblings);
+        self.gauge.siblings_fill_blocks = weight_of(block, of_siblings) >= FULL_OF_OURS;
     }
 
     /// Returns for each transaction whether it is ours.
@@ -169,10 +175,7 @@ impl Engine {
             return true;
         }
         let inputs = &transaction.input;
-        let shows_fee_key = |input: &TxIn| {
-            let key = input.witness.nth(1).filter(|_| input.witness.len() == 2);
-            key.is_some_and(|key| ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(key)) == self.fee_script)
-        };
+        let shows_fee_key = |input: &TxIn| script_by_witness(input).as_ref() == Some(&self.fee_script);
         let scripts = [&self.sweep_script, &self.fee_script];
         let pays_only_us = transaction.output.iter().all(|output| scripts.contains(&&output.script_pubkey));
         let is_sweep = pays_only_us || inputs.iter().any(|input| is_by_revocation(&input.witness));

@@ -9,6 +9,7 @@ use bitcoind::{Error, Tip};
 use crate::node::Node;
 use crate::plan::block_rates::Paid;
 use crate::plan::market::Market;
+use crate::tracker::siblings::Siblings;
 
 /// Bounds what one step holds in memory, unless a single block is larger.
 const MAX_STEP_TRANSACTIONS: usize = 20_000;
@@ -43,6 +44,8 @@ pub(crate) struct Step {
     pub has_skipped: bool,
     /// The blocks after the fork, in order.
     pub blocks: Vec<Arc<Block>>,
+    /// For each of them, which transactions are our siblings'.
+    pub of_siblings: Vec<Vec<bool>>,
     pub tip: Tip,
     /// Of the node's best header. It is asked only with a new tip.
     pub header_height: u32,
@@ -57,7 +60,7 @@ pub(crate) struct Step {
     pub market_failure: Option<Error>,
 }
 
-pub(crate) fn step(node: &dyn Node, ask: Ask) -> Result<Step, Error> {
+pub(crate) fn step(node: &dyn Node, ask: Ask, siblings: &Siblings) -> Result<Step, Error> {
     let from = ask.from;
     let best = node.tip()?;
     if from != Some(best) && node.header(best.hash)?.is_none_or(|header| header.height != best.height) {
@@ -91,6 +94,7 @@ pub(crate) fn step(node: &dyn Node, ask: Ask) -> Result<Step, Error> {
         blocks.push(block);
     }
     // Bids do without these, so a node that refuses the calls is still followed.
+    let of_siblings = blocks.iter().map(|block| siblings.find_in(block, node).unwrap_or_default()).collect();
     let newest = blocks.last().filter(|_| tip == best);
     let paid = newest.and_then(|block| Some(Paid::new(block, node.block_rates(tip.hash).ok()?)));
     let asked = (from != Some(tip)).then(|| node.header_height().ok());
@@ -104,6 +108,7 @@ pub(crate) fn step(node: &dyn Node, ask: Ask) -> Result<Step, Error> {
         fork_height,
         has_skipped,
         blocks,
+        of_siblings,
         tip,
         header_height,
         age,

@@ -22,6 +22,7 @@ pub(crate) mod recent;
 mod refunds;
 mod replay;
 mod reviews;
+pub(crate) mod siblings;
 pub(crate) mod strays;
 mod unread;
 
@@ -45,6 +46,7 @@ use crate::plan::market::Market;
 
 #[derive(Default)]
 pub(crate) struct Tracker {
+    pub siblings: siblings::Siblings,
     follower: Follower,
     checker: Checker,
     agreement: Agreement,

@@ -9,6 +9,7 @@ use crate::engine::Engine;
 use crate::node::Node;
 use crate::plan::block_rates::Paid;
 use crate::task::Work;
+use crate::tracker::siblings::Siblings;
 
 #[derive(Default)]
 pub(super) struct PastRates {
@@ -17,11 +18,16 @@ pub(super) struct PastRates {
     is_reading: bool,
 }
 
-/// As far back as the node says.
-pub(crate) fn read_past_rates(node: &dyn Node, blocks: Vec<Arc<Block>>) -> Vec<(Arc<Block>, Paid)> {
+/// As far back as the node says, each with the transactions that are our siblings'.
+pub(crate) fn read_past_rates(
+    node: &dyn Node,
+    blocks: Vec<Arc<Block>>,
+    siblings: &Siblings,
+) -> Vec<(Arc<Block>, Paid, Vec<bool>)> {
     let read = |block: Arc<Block>| {
         let paid = Paid::new(&block, node.block_rates(block.block_hash()).ok()?);
-        Some((block, paid))
+        let of_siblings = siblings.find_in(&block, node).unwrap_or_default();
+        Some((block, paid, of_siblings))
     };
     blocks.into_iter().map_while(read).collect()
 }
@@ -37,19 +43,21 @@ impl Engine {
         if !past.is_reading && !past.to_read.is_empty() {
             past.is_reading = true;
             let blocks = std::mem::take(&mut past.to_read);
-            self.start(Work::ReadPastRates(blocks));
+            self.start(Work::ReadPastRates(blocks, self.tracker.siblings.clone()));
         }
     }
 
-    pub(crate) fn past_rates_read(&mut self, blocks: Vec<(Arc<Block>, Paid)>) {
+    pub(crate) fn past_rates_read(&mut self, blocks: Vec<(Arc<Block>, Paid, Vec<bool>)>) {
         self.tracker.past_rates.is_reading = false;
         if self.tracker.follower.tip.map(|tip| tip.hash)
-            != blocks.first().map(|(block, _)| block.block_hash())
+            != blocks.first().map(|(block, ..)| block.block_hash())
         {
             return;
         }
-        for (block, paid) in blocks.iter().rev() {
-            let ours: Vec<_> = block.txdata.iter().map(|transaction| self.may_be_ours(transaction)).collect();
+        for (block, paid, of_siblings) in blocks.iter().rev() {
+            let mut ours: Vec<_> =
+                block.txdata.iter().map(|transaction| self.may_be_ours(transaction)).collect();
+            self.count_as_ours(block, of_siblings, &mut ours);
             self.gauge.read_block(Some(paid.reading(block, &ours)));
         }
     }

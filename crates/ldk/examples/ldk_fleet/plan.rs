@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use bitcoin::{Address, Network, ScriptBuf, WPubkeyHash, hashes::Hash};
 use clap::{Args, value_parser};
 use serde::{Deserialize, Serialize};
+use signer::{Seed, Signer};
 use trace::REPLICAS;
 use wire::{ClusterFile, Member};
 
@@ -134,6 +135,10 @@ impl Plan {
             wire::provision(&layout, &plan.cluster(number))?;
             plan.routers.push(surroundings);
         }
+        let clusters = Vec::from_iter((0..plan.routers.len()).map(|router| plan.cluster(router)));
+        wire::make_siblings(&clusters, |seed| {
+            Signer::new(&Seed(seed.0), 0, sweep_script()).fee_script().into()
+        })?;
         fs::write(dir.join(PLAN_FILE), serde_json::to_vec(&plan)?)?;
         Ok(plan)
     }

@@ -12,6 +12,7 @@ mod fee_wallet;
 mod gateway;
 mod init;
 mod replay;
+mod siblings;
 mod status;
 mod trace;
 mod up;
@@ -27,6 +28,8 @@ pub enum Command {
     Up(up::Args),
     /// Create a cluster's seed, certificates and a bundle for each host
     Init(init::Args),
+    /// Have clusters on one chain share block space, and not outbid each other
+    Siblings(siblings::Args),
     /// Run one replica until SIGTERM or SIGINT
     Replica(server::Args),
     /// Found a new cluster, once, when its five replicas first run
@@ -72,6 +75,7 @@ impl Command {
         match self {
             Self::Replica(args) => server::run(args),
             Self::Init(args) => init::run(args),
+            Self::Siblings(args) => siblings::run(args),
             Self::Bootstrap(args) => block_on(bootstrap::run(args)),
             Self::Gateway(args) => gateway::run(args),
             Self::Status(args) => block_on(status::run(args)),

@@ -109,3 +109,32 @@ fn a_bad_layout_creates_nothing() {
         assert!(!folder.path().join("cluster").exists());
     }
 }
+
+#[test]
+fn a_fleets_clusters_are_siblings_and_a_later_one_can_join_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    init(folder.path(), |layout| layout.replace("password_file", "# password_file")).output();
+    ["a.toml", "b.toml"].into_iter().for_each(|name| _ = fs::copy(at("layout.toml"), at(name)).unwrap());
+    let said = run_in(folder.path(), ["init", "fleet", "--layout", "a.toml", "--layout", "b.toml"]).output();
+    let siblings = |bundle: &str| wire::ReplicaConfig::load(&at(bundle)).map(|config| config.siblings);
+    let of_fleet = siblings("fleet/b/replica4").unwrap();
+    assert!(
+        of_fleet.len() == 2 && of_fleet[0] != of_fleet[1] && siblings("cluster/replica0").unwrap().is_empty()
+    );
+    for script in &of_fleet {
+        let address = bitcoin::Address::from_script(script, bitcoin::Network::Bitcoin).unwrap();
+        assert!(said.contains(&format!("Fee wallet  {address}")), "{said}");
+    }
+
+    run_in(folder.path(), ["siblings", "fleet/a", "fleet/b", "cluster"]).output();
+    let all = siblings("cluster/replica2").unwrap();
+    assert!(all.len() == 3 && all.starts_with(&of_fleet) && siblings("fleet/a/replica1").unwrap() == all);
+
+    let (file, bundle) = (at("cluster/replica2/siblings"), "cluster/replica2");
+    let text = fs::read_to_string(&file).unwrap();
+    fs::write(&file, format!("\u{feff}{}\r\n", text.replace('\n', "  \r\n"))).unwrap();
+    assert_eq!(siblings(bundle).unwrap(), all);
+    fs::write(&file, text + "bc1qtypo").unwrap();
+    assert_eq!(siblings(bundle).unwrap_err().cause, "line 5 is not a fee address on bitcoin");
+}

@@ -124,6 +124,10 @@ impl Node for RpcNode {
         self.wait(self.optional().block_rates(hash))
     }
 
+    fn spent_scripts(&self, hash: BlockHash) -> Result<Vec<Vec<ScriptBuf>>, Error> {
+        self.wait(self.needed.spent_scripts(hash))
+    }
+
     fn mined_fee(&self, txid: Txid, height: u32) -> Result<Option<Amount>, Error> {
         let Some(block) = self.wait(self.needed.block_hash(height))? else { return Ok(None) };
         self.wait(self.needed.mined_fee(txid, block))

@@ -64,6 +64,18 @@ pub(super) fn summary(chain: &Chain, block: &Block) -> Outcome {
     Ok(reply)
 }
 
+/// Of each input it gives only the script that it spends.
+pub(super) fn with_prevouts(chain: &Chain, block: &Block) -> Outcome {
+    let mut reply = summary(chain, block)?;
+    let spent = chain.spent_scripts(block.block_hash()).ok_or_else(no_block)?;
+    let transactions = block.txdata.iter().zip(spent).map(|(tx, scripts)| {
+        let inputs = scripts.iter().map(|script| json!({"prevout": {"scriptPubKey": {"hex": script}}}));
+        json!({"txid": tx.compute_txid(), "vin": Vec::from_iter(inputs)})
+    });
+    reply["tx"] = transactions.collect();
+    Ok(reply)
+}
+
 /// `getblockstats`, whose rates are whole satoshis for a virtual byte, rounded down.
 pub(super) fn stats(node: Node, call: &Call) -> Outcome {
     let chain = node.chain;

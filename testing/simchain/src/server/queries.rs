@@ -43,11 +43,12 @@ pub(super) fn answer(node: Node, call: &Call) -> Outcome {
         }
         "getblock" => {
             let verbosity = call.optional(1)?.unwrap_or(1u8);
-            only(verbosity <= 1, "verbosity 0 and 1")?;
+            only(matches!(verbosity, 0 | 1 | 3), "verbosity 0, 1 and 3")?;
             let block = chain.block(call.required(0)?).ok_or_else(no_block)?;
             match verbosity {
                 0 => json!(hex::encode(serialize(&*block))),
-                _ => blocks::summary(chain, &block)?,
+                1 => blocks::summary(chain, &block)?,
+                _ => blocks::with_prevouts(chain, &block)?,
             }
         }
         "getblockstats" => blocks::stats(node, call)?,

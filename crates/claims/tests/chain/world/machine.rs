@@ -28,6 +28,7 @@ pub struct Disk {
 pub struct Machine {
     pub index: u8,
     pub signer: Arc<Signer>,
+    pub siblings: Vec<bitcoin::ScriptBuf>,
     pub disk: Disk,
     pub running: Option<(Replica, Engine, Vec<Task>)>,
     /// It does nothing, and what is sent to it is lost.
@@ -81,6 +82,7 @@ impl Machine {
         Self {
             index,
             signer,
+            siblings: Vec::new(),
             disk: Disk::default(),
             running: None,
             is_paused: false,
@@ -104,6 +106,7 @@ impl Machine {
         assert!(self.flushes.is_empty(), "a crash during a flush is not modelled");
         self.late_reports.clear();
         let mut engine = Engine::new(self.index, &self.signer, now);
+        engine.set_siblings(self.siblings.clone());
         self.disk.image.channels.values().for_each(|record| engine.changed(record.clone()));
         let (signer, image) = (self.signer.clone(), self.disk.image.clone());
         self.running =

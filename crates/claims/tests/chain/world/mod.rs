@@ -66,9 +66,13 @@ impl World {
     }
 
     pub fn on(chain: Chain, coins_sat: &[u64]) -> Self {
+        Self::seeded(7, chain, coins_sat)
+    }
+
+    pub fn seeded(seed: u8, chain: Chain, coins_sat: &[u64]) -> Self {
         let sweep = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
         let machine =
-            |index| Machine::new(index, Arc::new(Signer::new(&Seed([7; 32]), index, sweep.clone())));
+            |index| Machine::new(index, Arc::new(Signer::new(&Seed([seed; 32]), index, sweep.clone())));
         let mut world = Self {
             now: Time::ZERO,
             chain,
@@ -84,7 +88,7 @@ impl World {
             results: BTreeMap::new(),
             starts: 0,
         };
-        for (vout, sat) in (0..).zip(coins_sat) {
+        for (vout, sat) in (u32::from(seed ^ 7) << 20..).zip(coins_sat) {
             let coin =
                 TxOut { value: Amount::from_sat(*sat), script_pubkey: world.signer().fee_script().into() };
             world.mint(OutPoint { txid: Txid::hash(b"reserve"), vout }, coin);

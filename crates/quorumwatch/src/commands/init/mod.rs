@@ -31,9 +31,10 @@ pub struct Args {
     /// Where to put the bundles
     #[arg(default_value = super::DEFAULT_CLUSTER)]
     dir: PathBuf,
-    /// A cluster file naming five real hosts. Without one, the cluster runs on this machine, on regtest
+    /// A cluster file naming five real hosts. Without one, the cluster runs on this machine, on regtest.
+    /// Repeat it for a fleet of siblings, each in a folder that is named after its file
     #[arg(long, value_name = "FILE")]
-    layout: Option<PathBuf>,
+    layout: Vec<PathBuf>,
     /// Print a cluster file to edit, and create nothing
     #[arg(long, conflicts_with = "layout")]
     sample_layout: bool,
@@ -48,10 +49,34 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     // Everything that can be refused is refused before the first file is written.
-    let (layout, units) = match &args.layout {
-        Some(path) => real_layout(path)?,
-        None => (local_layout(), Vec::new()),
-    };
+    let mut clusters = Vec::new();
+    for path in &args.layout {
+        let name = path.file_stem().filter(|_| args.layout.len() > 1);
+        let dir = name.map_or_else(|| args.dir.clone(), |name| args.dir.join(name));
+        let is_taken = dir.exists() || clusters.iter().any(|(other, _)| *other == dir);
+        ensure!(
+            name.is_none() || !is_taken,
+            "{} is taken; give {} another name",
+            dir.display(),
+            path.display()
+        );
+        clusters.push((dir, real_layout(path)?));
+    }
+    if clusters.is_empty() {
+        clusters.push((args.dir.clone(), (local_layout(), Vec::new())));
+    }
+    let dirs = Vec::from_iter(clusters.iter().map(|(dir, _)| dir.clone()));
+    for (dir, (layout, units)) in clusters {
+        create(Args { dir, layout: Vec::new(), ..args }, layout, units)?;
+    }
+    if dirs.len() > 1 {
+        super::siblings::make(&dirs)?;
+        say!("\nThe {} clusters are siblings, and do not outbid each other.", dirs.len())?;
+    }
+    Ok(())
+}
+
+fn create(args: Args, layout: ClusterFile, units: Vec<Unit>) -> anyhow::Result<()> {
     let cluster = wire::provision(&layout, &args.dir)?;
     for Unit { path, text } in &units {
         let path = args.dir.join(path);
@@ -70,6 +95,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if let Some(file) = &layout.chain.password_file {
             say!("Put Bitcoin Core's RPC password in {file:?} in each replica's bundle.")?;
         }
+        say!("If you have made other clusters for this chain, run `quorumwatch siblings` on them all.")?;
         say!("Copy each bundle to {}/ on its host, and enable the unit in it.", systemd::BUNDLES)?;
         say!("When all five run: quorumwatch bootstrap --dir {}", quoted(&args.dir.join("operator")))?;
     }
