@@ -24,9 +24,9 @@ would give a share if the writer's message came again. So three such answers are
 Putting them in the look's answers costs no round, and cannot delay a close that is needed. A round of its own after the look could
 have: under steady traffic it would keep meeting tails that had just been settled.
 
-Neither covers a node that takes over, dies within about a second and stays away until the HTLC is due. The replicas then close the
+Neither covered a node that takes over, dies within about a second and stays away until the HTLC is due. The replicas then close the
 channel, which is the safe side. So they do if the node has resent the step before a tail that only a minority held: that tail is
-never saved, and the node's HTLC is really there.
+never saved, and the node's HTLC is really there. The first gap has since been [narrowed to one round trip](bugs/restarts-at-a-takeover-close.md).
 
 ## Results
 

@@ -11,4 +11,4 @@
 
 **Fix.** A replica remembers which tails it copied under another promise than their writer's (`quorum/src/replica/late_tails.rs`). Any other is an acceptance whatever has been promised since. The model has the rule.
 
-That memory ends with the process. So the close [still comes after restarts](lost-receipt-and-restarts-close.md).
+That memory ends with the process. So the close [still came after restarts](lost-receipt-and-restarts-close.md).

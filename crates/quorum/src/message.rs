@@ -410,6 +410,9 @@ pub struct Proposal {
     pub stamp: Stamp,
     /// Proves that the update before is saved.
     pub receipt: Option<Receipt>,
+    /// The replica does its duties, but stores nothing and gives no share. An opening goes out so first, since a
+    /// record keeps its place for good, and any peer can have an invalid opening sent.
+    pub is_trial: bool,
 }
 
 /// One replica's say in which new updates are admitted.

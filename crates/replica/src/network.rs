@@ -272,7 +272,7 @@ mod tests {
         let channel = ChannelId(1);
         let update = Update { channel, seq: 0, previous: Digest::NONE, step: Default::default() }.into();
         let update = Request::Update(
-            Proposal { update, expiry_delta: 36, stamp: Stamp::default(), receipt: None },
+            Proposal { update, expiry_delta: 36, stamp: Stamp::default(), receipt: None, is_trial: false },
             Duties::default(),
         );
         let close = Request::Close { channel, within_blocks: 6, kind: CloseKind::Ordered };

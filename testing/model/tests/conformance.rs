@@ -179,7 +179,7 @@ impl Real {
             Input::Accept(Tail { stamp, update, .. }) => {
                 let (update, stamp) = (self.updates[&update].0.clone(), real_stamp(stamp));
                 Request::Update(
-                    quorum::Proposal { update, expiry_delta: 36, stamp, receipt: None },
+                    quorum::Proposal { update, expiry_delta: 36, stamp, receipt: None, is_trial: false },
                     quorum::Duties { check: true, sign: false },
                 )
             }

@@ -5,7 +5,7 @@ use std::{cmp::Ordering, sync::Arc};
 use channel::{ChannelId, ChannelState, Digest, Invalid, Step, Update};
 use signer::{Attempt, Receipt};
 
-use super::{core::Core, fetcher::Want, suspicions};
+use super::{core::Core, fetcher::Want, late_tails, suspicions};
 use crate::{
     Answer, Change, Channel, Duties, Epoch, Fact, Meta, Position, Proposal, Refusal, Request, Stamp,
     durable::next_state,
@@ -91,7 +91,9 @@ pub(super) fn accept(core: &mut Core, reply: ReplyTo, proposal: Proposal, duties
     if duties.sign {
         core.work_now(reply, Work::Sign(state));
     }
-    core.answer(reply, Answer::Accepted(core.signer.share(&attempt)));
+    if !proposal.is_trial {
+        core.answer(reply, Answer::Accepted(core.signer.share(&attempt)));
+    }
 }
 
 /// A certificate is true whoever holds it, so this needs no trust.
@@ -149,6 +151,7 @@ fn left_to_check(record: &Channel, mut update: Arc<Update>) -> Unchecked {
 /// Whether the epoch is now the one promised.
 fn raise_promise(core: &mut Core, epoch: Epoch) -> bool {
     if epoch > core.image.meta.promised {
+        late_tails::accept_those_still_promised(core);
         core.commit(Change::Meta(Meta { promised: epoch, ..core.image.meta }));
     }
     epoch == core.image.meta.promised
@@ -191,7 +194,7 @@ fn admit(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) -> Option
 fn hold(
     core: &mut Core,
     record: &Channel,
-    Proposal { update, expiry_delta, stamp, .. }: &Proposal,
+    Proposal { update, expiry_delta, stamp, is_trial, .. }: &Proposal,
     digest: Digest,
 ) -> Result<(Arc<ChannelState>, bool), Box<Answer>> {
     match update.seq.cmp(&record.saved_count()) {
@@ -223,6 +226,9 @@ fn hold(
             _ => {
                 let state =
                     next_state(record, update, digest).map_err(|why| Answer::Refused(Refusal::from(why)))?;
+                if *is_trial {
+                    return Ok((state, false));
+                }
                 if record.expiry_deltas.current != *expiry_delta {
                     core.commit(Change::ExpiryDelta { channel: record.id, blocks: *expiry_delta });
                 }

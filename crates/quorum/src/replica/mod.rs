@@ -357,6 +357,7 @@ impl Replica {
 
     /// Passes on what one role has left for another.
     fn follow_up(&mut self) {
+        late_tails::look_after_takeover(&mut self.core, &mut self.rounds);
         while let Some(ended) = self.rounds.next_ended(&mut self.core) {
             let core = &mut self.core;
             match ended.purpose {
@@ -381,6 +382,7 @@ impl Replica {
                 Purpose::Missed => {
                     missed::looked(core, ended.id, ended.result.ok().map(|agreed| agreed.view))
                 }
+                Purpose::Settling => {}
                 Purpose::Freeze => self.freezer.advance(core, &mut self.rounds, ended),
             }
         }

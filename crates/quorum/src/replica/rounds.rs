@@ -39,6 +39,8 @@ pub(super) enum Purpose {
     },
     Freeze,
     Suspicion,
+    /// Only to find a tail saved.
+    Settling,
     /// It stores nothing of what it finds.
     Missed,
 }
@@ -231,7 +233,9 @@ impl Rounds {
 
     fn window(&mut self, purpose: Purpose) -> &mut Window {
         match purpose {
-            Purpose::Watch { .. } | Purpose::Suspicion | Purpose::Missed => &mut self.watching,
+            Purpose::Watch { .. } | Purpose::Suspicion | Purpose::Settling | Purpose::Missed => {
+                &mut self.watching
+            }
             Purpose::Freeze => &mut self.freezing,
         }
     }

@@ -25,6 +25,10 @@ impl Unsettled {
         }
     }
 
+    pub fn all(&self) -> impl Iterator<Item = ChannelId> {
+        self.channels.iter().copied()
+    }
+
     pub fn next_page(&mut self) -> Vec<ChannelId> {
         let (rest, listed) =
             (self.channels.range(self.listed_up_to..), self.channels.range(..self.listed_up_to));

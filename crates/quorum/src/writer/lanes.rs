@@ -197,7 +197,7 @@ impl Lanes {
                 if let Some(queued) = save.hear(link, &mut self.duty_times, from, vector, answer) {
                     self.window.adapt(queued);
                 }
-                if goes_well && !save.has_all_answers() {
+                if goes_well && !save.has_all_answers() && !save.has_passed_trial() {
                     return;
                 }
             }
@@ -324,9 +324,10 @@ impl Lanes {
         {
             link.stages.note(Stage::Queue, link.now.saturating_sub(first.since));
         }
+        let is_trial = matches!(purpose, Purpose::NewStep) && is_opening(&update);
         let save = Box::new(Save::new(
             link,
-            Proposal { update, expiry_delta: link.expiry_delta, stamp, receipt },
+            Proposal { update, expiry_delta: link.expiry_delta, stamp, receipt, is_trial },
             sign,
         ));
         self.begin_task(link, channel, Task::Save { save, purpose, for_caller });
@@ -542,7 +543,10 @@ impl Lanes {
             SaveEnding::Refused(refusal) => {
                 self.admission.not_saved(link.now, channel);
                 link.send(ReplicaSet::ALL, 0, Request::Withdraw(channel));
-                if for_caller {
+                // No writer can have saved an invalid opening, so it needs no veto, which would leave a record.
+                if for_caller && is_opening(save.update()) && matches!(refusal, Refusal::Invalid(_)) {
+                    self.answer_first(link, channel, Err(refusal.into()));
+                } else if for_caller {
                     self.refuse_first(link, channel, refusal);
                 }
             }
@@ -578,6 +582,10 @@ impl Lanes {
             Err(error) => link.finish(ticket, Err(error)),
         }
     }
+}
+
+fn is_opening(update: &Update) -> bool {
+    update.seq == 0 && update.step.open.is_some()
 }
 
 impl Task {

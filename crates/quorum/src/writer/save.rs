@@ -101,11 +101,19 @@ impl Save {
         self.lacking() == Duties::default() && self.call.poll.has_majority()
     }
 
+    pub fn has_passed_trial(&self) -> bool {
+        self.proposal.is_trial && self.lacking() == Duties::default()
+    }
+
     /// Ends the save, or sends whatever is due.
     pub fn drive(&mut self, link: &mut Link, times: &mut DutyTimes, id: u64) -> Option<SaveEnding> {
         if self.release.take_if(|(vector, _)| *vector != link.vector).is_some() {
             self.abandon(link);
             self.draw_up_duties();
+        }
+        if self.has_passed_trial() {
+            self.proposal.is_trial = false;
+            self.call = Call::new(link, Request::Update(self.proposal.clone(), Duties::default()));
         }
         let ending = match (self.invalid.take(), self.call.ending(link)) {
             (Some(refusal), _) | (_, Some(Ending::Refused(refusal))) => Some(SaveEnding::Refused(refusal)),
@@ -155,7 +163,9 @@ impl Save {
     fn ask(&mut self, link: &mut Link, times: &mut DutyTimes, id: u64) {
         let (due, lacking) = (self.call.take_due(link), self.lacking());
         let mut asked = [None::<Duties>; REPLICAS];
-        due.iter().for_each(|replica| asked[usize::from(replica)] = Some(Duties::default()));
+        due.iter()
+            .filter(|_| !self.proposal.is_trial)
+            .for_each(|replica| asked[usize::from(replica)] = Some(Duties::default()));
         for (parts, duty) in self.duties.iter_mut().flatten() {
             let (new, parts) = (duty.assign(link, times), parts.among(lacking));
             // A replica that is sent the update again is reminded of its duty too.

@@ -113,7 +113,13 @@ fn erase_the_tail(bench: &mut Bench, eraser: Eraser, rival: Step, on: std::ops::
     let (digest, previous, receipt) = (saved.digest, saved.previous, bench.signer().receipt(&saved));
     let update = Arc::new(Update::after(A, Some(&saved), rival));
     let settle = Request::Settle(vec![(A, bench.signer().receipt_for(A, 1, &update.digest()))]);
-    let proposal = Proposal { update, expiry_delta: 36, stamp: Stamp { epoch, attempt: 1 }, receipt: None };
+    let proposal = Proposal {
+        update,
+        expiry_delta: 36,
+        stamp: Stamp { epoch, attempt: 1 },
+        receipt: None,
+        is_trial: false,
+    };
     let propose = Request::Update(proposal, Duties::default());
     let tip = Some(Position { seq: 0, digest, previous, receipt }.into());
     let veto = Request::Veto { channel: A, epoch, tip };

@@ -34,20 +34,29 @@ fn a_list_shows_saved_updates_whose_receipts_were_lost() {
 fn an_invalid_opening_is_not_listed_and_does_not_end_the_list() {
     let (mut bench, first) = (without_receipts(), ChannelId(1));
     let opening = with_bad_signature(bench.opening(first));
-    bench.save(0, first, opening).unwrap_err();
+    // Earlier releases stored an opening before it was checked.
+    let (update, epoch) =
+        (channel::Update::after(first, None, opening).into(), bench.disks[0].image.meta.promised);
+    let stamp = Stamp { epoch, attempt: 9 };
+    let proposal = Proposal { update, expiry_delta: 36, stamp, receipt: None, is_trial: false };
+    replicas().for_each(|index| bench.request(index, Request::Update(proposal.clone(), Duties::default())));
     assert!(replicas().all(|index| bench.record(index, first).tail.is_some()));
     assert_eq!(list(&mut bench, 1), [(A, Some(0))]);
 }
 
 #[test]
 fn an_invalid_opening_leaves_no_record() {
-    let (mut bench, id) = (Bench::new(), ChannelId(1));
-    let opening = with_bad_signature(bench.opening(id));
-    bench.save(0, id, opening).unwrap_err();
-    bench.wait(5000);
-    open_bug::expect_failure("refused-openings-leave-records", || {
-        assert!(bench.disks.iter().all(|disk| disk.image.channels.get(&id).is_none()))
-    });
+    for present in [&[0, 1, 2, 3, 4][..], &[0, 2, 4]] {
+        let (mut bench, id) = (Bench::new(), ChannelId(1));
+        bench.connect_only(present);
+        let opening = with_bad_signature(bench.opening(id));
+        assert_eq!(
+            bench.save(0, id, opening),
+            Err(Refusal::from(channel::Invalid::BadCommitmentSignature).into())
+        );
+        bench.wait(5000);
+        assert!(bench.disks.iter().all(|disk| disk.image.channels.get(&id).is_none()));
+    }
 }
 
 #[test]

@@ -133,6 +133,9 @@ fn a_tail_that_was_copied_under_a_later_writer_is_not_settled_by_a_look() {
     cut_off_writers(&mut bench);
     bench.wait_until(|bench| tails(bench, A) == 5);
     assert!(!a_look_settles(&mut bench, true));
+    let later = bench.disks[2].image.meta.promised.next(1);
+    replicas().for_each(|index| bench.request(index, Request::Promise(later)));
+    assert!(!a_look_settles(&mut bench, true));
 }
 
 #[test]
@@ -165,23 +168,38 @@ fn doubted_replicas_do_not_settle_a_tail() {
     assert!(!a_look_settles(&mut bench, false));
 }
 
-/// The number that a look finds saved, when the receipt of update 2 was lost and a later writer came and went.
-fn found_saved_after_a_later_writer(restarted: &[u8]) -> Option<u64> {
+#[derive(Clone, Copy, Debug)]
+enum Then {
+    AWriterComesAndGoes,
+    /// The same, and no replica hears from another until the next event.
+    AWriterComesUnheard,
+    AllStart(Condition),
+}
+
+/// The number that a look finds saved, when the receipt of update 2 was lost.
+fn found_saved(events: &[Then]) -> Option<u64> {
     let mut bench = Bench::new();
     bench.advance(0, A, 1);
     bench.wait(100);
-    bench.pass_only(|_, _, message| {
-        !is_request(message, |r| matches!(r, Request::Settle(_) | Request::Unsettled))
-    });
+    let settles = |request: &Request| matches!(request, Request::Settle(_) | Request::Unsettled);
+    bench.pass_only(move |_, _, message| !is_request(message, settles));
     bench.advance(0, A, 0);
-    bench.silence_writers();
-    bench.new_writer();
-    bench.silence_writers();
-    for replica in restarted {
-        bench.kill(*replica);
-        bench.start(*replica, Condition::Witnessed);
+    for &event in events {
+        bench.silence_writers();
+        bench.pass_only(move |_, _, message| {
+            let is_look = is_request(message, |request| matches!(request, Request::Look { .. }));
+            !(is_request(message, settles) || is_look && matches!(event, Then::AWriterComesUnheard))
+        });
+        if let Then::AllStart(condition) = event {
+            replicas().for_each(|index| bench.kill(index));
+            replicas().for_each(|index| bench.start(index, condition));
+            bench.wait_until(|bench| bench.trusted().len() == 5);
+        } else {
+            bench.new_writer();
+        }
         bench.wait(100);
     }
+    bench.silence_writers();
     bench.heal();
     bench.replicas[0].as_mut().unwrap().look(bench.now, A, true, 0);
     bench.wait(1000);
@@ -190,11 +208,21 @@ fn found_saved_after_a_later_writer(restarted: &[u8]) -> Option<u64> {
 
 #[test]
 fn a_look_finds_an_update_saved_though_a_later_writer_has_come_and_gone() {
-    assert_eq!(found_saved_after_a_later_writer(&[]), Some(2));
+    assert_eq!(found_saved(&[Then::AWriterComesUnheard]), Some(2));
 }
 
 #[test]
 fn a_look_finds_that_update_saved_after_the_replicas_have_restarted() {
-    let found = found_saved_after_a_later_writer(&[0, 1, 2, 3, 4]);
-    open_bug::expect_failure("lost-receipt-and-restarts-close", || assert_eq!(found, Some(2)));
+    for start in [Condition::Witnessed, Condition::Unproven].map(Then::AllStart) {
+        let writer = Then::AWriterComesAndGoes;
+        for events in [&[writer, start][..], &[start, writer], &[start, writer, start]] {
+            assert_eq!(found_saved(events), Some(2), "{events:?}");
+        }
+    }
+}
+
+#[test]
+fn also_if_they_restart_in_the_moment_of_the_takeover() {
+    let found = found_saved(&[Then::AWriterComesUnheard, Then::AllStart(Condition::Witnessed)]);
+    open_bug::expect_failure!("restarts-at-a-takeover-close", found, right: Some(2), today: Some(1));
 }
