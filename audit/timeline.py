@@ -303,7 +303,7 @@ class Timeline:
         """Whether a close that nobody ordered may still be waiting. Only time with a trusted majority counts."""
         waited, end = 0.0, t
         for phase in reversed(self.phases[: self._index(t) + 1]):
-            if phase.stopped == REPLICAS:
+            if phase.stopped & phase.doubted == REPLICAS:
                 return True
             if phase.has_majority(REPLICAS - phase.doubted - phase.hung):
                 waited += end - phase.start

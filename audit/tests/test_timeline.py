@@ -2,7 +2,7 @@
 
 import pytest
 
-from audit.timeline import Timeline
+from audit.timeline import REJOIN_MS, Timeline
 
 Fault = tuple[int, str, int]
 REBOOT = [(39_000, "power_off", 4), (40_000, "start", 4)]
@@ -54,8 +54,12 @@ def test_by_default_only_the_operator_excludes_or_replaces(
         assert Timeline(lines, hopeful).during(45_000, 45_000)[0].can_save() == expected
 
 
-@pytest.mark.parametrize(("down", "t", "waits"), [(5, 60_000, True), (5, 63_000, False), (4, 3000, False)])
-def test_only_a_blackout_excuses_a_wait_for_a_proof(down: int, t: int, waits: bool) -> None:
-    faults = [(1000, "kill"), (2000, "start")]
+@pytest.mark.parametrize(
+    ("down", "t", "waits"), [(5, 60_000, True), (5, 63_000 + REJOIN_MS, False), (4, 3000, False)]
+)
+def test_only_a_blackout_excuses_a_wait_for_a_proof(down: int, t: float, waits: bool) -> None:
+    faults = [(1000, "power_off"), (2000, "start")]
     lines = [{"t": at, "op": op, "replica": replica} for at, op in faults for replica in range(down)]
     assert Timeline(lines, hopeful=False).awaits_proof(t) == waits
+    restarts = [line | {"op": "kill"} if line["op"] == "power_off" else line for line in lines]
+    assert not Timeline(restarts, hopeful=False).awaits_proof(t)

@@ -121,6 +121,9 @@ class Cluster:
     def data(self, replica: int) -> Path:
         return self.bundle(replica) / "data"
 
+    def durable_witness(self, replica: int) -> Path:
+        return self.bundle(replica) / "durable-witness"
+
     def log(self, name: str) -> str:
         return (self.folder / f"{name}.log").read_text(errors="replace")
 
@@ -175,6 +178,19 @@ class Cluster:
         done = self.command(*arguments)
         assert done.returncode == 0, done.stdout + done.stderr
         return done.stdout
+
+    def attest(self, *replicas: int) -> None:
+        until(lambda: set(replicas) <= set(self.status()["unwitnessed"]), "the stores with no witness")
+        for replica in replicas:
+            self.must("attest", str(replica), "--yes")
+
+    def bootstrap_by_mistake(self) -> None:
+        """From a copy of the operator's bundle that is older than the cluster."""
+        birth = self.bundle("operator") / "birth"
+        known = birth.read_text()
+        birth.unlink()
+        self.must("bootstrap", "--wait", f"{PATIENCE:.0f}")
+        birth.write_text(known)
 
     def wait_until_ready(self) -> None:
         self.must("status", "--wait", f"{PATIENCE:.0f}")

@@ -1,5 +1,6 @@
 """Disks that are slow, hung or restored from a backup."""
 
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -30,13 +31,33 @@ class SlowDisk:
 
 
 def back_up(cluster: Cluster, replica: int, name: str) -> None:
-    """Copies a stopped replica's store."""
+    """Copies a stopped replica's store, and takes an image of its durable witness."""
     shutil.copytree(cluster.data(replica), cluster.data(replica).with_name(name))
+    _take_image(cluster.durable_witness(replica), name)
 
 
-def swap_disk(cluster: Cluster, replica: int, keep_as: str, put_back: str | None = None) -> None:
-    """Moves a stopped replica's store aside, and leaves it a copy from earlier, or nothing."""
-    data = cluster.data(replica)
+def swap_disk(
+    cluster: Cluster, replica: int, keep_as: str, put_back: str | None = None, with_witness: bool = False
+) -> None:
+    """Moves a stopped replica's store aside, and leaves it a copy from earlier, or nothing.
+
+    `with_witness` rolls the whole machine back, which after a reboot nothing on it can tell.
+    """
+    data, witness = cluster.data(replica), cluster.durable_witness(replica)
     data.rename(data.with_name(keep_as))
+    _take_image(witness, keep_as)
     if put_back:
         data.with_name(put_back).rename(data)
+    if with_witness:
+        shutil.rmtree(witness)
+        witness.with_name(f"{put_back}.files").rename(witness)
+        shutil.copytree(witness.with_name(f"{put_back}.bytes"), witness, dirs_exist_ok=True)
+
+
+def _take_image(witness: Path, name: str) -> None:
+    """A replica can tell a copy of its witness from the file itself, so a hard link keeps that."""
+    files, contents = witness.with_name(f"{name}.files"), witness.with_name(f"{name}.bytes")
+    for earlier in (files, contents):
+        shutil.rmtree(earlier, ignore_errors=True)
+    shutil.copytree(witness, files, copy_function=os.link)
+    shutil.copytree(witness, contents)

@@ -33,7 +33,7 @@ def restore_all(cluster: Cluster) -> None:
     cluster.end("gateway")
     cluster.kill(*ALL, power_cut=True)
     for replica in ALL:
-        swap_disk(cluster, replica, keep_as="newer", put_back="backup")
+        swap_disk(cluster, replica, keep_as="newer", put_back="backup", with_witness=True)
     cluster.start(*ALL)
     cluster.wait_until_ready()
 
@@ -42,7 +42,7 @@ def return_newer_stores(cluster: Cluster) -> None:
     time.sleep(1)
     for replica in ALL:
         cluster.kill(replica, power_cut=True)
-        swap_disk(cluster, replica, keep_as="stand-in", put_back="newer")
+        swap_disk(cluster, replica, keep_as="stand-in", put_back="newer", with_witness=True)
         cluster.start(replica)
         until(
             lambda: [view["state"] for view in cluster.status()["replicas"]] == ["trusted"] * 5, "the rejoin"

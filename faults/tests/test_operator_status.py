@@ -16,7 +16,7 @@ from faults.rig.disks import SlowDisk, swap_disk
 from faults.rig.node_proxy import Forward, Json
 from faults.rig.scenes import channels
 from faults.rig.verdict import require
-from faults.rig.waiting import PATIENCE, until, within
+from faults.rig.waiting import until, within
 
 
 def cut_off_from_replicas(cluster: Cluster, *side: int) -> None:
@@ -125,7 +125,7 @@ def test_a_node_of_another_birth_is_not_connected(cluster: Cluster) -> None:
         swap_disk(cluster, replica, keep_as="unmounted")
     cluster.start(*ALL)
     until(lambda: connected() == 5, "the node's pings to the empty stores")
-    cluster.must("bootstrap", "--wait", f"{PATIENCE:.0f}")
+    cluster.bootstrap_by_mistake()
     require(within(20, lambda: connected() == 0), "the node saves nothing, and counts as connected")
     warnings = cluster.status()["warnings"]
     require(any("not of the birth" in warning for warning in warnings), f"status says only {warnings}")

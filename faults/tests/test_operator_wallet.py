@@ -66,13 +66,13 @@ def test_a_withdrawal_is_sent_while_payments_come_and_go(cleanup: ExitStack, pen
 @pytest.mark.parametrize("slip", ["none", "bundle of 0.3.0", "a channel on the empty stores"])
 def test_a_mistaken_bootstrap_does_not_free_the_real_clusters_reserve(cluster: Cluster, slip: str) -> None:
     Channel(cluster)
-    if slip == "bundle of 0.3.0":
-        (cluster.bundle("operator") / "birth").unlink(missing_ok=True)
     cluster.kill(*ALL, power_cut=True)
     for replica in ALL:
         swap_disk(cluster, replica, keep_as="unmounted")
     cluster.start(*ALL)
-    cluster.must("bootstrap", "--wait", f"{PATIENCE:.0f}")
+    cluster.bootstrap_by_mistake()
+    if slip == "bundle of 0.3.0":
+        (cluster.bundle("operator") / "birth").unlink()
     until(lambda: cluster.status()["all_ready"], "the empty cluster")
     if slip == "a channel on the empty stores":
         cluster.end("gateway")
@@ -96,7 +96,7 @@ def test_nothing_is_withdrawn_while_the_cluster_is_behind(cluster: Cluster) -> N
         until(lambda: channel.update(4_000_000), "an update")
     cluster.kill(*ALL, power_cut=True)
     for replica in ALL:
-        swap_disk(cluster, replica, keep_as="newer", put_back="backup")
+        swap_disk(cluster, replica, keep_as="newer", put_back="backup", with_witness=True)
     cluster.start(*ALL)
     until(lambda: cluster.status().get("behind") and cluster.status()["serving"], "the proof")
     until(lambda: len(set(cluster.heights().values())) == 1, "the chain")

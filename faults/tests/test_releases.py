@@ -46,6 +46,8 @@ class Upgraded(Cluster):
                 self.chain.hand_to_miner(decode(tx))
             self.chain.mine()
         self.start(*ALL)
+        # The archive holds no witness, as if the machines had been rebooted during the upgrade.
+        self.attest(*ALL)
 
     def start_gateway(self) -> None:
         # The folder that comes out of the archive is a copy.

@@ -1,12 +1,12 @@
 # After a restore, two histories of a channel that are two or more updates apart can merge with no alarm
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: a developer
-- Test: `two_histories_that_are_far_apart_are_known_for_two` in `crates/quorum/tests/protocol/forks.rs`
+- Test: `five_backups_serve_at_no_command_and_the_real_disks_resume_in_any_order` in `crates/quorum/tests/protocol/lost_stores.rs`
 
 **How it showed.** Only in a test. Three or more stores are restored, and a peer goes on from the old state before any proof comes. When the newer stores return, the history that is ahead in every number is kept. Its commitment is not revoked, but the other's payments are gone, and a penalty lacks the other's HTLCs.
 
 **Cause.** A state names only the digest before its own, so nothing shows whether it descends from one that is further back.
 
-**Tried.** Marking every channel that both sides changed would also mark those whose steps the node merely sent again, which is the usual case, and leave them to their peers. An exact test needs a digest for every past update, which the history does not keep. A mark would only name the loss, since two histories cannot be merged.
+**Fix.** A [durable witness](../durable-witness.md) exposes the restored stores, so they write no second history. Three machines that are rolled back with both of their devices still pass, which [no design can prevent](../../docs/promises.md#what-no-design-can-fix).

@@ -1,6 +1,6 @@
 # Three replicas that restart while the other two are out of reach hold closes for HTLCs back for up to a minute
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: a second reader of the checks, with the simulator
 - Test: `three_that_restart_while_two_are_cut_off_do_not_wait` in `crates/quorum/tests/protocol/proof_wait.rs`
@@ -9,4 +9,4 @@
 
 **Cause.** A process starts with the wait ahead of it, and only a peer that has outlived it can end that early. Three that restart together see the same as three that are the first back from a blackout.
 
-**Tried.** Nothing that they can observe tells the two apart, and after a blackout the wait is what keeps a restored cluster from publishing a revoked commitment. A store could remember that its wait was over, and believe that under a witness. That was not built: it needs a new field on disk, and would also end the promised wait after all five processes were killed. Waiting costs a tenth of a block.
+**Fix.** A store logs what is left of its wait, and believes that under a witness (`quorum/src/replica/proof_wait.rs`).

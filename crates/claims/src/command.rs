@@ -40,7 +40,7 @@ impl Command {
     pub fn apply(self, replica: &mut Replica, now: Time) {
         match self {
             Self::Look { id, trusted_only, has_able_peer, token } => {
-                let leaves_to_peers = has_able_peer && replica.image().meta.blank;
+                let leaves_to_peers = has_able_peer && replica.is_lost();
                 replica.look(now, id, trusted_only || leaves_to_peers, token)
             }
             Self::ReadMissedHistory(id, number) => replica.read_missed_history(now, id, number),

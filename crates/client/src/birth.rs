@@ -18,13 +18,20 @@ pub enum BootstrapError {
     Awaiting(u8),
     #[error(transparent)]
     NotEmpty(#[from] NotEmpty),
+    #[error(
+        "this bundle has founded the cluster {birth} already, and the replicas do not run on its stores. \
+         Check that their disks are mounted. A new cluster needs new bundles, from `quorumwatch init`"
+    )]
+    KnowsBirth { birth: Birth },
+    #[error(transparent)]
+    Bundle(#[from] ConnectError),
 }
 
 impl Operator {
     /// Founds a cluster on five empty stores, or finds the one that an earlier call founded, if it has no
     /// channel yet. It needs the operator's bundle. The replicas serve a moment later.
     ///
-    /// A new bundle keeps its first birth. Any later one may be a mistake that hides the real cluster.
+    /// A bundle keeps its first birth and founds no second, which could only hide the real cluster.
     pub async fn bootstrap(&self) -> Result<Birth, BootstrapError> {
         let birth = self.found().await?;
         let path = path(&self.thread.bundle);
@@ -45,7 +52,11 @@ impl Operator {
             let lineage = self.lineage(Operation::Lineage { replica }).await;
             stores.push(lineage.map_err(|_| BootstrapError::Awaiting(replica))?);
         }
-        match Bootstrap::of(&std::array::from_fn(|replica| stores[replica]))? {
+        let next = Bootstrap::of(&std::array::from_fn(|replica| stores[replica]))?;
+        if let Some(birth) = self.known_birth()?.filter(|known| next != Bootstrap::Born(*known)) {
+            return Err(BootstrapError::KnowsBirth { birth });
+        }
+        match next {
             Bootstrap::Born(birth) => Ok(birth),
             Bootstrap::Found(founders) => {
                 let founder = self.lineage(Operation::Found(Box::new(founders))).await;

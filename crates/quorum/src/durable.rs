@@ -7,8 +7,8 @@ use channel::{ChannelId, ChannelState, Digest, HistoryRow, Update};
 use signer::Certificate;
 
 use crate::{
-    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, FirstBids, Gap, Lives, Record, Registers,
-    ReplicaSet, Seal, Setback, Stamp, Tail, Tripwire, Value, Vector, invariants,
+    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, FirstBids, Gap, Incarnation, Lives,
+    Record, Registers, ReplicaSet, Seal, Setback, Stamp, Tail, Tripwire, Value, Vector, invariants,
 };
 
 /// After this many new HTLCs a channel's history row lists the older pending ones again. A penalty reads back only
@@ -28,6 +28,11 @@ pub struct Meta {
     pub birth: Option<Birth>,
     /// The newest incarnation in which each replica is known to have finished a rejoin.
     pub rejoined: Vector,
+    /// The last incarnation in which this store had the pages to rejoin. From then on it may vote, so the witnesses
+    /// follow it, and no longer the disk that it replaces.
+    pub admitted: Incarnation,
+    /// What is left of the wait for a proof. It is believed only under a witness.
+    pub proof_wait_s: u8,
     /// This store holds all that was saved with these replicas' votes, and has helped none of them rejoin since.
     pub excluded: ReplicaSet,
     /// Tells this cluster from others of the first release's birth. Empty for any other birth.
@@ -36,14 +41,24 @@ pub struct Meta {
     pub setback: Setback,
 }
 
+impl Meta {
+    /// A store with no birth also gives up its name, so that no copy of a founding store founds again.
+    pub fn lost(self) -> Self {
+        let rejoined = if self.birth.is_some() { self.rejoined } else { Vector::default() };
+        Self { trusted: false, blank: true, rejoined, ..self }
+    }
+}
+
 /// What the store could prove about itself when it opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Condition {
     /// It holds everything that the replica ever answered for.
     Witnessed,
-    /// It is whole, but may be an old copy.
+    /// It passes through its durable witness, so it is old only if both were rolled back.
     Unproven,
-    /// It was empty or damaged, or its witness shows that it is old.
+    /// No witness speaks for it or against it. An original disk on a new machine is like that, and so is a backup.
+    Unwitnessed,
+    /// It was empty or damaged, or a witness shows that it is old.
     Blank,
 }
 

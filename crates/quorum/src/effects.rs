@@ -57,6 +57,6 @@ pub enum Notice {
     },
     /// While this holds, none of our commitments may be published.
     ClusterBehind(bool),
-    /// Until this comes, no close may begin that nobody ordered. It comes at once unless all five were down.
+    /// Until this comes, no close may begin that nobody ordered. It comes at once unless all five had to rejoin.
     ProofWaitOver,
 }

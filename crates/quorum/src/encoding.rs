@@ -27,13 +27,16 @@ impl BorshSerialize for Meta {
             blank,
             birth,
             rejoined,
+            admitted,
+            proof_wait_s,
             excluded,
             origin,
             tripwire,
             setback,
         } = self;
         (vector, promised, announced, trusted, VERSION).serialize(writer)?;
-        (blank, birth, rejoined, excluded, origin, tripwire, setback).serialize(writer)
+        (blank, birth, rejoined, admitted, proof_wait_s, excluded, origin, tripwire, setback)
+            .serialize(writer)
     }
 }
 
@@ -44,7 +47,7 @@ impl BorshDeserialize for Meta {
             let meta = Self { vector, promised, announced, trusted, ..Self::default() };
             return migration::meta::read(meta, version, reader);
         }
-        let (blank, birth, rejoined, excluded, origin, tripwire, setback) =
+        let (blank, birth, rejoined, admitted, proof_wait_s, excluded, origin, tripwire, setback) =
             BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             vector,
@@ -54,6 +57,8 @@ impl BorshDeserialize for Meta {
             blank,
             birth,
             rejoined,
+            admitted,
+            proof_wait_s,
             excluded,
             origin,
             tripwire,

@@ -247,8 +247,6 @@ pub enum Answer {
         /// What is left of its [`PROOF_WAIT`](crate::PROOF_WAIT).
         proof_wait_ms: u32,
         tombstones: Tombstones,
-        /// It is trusted, and has no channel and no value.
-        is_empty: bool,
         /// It may serve, but not for every channel.
         doubts_channels: bool,
         /// What its store has tripped on.
@@ -398,6 +396,8 @@ pub enum Refusal {
 pub enum Decision {
     /// The disk that this run's lost store stands in for is gone for good.
     Replace { run: u64 },
+    /// This run's unwitnessed store holds everything that its replica last wrote.
+    Attest { run: u64 },
     /// This other replica will be away for long.
     Exclude(u8),
 }
@@ -514,6 +514,8 @@ pub struct Listing {
 pub enum Scope {
     From(RecordId),
     Only(Vec<ChannelId>),
+    /// None: a lost store asks whether it could rejoin.
+    Heading,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -525,6 +527,8 @@ pub struct Page {
     pub announced: Epoch,
     /// The sender is not trusted for all of the page.
     pub doubted: bool,
+    /// It lists nothing, and counts towards no rejoin.
+    pub is_heading: bool,
     /// It is not trusted for every page.
     pub is_rejoining: bool,
     pub excluded: ReplicaSet,

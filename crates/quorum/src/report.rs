@@ -78,7 +78,7 @@ pub enum Spender {
 pub enum Trust {
     Trusted,
     Doubted {
-        /// The store was empty or damaged, not merely unproven.
+        /// The store is lost: empty, damaged, old or unwitnessed.
         blank: bool,
         /// The replicas whose answers the rejoin still lacks.
         awaiting: Vec<u8>,
@@ -193,6 +193,8 @@ pub struct RecoveryStatus {
     pub awaits_replace: bool,
     /// The operator has, and the rejoin has not ended yet.
     pub is_replaced: bool,
+    /// Its store is lost only for want of a durable witness, which the operator can make up for with `attest`.
+    pub is_unwitnessed: bool,
     /// The replicas of which two processes run.
     pub twins: Vec<u8>,
     /// The peers whose stores are of another cluster that the first release formed.
@@ -205,7 +207,7 @@ pub struct RecoveryStatus {
     pub forked_channels: u64,
     /// The lowest ids of those.
     pub first_forked: Vec<u64>,
-    /// How much longer closes that nobody ordered wait for a proof, after all five replicas were down at once.
+    /// How much longer closes that nobody ordered wait for a proof, after a blackout.
     pub proof_wait_ms: Option<u64>,
 }
 
@@ -279,6 +281,8 @@ pub struct DiskStatus {
     /// The witness is lacking for want of room.
     #[serde(default)]
     pub witness_folder_is_full: bool,
+    /// Why the durable witness cannot be written. The disk then counts as hung.
+    pub durable_witness_failure: Option<String>,
     pub available_bytes: u64,
     /// The size of the file system. Zero until it is known.
     pub total_bytes: u64,

@@ -30,7 +30,22 @@ pub(crate) async fn keep_checking(replica: Handle, bundle: PathBuf) {
 
 fn obstacle_in(bundle: &Path) -> Option<String> {
     match ReplicaConfig::load(bundle) {
-        Ok(config) => store::require_in_memory(&config.witness).err().map(|cause| cause.to_string()),
+        Ok(config) => check_places(&config).err().map(|cause| cause.to_string()),
         Err(cause) => Some(cause.to_string()),
     }
+}
+
+/// Checks where the witnesses lie, and writes nothing. Coins that are worthless may do with one disk.
+pub(crate) fn check_places(config: &ReplicaConfig) -> store::Result<()> {
+    store::require_in_memory(&config.witness)?;
+    store::require_outside(&config.durable_witness, &config.data)?;
+    match config.cluster.network {
+        bitcoin::Network::Bitcoin => store::require_other_device(&config.durable_witness, &config.data),
+        _ => Ok(()),
+    }
+}
+
+/// Also makes the durable witness's folder and writes there. The replica may be running meanwhile.
+pub fn check_host(config: &ReplicaConfig) -> store::Result<()> {
+    check_places(config).and_then(|()| store::require_writable(&config.durable_witness))
 }

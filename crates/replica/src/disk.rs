@@ -1,10 +1,10 @@
-//! Telling the protocol how the disk is.
+//! Telling the protocol how the disk is, and the log how far it is trusted.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use quorum::Replica;
+use quorum::{Replica, TrustState};
 use store::{Lag, Upkeep};
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
 use crate::Handle;
 
@@ -31,6 +31,12 @@ pub(crate) async fn watch(upkeep: Arc<Upkeep>, replica: Handle) {
             }
             (true, false) => info!("the log is being flushed again"),
             _ => {}
+        }
+        for state in replica.drive(|machine, _| machine.take_trust_changes()).into_iter().flatten() {
+            match state {
+                TrustState::Trusted => info!("this replica is {state}"),
+                _ => warn!("this replica is {state}"),
+            }
         }
         let lost = replica.drive(|machine, _| {
             machine.set_disk(disk, &gaps);

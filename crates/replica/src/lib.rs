@@ -18,6 +18,7 @@ mod settings;
 mod watcher;
 mod workers;
 
+pub use bundle_check::check_host;
 pub use handle::Handle;
-pub use server::{Error, Server, run};
+pub use server::{Error, Server, run, store_config};
 pub use watcher::RpcNode;

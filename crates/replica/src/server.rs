@@ -20,7 +20,9 @@ use tracing::{info, warn};
 use wire::{Credentials, ReplicaConfig};
 
 use crate::{
-    Handle, disk,
+    Handle,
+    bundle_check::check_places,
+    disk,
     dispatch::Dispatcher,
     metrics, network,
     settings::Agreement,
@@ -163,12 +165,22 @@ impl Drop for Server {
     }
 }
 
-fn open_store(config: &ReplicaConfig) -> Result<Opened, Error> {
+pub fn store_config(config: &ReplicaConfig) -> store::Config {
     let mut owner = Owner { cluster: [0; 32], replica: config.index };
     owner.cluster[..16].copy_from_slice(&config.identity.cluster.0);
-    let (data, witness) = (config.data.clone(), config.witness.clone());
-    let opened = store::open(&store::Config { data, witness, owner, sizes: store::Sizes::default() })
+    let ReplicaConfig { data, witness, durable_witness, .. } = config.clone();
+    store::Config { data, witness, durable_witness, owner, sizes: store::Sizes::default() }
+}
+
+fn open_store(config: &ReplicaConfig) -> Result<Opened, Error> {
+    let opened = check_places(config)
+        .and_then(|()| store::open(&store_config(config)))
         .map_err(|cause| Error::Store { data: config.data.clone(), cause })?;
+    if opened.is_exposed {
+        warn!(
+            "a witness shows that this store is an old copy. If the real disk exists, start the replica on it"
+        );
+    }
     if let Some(damage) = &opened.damage {
         warn!(%damage, "the store was damaged, and will be rebuilt from the other replicas");
     }

@@ -17,6 +17,9 @@ pub struct Args {
     /// This replica's bundle, as written by `quorumwatch init`
     #[arg(long, value_name = "BUNDLE")]
     dir: PathBuf,
+    /// Only check the bundle and the witnesses' folders, as the replica's user. The replica may be running
+    #[arg(long)]
+    check: bool,
 }
 
 /// A core dump would hold keys. The limit on its size does not bind a handler that takes it through a pipe, as
@@ -28,7 +31,13 @@ pub fn forbid_core_dumps() -> anyhow::Result<()> {
 /// Runs until SIGTERM or SIGINT.
 pub fn run(args: Args) -> anyhow::Result<()> {
     forbid_core_dumps()?;
-    Ok(replica::run(wire::ReplicaConfig::load(&args.dir)?)?)
+    let config = wire::ReplicaConfig::load(&args.dir)?;
+    if args.check {
+        replica::check_host(&config)?;
+        tracing::info!(durable_witness = %config.durable_witness.display(), "the bundle and the folders are fit");
+        return Ok(());
+    }
+    Ok(replica::run(config)?)
 }
 
 #[cfg(test)]
@@ -37,7 +46,7 @@ mod tests {
 
     #[test]
     fn core_dumps_are_off_before_the_bundle_is_read() {
-        assert!(run(Args { dir: tempfile::tempdir().unwrap().path().to_owned() }).is_err());
+        assert!(run(Args { dir: tempfile::tempdir().unwrap().path().to_owned(), check: false }).is_err());
         assert_eq!(rustix::process::dumpable_behavior().unwrap(), DumpableBehavior::NotDumpable);
     }
 }

@@ -128,7 +128,13 @@ fn main() {
     // Each flush then begins a checkpoint, and chores leave out their pauses.
     let sizes = Sizes { checkpoint_bytes: 0, ..Sizes::default() };
     let owner = Owner { cluster: [0; 32], replica: 0 };
-    let config = Config { data: data.path().into(), witness: witness.path().into(), owner, sizes };
+    let config = Config {
+        data: data.path().into(),
+        witness: witness.path().into(),
+        durable_witness: data.path().join("witness"),
+        owner,
+        sizes,
+    };
     let (history, mut store) = (data.path().join("history"), open(&config).unwrap().store);
     let mut traffic = Traffic { numbers: vec![Some(0); channels], rng: ChaCha8Rng::seed_from_u64(1) };
 

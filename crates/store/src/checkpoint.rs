@@ -14,6 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Error, Result,
+    durable_witness::Anchor,
     error::damaged,
     frame::Link,
     history::RecentRows,
@@ -41,6 +42,7 @@ pub(crate) fn with_room_of<K, V>(last: &FxHashMap<K, V>) -> FxHashMap<K, V> {
 pub(crate) struct Checkpoint {
     pub position: Position,
     pub meta: Meta,
+    pub anchor: Anchor,
     pub dirty: Dirty,
     pub history: Arc<RecentRows>,
     pub has_every_record: bool,
@@ -56,6 +58,7 @@ pub(crate) struct Tables<'a> {
 /// What the records table holds.
 pub(crate) struct Loaded {
     pub position: Position,
+    pub anchor: Anchor,
     pub head_is_newest: bool,
     pub image: Image,
     pub in_doubt: InDoubt,
@@ -102,14 +105,19 @@ fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
     T::try_from_slice(bytes).map_err(|cause| Error::Unreadable(format!("a checkpoint record: {cause}")))
 }
 
+/// Before format 5 a head ended with no anchor.
+fn decode_head(bytes: &[u8]) -> Result<(Position, Meta, Anchor)> {
+    decode(bytes).or_else(|_| decode(bytes).map(|(position, meta)| (position, meta, Anchor::default())))
+}
+
 /// The log position that the records table reflects.
-pub(crate) fn head(records: &dyn Table) -> Result<(Position, Meta)> {
+pub(crate) fn head(records: &dyn Table) -> Result<(Position, Meta, Anchor)> {
     if let Some(flaw) = records.flaws().first() {
         return damaged(format!("the records table fails its checksums: {flaw:?}"));
     }
     let mut head = None;
     records.scan(&[HEAD], &[HEAD], Order::Ascending, &mut |_, value| {
-        head = Some(decode(value)?);
+        head = Some(decode_head(value)?);
         Ok(false)
     })?;
     head.map_or_else(|| damaged("the records table has no checkpoint"), Ok)
@@ -118,7 +126,7 @@ pub(crate) fn head(records: &dyn Table) -> Result<(Position, Meta)> {
 /// The image in the records table. Ids are random, so each thread reads as many.
 pub(crate) fn load(
     records: &dyn Table,
-    (position, meta): (Position, Meta),
+    (position, meta, anchor): (Position, Meta, Anchor),
     threads: usize,
 ) -> Result<Loaded> {
     // No key is as short as a border between two shares.
@@ -136,7 +144,7 @@ pub(crate) fn load(
         Ok(found)
     })?;
     let image = image_of(meta, shares.into_iter().flatten());
-    Ok(Loaded { position, head_is_newest: true, image, in_doubt: InDoubt::default() })
+    Ok(Loaded { position, anchor, head_is_newest: true, image, in_doubt: InDoubt::default() })
 }
 
 /// The same for a damaged table. Each record is one that the store once held.
@@ -145,7 +153,7 @@ pub(crate) fn salvage(records: &dyn Table) -> Result<Loaded> {
     let Some((head, head_is_newest)) = entries.remove(&[HEAD][..]) else {
         return damaged("the records table has no readable checkpoint");
     };
-    let (position, meta) = decode(&head)?;
+    let (position, meta, anchor) = decode_head(&head)?;
     let (mut found, mut known_newest) = (Vec::new(), FxHashSet::default());
     for (key, (value, is_newest)) in entries {
         let record = decode_record(&key, &value)?;
@@ -155,7 +163,7 @@ pub(crate) fn salvage(records: &dyn Table) -> Result<Loaded> {
         found.push(record);
     }
     let (image, in_doubt) = (image_of(meta, found.into_iter()), InDoubt { lost, known_newest });
-    Ok(Loaded { position, head_is_newest, image, in_doubt })
+    Ok(Loaded { position, anchor, head_is_newest, image, in_doubt })
 }
 
 /// Gives a new store its first checkpoint, of nothing.
@@ -166,10 +174,10 @@ pub(crate) fn create(disk: &dyn Disk) -> Result<()> {
 }
 
 fn commit_records(records: &dyn Table, checkpoint: &Checkpoint) -> Result<()> {
-    let Checkpoint { position, meta, dirty, has_every_record, .. } = checkpoint;
+    let Checkpoint { position, meta, anchor, dirty, has_every_record, .. } = checkpoint;
     // Only the files that are older than these records can be done without.
     let replaced = if *has_every_record { records.flaws() } else { Vec::new() };
-    let head = (vec![HEAD], Some(encode(&(position, meta))));
+    let head = (vec![HEAD], Some(encode(&(position, meta, anchor))));
     let edits = dirty.iter().sorted_unstable_by_key(|(id, _)| **id).map(|(_, record)| edit_for(record));
     records.commit(&mut iter::once(head).chain(edits).map(Ok))?;
     records.discard(&replaced)

@@ -9,10 +9,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelState, Digest};
 use quorum::{Change, Channel, Seal, Stamp, Tail};
 
+use crate::durable_witness::WitnessId;
+
 /// The first byte of a log record.
 pub(crate) const OPENED: u8 = 0;
 pub(crate) const CHANGE: u8 = 1;
 pub(crate) const ABRIDGED_CHANGE: u8 = 2;
+pub(crate) const NEW_WITNESS: u8 = 3;
 
 /// What was left out of a change, because the record that it was made to holds it.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -28,12 +31,17 @@ pub(crate) struct Entry {
     left_out: Option<Box<LeftOut>>,
 }
 
-pub(crate) fn decode_all(mut payload: &[u8]) -> io::Result<Vec<Entry>> {
+/// Also notes the last witness that is named.
+pub(crate) fn decode_all(mut payload: &[u8], witness: &mut Option<WitnessId>) -> io::Result<Vec<Entry>> {
     let mut entries = Vec::new();
     while let Some(&kind) = payload.split_off_first() {
         let left_out = match kind {
             OPENED => {
                 <[u8; 32]>::deserialize(&mut payload)?;
+                continue;
+            }
+            NEW_WITNESS => {
+                *witness = Some(WitnessId::deserialize(&mut payload)?);
                 continue;
             }
             CHANGE => None,

@@ -25,6 +25,14 @@ pub enum Error {
         .0.display()
     )]
     WitnessOnDisk(PathBuf),
+    #[error(
+        "the durable witness's folder {folder} is {1}, where it cannot expose a restored store; \
+         set this replica's durable_witness to a folder on another disk, which is never backed up",
+        folder = .0.display()
+    )]
+    WitnessMisplaced(PathBuf, &'static str),
+    #[error("the durable witness has failed: {0}")]
+    WitnessFailed(String),
     #[error("{} is a link or belongs to another user; remove it, or give it to the replica's user", .0.display())]
     Foreign(PathBuf),
     #[error("{} is shared by the whole host; name a folder of the replica's own under it", .0.display())]
@@ -52,7 +60,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 impl Error {
     /// The failures after which the store may go on and try again: nothing that was written before is in doubt.
     pub fn is_passing(&self) -> bool {
-        self.is_no_room() || matches!(self, Self::ReadFailed { .. })
+        self.is_no_room() || matches!(self, Self::ReadFailed { .. } | Self::WitnessFailed(_))
     }
 
     /// Whether a chore that meets it cannot simply be put off.

@@ -11,7 +11,7 @@ use parking_lot::{Condvar, Mutex};
 use quorum::{Record, Write};
 
 use crate::{
-    Result, Store,
+    Chore, Result, Store,
     chores::{Chores, spawn},
     spacing::Spacing,
 };
@@ -148,7 +148,7 @@ impl<T> Shared<T> {
         mut done: impl FnMut(Drain<T>),
         mut observe: impl FnMut(FlushReport),
     ) -> Result<()> {
-        let chores = Chores::start(store.upkeep(), store.replica, store.witnessing.is_none());
+        let chores = Chores::start(store.upkeep(), store.replica, store.witnesses.trusted_in.is_none());
         let (mut writes, mut waiting, mut taken) = (Vec::new(), Vec::new(), 0);
         let mut spacing = Spacing::new(Instant::now());
         let (mut tend_at, mut probe_at) = (Instant::now(), Instant::now() + PROBE_EVERY);
@@ -196,6 +196,7 @@ impl<T> Shared<T> {
         }
         self.flush_when_there_is_room(&mut store, &chores)?;
         store.tend()?;
+        store.upkeep().run(Chore::Witness)?;
         chores.stop();
         Ok(())
     }

@@ -32,6 +32,7 @@ pub(crate) struct Health {
     out_of_room: [AtomicBool; 3],
     pub lacks_witness: AtomicBool,
     pub witness_folder_is_full: AtomicBool,
+    pub durable_witness_failure: Mutex<Option<String>>,
     /// A merge has met damage, in a file that it cannot name.
     pub suspects_damage: AtomicBool,
     pub scrubs: AtomicU64,
@@ -57,6 +58,18 @@ impl Health {
         match (self.lacks_witness.swap(failure.is_some(), Relaxed), failure) {
             (false, Some(error)) if is_full => tracing::error!(%error, "the witness folder is full"),
             (false, Some(error)) => tracing::error!(%error, "the witness cannot be written again"),
+            _ => {}
+        }
+    }
+
+    pub fn set_durable_witness_failure(&self, failure: Option<&Error>) {
+        let cause = match failure {
+            Some(Error::WitnessFailed(cause)) => Some(cause),
+            _ => None,
+        };
+        match (std::mem::replace(&mut *self.durable_witness_failure.lock(), cause.cloned()), cause) {
+            (None, Some(cause)) => tracing::error!(cause, "the durable witness cannot be written"),
+            (Some(_), None) => tracing::info!("the durable witness is written again"),
             _ => {}
         }
     }

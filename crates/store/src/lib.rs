@@ -1,5 +1,5 @@
 //! A replica's disk: a log of changes, checkpoints of the image they make, the history of HTLCs, and the
-//! witness that tells a current disk from an old copy.
+//! witnesses that tell a current disk from an old copy.
 //!
 //! [`open`] gives a [`Store`], which starts no threads and reads no clock. A server hands it to a
 //! [`Flusher`], which does. With the `sim` feature, `sim::Machine` runs the same store on a fake disk.
@@ -7,6 +7,7 @@
 mod backlog;
 mod checkpoint;
 mod chores;
+mod durable_witness;
 mod entry;
 mod error;
 mod flusher;
@@ -34,6 +35,7 @@ mod stored_history;
 mod trail;
 mod upkeep;
 mod witness;
+mod witnesses;
 
 use std::{path::PathBuf, sync::Arc};
 
@@ -42,7 +44,7 @@ pub use flusher::{FlushReport, Flusher};
 pub use health::Lag;
 pub use history::HistoryReader;
 pub use identity::{FORMAT_VERSION, Owner};
-pub use machine::require_in_memory;
+pub use machine::{require_in_memory, require_other_device, require_outside, require_writable};
 pub use recovery::Opened;
 pub use store::{Sizes, Store};
 pub use upkeep::{Chore, Upkeep};
@@ -53,6 +55,8 @@ pub struct Config {
     pub data: PathBuf,
     /// This replica's own folder on a tmpfs. Created if it is missing.
     pub witness: PathBuf,
+    /// Its own folder on a device that is never backed up. Created if it is missing.
+    pub durable_witness: PathBuf,
     pub owner: Owner,
     pub sizes: Sizes,
 }
@@ -62,5 +66,6 @@ pub struct Config {
 pub fn open(config: &Config) -> Result<Opened> {
     let disk = Arc::new(machine::Folder::open(&config.data)?);
     let memory = Box::new(machine::Tmpfs::open(&config.witness)?);
-    recovery::open(disk, memory, config.owner, config.sizes, rand::random())
+    let folder = Box::new(machine::DurableFolder::new(&config.durable_witness)?);
+    recovery::open(disk, (memory, folder), config.owner, config.sizes, rand::random())
 }

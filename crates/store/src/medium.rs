@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelId;
 use quorum::Place;
 
-use crate::Result;
+use crate::{Result, witness::StoreName};
 
 /// Hears how many bytes each read of a scrub took. It may sleep, or fail to end the scrub.
 pub type Pacer<'a> = dyn FnMut(usize) -> io::Result<()> + 'a;
@@ -300,4 +300,22 @@ pub trait WitnessMemory: Send {
     fn remove(&mut self) -> Result<()>;
     /// Makes sure that the next process would read `bytes`, whatever has been done to the file or its folder.
     fn restore(&mut self, bytes: &[u8]) -> Result<()>;
+}
+
+/// Tells a file from its copies, as far as the machine can.
+pub type Fingerprint = [u8; 32];
+
+/// A folder that outlives the boot, and that no restore of the data folder brings back.
+pub trait WitnessFolder: Send + Sync {
+    fn open(&self, store: StoreName) -> Result<Option<Arc<dyn WitnessFile>>>;
+    /// Makes a file of zeros, durably, in the place of any that the store had.
+    fn create(&self, store: StoreName, len: usize) -> Result<Arc<dyn WitnessFile>>;
+}
+
+/// Reads and flushes fail once the next start would not find this file.
+pub trait WitnessFile: Send + Sync {
+    fn fingerprint(&self) -> Fingerprint;
+    fn read(&self) -> Result<Vec<u8>>;
+    fn write(&self, offset: usize, bytes: &[u8]) -> Result<()>;
+    fn flush(&self) -> Result<()>;
 }

@@ -1,24 +1,26 @@
-//! Opening: load the checkpoint, replay the log, and see what the witness proves.
+//! Opening: load the checkpoint, replay the log, and see what the witnesses prove.
 //!
 //! Every check that could show the store to be damaged or old is made here, before it vouches for anything.
 
 use std::sync::Arc;
 
-use quorum::{Condition, Image, Meta};
+use quorum::{Condition, Image};
 
 use crate::{
     Error, HistoryReader, Owner, Result, Sizes, Store, Upkeep,
     backlog::Backlog,
     checkpoint::{self, Checkpoint, Loaded, Tables},
+    durable_witness::{Anchor, DurableWitness, Verdict},
     error::damaged,
     frame::{HEADER_LEN, Link},
     identity::{self, Salt},
     log::{Log, Position},
-    medium::{Disk, Patience, Table, TableKind, WitnessMemory},
+    medium::{Disk, Patience, Table, TableKind, WitnessFolder, WitnessMemory},
     parallel,
     stored_history::StoredHistory,
     trail::{Trail, undecodable},
-    witness::{Testimony, Witness},
+    witness::{Testimony, Witness, name_of},
+    witnesses::{Naming, Pace, Standing, Witnesses},
 };
 
 pub struct Opened {
@@ -26,6 +28,8 @@ pub struct Opened {
     pub image: Image,
     /// A store that is [`Condition::Blank`] and holds something logs that it is lost in its first flush.
     pub condition: Condition,
+    /// A witness has shown that the store is an old copy.
+    pub is_exposed: bool,
     /// What was wrong with the data, if some of it is lost.
     pub damage: Option<String>,
 }
@@ -34,6 +38,7 @@ struct Recovered {
     salt: Salt,
     image: Image,
     checkpoint: Position,
+    anchor: Anchor,
     trail: Trail,
     backlog: Backlog,
     records: Arc<dyn Table>,
@@ -43,14 +48,14 @@ struct Recovered {
 
 pub(crate) fn open(
     disk: Arc<dyn Disk>,
-    memory: Box<dyn WitnessMemory>,
+    (memory, folder): (Box<dyn WitnessMemory>, Box<dyn WitnessFolder>),
     owner: Owner,
     sizes: Sizes,
     random: [u8; 32],
 ) -> Result<Opened> {
     disk.hurry(true);
-    let mut witness = Witness::new(memory);
-    let testimony = witness.read()?;
+    let mut memory = Witness::new(memory);
+    let testimony = memory.read()?;
     let existing = disk.read_identity()?.map(|bytes| {
         let salt = identity::check(&bytes, owner)?;
         // Before anything else is written or moved, which an earlier release would take for damage.
@@ -72,35 +77,53 @@ pub(crate) fn open(
         Some(Err(refusal)) => return Err(refusal),
         None => create(&*disk, owner, sizes, random)?,
     };
-    let Recovered { salt, image, checkpoint, trail, backlog, records, history, damage } = recovered;
+    let Recovered { salt, image, checkpoint, anchor, trail, backlog, records, history, damage } = recovered;
 
-    let incarnation = image.meta.vector.of(owner.replica);
+    let (name, meta) = (name_of(&salt), image.meta);
+    let (durable, incarnation) = (Arc::new(DurableWitness::new(folder, name)), meta.vector.of(owner.replica));
+    let verdict = durable.judge(&trail.chain, anchor, meta.admitted);
+    let is_exposed = verdict == Verdict::Exposed
+        || testimony.is_some_and(|t| t.shows_old(&salt, incarnation, trail.end.link));
     let passes_witness =
         testimony.is_some_and(|t| t.vouches_for(&trail.chain) && t.incarnation == incarnation);
-    let proven = passes_witness && image.meta.trusted;
-    let is_known_old = testimony.is_some_and(|t| t.shows_old(&salt, incarnation, trail.end.link));
-    let condition = match proven {
-        true => Condition::Witnessed,
-        false if is_known_old || damage.is_some() || image == Image::default() => Condition::Blank,
-        false => Condition::Unproven,
+    let is_empty = image == Image::default();
+    let condition = match verdict {
+        _ if is_exposed => Condition::Blank,
+        _ if passes_witness && meta.trusted => Condition::Witnessed,
+        _ if damage.is_some() || is_empty => Condition::Blank,
+        Verdict::Whole => Condition::Unproven,
+        _ if meta.blank => Condition::Blank,
+        _ => Condition::Unwitnessed,
     };
-    if !proven {
-        witness.spend()?;
+    let standing = match condition {
+        Condition::Witnessed => Standing::Admitted,
+        Condition::Blank if meta.birth.is_none() && verdict == Verdict::Unwitnessed => Standing::New,
+        _ => Standing::Waiting,
+    };
+    // A store that is not lost takes a new incarnation at once.
+    if condition == Condition::Unproven && !meta.blank {
+        memory.spend()?;
     }
     let log = Log::resume(disk.clone(), salt, sizes.segment_bytes, trail);
-    let upkeep = Upkeep::new(disk, (&log, checkpoint), records, history, backlog.history.clone(), sizes);
+    let upkeep = Upkeep::new(
+        (disk, durable.clone()),
+        (&log, checkpoint),
+        records,
+        history,
+        backlog.history.clone(),
+        sizes,
+    );
     if damage.is_some() {
         upkeep.health.found_damage();
     }
-    let mut store =
-        Store::new(log, witness, backlog, upkeep, (owner.replica, proven.then_some(incarnation)), sizes);
+    let trusted_in = (condition == Condition::Witnessed).then_some(incarnation);
+    let naming = if condition == Condition::Unwitnessed { Naming::OnceTrusted } else { Naming::AtOnce };
+    let witnesses =
+        Witnesses { memory, durable, name, anchor, standing, trusted_in, naming, pace: Pace::default() };
+    let mut store = Store::new(log, witnesses, backlog, upkeep, owner.replica, sizes);
     // In the first frame, or frames that say nothing could carry the log past the witness that exposed it.
-    store.start(random, (is_known_old && image != Image::default()).then(|| lost(image.meta)))?;
-    Ok(Opened { store, image, condition, damage })
-}
-
-fn lost(meta: Meta) -> Meta {
-    Meta { trusted: false, blank: true, ..meta }
+    store.start(random, (condition == Condition::Blank && !is_empty).then(|| meta.lost()))?;
+    Ok(Opened { store, image, condition, is_exposed, damage })
 }
 
 /// The identity comes last, so a folder that has one has everything else.
@@ -120,7 +143,8 @@ fn rescue(disk: &dyn Disk, found: Recovered, sizes: Sizes, random: [u8; 32]) -> 
     let Recovered { salt, image, trail, backlog, records, history, .. } = found;
     let checkpoint = Checkpoint {
         position: Position { link: Link::far_beyond(trail.end.link, random), segment: 0, offset: 0 },
-        meta: lost(image.meta),
+        meta: image.meta.lost(),
+        anchor: Anchor::default(),
         dirty: image.records().map(|record| (record.id(), record)).collect(),
         history: backlog.history.freeze(),
         has_every_record: true,
@@ -175,7 +199,8 @@ fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<
         .take()
         .or(other_signs.iter().find(|(holds, _)| *holds).map(|(_, what)| (*what).to_owned()));
 
-    let Loaded { mut image, position, in_doubt, .. } = loaded;
+    let Loaded { mut image, position, anchor, in_doubt, .. } = loaded;
+    let anchor = Anchor { id: trail.witness.unwrap_or(anchor.id), ..anchor };
     let pruned = image.channels.values().filter(|record| record.pruned);
     history.table.prune(&Vec::from_iter(pruned.map(|record| record.id)));
     let history = Arc::new(history);
@@ -192,5 +217,5 @@ fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<
             backlog.add(image.replay(change).map_err(|cause| undecodable(number, &cause))?);
         }
     }
-    Ok(Recovered { salt, image, checkpoint: position, trail, backlog, records, history, damage })
+    Ok(Recovered { salt, image, checkpoint: position, anchor, trail, backlog, records, history, damage })
 }

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use quorum::{Change, Incarnation, Meta, Record, Write};
+use quorum::{Change, Meta, Record, Write};
 
 use crate::{
     Chore, Error, HistoryReader, Result, Upkeep,
     backlog::Backlog,
     checkpoint::{Checkpoint, with_room_of},
-    entry::{ABRIDGED_CHANGE, CHANGE, OPENED, abridge},
+    entry::{ABRIDGED_CHANGE, CHANGE, NEW_WITNESS, OPENED, abridge},
     health::{Lag, Writer},
     log::Log,
-    witness::{StoreName, Witness, name_of},
+    witnesses::Witnesses,
 };
 
 /// Writes that could wait for another's flush get their own beyond this.
@@ -38,13 +38,10 @@ impl Default for Sizes {
 /// process must end.
 pub struct Store {
     log: Log,
-    witness: Witness,
-    name: StoreName,
+    pub(crate) witnesses: Witnesses,
     backlog: Backlog,
     upkeep: Arc<Upkeep>,
     pub(crate) replica: u8,
-    /// Set while the replica is trusted. An old disk's own `Meta` never sets it.
-    pub(crate) witnessing: Option<Incarnation>,
     checkpoint_bytes: u64,
     urgent: bool,
     tends_since_pruning: u32,
@@ -61,23 +58,21 @@ fn is_turned_away_by_lag(change: &Change) -> bool {
 impl Store {
     pub(crate) fn new(
         log: Log,
-        witness: Witness,
+        witnesses: Witnesses,
         backlog: Backlog,
         upkeep: Upkeep,
-        (replica, witnessing): (u8, Option<Incarnation>),
+        replica: u8,
         sizes: Sizes,
     ) -> Self {
         // Replicas log the same changes, and should not all checkpoint at the same moment.
         let checkpoint_bytes = sizes.checkpoint_bytes - sizes.checkpoint_bytes / 16 * u64::from(replica % 8);
-        let (upkeep, name) = (Arc::new(upkeep), name_of(&log.salt));
+        let upkeep = Arc::new(upkeep);
         Self {
             log,
-            witness,
-            name,
+            witnesses,
             backlog,
             upkeep,
             replica,
-            witnessing,
             checkpoint_bytes,
             urgent: true,
             tends_since_pruning: 0,
@@ -116,9 +111,7 @@ impl Store {
                 None => self.log.push(&(CHANGE, &write.change)),
             }
             self.urgent |= write.change.needs_flush();
-            if let Change::Meta(meta) = &write.change {
-                self.witnessing = meta.trusted.then(|| meta.vector.of(self.replica));
-            }
+            self.witnesses.note(&write.change, &self.backlog.meta, self.replica);
             self.backlog.add(write);
         }
         Ok(())
@@ -129,29 +122,34 @@ impl Store {
         self.urgent || self.log.unflushed_bytes() >= MOST_UNFLUSHED_BYTES
     }
 
-    /// Makes everything appended durable, and brings the witness up to it. Only then may the replica answer.
+    /// Makes everything appended durable, and brings the witnesses up to it. Only then may the replica answer.
     pub fn flush(&mut self) -> Result<()> {
-        let Self { log, witness, name, witnessing, backlog, upkeep, .. } = self;
+        let Self { log, witnesses, backlog, upkeep, urgent, .. } = self;
         let (has_frame, log_damage_found) = (log.unflushed_bytes() > 0, upkeep.health.log_damage_found());
+        // Until the witnesses have it too.
+        *urgent |= has_frame;
         upkeep.guarded(|| {
-            if !has_frame {
-                return Ok(());
+            while *urgent {
+                let flushed = log.flush();
+                upkeep.health.set_out_of_room(Writer::Log, flushed.as_ref().is_err_and(Error::is_no_room));
+                backlog.log_bytes += flushed?;
+                upkeep.log_span.lock().1 = log.end();
+                let testified = witnesses.testify(log.end().link, backlog.meta.admitted);
+                upkeep.health.set_durable_witness_failure(testified.as_ref().err());
+                match testified? {
+                    Some(id) => log.push(&(NEW_WITNESS, id)),
+                    None => *urgent = false,
+                }
             }
-            let flushed = log.flush();
-            upkeep.health.set_out_of_room(Writer::Log, flushed.as_ref().is_err_and(Error::is_no_room));
-            backlog.log_bytes += flushed?;
-            upkeep.log_span.lock().1 = log.end();
-            match witnessing {
-                Some(incarnation) => witness.record(*name, *incarnation, log.end().link),
-                None => witness.spend(),
-            }
+            Ok(())
         })?;
-        self.urgent = false;
         self.upkeep.segments.size_reserve(self.backlog.holdings.room_to_freeze());
         self.upkeep.reclaim.lock().take_flushed(&mut self.backlog.freed);
         // A checkpoint that is to pass damage must stand on a frame that was written since.
         if has_frame {
-            self.begin_checkpoint_if_due(log_damage_found);
+            let upkeep = self.upkeep.clone();
+            let begun = upkeep.guarded(|| self.begin_checkpoint_if_due(log_damage_found));
+            begun.inspect_err(|_| self.urgent = true)?;
         }
         *self.upkeep.health.lag.lock() = self.lag();
         Ok(())
@@ -160,7 +158,8 @@ impl Store {
     /// To be called a few times a second. It writes a lost witness again and measures the free space. If
     /// damage calls for a checkpoint, it makes a flush due.
     pub fn tend(&mut self) -> Result<()> {
-        self.upkeep.health.set_witness_failure(self.witness.restore().err());
+        self.upkeep.health.set_witness_failure(self.witnesses.memory.restore().err());
+        self.urgent |= self.witnesses.tend_durable();
         *self.upkeep.health.lag.lock() = self.lag();
         self.tends_since_pruning =
             if self.backlog.history.has_pruned() { self.tends_since_pruning + 1 } else { 0 };
@@ -216,12 +215,15 @@ impl Store {
             || self.upkeep.stored_history.head_is_outdated()
     }
 
-    /// Only just after a flush, so that a checkpoint holds nothing that the log and the witness lack.
-    fn begin_checkpoint_if_due(&mut self, log_damage_found: u64) {
+    /// Only just after a flush, so that a checkpoint holds nothing that the log and the witnesses lack.
+    fn begin_checkpoint_if_due(&mut self, log_damage_found: u64) -> Result<()> {
         let is_owed = self.owes_checkpoint();
-        let Self { backlog, upkeep, log, .. } = self;
+        let Self { backlog, upkeep, log, witnesses, .. } = self;
         let interval = self.checkpoint_bytes / if upkeep.disk.is_slow() { 2 } else { 1 };
-        if is_owed || backlog.weight() >= interval {
+        if (is_owed || backlog.weight() >= interval)
+            && !upkeep.is_due(Chore::Checkpoint)
+            && let Some(anchor) = witnesses.anchor_for_checkpoint()?
+        {
             upkeep.offer(|| {
                 backlog.log_bytes = 0;
                 let next = with_room_of(&backlog.dirty);
@@ -231,6 +233,7 @@ impl Store {
                 Checkpoint {
                     position: log.end(),
                     meta: backlog.meta,
+                    anchor,
                     dirty,
                     history,
                     has_every_record,
@@ -239,6 +242,7 @@ impl Store {
             });
         }
         upkeep.disk.hurry(upkeep.is_due(Chore::Checkpoint) && backlog.weight() >= self.checkpoint_bytes);
+        Ok(())
     }
 
     pub fn unflushed_bytes(&self) -> usize {

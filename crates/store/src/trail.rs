@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use crate::{
     Error, Result,
+    durable_witness::WitnessId,
     entry::{self, Entry},
     frame::{self, HEADER_LEN, Link},
     identity::Salt,
@@ -19,6 +20,8 @@ pub(crate) struct Trail {
     pub chain: Vec<Link>,
     /// What each of the later ones holds, by its number.
     pub frames: Vec<(u64, Vec<Entry>)>,
+    /// The last durable witness that they name.
+    pub witness: Option<WitnessId>,
     pub bytes: u64,
     pub end: Position,
     /// Empty if it is the checkpoint's.
@@ -78,8 +81,8 @@ impl Trail {
         'segments: loop {
             while let Some(frame) = frame::parse(&read.bytes[newest.end..], salt, &trail.end.link) {
                 let (link, segment) = (frame.link, trail.live[trail.live.len() - 1]);
-                let entries =
-                    entry::decode_all(frame.payload).map_err(|cause| undecodable(link.number, &cause))?;
+                let entries = entry::decode_all(frame.payload, &mut trail.witness)
+                    .map_err(|cause| undecodable(link.number, &cause))?;
                 trail.chain.push(link);
                 trail.frames.push((link.number, entries));
                 trail.bytes += frame.bytes.len() as u64;

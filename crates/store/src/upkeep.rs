@@ -11,6 +11,7 @@ use quorum::{DiskStatus, Gaps};
 use crate::{
     Error, HistoryReader, Result, Sizes,
     checkpoint::{Checkpoint, Tables},
+    durable_witness::DurableWitness,
     health::{Health, Lag, Writer},
     identity::Salt,
     log::{Log, Position},
@@ -36,16 +37,26 @@ pub enum Chore {
     Salvage,
     /// Gives back the room of freed values and replaced records, a few files at a time.
     Reclaim,
+    /// Flushes the durable witness.
+    Witness,
 }
 
 impl Chore {
-    pub const ALL: [Self; 6] =
-        [Self::Segments, Self::Checkpoint, Self::Pruning, Self::Compaction, Self::Salvage, Self::Reclaim];
+    pub const ALL: [Self; 7] = [
+        Self::Segments,
+        Self::Checkpoint,
+        Self::Pruning,
+        Self::Compaction,
+        Self::Salvage,
+        Self::Reclaim,
+        Self::Witness,
+    ];
 }
 
-/// Left undone, upkeep makes the store slower but never wrong.
+/// Left undone, upkeep makes the store slower, and leaves the durable witness further behind at a power cut.
 pub struct Upkeep {
     pub(crate) disk: Arc<dyn Disk>,
+    witness: Arc<DurableWitness>,
     history: HistoryReader,
     pub(crate) segments: Arc<Segments>,
     pub(crate) records: Arc<dyn Table>,
@@ -70,7 +81,7 @@ pub struct Upkeep {
 
 impl Upkeep {
     pub(crate) fn new(
-        disk: Arc<dyn Disk>,
+        (disk, witness): (Arc<dyn Disk>, Arc<DurableWitness>),
         (log, checkpoint): (&Log, Position),
         records: Arc<dyn Table>,
         stored_history: Arc<StoredHistory>,
@@ -79,6 +90,7 @@ impl Upkeep {
     ) -> Self {
         Self {
             disk,
+            witness,
             history,
             segments: log.segments.clone(),
             health: Health::default(),
@@ -108,6 +120,7 @@ impl Upkeep {
             }
             Chore::Pruning => self.stored_history.table.has_pruned_files(),
             Chore::Reclaim => self.reclaim.lock().is_due(self.is_full(), self.least_free),
+            Chore::Witness => self.witness.has_unflushed(),
         }
     }
 
@@ -128,7 +141,7 @@ impl Upkeep {
                 Chore::Checkpoint => self.health.set_out_of_room(Writer::Checkpoint, has_no_room),
                 // Or only a checkpoint would bring another try, and a quiet or full store has none.
                 Chore::Compaction => _ = self.compaction_due.fetch_or(outcome.is_err(), Ordering::AcqRel),
-                Chore::Pruning | Chore::Salvage | Chore::Reclaim => {}
+                Chore::Pruning | Chore::Salvage | Chore::Reclaim | Chore::Witness => {}
             }
             is_done = outcome.is_ok();
             match outcome {
@@ -137,6 +150,8 @@ impl Upkeep {
                     self.health.suspects_damage.store(true, Ordering::Relaxed);
                     Ok(())
                 }
+                // The next flush of the log makes a new one.
+                Err(Error::WitnessFailed(_)) => Ok(()),
                 _ if has_no_room => Ok(()),
                 outcome => outcome,
             }
@@ -186,6 +201,7 @@ impl Upkeep {
                 self.stored_history.table.free_pruned()
             }
             Chore::Reclaim => self.reclaim(),
+            Chore::Witness => self.witness.flush().map(drop),
         }
     }
 
@@ -198,8 +214,8 @@ impl Upkeep {
         self.health.has_less_than(self.least_free)
     }
 
-    /// Never waits for the disk. It counts as hung while the log has no room, and only a caller with a clock can
-    /// tell whether a write hangs.
+    /// Never waits for the disk. It counts as hung while the log has no room or the durable witness fails, and only
+    /// a caller with a clock can tell whether a write hangs.
     pub fn status(&self) -> (DiskStatus, Gaps) {
         let (health, history) = (&self.health, &self.stored_history);
         let gaps = history.gaps();
@@ -209,8 +225,10 @@ impl Upkeep {
             (Gaps::PART, gaps.is_provisional || !gaps.list().is_empty()),
         ];
         let space = *health.space.lock();
+        let durable_witness_failure = health.durable_witness_failure.lock().clone();
         let status = DiskStatus {
-            is_hung: health.is_out_of_room(Writer::Log),
+            is_hung: health.is_out_of_room(Writer::Log) || durable_witness_failure.is_some(),
+            durable_witness_failure,
             is_full: self.is_full(),
             is_near_reserve: self.segments.spares().is_empty(),
             damaged: parts.into_iter().filter(|(_, is)| *is).map(|(part, _)| part.to_owned()).collect(),

@@ -122,6 +122,7 @@ pub struct ReplicaConfig {
     pub seed: SeedBytes,
     pub data: PathBuf,
     pub witness: PathBuf,
+    pub durable_witness: PathBuf,
     pub chain: ChainAccess,
     /// The scripts of the fee wallets of the operator's clusters on this chain.
     pub siblings: Vec<bitcoin::ScriptBuf>,
@@ -144,6 +145,7 @@ impl ReplicaConfig {
         let data = bundle.join(entry.data.as_deref().unwrap_or(Path::new("data")));
         let default_witness = format!("/dev/shm/quorumwatch-{}-{}", identity.cluster, identity.member);
         let witness = bundle.join(entry.witness.as_deref().unwrap_or(Path::new(&default_witness)));
+        let durable_witness = entry.durable_witness_in(bundle);
         let chain = entry.chain.as_ref().unwrap_or(&cluster.chain);
         let password_file = chain.password_file.as_ref().map(|file| bundle.join(file));
         // Only so that a bad file stops the start. Each request reads it again.
@@ -155,7 +157,18 @@ impl ReplicaConfig {
             cookie_file: chain.cookie_file.as_ref().map(|file| bundle.join(file)),
         };
         let siblings = crate::siblings::load(bundle, cluster.network)?;
-        Ok(Self { bundle: bundle.to_owned(), siblings, index, identity, cluster, seed, data, witness, chain })
+        Ok(Self {
+            bundle: bundle.to_owned(),
+            siblings,
+            index,
+            identity,
+            cluster,
+            seed,
+            data,
+            witness,
+            durable_witness,
+            chain,
+        })
     }
 
     /// This replica's table in the cluster file.

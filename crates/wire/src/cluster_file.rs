@@ -62,6 +62,8 @@ pub struct ReplicaEntry {
     pub data: Option<PathBuf>,
     /// Must be memory-backed. Defaults to a folder in `/dev/shm`.
     pub witness: Option<PathBuf>,
+    /// Relative to the bundle, and on a device that is never backed up. Defaults to `durable-witness`.
+    pub durable_witness: Option<PathBuf>,
     /// Threads that check and sign, if not as many as suit the machine's cores.
     pub workers: Option<NonZeroU8>,
     /// This replica's own chain endpoint, in place of the cluster's.
@@ -91,9 +93,14 @@ impl ReplicaEntry {
             metrics: None,
             data: None,
             witness: None,
+            durable_witness: None,
             workers: None,
             chain: None,
         }
+    }
+
+    pub fn durable_witness_in(&self, bundle: &Path) -> PathBuf {
+        bundle.join(self.durable_witness.as_deref().unwrap_or(Path::new("durable-witness")))
     }
 }
 

@@ -23,6 +23,7 @@ mod state;
 mod steps;
 mod tickets;
 mod values;
+mod witnesses;
 mod writing;
 
 pub use bounds::{Bounds, Focus};
@@ -34,3 +35,4 @@ pub use rules::{Rule, Rules};
 pub use search::{Outcome, Violation, explore};
 pub use tickets::{TicketRule, explore_tickets};
 pub use values::{ValueRule, explore_values};
+pub use witnesses::{WitnessRule, explore_witnesses};

@@ -21,7 +21,7 @@ pub enum Property {
     ReadStaysTrue,
     /// No proof trips a cluster that has lost nothing.
     SoundNeverTrips,
-    /// No real disk that returns to a tripped cluster counts as lost.
+    /// Whatever has run in their place, the cluster can go on once the real disks are back.
     RealDisksResume,
 }
 

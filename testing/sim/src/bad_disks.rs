@@ -39,8 +39,15 @@ impl World {
         let [a, b, c, d] = [1, 2, 3, 4].map(|step| (index + step) % 5);
         [a, b].into_iter().for_each(|lagging| self.stop(lagging, self.now + LAG + ms(1)));
         self.after(Duration::ZERO, Event::Deed(Deed::Update, None));
-        let losses =
-            [Fault::Unplug, Fault::Unplug, Fault::Unplug, Fault::EmptyDisk, Fault::OldDisk, Fault::ZeroBlock];
+        let losses = [
+            Fault::Unplug,
+            Fault::Unplug,
+            Fault::Unplug,
+            Fault::RestoredStore,
+            Fault::EmptyDisk,
+            Fault::OldDisk,
+            Fault::ZeroBlock,
+        ];
         for (fault, index) in [(third, index), (self.dice.pick(&losses), c), (self.dice.pick(&losses), d)] {
             // With its witness, a disk would know that it is old.
             if self.dice.percent(80) {
@@ -64,7 +71,11 @@ impl World {
         let recovery = process.replica.status(process.clock.read(self.now)).recovery;
         let Some(run) = recovery.run.filter(|_| self.oracle.allow_replace(index)) else { return };
         self.record.path(recovery.awaits_replace, "a rejoin waits for `replace`");
-        let body = Body::Request(Request::Decide(Decision::Replace { run }));
+        self.decide(index, Decision::Replace { run });
+    }
+
+    pub fn decide(&mut self, index: u8, decision: Decision) {
+        let body = Body::Request(Request::Decide(decision));
         self.send(
             Address::Client(u64::MAX),
             Address::Replica(index),

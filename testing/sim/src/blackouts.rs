@@ -9,7 +9,9 @@ const SHORTEST_WAIT: Time = PROOF_WAIT.checked_div(2).unwrap();
 
 #[derive(Default)]
 pub struct Blackouts {
-    /// When all five were last down at once, and whether they had a channel by then.
+    /// There was a time when no replica could prove its store.
+    pub has_happened: bool,
+    /// When all five were last down at once with no witness in memory, and whether they had a channel by then.
     last: Option<(Time, bool)>,
     /// The processes that a peer has told, since they began, that there is no need to wait.
     told: ReplicaSet,
@@ -41,10 +43,6 @@ impl Blackouts {
 
     pub fn tell(&mut self, index: u8) {
         self.told.insert(index);
-    }
-
-    pub fn has_happened(&self) -> bool {
-        self.last.is_some()
     }
 
     pub fn is_told(&self, index: u8) -> bool {

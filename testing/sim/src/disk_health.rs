@@ -14,7 +14,8 @@ const HUNG_AFTER: Duration = ms(300);
 impl World {
     pub fn check_disk(&mut self, index: u8) {
         self.locally(index, CHECK_EVERY, Local::CheckDisk);
-        if self.operator_replaces {
+        self.note_if_none_is_proven();
+        if self.operator_replaces && !self.attest_if_true(index) {
             self.replace_if_asked(index);
         }
         let (now, scrubs) = (self.now, self.dice.percent(10));

@@ -172,6 +172,9 @@ impl Plan {
         let disks = [
             (Fault::Unplug, 30),
             (Fault::UnmountedStart, 10),
+            (Fault::RestoredStore, 30),
+            (Fault::MistakenRestore, 10),
+            (Fault::NewMachine, 15),
             (Fault::EmptyDisk, 5),
             (Fault::OldDisk, 15),
             (Fault::ZeroBlock, 15),

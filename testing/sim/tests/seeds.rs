@@ -11,6 +11,10 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
     for wanted in [
         ("fault", "OldDisk"),
         ("fault", "Blackout"),
+        ("fault", "RestoredStore"),
+        ("fault", "MistakenRestore"),
+        ("fault", "WitnessDeviceFails"),
+        ("path", "an original disk is attested"),
         ("path", "two bad disks at once"),
         ("path", "a gap in history"),
         ("path", "a hung disk"),

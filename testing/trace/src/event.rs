@@ -96,6 +96,9 @@ pub enum Op {
     },
     Snapshot {
         replica: u8,
+        /// The data folder alone, without the durable witness.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        store_only: bool,
     },
     Restore {
         replica: u8,
@@ -144,7 +147,7 @@ impl Op {
             | Op::PowerOff { replica }
             | Op::Pause { replica }
             | Op::Resume { replica }
-            | Op::Snapshot { replica }
+            | Op::Snapshot { replica, .. }
             | Op::Restore { replica }
             | Op::Wipe { replica }
             | Op::ChainOff { replica }

@@ -144,7 +144,7 @@ fn a_preimage_on_any_kind_of_commitment_is_used_on_every_channel() {
         };
         assert!(world.machines.iter().all(knows), "{kind}");
 
-        world.restart_all_and_wait_for_a_proof();
+        world.restart_all();
         world.leap(htlcs[0].cltv_expiry - 18 - world.height());
         // Two of these are the node's grace after an outage.
         world.mine(3);

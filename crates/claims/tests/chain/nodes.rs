@@ -68,7 +68,7 @@ fn nodes_that_are_wildly_ahead_close_nothing_and_blame_nobody() {
             invent_blocks(&mut world, *replica, 1000);
         }
         if restarts {
-            world.restart_all_and_wait_for_a_proof();
+            world.restart_all();
         }
         world.wait(30_000);
         assert!(!world.is_sealed_anywhere(id));

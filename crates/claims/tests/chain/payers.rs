@@ -28,7 +28,7 @@ fn a_preimage_that_is_saved_on_one_channel_claims_its_htlcs_on_all() {
         world.carry(told, &[world.htlc(direction, 0, 30_000, 500)]).unwrap();
         world.save_preimages(told, [0]);
         (0..2).for_each(|_| drop(world.carry(told, &[]).unwrap()));
-        world.restart_all_and_wait_for_a_proof();
+        world.restart_all();
         world.mine(12);
         assert!(world.is_closed(other) && !world.is_sealed_anywhere(told));
         world.assert_coins_add_up(commitment.to_holder_sat + SAT);
@@ -89,7 +89,7 @@ fn a_restart_forgets_which_htlcs_came_late_and_so_claims_them() {
     let mut world = World::new();
     let (id, first, late) = with_known_preimage(&mut world);
     world.carry(id, &[first, late]).unwrap();
-    world.restart_all_and_wait_for_a_proof();
+    world.restart_all();
     world.mine(4);
     assert!(world.is_closed(id));
 }
@@ -104,7 +104,8 @@ fn after_an_outage(first_down: u8, overdue: u32) -> (World, ChannelId) {
     down.clone().for_each(|replica| world.kill(replica));
     world.wait(1000);
     world.leap(3 + overdue);
-    down.for_each(|replica| world.start(replica, Condition::Witnessed));
+    let condition = if first_down == 0 { Condition::Unproven } else { Condition::Witnessed };
+    down.for_each(|replica| world.start(replica, condition));
     world.wait(5000);
     (world, id)
 }
@@ -135,7 +136,7 @@ fn an_htlc_that_is_about_to_be_lost_gets_no_grace_for_an_outage() {
 }
 
 #[test]
-fn an_outage_of_all_five_adds_no_grace_to_the_wait_for_a_proof() {
+fn a_blackout_adds_no_grace_to_the_wait_for_a_proof() {
     for overdue in [3, 12] {
         let (mut world, id) = after_an_outage(0, overdue);
         world.wait(quorum::PROOF_WAIT.as_millis() as u64 - 6000);
@@ -167,7 +168,7 @@ fn the_preimage_of_a_trimmed_part_claims_the_other_parts() {
     let facts = vec![Fact::Preimage(preimage(0))];
     let refusal = world.run(Operation::Facts { channel: trimmed, facts }).err();
     assert_eq!(refusal, Some(Refusal::from(Invalid::UnknownPaymentHash).into()));
-    world.restart_all_and_wait_for_a_proof();
+    world.restart_all();
     world.mine(12);
     assert!(world.is_closed(other) && !world.is_sealed_anywhere(trimmed));
     world.assert_coins_add_up(commitment.to_holder_sat + SAT);

@@ -21,7 +21,7 @@ pub fn on_all(world: &World<Guard>, fault: impl Fn(u8) -> Op) -> Result<()> {
 }
 
 pub fn back_up(world: &World<Guard>) -> Result<()> {
-    on_all(world, |replica| Op::Snapshot { replica })
+    on_all(world, |replica| Op::Snapshot { replica, store_only: false })
 }
 
 /// The replicas are off afterwards.

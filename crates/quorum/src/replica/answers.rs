@@ -17,7 +17,6 @@ impl Replica {
                 promised,
                 unheard,
                 proof_wait_ms,
-                is_empty,
                 doubts_channels,
                 loss,
                 has_accepted_a_loss,
@@ -25,7 +24,7 @@ impl Replica {
             } => {
                 if id == core.run {
                     let left = Duration::from_millis(proof_wait_ms.into());
-                    self.proof_wait.hear_peer(core, peer, left, is_empty);
+                    self.proof_wait.hear_peer(core, left);
                 }
                 core.unheard_by[usize::from(peer)] = unheard;
                 self.exclusion.hear_pong(core, peer, serving);

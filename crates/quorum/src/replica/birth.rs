@@ -2,8 +2,8 @@
 
 use super::{Replica, core::Core, kinship, trusted::Trusted};
 use crate::{
-    Address, Answer, Birth, Body, Change, FOUNDER, Head, Incarnation, Lineage, Lives, MAJORITY, Message,
-    Meta, REPLICAS, Request, Trust, Vector, job::ReplyTo,
+    Address, Answer, Birth, Body, Change, Condition, FOUNDER, Head, Incarnation, Lineage, Lives, MAJORITY,
+    Message, Meta, REPLICAS, Request, Trust, Vector, job::ReplyTo,
 };
 
 /// A replica whose store has no birth. It gives no vote, copies nothing and uses no channel's keys.
@@ -14,9 +14,9 @@ pub(super) struct Unborn {
 
 impl Unborn {
     /// Gives the store a name, by which a founding tells it from any other that is empty.
-    pub fn begin(core: &mut Core) -> Self {
+    pub fn begin(core: &mut Core, condition: Condition) -> Self {
         core.trusted = Trusted::default();
-        let mut meta = core.image.meta;
+        let mut meta = if condition == Condition::Blank { core.image.meta.lost() } else { core.image.meta };
         if meta.rejoined == Vector::default() {
             // Every life of the replica ranks above it.
             meta.rejoined.0[usize::from(core.index)] = Incarnation { counter: 0, random: core.random() | 1 };
@@ -53,7 +53,7 @@ impl Unborn {
 
 impl Replica {
     pub fn lineage(&self) -> Lineage {
-        let Meta { birth, rejoined, blank, origin, .. } = self.core.image.meta;
+        let (Meta { birth, rejoined, origin, .. }, blank) = (self.core.image.meta, self.core.is_lost());
         Lineage { birth, rejoined, blank, holds_channels: self.core.census.channels() > 0, origin }
     }
 

@@ -47,6 +47,10 @@ pub(super) struct Core {
     pub unheard_by: [ReplicaSet; REPLICAS],
     /// The operator's word for a lost store. It is not stored, so no copy of the disk can bring it back.
     pub is_replaced: bool,
+    /// Never stored either, so the store is whole again once its witness is found.
+    pub is_unwitnessed: bool,
+    /// False while a lost store waits to take its own incarnation. The one in its vector is then another store's.
+    pub has_life: bool,
     /// What this replica's rejoin waits for, if that is more than answers.
     pub lack: Option<Lack>,
     pub suspicions: Suspicions,
@@ -100,6 +104,8 @@ impl Core {
             full_replicas: ReplicaSet::default(),
             unheard_by: Default::default(),
             is_replaced: false,
+            is_unwitnessed: false,
+            has_life: true,
             lack: None,
             suspicions: Suspicions::default(),
             missed: Missed::default(),
@@ -127,6 +133,19 @@ impl Core {
 
     pub fn vector(&self) -> Vector {
         self.image.meta.vector
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.image.meta.blank || self.is_unwitnessed
+    }
+
+    /// For messages by which peers would take this store for the one that lives in its replica's incarnation.
+    pub fn vector_with_own_life(&self) -> Vector {
+        let mut vector = self.vector();
+        if !self.has_life {
+            vector.0[usize::from(self.index)] = Default::default();
+        }
+        vector
     }
 
     pub fn reply_to(&self, to: Address, id: u64) -> ReplyTo {
@@ -334,8 +353,10 @@ impl Core {
     }
 
     fn request(&self, replica: u8, id: u64, request: Request) -> Action {
-        let head =
-            Head { birth: self.image.meta.birth, writer: Some(self.writer_to_tell()), vector: self.vector() };
+        // Two processes that ping in one life have it retired.
+        let vector =
+            if matches!(request, Request::Ping) { self.vector_with_own_life() } else { self.vector() };
+        let head = Head { birth: self.image.meta.birth, writer: Some(self.writer_to_tell()), vector };
         Action::Send(Address::Replica(replica), Message { id, head, body: Body::Request(request) })
     }
 }

@@ -10,7 +10,8 @@ impl Replica {
     pub(super) fn decide(&mut self, reply: ReplyTo, decision: Decision) {
         let core = &mut self.core;
         match decision {
-            Decision::Replace { run } => core.is_replaced |= run == core.run && core.image.meta.blank,
+            Decision::Replace { run } => core.is_replaced |= run == core.run && core.is_lost(),
+            Decision::Attest { run } => core.is_unwitnessed &= run != core.run,
             Decision::Exclude(absent) => self.exclusion.order(absent, core.now),
         }
         let status = Box::new(self.status(self.core.now));
@@ -21,10 +22,9 @@ impl Replica {
         let core = &self.core;
         RecoveryStatus {
             run: Some(core.run),
-            awaits_replace: core.lack == Some(Lack::Replacement)
-                && core.image.meta.blank
-                && !core.is_replaced,
+            awaits_replace: core.lack == Some(Lack::Replacement) && core.is_lost() && !core.is_replaced,
             is_replaced: core.is_replaced,
+            is_unwitnessed: core.is_unwitnessed && !core.image.meta.blank,
             twins: self.twins.known(core, now),
             strangers: self.strangers.iter().collect(),
             behind: core.image.meta.tripwire.tripped().map(|loss| loss.channel.0),

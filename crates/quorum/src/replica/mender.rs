@@ -187,7 +187,7 @@ impl Mender {
     fn leave_open(&mut self, core: &mut Core, repair: Repair) {
         let final_answers = repair.poll.answers().filter(|(_, (_, is_provisional))| !is_provisional).count();
         // An empty disk may be standing in for one that is only unmounted.
-        let may_have_more = self.is_provisional || core.image.meta.blank || core.lack.is_some();
+        let may_have_more = self.is_provisional || core.is_lost() || core.lack.is_some();
         let lack =
             if final_answers == REPLICAS - 1 && !may_have_more { Lack::Everywhere } else { Lack::ForNow };
         let end = repair.poll.answers().map(|(_, (end, _))| *end).min().unwrap_or(Gap::END_PLACE);
@@ -243,7 +243,7 @@ pub(super) fn serve(
 
 /// Pruning may have deleted rows while they were being read. The asker is about to prune its own.
 pub(super) fn send(core: &mut Core, reply: ReplyTo, channel: ChannelId, rows: Rows) {
-    let rows = Rows { is_provisional: rows.is_provisional || core.image.meta.blank, ..rows };
+    let rows = Rows { is_provisional: rows.is_provisional || core.is_lost(), ..rows };
     let answer = if core.record(channel).pruned { Answer::Behind } else { Answer::Rows(rows) };
     core.answer_now(reply, answer);
 }

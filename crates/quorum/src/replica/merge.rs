@@ -7,7 +7,7 @@ use super::{
     fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher},
     lone_tails,
 };
-use crate::{Change, MAJORITY, Page, RecordId, Request, Scope, Time, Vector, poll::Poll};
+use crate::{Change, MAJORITY, Page, RecordId, ReplicaSet, Request, Scope, Time, Vector, poll::Poll};
 
 /// What a full disk may copy for one page, into the room that is kept for freezes: about a megabyte. That covers the
 /// updates that were in flight when the disks filled.
@@ -29,6 +29,7 @@ struct Copying {
     channels: u64,
     /// Three trusted stores take part, this one included.
     has_trusted_majority: bool,
+    on_other_stores: ReplicaSet,
     /// Worked out when the disk is first found full.
     fits_reserve: Option<bool>,
 }
@@ -112,13 +113,15 @@ impl Merge {
     }
 
     pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, vector: &Vector, mut fetched: Fetched) {
-        // A copy from a later life of the peer may lack what its page listed.
-        if let Some(copying) = self.copying.as_mut().filter(|c| c.vector.of(peer) == vector.of(peer)) {
-            if copying.has_trusted_majority {
-                fetched.copies.iter_mut().for_each(lone_tails::leave_out_if_doubted);
-            }
-            copying.fetcher.copied(core, peer, id, fetched);
+        let Some(copying) = &mut self.copying else { return };
+        // A copy from another store of the peer may lack what its page listed.
+        if copying.vector.of(peer) != vector.of(peer) {
+            return copying.on_other_stores.insert(peer);
         }
+        if copying.has_trusted_majority {
+            fetched.copies.iter_mut().for_each(lone_tails::leave_out_if_doubted);
+        }
+        copying.fetcher.copied(core, peer, id, fetched);
     }
 
     /// Goes through every page from this one on, as far as the answers allow, and returns whether it has reached the end.
@@ -154,6 +157,7 @@ impl Merge {
         };
         let gone = |peer: &u8| {
             is_stuck(peer)
+                || copying.on_other_stores.contains(*peer)
                 || !core.liveness.is_live(*peer, core.now)
                 || core.vector().of(*peer) != copying.vector.of(*peer)
         };
@@ -182,6 +186,7 @@ impl Copying {
             end,
             channels: 0,
             has_trusted_majority,
+            on_other_stores: ReplicaSet::default(),
             fits_reserve: None,
         };
         let mut meta = core.image.meta;

@@ -39,6 +39,7 @@ mod source;
 mod surroundings;
 mod suspicions;
 mod tripwire;
+mod trust_log;
 mod trusted;
 mod turn;
 mod twins;
@@ -67,7 +68,10 @@ use self::{
     rounds::{Phase, Purpose, Rounds},
     twins::Twins,
 };
-pub use self::{exclusion::EXCLUDE_AFTER, pages::SCAN_CHANNELS, proof_wait::PROOF_WAIT, turn::TURN_WORK};
+pub use self::{
+    exclusion::EXCLUDE_AFTER, pages::SCAN_CHANNELS, proof_wait::PROOF_WAIT, trust_log::TrustState,
+    turn::TURN_WORK,
+};
 use crate::{
     Action, Address, Body, ChainStatus, Change, Condition, Effects, Event, Image, Intent, Message, Meta,
     Notice, Outcome, ReplicaSet, Request, SettingsReport, Time, Vector,
@@ -90,6 +94,7 @@ pub struct Replica {
     exclusion: Exclusion,
     proof_wait: ProofWait,
     twins: Twins,
+    trust_log: trust_log::TrustLog,
     /// The peers of this birth that are of another cluster all the same.
     strangers: ReplicaSet,
     unborn: Option<Unborn>,
@@ -120,6 +125,7 @@ impl Replica {
             image.channels.unordered().filter(|record| record.seal.is_some()).cloned().collect();
         let mut core = Core::new(index, signer, image, random_seed, now);
         migration::setback::marks(&core.image).into_iter().for_each(|mark| core.commit(mark));
+        core.is_unwitnessed = condition == Condition::Unwitnessed;
         let mut replica = Self {
             rounds: Rounds::default(),
             freezer: Freezer::default(),
@@ -133,6 +139,7 @@ impl Replica {
             exclusion: Exclusion::new(now),
             proof_wait: ProofWait::new(&core, proven),
             twins: Twins::default(),
+            trust_log: trust_log::TrustLog::default(),
             strangers: ReplicaSet::default(),
             unborn: None,
             facts: facts::Incoming::default(),
@@ -152,7 +159,7 @@ impl Replica {
                 replica.doubt(condition == Condition::Blank);
             }
         } else {
-            replica.unborn = Some(Unborn::begin(&mut replica.core));
+            replica.unborn = Some(Unborn::begin(&mut replica.core, condition));
         }
         replica.core.seal_changes.extend(closing.into_iter().map(|record| (record.id, false)));
         replica.tick(now);
@@ -310,6 +317,11 @@ impl Replica {
         &self.core.image
     }
 
+    /// Whether its store was found empty, damaged, old or unwitnessed, and has not been rebuilt yet.
+    pub fn is_lost(&self) -> bool {
+        self.core.is_lost()
+    }
+
     pub fn live_peers(&self, now: Time) -> Vec<u8> {
         self.core.peers().filter(|peer| self.core.liveness.is_live(*peer, now)).collect()
     }
@@ -394,7 +406,8 @@ impl Replica {
             self.freezer.seal_changed(core, id);
         }
         self.catch_up.fetch_urgent(core);
-        self.proof_wait.end_if_due(core);
+        self.proof_wait.follow(core);
+        self.trust_log.follow(core);
         if core.trusted.everything() && self.rejoin.take().is_some() {
             // Until its next ping, a peer would go on refusing closes for want of a majority.
             self.pong_to_peers();

@@ -37,7 +37,8 @@ struct Draft {
 impl Pages {
     pub fn begin(&mut self, core: &mut Core, reply: ReplyTo, scope: Scope) {
         let mut page = heading(core);
-        match scope {
+        match if core.has_life { scope } else { Scope::Heading } {
+            Scope::Heading => core.answer(reply, Answer::Page(Page { is_heading: true, ..page })),
             Scope::Only(ids) => {
                 core.turn.charge(ids.len());
                 page.summaries = ids.iter().map(|id| RecordSummary::Channel(core.summary(*id))).collect();
@@ -94,16 +95,17 @@ impl Draft {
 }
 
 fn heading(core: &Core) -> Page {
-    let Meta { promised, announced, blank, rejoined, excluded, .. } = core.image.meta;
+    let Meta { promised, announced, rejoined, excluded, .. } = core.image.meta;
     Page {
         summaries: Vec::new(),
         end: None,
         promised,
         announced,
         doubted: true,
+        is_heading: false,
         is_rejoining: !core.trusted.everything(),
         excluded,
-        blank,
+        blank: core.is_lost(),
         rejoined: Box::new(rejoined),
         is_replaced: core.is_replaced,
     }

@@ -1,40 +1,29 @@
-//! The wait for a proof, after a time when all five replicas were down at once.
+//! The wait for a proof, after a time when no replica could prove its store.
 //!
-//! Five restored stores look just like five current ones after a long blackout, and their HTLCs are mostly overdue.
+//! Five whole images look just like five current machines after a long blackout, and their HTLCs are mostly overdue.
 //! Only the node and its peers can tell the two apart, so they get some time before a close that nobody ordered.
 
 use std::time::Duration;
 
 use super::core::Core;
-use crate::{Action, MAJORITY, Notice, ReplicaSet, Time};
+use crate::{Action, Change, Meta, Notice, Time};
 
 /// Time for a node to connect, and for its peers to. A block takes ten times as long.
 pub const PROOF_WAIT: Duration = Duration::from_secs(60);
 /// A longer gap between two ticks is a pause, in which nothing could be shown to this replica.
 const LONGEST_TICK: Duration = Duration::from_secs(1);
 
-/// Every process starts with the wait ahead of it, and takes the word of any peer that has less of it left.
+/// A store that is not proven starts with the whole wait ahead of it, and a proven one with what it had left. Each takes
+/// the word of any peer that has less.
 pub(super) struct ProofWait {
     left: Option<Duration>,
     ticked: Time,
-    waiting_peers: ReplicaSet,
-    /// `None` if this store has to copy from its peers before it is trusted, and so misses no channel.
-    empty_peers: Option<ReplicaSet>,
-}
-
-/// Values count, since they may hold a node's channels.
-pub(super) fn is_empty(core: &Core) -> bool {
-    core.trusted.every_channel() && core.census.channels() == 0 && core.image.values.bytes() == 0
 }
 
 impl ProofWait {
     pub fn new(core: &Core, is_witnessed: bool) -> Self {
-        Self {
-            left: Some(PROOF_WAIT),
-            ticked: core.now,
-            waiting_peers: ReplicaSet::default(),
-            empty_peers: is_witnessed.then(ReplicaSet::default),
-        }
+        let logged = Duration::from_secs(core.image.meta.proof_wait_s.into());
+        Self { left: Some(if is_witnessed { logged } else { PROOF_WAIT }), ticked: core.now }
     }
 
     pub fn left(&self) -> Option<Duration> {
@@ -49,22 +38,28 @@ impl ProofWait {
         }
     }
 
-    pub fn end_if_due(&mut self, core: &mut Core) {
+    /// To be called after every event, so that no store is logged as trusted without its wait.
+    pub fn follow(&mut self, core: &mut Core) {
+        self.end_if_due(core);
+        let (meta, proof_wait_s) =
+            (core.image.meta, self.left.map_or(0, |left| left.as_secs_f32().ceil() as u8));
+        if meta.trusted && meta.proof_wait_s != proof_wait_s {
+            core.commit(Change::Meta(Meta { proof_wait_s, ..meta }));
+        }
+    }
+
+    fn end_if_due(&mut self, core: &mut Core) {
         let Some(left) = self.left.filter(|_| core.trusted.every_channel()) else { return };
-        // A new cluster has nothing to close from old data. One store may only have been away for all of it.
-        let is_new = is_empty(core) && self.empty_peers.is_none_or(|peers| peers.len() + 1 >= MAJORITY);
+        // A new cluster has nothing to close from old data. Values count, since they may hold a node's channels.
+        let is_new = core.census.channels() == 0 && core.image.values.bytes() == 0;
         if left.is_zero() || is_new {
             self.end(core);
         }
     }
 
     /// Only from the answer to a ping of this run, which shows that the peer was up after this process started.
-    pub fn hear_peer(&mut self, core: &mut Core, peer: u8, left: Duration, is_empty: bool) {
+    pub fn hear_peer(&mut self, core: &mut Core, left: Duration) {
         self.left = self.left.map(|mine| mine.min(left));
-        self.waiting_peers.insert(peer);
-        if let Some(peers) = self.empty_peers.as_mut().filter(|_| is_empty && peer != core.index) {
-            peers.insert(peer);
-        }
         if left.is_zero() {
             self.end(core);
         }

@@ -76,7 +76,10 @@ impl Replica {
             }
             Request::Recall { channel, step } => acceptor::recall(core, reply, channel, step),
             Request::Changes(cursor) => source::changes(core, reply, cursor),
-            Request::Fetch(haves) => source::copies(core, reply, haves),
+            // The asker may be after what an earlier store listed in this incarnation.
+            Request::Fetch(haves) => {
+                source::copies(core, ReplyTo { vector: core.vector_with_own_life(), ..reply }, haves)
+            }
             Request::Rows { wanted, least_saved, receipt } => {
                 mender::serve(core, reply, wanted, least_saved, receipt)
             }
@@ -156,7 +159,6 @@ impl Replica {
                 advice,
                 load: self.demand.load,
                 tombstones: self.events.tombstones(self.core.census.pruned),
-                is_empty: super::proof_wait::is_empty(&self.core),
                 doubts_channels: !self.core.trusted.every_channel(),
                 loss: self.core.image.meta.tripwire.tripped().map(Box::new),
                 has_accepted_a_loss: self.core.image.meta.setback == Setback::Marked,

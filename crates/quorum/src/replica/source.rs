@@ -21,7 +21,7 @@ pub(super) fn keys(core: &mut Core, reply: ReplyTo, channel: ChannelId, first: u
         return core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
     }
     let named = core.record(channel).states().next().map(|state| Box::new(state.params.holder.keys));
-    if named.is_none() && core.image.meta.blank {
+    if named.is_none() && core.is_lost() {
         return core.answer_now(reply, Answer::Doubted);
     }
     core.work_now(reply, Work::Keys { channel, named, first, count });

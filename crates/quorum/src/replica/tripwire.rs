@@ -39,8 +39,10 @@ fn is_out_of_service(core: &Core) -> bool {
 
 /// A real disk that merely lagged lacks the proven state too, so that counts only against a store that is trusted.
 fn was_in_service(core: &Core, loss: &Loss) -> bool {
-    let (Meta { vector, rejoined, .. }, me) = (core.image.meta, core.index);
-    [vector, rejoined].iter().any(|lives| loss.lives.includes(me, lives.of(me)))
+    let (Meta { admitted, rejoined, .. }, me) = (core.image.meta, core.index);
+    [core.vector_with_own_life().of(me), admitted, rejoined.of(me)]
+        .iter()
+        .any(|life| loss.lives.includes(me, *life))
         || (core.trusted.channel(loss.channel) && !core.record(loss.channel).explains(loss.proven))
 }
 

@@ -20,6 +20,7 @@ mod freezing;
 mod full_replicas;
 mod hurried_closes;
 mod listing;
+mod lost_stores;
 mod mangled;
 mod preimages;
 mod proof_wait;

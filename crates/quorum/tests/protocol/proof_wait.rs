@@ -35,11 +35,7 @@ fn three_that_restart_while_two_are_cut_off_do_not_wait() {
     bench.connect_only(&[0, 1, 2]);
     (0..3).for_each(|index| bench.start(index, Condition::Witnessed));
     bench.wait(2000);
-    let waited = waiting(&bench);
-    bench.heal();
-    bench.wait(2000);
-    assert!(waiting(&bench).is_empty());
-    open_bug::expect_failure("proof-wait-without-blackout", || assert_eq!(waited, [0; 0]));
+    assert_eq!(waiting(&bench), [0; 0]);
 }
 
 #[test]
@@ -59,6 +55,20 @@ fn it_lasts_for_a_minute_in_which_a_majority_serves_whatever_restarts_meanwhile(
 }
 
 #[test]
+fn a_restart_of_all_five_neither_starts_it_nor_ends_it_nor_draws_it_out() {
+    let mut bench = Bench::new();
+    let mut after_starting = |condition, time| {
+        replicas().for_each(|index| bench.start(index, condition));
+        bench.idle(time);
+        waiting(&bench).len()
+    };
+    assert_eq!(after_starting(Condition::Witnessed, SECOND), 0);
+    assert_eq!(after_starting(Condition::Unproven, PROOF_WAIT / 2), 5);
+    assert_eq!(after_starting(Condition::Witnessed, PROOF_WAIT / 2 - SECOND), 5);
+    assert_eq!(after_starting(Condition::Witnessed, 4 * SECOND), 0);
+}
+
+#[test]
 fn a_replica_that_missed_every_channel_does_not_take_the_cluster_for_empty() {
     for (has_channel, away) in [(false, 4..5), (true, 4..5), (true, 3..5)] {
         let mut bench = Bench::empty();
@@ -69,7 +79,7 @@ fn a_replica_that_missed_every_channel_does_not_take_the_cluster_for_empty() {
             bench.open(A);
         }
         replicas().for_each(|index| bench.kill(index));
-        replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+        replicas().for_each(|index| bench.start(index, Condition::Unproven));
         bench.wait(1000);
         assert_eq!(waiting(&bench).len(), if has_channel { 5 } else { 0 });
     }

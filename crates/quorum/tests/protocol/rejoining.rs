@@ -60,8 +60,8 @@ fn a_wiped_and_a_rolled_back_replica_rejoin_with_everything() {
         assert_eq!(mine.history, theirs.history);
         assert_eq!(mine.image.meta.rejoined.of(index), mine.image.meta.vector.of(index));
         // Peers hear of the end of a rejoin only with a later one.
-        let Meta { rejoined, origin, .. } = theirs.image.meta;
-        assert_eq!(Meta { rejoined, origin, ..mine.image.meta }, theirs.image.meta);
+        let Meta { rejoined, admitted, origin, .. } = theirs.image.meta;
+        assert_eq!(Meta { rejoined, admitted, origin, ..mine.image.meta }, theirs.image.meta);
         assert_eq!(bench.status(index).open, 8301);
         assert!(bench.record(index, B).frozen().is_some());
     }
@@ -260,8 +260,11 @@ fn rejoin_over_a_slow_line(delay_ms: u64, shows_progress: bool) -> usize {
         line.extend(bench.held.drain(..).map(|(from, _, message)| (tick + delay_ms / 10, from, message)));
         let (replica, now) = (bench.replicas[4].as_mut().unwrap(), bench.now);
         while let Some((_, from, message)) = line.pop_front_if(|(due, ..)| *due <= tick) {
+            carried += usize::from(!matches!(
+                message.body,
+                Body::Answer(Answer::Page(Page { is_heading: true, .. }))
+            ));
             replica.receive(now, from, message);
-            carried += 1;
         }
         for (_, from, _) in line.iter().filter(|_| shows_progress) {
             let Address::Replica(from) = from else { unreachable!() };

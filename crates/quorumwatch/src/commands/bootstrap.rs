@@ -41,13 +41,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         sleep(TRY_EVERY).await;
     }
     say!("The cluster is bootstrapped. Its birth is {birth}.")?;
-    match operator.known_birth()?.filter(|known| *known != birth) {
-        None => say!("Keep that with the seed's backup: every channel's keys derive from both."),
-        Some(known) => say!(
-            "This bundle knows the cluster by another birth, {known}. If those disks are only not mounted, \
-             nothing guards their channels: see \"Disks that were not mounted\" in the runbook."
-        ),
-    }?;
+    say!("Keep that with the seed's backup: every channel's keys derive from both.")?;
     Ok(())
 }
 
@@ -59,6 +53,9 @@ async fn found(operator: &Operator, deadline: Instant) -> anyhow::Result<Birth> 
             Err(BootstrapError::NotEmpty(why)) => bail!(
                 "nothing was changed: {why}. A cluster is bootstrapped once, and an empty replica joins it by itself"
             ),
+            Err(why @ (BootstrapError::KnowsBirth { .. } | BootstrapError::Bundle(_))) => {
+                bail!("nothing was changed: {why}")
+            }
             Err(BootstrapError::Awaiting(replica)) if Instant::now() >= deadline => {
                 let cause = operator.link_errors()[usize::from(replica)].take();
                 let cause = cause.as_deref().unwrap_or("connected, but silent");

@@ -29,6 +29,18 @@ pub struct ReplaceArgs {
 }
 
 #[derive(clap::Args)]
+pub struct AttestArgs {
+    /// The replica whose original disk runs without its durable witness, as on a new machine
+    #[arg(value_parser = replica_number())]
+    replica: u8,
+    /// Confirm that the store holds everything that this replica last wrote
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    bundle: Bundle,
+}
+
+#[derive(clap::Args)]
 pub struct ExcludeArgs {
     /// The replica that is stopped for a repair
     #[arg(value_parser = replica_number())]
@@ -49,13 +61,7 @@ pub const BEFORE_REPLACING: [&str; 3] = [
 
 pub async fn replace(ReplaceArgs { replica, yes, bundle }: ReplaceArgs) -> anyhow::Result<()> {
     let operator = connect(&bundle).await?;
-    let Some(status) = operator.status().await[usize::from(replica)].take() else {
-        let cause = operator.link_errors()[usize::from(replica)].take();
-        let cause = cause.as_deref().unwrap_or("connected, but silent");
-        bail!(
-            "nothing was changed: replica {replica} does not answer ({cause}). Start it on its new disk first"
-        );
-    };
+    let status = status_of(&operator, replica).await?;
     match status.trust {
         Trust::Trusted => {
             return Ok(say!("Replica {replica} is trusted, so there is nothing to replace.").map(drop)?);
@@ -82,6 +88,44 @@ pub async fn replace(ReplaceArgs { replica, yes, bundle }: ReplaceArgs) -> anyho
         "The store of replica {replica} now counts in place of its lost disk, unless it restarts before it is trusted."
     )?;
     Ok(())
+}
+
+/// What to check before `attest`. `status` says the same.
+pub const BEFORE_ATTESTING: [&str; 3] = [
+    "If the durable witness's disk is merely unmounted, mount it and restart the replica.",
+    "Otherwise make sure that the store is the one on which the replica last ran, and no backup or snapshot.",
+    "A false `attest` can publish a revoked commitment, and lose every coin in that channel.",
+];
+
+pub async fn attest(AttestArgs { replica, yes, bundle }: AttestArgs) -> anyhow::Result<()> {
+    let operator = connect(&bundle).await?;
+    let status = status_of(&operator, replica).await?;
+    let is_lost = |status: &Status| matches!(status.trust, Trust::Doubted { blank: true, .. });
+    if !is_lost(&status) {
+        return Ok(say!("The store of replica {replica} is whole, so there is nothing to attest.").map(drop)?);
+    }
+    let run = status.recovery.run.filter(|_| status.recovery.is_unwitnessed).with_context(|| {
+        format!("nothing was changed: the store of replica {replica} is known to be empty, damaged or old")
+    })?;
+    ensure!(
+        yes,
+        "nothing was changed.\n{}\nTo go on, run this again with --yes",
+        BEFORE_ATTESTING.join("\n")
+    );
+    ensure!(
+        operator.decide(replica, Decision::Attest { run }).await.is_ok_and(|status| !is_lost(&status)),
+        "replica {replica} did not confirm, and may have restarted. Look at `quorumwatch status`, and run this again"
+    );
+    say!("The store of replica {replica} now counts as whole, unless it restarts before it is trusted.")?;
+    Ok(())
+}
+
+async fn status_of(operator: &Operator, replica: u8) -> anyhow::Result<Status> {
+    operator.status().await[usize::from(replica)].take().with_context(|| {
+        let cause = operator.link_errors()[usize::from(replica)].take();
+        let cause = cause.as_deref().unwrap_or("connected, but silent");
+        format!("nothing was changed: replica {replica} does not answer ({cause}). Start it first")
+    })
 }
 
 pub async fn exclude(ExcludeArgs { replica, wait, bundle }: ExcludeArgs) -> anyhow::Result<()> {

@@ -44,6 +44,8 @@ pub enum Command {
     Close(close::Args),
     /// Say that a lost store's disk is gone for good, when `status` asks for that
     Replace(decisions::ReplaceArgs),
+    /// Say that a store with no durable witness is the original, when `status` asks for that
+    Attest(decisions::AttestArgs),
     /// Have the others do without a replica that is stopped for a repair
     Exclude(decisions::ExcludeArgs),
     /// Take money out of the fee wallet
@@ -66,7 +68,9 @@ impl Command {
         match self {
             Self::Replica(_) | Self::Gateway(_) | Self::Chain(_) => server::logging::FOR_SERVERS,
             // They report each failed connection themselves.
-            Self::Status(_) | Self::Bootstrap(_) | Self::Replace(_) | Self::Exclude(_) => "error",
+            Self::Status(_) | Self::Bootstrap(_) | Self::Replace(_) | Self::Attest(_) | Self::Exclude(_) => {
+                "error"
+            }
             _ => "warn",
         }
     }
@@ -82,6 +86,7 @@ impl Command {
             Self::Channel(args) => block_on(channel::run(args)),
             Self::Close(args) => block_on(close::run(args)),
             Self::Replace(args) => block_on(decisions::replace(args)),
+            Self::Attest(args) => block_on(decisions::attest(args)),
             Self::Exclude(args) => block_on(decisions::exclude(args)),
             Self::FeeWallet(args) => fee_wallet::run(args),
             Self::Certificates(args) => certificates::run(args),

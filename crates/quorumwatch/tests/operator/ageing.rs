@@ -4,7 +4,7 @@ use bitcoin::OutPoint;
 use channel::tx::funding_outpoint;
 use client::Fact;
 use counterparty::Peer;
-use store::{Chore, Config, Owner, Sizes};
+use store::{Chore, Config, Sizes};
 use trace::Op;
 use wire::{Member, ReplicaConfig};
 
@@ -15,11 +15,9 @@ const STATES: u64 = 12;
 /// Has a stopped replica's store make checkpoints until its history has moved to the channels' own files.
 fn age(site: &Site, replica: u8) {
     let config = ReplicaConfig::load(&site.cluster.bundle(Member::Replica(replica))).unwrap();
-    let mut owner = Owner { cluster: [0; 32], replica };
-    owner.cluster[..16].copy_from_slice(&config.identity.cluster.0);
     // Each start then begins a checkpoint.
     let sizes = Sizes { checkpoint_bytes: 0, ..Sizes::default() };
-    let config = Config { data: config.data, witness: config.witness, owner, sizes };
+    let config = Config { sizes, ..replica::store_config(&config) };
     wait_until("the archive", || {
         let store = store::open(&config).unwrap().store;
         [Chore::Checkpoint, Chore::Compaction]

@@ -40,6 +40,9 @@ fn a_start_on_unmounted_disks_and_a_second_bootstrap_lose_nothing() {
     let status = site.run("status --wait 2");
     assert!(!status.succeeded && status.stdout.contains("not bootstrapped"), "{status:?}");
 
+    site.run("bootstrap").fails_with("Check that their disks are mounted");
+    // Before 0.4.0, an operator's bundle named no birth.
+    fs::remove_file(site.cluster.bundle(Member::Operator).join("birth")).unwrap();
     site.run("bootstrap").output();
     let refusal = Writer::connect_blocking(&site.cluster.node().unwrap()).err().unwrap();
     assert!(matches!(refusal, ConnectError::Cluster { cause: Error::Refused(Refusal::OtherBirth), .. }));

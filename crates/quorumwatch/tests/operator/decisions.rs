@@ -48,7 +48,7 @@ fn a_peer_s_secret_stops_every_close() {
     let site = Site::start();
     let writer = site.writer();
     let [mut outdated, spared] = [1, 2].map(|seed| open(&writer, seed, 0));
-    apply(&site, 0..5, |replica| Op::Snapshot { replica });
+    apply(&site, 0..5, |replica| Op::Snapshot { replica, store_only: false });
     let point = writer.points(outdated.id(), 2, 1).wait().unwrap()[0];
     let saved = writer.update(outdated.id(), outdated.advance(0, 5_000).step(point)).wait().unwrap();
     let revocation = saved.secret.map(|(number, secret)| Revocation { number, secret }).unwrap();

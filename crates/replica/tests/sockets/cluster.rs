@@ -68,11 +68,7 @@ impl Cluster {
     }
 
     pub fn open_store(&self, index: usize) -> store::Opened {
-        let config = self.config(index);
-        let mut owner = store::Owner { cluster: [0; 32], replica: config.index };
-        owner.cluster[..16].copy_from_slice(&config.identity.cluster.0);
-        let (data, witness, sizes) = (config.data, config.witness, store::Sizes::default());
-        store::open(&store::Config { data, witness, owner, sizes }).unwrap()
+        store::open(&quorumwatch_replica::store_config(&self.config(index))).unwrap()
     }
 
     pub fn start(&mut self, index: usize) {
@@ -81,6 +77,15 @@ impl Cluster {
 
     pub fn status(&self, index: usize) -> quorum::Status {
         self.servers[index].as_ref().unwrap().handle().status().unwrap()
+    }
+
+    /// For a store that has no witness on this machine.
+    pub fn attest(&self, index: usize) {
+        let decision = quorum::Decision::Attest { run: self.status(index).recovery.run.unwrap() };
+        let body = Body::Request(quorum::Request::Decide(decision));
+        let message = quorum::Message { id: 0, head: Head::default(), body };
+        let replica = self.servers[index].as_ref().unwrap().handle();
+        replica.drive(|machine, now| machine.receive(now, quorum::Address::Client(u64::MAX), message));
     }
 
     pub fn stop(&mut self, index: usize) {

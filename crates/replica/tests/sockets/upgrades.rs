@@ -68,9 +68,10 @@ fn each_store_opens_whole_with_its_history_and_its_certificates() {
 }
 
 #[tokio::test]
-async fn the_cluster_serves_with_no_further_step_and_its_frozen_channels_stay_frozen() {
+async fn the_cluster_serves_once_its_stores_are_attested_and_its_frozen_channels_stay_frozen() {
     let mut cluster = upgraded_cluster();
     (0..5).for_each(|index| cluster.start(index));
+    (0..5).for_each(|index| cluster.attest(index));
     let writer = cluster.writer().await;
     for (id, updates) in UPDATES {
         let mut channel = channel_after(&writer, id, updates).await;

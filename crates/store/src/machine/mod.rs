@@ -1,5 +1,6 @@
-//! The real medium: a folder on a disk, and a folder in memory.
+//! The real medium: a folder on a disk, one in memory, and one on a second device.
 
+mod devices;
 mod flaws;
 mod folder;
 mod history;
@@ -12,6 +13,7 @@ mod root;
 mod strays;
 mod tmpfs;
 mod unread;
+mod witness_folder;
 mod writeback;
 
 use std::{
@@ -24,12 +26,19 @@ use std::{
 pub(crate) use folder::Folder;
 pub(crate) use tmpfs::Tmpfs;
 pub use tmpfs::require_in_memory;
+pub(crate) use witness_folder::DurableFolder;
+pub use witness_folder::{require_other_device, require_outside, require_writable};
 
 use crate::{Error, Result, error::Doing};
 
 /// Only for its owner: the store holds preimages and the counterparty's secrets.
 fn create_folder(path: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).doing("create", path)
+}
+
+/// The folder itself, or the one in which it would be made.
+fn nearest(folder: &Path) -> &Path {
+    folder.ancestors().find(|path| path.exists()).unwrap_or(Path::new("."))
 }
 
 /// The lock is on the folder itself, so wiping the folder's contents cannot break it.

@@ -8,6 +8,7 @@ use std::{
 
 use crate::{Error, Result, error::Doing};
 
+const OWNERS_RIGHTS: u32 = 0o700;
 const OTHERS_RIGHTS: u32 = 0o077;
 
 /// Closes a folder that was there already, such as a mount point, whatever the umask gave it or gives its files.
@@ -20,7 +21,8 @@ pub(super) fn make_private(folder: &Path) -> Result<()> {
     if is_the_hosts(&folder.canonicalize().doing("resolve", folder)?) {
         return Err(Error::Shared(folder.to_owned()));
     }
-    let private = Permissions::from_mode(found.mode() & !OTHERS_RIGHTS);
+    // Under `RestrictSUIDSGID`, a `chmod` that keeps the set-group-ID bit is refused.
+    let private = Permissions::from_mode(found.mode() & OWNERS_RIGHTS);
     fs::set_permissions(folder, private).doing("make private", folder)
 }
 

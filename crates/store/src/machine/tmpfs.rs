@@ -8,7 +8,7 @@ use std::{
 };
 
 use super::{
-    FolderLock, create_folder, create_whole, is_at, lock_folder,
+    FolderLock, create_folder, create_whole, is_at, lock_folder, nearest,
     private::{make_private, require_untouched},
     read_if_present,
 };
@@ -41,12 +41,12 @@ impl Tmpfs {
 
 /// Refuses a witness folder that is on a disk, or would be once it is made.
 pub fn require_in_memory(folder: &Path) -> Result<()> {
-    let nearest = folder.ancestors().find(|path| path.exists()).unwrap_or(folder);
-    let file_system = rustix::fs::statfs(nearest).doing("inspect", nearest)?;
-    if !MEMORY_FILE_SYSTEMS.contains(&(file_system.f_type as u32)) {
-        return Err(Error::WitnessOnDisk(folder.to_owned()));
-    }
-    Ok(())
+    if is_in_memory(folder)? { Ok(()) } else { Err(Error::WitnessOnDisk(folder.to_owned())) }
+}
+
+pub(super) fn is_in_memory(folder: &Path) -> Result<bool> {
+    let file_system = rustix::fs::statfs(nearest(folder)).doing("inspect", folder)?;
+    Ok(MEMORY_FILE_SYSTEMS.contains(&(file_system.f_type as u32)))
 }
 
 fn take_folder(folder: &Path) -> Result<FolderLock> {

@@ -7,6 +7,7 @@
 
 mod parts;
 mod state;
+mod witness_device;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use rand::Rng;
 use self::{
     parts::FakeParts,
     state::{Files, SECTOR, State},
+    witness_device::WitnessDevice,
 };
 use crate::{Opened, Owner, Result, Sizes, medium::TableKind, recovery, rows, witness::Witness};
 
@@ -30,9 +32,9 @@ pub enum Failure {
     FlushError,
 }
 
-/// Every file of a data folder, as of one instant.
+/// Every file of both devices, as of one instant.
 #[derive(Clone)]
-pub struct Snapshot(Files);
+pub struct Snapshot(Files, WitnessDevice);
 
 pub struct Machine {
     state: Arc<Mutex<State>>,
@@ -60,8 +62,13 @@ impl Machine {
             state.rng.random()
         };
         let parts = FakeParts(self.state.clone());
-        let opened =
-            recovery::open(Arc::new(parts.clone()), Box::new(parts), self.owner, self.sizes, random)?;
+        let opened = recovery::open(
+            Arc::new(parts.clone()),
+            (Box::new(parts.clone()), Box::new(parts)),
+            self.owner,
+            self.sizes,
+            random,
+        )?;
         let state = &mut *self.state.lock();
         if std::mem::take(&mut state.remaps_at_start) {
             for (segment, start) in std::mem::take(&mut state.files.bad_sectors) {
@@ -72,7 +79,7 @@ impl Machine {
         Ok(opened)
     }
 
-    /// Lets `writes` more writes to the disk or the witness succeed, and fails the next. A flush makes two.
+    /// Lets `writes` more writes to the disk or a witness succeed, and fails the next. A flush makes three.
     pub fn fail_after(&self, writes: u32, failure: Failure) {
         self.state.lock().armed = Some((writes, failure));
     }
@@ -117,7 +124,7 @@ impl Machine {
         self.state.lock().slow = slow;
     }
 
-    /// Reboots: the witness is gone, and so is a random part of whatever was written and not flushed.
+    /// Reboots: the witness in memory is gone, and so is a random part of whatever was written and not flushed.
     pub fn power_loss(&self) {
         self.state.lock().power_loss();
     }
@@ -146,16 +153,32 @@ impl Machine {
         self.state.lock().witness = None;
     }
 
-    pub fn snapshot(&self) -> Snapshot {
-        Snapshot(self.state.lock().files.clone())
+    pub fn lose_durable_witness(&self) {
+        self.state.lock().witness_device = WitnessDevice::default();
     }
 
-    /// For a stopped replica. The witness stays as it is.
+    /// No durable witness can be read or written while it does.
+    pub fn set_witness_device_fails(&self, fails: bool) {
+        self.state.lock().witness_device_fails = fails;
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        let state = self.state.lock();
+        Snapshot(state.files.clone(), state.witness_device.clone())
+    }
+
+    /// Rolls back both devices of a stopped replica. Only the witness in memory can tell.
+    pub fn restore_image(&self, snapshot: &Snapshot) {
+        self.restore(snapshot);
+        self.state.lock().witness_device = snapshot.1.clone();
+    }
+
+    /// For a stopped replica. The witnesses stay as they are.
     pub fn restore(&self, snapshot: &Snapshot) {
         self.state.lock().replace_files(snapshot.0.clone());
     }
 
-    /// For a stopped replica. The witness stays as it is.
+    /// For a stopped replica. The witnesses stay as they are.
     pub fn wipe(&self) {
         self.state.lock().replace_files(Files::default());
     }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::Failure;
+use super::{Failure, witness_device::WitnessDevice};
 use crate::{Error, Result};
 
 /// What survives or is lost as a whole. Far smaller than a real sector, so that small frames tear too.
@@ -52,6 +52,8 @@ pub(super) struct State {
     /// What the running process last read or wrote as the identity.
     pub known_identity: Option<Vec<u8>>,
     pub witness: Option<Vec<u8>>,
+    pub witness_device: WitnessDevice,
+    pub witness_device_fails: bool,
     pub boot_id: [u8; 16],
     pub armed: Option<(u32, Failure)>,
     pub full: bool,
@@ -84,6 +86,8 @@ impl State {
             known_identity: None,
             log_gate: Arc::default(),
             witness: None,
+            witness_device: WitnessDevice::default(),
+            witness_device_fails: false,
             boot_id,
             armed: None,
             full: false,
@@ -164,6 +168,7 @@ impl State {
                 *byte = old;
             }
         }
+        self.witness_device.power_loss(&mut self.rng);
         (self.witness, self.boot_id, self.dead) = (None, self.rng.random(), true);
     }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use quorum::{Channel, Condition, Image, Record};
+use quorum::{Change, Channel, Condition, Image, Meta, Record};
 use quorumwatch_store::{
     Chore, Opened, Result, Store,
     sim::{Failure, Machine, Snapshot},
@@ -73,8 +73,11 @@ impl World {
         assert!(opened.damage.is_none() || self.tampered, "a crash passed for damage: {:?}", opened.damage);
         assert!(witnessed || !self.provable, "a mere crash lost the proof");
         assert!(!(witnessed && self.rebooted));
-        assert_eq!(self.machine.has_witness(), witnessed);
-        let has_logged_its_loss = opened.image.meta.blank && !self.answered.image.meta.blank;
+        let is_lost =
+            opened.image.meta.blank || matches!(opened.condition, Condition::Blank | Condition::Unwitnessed);
+        assert!(is_lost || self.machine.has_witness() == witnessed);
+        let has_logged_its_loss = opened.image.meta.blank
+            && (!self.answered.image.meta.blank || self.past.iter().all(|model| model.image != opened.image));
         if current.is_none()
             && (opened.damage.is_some() && opened.image != Image::default() || has_logged_its_loss)
         {
@@ -126,16 +129,23 @@ impl World {
         Ok(())
     }
 
+    /// A lost store stays so until it is trusted.
+    fn meta(&self, model: &Model, trusted: bool) -> Change {
+        let Change::Meta(meta) = traffic::admitted(self.lives, trusted) else { unreachable!() };
+        let was_lost = model.image.meta.blank || self.answered.image.meta.blank;
+        Change::Meta(Meta { blank: was_lost && !trusted, ..meta })
+    }
+
     fn work(&mut self, store: &mut Store, model: &mut Model, mut trusted: bool) -> Result<()> {
         if !trusted {
             self.lives += 1;
-            store.append([model.apply(traffic::meta(self.lives, false))])?;
+            store.append([model.apply(self.meta(model, false))])?;
         }
         let diligence = self.rng.random_range(0.0..0.6);
         for _ in 0..self.rng.random_range(0..25) {
             if self.rng.random_bool(if trusted { 0.02 } else { 0.3 }) {
                 trusted = !trusted;
-                store.append([model.apply(traffic::meta(self.lives, trusted))])?;
+                store.append([model.apply(self.meta(model, trusted))])?;
             }
             store.append(model.random_writes(&mut self.rng))?;
             if self.rng.random_bool(0.7) {
@@ -182,7 +192,7 @@ impl World {
         match (fault, &self.snapshot) {
             (0, _) => self.machine.wipe(),
             (1..3, _) => self.machine.corrupt(),
-            (3..5, Some(snapshot)) => self.machine.restore(snapshot),
+            (3..5, Some(snapshot)) => self.machine.restore_image(snapshot),
             (5..11, _) => self.power_loss(),
             _ => {}
         }
@@ -217,7 +227,7 @@ fn no_fault_loses_an_answered_write_or_passes_an_old_disk() {
         }
     }
     println!("{outcomes:?}");
-    assert_eq!(outcomes.len(), 4, "witnessed, unproven, empty and damaged should all occur");
+    assert_eq!(outcomes.len(), 5, "witnessed, unproven, unwitnessed, empty and damaged should all occur");
 }
 
 struct NameOnPanic(u64);

@@ -19,7 +19,8 @@ use crate::{
 /// With sizes that a few updates turn over.
 pub fn config(data: PathBuf, witness: PathBuf) -> Config {
     let sizes = Sizes { segment_bytes: 8 << 10, checkpoint_bytes: 16 << 10 };
-    Config { data, witness, owner: Owner { cluster: [9; 32], replica: 2 }, sizes }
+    let durable_witness = data.with_file_name("durable-witness");
+    Config { data, witness, durable_witness, owner: Owner { cluster: [9; 32], replica: 2 }, sizes }
 }
 
 pub struct Folders {
@@ -151,6 +152,7 @@ fn damage_to_any_file_is_noticed_or_harmless() {
     for (file, kind) in files.iter().flat_map(|file| (0..5).map(move |kind| (file, kind))) {
         copy_folder(&good_data, data);
         copy_folder(&good_witness, witness);
+        fs::remove_dir_all(&folders.config.durable_witness).unwrap();
         let mut bytes = fs::read(file).unwrap();
         let len = bytes.len();
         match kind {
@@ -175,7 +177,7 @@ fn damage_to_any_file_is_noticed_or_harmless() {
                 assert_eq!(opened.image, model.image);
                 model.assert_history(&opened.store.history());
             }
-            Condition::Unproven => assert!(file.starts_with(data.join("log"))),
+            Condition::Unproven | Condition::Unwitnessed => assert!(file.starts_with(data.join("log"))),
             Condition::Blank if opened.image != Default::default() => {
                 assert!(file.starts_with(data.join("log")) || file.starts_with(data.join("records/tables")))
             }

@@ -55,7 +55,7 @@ fn version_1_still_reads() {
     let folders = Folders::new();
     copy_folder(&golden, &folders.config.data);
     let opened = open(&folders.config).unwrap();
-    assert_eq!((opened.condition, opened.damage), (Condition::Unproven, None));
+    assert_eq!((opened.condition, opened.damage), (Condition::Unwitnessed, None));
     assert!(opened.image == model.image, "the golden files decode to another image");
     model.assert_history(&opened.store.history());
 }

@@ -1,6 +1,7 @@
 mod ageing;
 mod chores;
 mod crashes;
+mod durable_witness;
 mod files;
 mod full;
 mod golden;

@@ -117,7 +117,7 @@ fn a_copy_of_a_paused_process_s_files_opens() {
     for round in 0..25 {
         let flushed = running.counts().nth(round * 3).unwrap();
         running.while_paused(|| copy_folder(&folders.config.data, &copy.config.data));
-        assert_holds(&copy.config, Condition::Unproven, flushed);
+        assert_holds(&copy.config, Condition::Unwitnessed, flushed);
     }
 }
 

@@ -60,7 +60,7 @@ fn no_bad_sector_stops_a_start_or_passes_for_a_torn_end() {
             (machine.snapshot(), machine.edit_segments(|all| Vec::from_iter(all.iter().map(Vec::len))));
         for (segment, len) in lengths.into_iter().enumerate() {
             for offset in (0..len).step_by(112) {
-                machine.restore(&whole);
+                machine.restore_image(&whole);
                 machine.power_loss();
                 machine.spoil_sector(segment, offset);
                 let opened = machine.open().unwrap();

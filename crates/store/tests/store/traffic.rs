@@ -88,3 +88,10 @@ pub fn fact(image: &Image, id: ChannelId) -> Change {
 pub fn meta(counter: u32, trusted: bool) -> Change {
     Change::Meta(Meta { vector: Vector([Incarnation { counter, random: 7 }; 5]), trusted, ..Meta::default() })
 }
+
+/// The same from a store whose rejoin has had its first pages.
+#[allow(dead_code, reason = "the examples share this file")]
+pub fn admitted(counter: u32, trusted: bool) -> Change {
+    let Change::Meta(meta) = meta(counter, trusted) else { unreachable!() };
+    Change::Meta(Meta { admitted: meta.vector.of(0), ..meta })
+}

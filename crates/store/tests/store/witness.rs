@@ -48,7 +48,7 @@ fn an_old_disk_cannot_vouch_for_itself_by_flushing_and_restarting() {
 }
 
 #[test]
-fn a_copy_as_long_as_the_log_but_from_another_life_is_unproven() {
+fn a_copy_as_long_as_the_log_but_from_another_life_is_exposed() {
     let (machine, mut store, mut model) = trusted_replica(1);
     let before = machine.snapshot();
     store.append(model.update(2)).unwrap();
@@ -58,7 +58,7 @@ fn a_copy_as_long_as_the_log_but_from_another_life_is_unproven() {
     machine.restore(&before);
     assert_eq!(condition(&machine), Condition::Witnessed);
     machine.restore(&rival);
-    assert_eq!(condition(&machine), Condition::Unproven);
+    assert_eq!(condition(&machine), Condition::Blank);
 }
 
 #[test]

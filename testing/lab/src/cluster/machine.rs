@@ -1,4 +1,4 @@
-//! The machine that a replica runs on: its process, its disk and its memory-backed folder.
+//! The machine that a replica runs on: its process, its two disks and its memory-backed folder.
 
 use std::{
     fs, io,
@@ -10,11 +10,18 @@ use walkdir::WalkDir;
 
 use super::process::Process;
 
+const STORE: &str = "store";
+/// A replica can tell a copy of its witness from the file itself. A disk's image brings back that very file, so a
+/// snapshot keeps it by a hard link, and a restore writes the old bytes into it.
+const WITNESS_FILES: &str = "witness-files";
+const WITNESS_BYTES: &str = "witness-bytes";
+
 pub struct Machine {
     pub process: Process,
     pub data: PathBuf,
     pub witness: PathBuf,
-    /// Where the last copy of `data` is kept.
+    pub durable_witness: PathBuf,
+    /// Where the last copy is kept.
     pub snapshot: PathBuf,
 }
 
@@ -25,11 +32,17 @@ impl Machine {
     }
 
     /// A running replica is paused for the copy, which is what makes it the copy of one instant.
-    pub fn snapshot(&mut self) -> Result<()> {
+    pub fn snapshot(&mut self, store_only: bool) -> Result<()> {
         empty(&self.snapshot)?;
         let was_paused = self.process.is_paused();
         self.process.pause()?;
-        let copied = copy(&self.data, &self.snapshot);
+        let copied = copy(&self.data, &self.snapshot.join(STORE)).and_then(|()| {
+            if store_only || !self.durable_witness.exists() {
+                return Ok(());
+            }
+            link(&self.durable_witness, &self.snapshot.join(WITNESS_FILES))?;
+            copy(&self.durable_witness, &self.snapshot.join(WITNESS_BYTES))
+        });
         if !was_paused {
             self.process.resume()?;
         }
@@ -39,7 +52,12 @@ impl Machine {
     pub fn restore(&mut self) -> Result<()> {
         ensure!(self.snapshot.exists(), "the replica has no snapshot to restore");
         self.wipe()?;
-        copy(&self.snapshot, &self.data)
+        if self.snapshot.join(WITNESS_FILES).exists() {
+            empty(&self.durable_witness)?;
+            link(&self.snapshot.join(WITNESS_FILES), &self.durable_witness)?;
+            copy(&self.snapshot.join(WITNESS_BYTES), &self.durable_witness)?;
+        }
+        copy(&self.snapshot.join(STORE), &self.data)
     }
 
     pub fn wipe(&mut self) -> Result<()> {
@@ -64,15 +82,19 @@ fn empty(folder: &Path) -> Result<()> {
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {
+    mirror(from, to, |file, target| fs::copy(file, target).map(drop))
+}
+
+fn link(from: &Path, to: &Path) -> Result<()> {
+    mirror(from, to, |file, target| fs::hard_link(file, target))
+}
+
+fn mirror(from: &Path, to: &Path, take: fn(&Path, &Path) -> io::Result<()>) -> Result<()> {
     for entry in WalkDir::new(from) {
         let entry = entry?;
         let target = to.join(entry.path().strip_prefix(from)?);
-        if entry.file_type().is_dir() {
-            fs::create_dir_all(&target)
-        } else {
-            fs::copy(entry.path(), &target).map(drop)
-        }
-        .with_context(|| format!("copying {}", entry.path().display()))?;
+        if entry.file_type().is_dir() { fs::create_dir_all(&target) } else { take(entry.path(), &target) }
+            .with_context(|| format!("copying {}", entry.path().display()))?;
     }
     Ok(())
 }
@@ -86,11 +108,17 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let at = |name| root.path().join(name);
         let process = Process::new("sleep".into(), vec!["60".into()], at("log"), 0);
-        let mut machine = Machine { process, data: at("data"), witness: at("witness"), snapshot: at("copy") };
+        let mut machine = Machine {
+            process,
+            data: at("data"),
+            witness: at("witness"),
+            durable_witness: at("durable"),
+            snapshot: at("copy"),
+        };
         fs::create_dir_all(at("data/log")).unwrap();
         fs::write(at("data/log/1"), "old").unwrap();
         machine.process.start().unwrap();
-        machine.snapshot().unwrap();
+        machine.snapshot(false).unwrap();
         assert!(!machine.process.is_paused());
         fs::write(at("data/log/1"), "new").unwrap();
         fs::write(at("data/log/2"), "new").unwrap();

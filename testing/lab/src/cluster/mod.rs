@@ -121,6 +121,7 @@ impl Cluster {
             Mutex::new(Machine {
                 data: bundle.join(bundles::DATA),
                 witness: memory.join(&name),
+                durable_witness: layout.replicas[index].durable_witness_in(&bundle),
                 snapshot: home.join("snapshots").join(&name),
                 process: process(&name, ["replica".into(), "--dir".into(), bundle.into()]),
             })
@@ -206,7 +207,7 @@ impl Cluster {
             Op::PowerOff { replica } => machine(replica)?.power_off()?,
             Op::Pause { replica } => machine(replica)?.process.pause()?,
             Op::Resume { replica } => machine(replica)?.process.resume()?,
-            Op::Snapshot { replica } => machine(replica)?.snapshot()?,
+            Op::Snapshot { replica, store_only } => machine(replica)?.snapshot(store_only)?,
             Op::Restore { replica } => machine(replica)?.restore()?,
             Op::Wipe { replica } => machine(replica)?.wipe()?,
             Op::Partition { ref sides, one_way } => {

@@ -173,7 +173,7 @@ impl Restores {
         let swap = |(index, backup): &(u8, Snapshot)| {
             let machine = &self.cluster.machines[usize::from(*index)];
             let newer = machine.snapshot();
-            machine.restore(backup);
+            machine.restore_image(backup);
             (*index, newer)
         };
         let newer = backups.iter().map(swap).collect();

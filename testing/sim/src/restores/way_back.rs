@@ -18,7 +18,7 @@ impl Restores {
             let (index, store) = newer.swap_remove(self.cluster.dice.below(newer.len()));
             note!(self.record, "RETURN r{index}");
             self.cluster.stop(index, true);
-            self.cluster.machines[usize::from(index)].restore(&store);
+            self.cluster.machines[usize::from(index)].restore_image(&store);
             self.cluster.start(index);
             back += 1;
             self.meet_trouble();
@@ -71,7 +71,7 @@ impl Restores {
         let stopped = || replicas().filter(|index| is_blackout || chosen.contains(*index));
         stopped().for_each(|index| self.cluster.stop(index, true));
         for (index, store) in tripped.iter().filter(|(index, _)| chosen.contains(*index)) {
-            self.cluster.machines[usize::from(*index)].restore(store);
+            self.cluster.machines[usize::from(*index)].restore_image(store);
         }
         stopped().for_each(|index| self.cluster.start(index));
         self.await_resumption();

@@ -18,7 +18,7 @@ pub const IN_FLIGHT_MS: f64 = 5000.0;
 const RECOVERY_MS: f64 = 2000.0;
 /// A lost store with no trusted majority beside it also waits for the player to give `replace`.
 const OPERATOR_MS: f64 = 3000.0;
-/// After all five were down at once, a close that nobody ordered waits this long for a proof that the stores are old.
+/// After a blackout of all five, a close that nobody ordered waits this long for a proof that the stores are old.
 const PROOF_WAIT_MS: f64 = 60_000.0;
 /// The cluster file's `exclude_after_s`, unless the run says otherwise.
 const EXCLUDE_AFTER_S: f64 = 600.0;
@@ -388,7 +388,7 @@ impl Timeline {
 
     /// Whether a close that nobody ordered may still have been waiting for a proof at `t`.
     pub fn awaits_proof(&self, t: f64) -> bool {
-        let blackout = self.until(t).iter().rfind(|phase| phase.stopped == ALL_REPLICAS);
+        let blackout = self.until(t).iter().rfind(|phase| phase.stopped & phase.unproven == ALL_REPLICAS);
         let can_weigh = |phase: &Conditions| phase.has_majority_among(!phase.doubted);
         blackout.is_some_and(|blackout| self.ms_while(can_weigh, blackout.since, t) < PROOF_WAIT_MS)
     }

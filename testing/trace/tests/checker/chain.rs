@@ -177,13 +177,14 @@ fn an_expired_htlc_must_close_its_channel() {
 
 #[test]
 fn only_a_blackout_lets_that_close_wait_and_only_for_a_minute() {
-    for (down, t, breaks) in [
-        (&[0, 1, 2, 3, 4][..], 60_000.0, false),
-        (&[0, 1, 2, 3, 4], 70_000.0, true),
-        (&[0, 1, 2, 3], 20_000.0, true),
+    for (op, down, t, breaks) in [
+        ("power_off", &[0, 1, 2, 3, 4][..], 60_000.0, false),
+        ("kill", &[0, 1, 2, 3, 4], 20_000.0, true),
+        ("power_off", &[0, 1, 2, 3, 4], 70_000.0, true),
+        ("power_off", &[0, 1, 2, 3], 20_000.0, true),
     ] {
         let mut record = busy();
-        record.each(900.0, "kill", down);
+        record.each(900.0, op, down);
         record.mine(1000.0, 1002);
         record.each(2000.0, "start", down);
         record.mine(t, 1);

@@ -116,14 +116,8 @@ impl World {
         self.machines[usize::from(index)].start(condition, self.starts, self.now);
     }
 
-    /// Closes that nobody ordered then wait for a proof, which takes as long as sixty of these blocks.
     pub fn restart_all(&mut self) {
         replicas().for_each(|index| self.start(index, Condition::Witnessed));
-    }
-
-    pub fn restart_all_and_wait_for_a_proof(&mut self) {
-        self.restart_all();
-        self.wait(quorum::PROOF_WAIT.as_millis() as u64 + 100);
     }
 
     pub fn change_sweep_address(&mut self) {

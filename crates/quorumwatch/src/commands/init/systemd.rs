@@ -75,6 +75,11 @@ pub fn replica_unit(entry: &ReplicaEntry, member: Member) -> anyhow::Result<Stri
             _ => mount(&witness) + &create(&witness) + &writable(&witness, "-"),
         };
     }
+    let durable_witness = plain(&entry.durable_witness_in(&bundle(member)))?;
+    lines += "# The durable witness exposes a restored store. Never back it up. Without it, the replica still punishes.\n";
+    lines +=
+        &(mount(&durable_witness) + &create(&durable_witness)).replace("ExecStartPre=+", "ExecStartPre=-+");
+    lines += &writable(&durable_witness, "-");
     Ok(unit(&member.to_string(), "quorumwatch-server", member, &lines))
 }
 

@@ -32,6 +32,8 @@ pub struct Assessment {
     pub waiting: Option<Waiting>,
     /// The replicas whose lost stores count only after `quorumwatch replace`.
     pub awaiting_replace: Vec<u8>,
+    /// The replicas whose stores are lost only for want of a durable witness.
+    pub unwitnessed: Vec<u8>,
     /// What to do, while a proof of lost updates stops all closes.
     pub behind: Option<Vec<String>>,
     /// The replicas of which two processes run.
@@ -169,7 +171,9 @@ impl Assessment {
                 .min(vitals::failures_that_links_bear(&answered)),
             critical_zones: zones.into_iter().filter(|zone| serving && is_critical(zone)).collect(),
             birth,
-            waiting: (!serving).then(|| Waiting::new(&replicas, &answered)),
+            waiting: (!serving)
+                .then(|| Waiting::new(&replicas, &answered).with_advice_on_attesting(&answered)),
+            unwitnessed: recovery::unwitnessed(&answered),
             awaiting_replace: recovery::awaiting_replace(&answered),
             behind: Some(recovery::advice_when_behind(&answered)).filter(|advice| !advice.is_empty()),
             twins: recovery::twins(&answered),
@@ -271,6 +275,11 @@ fn problems(status: &Status, answered: &[&Status]) -> Vec<String> {
 }
 
 impl Waiting {
+    fn with_advice_on_attesting(mut self, answered: &[&Status]) -> Self {
+        self.advice.extend(recovery::advice_on_attesting(&recovery::unwitnessed(answered)));
+        self
+    }
+
     fn new(views: &[ReplicaView], answered: &[&Status]) -> Self {
         let able = views.iter().filter(|view| view.could_save_updates());
         if able.clone().count() >= MAJORITY {

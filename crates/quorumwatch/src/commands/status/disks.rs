@@ -21,10 +21,18 @@ pub fn summary(disk: &DiskStatus) -> Option<String> {
 }
 
 pub fn alarms(disk: &DiskStatus) -> impl Iterator<Item = String> {
-    let stops = [(disk.is_hung, HUNG), (disk.is_full, FULL)];
+    let no_witness = disk.durable_witness_failure.iter().map(|cause| {
+        format!("The durable witness cannot be written, so the replica gives no vote: {cause}.")
+    });
+    let stops = [(disk.is_hung && no_witness.len() == 0, HUNG), (disk.is_full, FULL)];
     let damage =
         disk.damaged.iter().map(|part| format!("Damage was found in the {part}, and is being mended."));
-    stops.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.to_owned()).chain(damage)
+    stops
+        .into_iter()
+        .filter(|(holds, _)| *holds)
+        .map(|(_, text)| text.to_owned())
+        .chain(no_witness)
+        .chain(damage)
 }
 
 pub fn warnings(Status { replica, disk, .. }: &Status) -> impl Iterator<Item = String> {

@@ -4,12 +4,29 @@ use std::collections::BTreeSet;
 
 use quorum::{MAJORITY, Status, Trust};
 
-use crate::{commands::decisions::BEFORE_REPLACING, text::named};
+use crate::{
+    commands::decisions::{BEFORE_ATTESTING, BEFORE_REPLACING},
+    text::named,
+};
 
 const CAUGHT_UP_MS: u64 = 1000;
 
 pub fn awaiting_replace(answered: &[&Status]) -> Vec<u8> {
     answered.iter().filter(|status| status.recovery.awaits_replace).map(|status| status.replica).collect()
+}
+
+pub fn unwitnessed(answered: &[&Status]) -> Vec<u8> {
+    answered.iter().filter(|status| status.recovery.is_unwitnessed).map(|status| status.replica).collect()
+}
+
+pub fn advice_on_attesting(replicas: &[u8]) -> Vec<String> {
+    let why = format!(
+        "A store with no durable witness may be a backup, so it counts as lost: {}.",
+        named("replica", replicas)
+    );
+    let then = "Only for an original disk, run `quorumwatch attest N --yes`.".to_owned();
+    let advice = [why].into_iter().chain(BEFORE_ATTESTING.map(str::to_owned)).chain([then]);
+    advice.filter(|_| !replicas.is_empty()).collect()
 }
 
 pub fn advice_on_replacing(replicas: &[u8]) -> Vec<String> {
@@ -51,7 +68,7 @@ pub fn proof_wait_warning(answered: &[&Status]) -> Option<String> {
     let has_channels = answered.iter().any(|status| status.open + status.sealed + status.frozen > 0);
     has_channels.then(|| {
         format!(
-            "All five replicas were down at once. Closes that nobody ordered wait {seconds} s more, so that the node \
+            "All five machines were down at once. Closes that nobody ordered wait {seconds} s more, so that the node \
              and its peers can show whether the stores are old."
         )
     })

@@ -1,0 +1,155 @@
+//! The durable witnesses' home: a file for each store, in a folder of the replica's own.
+
+use std::{
+    fs::{self, File, OpenOptions},
+    io::{ErrorKind, Write},
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::UNIX_EPOCH,
+};
+
+use parking_lot::Mutex;
+
+use super::{
+    FolderLock, create_folder, create_whole, devices, is_at, lock_folder, nearest, private::make_private,
+    sync_folder, tmpfs::is_in_memory,
+};
+use crate::{
+    Error, Result,
+    error::Doing,
+    medium::{Fingerprint, WitnessFile, WitnessFolder},
+    sealed::encode,
+    witness::StoreName,
+};
+
+pub(crate) struct DurableFolder {
+    path: PathBuf,
+    /// `None` while the folder cannot be made.
+    lock: Mutex<Option<FolderLock>>,
+}
+
+struct DurableFile {
+    file: File,
+    path: PathBuf,
+    fingerprint: Fingerprint,
+}
+
+/// Refuses a folder that a restore of the store's device would take back with it, or that a reboot would empty.
+pub fn require_other_device(folder: &Path, data: &Path) -> Result<()> {
+    let device = |path| fs::metadata(nearest(path)).map(|found| found.dev()).doing("inspect", path);
+    if is_in_memory(folder)? {
+        return Err(Error::WitnessMisplaced(folder.to_owned(), "in memory"));
+    }
+    if devices::overlap(device(folder)?, device(data)?) {
+        return Err(Error::WitnessMisplaced(folder.to_owned(), "on the store's device"));
+    }
+    Ok(())
+}
+
+pub fn require_outside(folder: &Path, data: &Path) -> Result<()> {
+    let resolved = |path: &Path| {
+        let path = std::path::absolute(path).doing("resolve", path)?;
+        let existing = nearest(&path);
+        let rest = path.strip_prefix(existing).expect("it is an ancestor");
+        existing.canonicalize().map(|real| real.join(rest)).doing("resolve", existing)
+    };
+    if resolved(folder)?.starts_with(resolved(data)?) {
+        return Err(Error::WitnessMisplaced(folder.to_owned(), "inside the data folder"));
+    }
+    Ok(())
+}
+
+/// Writes and flushes a file there. It disturbs no replica that is using the folder.
+pub fn require_writable(folder: &Path) -> Result<()> {
+    create_folder(folder)?;
+    make_private(folder)?;
+    let probe = folder.join("probe");
+    create_whole(&probe, |file| file.write_all(b"probe"))?;
+    fs::remove_file(&probe).doing("remove", &probe)
+}
+
+/// The store outlives whatever goes wrong with this device, and goes on punishing.
+fn passing<T>(outcome: Result<T>) -> Result<T> {
+    outcome.map_err(|cause| Error::WitnessFailed(cause.to_string()))
+}
+
+impl DurableFolder {
+    pub fn new(path: &Path) -> Result<Self> {
+        let folder = Self { path: path.to_owned(), lock: Mutex::default() };
+        match folder.take() {
+            Ok(()) | Err(Error::Io { .. }) => Ok(folder),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    fn take(&self) -> Result<()> {
+        let mut lock = self.lock.lock();
+        if !lock.as_ref().is_some_and(|lock| is_at(&lock.0, &self.path)) {
+            let path = std::path::absolute(&self.path).doing("resolve", &self.path)?;
+            let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+            create_folder(&path)?;
+            path.ancestors().skip(1).take(missing).try_for_each(sync_folder)?;
+            make_private(&path)?;
+            *lock = Some(lock_folder(&path)?);
+        }
+        Ok(())
+    }
+
+    fn path_of(&self, store: StoreName) -> PathBuf {
+        self.path.join(&blake3::Hash::from(store).to_hex()[..32])
+    }
+}
+
+impl WitnessFolder for DurableFolder {
+    fn open(&self, store: StoreName) -> Result<Option<Arc<dyn WitnessFile>>> {
+        let path = self.path_of(store);
+        match OpenOptions::new().write(true).open(&path) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
+            opened => passing(opened.doing("open", &path).and_then(|file| hold(file, path))).map(Some),
+        }
+    }
+
+    fn create(&self, store: StoreName, len: usize) -> Result<Arc<dyn WitnessFile>> {
+        let path = self.path_of(store);
+        let created = self.take().and_then(|()| create_whole(&path, |file| file.write_all(&vec![0; len])));
+        passing(created.and_then(|file| hold(file, path)))
+    }
+}
+
+/// A copy of a file is born later, and a copy of a device has another serial number.
+fn hold(file: File, path: PathBuf) -> Result<Arc<dyn WitnessFile>> {
+    let found = file.metadata().doing("inspect", &path)?;
+    let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let marks = (born.map(|since| since.as_nanos()), devices::serial_numbers(found.dev()));
+    Ok(Arc::new(DurableFile { file, path, fingerprint: blake3::hash(&encode(&marks)).into() }))
+}
+
+impl DurableFile {
+    fn check_in_place(&self) -> Result<()> {
+        match is_at(&self.file, &self.path) {
+            true => Ok(()),
+            false => Err(Error::WitnessFailed(format!("{} was removed or replaced", self.path.display()))),
+        }
+    }
+}
+
+impl WitnessFile for DurableFile {
+    fn fingerprint(&self) -> Fingerprint {
+        self.fingerprint
+    }
+
+    fn read(&self) -> Result<Vec<u8>> {
+        self.check_in_place()?;
+        passing(fs::read(&self.path).doing("read", &self.path))
+    }
+
+    fn write(&self, offset: usize, bytes: &[u8]) -> Result<()> {
+        passing(self.file.write_all_at(bytes, offset as u64).doing("write", &self.path))
+    }
+
+    fn flush(&self) -> Result<()> {
+        passing(self.file.sync_data().doing("flush", &self.path))?;
+        self.check_in_place()
+    }
+}

@@ -1,0 +1,236 @@
+//! What the durable witness makes of a store after a reboot.
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use channel::ChannelId;
+use quorum::{Ballot, Change, Condition, Epoch, Intent, Meta, Seal};
+use quorumwatch_store::{
+    Chore, Error, Store, open, require_other_device, require_outside,
+    sim::{Failure, Machine, Snapshot},
+};
+
+use crate::{
+    files::{Folders, copy_folder},
+    model::Model,
+    traffic,
+    witness::{save, trusted_replica},
+};
+
+fn after_reboot(machine: &Machine) -> Condition {
+    machine.power_loss();
+    machine.open().unwrap().condition
+}
+
+fn start(machine: &Machine) -> (Store, Model) {
+    let opened = machine.open().unwrap();
+    (opened.store, Model { image: opened.image, ..Model::default() })
+}
+
+/// Through several checkpoints.
+fn run_long(store: &mut Store, model: &mut Model) {
+    for _ in 0..60 {
+        save(store, model);
+        Chore::ALL.into_iter().for_each(|chore| store.upkeep().run(chore).unwrap());
+    }
+}
+
+/// Returns a backup, and the real disk one update later.
+fn backed_up(seed: u64) -> (Machine, Snapshot, Snapshot) {
+    let (machine, mut store, mut model) = trusted_replica(seed);
+    let backup = machine.snapshot();
+    save(&mut store, &mut model);
+    store.upkeep().run(Chore::Witness).unwrap();
+    let real = machine.snapshot();
+    (machine, backup, real)
+}
+
+#[test]
+fn a_backup_is_exposed_however_long_it_runs_and_the_real_disk_stays_whole() {
+    for seed in 0..20 {
+        let (machine, backup, real) = backed_up(seed);
+        machine.restore(&backup);
+        assert_eq!(after_reboot(&machine), Condition::Blank);
+        let (mut store, mut model) = start(&machine);
+        run_long(&mut store, &mut model);
+        assert_eq!(after_reboot(&machine), Condition::Blank);
+        machine.restore(&real);
+        assert_eq!(after_reboot(&machine), Condition::Unproven);
+    }
+}
+
+#[test]
+fn with_no_reboot_the_real_disk_is_still_proven_after_a_backup_and_an_empty_disk() {
+    let (machine, backup, real) = backed_up(1);
+    machine.restore(&backup);
+    for _ in 0..2 {
+        let (mut store, mut model) = start(&machine);
+        run_long(&mut store, &mut model);
+        machine.wipe();
+    }
+    machine.restore(&real);
+    assert_eq!(machine.open().unwrap().condition, Condition::Witnessed);
+}
+
+#[test]
+fn a_backup_that_has_been_admitted_takes_the_real_disks_place() {
+    let (machine, backup, real) = backed_up(1);
+    machine.restore(&backup);
+    let (mut store, mut model) = start(&machine);
+    store.append([model.apply(traffic::admitted(2, false))]).unwrap();
+    store.flush().unwrap();
+    assert!(!machine.has_witness());
+    machine.restore(&real);
+    assert_eq!(after_reboot(&machine), Condition::Blank);
+}
+
+#[test]
+fn a_current_copy_that_never_voted_disowns_nothing_and_stays_whole_past_its_checkpoints() {
+    let (machine, _, real) = backed_up(1);
+    machine.power_loss();
+    let (mut store, mut model) = start(&machine);
+    run_long(&mut store, &mut model);
+    assert_eq!(after_reboot(&machine), Condition::Unproven);
+    machine.restore(&real);
+    assert_eq!(after_reboot(&machine), Condition::Unproven);
+}
+
+#[test]
+fn a_store_is_witnessed_from_its_first_frame() {
+    let machine = Machine::new(1, 0);
+    let (mut store, mut model) = start(&machine);
+    store.append([model.apply(traffic::meta(1, false))]).unwrap();
+    store.flush().unwrap();
+    assert_eq!(after_reboot(&machine), Condition::Unproven);
+}
+
+#[test]
+fn no_power_cut_leaves_a_sound_store_exposed_or_unwitnessed() {
+    for (seed, writes) in (0..40).flat_map(|seed| (0..40).map(move |writes| (seed, writes))) {
+        let (machine, mut store, mut model) = trusted_replica(seed);
+        machine.fail_after(writes, Failure::Crash);
+        let mut work = |round: u64| {
+            store.append(model.update(1))?;
+            store.flush()?;
+            store.upkeep().run(if round % 5 == seed % 7 { Chore::Witness } else { Chore::Checkpoint })
+        };
+        assert!((0..).try_for_each(&mut work).is_err());
+        assert_eq!(after_reboot(&machine), Condition::Unproven, "seed {seed}, {writes} writes");
+    }
+}
+
+#[test]
+fn a_seal_and_a_promise_are_witnessed_before_they_are_answered() {
+    let seal = Seal { ballot: Ballot { counter: 1, random: 0 }, intent: Intent::ordered(6), choice: None };
+    for seed in 0..40 {
+        let (machine, mut store, mut model) = trusted_replica(seed);
+        let backup = machine.snapshot();
+        let change = match seed % 2 {
+            0 => Change::Seal { channel: ChannelId(1), seal: seal.clone() },
+            _ => Change::Meta(Meta { promised: Epoch::default().next(1), ..model.image.meta }),
+        };
+        store.append([model.apply(change)]).unwrap();
+        store.flush().unwrap();
+        machine.restore(&backup);
+        assert_eq!(after_reboot(&machine), Condition::Blank);
+    }
+}
+
+#[test]
+fn a_store_with_no_witness_stays_unwitnessed_until_it_is_trusted() {
+    let (machine, ..) = trusted_replica(1);
+    machine.lose_durable_witness();
+    assert_eq!([after_reboot(&machine), after_reboot(&machine)], [Condition::Unwitnessed; 2]);
+    for (counter, trusted, then) in [(2, false, Condition::Unwitnessed), (3, true, Condition::Unproven)] {
+        let (mut store, mut model) = start(&machine);
+        store.append([model.apply(traffic::admitted(counter, trusted))]).unwrap();
+        run_long(&mut store, &mut model);
+        assert_eq!(after_reboot(&machine), then);
+    }
+}
+
+#[test]
+fn a_store_is_whole_again_once_its_witnesss_device_is_back() {
+    let (machine, ..) = trusted_replica(1);
+    machine.set_witness_device_fails(true);
+    assert_eq!(after_reboot(&machine), Condition::Unwitnessed);
+    machine.set_witness_device_fails(false);
+    assert_eq!(after_reboot(&machine), Condition::Unproven);
+}
+
+#[test]
+fn a_proven_store_takes_a_new_witness_and_the_one_left_behind_vouches_for_no_later_backup() {
+    let (machine, _, before_the_move) = backed_up(1);
+    machine.lose_durable_witness();
+    let (mut store, mut model) = start(&machine);
+    let later_backup = machine.snapshot();
+    save(&mut store, &mut model);
+    assert_eq!(after_reboot(&machine), Condition::Unproven);
+    machine.restore_image(&before_the_move);
+    machine.restore(&later_backup);
+    assert_eq!(after_reboot(&machine), Condition::Unwitnessed);
+}
+
+#[test]
+fn nothing_is_answered_while_the_witness_cannot_be_written() {
+    let (machine, mut store, mut model) = trusted_replica(1);
+    machine.set_witness_device_fails(true);
+    store.append(model.update(1)).unwrap();
+    for _ in 0..2 {
+        assert!(store.flush().unwrap_err().is_passing() && store.needs_flush());
+        assert!(store.upkeep().status().0.is_hung);
+    }
+    machine.set_witness_device_fails(false);
+    store.flush().unwrap();
+    assert!(!store.upkeep().status().0.is_hung);
+    assert_eq!(after_reboot(&machine), Condition::Unproven);
+}
+
+#[test]
+fn an_idle_store_writes_a_deleted_witness_again() {
+    let (folders, mut store, _) = Folders::filled(3);
+    fs::remove_dir_all(&folders.config.durable_witness).unwrap();
+    store.tend().unwrap();
+    assert!(store.needs_flush());
+    store.flush().unwrap();
+    drop(store);
+    fs::remove_dir_all(&folders.config.witness).unwrap();
+    assert_eq!(open(&folders.config).unwrap().condition, Condition::Unproven);
+}
+
+#[test]
+fn a_witness_that_was_copied_along_with_its_store_vouches_for_nothing() {
+    let ((folders, store, _), copy) = (Folders::filled(3), Folders::new());
+    drop(store);
+    // Times of birth are as coarse as the kernel's tick.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    copy_folder(&folders.config.data, &copy.config.data);
+    copy_folder(&folders.config.durable_witness, &copy.config.durable_witness);
+    let can_tell = fs::metadata(&copy.config.durable_witness).unwrap().created().is_ok();
+    let expected = if can_tell { Condition::Unwitnessed } else { Condition::Unproven };
+    assert_eq!(open(&copy.config).unwrap().condition, expected);
+}
+
+#[test]
+fn a_folder_that_a_restore_or_a_reboot_would_take_along_is_refused() {
+    let config = &Folders::new().config;
+    let refusals = [
+        require_outside(&config.data.join("witness"), &config.data),
+        require_other_device(&config.durable_witness, &config.data),
+        require_other_device(&config.witness, &config.data),
+    ];
+    assert!(
+        refusals.iter().all(|refusal| matches!(refusal, Err(Error::WitnessMisplaced(..)))),
+        "{refusals:?}"
+    );
+    require_outside(&config.durable_witness, &config.data).unwrap();
+}
+
+#[test]
+fn closing_a_folder_asks_for_no_set_group_id_bit_which_the_unit_forbids() {
+    let folders = Folders::new();
+    let data = &folders.config.data;
+    fs::create_dir(data).unwrap();
+    fs::set_permissions(data, fs::Permissions::from_mode(0o2750)).unwrap();
+    open(&folders.config).unwrap();
+    assert_eq!(fs::metadata(data).unwrap().permissions().mode() & 0o7777, 0o700);
+}

@@ -1,0 +1,170 @@
+"""No restored store goes back into service, and the real disks always do."""
+
+import itertools
+import shutil
+import time
+
+import quorumwatch
+
+from faults.rig import scenes
+from faults.rig.bolt3 import OUT, Htlc
+from faults.rig.channel import Channel
+from faults.rig.cluster import ALL, Cluster
+from faults.rig.disks import back_up, swap_disk
+from faults.rig.transaction import named
+from faults.rig.verdict import require
+from faults.rig.waiting import until, within
+
+
+def back_up_all(cluster: Cluster) -> None:
+    cluster.kill(*ALL)
+    for replica in ALL:
+        back_up(cluster, replica, "backup")
+    cluster.start(*ALL)
+    cluster.wait_until_ready()
+
+
+def outgrown_backups(cluster: Cluster, away: tuple[int, ...] = ()) -> Channel:
+    """The backups hold a revoked commitment, with an HTLC that is overdue. All is then switched off."""
+    channel = Channel(cluster)
+    channel.update(3_000_000, [Htlc(OUT, 1_000_000, cluster.chain.height + 40)])
+    back_up_all(cluster)
+    cluster.kill(*away)
+    until(lambda: channel.update(9_000_000), "an update")
+    cluster.end("gateway")
+    cluster.kill(*ALL, power_cut=True)
+    cluster.chain.mine(60)
+    return channel
+
+
+def restore(cluster: Cluster, *replicas: int) -> None:
+    for replica in replicas:
+        swap_disk(cluster, replica, keep_as="real", put_back="backup")
+
+
+def return_real_disks(cluster: Cluster, *replicas: int) -> None:
+    for replica, power_cut in zip(replicas, itertools.cycle([True, False])):
+        cluster.kill(replica, power_cut=power_cut)
+        swap_disk(cluster, replica, keep_as="mistake", put_back="real")
+        cluster.start(replica)
+        time.sleep(1)
+
+
+def move_to_new_machines(cluster: Cluster) -> None:
+    for replica in ALL:
+        shutil.rmtree(cluster.durable_witness(replica))
+
+
+def require_refusal(cluster: Cluster, channel: Channel) -> None:
+    def has_settled() -> bool:
+        status = cluster.command("status")
+        return status.returncode == 0 or "Three stores are" in status.stdout
+
+    until(has_settled, "the comparison of five")
+    for replica in ALL:
+        cluster.command("replace", str(replica), "--yes")
+    require(not within(3, lambda: cluster.status()["serving"]), "old stores serve")
+    cluster.command("close", f"{channel.id:016x}", "--timeout", "2")
+    require(not channel.revoked_and_sent(), "a revoked commitment was sent")
+
+
+def require_service(cluster: Cluster, channel: Channel) -> None:
+    cluster.wait_until_ready()
+    cluster.start_gateway()
+    require(cluster.writer.read(channel.id).seq == channel.seq, "an update is lost")
+    channel.update(8_000_000)
+    require(not channel.revoked_and_sent(), "a revoked commitment was sent")
+
+
+def test_five_restored_stores_refuse_and_the_real_disks_resume_in_any_order(cluster: Cluster) -> None:
+    channel = outgrown_backups(cluster, away=(2, 3))
+    restore(cluster, *ALL)
+    cluster.start(*ALL)
+    require_refusal(cluster, channel)
+    require(cluster.command("attest", "0", "--yes").returncode, "an exposed store was attested")
+    require("this store is an old copy" in cluster.log("replica0"), "the log does not say why")
+    # A restart withdraws every `replace`.
+    cluster.kill(*ALL)
+    cluster.start(*ALL)
+    return_real_disks(cluster, 2, 4, 3, 0, 1)
+    require_service(cluster, channel)
+    last_run = cluster.log("replica1").split("listening")[-1]
+    require(
+        "this replica is doubted" in last_run and "this replica is trusted" in last_run,
+        "a change of trust is not logged",
+    )
+
+
+def test_a_wrong_replace_beside_a_restored_store_refuses(cluster: Cluster) -> None:
+    channel = outgrown_backups(cluster, away=(2, 3))
+    for replica in (0, 1):
+        swap_disk(cluster, replica, keep_as="real")
+    restore(cluster, 4)
+    cluster.start(*ALL)
+    require_refusal(cluster, channel)
+    cluster.kill(*ALL)
+    cluster.start(*ALL)
+    return_real_disks(cluster, 1, 0, 4)
+    require_service(cluster, channel)
+
+
+def test_backups_on_new_machines_refuse_and_punish(cluster: Cluster) -> None:
+    cheater = scenes.cheatable(cluster)
+    channel = outgrown_backups(cluster)
+    restore(cluster, *ALL)
+    move_to_new_machines(cluster)
+    cluster.start(*ALL)
+    require_refusal(cluster, channel)
+    loot = scenes.cheat(cheater)
+    cluster.chain.mine()
+    require(cluster.offers_claim(loot), "the cheat is not punished")
+
+
+def test_original_disks_on_new_machines_serve_once_they_are_attested(cluster: Cluster) -> None:
+    channel = outgrown_backups(cluster)
+    move_to_new_machines(cluster)
+    cluster.start(*ALL)
+    until(lambda: cluster.status()["unwitnessed"] == list(ALL), "the five replicas")
+    require("quorumwatch attest" in cluster.command("status").stdout, "`status` does not say what to do")
+    require("lose every coin" in cluster.command("attest", "0").stderr, "`attest` does not name its risk")
+    require(not within(2, lambda: cluster.status()["serving"]), "stores with no witness serve")
+    cluster.attest(*ALL)
+    require_service(cluster, channel)
+    # They have witnesses again.
+    cluster.kill(*ALL, power_cut=True)
+    cluster.start(*ALL)
+    cluster.wait_until_ready()
+
+
+def test_two_whole_images_rejoin_after_a_blackout(cluster: Cluster) -> None:
+    channel = outgrown_backups(cluster, away=(2, 3))
+    for replica in (0, 1):
+        swap_disk(cluster, replica, keep_as="real", put_back="backup", with_witness=True)
+    cluster.start(*ALL)
+    require_service(cluster, channel)
+
+
+def test_stores_from_before_a_close_do_not_release_the_secret_of_its_commitment(cluster: Cluster) -> None:
+    channel = Channel(cluster)
+    channel.move_ours(3_500_000)
+    back_up_all(cluster)
+    cluster.must("close", named(channel.funding))
+    until(lambda: cluster.chain.waiting(channel.funding), "our commitment")
+    cluster.kill(*ALL, power_cut=True)
+    restore(cluster, *ALL)
+    cluster.start(*ALL)
+    require_refusal(cluster, channel)
+    connection = quorumwatch.connect(cluster.gateway_address, cluster.bundle("node"))
+    cluster.writer = quorumwatch.Writer(cluster.cleanup.enter_context(connection), timeout=2)
+    within(2, lambda: channel.move_ours(3_000_000))
+    require(not channel.revoked_and_sent(), "the secret of a published commitment was released")
+
+
+def test_a_plain_restart_of_all_five_holds_no_close_back(cluster: Cluster) -> None:
+    channel = Channel(cluster)
+    scenes.owed(channel, 1_000_000, cluster.chain.height + 60)
+    cluster.kill(*ALL)
+    cluster.chain.mine(52)
+    cluster.start(*ALL)
+    cluster.wait_until_ready()
+    require(cluster.offers_claim(channel.funding, seconds=15), "the close is held back")
