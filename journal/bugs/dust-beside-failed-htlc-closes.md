@@ -10,3 +10,5 @@
 **Cause.** Dust counted as the peer's only if its balance fell, and the refund cancelled that fall.
 
 **Fix.** A received HTLC that leaves with no preimage saved counts as refunded, as far as the other side's commitment bears that out (`channel/src/ledger/sheet.rs`).
+
+**Since.** That mechanism has gone: the node [declares its part of the fee](../fee-share.md).

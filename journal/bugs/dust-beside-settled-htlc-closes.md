@@ -1,6 +1,6 @@
 # On a channel that we fund at over half its fee limit, a payer's dust can count as ours if it comes as an HTLC is settled, which closes the channel
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes for the fee limit, by reading
 - Test: `a_payers_dust_that_comes_beside_a_settled_htlc_of_ours_is_not_the_funders` in `crates/quorum/tests/protocol/fee_limit.rs`
@@ -10,3 +10,5 @@
 **Cause.** The same commitment results if that HTLC fails and as much of our own dust comes. It is counted that way since the fix of `settle-hides-fee`.
 
 **Tried.** The [fix for failed HTLCs](dust-beside-failed-htlc-closes.md) rests on the lack of a preimage, and the writer has no such evidence here. Going by the other commitment alone is unsafe: a peer can leave settled dust standing in ours by not signing, and so hide our money in its own.
+
+**Fix.** The node [declares its part of the fee](../fee-share.md), and nothing is inferred.

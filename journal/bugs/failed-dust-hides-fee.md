@@ -14,3 +14,5 @@ Where we fund, dust that returns to the peer's balance counts as room that we ha
 
 **Cost.** If the node fails such an HTLC after all, as when the preimage was for a trimmed one with the same hash, it counts as our money in the fee. That matters only while the peer's own fee is over the limit.
 HTLCs that share a hash, or whose preimage an earlier writer saved, can still be masked, as in `received-dust-hides-ours`.
+
+**Since.** That mechanism has gone: the node [declares its part of the fee](../fee-share.md).

@@ -12,3 +12,5 @@
 **Fix.** The fee of an output that goes is credited. A fee over half the limit that has the peer's dust in it gets a mark.
 
 **Cost.** Other falls are still not credited, such as our own trimmed HTLCs that resolve, since settled dust of the peer's looks the same.
+
+**Since.** That mechanism has gone: the node [declares its part of the fee](../fee-share.md).

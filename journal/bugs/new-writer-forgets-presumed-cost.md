@@ -1,6 +1,6 @@
 # On a channel that we fund and that always has dust, gateway restarts make outputs that have gone add up, which can close the channel
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: a developer, who followed a lead
 - Test: `what_outputs_may_have_cost_a_funder_does_not_add_up_over_new_writers` in `crates/quorum/tests/protocol/fee_limit.rs`
@@ -10,3 +10,5 @@
 **Cause.** [What an output may have cost](settled-dust-hides-outputs.md) is given back as it goes. A fee mark holds only the sum, so a new writer gives nothing back. It errs only towards refusing.
 
 **Tried.** Nothing yet. The mark would need a further field, which earlier releases must still read. Giving it back without one would let settled dust hide our money again.
+
+**Fix.** The node [declares its part of the fee](../fee-share.md), and nothing is inferred.

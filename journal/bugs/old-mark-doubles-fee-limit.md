@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for the fee limit
-- Test: `a_mark_of_the_last_release_says_nothing_of_a_fee_under_the_limit` in `crates/quorum/tests/protocol/fee_limit.rs`
+- Test: `an_old_mark_allows_no_more_once_the_limits_are_lowered` in `crates/quorum/tests/protocol/fee_limit.rs`
 
 **How it showed.** Under 0.3.0 a peer's fee was once over the limit, and later 228,000 sat of ours were trimmed. After the upgrade as much again was admitted. It came with the fix of `restart-counts-peers-fee`, and was in no release.
 
@@ -12,3 +12,5 @@
 **Fix.** A new mark has a bit that says it is kept true for every fee, whatever the limits are set to later. One without it speaks only for a fee over the limit (`channel/src/ledger/mark.rs`).
 
 **Cost.** A writer of 0.3.0 that meets such a mark counts the whole fee as ours, and does not keep the mark true for a later writer.
+
+**Since.** That mechanism has gone: the node [declares its part of the fee](../fee-share.md).

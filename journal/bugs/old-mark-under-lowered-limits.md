@@ -1,9 +1,9 @@
 # If the fee limit is lowered with the upgrade from 0.3.0, one channel's fee can take both the old limit and the new
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for the fee limit, by reading
-- Test: `a_mark_of_the_last_release_says_nothing_once_the_limits_are_lowered` in `crates/quorum/tests/protocol/fee_limit.rs`
+- Test: `an_old_mark_allows_no_more_once_the_limits_are_lowered` in `crates/quorum/tests/protocol/fee_limit.rs`
 
 **How it showed.** Under 0.3.0 a peer's fee was once over the limit, and later 200,000 sat of ours were trimmed. The limit was lowered to 190,000 before the channel's first step on this release, and 180,000 sat more were admitted.
 
@@ -11,3 +11,5 @@
 
 **Tried.** Believing no such mark is worse. A peer's fee over the limit would then count as ours, which a channel may keep, so our dust could replace all of it. Believing it only above the default limit does the same to a cluster that always had a lower one.
 A channel's first step on this release replaces the mark, so lower the limits only after that.
+
+**Fix.** The node [declares its part of the fee](../fee-share.md), and nothing is inferred. An old mark's estimate is not read.

@@ -1,6 +1,6 @@
 # Trimmed HTLCs of ours can take the place of trimmed ones that we settle, and pass the fee limit unless the node caps its dust
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: the developers
 - Test: `received_dust_that_is_settled_hides_no_dust_of_ours` in `crates/quorum/tests/protocol/fee_limit.rs`
@@ -10,3 +10,5 @@
 **Cause.** Those commitments are the same, byte for byte, as the ones of a peer that raises its own fee twice, which must be saved.
 
 **Tried.** Since the cluster is shown the same in both cases, no rule of its own can tell them apart. The rules for a node ask for a cap on a channel's dust, as BOLT 2 does, and only a step that declares our part of its fee could enforce one.
+
+**Fix.** The node [declares its part of the fee](../fee-share.md), and nothing is inferred.

@@ -12,3 +12,5 @@
 **Fix.** Where the peer funds, a fee mark says how much is ours from half the limit up, so a new writer finds at least half of the limit free. Our commitment's part follows from the peer's.
 
 **Cost.** With a fee over half the limit, a step that raises our part takes two more round trips. A fee that release 0.3.0 saved under the limit counts as ours until it falls.
+
+**Since.** That mechanism has gone: the node [declares its part of the fee](../fee-share.md).

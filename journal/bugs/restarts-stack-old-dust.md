@@ -13,3 +13,5 @@
 A lower mark may reach only a minority, so a new writer saves its own before it relies on one.
 
 **Cost.** On a channel with a mark, a new writer's first step takes two more round trips, as does a rise after a fall. Up to a 32nd of the limit can still stay with each new writer, until the fee falls.
+
+**Since.** That mechanism has gone: the node [declares its part of the fee](../fee-share.md).

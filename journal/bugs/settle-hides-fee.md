@@ -15,3 +15,5 @@ The gap between the two fees was tried as the only evidence. It is not enough, s
 
 **Cost.** A received HTLC that both sides trim can turn into our dust with no change to either commitment, so no ledger can see it, and the node's cap on dust must bound it.
 If the node settles one twin and fails another while the peer's own fee is over the limit, both count as settled, and the step can be refused.
+
+**Since.** That mechanism has gone: the node [declares its part of the fee](../fee-share.md).

@@ -14,3 +14,5 @@ One that both trim cannot be, since a funder that lowers its fee looks the same.
 
 **Cost.** While the peer's own fee is over the limit, payments that both sides trim can be declined though none is pending, and a node that cannot take them back closes the channel at the limit.
 Of 60,000 random histories with a limit of 30,000 sat and peers' fees of up to 20 times that, 8 still had a step refused that could not be taken back.
+
+**Since.** That mechanism has gone: the node [declares its part of the fee](../fee-share.md).

@@ -12,3 +12,5 @@
 **Fix.** New outputs are charged at the rate that our part of the fee implies. What the fee did not show of that is given back as outputs go, so it cannot add up (`channel/src/ledger/sheet.rs`).
 
 **Cost.** Our own dust makes that rate look higher, and so does [a rate that we have lowered](old-rate-prices-new-outputs.md). While the whole fee is over the limit, a crowd of new outputs can then be refused early.
+
+**Since.** That mechanism has gone: the node [declares its part of the fee](../fee-share.md).
