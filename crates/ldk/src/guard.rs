@@ -17,7 +17,7 @@ use lightning::{
     },
     sign::{SignerProvider, SpendableOutputDescriptor},
     types::payment::{PaymentHash, PaymentPreimage},
-    util::wakers::Future,
+    util::{errors::APIError, wakers::Future},
 };
 use wire::ClusterId;
 
@@ -31,11 +31,11 @@ use crate::{
     directory::Directory,
     durability,
     home::Home,
-    keys::KeyPool,
-    ledger::Ledger,
+    keys::{KEYLESS, KeyPool},
+    ledger::{CloseWish, Ledger},
     migration,
     news::Unread,
-    provoked::Provoking,
+    outbox::Fate,
     resume,
     signer::ClusterSigner,
     standing::Standing,
@@ -191,7 +191,6 @@ impl Guard {
         }
         // It fails only if LDK has closed the channel already.
         let close = |id, peer| {
-            let manager = Provoking::new(manager);
             drop(manager.force_close_broadcasting_latest_txn(&id, &peer, "closed by signer".into()))
         };
         for name in &unread.closed {
@@ -210,6 +209,35 @@ impl Guard {
             notices.push(notice.clone());
         }
         notices
+    }
+
+    /// In place of the manager's `force_close_broadcasting_latest_txn`. Only this close counts as ordered, so that the
+    /// fee wallet pays for it even if the channel holds less than that. For any other the cluster pays no more than
+    /// the channel is worth. It does not wait for the cluster, and the order is kept in the node's store.
+    pub fn force_close(
+        &self,
+        manager: &impl AChannelManager,
+        channel: &LdkChannelId,
+        peer: &PublicKey,
+        message: String,
+    ) -> Result<(), APIError> {
+        let with_peer = manager.get_cm().list_channels_with_counterparty(peer);
+        let script = with_peer
+            .into_iter()
+            .find(|ldk| ldk.channel_id == *channel)
+            .and_then(|ldk| ldk.funding_redeem_script);
+        manager.get_cm().force_close_broadcasting_latest_txn(channel, peer, message)?;
+        if let Some(guarded) = script.and_then(|script| self.desk.funded_by(&script.to_p2wsh())) {
+            let mut ledger = guarded.ledger.lock();
+            if ledger.is_closable && !ledger.outbox.is_written_off() {
+                (ledger.outbox.fate, ledger.close_wish) = (Fate::Ordered, CloseWish::Applications);
+                let outbox = ledger.outbox.clone();
+                drop(ledger);
+                guarded.changed.notify_one();
+                outbox.write(&self.desk.store, guarded.id);
+            }
+        }
+        Ok(())
     }
 
     /// Gives the cluster a preimage, so that it can collect the HTLC on chain even if the node is off.
@@ -264,10 +292,9 @@ fn hang_up(manager: &impl ChannelMessageHandler, peer: PublicKey, channel_id: Ld
 impl SignerProvider for Guard {
     type EcdsaSigner = GuardedSigner;
 
-    /// # Panics
-    /// If the pool is empty and the cluster will never answer, since LDK allows no error here.
+    /// With the pool of keys empty and no replica answering, the channel is closed before its peer hears of it.
     fn generate_channel_keys_id(&self, _inbound: bool, _user_channel_id: u128) -> [u8; 32] {
-        let keys = self.keys.take(&self.desk.cluster).expect("the cluster gives no keys for a new channel");
+        let Some(keys) = self.keys.take(&self.desk.cluster) else { return convert::keys_id(KEYLESS) };
         let mut ledger = Ledger { basepoints: Some(keys.basepoints), ..Ledger::default() };
         ledger.points.insert(0, keys.points);
         self.desk.insert(keys.id, ledger);

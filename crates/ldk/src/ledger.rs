@@ -59,6 +59,16 @@ pub(crate) enum Stage {
     Frozen,
 }
 
+/// Who wants a force close that the cluster has yet to hear of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum CloseWish {
+    #[default]
+    Nobodys,
+    /// A peer can bring this about, so it is no order.
+    Ldks,
+    Applications,
+}
+
 pub(crate) enum Work {
     Save(Step),
     SignClosing(Closing),
@@ -100,9 +110,7 @@ pub(crate) struct Ledger {
     /// As the cluster counts them against its limit.
     pub past_htlcs: u64,
     pub closing: Ask<Closing, Signature>,
-    pub wants_force_close: bool,
-    /// LDK began that for a peer's message or a refusal, and not at the node's word.
-    pub is_close_provoked: bool,
+    pub close_wish: CloseWish,
     /// LDK has been told "later", and asks again only when it is woken. Waking it costs a write of the manager.
     pub is_awaited: bool,
 }
@@ -162,13 +170,20 @@ impl Ledger {
         // channel still answers its last step, whose secret a standby may owe the peer.
         let step = self.next_step().filter(|_| self.stage <= Stage::Cooperating).map(Work::Save);
         step.or_else(|| match self.stage {
-            Stage::New | Stage::Frozen => None,
+            _ if self.is_force_close_due() => Some(Work::ForceClose),
+            Stage::Open | Stage::Cooperating => self.closing.unanswered().map(Work::SignClosing),
+            Stage::New | Stage::Refused | Stage::Frozen => None,
+        })
+    }
+
+    pub fn is_force_close_due(&self) -> bool {
+        match self.close_wish {
+            CloseWish::Nobodys => false,
             // Not while cooperating, when LDK asks at every start until the close confirms. No HTLC is at risk
             // then, and the cluster force-closes at its own deadline.
-            Stage::Open | Stage::Refused if self.wants_force_close => Some(Work::ForceClose),
-            Stage::Open | Stage::Cooperating => self.closing.unanswered().map(Work::SignClosing),
-            Stage::Refused => None,
-        })
+            CloseWish::Ldks => matches!(self.stage, Stage::Open | Stage::Refused),
+            CloseWish::Applications => self.stage != Stage::New,
+        }
     }
 
     fn next_step(&self) -> Option<Step> {
@@ -284,7 +299,7 @@ mod tests {
         show_holder(&mut ledger, 5, 1);
         ledger.ask_for_secret(3, REPORTED);
         assert!(ledger.next_work().is_none());
-        ledger.wants_force_close = true;
+        ledger.close_wish = CloseWish::Ldks;
         assert!(matches!(ledger.next_work(), Some(Work::ForceClose)));
         ledger.ask_for_secret(4, REPORTED);
         assert!(ledger.next_step().unwrap().holder.is_some());
@@ -318,7 +333,7 @@ mod tests {
 
     #[test]
     fn a_force_close_follows_the_last_commitment_and_is_not_repeated() {
-        let mut ledger = Ledger { wants_force_close: true, ..open() };
+        let mut ledger = Ledger { close_wish: CloseWish::Ldks, ..open() };
         show_holder(&mut ledger, 5, 1);
         assert_eq!(ledger.ask_for_secret(4, REPORTED), None);
         let Some(Work::Save(step)) = ledger.next_work() else { panic!("the commitment comes first") };
@@ -351,7 +366,7 @@ mod tests {
 
     #[test]
     fn ldk_cannot_force_a_cooperative_close_unless_the_cluster_has_refused_it() {
-        let mut ledger = Ledger { wants_force_close: true, stage: Stage::Cooperating, ..open() };
+        let mut ledger = Ledger { close_wish: CloseWish::Ldks, stage: Stage::Cooperating, ..open() };
         assert!(ledger.next_work().is_none());
         ledger.reach(Stage::Refused);
         assert!(matches!(ledger.next_work(), Some(Work::ForceClose)));

@@ -1,11 +1,12 @@
-//! What a recovery of release 0.4.0 has left in a store.
+//! What earlier releases have left in a store.
 //!
-//! That release went on with the old manager, and kept records of the HTLCs which it must not refund or forward.
+//! A recovery of 0.4.0 went on with the old manager, and kept records of the HTLCs that it must not refund or forward.
 //! Nothing here enforces those, so a store that still has one is refused.
 
 use std::collections::{BTreeMap, HashSet};
 
 use bitcoin::hex::FromHex;
+use borsh::BorshDeserialize;
 use client::{MAX_VALUES, ValueId};
 
 use crate::{
@@ -31,6 +32,17 @@ const RECOVERIES: &str = "quorumwatch_recovery";
 const UNSPENT: &str = "quorumwatch_unspent";
 /// Among the unknown payments, until LDK had been asked for its own.
 const UNLISTED: &str = "unlisted";
+
+/// A channel's record in format 1, 2 or 3, each of which adds to the last.
+pub(crate) fn outbox(version: u8, mut bytes: &[u8]) -> std::io::Result<Outbox> {
+    let (holder, preimages, revocation) = BorshDeserialize::deserialize(&mut bytes)?;
+    let (asked, fate, released) = match version {
+        1 => borsh::from_slice(bytes).map(|()| Default::default())?,
+        2 => borsh::from_slice(bytes).map(|(asked, fate)| (asked, fate, None))?,
+        _ => borsh::from_slice(bytes).map(|(asked, fate, released)| (asked, fate, Some(released)))?,
+    };
+    Ok(Outbox { holder, preimages, revocation, asked, fate, released })
+}
 
 /// The channels that such a recovery has left to their peers for good.
 pub(crate) fn given_up(store: &Store, commits: Option<&Commits>) -> Result<HashSet<KeysId>, StartError> {

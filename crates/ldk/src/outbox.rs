@@ -9,14 +9,14 @@ use std::{collections::HashSet, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, CounterpartyCommitment, Digest, HolderCommitment, Htlc, Preimage, Revocation};
 
-use crate::node_store::Store;
+use crate::{migration, node_store::Store};
 
 /// The primary namespace of the node's store that holds one small record for each channel.
 pub const NAMESPACE: &str = "quorumwatch";
 /// An empty record for each channel that was pruned. One replica tells of that, and a later start may not meet it.
 const RETIRED_NAMESPACE: &str = "quorumwatch_retired";
-/// Format 3 is format 2 and then [`Outbox::released`]. A record without that stays in format 2.
-const VERSION: u8 = 3;
+/// See [`migration::outbox`] for the earlier ones.
+const VERSION: u8 = 4;
 
 /// Only the newest of each is needed: the peer cannot send another until the cluster has saved this one.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -26,11 +26,10 @@ pub(crate) struct Outbox {
     /// Those that came with that commitment.
     pub preimages: Vec<Preimage>,
     pub revocation: Option<Revocation>,
-    /// Written before the cluster signs it, so that an old backup shows. Format 1 has none.
+    /// Written before the cluster signs it, so that an old backup shows.
     pub asked: Option<Asked>,
     pub fate: Fate,
     /// A secret of ours that the cluster has released, which proves it to be behind if it ever forgets that.
-    #[borsh(skip)]
     pub released: Option<Revocation>,
 }
 
@@ -42,6 +41,8 @@ pub(crate) enum Fate {
     GivenUp,
     /// A recovery has closed it, and put the manager that had it aside.
     Recovered,
+    /// The application has ordered it closed.
+    Ordered,
 }
 
 /// The last commitment of theirs that LDK wanted signed.
@@ -105,24 +106,14 @@ impl Outbox {
     }
 
     fn encode(&self) -> Vec<u8> {
-        match self.released {
-            Some(released) => borsh::to_vec(&(VERSION, self, released)),
-            None => borsh::to_vec(&(2u8, self)),
-        }
-        .expect("encoding to memory cannot fail")
+        borsh::to_vec(&(VERSION, self)).expect("encoding to memory cannot fail")
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, String> {
         match bytes.split_first() {
-            Some((&VERSION, record)) => {
-                let (outbox, released) = borsh::from_slice(record).map_err(|cause| cause.to_string())?;
-                Ok(Self { released: Some(released), ..outbox })
-            }
-            Some((2, record)) => borsh::from_slice(record).map_err(|cause| cause.to_string()),
-            Some((1, record)) => {
-                let (holder, preimages, revocation) =
-                    borsh::from_slice(record).map_err(|cause| cause.to_string())?;
-                Ok(Self { holder, preimages, revocation, ..Self::default() })
+            Some((&VERSION, record)) => borsh::from_slice(record).map_err(|cause| cause.to_string()),
+            Some((&version @ 1..VERSION, record)) => {
+                migration::outbox(version, record).map_err(|cause| cause.to_string())
             }
             Some((version, _)) => {
                 Err(format!("it has format {version}, and this build reads up to {VERSION}"))
@@ -142,12 +133,14 @@ mod tests {
         let outbox = Outbox { preimages: vec![Preimage([2; 32])], revocation, ..Outbox::default() };
         let mut bytes = outbox.encode();
         assert_eq!(Outbox::decode(&bytes), Ok(outbox.clone()));
-        let with_secret = Outbox { released: revocation, ..outbox.clone() };
-        assert_eq!(Outbox::decode(&with_secret.encode()), Ok(with_secret));
         let format_1 = [&[1, 0, 1, 0, 0, 0][..], &[2; 32], &[1, 5, 0, 0, 0, 0, 0, 0, 0], &[1; 32]].concat();
+        let format_2 = [&[2], &format_1[1..], &[0, 1]].concat();
+        let format_3 = [&[3], &format_1[1..], &[0, 0, 5, 0, 0, 0, 0, 0, 0, 0], &[1; 32]].concat();
+        assert_eq!(Outbox::decode(&format_2), Ok(Outbox { fate: Fate::GivenUp, ..outbox.clone() }));
+        assert_eq!(Outbox::decode(&format_3), Ok(Outbox { released: revocation, ..outbox.clone() }));
         assert_eq!(Outbox::decode(&format_1), Ok(outbox));
         assert!((0..bytes.len()).all(|length| Outbox::decode(&bytes[..length]).is_err()));
-        bytes[0] = 4;
-        assert_eq!(Outbox::decode(&bytes), Err("it has format 4, and this build reads up to 3".to_owned()));
+        bytes[0] = 5;
+        assert_eq!(Outbox::decode(&bytes), Err("it has format 5, and this build reads up to 4".to_owned()));
     }
 }

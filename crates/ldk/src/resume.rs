@@ -16,7 +16,7 @@ use crate::{
     convert::{self, KeysId, LdkChannelId},
     desk::Desk,
     earned, htlcs,
-    ledger::{Ledger, Stage},
+    ledger::{CloseWish, Ledger, Stage},
     outbox::{Asked, Fate, Outbox},
     survey::Survey,
     unknown_payments::UnknownPayments,
@@ -79,6 +79,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>) -> Result<(),
                 Stage::Refused => {
                     desk.news.tell_ended(name, |channel| Notice::Refused { channel, cause: cause() })
                 }
+                _ if ledger.outbox.fate == Fate::Ordered => desk.news.close_quietly(name),
                 Stage::New | Stage::Open | Stage::Cooperating => {}
             }
         }
@@ -159,6 +160,9 @@ fn take_up(ledger: &mut Ledger, record: &Channel, state: &Arc<ChannelState>, is_
         Some(seal) if seal.intent.is_cooperative() => Stage::Cooperating,
         Some(_) => Stage::Frozen,
     };
+    if ledger.outbox.fate == Fate::Ordered {
+        ledger.close_wish = CloseWish::Applications;
+    }
     if ledger.outbox.is_written_off() {
         // The node may yet learn a preimage for it.
         (ledger.outbox.holder, ledger.holder_is_unsaved) = (state.holder.clone(), false);

@@ -13,7 +13,8 @@ use crate::{
     TIMINGS,
     desk::{Desk, Guarded},
     keys,
-    ledger::{Stage, Work},
+    ledger::{CloseWish, Stage, Work},
+    outbox::Fate,
     proofs,
 };
 
@@ -37,7 +38,9 @@ pub(crate) async fn run(desk: Arc<Desk>, channel: Arc<Guarded>) {
             Err(error @ (Error::Fenced | Error::Stopped)) => return desk.report(channel.id, error),
             Err(error) => {
                 // LDK's monitor asks again with every block.
-                channel.ledger.lock().wants_force_close &= !is_force_close;
+                if is_force_close {
+                    channel.ledger.lock().close_wish = CloseWish::Nobodys;
+                }
                 desk.report(channel.id, error);
             }
         }
@@ -72,21 +75,21 @@ async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result
         }
         Some(Work::ForceClose) => force_close(desk, channel).await?,
     }
+    wake_ldk(desk, channel);
+    Ok(())
+}
+
+fn wake_ldk(desk: &Desk, channel: &Guarded) {
     let mut ledger = channel.ledger.lock();
     let name = mem::take(&mut ledger.is_awaited).then(|| ledger.ldk_name()).flatten();
     drop(ledger);
     name.into_iter().for_each(|name| desk.news.answered(name));
-    Ok(())
 }
 
 /// Gives a step up for a force close. LDK has had no secret for it, so the close is safe with it or without.
 async fn unless_holding_up_a_close<T>(channel: &Guarded, step: impl Future<Output = T>) -> Option<T> {
-    let is_close_due = || {
-        let ledger = channel.ledger.lock();
-        ledger.wants_force_close && ledger.stage != Stage::Cooperating
-    };
     let close_is_late = async {
-        while !is_close_due() {
+        while !channel.ledger.lock().is_force_close_due() {
             channel.changed.notified().await;
         }
         tokio::time::sleep(STEP_PATIENCE).await;
@@ -98,18 +101,23 @@ async fn unless_holding_up_a_close<T>(channel: &Guarded, step: impl Future<Outpu
     }
 }
 
+/// The fee wallet pays for an ordered close even if it brings nothing back, so a peer must not get to order one.
 async fn force_close(desk: &Desk, channel: &Guarded) -> Result<(), Error> {
+    let is_ordered = channel.ledger.lock().outbox.fate == Fate::Ordered;
     // Each try may be the first on restored stores.
     let close = async |writer: client::Writer| {
         proofs::show_secrets(&writer, channel).await?;
-        let is_provoked = channel.ledger.lock().is_close_provoked;
-        match is_provoked {
-            true => writer.close_unordered(channel.id, FORCE_CLOSE_BLOCKS).await,
-            false => writer.close(channel.id, FORCE_CLOSE_BLOCKS.into()).await,
+        match is_ordered {
+            true => writer.close(channel.id, FORCE_CLOSE_BLOCKS.into()).await,
+            false => writer.close_unordered(channel.id, FORCE_CLOSE_BLOCKS).await,
         }
     };
     desk.cluster.insist_unless_lost(channel.id, |writer| close(writer.clone())).await?;
-    channel.ledger.lock().reach(Stage::Frozen);
+    let mut ledger = channel.ledger.lock();
+    ledger.reach(Stage::Frozen);
+    if is_ordered {
+        ledger.close_wish = CloseWish::Nobodys;
+    }
     Ok(())
 }
 
@@ -164,6 +172,9 @@ async fn top_up_points(desk: &Desk, channel: &Guarded) {
         && let Ok(points) = keys::fetch_points(&desk.cluster, channel.id, first).await
     {
         channel.ledger.lock().points.insert(first, points);
+        if Some(first) <= channel.ledger.lock().outbox.holder_number().map(|newest| newest + 2) {
+            wake_ldk(desk, channel);
+        }
     }
 }
 
@@ -183,7 +194,7 @@ mod tests {
         let channel = Guarded { id: ChannelId(1), ledger, changed: <_>::default() };
         let mut step = Box::pin(unless_holding_up_a_close(&channel, pending::<()>()));
         assert!(timeout(2 * STEP_PATIENCE, &mut step).await.is_err());
-        channel.ledger.lock().wants_force_close = true;
+        channel.ledger.lock().close_wish = CloseWish::Ldks;
         channel.changed.notify_one();
         assert_eq!(timeout(60 * STEP_PATIENCE, step).await, Ok(None));
     }

@@ -265,7 +265,7 @@ pub fn hold(world: &mut World<Guard>, payment: &Payment) -> Result<()> {
 
 pub fn force_close(node: &Node<impl Signing>, hop: &Hop) -> Result<()> {
     let peer = node.channel(hop.id)?.counterparty.node_id;
-    let closed = node.manager.force_close_broadcasting_latest_txn(&hop.id, &peer, "told to close".to_owned());
+    let closed = node.signing.force_close(&*node.manager, &hop.id, &peer);
     closed.map_err(|cause| anyhow!("LDK refused to close: {cause:?}"))
 }
 

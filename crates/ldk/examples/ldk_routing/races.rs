@@ -43,7 +43,7 @@ fn repeat_a_fulfil(world: &mut World<Guard>, passes_handler: bool) -> Result<(Pa
 
     let (manager, fulfil) = (world.b().manager.clone(), fulfil.context("C has sent no fulfil")?);
     let (from_a, from_c) = (by_hand::connect(&world.a, world.b())?, by_hand::connect(&world.c, world.b())?);
-    // A node of 0.3.0 could run without the handler, and leave its store like this.
+    // It goes past the handler, which would not let LDK get this far.
     let handler: &dyn ChannelMessageHandler = if passes_handler { &*world.b().handler } else { &*manager };
     handler.handle_channel_reestablish(a, &from_a);
     handler.handle_channel_reestablish(c, &from_c);

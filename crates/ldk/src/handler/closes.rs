@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use bitcoin::secp256k1::PublicKey;
 use lightning::ln::{
     channel_state::{ChannelDetails, OutboundHTLCStateDetails},
-    msgs::{ChannelReestablish, MessageSendEvent, Shutdown},
+    msgs::{ChannelReestablish, ErrorAction, MessageSendEvent, Shutdown},
 };
 
 use crate::{convert::LdkChannelId, store::Saving};
@@ -94,6 +94,11 @@ impl HeldBack {
                         None => sifted.push(message),
                     }
                 }
+                // LDK's timer misses the greeting that is kept from it.
+                MessageSendEvent::HandleError {
+                    node_id,
+                    action: ErrorAction::DisconnectPeerWithWarning { ref msg },
+                } if self.parked.contains_key(&(node_id, msg.channel_id)) => {}
                 message => sifted.push(message),
             }
         }

@@ -27,7 +27,7 @@ use lightning::{
 use parking_lot::{Mutex, RwLock};
 
 use self::closes::HeldBack;
-use crate::{adopted::Adoption, convert::LdkChannelId, desk::Desk, proofs, provoked::Provoking, stalls};
+use crate::{adopted::Adoption, convert::LdkChannelId, desk::Desk, proofs, stalls};
 
 /// The `PeerManager`'s `chan_handler`, from [`Guard::channel_handler`](crate::Guard::channel_handler).
 ///
@@ -63,9 +63,8 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         Self { manager, desk, adoption, adopted_numbers, closes, holding_cells, has_cells_to_free, early }
     }
 
-    /// For what a peer has sent.
-    fn ldk(&self) -> Provoking<'_, impl ChannelMessageHandler> {
-        Provoking::new(self.manager.get_cm())
+    fn ldk(&self) -> &impl ChannelMessageHandler {
+        self.manager.get_cm()
     }
 
     /// LDK takes up finished writes, and frees every cell that it can, in this one call.
@@ -74,6 +73,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         let take = || self.manager.get_cm().get_and_clear_pending_msg_events();
         let mut messages =
             self.desk.commits.as_ref().map_or_else(take, |commits| commits.completions.ask(take));
+        self.desk.end_keyless_openings(&mut messages, self.manager.get_cm());
         self.desk.limiting.terms.lower_our_slots(&mut messages, self.manager.get_cm());
         for message in &messages {
             if let MessageSendEvent::SendChannelReestablish { node_id, msg } = message
@@ -126,6 +126,16 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         channels.into_iter().find(|ldk| ldk.channel_id == id)
     }
 
+    /// LDK checks the greeting's secret against a point, and would panic without that.
+    fn has_point_for(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) -> bool {
+        let id = greeting.channel_id;
+        let unlisted =
+            || self.desk.funded_by(&self.open_channel(peer, id)?.funding_redeem_script?.to_p2wsh());
+        let Some(secret) = proofs::secret_in(greeting) else { return true };
+        let channel = self.desk.named(peer, id).or_else(unlisted);
+        channel.is_none_or(|channel| self.desk.reserve_point(&channel, secret.number))
+    }
+
     /// False if the greeting proves that the node has lost state, or may prove it.
     fn admits(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) -> bool {
         let (id, secret) = (greeting.channel_id, proofs::secret_in(greeting));
@@ -153,7 +163,7 @@ impl<M> Drop for ChannelHandler<M> {
 
 impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler<M> {
     fn handle_channel_reestablish(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) {
-        if !self.admits(peer, greeting) {
+        if !self.admits(peer, greeting) || !self.has_point_for(peer, greeting) {
             // The manager would send an error for a channel that it has closed, and the peer would never greet again.
             let action = msgs::ErrorAction::DisconnectPeer { msg: None };
             return self.early.lock().messages.push(MessageSendEvent::HandleError { node_id: peer, action });
@@ -180,6 +190,16 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     fn handle_commitment_signed(&self, peer: PublicKey, commitment: &msgs::CommitmentSigned) {
         self.ldk().handle_commitment_signed(peer, commitment);
         self.desk.bursts.lock().signed((peer, commitment.channel_id));
+    }
+
+    fn handle_commitment_signed_batch(
+        &self,
+        peer: PublicKey,
+        id: LdkChannelId,
+        batch: Vec<msgs::CommitmentSigned>,
+    ) {
+        self.ldk().handle_commitment_signed_batch(peer, id, batch);
+        self.desk.bursts.lock().signed((peer, id));
     }
 
     fn handle_open_channel(&self, peer: PublicKey, open: &msgs::OpenChannel) {

@@ -2,6 +2,16 @@
 
 /// `$inner` names the wrapper's method that returns the other handler.
 macro_rules! pass_on {
+    ($inner:ident: handle_commitment_signed_batch) => {
+        fn handle_commitment_signed_batch(
+            &self,
+            peer: PublicKey,
+            channel: lightning::ln::types::ChannelId,
+            batch: Vec<msgs::CommitmentSigned>,
+        ) {
+            self.$inner().handle_commitment_signed_batch(peer, channel, batch);
+        }
+    };
     ($inner:ident: $($method:ident($message:ty)),* $(,)?) => {
         $(fn $method(&self, peer: PublicKey, message: $message) {
             self.$inner().$method(peer, message);
@@ -9,7 +19,8 @@ macro_rules! pass_on {
     };
 }
 
-/// All that is not part of offering a channel, of updating its commitments, or of resuming that.
+/// All that can neither open a channel, show a secret of ours, nor add, sign for or free an HTLC. Dual funding and
+/// splices could, and LDK refuses both unless it is told otherwise.
 macro_rules! pass_on_all_but_updates {
     ($inner:ident) => {
         pass_on! { $inner:
@@ -38,15 +49,6 @@ macro_rules! pass_on_all_but_updates {
             handle_announcement_signatures(&msgs::AnnouncementSignatures),
             handle_channel_update(&msgs::ChannelUpdate),
             handle_error(&msgs::ErrorMessage),
-        }
-
-        fn handle_commitment_signed_batch(
-            &self,
-            peer: PublicKey,
-            channel: lightning::ln::types::ChannelId,
-            batch: Vec<msgs::CommitmentSigned>,
-        ) {
-            self.$inner().handle_commitment_signed_batch(peer, channel, batch);
         }
 
         fn get_chain_hashes(&self) -> Option<Vec<bitcoin::constants::ChainHash>> {

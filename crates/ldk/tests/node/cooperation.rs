@@ -190,6 +190,12 @@ pub fn a_close_that_waits_for_the_chain_holds_up_no_other_channel(cluster: &Arc<
         })?;
         ensure!(world.books.sent.contains(&payment.hash), "B has hung up again");
         world.b().manager.timer_tick_occurred();
+        world.run_for(Duration::from_millis(200))?;
+        ensure!(
+            world.c.is_connected(),
+            "B has hung up for want of a greeting that it is holding back itself"
+        );
+        // C does hang up, at every second tick.
         world.c.manager.timer_tick_occurred();
         world.run_for(Duration::from_millis(200))?;
     }

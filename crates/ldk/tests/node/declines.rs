@@ -1,11 +1,14 @@
 //! B forwards nothing that the cluster could not defend.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::FeeRate;
 use lab::Cluster;
-use lightning::{sign::KeysManager, util::config::UserConfig};
+use lightning::{ln::msgs::MessageSendEvent, sign::KeysManager, util::config::UserConfig};
 use trace::Op;
 
 use crate::{
@@ -13,7 +16,7 @@ use crate::{
     payments::{self, Hop, Path},
     scene::{self, Guarded},
     signing::Store,
-    world::CHANNEL_SAT,
+    world::{CHANNEL_SAT, PATIENCE},
 };
 
 pub fn the_first_forward_after_a_start_is_declined(cluster: &Arc<Cluster>) -> Result<()> {
@@ -32,6 +35,34 @@ pub fn the_first_forward_after_a_start_is_declined(cluster: &Arc<Cluster>) -> Re
 }
 
 pub fn a_burst_is_forwarded_only_as_far_as_the_wallet_covers_it(cluster: &Arc<Cluster>) -> Result<()> {
+    send_a_burst(cluster, |_| Ok(()))
+}
+
+pub fn a_burst_counts_though_its_commitment_comes_in_a_batch(cluster: &Arc<Cluster>) -> Result<()> {
+    send_a_burst(cluster, sign_in_batches)
+}
+
+/// Carries all that A has to say to B, with each `commitment_signed` as a batch.
+fn sign_in_batches(world: &mut Guarded) -> Result<()> {
+    world.a.read_mail()?;
+    let (a, b) = (world.a.id(), &world.b().handler);
+    for _ in 0..4 {
+        world.a.commit()?;
+        for message in world.a.handler.get_and_clear_pending_msg_events() {
+            match message {
+                MessageSendEvent::SendRevokeAndACK { msg, .. } => b.handle_revoke_and_ack(a, &msg),
+                MessageSendEvent::UpdateHTLCs { channel_id, updates, .. } => {
+                    updates.update_add_htlcs.iter().for_each(|htlc| b.handle_update_add_htlc(a, htlc));
+                    b.handle_commitment_signed_batch(a, channel_id, updates.commitment_signed);
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}
+
+fn send_a_burst(cluster: &Arc<Cluster>, before_each_turn: fn(&mut Guarded) -> Result<()>) -> Result<()> {
     const SAT: u64 = 500_000;
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let mut config = world.b().manager.get_current_config();
@@ -46,9 +77,12 @@ pub fn a_burst_is_forwarded_only_as_far_as_the_wallet_covers_it(cluster: &Arc<Cl
     let forward = |world: &mut Guarded, count| {
         let burst = (0..count).map(|_| payments::send(world, &path, SAT)).collect::<Result<Vec<_>>>()?;
         world.books.held.extend(burst.iter().map(|payment| (payment.hash, false)));
-        world.run_until("the burst", |world| {
-            burst.iter().all(|it| world.books.held[&it.hash] || world.has_ended(it))
-        })?;
+        let started = Instant::now();
+        while !burst.iter().all(|it| world.books.held[&it.hash] || world.has_ended(it)) {
+            ensure!(started.elapsed() < PATIENCE, "the burst is stuck");
+            before_each_turn(world)?;
+            world.turn()?;
+        }
         anyhow::Ok(world.books.held.values().filter(|has_arrived| **has_arrived).count())
     };
     forward(&mut world, 1)?;
@@ -99,22 +133,6 @@ pub fn forwards_onto_an_adopted_channel_count_against_the_wallet(cluster: &Arc<C
     }
     let forwarded = world.books.held.values().filter(|has_arrived| **has_arrived).count();
     ensure!((1..=15).contains(&forwarded), "B forwarded {forwarded} payments");
-    Ok(())
-}
-
-pub fn only_a_close_that_the_node_orders_is_paid_for_at_any_price(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
-    let path = world.open_path()?;
-    world.save_b()?;
-    world.books.expects_closes = true;
-    closes::force_close(&world.a, &path.ab)?;
-    closes::force_close(world.b(), &path.bc)?;
-    let is_unasked = |world: &Guarded, hop| Some(world.record(hop).ok()?.seal.as_ref()?.intent.is_unasked());
-    world.run_until("both freezes", |world| {
-        is_unasked(world, &path.ab).is_some() && is_unasked(world, &path.bc).is_some()
-    })?;
-    ensure!(is_unasked(&world, &path.ab) == Some(true), "A's error counts as an order");
-    ensure!(is_unasked(&world, &path.bc) == Some(false), "B's order counts as none");
     Ok(())
 }
 

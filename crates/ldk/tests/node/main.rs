@@ -5,7 +5,8 @@ mod adopted_backups;
 mod cooperation;
 mod declines;
 mod fees;
-mod limits;
+mod history;
+mod keys;
 mod lost_forwards;
 mod moves;
 mod openings;
@@ -155,7 +156,12 @@ fn main() -> Result<()> {
         waiting_closes::an_adopted_channels_close_outlasts_an_outage,
         declines::a_burst_is_forwarded_only_as_far_as_the_wallet_covers_it,
         declines::forwards_onto_an_adopted_channel_count_against_the_wallet,
-        declines::only_a_close_that_the_node_orders_is_paid_for_at_any_price,
+        declines::a_burst_counts_though_its_commitment_comes_in_a_batch,
+        history::an_htlc_after_the_peers_shutdown_costs_only_a_forced_close,
+        keys::a_greeting_from_long_ago_does_not_block_while_the_cluster_is_away,
+        unordered_closes::a_close_that_a_peer_stalls_is_no_order,
+        unordered_closes::an_order_outlives_a_crash,
+        unordered_closes::only_a_close_that_the_node_orders_is_paid_for_at_any_price,
         declines::no_htlc_is_intercepted_while_forwards_are_declined,
         fees::a_payers_dust_closes_no_channel,
         fees::the_fee_of_a_payers_small_htlcs_closes_no_channel,
@@ -165,9 +171,9 @@ fn main() -> Result<()> {
         fees::a_peers_new_fee_is_judged_by_the_nodes_own_dust_limit,
         fees::a_peers_new_fee_is_judged_by_the_nodes_own_fixed_limit,
         fees::a_fee_update_of_the_nodes_own_forces_no_close,
-        limits::the_history_limit_forces_no_close => Limits { max_past_htlcs: 16, ..Limits::default() },
-        limits::a_new_channel_does_not_block_while_the_cluster_is_away,
-        limits::openings_that_wait_for_keys_go_on_once_the_cluster_is_back,
+        history::the_history_limit_forces_no_close => Limits { max_past_htlcs: 16, ..Limits::default() },
+        keys::a_new_channel_does_not_block_while_the_cluster_is_away,
+        keys::openings_that_wait_for_keys_go_on_once_the_cluster_is_back,
         moves::a_move_that_cannot_retire_the_old_store_leaves_it_as_it_was,
         moves::a_second_greeting_on_an_adopted_channel_proves_nothing,
         moves::the_node_can_sign_for_every_output_that_is_its_to_sweep,
@@ -181,7 +187,7 @@ fn main() -> Result<()> {
         openings::a_crash_while_the_first_record_is_written_leaves_a_node_that_starts,
         store::blocks_during_an_outage_do_not_fill_the_store,
         store::writes_that_wait_count_as_much_as_saved_ones,
-        store::a_monitor_does_not_grow_with_settled_payments,
+        store::a_monitor_grows_by_at_most_250_bytes_a_payment,
         declines::the_first_forward_after_a_start_is_declined,
     ];
     libtest_mimic::run(&arguments, trials).exit()

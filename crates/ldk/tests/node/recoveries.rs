@@ -191,7 +191,7 @@ pub fn a_store_with_an_earlier_releases_doubts_is_refused(cluster: &Arc<Cluster>
     };
     let ((_, id), record) =
         image.iter().find(|((namespace, _), _)| namespace == NAMESPACE).context("no channel")?;
-    let (name, given_up) = ("07".repeat(32), [&record[..record.len() - 1], &[1]].concat());
+    let (name, given_up) = ("07".repeat(32), [&[2], &record[1..record.len() - 2], &[1]].concat());
     let unfinished = [
         with("quorumwatch_lost", &name, &[0, 0, 0, 0, 0]),
         with("quorumwatch_lost", &name, &[&[1, 1, 0, 0, 0][..], &[9; 32]].concat()),

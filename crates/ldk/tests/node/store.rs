@@ -58,16 +58,15 @@ pub fn writes_that_wait_count_as_much_as_saved_ones(cluster: &Arc<Cluster>) -> R
     Ok(())
 }
 
-pub fn a_monitor_does_not_grow_with_settled_payments(cluster: &Arc<Cluster>) -> Result<()> {
+pub fn a_monitor_grows_by_at_most_250_bytes_a_payment(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let mut path = world.open_path()?;
-    route(&mut world, &mut path, 50)?;
+    (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
     let before = monitor_bytes(&world, &path)?;
-    route(&mut world, &mut path, 200)?;
-    let after = monitor_bytes(&world, &path)?;
-    open_bug::expect_failure("ldk-monitor-never-shrinks", || {
-        assert!(after < 2 * before, "{before} to {after} bytes")
-    });
+    // None is dust, which would take less.
+    (0..40).try_for_each(|_| closes::pay(&mut world, &mut path))?;
+    let growth = (monitor_bytes(&world, &path)? - before) / 40;
+    ensure!(growth <= 250, "it has grown by {growth} bytes a payment");
     Ok(())
 }
 

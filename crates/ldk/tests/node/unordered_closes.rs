@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
-use open_bug::expect_failure;
 use trace::Op;
 
 use crate::{
@@ -40,8 +39,7 @@ pub fn a_close_that_ldk_begins_at_a_block_is_no_order(cluster: &Arc<Cluster>) ->
         world.b().follow_chain(cluster)?;
         world.run_b_for(Duration::from_millis(50))?;
     }
-    let is_unasked = is_unasked(&world, &path.bc);
-    expect_failure("ldk-peers-closes-still-count-as-orders", || assert_eq!(is_unasked, Some(true)));
+    ensure!(is_unasked(&world, &path.bc) == Some(true), "the close counts as an order");
     Ok(())
 }
 
@@ -60,8 +58,7 @@ pub fn a_peers_error_is_no_order_after_a_crash(cluster: &Arc<Cluster>) -> Result
         world.b().monitors.rebroadcast_pending_claims();
         is_unasked(world, &path.ab).is_some()
     })?;
-    let is_unasked = is_unasked(&world, &path.ab);
-    expect_failure("ldk-peers-closes-still-count-as-orders", || assert_eq!(is_unasked, Some(true)));
+    ensure!(is_unasked(&world, &path.ab) == Some(true), "the close counts as an order");
     Ok(())
 }
 
@@ -76,7 +73,46 @@ pub fn a_peers_error_is_no_order_though_no_replica_knows_the_height(cluster: &Ar
     world.run_until("the seal to get its date", |world| {
         world.record(&path.ab).is_ok_and(|it| it.seal.as_ref().is_some_and(|seal| seal.intent.is_dated()))
     })?;
-    let is_unasked = is_unasked(&world, &path.ab);
-    assert_eq!(is_unasked, Some(true));
+    ensure!(is_unasked(&world, &path.ab) == Some(true), "the close counts as an order");
     Ok(())
+}
+
+/// A funded the channel, so it has to propose the fee.
+pub fn a_close_that_a_peer_stalls_is_no_order(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = start(cluster, Store::Cluster)?;
+    world.a.manager.close_channel(&path.ab.id, &world.b().id()).map_err(scene::refused)?;
+    world.a.send()?;
+    world.run_b_until("B's shutdown", |world| world.a.has_mail())?;
+    world.run_b_until("LDK's timer", |world| {
+        world.b().manager.timer_tick_occurred();
+        is_unasked(world, &path.ab).is_some()
+    })?;
+    ensure!(is_unasked(&world, &path.ab) == Some(true), "the close counts as an order");
+    Ok(())
+}
+
+pub fn only_a_close_that_the_node_orders_is_paid_for_at_any_price(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = world.open_path()?;
+    world.save_b()?;
+    world.books.expects_closes = true;
+    closes::force_close(&world.a, &path.ab)?;
+    closes::force_close(world.b(), &path.bc)?;
+    world.run_until("both freezes", |world| {
+        is_unasked(world, &path.ab).is_some() && is_unasked(world, &path.bc).is_some()
+    })?;
+    ensure!(is_unasked(&world, &path.ab) == Some(true), "A's error counts as an order");
+    ensure!(is_unasked(&world, &path.bc) == Some(false), "B's order counts as none");
+    Ok(())
+}
+
+pub fn an_order_outlives_a_crash(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = start(cluster, Store::Own)?;
+    world.begin_outage()?;
+    closes::force_close(world.b(), &path.bc)?;
+    world.b().commit()?;
+    let image = world.crash_b();
+    world.end_outage()?;
+    world.start_b(image)?;
+    world.run_until("the order", |world| is_unasked(world, &path.bc) == Some(false))
 }

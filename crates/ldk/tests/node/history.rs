@@ -1,0 +1,63 @@
+//! The guard closes a channel cooperatively before its history is full.
+
+use std::{sync::Arc, time::Instant};
+
+use anyhow::{Result, ensure};
+use lab::Cluster;
+
+use crate::{
+    payments,
+    recoveries::expect_swept,
+    scene::{self, Guarded, refused},
+    signing::Store,
+    world::{CHANNEL_SAT, PATIENCE},
+};
+
+/// LDK's words for an HTLC that follows its sender's `shutdown`.
+const LATE_HTLC: &str = "Got add HTLC message when channel was not";
+
+/// A full channel takes 1,932 more HTLCs before the cluster refuses one.
+pub fn the_history_limit_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = world.open_path()?;
+    world.books.expects_closes = true;
+    let (mut under_way, started) = (Vec::new(), Instant::now());
+    while !world.b().manager.list_channels().is_empty() && world.refusal().is_none() {
+        ensure!(started.elapsed() < 5 * PATIENCE, "the full channels are still open");
+        under_way.retain(|payment| !world.has_ended(payment));
+        if under_way.len() < payments::WINDOW {
+            under_way.extend(payments::send(&world, &path, 1_000));
+        }
+        // In a plain turn nobody takes a payment while one of its channels is closing.
+        world.b().manager.process_pending_htlc_forwards();
+        world.c.manager.process_pending_htlc_forwards();
+        world.turn()?;
+    }
+    ensure!(world.refusal().is_none(), "{:?}", world.refusal());
+    for hop in [path.ab, path.bc] {
+        let seal = world.record(&hop)?.seal.clone();
+        let is_cooperative = seal.is_some_and(|seal| seal.intent.is_cooperative());
+        let objection = world.books.objections_of_b.get(&hop.id);
+        let is_peers_fault = objection.is_some_and(|cause| cause.starts_with(LATE_HTLC));
+        ensure!(is_cooperative || is_peers_fault, "a close was not cooperative: {objection:?}");
+    }
+    Ok(())
+}
+
+/// C is a stock LDK, and answers B's `shutdown` while its HTLC waits for its disk. BOLT 2 forbids that order.
+pub fn an_htlc_after_the_peers_shutdown_costs_only_a_forced_close(cluster: &Arc<Cluster>) -> Result<()> {
+    const SAT: u64 = 1_000_000;
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = world.open_path()?;
+    world.pay_c(&path.bc, SAT)?;
+    world.books.expects_closes = true;
+    world.b().manager.close_channel(&path.bc.id, &world.c.id()).map_err(refused)?;
+    world.run_b_for(std::time::Duration::from_secs(1))?;
+    world.run_b_until("B's shutdown", |world| world.c.has_mail())?;
+    world.pay_from_c(&path.bc, 200_000)?;
+    world.run_until("B to object", |world| world.books.objections_of_b.contains_key(&path.bc.id))?;
+    ensure!(world.books.objections_of_b[&path.bc.id].starts_with(LATE_HTLC), "B has another objection");
+    expect_swept(&mut world, CHANNEL_SAT - SAT)?;
+    ensure!(world.b().channel(path.ab.id)?.is_usable, "B has lost another channel");
+    Ok(())
+}
