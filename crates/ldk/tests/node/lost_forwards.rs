@@ -2,17 +2,18 @@
 //!
 //! Each scene is judged by B's coins on chain, which a revoked commitment, a refund or a repeat would leave short.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{fs, mem, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
 use lightning::sign::KeysManager;
+use trace::Op;
+use wire::Member;
 
 use crate::{
     closes,
     disk::Image,
     node::{Identity, Node},
-    old_cluster,
     payments::{self, Hop, Path, Payment},
     recoveries::expect_swept,
     refunds,
@@ -30,13 +31,14 @@ struct Lost {
     world: Guarded,
     payment: Payment,
     backup: Image,
+    newest: Image,
     /// What B has in its channels if the forward is paid at both ends, or at neither.
     balance_sat: u64,
 }
 
 /// Of B's disk, and of the replicas'.
 fn back_up(world: &Guarded) -> Result<Image> {
-    old_cluster::back_up(world)?;
+    world.on(0..5, |replica| Op::Snapshot { replica, store_only: true })?;
     Ok(world.b().disk.image())
 }
 
@@ -184,8 +186,8 @@ fn beside_an_orphaned_offer(cluster: &Arc<Cluster>, store: Store) -> Result<Lost
 impl Lost {
     fn at_a_crash(mut world: Guarded, payment: Payment, backup: Image, balance_sat: u64) -> Self {
         world.books.expects_closes = true;
-        world.crash_b();
-        Self { world, payment, backup, balance_sat }
+        let newest = world.crash_b();
+        Self { world, payment, backup, newest, balance_sat }
     }
 
     fn recover(mut self) -> Result<Self> {
@@ -193,6 +195,34 @@ impl Lost {
         self.world.recover_b(self.backup.clone())?;
         self.world.connect_b()?;
         self.world.forward_for(Duration::from_secs(1))?;
+        Ok(self)
+    }
+
+    /// All five stores go back too. No node gets anywhere on those, and once the real ones are back the operator closes
+    /// every channel, with B running.
+    fn restore_the_cluster(mut self) -> Result<Self> {
+        let (cluster, world) = (self.world.cluster.clone(), &mut self.world);
+        let folders =
+            |replica| ["data", "real"].map(|name| cluster.bundle(Member::Replica(replica)).join(name));
+        world.on(0..5, |replica| Op::PowerOff { replica })?;
+        (0..5).map(folders).try_for_each(|[data, real]| fs::rename(data, real))?;
+        world.on(0..5, |replica| Op::Restore { replica })?;
+        world.on(0..5, |replica| Op::Start { replica })?;
+        ensure!(world.start_b(self.backup.clone()).is_err(), "B has started on restored stores");
+        ensure!(world.recover_b(self.backup.clone()).is_err(), "B has recovered on restored stores");
+
+        world.on(0..5, |replica| Op::PowerOff { replica })?;
+        for [data, real] in (0..5).map(folders) {
+            fs::remove_dir_all(&data)?;
+            fs::rename(real, data)?;
+        }
+        world.on(0..5, |replica| Op::Start { replica })?;
+        world.run_until("the replicas to be ready", |world| lab::is_ready(world.cluster.observer()))?;
+        world.restart_b(self.newest.clone())?;
+        world.forward_for(Duration::from_secs(1))?;
+        for channel in pollster::block_on(cluster.observer().list_all())? {
+            world.run_until("a freeze", |_| cluster.observer().close(channel.id, 6).wait().is_ok())?;
+        }
         Ok(self)
     }
 
@@ -228,4 +258,24 @@ pub fn a_recovery_refunds_none_beside_an_orphaned_offer(cluster: &Arc<Cluster>) 
 
 pub fn a_recovery_loses_none_that_a_third_peer_fails(cluster: &Arc<Cluster>) -> Result<()> {
     to_a_third_peer(cluster, Store::Own)?.recover()?.fail()
+}
+
+pub fn restored_stores_repeat_none_over_a_newer_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    over_a_newer_channel(cluster, Store::Cluster)?.restore_the_cluster()?.claim()
+}
+
+pub fn restored_stores_repeat_none_over_a_channel_that_has_closed(cluster: &Arc<Cluster>) -> Result<()> {
+    over_a_channel_that_has_closed(cluster, Store::Cluster)?.restore_the_cluster()?.claim()
+}
+
+pub fn restored_stores_refund_none_that_is_newer_than_both_backups(cluster: &Arc<Cluster>) -> Result<()> {
+    after_two_backups(cluster, Store::Own)?.restore_the_cluster()?.claim()
+}
+
+pub fn restored_stores_refund_none_beside_an_orphaned_offer(cluster: &Arc<Cluster>) -> Result<()> {
+    beside_an_orphaned_offer(cluster, Store::Cluster)?.restore_the_cluster()?.claim()
+}
+
+pub fn restored_stores_lose_none_that_a_third_peer_fails(cluster: &Arc<Cluster>) -> Result<()> {
+    to_a_third_peer(cluster, Store::Cluster)?.restore_the_cluster()?.fail()
 }

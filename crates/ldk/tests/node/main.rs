@@ -99,6 +99,11 @@ fn main() -> Result<()> {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     arguments.test_threads.get_or_insert(cores.div_ceil(CORES_FOR_EACH));
     let trials = trials![
+        lost_forwards::restored_stores_repeat_none_over_a_newer_channel,
+        lost_forwards::restored_stores_repeat_none_over_a_channel_that_has_closed,
+        lost_forwards::restored_stores_refund_none_that_is_newer_than_both_backups,
+        lost_forwards::restored_stores_refund_none_beside_an_orphaned_offer,
+        lost_forwards::restored_stores_lose_none_that_a_third_peer_fails,
         lost_forwards::a_recovery_repeats_none_over_a_newer_channel,
         lost_forwards::a_recovery_repeats_none_over_a_channel_that_has_closed,
         lost_forwards::a_recovery_refunds_none_over_a_channel_that_has_moved,
