@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: an independent tester of the clients
-- Test: `an_adopted_channel_waits_for_its_peers_proof` in `crates/ldk/tests/node/restores.rs`
+- Test: `a_recovery_needs_no_proof` in `crates/ldk/tests/node/adopted_backups.rs`
 
 **How it showed.** LDK found an overdue HTLC at its start and broadcast at once, and the peer took 9,997,074 sat. If the peer's proof came first, LDK panicked at every start.
 
@@ -12,3 +12,5 @@
 **Fix.** An adopted commitment is not signed during the wait, nor in the first minute of a recovery. Replicas that hold only values now wait too. The handler checks an adopted channel's greeting with the node's own keys. A proof gives `Behind`, and in a recovery a note in the store that the commitment is never to be signed.
 
 **Cost.** Such a close can come a minute and a half later. The proof was [not kept](ldk-adopted-proof-is-not-kept.md) at first.
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.

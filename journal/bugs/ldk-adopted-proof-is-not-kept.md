@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: an independent tester of the fixes
-- Test: `an_adopted_channels_proof_outlives_the_node_that_saw_it` in `crates/ldk/tests/node/kept_proofs.rs`
+- Test: `a_proof_stops_every_start_until_a_recovery` in `crates/ldk/tests/node/adopted_backups.rs`
 
 **How it showed.** On restored stores the peer proved the loss, and the node stopped. The peer then closed or stayed away, so it showed no secret again. The recovered node broadcast after a minute, for an overdue HTLC, and the peer took 9,997,074 sat.
 
@@ -14,3 +14,5 @@
 **Cost.** The greeting waits up to 2 s. An older release does not start on a store that has a proof.
 
 The replicas may also be [unable to save it](ldk-adopted-proof-meets-no-majority.md).
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: the developer of [the fix that keeps the proof](ldk-adopted-proof-is-not-kept.md)
-- Test: `an_adopted_channels_proof_outlives_an_outage` in `crates/ldk/tests/node/kept_proofs.rs`
+- Test: `a_node_is_told_to_stop_only_once_the_proof_is_saved` in `crates/ldk/tests/node/adopted_backups.rs`
 
 **How it showed.** On restored stores the peer proved the loss while the replicas were paused. The node raised an `Alarm` and stopped. The peer stayed away, and the recovered node signed the commitment.
 
@@ -12,3 +12,5 @@
 **Fix.** A recovery [puts every adopted channel in doubt](ldk-second-adopted-proof-is-lost.md), so it needs no kept proof. For a plain start, the node stops signing at once but is told `Behind` only when the proof is saved, or when the replicas are behind and so hold another (`a_node_is_told_to_stop_only_once_the_proof_is_saved`).
 
 **Left.** A node that is killed before the save, and then started plainly against its `Alarm`, is like one that was never greeted. Only holding every adopted close after every blackout would cover that, and it would lose the HTLCs of any peer that is away.
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.

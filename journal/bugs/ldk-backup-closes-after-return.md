@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes
-- Test: `a_node_that_has_read_a_backup_closes_nothing_on_the_newer_stores` in `crates/ldk/tests/node/restores.rs`
+- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
 
 **How it showed.** In about half of the runs. LDK had ordered a close for an HTLC that was overdue in the backup, and the order landed before the node was told `Behind`.
 
@@ -12,3 +12,5 @@
 **Fix.** A force close waits for that check, and never goes out if the check fails.
 
 **Cost.** A close that LDK orders at its start can come half a second later.
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: the fixer of the LDK connector
-- Test: `ldks_close_waits_for_a_proof_after_all_five_were_down` in `crates/ldk/tests/node/proofs.rs`
+- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
 
 **How it showed.** All five stores were restored, and the node's with them. LDK closed a channel at its start, as it does for an overdue HTLC, and the cluster froze it at a revoked commitment.
 
@@ -12,3 +12,5 @@
 **Fix.** A node that starts on the cluster's store during that wait holds its force closes until the wait is over.
 
 **Cost.** Such a close is up to a minute later.
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.

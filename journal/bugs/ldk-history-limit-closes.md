@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: the documents' own limits
-- Test: `the_history_limit_forces_no_close` in `crates/ldk/tests/node/limits.rs`
+- Test: `the_history_limit_forces_no_close` in `crates/ldk/tests/node/history.rs`
 
 **How it showed.** With the limit at 16, the cluster refused a step about 2,000 payments later, and the guard closed the channel.
 

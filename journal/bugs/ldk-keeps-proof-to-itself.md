@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: an independent tester of the clients
-- Test: `a_peers_proof_is_shown_though_the_node_is_current` in `crates/ldk/tests/node/restores.rs`, and the next two there
+- Test: `a_peers_proof_is_shown_though_the_node_is_current` in `crates/ldk/tests/node/proofs.rs`
 
 **How it showed.** The cluster was restored to one commitment earlier. The peer reconnected with the secret, the cluster later closed at the revoked commitment, and the peer took 9,100,000 sat. A standby that had saved nothing yet also ran through a restore without proving it.
 

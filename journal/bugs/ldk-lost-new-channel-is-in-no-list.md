@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: an independent tester of the fixes, by reading
-- Test: `a_lost_channel_that_the_backups_lack_is_listed` in `crates/ldk/tests/node/restores.rs`
+- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
 
 **How it showed.** An LDK node proved the loss of such a channel, and the operator accepted it. The cluster's list lacked the channel. A standby on a store as old as the backups then started, and doubted none of its payments.
 
@@ -12,3 +12,5 @@
 **Fix.** Such a record is listed, counted in `channels_outdated`, and marked `Lost` by `channel show`. An LDK start finds it in the list, and takes it as proof that its own store is old. A gateway's `Read` still refuses it as unknown, since nodes expect an open channel's parameters.
 
 **Cost.** The record stays for good, so it raises one alarm with the proof and no lasting one, which would hide all others. [Nothing sweeps its close](lost-new-channel-is-not-swept.md).
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the release
-- Test: `openings_that_wait_for_keys_go_on_once_the_cluster_is_back` in `crates/ldk/tests/node/limits.rs`
+- Test: `openings_that_wait_for_keys_go_on_once_the_cluster_is_back` in `crates/ldk/tests/node/keys.rs`
 
 **How it showed.** A node called `create_channel` 1,000 times on a healthy cluster and a busy machine. It hung, and settled no HTLC until it was killed.
 

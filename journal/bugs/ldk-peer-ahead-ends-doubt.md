@@ -3,10 +3,12 @@
 - State: fixed
 - Harm: money
 - Found by: a developer, by reading
-- Test: `a_guarded_peer_with_a_commitment_that_the_backup_lacks_does_not_vouch` in `crates/ldk/tests/node/waiting_forwards.rs`, `an_adopted_peer_with_a_commitment_that_the_backup_lacks_does_not_vouch` in `crates/ldk/tests/node/waiting_forwards.rs`
+- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
 
 **How it showed.** An HTLC was waiting in the backup. The node signed it onward and ended. After the restore the next peer's greeting ended the doubt of their channel, and the payer was refunded, though that peer could claim on chain.
 
 **Cause.** A greeting was judged by our commitment alone, and the node had revoked none since the backup.
 
 **Fix.** A peer that has a commitment of its own which the node lacks ends no doubt.
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.

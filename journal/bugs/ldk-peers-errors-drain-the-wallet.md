@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the clients
-- Test: `only_a_close_that_the_node_orders_is_paid_for_at_any_price` in `crates/ldk/tests/node/declines.rs`
+- Test: `only_a_close_that_the_node_orders_is_paid_for_at_any_price` in `crates/ldk/tests/node/unordered_closes.rs`
 
 **How it showed.** A peer force-closed 24 channels with a low fee, at 50 sat/vB. The wallet paid 485,000 sat to close 22 of them, which held 22,000 sat of ours. A forward of 2,000,000 sat then went unclaimed.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: reading the code
-- Test: `a_start_that_does_not_meet_a_prune_is_not_behind` in `crates/ldk/tests/node/restores.rs`
+- Test: `a_start_that_does_not_meet_a_prune_is_not_behind` in `crates/ldk/tests/node/proofs.rs`
 
 **How it showed.** The node heard that a channel was pruned, and its next start, among replicas that had not pruned it yet, failed with `StartError::Behind`.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes
-- Test: `a_lost_channel_closes_none_of_a_forward_to_another_peer` in `crates/ldk/tests/node/waiting_forwards.rs`
+- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
 
 **How it showed.** A payment was waiting in the backup, and was never forwarded. Only a channel with a third peer was lost. The guard closed the outgoing channel for the forward, and then the incoming one for the refund.
 
@@ -12,3 +12,5 @@
 **Fix.** A forward counts as a repeat only on a channel with the peer of the lost one.
 
 **Left.** If that forward then fails, its refund [still closes the incoming channel](ldk-failed-forward-to-a-third-peer-closes.md). A node with a store of its own cannot tell a closed channel's peer after a restart, and then allows the forward on no channel.
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes
-- Test: `a_recovery_doubts_the_payments_of_a_loss_that_was_proven_before` in `crates/ldk/tests/node/kept_proofs.rs`
+- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
 
 **How it showed.** The node stopped for the proof, the operator accepted the loss, and the peer closed. The recovered node refunded 2,000,000 sat, which the next peer then claimed.
 
@@ -12,3 +12,5 @@
 **Fix.** At its start a recovery gives up each channel for which the cluster has a proof that the node's commitment is revoked.
 
 A plain start [did not](ldk-plain-start-ignores-guarded-proof.md).
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes
-- Test: `a_lost_forward_is_not_repeated_over_another_channel` in `crates/ldk/tests/node/recoveries.rs`
+- Test: `restored_stores_repeat_none_over_a_channel_that_has_closed` in `crates/ldk/tests/node/lost_forwards.rs`
 
 **How it showed.** An HTLC of 2,000,000 sat was waiting in the backup, and had since been paid over a channel that was then proven lost. The recovery paid it again over a second channel with that peer.
 
@@ -12,3 +12,5 @@
 **Fix.** No commitment is signed that newly offers a hash which is claimable on a channel that is proven lost. That closes the outgoing channel.
 
 **Since.** The rule missed a forward before the proof (`ldk-recovery-pays-twice-without-a-proof`), and a waiting part of a payment (`ldk-recovery-refunds-a-second-part`) whose other part a sound channel was offering at the backup.
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes
-- Test: `a_mark_that_is_never_saved_does_not_hold_up_the_start` in `crates/ldk/src/recovery.rs`
+- Test: `a_needless_recovery_closes_nothing_for_a_queued_refund` in `crates/ldk/tests/node/adopted_backups.rs`
 
 **How it showed.** With five full disks, `open_to_recover` had not returned after 30 s. So the node ordered no close, and watched no adopted channel.
 
@@ -12,3 +12,5 @@
 **Fix.** It waits for 5 s, and then returns with an `Alarm`. The save goes on meanwhile. Until it is done, a plain restart would lack the recovery's doubts, as the alarm says.
 
 The test covers only the wait, because filling a disk takes a mount. The tester's script, which mounts one, passes too.
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.

@@ -3,10 +3,12 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes
-- Test: `a_forward_is_not_repeated_though_no_proof_comes` in `crates/ldk/tests/node/waiting_forwards.rs`
+- Test: `restored_stores_repeat_none_over_a_channel_that_has_closed` in `crates/ldk/tests/node/lost_forwards.rs`
 
 **How it showed.** An HTLC of 2,000,000 sat was waiting in the backup. The next peer got it over an adopted channel, and closed that cooperatively. The recovery paid it again over a guarded one, with no alarm.
 
 **Cause.** Only a proven loss forbade a repeat, and a peer that has closed shows no proof.
 
 **Fix.** A doubt forbids it too. The commitment waits until the doubt ends, with an `Alarm`. If the channel in doubt is gone, the outgoing one is held up until the operator vouches or closes it, or an HTLC falls due.
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.

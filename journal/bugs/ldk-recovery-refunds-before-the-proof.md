@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes
-- Test: `a_waiting_forward_is_not_refunded_before_a_guarded_proof` in `crates/ldk/tests/node/recoveries.rs`
+- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
 
 **How it showed.** An HTLC of 2,000,000 sat was waiting to be forwarded in the backup. The payer connected 10 s before the next peer, so LDK failed the HTLC. The next peer then claimed it on chain.
 
@@ -14,3 +14,5 @@
 **Cost.** Even on a sound cluster, such a commitment holds up its whole channel until every peer has greeted the node, or the operator vouches for the absent ones.
 
 **Left.** Three kinds of guarded channel hold no waiting HTLC back before a proof: one that was [opened since the backup](ldk-recovery-overlooks-a-newer-channel.md), one that LDK had [closed before the recovery](ldk-recovery-overlooks-a-closed-channel.md), and one of which the restored cluster [knows more](ldk-recovery-overlooks-a-given-up-channel.md) than the node's own store.
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.

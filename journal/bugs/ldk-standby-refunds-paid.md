@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the LDK connector
-- Test: `a_standby_refunds_nothing_that_a_cut_off_node_has_settled` in `crates/ldk/tests/node/refunds.rs`, `an_adopted_channel_refunds_nothing_that_a_lost_step_has_settled` in `crates/ldk/tests/node/refunds.rs`
+- Test: `a_standby_refunds_nothing_that_a_cut_off_node_has_settled` in `crates/ldk/tests/node/refunds.rs`, `the_clusters_own_store_is_refused_if_it_lacks_a_step` in `crates/ldk/tests/node/refunds.rs`
 
 **How it showed.** The node's zone was cut off with two replicas as the next peer fulfilled 2,000,000 sat. A standby took over among the other three. The channel later closed at a commitment that paid the peer and that LDK had never stored, so LDK failed the payment back.
 
@@ -15,3 +15,5 @@
 and 16 in flight made 137 payments a second, against 190. With 256 in flight, three runs made 460 to 525, against 603 to 671. The figures include the other fixes of this release.
 
 That test also passes without the wait, because a standby's read now decides the tail. `no_step_sets_out_before_its_commit_is_saved` in `crates/ldk/tests/node/store.rs` fails without it.
+
+**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.
