@@ -3,7 +3,7 @@
 - State: limit
 - Harm: minor
 - Found by: the documents' own limits
-- Test: `a_monitor_grows_by_at_most_131_bytes_for_a_lone_payment` in `crates/ldk/tests/node/store.rs`
+- Test: `a_monitor_grows_by_at_most_169_bytes_for_a_lone_payment` in `crates/ldk/tests/node/store.rs`
 
 **How it showed.** It grows by about 245 bytes with each payment.
 
@@ -11,4 +11,4 @@
 
 **Tried.** Dropping those entries from the stored monitor was considered. LDK 0.2.9 panics on an HTLC transaction of a revoked commitment that it has no entry for, so a cheater could then stop the node at every start.
 
-**The bound.** It grows by 40 bytes for each of the peer's commitments and 51 for each HTLC in it, as in any LDK node. Only LDK can mend that.
+**The bound.** It grows by 40 bytes for each of the peer's commitments, 51 for each HTLC in it and 38 for each new hash, as in any LDK node. Only LDK can mend that.

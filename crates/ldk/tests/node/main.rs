@@ -192,7 +192,7 @@ fn main() -> Result<()> {
         openings::a_crash_while_the_first_record_is_written_leaves_a_node_that_starts,
         store::blocks_during_an_outage_do_not_fill_the_store,
         store::writes_that_wait_count_as_much_as_saved_ones,
-        store::a_monitor_grows_by_at_most_131_bytes_for_a_lone_payment,
+        store::a_monitor_grows_by_at_most_169_bytes_for_a_lone_payment,
         declines::the_first_forward_after_a_start_is_declined,
     ];
     libtest_mimic::run(&arguments, trials).exit()

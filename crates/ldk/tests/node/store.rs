@@ -58,7 +58,7 @@ pub fn writes_that_wait_count_as_much_as_saved_ones(cluster: &Arc<Cluster>) -> R
     Ok(())
 }
 
-pub fn a_monitor_grows_by_at_most_131_bytes_for_a_lone_payment(cluster: &Arc<Cluster>) -> Result<()> {
+pub fn a_monitor_grows_by_at_most_169_bytes_for_a_lone_payment(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let mut path = world.open_path()?;
     (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
@@ -66,7 +66,7 @@ pub fn a_monitor_grows_by_at_most_131_bytes_for_a_lone_payment(cluster: &Arc<Clu
     // Each makes two commitments of C's, and is in one.
     (0..40).try_for_each(|_| closes::pay(&mut world, &mut path))?;
     let growth = (monitor_bytes(&world, &path)? - before) / 40;
-    ensure!(growth <= 131, "it has grown by {growth} bytes a payment");
+    ensure!(growth <= 169, "it has grown by {growth} bytes a payment");
     Ok(())
 }
 
