@@ -11,6 +11,7 @@ import pytest
 from quorumwatch import pb
 
 from faults.rig import scenes
+from faults.rig.backups import Ruin
 from faults.rig.bolt3 import point_of
 from faults.rig.chain import Parsed
 from faults.rig.cluster import ALL, PROGRAM, SWEEP, Cluster
@@ -91,3 +92,25 @@ def test_a_releases_cluster_goes_on_and_punishes_and_sweeps(cleanup: ExitStack, 
         cluster.mine(5, pause=0.5)
     require(all(is_swept(cluster, outpoint) for outpoint in owed(*scene["closes"])), "a close is not swept")
     require(not list(cluster.folder.glob("*/data/damaged-*")), "a store was taken for damaged")
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_a_releases_ids_and_its_store_are_enough_to_recover(cleanup: ExitStack, archive: Path) -> None:
+    cluster = Upgraded(cleanup, archive)
+    require_penalties(cluster, owed(cluster.scene["mined_cheat"]))
+    cluster.must("backup", "save", cluster.folder / "offsite")
+    cluster.must("backup", "verify", cluster.folder / "offsite", "--replica", cluster.bundle(0))
+    (cluster.folder / "ids").write_text(cluster.must("channel", "list", "--ids"))
+    (cluster.bundle("operator") / "birth").write_text((cluster.bundle("node") / "birth").read_text())
+    with tarfile.open(archive) as untouched:
+        untouched.extractall(cluster.folder / "untouched", filter="data")
+
+    ruin, cheats = Ruin(cluster), [decode(one["tx"]) for one in cluster.scene["revoked"]]
+    for tx in cheats:
+        cluster.chain.hand_to_miner(tx)
+    cluster.chain.mine(4)
+    ruin.recover("--ids", cluster.folder / "ids")
+    ruin.require_swept([(tx.id, [sat for sat, _ in tx.outputs].index(4_000_000)) for tx in cheats])
+    cluster.end("recover")
+    ruin.recover("--store", cluster.folder / "untouched/replica4/data")
+    ruin.require_swept(owed(*cluster.scene["revoked"]))

@@ -102,6 +102,11 @@ class Writer:
         return self._stub.CloseCooperatively(request, self._timeout).signature
 
     @typed_errors()
+    def name_peer(self, channel: int, peer: str) -> None:
+        """Notes in the static backup whom to ask for a close if the cluster is lost."""
+        self._stub.NamePeer(pb.NamePeerRequest(channel=channel, peer=peer), self._timeout)
+
+    @typed_errors()
     def sign_announcement(self, channel: int, announcement: bytes) -> bytes:
         """The funding key's signature on the 174 bytes that follow a channel_announcement's signatures."""
         request = pb.SignAnnouncementRequest(channel=channel, announcement=announcement)

@@ -105,6 +105,12 @@ class Writer:
         await self._queues.wait_for_earlier_calls(request.channel)
         return (await _call(self._stub.CloseCooperatively(request, timeout=self._timeout))).signature
 
+    async def name_peer(self, channel: int, peer: str) -> None:
+        """Notes in the static backup whom to ask for a close if the cluster is lost."""
+        await _call(
+            self._stub.NamePeer(pb.NamePeerRequest(channel=channel, peer=peer), timeout=self._timeout)
+        )
+
     async def sign_announcement(self, channel: int, announcement: bytes) -> bytes:
         """The funding key's signature on the 174 bytes that follow a channel_announcement's signatures."""
         request = pb.SignAnnouncementRequest(channel=channel, announcement=announcement)

@@ -19,6 +19,7 @@ mod engine;
 mod node;
 mod plan;
 mod priority;
+mod rescue;
 mod resolver;
 #[cfg(feature = "simchain")]
 mod simulated;
@@ -30,6 +31,7 @@ pub use chronicle::{Confirmed, Milestone};
 pub use command::Command;
 pub use engine::{Effects, Engine};
 pub use node::Node;
+pub use rescue::{Progress, Rescue};
 pub use resolver::reserve::{Reserve, close_cost, closes_payable, closes_payable_by};
 pub use resolver::withdrawal::{Withdrawal, WithdrawalError};
 #[cfg(feature = "simchain")]

@@ -3,11 +3,12 @@
 use std::{path::PathBuf, sync::Arc};
 
 use channel::Preimage;
-use quorum::{Operation, Reply, Role, Succession};
-use wire::Member;
+use quorum::{Role, Succession};
+use wire::{ClusterId, Member};
 
 use crate::{
-    ChannelId, ClientConfig, ConnectError, Error, Fact, Operator, Pending, Writer, birth, thread::Handle,
+    ChannelId, ClientConfig, ConnectError, Error, Fact, Operator, Origin, Pending, Writer, backup::Keeper,
+    birth, thread::Handle,
 };
 
 /// Taking over needs three trusted replicas, and after a blackout that can take long. Any three keep facts, so
@@ -17,6 +18,8 @@ pub struct Connecting {
     writer: Writer,
     /// Where to remember the cluster's birth, unless it is there already.
     memory: Option<PathBuf>,
+    cluster: ClusterId,
+    backup_folder: PathBuf,
 }
 
 impl Connecting {
@@ -28,19 +31,25 @@ impl Connecting {
         let memory = birth::path(&config.bundle);
         let known = birth::recall(&memory)?;
         let thread = Arc::new(Handle::start(config, Role::Node, known, succession)?);
-        Ok(Self { writer: Writer(Operator { thread }), memory: known.is_none().then_some(memory) })
+        Ok(Self {
+            writer: Writer(Operator { thread }),
+            memory: known.is_none().then_some(memory),
+            cluster: config.identity.cluster,
+            backup_folder: config.backup.clone(),
+        })
     }
 
     /// Waits up to 10 s for the takeover. That goes on after a transient failure, so call this again.
     pub async fn connected(&self) -> Result<Writer, ConnectError> {
         self.writer.thread.dialled().await;
-        let connected = self.writer.thread.submit(Operation::Connect, |reply| match reply {
-            Reply::Connected(birth) => Some(Ok(birth)),
-            _ => None,
-        });
-        let birth = connected.await.map_err(|cause| self.writer.connect_error(cause))?;
+        let birth = self.writer.birth().await.map_err(|cause| self.writer.connect_error(cause))?;
         if let Some(path) = &self.memory {
             birth::remember(path, birth);
+        }
+        let client = &self.writer.thread;
+        if client.backup.get().is_none() {
+            let origin = Origin::new(self.cluster, birth);
+            _ = client.backup.set(Keeper::start(Arc::downgrade(client), &self.backup_folder, origin)?);
         }
         Ok(self.writer.clone())
     }

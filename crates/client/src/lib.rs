@@ -21,6 +21,7 @@
 //! # }
 //! ```
 
+mod backup;
 mod birth;
 mod connecting;
 mod driver;
@@ -33,6 +34,7 @@ mod streams;
 mod thread;
 mod writer;
 
+pub use backup::{Backup, BackupError, BackupState, FILE_PREFIX as BACKUP_PREFIX, MAX_PEER_BYTES, Origin};
 pub use birth::BootstrapError;
 pub use channel::{ChannelId, Closing, Invalid, Limits, OverLimit, Revocation, Step, Undefended};
 pub use connecting::Connecting;

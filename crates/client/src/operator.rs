@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// A replica makes a page under its lock, so this many keep updates waiting for well under a millisecond.
-const LIST_PAGE: u32 = 512;
+pub(crate) const LIST_PAGE: u32 = 512;
 
 /// Looks at a cluster and force-closes channels. It takes no epoch, so it never disturbs the node.
 ///

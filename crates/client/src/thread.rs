@@ -2,7 +2,7 @@
 
 use std::{
     path::PathBuf,
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
     thread,
     time::Duration,
 };
@@ -14,6 +14,7 @@ use wire::{Credentials, Dialer};
 
 use crate::{
     ClientConfig, ConnectError, Error, Events, Pending,
+    backup::Keeper,
     driver::Driver,
     inbox::{Command, Inbox},
     streams::STREAMS,
@@ -35,6 +36,8 @@ enum LinkState {
 /// The callers' side of the threads, which end when this is dropped.
 pub(crate) struct Handle {
     pub bundle: PathBuf,
+    /// Set once a node has taken over.
+    pub backup: OnceLock<Keeper>,
     /// It ends with the threads, and so does every call that still waits.
     driver: Weak<Driver>,
     inbox: Closing,
@@ -96,7 +99,14 @@ impl Handle {
             let _until_it_ends = (for_sender, sending);
             driver.send_until_closed();
         })?;
-        Ok(Self { bundle: config.bundle.clone(), driver: weak, inbox, links, fenced })
+        Ok(Self {
+            bundle: config.bundle.clone(),
+            backup: OnceLock::new(),
+            driver: weak,
+            inbox,
+            links,
+            fenced,
+        })
     }
 
     /// Queues an operation. `finish` picks its kind of reply.

@@ -6,8 +6,8 @@ use channel::{Announcement, Basepoints, Htlc, Invalid, Limits, Point, Preimage, 
 use quorum::{Operation, Reply, StageWaits, Succession};
 
 use crate::{
-    ChannelId, ClientConfig, Closing, ConnectError, Connecting, Error, Fact, Frozen, Operator, Pending,
-    Refusal, Revocation, Saved, Step, ValueId, Values, Verdict,
+    BackupState, ChannelId, ClientConfig, Closing, ConnectError, Connecting, Error, Fact, Frozen, Operator,
+    Pending, Refusal, Revocation, Saved, Step, ValueId, Values, Verdict, backup,
 };
 
 /// The routing node's client. It can also do all that an [`Operator`] can.
@@ -137,10 +137,30 @@ impl Writer {
     }
 
     fn save(&self, update: Operation) -> Pending<Saved> {
-        self.thread.submit(update, |reply| match reply {
+        let opening =
+            update.opening().and_then(|(id, params)| Some(self.thread.backup.get()?.expect(id, params)));
+        let finish = |reply| match reply {
             Reply::Saved(saved) => Some(check_secret(saved)),
             _ => None,
-        })
+        };
+        match opening {
+            Some(opening) => self.thread.submit(update, move |reply| {
+                opening.saved();
+                finish(reply)
+            }),
+            None => self.thread.submit(update, finish),
+        }
+    }
+
+    /// Notes in the [backup](ClientConfig::backup) whom to ask for a close if the cluster is lost, such as
+    /// `node_id@host:port`. The cluster does not learn it, so a node on a new host names its peers again.
+    pub fn name_peer(&self, channel: ChannelId, peer: &str) -> Result<(), Error> {
+        let keeper = self.thread.backup.get().ok_or(Error::Stopped)?;
+        backup::check_peer(peer).and_then(|()| keeper.name_peer(channel, peer)).map_err(Error::Refused)
+    }
+
+    pub fn backup_state(&self) -> BackupState {
+        self.thread.backup.get().map_or(BackupState::Unchecked, backup::Keeper::state)
     }
 
     /// Whether the cluster could defend these offered HTLCs on chain. If not, it fails with [`Refusal::Forward`],

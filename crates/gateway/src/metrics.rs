@@ -2,7 +2,7 @@
 
 use std::{fmt, io, net::TcpListener, sync::LazyLock};
 
-use client::{Stage, StageWaits, Writer};
+use client::{BackupState, Stage, StageWaits, Writer};
 use futures_util::FutureExt;
 use prometheus_client::{
     collector::Collector,
@@ -52,6 +52,12 @@ fn render(writer: Option<&Writer>) -> String {
         "is_writer",
         "1 from its takeover until it is fenced",
         ConstGauge::new(i64::from(is_writer)),
+    );
+    let is_failing = writer.is_some_and(|writer| matches!(writer.backup_state(), BackupState::Failing(_)));
+    registry.register(
+        "backup_failing",
+        "1 while the static backup cannot be written",
+        ConstGauge::new(i64::from(is_failing)),
     );
     registry.register("failures", "Calls and items of batches that failed", FAILURES.clone());
     registry.register("refusals", "Those that were refused", REFUSALS.clone());

@@ -138,6 +138,12 @@ impl pb::gateway_server::Gateway for Service {
         read_out(&call, replies::keys(id, &keys.basepoints, &points))
     }
 
+    async fn name_peer(&self, request: Request<pb::NamePeerRequest>) -> Answer<pb::NamePeerResponse> {
+        let pb::NamePeerRequest { channel, peer } = request.into_inner();
+        self.writer()?.name_peer(ChannelId(channel), &peer).map_err(crate::errors::status)?;
+        Ok(pb::NamePeerResponse {}.into())
+    }
+
     async fn sign_announcement(
         &self,
         request: Request<pb::SignAnnouncementRequest>,

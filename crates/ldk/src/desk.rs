@@ -22,6 +22,7 @@ use crate::{
     Notice,
     adopted::Adopted,
     announcing::Announcing,
+    backup::BackupAlarm,
     bursts::Bursts,
     cluster::Cluster,
     comparison::Findings,
@@ -73,6 +74,7 @@ pub(crate) struct Desk {
     pub bursts: Mutex<Bursts>,
     pub limiting: Limiting,
     pub directory: Mutex<Directory>,
+    pub backup_alarm: BackupAlarm,
     channels: Mutex<HashMap<ChannelId, Slot>>,
     /// By the scripts of their funding outputs, which is how a monitor names its channel.
     by_funding: Mutex<HashMap<ScriptBuf, ChannelId>>,
@@ -120,6 +122,7 @@ impl Desk {
         let (inbound, barrier, may_sign, adopted, channels, by_funding) = Default::default();
         let (connections, announcing, forwarding, directory) = Default::default();
         Arc::new(Self {
+            backup_alarm: BackupAlarm::default(),
             cluster,
             store,
             persister: if commits.is_some() { Persister::Guards } else { Persister::Nodes },

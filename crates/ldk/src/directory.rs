@@ -17,6 +17,12 @@ impl Directory {
         Self(channels.iter().filter_map(entry).collect())
     }
 
+    /// The funding output's script and the peer of each channel that `earlier` lacks.
+    pub fn beyond(&self, earlier: &Self) -> Vec<(ScriptBuf, PublicKey)> {
+        let new = self.0.iter().filter(|(name, _)| !earlier.0.contains_key(name));
+        new.map(|((_, script), peer)| (script.to_p2wsh(), *peer)).collect()
+    }
+
     pub fn peer_of(&self, name: &LdkName) -> Option<PublicKey> {
         self.0.get(name).copied()
     }

@@ -142,7 +142,7 @@ impl Guard {
             let channels = cm.list_channels();
             self.desk.compare_with(manager, &channels);
             self.adoption.iter().for_each(|adoption| adoption.expect_peers(&channels));
-            *self.desk.directory.lock() = Directory::of(&channels);
+            self.desk.set_directory(Directory::of(&channels));
             // No peer has connected, so no secret or signature is owed, but an opening may lack a point.
             cm.signer_unblocked(None);
             if let Some(commits) = &self.desk.commits {
@@ -161,6 +161,7 @@ impl Guard {
         self.desk.follow_forwarding(manager);
         self.desk.keep_within_limits(manager);
         self.desk.prepare_announcements(manager);
+        self.desk.backup_alarm.follow(&self.desk);
         if let Some(commits) = &self.desk.commits {
             if cm.get_and_clear_needs_persistence() {
                 commits.commit_soon();
@@ -176,8 +177,7 @@ impl Guard {
         let peer_of = |name| self.desk.directory.lock().peer_of(name);
         let mut named = unread.answered.iter().chain(&unread.stalled).chain(&unread.closed).chain(to_close);
         if named.any(|name| peer_of(name).is_none()) {
-            let directory = Directory::of(&manager.list_channels());
-            *self.desk.directory.lock() = directory;
+            self.desk.set_directory(Directory::of(&manager.list_channels()));
             self.desk.forwarding.lock().note_new_channels();
             self.desk.limiting.state.lock().note_new_channels();
         }

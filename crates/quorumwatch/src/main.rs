@@ -3,6 +3,7 @@
 // These panic on a closed pipe, and `output` does not.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod backups;
 mod channel_names;
 mod commands;
 mod interrupt;

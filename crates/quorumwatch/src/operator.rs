@@ -19,8 +19,12 @@ pub struct Bundle {
 }
 
 impl Bundle {
+    pub fn load(&self) -> anyhow::Result<ClientConfig> {
+        ClientConfig::load(&self.dir).context("cannot read the bundle that --dir names")
+    }
+
     pub async fn connect(&self) -> anyhow::Result<(ClientConfig, Operator)> {
-        let config = ClientConfig::load(&self.dir).context("cannot read the bundle that --dir names")?;
+        let config = self.load()?;
         let operator = Operator::connect(&config).await?;
         Ok((config, operator))
     }

@@ -21,4 +21,4 @@ mod workers;
 pub use bundle_check::check_host;
 pub use handle::Handle;
 pub use server::{Error, Server, run, store_config};
-pub use watcher::RpcNode;
+pub use watcher::{RpcNode, log_milestone};

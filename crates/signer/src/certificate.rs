@@ -26,6 +26,12 @@ impl Signer {
         self.vote_of(self.replica, motion)
     }
 
+    /// For whoever holds records that may be old. No replica votes with its key, so it signs no close.
+    pub fn that_takes_no_certificate(mut self) -> Self {
+        *self.vote_key = blake3::derive_key("quorumwatch v1 votes that nobody casts", &*self.vote_key);
+        self
+    }
+
     pub fn verify_certificate(
         &self,
         certificate: &Certificate,

@@ -32,6 +32,7 @@ pub mod sim;
 mod spacing;
 mod store;
 mod stored_history;
+mod survivor;
 mod trail;
 mod upkeep;
 mod witness;
@@ -47,6 +48,7 @@ pub use identity::{FORMAT_VERSION, Owner};
 pub use machine::{require_in_memory, require_other_device, require_outside, require_writable};
 pub use recovery::Opened;
 pub use store::{Sizes, Store};
+pub use survivor::Survivor;
 pub use upkeep::{Chore, Upkeep};
 
 #[derive(Clone, Debug)]

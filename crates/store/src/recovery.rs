@@ -168,6 +168,12 @@ fn recover_whole(disk: &dyn Disk, salt: Salt) -> Result<Recovered> {
     recovered.damage.take().map_or(Ok(recovered), damaged)
 }
 
+/// Adds nothing to the log. Also says what was damaged.
+pub(crate) fn read(disk: &dyn Disk, salt: Salt) -> Result<(Image, HistoryReader, Option<String>)> {
+    let Recovered { image, backlog, damage, .. } = recover(disk, salt, None)?;
+    Ok((image, backlog.history, damage))
+}
+
 /// Fails as damaged only if nothing can be kept.
 fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<Recovered> {
     // A log that reaches the witness holds all that was answered for, whatever may lie beyond it.

@@ -60,6 +60,8 @@ pub struct ClientConfig {
     pub cluster: ClusterFile,
     /// The least that the node forwards with. The cluster takes 36 for a node that states none.
     pub cltv_expiry_delta: Option<u16>,
+    /// The folder in which a writer keeps the static backup of its channels. It is `backup` in the bundle unless set.
+    pub backup: PathBuf,
 }
 
 impl ClientConfig {
@@ -71,7 +73,13 @@ impl ClientConfig {
             return Err(ConfigError::new(bundle, cause));
         }
         require_private(&bundle.join(IDENTITY_FILE))?;
-        Ok(Self { bundle: bundle.to_owned(), identity, cluster, cltv_expiry_delta: None })
+        Ok(Self {
+            bundle: bundle.to_owned(),
+            identity,
+            cluster,
+            cltv_expiry_delta: None,
+            backup: bundle.join("backup"),
+        })
     }
 }
 

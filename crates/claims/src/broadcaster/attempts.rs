@@ -198,7 +198,7 @@ impl Engine {
 
     fn make_plan(&mut self, market: &Market) {
         if std::mem::take(&mut self.attempts.wallet_changed) {
-            let wanted = self.coins_wanted();
+            let wanted = if self.keeps_reserve { self.coins_wanted() } else { 0 };
             let split = self.wallet.plan_split(wanted, self.tracker.height());
             self.pending.set(None, split.into_iter().collect());
             self.outdate_ledger();

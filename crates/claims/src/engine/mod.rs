@@ -51,6 +51,8 @@ pub struct Engine {
     pub(crate) chronicle: Chronicle,
     /// The cluster is proven to have lost updates, so any commitment of ours may be revoked.
     pub(crate) is_cluster_behind: bool,
+    /// Whether fee coins are made ready for closes from our side.
+    pub(crate) keeps_reserve: bool,
     reporter: Reporter,
     /// By token, which is also the order in which they began.
     looks: BTreeMap<u64, Look>,
@@ -105,6 +107,7 @@ impl Engine {
             peers: Peers::new(replica, now),
             chronicle: Chronicle::default(),
             is_cluster_behind: false,
+            keeps_reserve: true,
             reporter: Reporter::default(),
             looks: BTreeMap::new(),
             next_token: 0,

@@ -66,6 +66,15 @@ impl Strays {
         self.outputs.contains_key(&outpoint)
     }
 
+    /// Those that are unspent, and have no claim yet.
+    pub fn waiting(&self) -> impl Iterator<Item = OutPoint> {
+        let waiting = self
+            .outputs
+            .iter()
+            .filter(|(_, stray)| matches!(stray.state, State::Unverified | State::Unspent));
+        waiting.map(|(outpoint, _)| *outpoint)
+    }
+
     pub fn add_confirmed(&mut self, outpoint: OutPoint, script: &ScriptBuf, value: Amount, height: u32) {
         self.add(outpoint, Stray { key: self.scripts[script], value, height, state: State::Unspent });
     }

@@ -184,6 +184,7 @@ fn main() -> Result<()> {
         moves::the_node_can_sign_for_every_output_that_is_its_to_sweep,
         openings::no_funding_goes_out_before_the_cluster_has_a_commitment,
         openings::an_opening_that_never_reached_the_cluster_is_closed,
+        openings::the_static_backup_names_each_peer_also_on_a_new_host,
         openings::a_backup_that_lacks_an_unused_channel_is_refused,
         preimages::a_second_payment_with_a_saved_hash_is_collected_while_the_node_is_off,
         repeats::a_fulfil_that_is_repeated_late_is_claimed_once,

@@ -97,3 +97,19 @@ pub fn a_crash_while_the_first_record_is_written_leaves_a_node_that_starts(
         outcome
     })
 }
+
+pub fn the_static_backup_names_each_peer_also_on_a_new_host(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, folder): (Guarded, _) = (scene::start(cluster, Store::Cluster)?, cluster.node()?.backup);
+    world.open_path()?;
+    let peers = std::collections::BTreeSet::from([world.a.id(), world.c.id()].map(|id| id.to_string()));
+    let is_complete = |_: &Guarded| {
+        let files = std::fs::read_dir(&folder).into_iter().flatten().flatten();
+        let mut backups = files.flat_map(|file| client::Backup::load(&file.path()));
+        backups.any(|it| peers == it.channels.keys().filter_map(|id| it.peers.get(id).cloned()).collect())
+    };
+    world.run_until("the backup", is_complete)?;
+    let image = world.crash_b();
+    std::fs::rename(&folder, folder.with_extension("lost"))?;
+    world.restart_b(image)?;
+    world.run_until("the new host's backup", is_complete)
+}

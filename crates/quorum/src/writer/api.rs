@@ -126,6 +126,16 @@ impl Operation {
         matches!(self, Self::Update { step, .. } | Self::UpdateAfter { step, .. } | Self::UpdateUnordered { step, .. } if super::window::Place::of(step).is_ordinary())
     }
 
+    /// The channel that it opens.
+    pub fn opening(&self) -> Option<(ChannelId, Arc<channel::ChannelParams>)> {
+        match self {
+            Self::Update { step, .. }
+            | Self::UpdateAfter { step, .. }
+            | Self::UpdateUnordered { step, .. } => self.channel().zip(step.open.clone()),
+            _ => None,
+        }
+    }
+
     pub fn channel(&self) -> Option<ChannelId> {
         match self {
             Self::Keys { channel, .. }

@@ -12,7 +12,7 @@ use client::{Birth, Status};
 use replica::RpcNode;
 use signer::{Seed, Signer, onchain::FeeCoin};
 use tokio::{runtime::Runtime, sync::watch};
-use wire::{BIRTH_FILE, ReplicaConfig};
+use wire::{BIRTH_FILE, ClientConfig, ReplicaConfig};
 
 use crate::{
     operator::Bundle,
@@ -55,8 +55,7 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
     let (network, sweep) = (config.cluster.network, config.cluster.sweep_script());
     let runtime = Runtime::new()?;
     let (client, operator) = runtime.block_on(args.bundle.connect())?;
-    ensure!(client.identity.cluster == config.identity.cluster, "the two bundles are of different clusters");
-    ensure!(client.cluster.sweep_script() == sweep, "the two bundles name different sweep addresses");
+    ensure_alike(&client, &config)?;
     let address = Address::from_script(&sweep, network)?;
     let signer = Signer::new(&Seed(config.seed.0), config.index, sweep);
     let (_keep_running, running) = watch::channel(());
@@ -77,8 +76,7 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
     };
     // A refusal should not have to wait for the scan.
     reserve_and_rate().context(NOTHING_SENT)?;
-    output::note("Scanning for the wallet's coins, which takes minutes on the real chain.");
-    let coins = node.scan(&[signer.fee_script().into()]).context("cannot scan for the wallet's coins")?;
+    let coins = scan(&node, &signer)?;
     let plan = |least_reserve: Amount, rate| {
         let (reserve, agreed) = reserve_and_rate()?;
         let reserve = reserve.max(least_reserve);
@@ -92,7 +90,7 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
         return Ok(());
     }
     if !args.yes {
-        ensure!(is_read && is_confirmed()?, "{NOTHING_SENT}: it was not confirmed");
+        ensure!(is_read && is_confirmed("Type yes to send this.")?, "{NOTHING_SENT}: it was not confirmed");
     }
     // The answer may have taken hours.
     let (now, reserve) = plan(shown_reserve, Some(shown.rate)).context(NOTHING_SENT)?;
@@ -102,12 +100,30 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
     if now != shown {
         say!("A little more has to stay now.\n{}", describe(&now, &address))?;
     }
-    for (sent, payment) in now.payments.iter().enumerate() {
+    send(&now, &signer, &node)
+}
+
+pub(super) fn ensure_alike(client: &ClientConfig, config: &ReplicaConfig) -> anyhow::Result<()> {
+    ensure!(client.identity.cluster == config.identity.cluster, "the two bundles are of different clusters");
+    ensure!(
+        client.cluster.sweep_address == config.cluster.sweep_address,
+        "the two bundles name different sweep addresses"
+    );
+    Ok(())
+}
+
+pub(super) fn scan(node: &dyn Node, signer: &Signer) -> anyhow::Result<Vec<bitcoind::Coin>> {
+    output::note("Scanning for the wallet's coins, which takes minutes on the real chain.");
+    node.scan(&[signer.fee_script().into()]).context("cannot scan for the wallet's coins")
+}
+
+pub(super) fn send(withdrawal: &Withdrawal, signer: &Signer, node: &dyn Node) -> anyhow::Result<()> {
+    for (sent, payment) in withdrawal.payments.iter().enumerate() {
         let transaction = signer.sign_withdrawal(payment)?;
         let txid = transaction.compute_txid();
         let send = || anyhow::Ok(node.broadcast(&[vec![transaction]])?.remove(0)?);
         send().with_context(|| {
-            format!("sent {sent} of {} for certain. Running this again is safe", now.payments.len())
+            format!("sent {sent} of {} for certain. Running this again is safe", withdrawal.payments.len())
         })?;
         say!("Sent {txid}")?;
     }
@@ -135,12 +151,12 @@ fn ensure_real_cluster(statuses: &[Status], known: Option<Birth>, memory: &Path)
     )
 }
 
-fn is_confirmed() -> std::io::Result<bool> {
-    output::note("Type yes to send this.");
+pub(super) fn is_confirmed(question: &str) -> std::io::Result<bool> {
+    output::note(question);
     Ok(std::io::stdin().lines().next().transpose()?.is_some_and(|answer| answer.trim() == "yes"))
 }
 
-fn describe(withdrawal: &Withdrawal, address: &Address) -> String {
+pub(super) fn describe(withdrawal: &Withdrawal, address: &Address) -> String {
     let Withdrawal { rate, payments, replacements, waiting, kept } = withdrawal;
     let total = |coins: &[FeeCoin]| coins.iter().map(|coin| coin.value).sum::<Amount>();
     let sat = |amount: Amount| format!("{} sat", grouped(amount.to_sat()));

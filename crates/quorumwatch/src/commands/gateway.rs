@@ -33,6 +33,9 @@ pub struct Args {
     /// The least cltv_expiry_delta that the node forwards with. Stating more can lose an HTLC [default: 36]
     #[arg(long, value_name = "BLOCKS", value_parser = clap::value_parser!(u16).range(18..=2016))]
     cltv_expiry_delta: Option<u16>,
+    /// Where the gateway keeps the static backup of its channels [default: `backup` in the state's folder]
+    #[arg(long, value_name = "DIR")]
+    backup: Option<PathBuf>,
     /// Let the next start take over from the cluster's present writer, and exit
     #[arg(long)]
     allow_takeover: bool,
@@ -45,7 +48,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 async fn serve(args: Args) -> anyhow::Result<()> {
     let config = ClientConfig::load(&args.dir).context("cannot read the bundle that --dir names")?;
-    let config = ClientConfig { cltv_expiry_delta: args.cltv_expiry_delta, ..config };
+    let backup = args.backup.unwrap_or_else(|| args.state.as_ref().unwrap_or(&args.dir).join("backup"));
+    let config = ClientConfig { cltv_expiry_delta: args.cltv_expiry_delta, backup, ..config };
     let tenure = gateway::Tenure::new(args.state.as_ref().unwrap_or(&args.dir), args.listen);
     // It exits, or the option could be left in a unit and make every restart a takeover.
     if args.allow_takeover {

@@ -1,5 +1,6 @@
 //! A file for each subcommand, holding its `Args` and its `run`.
 
+mod backup;
 mod bootstrap;
 mod certificates;
 mod chain;
@@ -11,6 +12,7 @@ mod demo;
 mod fee_wallet;
 mod gateway;
 mod init;
+mod recover;
 mod replay;
 mod siblings;
 mod status;
@@ -50,6 +52,10 @@ pub enum Command {
     Exclude(decisions::ExcludeArgs),
     /// Take money out of the fee wallet
     FeeWallet(fee_wallet::Args),
+    /// Verify the static backup of the channels, or make one
+    Backup(backup::Args),
+    /// Get the money out of a cluster whose stores are lost
+    Recover(recover::Args),
     /// Renew certificates, or replace their authority
     Certificates(certificates::Args),
     /// Serve a simulated chain over Bitcoin Core's JSON-RPC
@@ -89,6 +95,8 @@ impl Command {
             Self::Attest(args) => block_on(decisions::attest(args)),
             Self::Exclude(args) => block_on(decisions::exclude(args)),
             Self::FeeWallet(args) => fee_wallet::run(args),
+            Self::Backup(args) => backup::run(args),
+            Self::Recover(args) => recover::run(args),
             Self::Certificates(args) => certificates::run(args),
             Self::Chain(args) => block_on(chain::run(args)),
             Self::Demo(args) => demo::run(args),

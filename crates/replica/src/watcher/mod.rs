@@ -25,7 +25,7 @@ use tracing::{debug, warn};
 use wire::ReplicaConfig;
 
 pub(crate) use self::inbox::Inbox;
-pub use self::node::RpcNode;
+pub use self::{node::RpcNode, story::log as log_milestone};
 use crate::{Error, Handle, workers::lower_priority};
 
 const TICK: Duration = Duration::from_millis(20);

@@ -5,7 +5,7 @@ use claims::{Confirmed, Milestone};
 use quorum::Spender;
 use tracing::{info, warn};
 
-pub(super) fn log(channel: ChannelId, milestone: Milestone) {
+pub fn log(channel: ChannelId, milestone: Milestone) {
     match milestone {
         Milestone::Frozen { cause, holder_number, deadline } => {
             info!(%channel, cause, commitment = holder_number, deadline, "frozen")

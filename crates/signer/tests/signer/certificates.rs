@@ -24,6 +24,14 @@ fn every_signer_accepts_a_certificate_whether_or_not_it_voted() {
 }
 
 #[test]
+fn the_signer_of_a_recovery_signs_no_close() {
+    let mut channel = Channel::after(0, &[0]);
+    let certificate = channel.certificate();
+    channel.signers = channel.signers.map(|signer| signer.that_takes_no_certificate());
+    assert_refused(&channel, channel.state(), &certificate, SignError::ForgedVote);
+}
+
+#[test]
 fn bad_votes() {
     let channel = Channel::after(0, &[0]);
     for index in 0..3 {

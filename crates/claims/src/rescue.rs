@@ -1,0 +1,176 @@
+//! One engine with no cluster around it, for when the stores are lost.
+//!
+//! Its records may be of any age, so it must never publish a commitment. Its signer takes no certificate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bitcoin::Txid;
+use channel::{ChannelId, PaymentHash, Preimage};
+use quorum::{Channel, Fact, MAJORITY, Notice, Time};
+use signer::{PaymentKey, Signer};
+
+use crate::alarm::{self, Alarm};
+use crate::resolver::case::Case;
+use crate::tracker::identify::{Kind, Role};
+use crate::{Command, Confirmed, Effects, Engine, Heartbeat, Milestone, Report};
+
+/// The last claim is this deep before the work counts as done.
+const FINAL_DEPTH: u32 = 6;
+
+pub struct Rescue {
+    engine: Engine,
+    signer: Arc<Signer>,
+    by_hash: BTreeSet<(PaymentHash, ChannelId)>,
+    confirmed: BTreeMap<Txid, Confirmed>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub height: u32,
+    /// Channels whose peers have yet to close.
+    pub open: usize,
+    /// Those whose funding is in no block.
+    pub unfunded: usize,
+    pub closed: usize,
+    /// The closes that have HTLCs which no record explains.
+    pub with_unknown_htlcs: usize,
+    /// Transactions yet to confirm, and outputs of ours that are still locked.
+    pub claims: usize,
+    /// Further claims, which wait for fees to fall.
+    pub negligible_claims: usize,
+    /// Until the last close or claim is out of a reorg's reach.
+    pub blocks_to_wait: u32,
+    pub swept_sat: u64,
+    pub fees_sat: u64,
+}
+
+impl Rescue {
+    /// `known_by_id` are further channels, which may have [their own payment key](PaymentKey::Own).
+    pub fn new(
+        signer: Signer,
+        records: impl IntoIterator<Item = Channel>,
+        known_by_id: &[ChannelId],
+    ) -> Self {
+        let signer = Arc::new(signer.that_takes_no_certificate());
+        let (mut engine, mut by_hash) = (Engine::new(0, &signer, Time::ZERO), BTreeSet::new());
+        engine.keeps_reserve = false;
+        let own_keys = known_by_id.iter().map(|id| PaymentKey::Own(*id));
+        Arc::make_mut(&mut engine.strays.scripts)
+            .extend(own_keys.map(|key| (signer.payment_script(key), key)));
+        for mut record in records {
+            if let Some(choice) = record.seal.as_mut().and_then(|seal| Arc::make_mut(seal).choice.as_mut()) {
+                choice.certificate = None;
+            }
+            let htlcs = record.states().flat_map(|state| state.live_htlcs());
+            by_hash.extend(htlcs.map(|htlc| (htlc.payment_hash, record.id)));
+            engine.changed(Arc::new(record));
+        }
+        Self { engine, signer, by_hash, confirmed: BTreeMap::new() }
+    }
+
+    /// The one that its tasks must be run with.
+    pub fn signer(&self) -> &Arc<Signer> {
+        &self.signer
+    }
+
+    /// As [`Engine::tick`]. The commands have been carried out.
+    pub fn tick(&mut self, now: Time, reports: impl IntoIterator<Item = Report>) -> Effects {
+        reports.into_iter().for_each(|report| self.engine.finished(now, report));
+        self.engine.tick(now);
+        for command in std::mem::take(&mut self.engine.effects.commands) {
+            self.obey(now, command);
+        }
+        let Effects { commands, tasks, milestones } = self.engine.take_effects();
+        self.engine.effects.commands = commands;
+        for (_, milestone) in &milestones {
+            match milestone {
+                Milestone::Confirmed(claim) if claim.swept_sat > 0 && claim.kind != "cooperative_close" => {
+                    self.confirmed.insert(claim.txid, claim.clone());
+                }
+                Milestone::Undone(txid) => drop(self.confirmed.remove(txid)),
+                _ => {}
+            }
+        }
+        Effects { commands: Vec::new(), tasks, milestones }
+    }
+
+    /// `None` until a fit node has answered for every channel and every payment key.
+    pub fn progress(&self) -> Option<Progress> {
+        let engine @ Engine { channels, strays, pending, wallet, .. } = &self.engine;
+        if !(engine.knows_open_channels() && channels.knows_every_close() && wallet.is_ready()) {
+            return None;
+        }
+        let (height, cases) = (engine.tracker.height(), || channels.cases.values());
+        let heights =
+            cases().map(|case| case.spend.height).chain(self.confirmed.values().map(|claim| claim.height));
+        let strays =
+            strays.waiting().filter(|outpoint| channels.watched.channels(*outpoint).next().is_none());
+        Some(Progress {
+            height,
+            open: engine.funded_channels().saturating_sub(cases().len()),
+            unfunded: channels.index.len() - engine.funded_channels(),
+            closed: cases().len(),
+            with_unknown_htlcs: cases().filter(|case| has_unknown_htlcs(case)).count(),
+            claims: pending.count_owed() + cases().filter(|case| case.waiting).count() + strays.count(),
+            negligible_claims: pending.of_channels().filter(|entry| entry.is_negligible()).count(),
+            blocks_to_wait: heights.max().map_or(0, |last| (last + FINAL_DEPTH - 1).saturating_sub(height)),
+            swept_sat: self.confirmed.values().map(|claim| claim.swept_sat).sum(),
+            fees_sat: self.confirmed.values().filter_map(|claim| claim.fee_sat).sum(),
+        })
+    }
+
+    /// Without those that any loss of stores brings with it.
+    pub fn alarms(&self) -> Vec<String> {
+        let engine = &self.engine;
+        let mut alarms =
+            [engine.tracker_alarms(&[]), engine.resolver_alarms(), engine.broadcaster_alarms()].concat();
+        alarms.retain(|alarm| {
+            alarm.channel().is_none()
+                && !matches!(alarm, Alarm::CannotFreeze { .. } | Alarm::ReserveShort { .. })
+        });
+        alarm::listed(&alarms)
+    }
+
+    fn obey(&mut self, now: Time, command: Command) {
+        match command {
+            Command::Look { id, token, .. } => {
+                let held = self.engine.channels.index.get(id).cloned();
+                let view = Some(held.unwrap_or_else(|| Arc::new(Channel::empty(id))));
+                self.engine.notice(now, Notice::Looked { token, id, view, is_flushed: true });
+            }
+            Command::LearnPreimage(_, preimage) => self.learn(preimage),
+            // Heights and fee rates need a majority's word. Here one node has to give it, through peers that send nothing.
+            Command::Beat(beat) => {
+                let echo = Heartbeat { able: false, has_wallet: false, ..beat };
+                for from in 1..MAJORITY as u8 {
+                    echo.encode().for_each(|bytes| self.engine.notice(now, Notice::Gossip { from, bytes }));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn learn(&mut self, preimage: Preimage) {
+        let (hash, fact) = (preimage.hash(), Fact::Preimage(preimage));
+        for (_, id) in self.by_hash.range((hash, ChannelId(0))..=(hash, ChannelId(u64::MAX))) {
+            let Some(mut record) = self.engine.channels.index.get(*id).cloned() else { continue };
+            if let Err(place) = record.facts.binary_search(&fact) {
+                Arc::make_mut(&mut record).facts.insert(place, fact);
+                self.engine.changed(record);
+            }
+        }
+    }
+}
+
+fn has_unknown_htlcs(case: &Case) -> bool {
+    case.closure.as_ref().is_some_and(|closure| match closure.kind {
+        // Two are the balances of a cooperative close. Beside our balance, one is the peer's.
+        Kind::Unknown => closure.outputs.len() + closure.unexplained > 2,
+        Kind::Forgotten { .. } => {
+            closure.outputs.len() > 1
+                && closure.outputs.iter().any(|it| matches!(it.role, Role::ForgottenHtlc))
+        }
+        _ => closure.unexplained > 0,
+    })
+}

@@ -1,0 +1,272 @@
+//! Adding to a backup, and writing it anew without its damage and its closed channels.
+
+use std::{
+    fs::{self, DirBuilder, File, OpenOptions},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
+    io::{self, BufWriter, ErrorKind, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use channel::{ChannelId, Funding};
+use rustc_hash::FxHashMap;
+
+use super::{
+    BackupError, FILE_PREFIX, Origin,
+    format::{self, Line},
+};
+
+pub(super) struct BackupFile {
+    folder: PathBuf,
+    pub path: PathBuf,
+    origin: Origin,
+    held: FxHashMap<ChannelId, Held>,
+    /// After this process last read or wrote it.
+    length: Option<u64>,
+    was_mended: bool,
+}
+
+/// Hashes of a channel's last two lines, which for a million channels take far less memory than the lines.
+#[derive(Clone, Copy, Default)]
+struct Held {
+    funding: Option<u64>,
+    peer: Option<u64>,
+}
+
+fn hash(value: &impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+}
+
+/// Where the hash of such a line is kept, and this line's.
+fn place<'a>(held: &'a mut FxHashMap<ChannelId, Held>, line: &Line) -> Option<(&'a mut Option<u64>, u64)> {
+    match line {
+        Line::Origin(_) => None,
+        Line::Channel(id, params) => Some((&mut held.entry(*id).or_default().funding, hash(&params.funding))),
+        Line::Peer(id, peer) => Some((&mut held.entry(*id).or_default().peer, hash(peer))),
+    }
+}
+
+impl BackupFile {
+    pub fn new(folder: &Path, origin: Origin) -> Self {
+        let path = folder.join(format!("{FILE_PREFIX}{}", origin.birth));
+        Self {
+            folder: folder.to_owned(),
+            path,
+            origin,
+            held: FxHashMap::default(),
+            length: None,
+            was_mended: false,
+        }
+    }
+
+    pub fn holds(&self, id: ChannelId, funding: &Funding) -> bool {
+        self.held.get(&id).is_some_and(|held| held.funding == Some(hash(funding)))
+    }
+
+    pub fn mentions(&self, id: ChannelId) -> bool {
+        self.held.contains_key(&id)
+    }
+
+    /// Those that have a peer's name and no opening.
+    pub fn unopened(&self) -> impl Iterator<Item = ChannelId> {
+        self.held.iter().filter(|(_, held)| held.funding.is_none()).map(|(id, _)| *id)
+    }
+
+    /// Since it was last tidied.
+    pub fn may_have_lost_lines(&self) -> bool {
+        self.was_mended || self.length_now() < self.length
+    }
+
+    fn length_now(&self) -> Option<u64> {
+        fs::metadata(&self.path).ok().map(|found| found.len())
+    }
+
+    /// Flushes those lines that are news.
+    pub fn add(&mut self, lines: &[Line]) -> Result<(), BackupError> {
+        self.locked(|this| {
+            // Another writer has been here, or a write was cut short.
+            if this.length.is_none() || this.length_now() != this.length {
+                this.was_mended = true;
+                this.read_and_mend(&[])?;
+            }
+            let text: String =
+                lines.iter().filter(|line| this.note(line)).map(|line| format!("{line}\n")).collect();
+            let mut file = OpenOptions::new().append(true).open(&this.path)?;
+            file.write_all(text.as_bytes())?;
+            file.sync_data()
+        })
+    }
+
+    /// Reads every line. Makes the file if it is missing, and writes it anew if it is damaged.
+    pub fn tidy(&mut self) -> Result<(), BackupError> {
+        self.was_mended = false;
+        self.forget(&[])
+    }
+
+    /// Their lines leave once a quarter of the file is obsolete.
+    pub fn forget(&mut self, obsolete: &[ChannelId]) -> Result<(), BackupError> {
+        self.locked(|this| this.read_and_mend(obsolete))
+    }
+
+    /// A standby, or a writer that has yet to learn that it is fenced, may share the folder.
+    fn locked(&mut self, work: impl FnOnce(&mut Self) -> io::Result<()>) -> Result<(), BackupError> {
+        let attempt = || {
+            if !self.folder.is_dir() {
+                DirBuilder::new().mode(0o700).create(&self.folder)?;
+                File::open(self.folder.join(".."))?.sync_all()?;
+            }
+            let folder = File::open(&self.folder)?;
+            folder.lock()?;
+            let length = work(self).and_then(|()| Ok(fs::metadata(&self.path)?.len()));
+            folder.unlock().and(length)
+        };
+        let length = attempt();
+        self.length = length.as_ref().ok().copied();
+        length.map(drop).map_err(|cause| BackupError::File { path: self.path.clone(), cause })
+    }
+
+    /// Returns whether the line is news.
+    fn note(&mut self, line: &Line) -> bool {
+        place(&mut self.held, line).is_some_and(|(kept, hash)| kept.replace(hash) != Some(hash))
+    }
+
+    fn read_and_mend(&mut self, obsolete: &[ChannelId]) -> io::Result<()> {
+        let (mut lines, mut damaged, mut has_origin) = (0, 0, false);
+        self.held.clear();
+        let read = format::read(&self.path.clone(), |_, line| {
+            match line {
+                Some(Line::Origin(origin)) if origin != self.origin => {
+                    return Err(io::Error::other("it is another cluster's backup, so move it away"));
+                }
+                Some(Line::Origin(_)) => has_origin = true,
+                Some(line) => {
+                    self.note(&line);
+                    lines += 1;
+                }
+                None => damaged += 1,
+            }
+            Ok(())
+        });
+        read.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
+        obsolete.iter().for_each(|id| _ = self.held.remove(id));
+        let needed = self.held.values().flat_map(|held| [held.funding, held.peer]).flatten().count();
+        if damaged > 0 {
+            let aside = self.folder.join(format!("damaged-{}", self.origin.birth));
+            fs::copy(&self.path, &aside)?;
+            tracing::warn!(lines = damaged, kept_as = ?aside, "the backup was damaged, and is written anew");
+        }
+        if damaged > 0 || !has_origin || 4 * (lines - needed) > lines { self.rewrite() } else { Ok(()) }
+    }
+
+    fn rewrite(&self) -> io::Result<()> {
+        // A fixed name, so that crashes leave at most one. A first file needs none, which could trip whoever copies the folder.
+        let name = if self.path.exists() { self.folder.join("draft") } else { self.path.clone() };
+        let mut draft = BufWriter::new(
+            OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&name)?,
+        );
+        writeln!(draft, "{}", Line::Origin(self.origin.clone()))?;
+        let mut wanted = self.held.clone();
+        format::read(&self.path, |_, line| {
+            let is_wanted = |line: &Line| {
+                place(&mut wanted, line)
+                    .is_some_and(|(kept, hash)| kept.take_if(|kept| *kept == hash).is_some())
+            };
+            line.filter(is_wanted).map_or(Ok(()), |line| writeln!(draft, "{line}"))
+        })?;
+        draft.into_inner()?.sync_all()?;
+        fs::rename(&name, &self.path)?;
+        File::open(&self.folder)?.sync_all()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorum::Birth;
+
+    use super::*;
+    use crate::Backup;
+
+    fn origin(birth: u8) -> Origin {
+        Origin::new(wire::ClusterId([7; 16]), Birth([birth; 16]))
+    }
+
+    fn opening(id: u8) -> Line {
+        let mut bytes = [0; 377];
+        bytes[0] = id;
+        Line::Channel(ChannelId(id.into()), borsh::from_slice(&bytes).unwrap())
+    }
+
+    fn name(id: u64, peer: &str) -> Line {
+        Line::Peer(ChannelId(id), peer.to_owned())
+    }
+
+    fn filled(folder: &Path) -> BackupFile {
+        let mut file = BackupFile::new(&folder.join("backup"), origin(1));
+        file.add(&[opening(1), opening(2), opening(3), name(2, "bob at home")]).unwrap();
+        file
+    }
+
+    fn ids(file: &BackupFile) -> Vec<u64> {
+        Backup::load(&file.path).unwrap().channels.keys().map(|id| id.0).collect()
+    }
+
+    #[test]
+    fn the_first_format_is_read_however_it_was_saved() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = filled(folder.path());
+        let (whole, text) = (Backup::load(&file.path).unwrap(), include_str!("version-1"));
+        assert_eq!((whole.channels.len(), &*whole.peers[&ChannelId(2)]), (3, "bob at home"));
+        for saved in [text.to_owned(), format!("\u{feff}{}", text.replace('\n', " \r\n\r\n").trim_end())] {
+            fs::write(&file.path, saved).unwrap();
+            assert_eq!(Backup::load(&file.path).unwrap(), whole);
+        }
+    }
+
+    #[test]
+    fn any_flipped_bit_is_found_and_costs_at_most_two_lines() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = filled(folder.path());
+        let (whole, bytes) = (Backup::load(&file.path).unwrap(), fs::read(&file.path).unwrap());
+        for at in 0..bytes.len() - 1 {
+            let mut damaged = bytes.clone();
+            damaged[at] ^= 1 << (at % 8);
+            fs::write(&file.path, damaged).unwrap();
+            let found = Backup::load(&file.path).unwrap();
+            assert!(!found.damaged_lines.is_empty(), "byte {at}");
+            assert!(found.channels.iter().all(|(id, params)| whole.channels[id] == *params));
+            assert!(found.channels.len() + found.peers.len() + found.origin.iter().len() >= 3);
+        }
+    }
+
+    #[test]
+    fn two_writers_and_a_torn_line_lose_nothing_else() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut first, mut second) = (filled(folder.path()), filled(folder.path()));
+        second.add(&[opening(4)]).unwrap();
+        OpenOptions::new().append(true).open(&first.path).unwrap().write_all(b"channel 00").unwrap();
+        first.add(&[opening(5)]).unwrap();
+        second.add(&[opening(6)]).unwrap();
+        assert_eq!(ids(&first), [1, 2, 3, 4, 5, 6]);
+        assert_eq!(fs::read_to_string(&first.path).unwrap().lines().count(), 8);
+    }
+
+    #[test]
+    fn closed_channels_and_earlier_names_leave() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut file = filled(folder.path());
+        file.add(&[name(2, "bob at work"), name(2, "bob at home"), name(3, "carol")]).unwrap();
+        file.forget(&[ChannelId(3)]).unwrap();
+        assert_eq!(ids(&file), [1, 2]);
+        assert_eq!(Backup::load(&file.path).unwrap().peers, [(ChannelId(2), "bob at home".into())].into());
+    }
+
+    #[test]
+    fn another_clusters_file_is_left_as_it_is() {
+        let folder = tempfile::tempdir().unwrap();
+        let theirs = filled(folder.path());
+        let mut ours = BackupFile::new(&theirs.folder, origin(2));
+        fs::copy(&theirs.path, &ours.path).unwrap();
+        assert!(ours.add(&[opening(4)]).unwrap_err().to_string().contains("another cluster's"));
+        assert_eq!(fs::read(&ours.path).unwrap(), fs::read(&theirs.path).unwrap());
+    }
+}

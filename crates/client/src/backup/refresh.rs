@@ -1,0 +1,96 @@
+//! Bringing a backup level with the cluster. A channel leaves it only for a tombstone, never for being absent.
+
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    sync::{Arc, Weak},
+    thread,
+    time::Duration,
+};
+
+use channel::{ChannelId, Invalid};
+use parking_lot::Mutex;
+use quorum::{Birth, Operation, Refusal, Reply};
+
+use super::{BackupError, Origin, file::BackupFile, format::Line};
+use crate::{Error, Operator, Pending, operator::LIST_PAGE, thread::Handle};
+
+/// With the pause, at most 25,000 channels a second are listed and 1,600 read, which leaves updates their turn.
+const READS_AT_ONCE: usize = 32;
+const PAUSE: Duration = Duration::from_millis(20);
+
+/// It keeps no client alive.
+pub(super) struct Source(pub Weak<Handle>);
+
+impl Source {
+    fn ask<T>(&self, question: impl FnOnce(&Operator) -> Pending<T>) -> Result<Pending<T>, Error> {
+        Ok(question(&Operator { thread: self.0.upgrade().ok_or(Error::Stopped)? }))
+    }
+
+    pub fn refresh(&self, file: &Mutex<BackupFile>) -> Result<(), BackupError> {
+        // While the cluster is away this is tried every second, and must not read the file each time.
+        self.ask(|cluster| cluster.list(ChannelId(0), 1))?.wait()?;
+        file.lock().tidy()?;
+        let (mut obsolete, mut from) = (BTreeSet::new(), Some(0));
+        let named_early = BTreeSet::from_iter(file.lock().unopened());
+        while let Some(first) = from {
+            let page = self.ask(|cluster| cluster.list(ChannelId(first), LIST_PAGE))?.wait()?;
+            from = page.last().and_then(|last| last.id.0.checked_add(1));
+            let held = file.lock();
+            obsolete.extend(
+                page.iter().filter(|brief| brief.pruned && held.mentions(brief.id)).map(|brief| brief.id),
+            );
+            let lacking =
+                page.iter().filter(|brief| brief.funding.is_some_and(|it| !held.holds(brief.id, &it)));
+            let lacking = Vec::from_iter(lacking.map(|brief| brief.id));
+            drop(held);
+            self.copy(file, &lacking)?;
+            thread::sleep(PAUSE);
+        }
+        let mut file = file.lock();
+        obsolete.extend(file.unopened().filter(|id| named_early.contains(id)));
+        if obsolete.is_empty() { Ok(()) } else { file.forget(&Vec::from_iter(obsolete)) }
+    }
+
+    /// Adds those of these channels that the cluster has.
+    pub fn copy(&self, file: &Mutex<BackupFile>, ids: &[ChannelId]) -> Result<(), BackupError> {
+        for some in ids.chunks(READS_AT_ONCE) {
+            let mut lines = Vec::new();
+            for read in Vec::from_iter(some.iter().map(|id| self.ask(|cluster| cluster.opening_of(*id)))) {
+                match read?.wait() {
+                    Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => {}
+                    found => lines.extend(found?),
+                }
+            }
+            file.lock().add(&lines)?;
+            thread::sleep(PAUSE);
+        }
+        Ok(())
+    }
+}
+
+impl Operator {
+    /// The birth that a majority runs on.
+    pub fn birth(&self) -> Pending<Birth> {
+        self.thread.submit(Operation::Connect, |reply| match reply {
+            Reply::Connected(birth) => Some(Ok(birth)),
+            _ => None,
+        })
+    }
+
+    /// Makes a backup in this folder, or brings the one there up to date, and returns its path. It blocks.
+    pub fn save_backup(&self, cluster: wire::ClusterId, folder: &Path) -> Result<PathBuf, BackupError> {
+        let file = Mutex::new(BackupFile::new(folder, Origin::new(cluster, self.birth().wait()?)));
+        Source(Arc::downgrade(&self.thread)).refresh(&file)?;
+        Ok(file.into_inner().path)
+    }
+
+    fn opening_of(&self, channel: ChannelId) -> Pending<Option<Line>> {
+        self.thread.submit(Operation::Look { channel }, move |reply| match reply {
+            Reply::Channel(record) => {
+                Some(Ok(record.current().map(|state| Line::Channel(channel, state.params.clone()))))
+            }
+            _ => None,
+        })
+    }
+}

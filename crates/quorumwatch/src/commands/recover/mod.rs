@@ -1,0 +1,141 @@
+//! `quorumwatch recover`: gets the money out of a cluster whose stores are lost.
+//!
+//! It keeps nothing between runs. What is left to do follows from the chain.
+
+mod open;
+mod remains;
+mod wallet;
+mod watch;
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, bail, ensure};
+use channel::ChannelId;
+use claims::{Node, Progress, Rescue};
+use replica::RpcNode;
+use tokio::runtime::Runtime;
+use wire::ReplicaConfig;
+
+use self::remains::Remains;
+use super::fee_wallet::{ensure_alike, is_confirmed};
+use crate::{
+    backups::signer_of,
+    channel_names::{ChannelName, read_list},
+    operator::Bundle,
+    output::{self, say},
+    text::count,
+};
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("remains").required(true).multiple(true))]
+pub struct Args {
+    /// Any replica's bundle, for its seed, its sweep address and its Bitcoin node
+    #[arg(long, value_name = "BUNDLE")]
+    replica: PathBuf,
+    /// The node's static backup, of any age: the file or its folder. May be repeated
+    #[arg(long, value_name = "PATH", group = "remains")]
+    backup: Vec<PathBuf>,
+    /// A stopped replica's data folder, of any age, for HTLCs and penalties. May be repeated
+    #[arg(long, value_name = "DIR", group = "remains")]
+    store: Vec<PathBuf>,
+    /// A file of channel ids, for channels from before 0.5.0 that no backup or store has
+    #[arg(long, value_name = "FILE", group = "remains")]
+    ids: Option<PathBuf>,
+    /// Nothing but the seed is left. Sweep what peers' closes have paid so far
+    #[arg(long, group = "remains")]
+    seed_only: bool,
+    /// List the open channels, and send nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Finish without waiting for peers that have not closed, or for fees to fall
+    #[arg(long)]
+    leave_open: bool,
+    /// For emptying the fee wallet. A higher rate replaces an earlier try [default: the estimate for 6 blocks]
+    #[arg(long, value_name = "SAT/VB")]
+    feerate: Option<u32>,
+    /// Do not ask first
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    bundle: Bundle,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let config = ReplicaConfig::load(&args.replica).context("cannot read the bundle that --replica names")?;
+    let runtime = Runtime::new()?;
+    let (client, operator) = runtime.block_on(args.bundle.connect())?;
+    ensure_alike(&client, &config)?;
+    let ids = args.ids.as_deref().map(read_ids).transpose()?.unwrap_or_default();
+    let remains = Remains::gather(&config, &args.backup, &args.store, operator.known_birth()?)?;
+    drop(operator);
+    ensure!(
+        ids.is_empty() || remains.birth.is_some(),
+        "--ids needs the cluster's birth, so write it into {:?}. The node's bundle has it in the same file",
+        client.bundle.join(wire::BIRTH_FILE)
+    );
+
+    let (_keep_running, running) = tokio::sync::watch::channel(());
+    let connect =
+        || RpcNode::new(&config.chain, config.cluster.network, runtime.handle().clone(), running.clone());
+    let (node, patient) = (Arc::new(connect()?), connect()?.with_full_patience());
+    let cannot_use =
+        || format!("cannot use the Bitcoin node {}, which the replica's bundle names", config.chain.url);
+    patient.tip().with_context(cannot_use)?;
+    if let Err(cause) = patient.check_fitness() {
+        output::note(format!("warning: the Bitcoin node is unfit, so the list may be wrong: {cause}"));
+    }
+    open::list(&remains, &patient)?;
+    if let Err(obstacle) = runtime.block_on(wallet::ensure_no_cluster(&args.bundle)) {
+        output::note(format!("warning: {obstacle:#}."));
+    }
+    say!("Everything goes to {}.", config.cluster.sweep_address)?;
+    if args.dry_run {
+        return Ok(());
+    }
+    ensure!(
+        args.yes || is_confirmed("Type yes if that address is yours.")?,
+        "nothing was sent: it was not confirmed"
+    );
+
+    output::note(
+        "Searching the chain, which takes minutes on the real one. It is safe to stop this and run it again.",
+    );
+    let rescue = Rescue::new(remains.signer, remains.records.into_values(), &ids);
+    let is_done = |progress: &Progress| {
+        let awaits_others = !args.leave_open && progress.open + progress.negligible_claims > 0;
+        progress.claims == 0 && progress.blocks_to_wait == 0 && !awaits_others
+    };
+    tell_what_is_left(&watch::until(is_done, rescue, (remains.stores, &node), &runtime)?)?;
+    wallet::empty(&args, &signer_of(&config, None), &patient, &runtime)
+        .context("the fee wallet was not emptied")
+}
+
+fn read_ids(path: &Path) -> anyhow::Result<Vec<ChannelId>> {
+    let id = |(line, name)| match name {
+        ChannelName::Id(id) => Ok(id),
+        ChannelName::Funding(_) => {
+            bail!("{}: line {line}: only a channel's id gives its key", path.display())
+        }
+    };
+    read_list(path)?.into_iter().map(id).collect()
+}
+
+fn tell_what_is_left(progress: &Progress) -> anyhow::Result<()> {
+    for (number, noun, fate) in [
+        (progress.open, "channel", "still open"),
+        (progress.unfunded, "channel", "whose funding is in no block"),
+        (progress.with_unknown_htlcs, "close", "with HTLCs that only a newer store could claim"),
+        (progress.negligible_claims, "claim", "not worth today's fee"),
+    ] {
+        if number > 0 {
+            say!("Left: {} {fate}.", count(number as u64, noun))?;
+        }
+    }
+    say!(
+        "Every close so far is swept. Run this again if a peer closes later, also a channel that was not listed."
+    )?;
+    Ok(())
+}

@@ -1,0 +1,136 @@
+//! What is left of a cluster, merged into one record for each channel.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, bail, ensure};
+use channel::{ChannelId, ChannelParams, ChannelState, Digest, HistoryRow};
+use quorum::{Birth, Channel, History, Place};
+use signer::Signer;
+use store::Survivor;
+use wire::ReplicaConfig;
+
+use crate::{
+    backups::{NamedBackup, signer_of},
+    output,
+    text::quoted,
+};
+
+pub struct Remains {
+    pub birth: Option<Birth>,
+    pub signer: Signer,
+    pub records: BTreeMap<ChannelId, Channel>,
+    pub peers: BTreeMap<ChannelId, String>,
+    pub stores: Stores,
+}
+
+/// Each may have rows that the others lack.
+pub struct Stores(Vec<Survivor>);
+
+impl Remains {
+    /// `known_birth` counts only if nothing else names one.
+    pub fn gather(
+        config: &ReplicaConfig,
+        backups: &[PathBuf],
+        stores: &[PathBuf],
+        known_birth: Option<Birth>,
+    ) -> anyhow::Result<Self> {
+        let load = |path: &PathBuf| NamedBackup::load(path, config.identity.cluster);
+        let backups: Vec<_> = backups.iter().map(load).collect::<Result<_, _>>()?;
+        let survivors: Vec<_> =
+            stores.iter().map(|path| read_store(config, path)).collect::<Result<_, _>>()?;
+
+        let of_stores = survivors.iter().map(|store| store.image.meta.birth).zip(stores);
+        let named = backups.iter().map(|backup| (backup.birth, &backup.path)).chain(of_stores);
+        let births = BTreeMap::from_iter(named.filter_map(|(birth, path)| Some((birth?, quoted(path)))));
+        if let [first, second, ..] = *Vec::from_iter(births.values()) {
+            bail!("{first} and {second} are of different births, so recover each by itself");
+        }
+        let birth = births.into_keys().next().or(known_birth);
+        let (signer, mut records) = (signer_of(config, birth), BTreeMap::new());
+
+        for record in survivors.iter().flat_map(|store| store.image.channels.values()) {
+            records
+                .entry(record.id)
+                .or_insert_with(|| Channel::empty(record.id))
+                .merge(&checked(&signer, record));
+        }
+        let mut peers = BTreeMap::new();
+        for backup in backups {
+            backup.damage().inspect(|damage| output::note(format!("warning: {damage}. The rest is used.")));
+            let is_ours =
+                backup.contents.channels.iter().take(1).all(|(id, it)| signer.owns(*id, &it.holder.keys));
+            ensure!(is_ours, "this seed and birth do not give the keys in {}", quoted(&backup.path));
+            peers.extend(backup.contents.peers);
+            for (id, params) in backup.contents.channels {
+                let record = records.entry(id).or_insert_with(|| Channel::empty(id));
+                if !record.pruned && record.states().next().is_none() {
+                    record.saved = Some(Arc::new(without_commitments(id, params)));
+                }
+            }
+        }
+        Ok(Self { birth, signer, records, peers, stores: Stores(survivors) })
+    }
+}
+
+fn read_store(config: &ReplicaConfig, path: &Path) -> anyhow::Result<Survivor> {
+    let store = Survivor::read(path, replica::store_config(config).owner.cluster);
+    let store = store.with_context(|| format!("cannot use the store {}", quoted(path)))?;
+    if let Some(damage) = &store.damage {
+        output::note(format!("warning: {} is damaged: {damage}. The rest is used.", quoted(path)));
+    }
+    Ok(store)
+}
+
+/// The newest update may be a tail in every store, and a tail may be junk.
+fn checked(signer: &Signer, record: &Channel) -> Channel {
+    let mut record = record.clone();
+    record.tail.take_if(|tail| signer.check(record.saved.as_deref(), &tail.update, &tail.state).is_err());
+    record.tail.iter_mut().for_each(|tail| Arc::make_mut(tail).checked = true);
+    record
+}
+
+fn without_commitments(id: ChannelId, params: Arc<ChannelParams>) -> ChannelState {
+    let (fees, holder, counterparty, revocations) = Default::default();
+    ChannelState {
+        id,
+        seq: 0,
+        digest: Digest::NONE,
+        previous: Digest::NONE,
+        params,
+        fees,
+        holder,
+        counterparty,
+        revocations,
+    }
+}
+
+impl Stores {
+    /// In the order of `key`, as far as every store's page reaches.
+    fn merged<K: Ord>(
+        &self,
+        page: impl Fn(&dyn History) -> Vec<HistoryRow>,
+        key: impl Fn(Place) -> K,
+    ) -> Vec<HistoryRow> {
+        let place = |row: &HistoryRow| key((row.number, row.seq));
+        let pages = Vec::from_iter(self.0.iter().map(|store| page(&store.history)));
+        let end = pages.iter().filter_map(|page| page.last()).map(place).min();
+        let mut rows = Vec::from_iter(pages.into_iter().flatten().filter(|row| Some(place(row)) <= end));
+        rows.sort_by_key(place);
+        rows.dedup();
+        rows
+    }
+}
+
+impl History for Stores {
+    fn rows_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> Vec<HistoryRow> {
+        self.merged(|store| store.rows_from(channel, from, max_htlcs), |place| place)
+    }
+
+    fn rows_back(&self, channel: ChannelId, through: Place, max_htlcs: usize) -> Vec<HistoryRow> {
+        self.merged(|store| store.rows_back(channel, through, max_htlcs), std::cmp::Reverse)
+    }
+}

@@ -1,0 +1,84 @@
+//! Running the claims until nothing is left to wait for.
+
+use std::{
+    sync::{Arc, mpsc},
+    time::{Duration, Instant},
+};
+
+use claims::{Progress, Rescue};
+use replica::RpcNode;
+use tokio::runtime::Runtime;
+
+use super::remains::Stores;
+use crate::{
+    output::{self, say},
+    text::{count, grouped},
+};
+
+const TICK: Duration = Duration::from_millis(10);
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+
+pub fn until(
+    is_done: impl Fn(&Progress) -> bool,
+    mut rescue: Rescue,
+    (stores, node): (Stores, &Arc<RpcNode>),
+    runtime: &Runtime,
+) -> anyhow::Result<Progress> {
+    let (started, stores, (finished, reports)) = (Instant::now(), Arc::new(stores), mpsc::channel());
+    let (mut report_at, mut told, mut alarms) = (REPORT_EVERY, None, Vec::new());
+    loop {
+        let arrived = reports.recv_timeout(TICK).into_iter().chain(reports.try_iter());
+        let effects = rescue.tick(started.elapsed(), arrived);
+        for task in effects.tasks {
+            let (signer, stores, node, finished) =
+                (rescue.signer().clone(), stores.clone(), node.clone(), finished.clone());
+            runtime.spawn_blocking(move || drop(finished.send(task.run(&signer, &*stores, &*node))));
+        }
+        effects
+            .milestones
+            .into_iter()
+            .for_each(|(channel, milestone)| replica::log_milestone(channel, milestone));
+        if started.elapsed() < report_at {
+            continue;
+        }
+        let earlier = std::mem::replace(&mut alarms, rescue.alarms());
+        alarms
+            .iter()
+            .filter(|it| !earlier.contains(it))
+            .for_each(|it| output::note(format!("warning: {it}")));
+        if let Some(progress) = rescue.progress().filter(|progress| Some(progress) != told.as_ref()) {
+            tell(&progress)?;
+            if is_done(&progress) {
+                return Ok(progress);
+            }
+            told = Some(progress);
+        }
+        report_at = started.elapsed() + REPORT_EVERY;
+    }
+}
+
+fn tell(progress: &Progress) -> std::io::Result<bool> {
+    let &Progress {
+        height,
+        open,
+        closed,
+        claims,
+        negligible_claims,
+        blocks_to_wait,
+        swept_sat,
+        fees_sat,
+        ..
+    } = progress;
+    let wait = match claims == 0 && blocks_to_wait > 0 {
+        true => format!(", final in {}", count(blocks_to_wait.into(), "block")),
+        false => String::new(),
+    };
+    say!(
+        "Block {height}: {} open, {} closed, {} pending. Swept {} sat after {} sat in fees{wait}.",
+        grouped(open as u64),
+        grouped(closed as u64),
+        count((claims + negligible_claims) as u64, "claim"),
+        grouped(swept_sat),
+        grouped(fees_sat),
+    )
+}
