@@ -125,8 +125,8 @@ impl Limits {
         by_size(htlcs).min(by_funding.max(for_small_channels)).max(least)
     }
 
-    /// The limits that a node should open such a channel with.
-    pub fn for_channel(&self, funding_sat: u64, funder: Side, node: Node) -> ChannelLimits {
+    /// The limits that a node should open such a channel with. None fit a tiny one.
+    pub fn for_channel(&self, funding_sat: u64, funder: Side, node: Node) -> Option<ChannelLimits> {
         ChannelLimits::within(self.fee_limit_sat(funding_sat, 0, funder, node))
     }
 

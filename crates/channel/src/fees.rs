@@ -45,9 +45,9 @@ impl ChannelLimits {
         (full * u64::from(self.feerate_sat_vb)).saturating_add(self.dust_sat)
     }
 
-    /// The usual limits, lowered to a fee of at most `most_sat` if any can be: first the dust, then the slots.
+    /// The usual limits, lowered to a fee of at most `most_sat`: first the dust, then the slots.
     /// The rate goes last, since a node has one for all its channels.
-    pub fn within(most_sat: u64) -> Self {
+    pub fn within(most_sat: u64) -> Option<Self> {
         let mut limits = Self { dust_sat: Self::LEAST_DUST_SAT, ..Self::USUAL };
         while limits.fee_sat() > most_sat && limits.htlcs_each_way > 1 {
             limits.htlcs_each_way -= 1;
@@ -55,8 +55,8 @@ impl ChannelLimits {
         while limits.fee_sat() > most_sat && limits.feerate_sat_vb > 1 {
             limits.feerate_sat_vb -= 1;
         }
-        let dust_sat = limits.dust_sat + most_sat.saturating_sub(limits.fee_sat());
-        Self { dust_sat: dust_sat.min(Self::USUAL.dust_sat), ..limits }
+        let dust_sat = limits.dust_sat + most_sat.checked_sub(limits.fee_sat())?;
+        Some(Self { dust_sat: dust_sat.min(Self::USUAL.dust_sat), ..limits })
     }
 }
 
@@ -94,11 +94,12 @@ mod tests {
     #[test]
     fn limits_fit_any_channel_that_can_pay_for_one_htlc_each_way() {
         assert_eq!(ChannelLimits::USUAL.fee_sat(), 164_525);
-        assert_eq!(ChannelLimits::within(u64::MAX), ChannelLimits::USUAL);
+        assert_eq!(ChannelLimits::within(u64::MAX), Some(ChannelLimits::USUAL));
         let small = ChannelLimits { feerate_sat_vb: 25, htlcs_each_way: 11, dust_sat: 2_658 };
-        assert_eq!(ChannelLimits::within(33_333), small);
+        assert_eq!(ChannelLimits::within(33_333), Some(small));
+        assert_eq!(ChannelLimits::within(2_366), None);
         for most_sat in (2_367..164_525).step_by(97) {
-            assert_eq!(ChannelLimits::within(most_sat).fee_sat(), most_sat);
+            assert_eq!(ChannelLimits::within(most_sat).unwrap().fee_sat(), most_sat);
         }
     }
 }

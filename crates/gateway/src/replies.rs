@@ -40,7 +40,8 @@ pub(crate) fn settings(
         sweep_address.parse::<Address<_>>().ok()?.assume_checked().script_pubkey().into_bytes();
     // For a node that can take a step back, it makes no difference who funds.
     let channel_limits = funding_sat
-        .map(|sat| limits.for_channel(sat, channel::Side::Holder, channel::Node::TakesBack).to_proto());
+        .and_then(|sat| limits.for_channel(sat, channel::Side::Holder, channel::Node::TakesBack))
+        .to_proto();
     let limits = pb::Limits {
         min_counterparty_delay: limits.min_counterparty_delay.into(),
         max_holder_delay: limits.max_holder_delay.into(),

@@ -17,11 +17,14 @@ use lightning::{
         channelmanager::AChannelManager,
         msgs::{AcceptChannel, MessageSendEvent, OpenChannel},
     },
-    util::config::{ChannelConfigUpdate, MaxDustHTLCExposure::FixedLimitMsat},
+    util::config::{
+        ChannelConfigUpdate,
+        MaxDustHTLCExposure::{self, FixedLimitMsat},
+    },
 };
 use parking_lot::Mutex;
 
-use crate::ledger::Ledger;
+use crate::{bursts::Link, ledger::Ledger};
 
 /// The `ChannelManager`'s fee estimator, from [`Guard::fee_estimator`](crate::Guard::fee_estimator).
 pub struct CappedFees<F>(F);
@@ -51,7 +54,7 @@ impl Terms {
         CappedFees(estimator)
     }
 
-    fn for_channel(&self, funding_sat: u64, funder: Side) -> ChannelLimits {
+    fn for_channel(&self, funding_sat: u64, funder: Side) -> Option<ChannelLimits> {
         self.limits.lock().for_channel(funding_sat, funder, Node::AsksFirst)
     }
 
@@ -59,19 +62,22 @@ impl Terms {
     pub fn stated_in(&self, params: ChannelParams) -> ChannelParams {
         let limits = self.for_channel(params.funding.value_sat, params.funder());
         let keeps_rate = self.is_rate_capped.load(Ordering::Relaxed)
-            && limits.feerate_sat_vb == ChannelLimits::USUAL.feerate_sat_vb;
+            && limits.is_some_and(|limits| limits.feerate_sat_vb == ChannelLimits::USUAL.feerate_sat_vb);
         if params.holder_is_funder && !keeps_rate {
             tracing::warn!("a new channel's fee rate is not capped: give the manager Guard::fee_estimator");
             return params;
         }
-        ChannelParams { limits: Some(limits), ..params }
+        ChannelParams { limits, ..params }
+    }
+
+    fn lower_slots(&self, slots: &mut u16, funding_sat: u64, funder: Side) {
+        *slots = self.for_channel(funding_sat, funder).map_or(1, |limits| limits.htlcs_each_way).min(*slots);
     }
 
     /// For the message of either side. LDK has no setting for the HTLCs that it offers, and goes by the peer's word.
     pub fn lower_slots_in_open(&self, open: &mut OpenChannel, sender: Side) {
         let fields = &mut open.common_fields;
-        let most = self.for_channel(fields.funding_satoshis, sender).htlcs_each_way;
-        fields.max_accepted_htlcs = fields.max_accepted_htlcs.min(most);
+        self.lower_slots(&mut fields.max_accepted_htlcs, fields.funding_satoshis, sender);
     }
 
     /// The same. `channels` are those that LDK has with the peer.
@@ -85,8 +91,7 @@ impl Terms {
         if let Some(channel) =
             channels.iter().find(|channel| channel.channel_id == fields.temporary_channel_id)
         {
-            let most = self.for_channel(channel.channel_value_satoshis, sender.other()).htlcs_each_way;
-            fields.max_accepted_htlcs = fields.max_accepted_htlcs.min(most);
+            self.lower_slots(&mut fields.max_accepted_htlcs, channel.channel_value_satoshis, sender.other());
         }
     }
 
@@ -110,15 +115,23 @@ pub(crate) fn dust_cap_sat(params: &ChannelParams, limits: &Limits) -> Option<u6
     params.limits.is_none().then_some(ChannelLimits::USUAL.dust_sat.min(limit_sat / 2))
 }
 
-pub(crate) fn cap_dust(channel: &ChannelDetails, cap_sat: u64, manager: &impl AChannelManager) {
-    let set = channel.config.map(|config| config.max_dust_htlc_exposure);
+/// `set` is the limit that the channel has now.
+pub(crate) fn cap_dust(
+    link: Link,
+    set: Option<MaxDustHTLCExposure>,
+    cap_sat: u64,
+    manager: &impl AChannelManager,
+) {
     if !matches!(set, Some(FixedLimitMsat(msat)) if msat <= cap_sat * 1000) {
-        let max_dust_htlc_exposure_msat = Some(FixedLimitMsat(cap_sat * 1000));
-        let update = ChannelConfigUpdate { max_dust_htlc_exposure_msat, ..ChannelConfigUpdate::default() };
-        let (peer, id) = (channel.counterparty.node_id, channel.channel_id);
-        // It fails only if LDK has closed the channel.
-        drop(manager.get_cm().update_partial_channel_config(&peer, &[id], &update));
+        limit_dust(link, FixedLimitMsat(cap_sat * 1000), manager);
     }
+}
+
+pub(crate) fn limit_dust((peer, id): Link, limit: MaxDustHTLCExposure, manager: &impl AChannelManager) {
+    let update =
+        ChannelConfigUpdate { max_dust_htlc_exposure_msat: Some(limit), ..ChannelConfigUpdate::default() };
+    // It fails only if LDK has closed the channel.
+    drop(manager.get_cm().update_partial_channel_config(&peer, &[id], &update));
 }
 
 impl Ledger {

@@ -108,6 +108,11 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         }
     }
 
+    fn take_commitment(&self, link: (PublicKey, LdkChannelId), take: impl FnOnce()) {
+        self.desk.take_commitment(link, self.manager.get_cm(), take);
+        self.desk.bursts.lock().signed(link);
+    }
+
     fn is_stalled(&self, peer: PublicKey, id: LdkChannelId) -> bool {
         self.desk.named(peer, id).is_some_and(|channel| self.desk.stalls.contains(channel.id))
     }
@@ -188,8 +193,9 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     }
 
     fn handle_commitment_signed(&self, peer: PublicKey, commitment: &msgs::CommitmentSigned) {
-        self.ldk().handle_commitment_signed(peer, commitment);
-        self.desk.bursts.lock().signed((peer, commitment.channel_id));
+        self.take_commitment((peer, commitment.channel_id), || {
+            self.ldk().handle_commitment_signed(peer, commitment)
+        });
     }
 
     fn handle_commitment_signed_batch(
@@ -198,8 +204,12 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
         id: LdkChannelId,
         batch: Vec<msgs::CommitmentSigned>,
     ) {
-        self.ldk().handle_commitment_signed_batch(peer, id, batch);
-        self.desk.bursts.lock().signed((peer, id));
+        self.take_commitment((peer, id), || self.ldk().handle_commitment_signed_batch(peer, id, batch));
+    }
+
+    fn handle_update_fee(&self, peer: PublicKey, fee: &msgs::UpdateFee) {
+        self.desk.limiting.state.lock().note_new_fee((peer, fee.channel_id));
+        self.ldk().handle_update_fee(peer, fee);
     }
 
     fn handle_open_channel(&self, peer: PublicKey, open: &msgs::OpenChannel) {
@@ -223,7 +233,6 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     }
 
     pass_on! { ldk:
-        handle_update_fee(&msgs::UpdateFee),
         handle_update_fail_htlc(&msgs::UpdateFailHTLC),
         handle_update_fail_malformed_htlc(&msgs::UpdateFailMalformedHTLC),
     }

@@ -160,6 +160,26 @@ fn take_a_new_fee(cluster: &Arc<Cluster>, config_of_b: UserConfig) -> Result<()>
     })
 }
 
+/// Under a fee limit of 2,000 sat the channel has no limits of its own. The new fee is 3,372 sat over B's estimate.
+pub fn a_peers_new_fee_is_not_judged_by_the_guards_cap_on_dust(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    (*world.a.host.feerate.lock(), *world.b().host.feerate.lock()) = (253, 253);
+    world.a.manager.create_channel(world.b().id(), 160_000, 0, 0, None, None).map_err(refused)?;
+    await_channels(&mut world, 1)?;
+    let id = world.a.manager.list_channels()[0].channel_id;
+    (*world.a.host.feerate.lock(), *world.b().host.feerate.lock()) = (5_000, 2_000);
+    world.a.manager.timer_tick_occurred();
+    let (cap, mut is_capped) = (Some(MaxDustHTLCExposure::FixedLimitMsat(1_000_000)), true);
+    world.run_until("the new fee", |world| {
+        world.b().channel(id).is_ok_and(|end| {
+            is_capped &= end.config.map(|config| config.max_dust_htlc_exposure) == cap;
+            end.feerate_sat_per_1000_weight == Some(5_000)
+        })
+    })?;
+    ensure!(is_capped, "the channel was left without its cap");
+    Ok(())
+}
+
 /// The estimates rise to 1,000 sat/vB.
 pub fn a_fee_update_of_the_nodes_own_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;

@@ -175,6 +175,7 @@ fn main() -> Result<()> {
         fees::a_peer_with_a_high_dust_limit_gets_no_channel,
         fees::a_peers_new_fee_is_judged_by_the_nodes_own_dust_limit,
         fees::a_peers_new_fee_is_judged_by_the_nodes_own_fixed_limit,
+        fees::a_peers_new_fee_is_not_judged_by_the_guards_cap_on_dust => Limits { max_feerate_sat_vb: 1, max_dust_sat: 1_719, ..Limits::default() },
         fees::a_fee_update_of_the_nodes_own_forces_no_close,
         history::the_history_limit_forces_no_close => Limits { max_past_htlcs: 16, ..Limits::default() },
         keys::a_new_channel_does_not_block_while_the_cluster_is_away,
