@@ -117,6 +117,8 @@ pub enum Request {
     Choose {
         channel: ChannelId,
         state: Option<Arc<ChannelState>>,
+        /// The proposer knows that the state is saved.
+        is_saved: bool,
         ballot: Ballot,
         intent: Intent,
     } = 15,

@@ -67,7 +67,7 @@ impl Offered {
                     record.frozen().is_some() || Some(revocation.number) < state.counterparty_number()
                 };
                 by(record.saved.as_ref()).or_else(|invalid| {
-                    by(record.choice().and_then(|choice| choice.state.as_ref()).filter(has_final_point))
+                    by(record.choice().and_then(|choice| choice.state.whole()).filter(has_final_point))
                         .or(Err(invalid))
                 })
             }

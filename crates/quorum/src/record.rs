@@ -4,7 +4,8 @@ use std::{cmp::Ordering, mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    ChannelId, ChannelState, Commitment, Direction, Htlc, PaymentHash, Preimage, Revocation, Secret, Update,
+    ChannelId, ChannelState, Commitment, Digest, Direction, Htlc, PaymentHash, Preimage, Revocation, Secret,
+    Update,
 };
 use rustc_hash::FxHashSet;
 use signer::Certificate;
@@ -66,9 +67,30 @@ pub struct Seal {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Choice {
     pub ballot: Ballot,
-    /// `None` if three seals held no state. Three votes for that make a tombstone, and no certificate.
-    pub state: Option<Arc<ChannelState>>,
+    pub state: Chosen,
     pub certificate: Option<Certificate>,
+}
+
+/// It is stored, so the order of the variants is fixed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Chosen {
+    /// Three seals held no state. Three votes for that make a tombstone, and no certificate.
+    NoState,
+    Whole(Arc<ChannelState>),
+    /// A saved state that a full disk had no room for, by the digest of its update. Any three trusted replicas hold it.
+    Named(Digest),
+}
+
+impl Chosen {
+    pub fn whole(&self) -> Option<&Arc<ChannelState>> {
+        if let Self::Whole(state) = self { Some(state) } else { None }
+    }
+}
+
+impl From<Option<Arc<ChannelState>>> for Chosen {
+    fn from(state: Option<Arc<ChannelState>>) -> Self {
+        state.map_or(Self::NoState, Self::Whole)
+    }
 }
 
 impl Fact {
@@ -88,7 +110,12 @@ impl Seal {
         Self {
             ballot: self.ballot.max(other.ballot),
             intent: self.intent.merged(other.intent),
-            choice: other.choice.iter().chain(&self.choice).max_by_key(|choice| choice.rank()).cloned(),
+            choice: other
+                .choice
+                .iter()
+                .chain(&self.choice)
+                .max_by_key(|choice| (choice.rank(), choice.state.whole().is_some()))
+                .cloned(),
         }
     }
 }
@@ -148,13 +175,13 @@ impl Channel {
     }
 
     fn chosen(&self) -> Option<&Arc<ChannelState>> {
-        self.choice()?.state.as_ref()
+        self.choice()?.state.whole()
     }
 
     /// The only state that may ever be broadcast, with the proof.
     pub fn frozen(&self) -> Option<(&Arc<ChannelState>, &Certificate)> {
         let choice = self.choice()?;
-        Some((choice.state.as_ref()?, choice.certificate.as_ref()?))
+        Some((choice.state.whole()?, choice.certificate.as_ref()?))
     }
 
     /// The frozen state, or until there is one, the newest.

@@ -7,7 +7,7 @@ use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelState, Digest};
-use quorum::{Change, Channel, Seal, Stamp, Tail};
+use quorum::{Change, Channel, Chosen, Seal, Stamp, Tail};
 
 use crate::durable_witness::WitnessId;
 
@@ -57,7 +57,7 @@ fn held_state(held: &Channel, digest: Digest) -> Option<&Arc<ChannelState>> {
     held.states().find(|state| state.digest == digest)
 }
 
-fn chosen_in(seal: &mut Seal) -> Option<&mut Option<Arc<ChannelState>>> {
+fn chosen_in(seal: &mut Seal) -> Option<&mut Chosen> {
     seal.choice.as_mut().map(|choice| &mut choice.state)
 }
 
@@ -70,9 +70,11 @@ pub(crate) fn abridge<'a>(
     let take = |slot: &mut Option<Arc<ChannelState>>| {
         slot.take_if(|state| held_state(held, state.digest) == Some(state)).map(|state| state.digest)
     };
+    let take_chosen =
+        |chosen: &mut Chosen| take(&mut chosen.whole().cloned()).inspect(|_| *chosen = Chosen::NoState);
     let (mut change, mut left_out) = (change.clone(), LeftOut::default());
     match &mut change {
-        Change::Seal { seal, .. } => left_out.chosen = chosen_in(seal).and_then(take),
+        Change::Seal { seal, .. } => left_out.chosen = chosen_in(seal).and_then(take_chosen),
         Change::Merge { record, .. } => {
             let Channel { saved, tail, seal, .. } = Arc::make_mut(record);
             let is_held = |tail: &mut Arc<Tail>| {
@@ -81,7 +83,7 @@ pub(crate) fn abridge<'a>(
             left_out = LeftOut {
                 saved: take(saved),
                 tail: tail.take_if(is_held).map(|tail| (tail.state.digest, tail.stamp, tail.checked)),
-                chosen: seal.as_mut().map(Arc::make_mut).and_then(chosen_in).and_then(take),
+                chosen: seal.as_mut().map(Arc::make_mut).and_then(chosen_in).and_then(take_chosen),
             };
         }
         _ => {}
@@ -111,7 +113,7 @@ impl Entry {
             _ => None,
         };
         if let Some(digest) = chosen {
-            *chosen_in(seal?)? = Some(held_state(held, digest)?.clone());
+            *chosen_in(seal?)? = Chosen::Whole(held_state(held, digest)?.clone());
         }
         Some(change)
     }

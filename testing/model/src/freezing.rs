@@ -57,7 +57,12 @@ impl Steps<'_> {
             let newest = if self.rules.hold(Rule::ChooseTail) { view.newest() } else { view.saved };
             let update = accepted.map_or(newest, |choice| choice.update);
             let mut next = next;
+            let is_by_name = accepted.is_some_and(|choice| next.freezer(choice.ballot).is_by_name);
+            if is_by_name && ![view.saved, view.newest()].contains(&update) {
+                next.broken = Some(Property::NamedStateIsFound);
+            }
             next.freezer(ballot).choice = Some(update);
+            next.freezer(ballot).is_by_name = view.saved == update || !self.rules.hold(Rule::NameOnlySaved);
             if self.is_no_state(update) && !self.rules.hold(Rule::VoteOnNoState) {
                 next.note_certified(update);
             }

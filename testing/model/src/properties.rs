@@ -13,6 +13,8 @@ pub enum Property {
     /// No secret comes out for a state whose successor no signer passed.
     NoUncheckedSecret,
     NoInvalidFreeze,
+    /// Three seals that show a choice only by name also show its state.
+    NamedStateIsFound,
     /// Writers, replicas and certificates all agree on the update saved at each `seq`.
     OneUpdatePerSeq,
     /// Some disk holds the newest saved update, and any three trusted replicas would show it.

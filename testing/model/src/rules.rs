@@ -60,6 +60,8 @@ pub enum Rule {
     RefuseLowerBallot,
     /// A certificate takes three votes
     ThreeVotes,
+    /// A vote leaves its state out only if the freeze has found that state saved
+    NameOnlySaved,
     /// A freeze that finds no state needs three votes for that, like any other choice
     VoteOnNoState,
     /// A sealed replica gives a step's answer again only from a certified state
@@ -140,6 +142,7 @@ impl Rule {
             | ChooseAccepted
             | RefuseLowerBallot
             | RecallNeedsCertificate
+            | NameOnlySaved
             | ThreeVotes => Focus::Freezes.small(),
             OutrankUnseenTails | ThreeVetoes | VetoAsAnUpdate => Focus::Reads.small(),
             ConfirmTip => Bounds { attempts: 1, ..Focus::Reads.large() },

@@ -89,6 +89,8 @@ pub struct Writer {
 pub struct Freezer {
     /// `None` while it is sealing.
     pub choice: Option<Update>,
+    /// Its votes store only the name of the choice, which is the worst that full disks can do.
+    pub is_by_name: bool,
     pub is_certified: bool,
 }
 

@@ -131,7 +131,7 @@ impl Real {
         });
         let choice = record.choice.map(|choice| quorum::Choice {
             ballot: ballot(choice.ballot),
-            state: self.state(choice.update),
+            state: self.state(choice.update).into(),
             certificate: None,
         });
         let seal = (record.ballot > 0).then(|| quorum::Seal {
@@ -163,7 +163,7 @@ impl Real {
             choice: channel.choice().map(|choice| Choice {
                 certified: choice.certificate.is_some(),
                 ballot: choice.ballot.counter as u8,
-                update: self.name_of(choice.state.as_deref()),
+                update: self.name_of(choice.state.whole().map(Arc::as_ref)),
             }),
         }
     }
@@ -207,6 +207,7 @@ impl Real {
             Input::Choose { ballot: number, update } => Request::Choose {
                 channel: ID,
                 state: self.state(update),
+                is_saved: false,
                 ballot: ballot(number),
                 intent: quorum::Intent::ordered(6),
             },

@@ -40,6 +40,7 @@ fn every_rule_is_needed_and_every_property_can_fail() {
             OneFrozenState,
             NoUncheckedSecret,
             NoInvalidFreeze,
+            NamedStateIsFound,
             OneUpdatePerSeq,
             SavedNeverLost,
             ReadStaysTrue

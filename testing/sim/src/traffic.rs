@@ -140,7 +140,7 @@ pub fn describe_record(record: &Channel) -> String {
     if let Some(seal) = &record.seal {
         let choice = record
             .choice()
-            .map(|choice| (choice.state.as_ref().map(|state| state.seq), choice.certificate.is_some()));
+            .map(|choice| (choice.state.whole().map(|state| state.seq), choice.certificate.is_some()));
         text += &format!(" seal {} {:?} choice {choice:?}", seal.ballot.counter, seal.intent);
     }
     text + &format!(" facts {}{}", record.facts.len(), if record.pruned { " pruned" } else { "" })

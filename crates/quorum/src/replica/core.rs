@@ -196,6 +196,18 @@ impl Core {
         self.disk.is_full && leaders.any(has_three)
     }
 
+    /// Whether the disk is full, and every majority has a replica with room that can lead a freeze. This one then need
+    /// only vote, for which it stores no saved state.
+    pub fn leaves_freezes_to_peers(&self) -> bool {
+        let serves = |peer: &u8| self.liveness.is_serving(*peer, self.now);
+        let can_lead = |leader: u8| {
+            let heard = replicas().filter(|one| !self.unheard_by[usize::from(leader)].contains(*one));
+            heard.filter(|one| *one == self.index || serves(one)).count() >= MAJORITY
+        };
+        let with_room = self.peers().filter(|peer| !self.full_replicas.contains(*peer));
+        self.disk.is_full && with_room.clone().count() >= MAJORITY && with_room.filter(serves).any(can_lead)
+    }
+
     pub fn record(&self, id: ChannelId) -> Arc<Channel> {
         self.image.channels.get(&id).cloned().unwrap_or_else(|| Arc::new(Channel::empty(id)))
     }
@@ -276,9 +288,9 @@ impl Core {
 
     /// Merges a copy that came with a round, which does not depend on it.
     pub fn take_copy(&mut self, copy: RecordCopy) -> Option<Want> {
-        // While the others go on saving, each look would put another state into the reserve.
-        let is_spared =
-            self.spares_reserve() && copy.record.saved_count() > self.record(copy.record.id).saved_count();
+        // Each look would put another state into the reserve.
+        let is_spared = (self.spares_reserve() || self.leaves_freezes_to_peers())
+            && copy.record.saved_count() > self.record(copy.record.id).saved_count();
         if is_spared { None } else { self.take_wanted_copy(copy) }
     }
 

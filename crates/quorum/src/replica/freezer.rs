@@ -2,20 +2,20 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, mem, sync::Arc, time::Duration};
 
-use channel::{ChannelId, ChannelState, Invalid};
+use channel::{ChannelId, Invalid};
 use rustc_hash::FxHashMap;
 use signer::Certificate;
 
 use super::{
     core::Core,
-    forks,
+    forks, missed,
     orders::{Order, Stage},
     rounds::{Agreed, Ended, Failure, Phase, Purpose, Rounds},
     voter,
 };
 use crate::{
-    Answer, Ballot, Change, Channel, Choice, Intent, Proven, Refusal, ReplicaSet, Request, Seal, Time,
-    poll::doubled, replicas, turn,
+    Answer, Ballot, Change, Channel, Choice, Chosen, Intent, Proven, Refusal, ReplicaSet, Request, Seal,
+    Time, poll::doubled, replicas, turn,
 };
 
 /// Many times what a freeze takes, so that the next replica seldom steps in on a live one.
@@ -167,6 +167,10 @@ impl Freezer {
         let had_majority = result.is_ok();
         let patience = rounds.usual_time(core.now) * ROUNDS_OF_PATIENCE;
         let next = match (phase, result) {
+            (Phase::Look { .. }, Ok(agreed)) if task.is_for_a_peer_with_room(core, &agreed.view) => {
+                task.give_up(core, &agreed.view, Refusal::Overloaded);
+                return drop(self.tasks.remove(&id));
+            }
             (Phase::Look { .. }, Ok(agreed)) => {
                 let late: Vec<_> = task.orders.extract_if(.., |order| order.stage == Stage::New).collect();
                 let next = task.looked(core, agreed.view, patience);
@@ -186,8 +190,14 @@ impl Freezer {
                 let acted_on = task.orders.iter_mut().filter(|order| order.stage == Stage::ActedOn);
                 acted_on.for_each(|order| order.reach(Stage::Sealed));
                 let is_decided = view.pruned || view.frozen().is_some();
-                let state = state_to_freeze(&view).cloned();
-                (!is_decided).then_some((view, Phase::Choose { ballot, intent, state }))
+                let state = match state_to_freeze(&view) {
+                    _ if is_decided => None,
+                    Chosen::NoState => Some(None),
+                    Chosen::Whole(state) => Some(Some(state)),
+                    // Only the loss of three stores can hide it.
+                    Chosen::Named(_) => None,
+                };
+                state.map(|state| (view, Phase::Choose { ballot, intent, state }))
             }
             (Phase::Choose { state: None, .. }, Ok(_)) => {
                 core.prune(id);
@@ -197,7 +207,12 @@ impl Freezer {
                 if let [(a, Some(first)), (b, Some(second)), (c, Some(third))] = votes {
                     let motion = voter::motion(state.as_deref(), ballot, &vector);
                     let certificate = Certificate { motion, votes: [(a, first), (b, second), (c, third)] };
-                    spread(core, id, intent, Choice { ballot, state, certificate: Some(certificate) });
+                    spread(
+                        core,
+                        id,
+                        intent,
+                        Choice { ballot, state: state.into(), certificate: Some(certificate) },
+                    );
                 }
                 None
             }
@@ -270,6 +285,13 @@ impl Freezer {
 }
 
 impl Task {
+    /// A proposer stores the state. Those peers finish any seal that they copy, and their watchers find the same reasons.
+    fn is_for_a_peer_with_room(&self, core: &Core, view: &Channel) -> bool {
+        core.leaves_freezes_to_peers()
+            && view.saved_count() > core.record(view.id).saved_count()
+            && !missed::watches_alone(core)
+    }
+
     fn is_left_to_another(&self, core: &Core, patience: Duration) -> bool {
         !is_away(core, self.last_ballot.proposer(), patience / ROUNDS_OF_PATIENCE)
             && self.seal_changed.is_some_and(|changed| core.now < changed + patience)
@@ -314,14 +336,14 @@ impl Task {
             return None;
         }
         let state = state_to_freeze(&view);
-        if state.is_none() && view.seal.is_none() {
+        if state == Chosen::NoState && view.seal.is_none() {
             self.give_up(core, &view, Invalid::UnknownChannel.into());
             return None;
         }
         self.wanted.take_if(|_| core.now > self.wanted_at + REASON_KEEPS + patience);
         let seal = view.seal.as_deref();
         let mut asked = Vec::from_iter(self.wanted.into_iter().chain(seal.map(|seal| seal.intent)));
-        let state = state.map(Arc::as_ref);
+        let state = state.whole().map(Arc::as_ref);
         self.orders.retain(|order| order.intent(core, state).map(|intent| asked.push(intent)).is_some());
         self.undated = asked.iter().copied().filter(|intent| !intent.is_dated()).reduce(Intent::merged);
         let intent = asked.into_iter().reduce(Intent::merged)?;
@@ -351,8 +373,15 @@ impl Task {
 /// A choice that may have three votes must stand. Otherwise the newest state is the only safe one: three
 /// replicas held it before the secret of any older state could exist. If three seals hold none, the opening
 /// was never saved and never can be, though a rival may have found a copy of it.
-fn state_to_freeze(view: &Channel) -> Option<&Arc<ChannelState>> {
-    view.choice().map_or(view.newest(), |choice| choice.state.as_ref())
+fn state_to_freeze(view: &Channel) -> Chosen {
+    match view.choice().map(|choice| &choice.state) {
+        None => view.newest().cloned().into(),
+        Some(named @ Chosen::Named(digest)) => {
+            let found = view.valid_states().find(|state| state.digest == *digest);
+            found.map_or(named.clone(), |state| Chosen::Whole(state.clone()))
+        }
+        Some(chosen) => chosen.clone(),
+    }
 }
 
 /// On a thin line a proposer's pongs wait behind its states, but for no longer than a round takes.
@@ -369,7 +398,7 @@ fn place(core: &Core, id: ChannelId) -> u32 {
 
 fn spread(core: &mut Core, channel: ChannelId, intent: Intent, choice: Choice) {
     // A store that has just returned may have brought a certificate of its own.
-    if core.record(channel).frozen().is_some_and(|(state, _)| Some(state) != choice.state.as_ref()) {
+    if core.record(channel).frozen().is_some_and(|(state, _)| Some(state) != choice.state.whole()) {
         return forks::keep_explained(core, channel, Proven::FORKED);
     }
     if let Some(certificate) = &choice.certificate {

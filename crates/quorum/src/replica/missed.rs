@@ -35,7 +35,7 @@ impl Missed {
 }
 
 /// Whether this replica sees blocks that no peer with room does.
-fn watches_alone(core: &Core) -> bool {
+pub(super) fn watches_alone(core: &Core) -> bool {
     let keeps_watch = |peer| {
         core.liveness.is_serving(peer, core.now)
             && !core.full_replicas.contains(peer)

@@ -116,8 +116,8 @@ impl Replica {
             Request::Inquire(inquiry) => advice::answer(core, reply, inquiry),
             Request::Vouch(secrets) => facts::vouch(core, reply, secrets),
             Request::Seal { have, ballot, intent } => voter::seal(core, reply, have, ballot, intent),
-            Request::Choose { channel, state, ballot, intent } => {
-                voter::choose(core, reply, channel, state, ballot, intent)
+            Request::Choose { channel, state, is_saved, ballot, intent } => {
+                voter::choose(core, reply, channel, state, is_saved, ballot, intent)
             }
             Request::ChooseHeld { channel, state, ballot, intent } => {
                 voter::choose_held(core, reply, channel, state, ballot, intent)

@@ -305,7 +305,8 @@ impl Round {
                 intent,
             },
             Phase::Choose { ballot, intent, state } => {
-                Request::Choose { channel: self.view.id, state, ballot, intent }
+                let is_saved = state == self.view.saved;
+                Request::Choose { channel: self.view.id, state, is_saved, ballot, intent }
             }
         }
     }

@@ -6,7 +6,9 @@ use channel::{ChannelId, ChannelState, Digest};
 use signer::{Certificate, Motion};
 
 use super::{core::Core, source, suspicions};
-use crate::{Address, Answer, Ballot, Change, Choice, Have, Intent, Seal, Vector, job::ReplyTo, replicas};
+use crate::{
+    Address, Answer, Ballot, Change, Choice, Chosen, Have, Intent, Seal, Vector, job::ReplyTo, replicas,
+};
 
 /// Whether a full replica leaves a freeze to three others that can vote. Its reserve fits only the states that it held
 /// when it filled. Once it has a seal, it must see the freeze through. A proposer can use only those that it hears.
@@ -34,6 +36,7 @@ pub(super) fn choose(
     reply: ReplyTo,
     id: ChannelId,
     state: Option<Arc<ChannelState>>,
+    is_saved: bool,
     ballot: Ballot,
     intent: Intent,
 ) {
@@ -41,6 +44,11 @@ pub(super) fn choose(
         return core.answer_now(reply, Answer::Behind);
     }
     let motion = motion(state.as_deref(), ballot, &reply.vector);
+    let has_no_room_for = |state: &_| core.disk.is_full && core.record(id).states().all(|held| held != state);
+    let state = match state {
+        Some(state) if is_saved && has_no_room_for(&state) => Chosen::Named(state.digest),
+        state => state.into(),
+    };
     let choice = Some(Choice { ballot, state, certificate: None });
     if promise(core, reply, id, Seal { ballot, intent, choice }) {
         core.answer(reply, Answer::Vote(core.signer.vote(&motion)));
@@ -57,7 +65,7 @@ pub(super) fn choose_held(
 ) {
     let record = core.record(id);
     match record.states().find(|state| Digest::of(state.as_ref()) == digest) {
-        Some(state) => choose(core, reply, id, Some(state.clone()), ballot, intent),
+        Some(state) => choose(core, reply, id, Some(state.clone()), false, ballot, intent),
         None => core.answer_now(reply, Answer::Behind),
     }
 }
@@ -65,10 +73,8 @@ pub(super) fn choose_held(
 /// A replica that lacks the certified state gets both by catching up.
 pub(super) fn certify(core: &mut Core, channel: ChannelId, certificate: Certificate) {
     let record = core.record(channel);
-    let uncertified = record
-        .choice()
-        .filter(|choice| choice.certificate.is_none())
-        .and_then(|choice| choice.state.as_ref());
+    let uncertified =
+        record.choice().filter(|choice| choice.certificate.is_none()).and_then(|choice| choice.state.whole());
     if uncertified.is_some_and(|state| core.signer.verify_certificate(&certificate, state).is_ok()) {
         core.commit(Change::Certify { channel, certificate });
     }

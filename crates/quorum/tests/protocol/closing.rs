@@ -321,7 +321,7 @@ fn a_choice_that_a_rival_may_replace_vouches_for_no_revocation_of_its_newest_com
     bench.request(0, Request::Close { channel: A, within_blocks: 6, kind: CloseKind::Ordered });
     bench.wait(500);
     let chosen = bench.record(0, A).choice().unwrap();
-    assert!(chosen.certificate.is_none() && chosen.state.as_ref().unwrap().seq == 1);
+    assert!(chosen.certificate.is_none() && chosen.state.whole().unwrap().seq == 1);
 
     let writer = bench.new_writer();
     let mut save = |number| {

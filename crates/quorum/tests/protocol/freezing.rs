@@ -265,6 +265,7 @@ fn a_replica_takes_no_lower_ballot_and_no_certificate_for_another_state() {
     bench.close(0, A).unwrap();
     let choose = |counter| Request::Choose {
         channel: A,
+        is_saved: true,
         state: state.clone(),
         ballot: Ballot { counter, random: 0 },
         intent: Intent::ordered(6),
@@ -288,7 +289,8 @@ fn a_replica_keeps_the_choice_of_the_higher_ballot() {
     bench.connect_only(&[1, 2, 3, 4]);
     for (counter, state) in [(1, older), (2, newer)] {
         let ballot = Ballot { counter, random: 0 };
-        let choose = Request::Choose { channel: A, state, ballot, intent: Intent::ordered(6) };
+        let choose =
+            Request::Choose { channel: A, state, is_saved: true, ballot, intent: Intent::ordered(6) };
         assert!(matches!(ask_alone(&mut bench, choose), Some(Answer::Vote(_))));
         assert_eq!(bench.record(0, A).choice().unwrap().ballot, ballot);
     }

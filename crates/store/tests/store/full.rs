@@ -191,7 +191,7 @@ fn every_channel_can_be_frozen_on_a_full_disk_whatever_its_size_and_after_a_rebo
         for (id, counter) in ids.flat_map(|id| (1..4).map(move |counter| (id, counter))) {
             let held = Channel::clone(&model.image.channels[&id]);
             let (ballot, intent) = (Ballot { counter, random: 0 }, Intent::ordered(6));
-            let choice = Some(Choice { ballot, state: held.saved.clone(), certificate: None });
+            let choice = Some(Choice { ballot, state: held.saved.clone().into(), certificate: None });
             let seal = Seal { ballot, intent, choice };
             let record = Arc::new(Channel { seal: Some(Arc::new(seal.clone())), ..held });
             for change in [Change::Seal { channel: id, seal }, Change::Merge { record, history: Vec::new() }]

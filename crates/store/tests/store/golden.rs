@@ -22,7 +22,7 @@ fn changes(model: &mut Model, first: u64) -> Vec<Write> {
     writes.extend((0..27).flat_map(|n| model.update(first + n % 3)));
     let ballot = Ballot { counter: 3, random: 4 };
     let state = model.image.channels[&frozen].saved.clone();
-    let choice = Some(Choice { ballot, state, certificate: None });
+    let choice = Some(Choice { ballot, state: state.into(), certificate: None });
     let certificate = BorshDeserialize::deserialize(&mut &(0..=255).collect::<Vec<u8>>()[..]).unwrap();
     let record = Arc::clone(&model.image.channels[&frozen]);
     let changes = [

@@ -53,7 +53,7 @@ fn no_change_may_freeze_a_channel_at_a_second_state() {
         let state = image.apply(Change::Settle(ID)).channel.unwrap().saved.clone();
         let certificate = borsh::BorshDeserialize::deserialize(&mut &[1; 256][..]).ok();
         let (ballot, intent) = (Ballot { counter, random: 0 }, Intent::ordered(6));
-        let seal = Seal { ballot, intent, choice: Some(Choice { ballot, state, certificate }) };
+        let seal = Seal { ballot, intent, choice: Some(Choice { ballot, state: state.into(), certificate }) };
         Change::Merge {
             record: Arc::new(Channel { seal: Some(seal.into()), ..Channel::empty(ID) }),
             history: Vec::new(),

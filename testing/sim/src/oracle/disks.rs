@@ -281,8 +281,16 @@ impl Oracle {
             require!(self.record, is_held, "three disks hold a saved fact", "{fact:?} of {id}");
         }
         if truth.frozen.is_some() || truth.is_void {
+            // Three disks hold a saved state as such, so a vote need only name it.
+            let saved = truth.saved.last().map(|state| state.digest);
+            let is_for_it = |chosen: &quorum::Chosen| match chosen {
+                quorum::Chosen::Named(name) => {
+                    saved == Some(*name) && truth.frozen.as_ref().map(|state| state.digest) == saved
+                }
+                chosen => chosen.whole() == truth.frozen.as_ref(),
+            };
             let is_held =
-                held(&|record| record.pruned || record.choice().is_some_and(|c| c.state == truth.frozen));
+                held(&|record| record.pruned || record.choice().is_some_and(|c| is_for_it(&c.state)));
             require!(self.record, is_held, "three disks hold a freeze", "channel {id}");
         }
         if truth.is_forced {

@@ -22,7 +22,7 @@ impl Histories {
         for state in record.states() {
             written.states.entry(state.seq).or_default().insert(state.digest);
         }
-        let chosen = record.choice().and_then(|choice| Some(choice.state.as_ref()?.seq));
+        let chosen = record.choice().and_then(|choice| Some(choice.state.whole()?.seq));
         written.chosen = written.chosen.into_iter().chain(chosen).min();
     }
 
