@@ -10,6 +10,7 @@ use quorum::Time;
 use signer::onchain::Payment;
 
 use crate::broadcaster::mempool_watch::MempoolWatch;
+use crate::broadcaster::pace::{Change, Pace, Pass};
 use crate::broadcaster::pending::{Entry, Trouble};
 
 use crate::broadcaster::draft::Draft;
@@ -33,10 +34,6 @@ use crate::tracker::deadlines::{PENALTY, PROMPT};
 const MAX_ATTEMPTS: usize = 192;
 pub(crate) const BATCH_CLAIMS: usize = 32;
 pub(crate) const BATCH_WEIGHT: Weight = Weight::from_wu(100_000);
-/// A plan walks every claim and coin, so changes are gathered for this long.
-const MIN_PLAN_GAP: Duration = Duration::from_millis(20);
-/// Turns and retries fall due with no event to announce them.
-const MAX_PLAN_GAP: Duration = Duration::from_millis(100);
 /// After a round finds no majority, only penalties try again sooner than this.
 const PAUSE_WITHOUT_MAJORITY: Duration = Duration::from_millis(100);
 /// Longer than any pause between attempts. Once they have ended, nothing would show that the node is mended.
@@ -60,8 +57,7 @@ pub(super) const SKIPS_BEFORE_OUTBIDDING_SPLIT: u32 = 2;
 #[derive(Default)]
 pub(crate) struct Attempts {
     pub(super) plan: Plan,
-    planned: Option<Time>,
-    is_outdated: bool,
+    pace: Pace,
     wallet_changed: bool,
     pub(super) loads: ByPriority<Load>,
     /// How many tasks the last tick left out, and when one last ended or none was out.
@@ -108,11 +104,16 @@ impl Attempts {
     }
 
     pub fn replan(&mut self) {
-        self.is_outdated = true;
+        self.pace.note(Change::Some);
+    }
+
+    pub fn replan_at_once(&mut self) {
+        self.pace.note(Change::Urgent);
     }
 
     pub fn wallet_changed(&mut self) {
-        (self.wallet_changed, self.is_outdated) = (true, true);
+        self.wallet_changed = true;
+        self.replan();
     }
 
     /// Whether anything got into the mempool since the last call.
@@ -168,6 +169,7 @@ impl Engine {
             self.attempts.replan();
         }
         if before != Some(rates(market)) {
+            self.attempts.replan_at_once();
             let may_regroup = self
                 .pending
                 .of_channels()
@@ -180,10 +182,16 @@ impl Engine {
     pub(crate) fn advance_attempts(&mut self, market: &Market) {
         self.attempts.note_progress(self.now);
         self.echo_skipped_claims(market);
-        let gap = if self.attempts.is_outdated { MIN_PLAN_GAP } else { MAX_PLAN_GAP };
-        if self.attempts.planned.is_none_or(|planned| self.now >= planned + gap) {
-            self.make_plan(market);
+        if !self.has_current_bids() {
+            self.attempts.replan_at_once();
         }
+        let Attempts { pace, plan, .. } = &mut self.attempts;
+        match pace.take(self.now, self.pending.entries.len(), !plan.queue.is_empty()) {
+            Some(Pass::Whole) => self.make_plan(market),
+            Some(Pass::Prompt) => plan.take_prompt_turns(&mut self.pending, &self.peers, self.now),
+            None => {}
+        }
+        self.attempts.plan.is_punishing &= !self.attempts.is_stalled;
         self.start_mempool_watch();
         self.start_coin_check();
         self.start_withdrawal_search();
@@ -209,9 +217,7 @@ impl Engine {
         let planner =
             Planner { wallet, peers, market, exposure: &self.forecast.exposure, height, now: self.now };
         self.attempts.plan = planner.plan(&mut self.pending, grants);
-        self.attempts.plan.is_punishing &= !self.attempts.is_stalled;
         self.gauge.note_own_bids(self.attempts.plan.crowd_rate);
-        (self.attempts.planned, self.attempts.is_outdated) = (Some(self.now), false);
     }
 
     fn has_room_to_survey(&mut self, priority: Priority) -> bool {

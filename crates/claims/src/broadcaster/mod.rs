@@ -11,6 +11,7 @@ mod echoes;
 pub(crate) mod mempool_watch;
 pub(crate) mod misses;
 mod orders;
+mod pace;
 pub(crate) mod peers;
 pub(crate) mod pending;
 pub(crate) mod plan;

@@ -4,7 +4,7 @@
 //! briefly do not, the mempool settles it: a sender looks there first.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::{Amount, FeeRate, Weight};
 use channel::ChannelId;
@@ -87,6 +87,29 @@ fn crowd_rate(entries: &[&mut Entry]) -> Option<FeeRate> {
         above >= CROWD
     });
     last.map(|(rate, _)| rate)
+}
+
+impl Plan {
+    /// Between two plans, puts the penalties and the evicted claims whose turn has come at the front.
+    pub fn take_prompt_turns(&mut self, pending: &mut Pending, peers: &Peers, now: Time) {
+        let (turns, mut due) = (Turns::new(peers, self.height, now), BTreeMap::new());
+        self.is_punishing = false;
+        for entry in pending.entries.values_mut() {
+            let (key, is_penalty) = (entry.claim.key, entry.claim.is_penalty);
+            let Some(bid) = entry.bid.filter(|_| is_penalty || entry.progress.is_disturbed) else { continue };
+            if turns.is_due(entry, bid, None) {
+                due.insert(
+                    key,
+                    (if is_penalty { Priority::Penalty } else { Priority::Pressing }, entry.is_deputy),
+                );
+            }
+            self.is_punishing |= entry.is_punishing();
+        }
+        self.queue.retain(|(_, key)| !due.contains_key(key));
+        let mut due = Vec::from_iter(due);
+        due.sort_by_key(|(key, rank)| Reverse((*rank, pending.entries[key].claim.deadline)));
+        due.into_iter().for_each(|(key, (priority, _))| self.queue.push_front((priority, key)));
+    }
 }
 
 impl Planner<'_> {

@@ -35,6 +35,7 @@ impl Engine {
             Some(self.commitment_claim(&record).into_iter().collect())
         };
         self.count_obligations(id);
+        let has_penalty = claims.iter().flatten().any(|claim| claim.is_penalty);
         let mut changed = claims.is_some_and(|claims| self.pending.set(Some(id), claims));
         self.pending.recall_first_bids(&record);
         if let Some(case) = self.channels.cases.get(&id) {
@@ -44,7 +45,9 @@ impl Engine {
             changed |=
                 self.pending.mark_provisional(id, |claim| is_guess || claim.outpoints.iter().any(is_spent));
         }
-        if changed {
+        if changed && has_penalty {
+            self.attempts.replan_at_once();
+        } else if changed {
             self.attempts.replan();
         }
     }
