@@ -6,6 +6,7 @@ use quorum::{
 };
 
 use crate::Heartbeat;
+use crate::broadcaster::shared::News;
 
 #[derive(Clone, Debug)]
 pub enum Command {
@@ -19,6 +20,7 @@ pub enum Command {
     /// Up to the commitment with this number.
     ReadMissedHistory(ChannelId, u64),
     Freeze(ChannelId, Intent),
+    FreezeForPeer(ChannelId, Intent),
     LearnPreimage(ChannelId, Preimage),
     KeepFirstBids(ChannelId, FirstBids),
     Prune(ChannelId),
@@ -44,7 +46,10 @@ impl Command {
                 replica.look(now, id, trusted_only || leaves_to_peers, token)
             }
             Self::ReadMissedHistory(id, number) => replica.read_missed_history(now, id, number),
-            Self::Freeze(id, intent) => replica.freeze(now, id, intent),
+            Self::Freeze(id, intent) if replica.relies_on_peers() => {
+                tell_peers(replica, now, &News::Freeze(id, intent).encode());
+            }
+            Self::Freeze(id, intent) | Self::FreezeForPeer(id, intent) => replica.freeze(now, id, intent),
             Self::LearnPreimage(id, preimage) => replica.learn_preimage(id, preimage),
             Self::KeepFirstBids(id, bids) => replica.keep_first_bids(id, bids),
             Self::Prune(id) => replica.prune(id),
@@ -64,7 +69,7 @@ impl Command {
                 let status = replica.status(now);
                 let is_blank = matches!(status.trust, Trust::Doubted { blank: true, .. });
                 beat.able &= 1 + status.live_peers.len() >= MAJORITY && !is_blank && !status.disk.is_hung;
-                // A full disk misses updates, and then their channels' closes, so it must hold no coins back.
+                // A full disk may be slow to learn of closes, so it must hold no coins back.
                 beat.has_wallet &= !status.disk.is_full;
                 beat.chain.is_trusted = status.trust == Trust::Trusted;
                 beat.encode().for_each(|bytes| tell_peers(replica, now, &bytes));

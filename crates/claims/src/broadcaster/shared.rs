@@ -8,7 +8,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Amount, OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, Preimage};
-use quorum::Time;
+use quorum::{Intent, Time};
 use rustc_hash::FxHashMap;
 use signer::onchain::Payment;
 
@@ -28,6 +28,8 @@ pub(crate) enum News {
     Preimages(ChannelId, Vec<Preimage>),
     /// Blocks pass over the batch with these outputs, which the others cannot see in their mempools.
     Divided(ChannelId, Vec<Spent>),
+    /// From a replica that has found the reason on three trusted peers, and may not freeze by itself.
+    Freeze(ChannelId, Intent),
 }
 
 impl News {
@@ -37,6 +39,10 @@ impl News {
     pub fn divided<'a>(channel: ChannelId, parts: impl Iterator<Item = &'a Claim>) -> Self {
         let outputs = parts.flat_map(|part| part.outpoints.iter().map(Spent::from));
         Self::Divided(channel, outputs.collect())
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(&(Self::TAG, self)).expect("encoding to memory cannot fail")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
@@ -164,8 +170,7 @@ impl Shared {
 
 impl Engine {
     pub(crate) fn tell(&mut self, news: &News) {
-        let bytes = borsh::to_vec(&(News::TAG, news)).expect("encoding to memory cannot fail");
-        self.command(Command::Tell(bytes));
+        self.command(Command::Tell(news.encode()));
     }
 
     pub(crate) fn hear(&mut self, news: News) {
@@ -174,6 +179,7 @@ impl Engine {
             News::Divided(channel, outputs) => {
                 self.record_passed_over(channel, outputs.iter().map(OutPoint::from).collect());
             }
+            News::Freeze(channel, intent) => self.freeze_for_peer(channel, intent),
             News::Preimages(channel, preimages) => drop(self.take_preimages(channel, &preimages)),
         }
     }

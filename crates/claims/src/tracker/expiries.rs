@@ -113,6 +113,12 @@ impl Engine {
         self.tracker.expiries.outages.is_saving = is_saving;
     }
 
+    pub(crate) fn freeze_for_peer(&mut self, id: ChannelId, intent: Intent) {
+        if self.tracker.expiries.is_proof_wait_over {
+            self.command(Command::FreezeForPeer(id, intent));
+        }
+    }
+
     pub(crate) fn end_proof_wait(&mut self) {
         self.tracker.expiries.is_proof_wait_over = true;
         let closing =

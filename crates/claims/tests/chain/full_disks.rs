@@ -1,7 +1,7 @@
 //! Replica 4 has a full disk, and the only Bitcoin node that works.
 
 use channel::Direction::{Offered, Received};
-use quorum::Event;
+use quorum::{Condition, Event, Trust};
 
 use crate::expiries::{fill_disk, leave_only_the_last_node};
 use crate::world::{World, without_anchors};
@@ -106,4 +106,51 @@ fn the_stored_record_hides_no_htlc_that_was_missed() {
     world.machine(4).running.as_mut().unwrap().1.changed(stored);
     world.mine(16);
     assert!(world.is_closed(id));
+}
+
+/// A peer cheats, an HTLC falls due and a close is ordered, each after updates that replica 4 has missed.
+fn stands_in_after(failure: fn(&mut World)) {
+    let mut world = World::new();
+    world.set_fees(20, 1);
+    let [cheated, owed, ordered] = [world.open(), world.open(), world.open()];
+    fill_disk(&mut world, 4);
+    [3, 1, 2].into_iter().for_each(|htlcs| world.update(cheated, htlcs, 500));
+    let commitment = world.carry(owed, &[world.htlc(Received, 0, 1_000_000, 22)]).unwrap();
+    world.save_preimages(owed, [0]);
+    world.update(ordered, 0, 0);
+    failure(&mut world);
+    world.wait(2000);
+    world.close(&[ordered], 6);
+    let cheat = world.publish(cheated, 1).tx;
+    let mine = |world: &mut World, blocks| {
+        for _ in 0..blocks {
+            world.wait(2000);
+            world.mine(1);
+        }
+    };
+    mine(&mut world, 4);
+    assert!(world.is_punished(&cheat));
+    mine(&mut world, 2);
+    assert!(world.is_closed(ordered));
+    mine(&mut world, 4);
+    assert!(world.is_closed(owed));
+    (0..4).for_each(|replica| world.machine(replica).is_read_only = false);
+    world.assert_coins_add_up(
+        without_anchors(&cheat) + commitment.to_holder_sat + 1_000_000 + world.balances(&[ordered]),
+    );
+}
+
+#[test]
+fn a_full_replica_stands_in_for_peers_that_follow_the_chain_and_cannot_broadcast() {
+    stands_in_after(|world| (0..4).for_each(|replica| world.machine(replica).is_read_only = true));
+}
+
+#[test]
+fn a_full_replica_stands_in_although_it_cannot_rejoin() {
+    stands_in_after(|world| {
+        world.start(4, Condition::Unproven);
+        fill_disk(world, 4);
+        leave_only_the_last_node(world);
+        assert_ne!(world.full_status(4).trust, Trust::Trusted);
+    });
 }

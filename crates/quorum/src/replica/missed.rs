@@ -1,5 +1,5 @@
-//! A full replica stores no update, and relies on its peers to watch those. While none of them can, it shows its
-//! own watcher what it has missed, in memory only.
+//! A full replica stores no update, so it shows its watcher what it has missed, in memory only. It does not leave that
+//! to its peers, since nothing tells it whether their transactions reach miners.
 
 pub(super) mod history;
 
@@ -47,9 +47,15 @@ pub(super) fn watches_alone(core: &Core) -> bool {
     core.height.own > 0 && !core.peers().any(keeps_watch)
 }
 
+/// A full replica cannot rejoin. It catches up on one channel at a time instead, from three trusted peers.
+pub(super) fn relies_on_peers(core: &Core) -> bool {
+    core.disk.is_full && !core.trusted.every_channel() && !core.image.meta.blank
+}
+
 pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
-    let may_look = core.trusted.every_channel() && core.liveness.majority_serving(core.now);
-    if !core.disk.is_full || !may_look || !watches_alone(core) {
+    let may_look = core.trusted.every_channel() || relies_on_peers(core);
+    let can_watch = core.height.own > 0 && core.liveness.majority_serving(core.now);
+    if !core.disk.is_full || !may_look || !can_watch {
         return;
     }
     let Missed { unseen, last, looking, .. } = &mut core.missed;

@@ -296,12 +296,17 @@ impl Replica {
     pub fn look(&mut self, now: Time, id: ChannelId, trusted_only: bool, token: u64) {
         self.core.now = now;
         // A doubted replica makes only the round that doubted ones may join.
-        if trusted_only && !self.core.trusted.channel(id) {
+        if trusted_only && !self.core.trusted.channel(id) && !self.relies_on_peers() {
             let refused = Notice::Looked { token, id, view: None, is_flushed: false };
             return self.core.effects.now.push(Action::Notify(refused));
         }
         self.rounds.queue(id, Purpose::Watch { token }, Phase::Look { trusted_only });
         self.follow_up();
+    }
+
+    /// It is full and doubted. Its looks count only its trusted peers, and they have to freeze for it.
+    pub fn relies_on_peers(&self) -> bool {
+        missed::relies_on_peers(&self.core)
     }
 
     /// Freezes the channel, when it is this replica's turn. The caller must have found its reason in a

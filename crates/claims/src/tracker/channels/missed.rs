@@ -33,7 +33,7 @@ impl Missed {
 }
 
 impl Engine {
-    /// The replica does nothing unless it is full and watches alone.
+    /// The replica does nothing unless it is full.
     pub(crate) fn read_missed_history(&mut self, id: ChannelId) {
         let held =
             self.channels.index.get(id).and_then(|record| params(record)).zip(self.channels.cases.get(&id));

@@ -1,5 +1,5 @@
-//! A penalty needs the HTLCs of an old commitment, and the reserve has no room for history. So a full replica that
-//! watches alone reads them from a peer, and hands them to its watcher.
+//! A penalty needs the HTLCs of an old commitment, and the reserve has no room for history. So a full replica
+//! reads them from a peer, and hands them to its watcher.
 //!
 //! Any peer will do, trusted or not: the watcher uses only those that match an output of the close.
 
@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use channel::{ChannelId, PastHtlc};
 
-use super::watches_alone;
 use crate::durable::HTLCS_BETWEEN_FULL_ROWS;
 use crate::replica::{Replica, core::Core};
 use crate::{Action, Gap, Notice, Place, Request, Rows, Time};
@@ -42,7 +41,7 @@ impl Replica {
         let core = &mut self.core;
         core.now = now;
         let live = Vec::from_iter(core.peers().filter(|peer| core.liveness.is_live(*peer, now)));
-        if !core.disk.is_full || live.is_empty() || !watches_alone(core) {
+        if !core.disk.is_full || live.is_empty() {
             return;
         }
         let Readings { of, awaited } = &mut core.missed.readings;
