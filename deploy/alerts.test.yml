@@ -180,12 +180,12 @@ tests:
       - *r2
       - *r3
       - *r4
-      - {series: 'quorumwatch_closes_payable{instance="r2"}', values: 200x20 40x20}
-      - {series: 'quorumwatch_closes_payable{instance="r3"}', values: 200x20 40x20}
-      - {series: 'quorumwatch_closes_payable{instance="r4"}', values: 200x20 40x20}
-      - {series: 'quorumwatch_channels_open{instance="r2"}', values: 100x40}
-      - {series: 'quorumwatch_channels_open{instance="r3"}', values: 100x40}
-      - {series: 'quorumwatch_channels_open{instance="r4"}', values: 100x40}
+      - {series: 'quorumwatch_fee_reserve_covers_sat_per_vbyte{instance="r2"}', values: 30x40}
+      - {series: 'quorumwatch_fee_reserve_covers_sat_per_vbyte{instance="r3"}', values: 30x40}
+      - {series: 'quorumwatch_fee_reserve_covers_sat_per_vbyte{instance="r4"}', values: 30x40}
+      - {series: 'quorumwatch_feerate_sat_per_vbyte{instance="r2"}', values: 10x20 100x20}
+      - {series: 'quorumwatch_feerate_sat_per_vbyte{instance="r3"}', values: 10x20 100x20}
+      - {series: 'quorumwatch_feerate_sat_per_vbyte{instance="r4"}', values: 10x20 100x20}
       - {series: 'quorumwatch_fee_reserve_sat{instance="r2"}', values: 1000x40}
       - {series: 'quorumwatch_fee_reserve_sat{instance="r3"}', values: 1000x40}
       - {series: 'quorumwatch_fee_reserve_sat{instance="r4"}', values: 1000x40}

@@ -198,9 +198,9 @@ groups:
           summary: "{{ $value }} claims are about to miss their deadline."
           action: Run `quorumwatch status`, and top up the fee wallet if it is short.
 
-      # Six blocks take no more than 15,000 closes, so the recommended reserve stops growing there.
+      # The covered rate has a margin of a half.
       - alert: QuorumwatchFeeReserveLow
-        expr: count(quorumwatch_closes_payable < clamp_max(quorumwatch_channels_open, 15000) / 2) >= 3
+        expr: count(3 * quorumwatch_fee_reserve_covers_sat_per_vbyte < quorumwatch_feerate_sat_per_vbyte) >= 3
         for: 10m
         labels: {severity: ticket}
         annotations:

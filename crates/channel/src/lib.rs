@@ -4,7 +4,6 @@
 //! Commitment numbers count up from 0.
 
 mod admission;
-mod batching;
 mod bytes;
 mod commitment;
 mod cores;
@@ -13,6 +12,7 @@ mod encoding;
 mod fees;
 mod invalid;
 mod ledger;
+mod mass_close;
 mod params;
 mod revocations;
 mod rules;
@@ -23,7 +23,6 @@ pub mod tx;
 mod update;
 
 pub use admission::{Limits, Node, OverLimit, Undefended};
-pub use batching::HtlcTransactions;
 pub use bytes::{Announcement, ChannelId, Digest, PaymentHash, Point, Preimage, Secret, Signature};
 pub use commitment::{
     ANCHOR_SAT, Closing, Commitment, CommitmentSignatures, CounterpartyCommitment, DUST_SAT, Direction,
@@ -33,6 +32,7 @@ pub use cores::{Cores, MAX_HTLCS_ON_ONE_THREAD};
 pub use fees::{ChannelLimits, Fees, OwnFees};
 pub use invalid::Invalid;
 pub use ledger::Ledger;
+pub use mass_close::MassClose;
 pub use params::{Basepoints, ChannelParams, Funding, Party, Side};
 pub use revocations::{Revocation, Revocations};
 pub use rules::MAX_VERSIONS;

@@ -171,11 +171,11 @@ impl Writer {
         self.thread.submit(Operation::MayForward(htlcs), |_| Some(Ok(())))
     }
 
-    /// [`may_forward`](Self::may_forward) with no HTLCs, and how the fee wallet stands, unless the replicas are of 0.2.0.
+    /// [`may_forward`](Self::may_forward) with no HTLCs, and how the fee wallet stands.
     /// It is for a node that cannot be asked about each forward, and has to count them itself.
     pub fn cover(&self) -> Pending<Option<quorum::Cover>> {
         self.thread.submit(Operation::MayForward(Vec::new()), |reply| match reply {
-            Reply::Covered(cover) => Some(Ok(cover)),
+            Reply::Covered(cover) => Some(Ok(Some(cover))),
             _ => None,
         })
     }

@@ -1,9 +1,12 @@
 //! What the writer asks the replicas, to decide whether a forward could be defended on chain.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, DUST_SAT, Htlc, HtlcTransactions, PaymentHash, commitment_weight};
+use channel::{ChannelId, DUST_SAT, Direction, Htlc, PaymentHash};
+use smallvec::SmallVec;
+
+use crate::{HtlcBatch, Prices};
 
 /// The start of a payment hash. A payer who makes two collide gains no more than by using one hash twice.
 pub type HashPrefix = u64;
@@ -42,20 +45,18 @@ pub struct Outlook {
     pub closed_channels: u64,
 }
 
-/// How the fee wallet stands against the HTLCs that it would have to defend. Prices are at the going rate.
+/// How the fee wallet stands against what it may have to pay for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cover {
     pub held_sat: u64,
-    /// At the going rate, or at [`Cover::LEAST_SAT_VB`] if that costs more.
+    /// For our HTLCs, and for the closes that are pending or promised.
     pub needed_sat: u64,
-    /// A close without HTLCs.
+    /// The HTLCs' part of that.
+    pub htlcs_sat: u64,
+    /// What a further close adds to it, which is nothing while every channel's is promised.
     pub close_sat: u64,
-    /// What one HTLC adds to a close.
-    pub output_sat: u64,
-    /// Claiming it.
-    pub claim_sat: u64,
-    /// A smaller HTLC is not worth claiming until fees fall.
-    pub least_htlc_sat: u64,
+    /// At the going rate, or at [`Cover::LEAST_SAT_VB`] if that is more.
+    pub prices: Prices,
     /// The need counts every update that the replica held this long ago.
     pub age_ms: u64,
 }
@@ -65,61 +66,24 @@ impl Cover {
     /// always cover this rate.
     pub const LEAST_SAT_VB: u32 = 50;
 
-    /// What an HTLC transaction weighs before it claims anything, with a fee coin and its change.
-    pub const OVERHEAD_WU: u64 = 446;
-
     /// Of forwards whose onward expiries are not known, so that each may take a transaction of its own.
-    pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64> + Clone) -> u64 {
-        self.cost_of(amounts_sat.clone(), amounts_sat)
+    pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64>) -> u64 {
+        self.cost_of((0..).zip(amounts_sat))
     }
 
-    pub(crate) fn cost_of_offers(&self, htlcs: &[Htlc]) -> u64 {
-        self.cost_of(htlcs.iter().map(Htlc::amount_sat), HtlcTransactions::of(htlcs).further().largest_sats())
+    /// Of forwards with the expiries and amounts of these.
+    pub(crate) fn cost_of_offers<'a>(&self, htlcs: impl IntoIterator<Item = &'a Htlc>) -> u64 {
+        self.cost_of(htlcs.into_iter().map(|htlc| (htlc.cltv_expiry, htlc.amount_sat())))
     }
 
     /// A forward may take both of its channels on chain, but only one of its two HTLCs is ours to claim.
-    /// Our balances pay for those closes and their outputs, however small it is.
-    fn cost_of(
-        &self,
-        amounts_sat: impl Iterator<Item = u64>,
-        largest_of_each_transaction: impl Iterator<Item = u64>,
-    ) -> u64 {
-        let (spike, mut closes_sat, mut htlcs_sat) = (self.in_a_spike(), 0, 0);
-        for sat in amounts_sat {
-            closes_sat = 2 * spike.close_sat;
-            htlcs_sat += self.while_worth_claiming(sat).claim_sat;
-            htlcs_sat += if sat < DUST_SAT { 0 } else { 2 * spike.output_sat };
-        }
-        let output_wu = (commitment_weight(1) - commitment_weight(0)).to_wu();
-        let overhead = |sat| self.while_worth_claiming(sat).output_sat * Self::OVERHEAD_WU / output_wu;
-        closes_sat + htlcs_sat + largest_of_each_transaction.map(overhead).sum::<u64>()
-    }
-
-    /// A small HTLC's claim costs most at the highest rate at which it is still worth making.
-    fn while_worth_claiming(&self, sat: u64) -> Self {
-        let output_sat = sat.saturating_mul(self.output_sat).checked_div(self.least_htlc_sat);
-        self.if_outputs_cost(output_sat.unwrap_or(u64::MAX).min(self.output_sat_in_a_spike()))
-    }
-
-    pub(crate) fn in_a_spike(&self) -> Self {
-        self.if_outputs_cost(self.output_sat_in_a_spike())
-    }
-
-    /// With its prices at another rate.
-    fn if_outputs_cost(&self, output_sat: u64) -> Self {
-        let scaled = |sat: u64| sat.saturating_mul(output_sat).checked_div(self.output_sat).unwrap_or(sat);
-        Self {
-            close_sat: scaled(self.close_sat),
-            output_sat: scaled(self.output_sat),
-            claim_sat: scaled(self.claim_sat),
-            least_htlc_sat: scaled(self.least_htlc_sat),
-            ..*self
-        }
-    }
-
-    pub(crate) fn output_sat_in_a_spike(&self) -> u64 {
-        let weight = commitment_weight(1) - commitment_weight(0);
-        self.output_sat.max(weight.to_vbytes_ceil() * u64::from(Self::LEAST_SAT_VB))
+    fn cost_of(&self, forwards: impl Iterator<Item = (u32, u64)>) -> u64 {
+        let offers = forwards.map(|(expiry, sat)| (HtlcBatch::of(Direction::Offered, expiry, sat), sat));
+        let mut offers: SmallVec<[_; 4]> = offers.collect();
+        offers.sort_unstable_by_key(|(batch, sat)| (*batch, Reverse(*sat)));
+        let outputs = offers.iter().filter(|(_, sat)| *sat >= DUST_SAT).count() as u64;
+        let close_sat = if offers.is_empty() { 0 } else { self.close_sat };
+        2 * (close_sat + outputs * self.prices.output_sat()) + self.prices.claims_sat(offers.into_iter())
     }
 
     /// What the wallet must hold to take on this much more.
@@ -128,7 +92,7 @@ impl Cover {
     }
 
     /// Enough for fees to rise by half.
-    pub(crate) fn with_margin(cost_sat: u64) -> u64 {
+    pub fn with_margin(cost_sat: u64) -> u64 {
         cost_sat.saturating_mul(3) / 2
     }
 

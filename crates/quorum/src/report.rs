@@ -313,8 +313,15 @@ pub struct ChainStatus {
     pub fee_coin_sizes: Vec<(u64, u64)>,
     /// What the pending claims, and closing every channel that has HTLCs and claiming those, cost at today's rate.
     pub fee_reserve_needed_sat: u64,
-    /// Those of the open channels.
+    /// Those that are not resolved, on open channels and closed ones.
     pub pending_htlcs: u64,
+    /// What the fee wallet should hold for them.
+    pub htlc_cover_sat: u64,
+    pub mass_close: channel::MassClose,
+    /// The unpruned channels whose close has confirmed.
+    pub confirmed_closes: u64,
+    /// Those of them that are buried, and wait only for fees low enough to claim something small.
+    pub dormant_channels: u64,
     /// The output script of the fee wallet's address.
     pub fee_script: Vec<u8>,
     /// Transactions yet to confirm, and closed channels with an output of ours that is still locked.

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bitcoin::{Address, Network, ScriptBuf, address::NetworkUnchecked};
-use channel::Limits;
+use channel::{Limits, MassClose};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
@@ -30,6 +30,7 @@ pub struct ClusterFile {
     /// How long a replica may be absent before the others do without it, if that is not the default.
     pub exclude_after: Option<Duration>,
     pub limits: Limits,
+    pub mass_close: MassClose,
     pub chain: ChainEntry,
     pub replicas: [ReplicaEntry; REPLICAS],
 }
@@ -113,6 +114,7 @@ struct Written {
     sweep_address: Spanned<String>,
     exclude_after_s: Option<Spanned<f64>>,
     limits: Option<Spanned<Limits>>,
+    mass_close: Option<Spanned<MassClose>>,
     chain: ChainEntry,
     replica: Vec<Spanned<ReplicaEntry>>,
 }
@@ -122,7 +124,15 @@ impl ClusterFile {
     pub fn regtest(addresses: [SocketAddr; REPLICAS], chain_url: &str, sweep_address: Address) -> Self {
         let replicas = std::array::from_fn(|i| ReplicaEntry::new(addresses[i], ["a", "a", "b", "b", "c"][i]));
         let (limits, chain) = (Limits::default(), ChainEntry::new(chain_url));
-        Self { network: Network::Regtest, sweep_address, exclude_after: None, limits, chain, replicas }
+        Self {
+            network: Network::Regtest,
+            sweep_address,
+            exclude_after: None,
+            limits,
+            mass_close: MassClose::default(),
+            chain,
+            replicas,
+        }
     }
 
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
@@ -142,6 +152,8 @@ impl ClusterFile {
             sweep_address: Spanned::new(0..0, self.sweep_address.to_string()),
             exclude_after_s: self.exclude_after.map(|delay| Spanned::new(0..0, delay.as_secs_f64())),
             limits: (self.limits != Limits::default()).then(|| Spanned::new(0..0, self.limits)),
+            mass_close: (self.mass_close != MassClose::default())
+                .then(|| Spanned::new(0..0, self.mass_close)),
             chain: self.chain.clone(),
             replica: self.replicas.iter().map(|entry| Spanned::new(0..0, entry.clone())).collect(),
         };
@@ -184,6 +196,13 @@ impl FromStr for ClusterFile {
         let limits = written.limits.unwrap_or_else(|| Spanned::new(0..0, Limits::default()));
         check_limits(limits.get_ref()).map_err(|cause| at(limits.span().start, cause))?;
 
+        let mass_close = written.mass_close.unwrap_or_else(|| Spanned::new(0..0, MassClose::default()));
+        if !(1..MassClose::HIGHEST_SAT_VB).contains(&mass_close.get_ref().feerate_sat_vb) {
+            let cause =
+                format!("mass_close.feerate_sat_vb must be over 0 and under {}", MassClose::HIGHEST_SAT_VB);
+            return Err(at(mass_close.span().start, &cause));
+        }
+
         written.chain.check().map_err(|cause| format!("[chain]: {cause}"))?;
 
         let mut replicas = Vec::new();
@@ -202,6 +221,7 @@ impl FromStr for ClusterFile {
             sweep_address,
             exclude_after,
             limits: limits.into_inner(),
+            mass_close: mass_close.into_inner(),
             chain: written.chain,
             replicas,
         })

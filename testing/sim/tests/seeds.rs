@@ -1,4 +1,6 @@
-use quorumwatch_sim::{Coverage, besiege, has_ballast, meet_payer, restore, run, storm};
+use quorumwatch_sim::{
+    Coverage, besiege, besiege_short_wallet, has_ballast, meet_payer, restore, run, storm,
+};
 
 #[test]
 fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
@@ -68,6 +70,17 @@ fn the_first_sieges_lose_and_burn_nothing_and_meet_every_move() {
     for wanted in moves.iter().chain(&estimates).chain(&outcomes) {
         assert!(met.contains_key(wanted), "no siege met {wanted:?}");
     }
+}
+
+#[test]
+fn the_first_sieges_of_a_short_wallet_spend_its_surplus_and_no_reservation() {
+    let mut met = Coverage::new();
+    for seed in 0..60 {
+        let outcome = besiege_short_wallet(seed, false);
+        assert_eq!(outcome.violation, None, "siege {seed}");
+        met.extend(outcome.coverage);
+    }
+    assert!(met.contains_key(&("path", "the surplus is spent")));
 }
 
 #[test]

@@ -313,7 +313,10 @@ impl Engine {
         let entry = self.pending.current(claim)?;
         let has_rival =
             draft.standing.has_rival || entry.full_cluster.is_some() && draft.is_past_any_budget(market);
-        entry.is_outbid = has_rival && entry.paid.is_none() && !draft.would_pay(entry, market);
+        let is_past_the_wallet =
+            draft.standing.conflicts >= entry.most_from_wallet(self.attempts.plan.surplus);
+        entry.is_outbid =
+            has_rival && entry.paid.is_none() && (is_past_the_wallet || !draft.would_pay(entry, market));
         if yields {
             // Blocks that pass over their close say nothing of our bid.
             entry.paid.take_if(|paid| *paid == Amount::ZERO);

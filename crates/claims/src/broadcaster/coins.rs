@@ -79,7 +79,7 @@ impl Engine {
             self.start(Work::FindLeaving(coins.collect()));
         } else if self.wallet.leaving.take_turn_to_watch(self.now) {
             let staying = Vec::from_iter(self.wallet.staying());
-            if let Some(likeliest) = first_to_leave(&staying, self.funded_channels()) {
+            if let Some(likeliest) = first_to_leave(&staying, self.least_reserve_sat()) {
                 let coins = self.wallet.leaving.watch(likeliest, staying.iter().map(|coin| coin.outpoint));
                 self.start(Work::FindLeaving(coins));
             }

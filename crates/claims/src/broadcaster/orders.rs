@@ -19,14 +19,13 @@ use crate::plan::grants::Grant;
 use crate::plan::market::{Market, fee_at};
 use crate::resolver::budget::less;
 use crate::resolver::claim::Claim;
+use crate::resolver::wallet::MIN_CHANGE;
 use crate::task::{MAX_SENDS, Work};
 
 /// A claim that has waited this long since its majority round needs a new one.
 const CLEARANCE: Duration = Duration::from_secs(1);
 /// A commitment with 966 HTLCs then reaches 590 sat/vB.
 const MAX_COINS: usize = 100;
-/// Change stays large enough to relay.
-const MIN_CHANGE: Amount = Amount::from_sat(330);
 
 /// The most that a claim can pay with these coins.
 pub(crate) fn means(claim: &Claim, coins: &[FeeCoin]) -> Amount {
@@ -40,6 +39,15 @@ fn for_further_coins(coins: usize, rate: FeeRate) -> Amount {
 }
 
 impl Entry {
+    /// It cannot reach the going rate, or outbid its rival.
+    pub(super) fn is_stuck(&self) -> bool {
+        self.is_outbid || self.bid.is_some_and(|bid| bid.is_priced_out)
+    }
+
+    pub(super) fn most_from_wallet(&self, surplus: Amount) -> Amount {
+        if self.claim.takes_coins() { self.grant.most + surplus } else { Amount::MAX_MONEY }
+    }
+
     /// What the wallet loses if its transaction confirms as it is.
     pub(super) fn fee_out(&self, rate: FeeRate) -> Amount {
         if self.coins.is_empty() && self.claim.key.channel.is_some() {
@@ -128,7 +136,7 @@ impl Engine {
             entry.progress.enter(State::Sending);
             return Some(Order { claim: claim.clone(), draft, payment, new_coins: Vec::new() });
         }
-        let (funded, refusals) = (entry.funded, entry.refusals);
+        let (funded, refusals, is_stuck) = (entry.funded, entry.refusals, entry.is_stuck());
         let (mut coins, mut grant, paid) = (entry.coins.clone(), entry.grant, entry.paid);
         let (rate, surplus) = (market.planning_rate(), self.attempts.plan.surplus);
         let draws_on_wallet = claim.takes_coins() || claim.key.channel.is_none();
@@ -169,7 +177,7 @@ impl Engine {
                 }
                 new_coins.push(Probe { outpoint: coin.outpoint, spender });
                 coins.push(coin);
-            } else if let Some(key) = self.attempts.plan.yielding.pop() {
+            } else if let Some(key) = self.attempts.plan.yielding.pop_if(|_| !is_stuck) {
                 // Taking a less urgent claim's coins replaces its transaction.
                 let Some(other) =
                     self.pending.entries.get_mut(&key).filter(|other| !other.progress.is_busy())
@@ -193,12 +201,14 @@ impl Engine {
         let allowed = allowed(grant, coins.len());
         let within =
             |most: Amount| draft.offer(market, (coins.len(), means(claim, &coins).min(most)), refusals);
-        // A fiftieth is kept for a replacement, which announces the claim again or drops HTLCs from it after a rise.
-        let offer = match within(allowed - allowed / 50) {
-            Offer::Unaffordable => within(allowed),
-            Offer::Leave if draft.standing.needs_announcing => within(allowed),
-            offer => offer,
+        // A little is kept for replacements, which announce the claim again or drop HTLCs from it after a rise.
+        let is_in_vain = |offer: &Offer| match offer {
+            Offer::Pay(_) => false,
+            Offer::Leave => draft.standing.needs_announcing,
+            Offer::Unaffordable => true,
         };
+        let mut offers = [50, 100, 400].into_iter().map(|part| within(allowed - allowed / part));
+        let offer = offers.find(|offer| !is_in_vain(offer)).unwrap_or_else(|| within(allowed));
         let entry = self.pending.current(claim)?;
         entry.trouble = is_short.then_some(Trouble::NoCoins);
         let since = entry.ran_short.map_or(self.now, |(since, _)| since);

@@ -363,6 +363,11 @@ impl Pending {
         self.entries.values().filter(|entry| !entry.spends_nothing && !entry.is_negligible()).count()
     }
 
+    pub fn has_only_negligible(&self, id: ChannelId) -> bool {
+        let mut entries = self.entries.range(keys_of(Some(id))).peekable();
+        entries.peek().is_some() && entries.all(|(_, entry)| entry.is_negligible())
+    }
+
     pub(super) fn of_channel(&mut self, id: ChannelId) -> impl Iterator<Item = &mut Entry> {
         self.entries.range_mut(keys_of(Some(id))).map(|(_, entry)| entry)
     }

@@ -42,7 +42,7 @@ pub(crate) struct Plan {
     pub queue: VecDeque<(Priority, Key)>,
     /// The coins that we may take, from the end.
     pub free_coins: Vec<FeeCoin>,
-    /// Claims that hold coins which more urgent ones need, to be taken from the end.
+    /// Claims that hold coins which more urgent ones may need, to be taken from the end.
     pub yielding: Vec<Key>,
     /// What no HTLC has reserved, and no claim has been granted.
     pub surplus: Amount,
@@ -160,14 +160,14 @@ impl Planner<'_> {
             let mut payer = None;
             if let Some(fee) = entry.fee_from_coins(bid) {
                 let least = fee_at(bid.going_rate.min(least_rate), claim.usual_weight());
-                let funding =
-                    grants.within(entry.grant, fee, less(least, claim.parent.fee)).and_then(|fee| {
-                        let turns = spenders.in_turn(claim.key.channel.unwrap_or(ChannelId(0)));
-                        // The fee includes one coin's input, which a coin's worth has already paid for.
-                        shares
-                            .take(turns, worth(fee, going_rate))
-                            .inspect(|_| grants.extend(&mut entry.grant, fee))
-                    });
+                let least = if entry.is_outbid { fee } else { less(least, claim.parent.fee) };
+                let funding = grants.within(entry.grant, fee, least).and_then(|fee| {
+                    let turns = spenders.in_turn(claim.key.channel.unwrap_or(ChannelId(0)));
+                    // The fee includes one coin's input, which a coin's worth has already paid for.
+                    shares
+                        .take(turns, worth(fee, going_rate))
+                        .inspect(|_| grants.extend(&mut entry.grant, fee))
+                });
                 payer = funding.map(|funding| funding.payer);
                 // One replica's shortage is the wallet's only if no other can step in, or none has.
                 let is_unhelped = |(since, last): (Time, Time)| last >= since + PATIENCE * REPLICAS as u32;
@@ -187,7 +187,7 @@ impl Planner<'_> {
                     // A claim takes a whole coin for a block, however small its fee.
                     Tally::add(&mut plan.short_of_coins, needed.max(ONE_MORE_COIN), deadline);
                 }
-                if let Some(coin) = entry.coins.first().filter(|_| payer.is_none()) {
+                if let Some(coin) = entry.coins.first().filter(|_| payer.is_none() || entry.is_stuck()) {
                     let is_ours = spenders.user_of(coin.outpoint) == Some(self.peers.me);
                     yielding[usize::from(is_ours)].push(claim.key);
                 }

@@ -110,7 +110,7 @@ impl Engine {
         let spent: BTreeSet<_> = inputs.iter().collect();
         let parts: Vec<_> =
             self.pending.of_channel(id).filter(|part| spent.contains(&part.claim.outpoints[0])).collect();
-        let richest = parts.iter().max_by_key(|part| part.claim.stake.value());
+        let richest = parts.iter().max_by_key(|part| (part.funded, part.claim.stake.value()));
         let is_outpriced = *fee <= fee_at(draft.bid.to_beat, *weight);
         parts.len() > 1
             && richest

@@ -72,6 +72,10 @@ impl Engine {
                 .agreed_reserve_needed()
                 .map_or(self.reporter.last.fee_reserve_needed_sat, Amount::to_sat),
             pending_htlcs: self.forecast.exposure.sums().htlcs,
+            htlc_cover_sat: self.htlc_cover_sat(),
+            mass_close: self.forecast.mass_close,
+            confirmed_closes: self.channels.cases.len() as u64,
+            dormant_channels: self.dormant_channels(),
             fee_script: self.fee_script.to_bytes(),
             claims_pending: (owed + waiting) as u64,
             nearest_deadline: deadlines.clone().chain(at_risk.map(|htlcs| htlcs.due)).min(),

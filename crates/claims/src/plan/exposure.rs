@@ -36,6 +36,8 @@ pub(crate) struct Sums {
     pub offered: u64,
     /// At the going rate. Every HTLC counts, since a preimage may yet make it ours.
     pub need_sat: u64,
+    /// The same at the stress rate.
+    pub worst_sat: u64,
     /// Of those that are ours, at the stress rate.
     pub stress_sat: u64,
     /// How many closes that includes.
@@ -67,6 +69,7 @@ impl Sums {
             offered: htlcs().filter(|htlc| htlc.title == Title::Offered).count() as u64,
             // An HTLC of any size forces the close.
             need_sat: channel.cost_sat(rates.going, worth_claiming).max(channel.close_sat(rates.going)),
+            worst_sat: channel.cost_sat(rates.stress(), htlcs()),
             stress_sat: channel.cost_sat(rates.stress(), ours()),
             closes: u64::from(ours().next().is_some() && matches!(channel.close, Close::Unconfirmed { .. })),
             reserved_sat: channel.cost_sat(rates.reserved(), channel.worthwhile(rates.least)),
@@ -78,6 +81,7 @@ impl Sums {
             htlcs: change(self.htlcs, other.htlcs),
             offered: change(self.offered, other.offered),
             need_sat: change(self.need_sat, other.need_sat),
+            worst_sat: change(self.worst_sat, other.worst_sat),
             stress_sat: change(self.stress_sat, other.stress_sat),
             closes: change(self.closes, other.closes),
             reserved_sat: change(self.reserved_sat, other.reserved_sat),
@@ -100,6 +104,10 @@ impl Exposure {
 
     pub fn closing(&self) -> impl Iterator<Item = (ChannelId, &Obligations)> {
         self.closing.iter().map(|id| (*id, &self.channels[id]))
+    }
+
+    pub fn of(&self, id: ChannelId) -> Option<&Obligations> {
+        self.channels.get(&id)
     }
 
     /// What one channel adds to the sums.

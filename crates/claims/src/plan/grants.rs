@@ -58,10 +58,13 @@ impl<'a> Grants<'a> {
         let outputs = claim.outpoints.iter().zip(&claim.stake.contested);
         let reserved =
             outputs.filter_map(|(at, htlc)| Some((reservation.outputs.get(&at.vout)?, htlc.value.to_sat())));
-        let cost_sat: u64 =
-            reserved.enumerate().map(|(place, (prices, sat))| prices.claim_sat(sat, place == 0)).sum();
+        let (mut cost_sat, mut overhead_sat) = (0, 0);
+        for (prices, sat) in reserved {
+            cost_sat += prices.claim_sat(sat, false);
+            overhead_sat = overhead_sat.max(prices.claim_sat(sat, true) - prices.claim_sat(sat, false));
+        }
         let given_sat = self.given_sat.entry(id).or_default();
-        let part_sat = cost_sat.min(reservation.claims_sat - *given_sat);
+        let part_sat = (cost_sat + overhead_sat).min(reservation.claims_sat - *given_sat);
         *given_sat += part_sat;
         Amount::from_sat(part_sat)
     }

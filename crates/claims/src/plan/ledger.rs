@@ -12,8 +12,10 @@ use quorum::{HtlcBatch, Prices};
 use crate::plan::exposure::{Exposure, RESERVED_PERCENT, Rates};
 use crate::plan::obligations::{Obligation, Obligations, value_sat};
 
-/// An HTLC for which the usual margin is not left does with the least that beats the rate.
+/// The least that beats a rate, and leaves room for a replacement.
 const BARE_PERCENT: u64 = 103;
+/// A satoshi of margin counts so many times less than one that wins an HTLC.
+const MARGIN_DISCOUNT: u64 = 4;
 /// An HTLC that is due in so many blocks counts half, since a top-up may come first.
 const HALF_WEIGHT_BLOCKS: u64 = 144;
 
@@ -43,8 +45,7 @@ struct Account<'a> {
     channel: &'a Obligations,
     /// The worthwhile HTLCs, each with the rate that it has been given.
     htlcs: Vec<(&'a Obligation, Option<Prices>)>,
-    /// Each transaction's overhead, and its number of HTLCs. Those at different rates do not share one.
-    batches: BTreeMap<(HtlcBatch, Prices), (u64, usize)>,
+    overheads_sat: BTreeMap<HtlcBatch, u64>,
     close_sat: u64,
     claims_sat: u64,
 }
@@ -52,7 +53,7 @@ struct Account<'a> {
 impl<'a> Account<'a> {
     fn new(channel: &'a Obligations, rates: Rates) -> Self {
         let htlcs = channel.worthwhile(rates.least).map(|htlc| (htlc, None)).collect();
-        Self { channel, htlcs, batches: BTreeMap::new(), close_sat: 0, claims_sat: 0 }
+        Self { channel, htlcs, overheads_sat: BTreeMap::new(), close_sat: 0, claims_sat: 0 }
     }
 
     fn total_sat(&self) -> u64 {
@@ -66,24 +67,16 @@ impl<'a> Account<'a> {
             return;
         }
         let (batch, alone_sat) = (htlc.batch(), prices.claim_sat(htlc.sat, false));
-        let freed_sat = had.map_or(0, |had| {
-            let (overhead_sat, members) = self.batches[&(batch, had)];
-            had.claim_sat(htlc.sat, false) + if members == 1 { overhead_sat } else { 0 }
-        });
-        let claim_sat = prices.claim_sat(htlc.sat, !self.batches.contains_key(&(batch, prices)));
+        let had_overhead_sat = self.overheads_sat.get(&batch).copied().unwrap_or(0);
+        let overhead_sat = had_overhead_sat.max(prices.claim_sat(htlc.sat, true) - alone_sat);
+        let had_sat = had.map_or(0, |had| had.claim_sat(htlc.sat, false)) + had_overhead_sat;
+        let claims_sat = self.claims_sat + alone_sat + overhead_sat - had_sat;
         let close_sat = self.close_sat.max(self.channel.close_sat(prices));
-        let more_sat = claim_sat + close_sat - self.close_sat;
-        let Some(rest_sat) = (*left_sat + freed_sat).checked_sub(more_sat) else { return };
-
-        if let Some(old) = had.map(|had| (batch, had))
-            && let Some((overhead_sat, members @ 2..)) = self.batches.remove(&old)
-        {
-            self.batches.insert(old, (overhead_sat, members - 1));
+        if let Some(rest_sat) = (*left_sat + self.total_sat()).checked_sub(close_sat + claims_sat) {
+            self.overheads_sat.insert(batch, overhead_sat);
+            self.htlcs[place].1 = Some(prices);
+            (self.close_sat, self.claims_sat, *left_sat) = (close_sat, claims_sat, rest_sat);
         }
-        self.batches.entry((batch, prices)).or_insert((claim_sat - alone_sat, 0)).1 += 1;
-        self.htlcs[place].1 = Some(prices);
-        (self.close_sat, self.claims_sat, *left_sat) =
-            (close_sat, self.claims_sat + claim_sat - freed_sat, rest_sat);
     }
 
     /// Puts the HTLCs in the order in which they are to be reserved for, and gives each one's value over its cost.
@@ -124,6 +117,18 @@ impl<'a> Account<'a> {
     }
 }
 
+/// The rates by which an HTLC gets to its whole reservation, each with its merit. The first may well win it, and the
+/// others only insure it. So a large HTLC gets its margin before a small one gets anything, but not before its equal.
+fn steps_up(Rates { going, least }: Rates, merit: u64) -> [(Prices, u64); 4] {
+    let if_risen = merit / 2 / going.sat_per_kwu.div_ceil(least.sat_per_kwu.max(1)).max(1);
+    [
+        (least.times_percent(BARE_PERCENT), merit),
+        (least.times_percent(RESERVED_PERCENT), merit / MARGIN_DISCOUNT),
+        (going.times_percent(BARE_PERCENT), if_risen),
+        (going.times_percent(RESERVED_PERCENT), if_risen / MARGIN_DISCOUNT),
+    ]
+}
+
 impl Ledger {
     pub fn reserve(exposure: &Exposure, held_sat: u64, height: u32) -> Self {
         let (rates, wanted_sat) = (exposure.rates(), exposure.sums().reserved_sat);
@@ -161,19 +166,17 @@ impl Ledger {
         let rates = exposure.rates();
         let mut accounts =
             Vec::from_iter(exposure.channels().map(|(id, channel)| (id, Account::new(channel, rates))));
-        let mut order = Vec::new();
+        let mut steps = Vec::new();
         for (number, (_, account)) in accounts.iter_mut().enumerate() {
-            let merits = account.rank(rates.least, height).into_iter().enumerate();
-            order.extend(merits.map(|(place, merit)| (Reverse(merit), number, place)));
-        }
-        order.sort_unstable();
-        // As many as the lower rate pays for get that, so that a stale estimate gives none of them up.
-        for prices in [rates.least, rates.going] {
-            for (_, number, place) in &order {
-                for percent in [RESERVED_PERCENT, BARE_PERCENT] {
-                    accounts[*number].1.raise(*place, prices.times_percent(percent), &mut left_sat);
-                }
+            for (place, merit) in account.rank(rates.least, height).into_iter().enumerate() {
+                steps.extend(
+                    steps_up(rates, merit).map(|(prices, merit)| (Reverse(merit), prices, number, place)),
+                );
             }
+        }
+        steps.sort_unstable();
+        for (_, prices, number, place) in steps {
+            accounts[number].1.raise(place, prices, &mut left_sat);
         }
         let mut kept = BTreeMap::new();
         for (id, account) in accounts {
@@ -188,8 +191,8 @@ impl Ledger {
         (closing.collect(), left_sat)
     }
 
-    /// For a channel whose HTLCs may not all have the same, and so cannot all share their transactions.
-    pub fn uneven_rates(&self, id: ChannelId) -> Option<&RatesByOutput> {
+    /// `None` unless some of the channel's HTLCs may have to be left out of its transactions.
+    pub fn rationed(&self, id: ChannelId) -> Option<&RatesByOutput> {
         self.reservations.get(&id).filter(|_| self.is_short).map(|reservation| &reservation.outputs)
     }
 }

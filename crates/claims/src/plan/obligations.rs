@@ -149,6 +149,10 @@ impl Obligations {
         Self::new(close, htlcs.collect())
     }
 
+    pub fn have_lapsed(&self, height: u32) -> bool {
+        self.htlcs.iter().all(|htlc| has_lapsed(htlc.expiry, height))
+    }
+
     pub fn close_sat(&self, prices: Prices) -> u64 {
         match self.close {
             Close::Unconfirmed { outputs, own_fee_sat } => {

@@ -9,7 +9,7 @@
 //! - Once such a batch has been attacked, it is divided. Otherwise the peer could void it again in every block, at
 //!   the price of one output.
 //! - A few revoked outputs that are too small for a penalty of their own go with our balance, which is in no danger.
-//! - With a short fee wallet, HTLCs go only with those that the ledger has given the same rate.
+//! - With a short fee wallet, the HTLCs that have a reservation go apart from the rest.
 
 mod riders;
 
@@ -222,11 +222,9 @@ pub(crate) fn batches(
 
 /// Sent whole, a batch that the wallet can pay only a part of would take every coin and never confirm.
 fn by_reservation(batch: Vec<Claimable>, rates: &RatesByOutput) -> impl Iterator<Item = Vec<Claimable>> {
-    let mut parts: BTreeMap<_, Vec<Claimable>> = BTreeMap::new();
-    for output in batch {
-        parts.entry(rates.get(&output.position)).or_default().push(output);
-    }
-    parts.into_values()
+    let (reserved, rest): (Vec<_>, _) =
+        batch.into_iter().partition(|output| rates.contains_key(&output.position));
+    [reserved, rest].into_iter().filter(|part| !part.is_empty())
 }
 
 fn value(outputs: &[Claimable]) -> Amount {

@@ -11,6 +11,10 @@ use crate::resolver::wallet::{backing, worth};
 /// A replica drops a report that is a few seconds old.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 
+/// Of the wallet, and four fifths of it with admission's margin. So a wallet that is too small for the promised closes
+/// anyway does not stop every forward, and one that covers them keeps their cost and a fifth more.
+const MOST_PROMISED_PERCENT: u64 = 53;
+
 #[derive(Default)]
 pub(crate) struct CoverReport {
     was_known: bool,
@@ -40,14 +44,24 @@ impl Engine {
         let (going, stress) = (exposure.rates().going, exposure.rates().stress());
         let rate = bitcoin::FeeRate::from_sat_per_kwu(going.sat_per_kwu);
         let htlcs_sat = exposure.sums().stress_sat + exposure.upstream_sat(stress);
-        let claim_sat = going.claim_sat(u64::MAX, false);
+        let held_sat: u64 = self.wallet.staying().map(|coin| worth(backing(coin.value), rate).to_sat()).sum();
+        let counted =
+            exposure.sums().closes + exposure.upstream_closes().map(|(_, closes)| closes).sum::<u64>();
+        let (mass_close, idle) = (self.forecast.mass_close, self.unclosed_channels().saturating_sub(counted));
+        let each_sat = stress.min(Prices::at_sat_vb(mass_close.feerate_sat_vb.into())).close_sat(0);
+        let closes_sat = |idle| {
+            let promised_sat =
+                (mass_close.closes(idle) * each_sat).min(held_sat / 100 * MOST_PROMISED_PERCENT);
+            promised_sat.max(self.attempts.plan().idle_cost.to_sat())
+        };
+        // A forward's close takes the place of an idle one's, if all of those count.
+        let close_sat = stress.close_sat(0) + closes_sat(idle) - closes_sat(idle + 1);
         Cover {
-            held_sat: self.wallet.staying().map(|coin| worth(backing(coin.value), rate).to_sat()).sum(),
-            needed_sat: self.attempts.plan().idle_cost.to_sat() + htlcs_sat,
-            close_sat: going.close_sat(0),
-            output_sat: going.output_sat(),
-            claim_sat,
-            least_htlc_sat: claim_sat * 100 / Prices::WORTHWHILE_PERCENT,
+            held_sat,
+            needed_sat: closes_sat(idle) + htlcs_sat,
+            htlcs_sat,
+            close_sat,
+            prices: stress,
             age_ms: self.now.saturating_sub(as_of).as_millis() as u64,
         }
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bitcoin::Amount;
-use channel::ChannelId;
-use quorum::Time;
+use channel::{ChannelId, MassClose};
+use quorum::{Cover, Time};
 
 use crate::engine::Engine;
 use crate::plan::exposure::{Exposure, Rates};
@@ -13,10 +13,11 @@ use crate::plan::ledger::Ledger;
 use crate::plan::market::Market;
 use crate::plan::obligations::{Close, Obligations, Title};
 use crate::resolver::budget::less;
+use crate::resolver::case::Case;
 use crate::resolver::cover::CoverReport;
 use crate::resolver::reserve::{Reserve, prices_at};
 use crate::resolver::rush::Rush;
-use crate::resolver::wallet::worth;
+use crate::tracker::deadlines::BURIED;
 
 /// Open channels that have changed are counted in rounds, since most HTLCs are gone again by the next.
 const ROUND_EVERY: Duration = Duration::from_millis(500);
@@ -27,6 +28,7 @@ const MOST_STEPS: usize = 50;
 
 #[derive(Default)]
 pub(crate) struct Forecast {
+    pub mass_close: MassClose,
     pub exposure: Exposure,
     pub ledger: Ledger,
     is_ledger_outdated: bool,
@@ -112,13 +114,11 @@ impl Engine {
         if self.pending.is_empty() || !std::mem::take(&mut self.forecast.is_ledger_outdated) {
             return;
         }
-        let held: Amount = self.wallet.staying().map(|coin| worth(coin.value, market.planning_rate())).sum();
-        let held = less(held, self.reserved_for_split());
+        let held = less(self.wallet.can_pay(market.planning_rate()), self.reserved_for_split());
         let Forecast { exposure, ledger, .. } = &mut self.forecast;
         let old = std::mem::replace(ledger, Ledger::reserve(exposure, held.to_sat(), self.tracker.height()));
         let closing = exposure.closing().map(|(id, _)| id);
-        let regrouped =
-            Vec::from_iter(closing.filter(|id| old.uneven_rates(*id) != ledger.uneven_rates(*id)));
+        let regrouped = Vec::from_iter(closing.filter(|id| old.rationed(*id) != ledger.rationed(*id)));
         regrouped.into_iter().for_each(|id| self.refresh(id));
     }
 
@@ -132,8 +132,51 @@ impl Engine {
         self.attempts.plan().idle_cost + Amount::from_sat(self.forecast.exposure.sums().need_sat)
     }
 
+    /// The channels that a close may yet take a coin for. A peer opens an unfunded one for nothing.
+    pub(crate) fn unclosed_channels(&self) -> u64 {
+        self.funded_channels().saturating_sub(self.channels.cases.len()) as u64
+    }
+
+    pub(crate) fn htlc_cover_sat(&self) -> u64 {
+        Cover::with_margin(self.forecast.exposure.sums().worst_sat)
+    }
+
     pub(crate) fn coins_wanted(&self) -> usize {
-        let (channels, htlcs) = (self.funded_channels(), self.forecast.exposure.sums().htlcs);
-        Reserve::covering(channels, htlcs, self.reserve_needed().to_sat()).coins
+        let needed_sat = self.reserve_needed().to_sat();
+        Reserve::covering(
+            self.forecast.mass_close,
+            self.unclosed_channels(),
+            self.htlc_cover_sat(),
+            needed_sat,
+        )
+        .coins
+    }
+
+    /// No withdrawal leaves less.
+    pub(crate) fn least_reserve_sat(&self) -> u64 {
+        match self.unclosed_channels() {
+            0 => 0,
+            channels => Reserve::covering(self.forecast.mass_close, channels, 0, 0).total_sat(),
+        }
+    }
+
+    /// The closed channels that are buried, and whose only claims are small, old and not worth their fee.
+    pub(crate) fn dormant_channels(&self) -> u64 {
+        let is_dormant = |(id, case): &(&ChannelId, &Case)| {
+            self.tracker.height() >= case.spend.height + BURIED
+                && !case.waiting
+                && self.pending.has_only_negligible(**id)
+                && self
+                    .forecast
+                    .exposure
+                    .of(**id)
+                    .is_none_or(|channel| channel.have_lapsed(self.tracker.height()))
+        };
+        self.channels.cases.iter().filter(is_dormant).count() as u64
+    }
+
+    /// In place of the default.
+    pub fn set_mass_close(&mut self, mass_close: MassClose) {
+        self.forecast.mass_close = mass_close;
     }
 }

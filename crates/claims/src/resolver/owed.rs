@@ -95,7 +95,7 @@ impl Engine {
             preimages,
             market,
             fees_paid,
-            reserved: self.forecast.ledger.uneven_rates(id),
+            reserved: self.forecast.ledger.rationed(id),
         });
         let going_rate = market.map_or(bitcoin::FeeRate::ZERO, |market| market.planning_rate());
         Claim::budget_for_haste(&mut assessment.claims, case, params, going_rate);

@@ -1,7 +1,8 @@
 //! How much the fee wallet should hold.
 
 use bitcoin::{Amount, FeeRate};
-use quorum::{ChainStatus, Prices};
+use channel::MassClose;
+use quorum::{ChainStatus, Cover, Prices, Status};
 use signer::onchain::FeeCoin;
 
 use crate::plan::market::{HIGHEST_BELIEVED, fee_at};
@@ -17,30 +18,26 @@ pub struct Reserve {
 impl Reserve {
     /// Pays for one close at 540 sat/vB.
     pub const COIN_SAT: u64 = 250_000;
-    /// About 2,200 closes fit a block, and a confirmed close's change is a coin again. So this many keep
-    /// six blocks in the mempool, with a tenth to spare for uneven shares among the replicas.
-    const MAX_COINS: usize = 15_000;
-    /// For HTLC transactions, and for commitments with so many HTLCs that they take several coins.
-    const SPARE_COINS: usize = 100;
+    /// The least cover for HTLCs, which is room for about a thousand forwards.
+    const SPARE_COINS: u64 = 100;
 
-    /// A coin pays for both stages of so many HTLCs at 100 sat/vB.
-    const HTLCS_PER_COIN: u64 = 12;
-
-    /// With no HTLC pending.
+    /// For the default mass close, with no HTLC pending.
     pub fn recommended(channels: usize) -> Self {
-        Self {
-            coins: channels.saturating_add(Self::SPARE_COINS).min(Self::MAX_COINS),
-            coin_sat: Self::COIN_SAT,
-        }
+        Self::covering(MassClose::default(), channels as u64, 0, 0)
     }
 
-    /// With coins for the pending HTLCs, and at least twice what they and the pending claims need at today's rate.
-    pub fn recommended_now(channels: usize, chain: &ChainStatus) -> Self {
-        Self::covering(channels, chain.pending_htlcs, chain.fee_reserve_needed_sat)
+    /// For what a replica holds now.
+    pub fn recommended_for(status: &Status) -> Self {
+        let chain = &status.chain;
+        Self::covering(chain.mass_close, unclosed(status), chain.htlc_cover_sat, chain.fee_reserve_needed_sat)
     }
 
-    pub(crate) fn covering(channels: usize, htlcs: u64, needed_sat: u64) -> Self {
-        let coins = Self::recommended(channels).coins as u64 + htlcs / Self::HTLCS_PER_COIN;
+    /// The promised closes and the HTLCs' cover, and at least twice what is `needed` at today's rate.
+    pub fn covering(mass_close: MassClose, channels: u64, htlc_cover_sat: u64, needed_sat: u64) -> Self {
+        let close_sat = Prices::at_sat_vb(mass_close.feerate_sat_vb.into()).close_sat(0);
+        let sat = Cover::with_margin(mass_close.closes(channels) * close_sat);
+        let coins =
+            Self::SPARE_COINS + sat.div_ceil(Self::COIN_SAT) + htlc_cover_sat.div_ceil(Self::COIN_SAT);
         let coins = coins.max(needed_sat.saturating_mul(2).div_ceil(Self::COIN_SAT));
         Self { coins: coins as usize, coin_sat: Self::COIN_SAT }
     }
@@ -77,4 +74,24 @@ pub fn closes_payable(coins: u64, total_sat: u64, rate: FeeRate) -> u64 {
 /// The same for a replica's wallet, in which a large coin does not make up for many worn ones.
 pub fn closes_payable_by(chain: &ChainStatus, rate: FeeRate) -> u64 {
     chain.fee_coin_sizes.iter().map(|(coins, sat)| closes_payable(*coins, *sat, rate)).sum()
+}
+
+fn unclosed(status: &Status) -> u64 {
+    (status.open + status.sealed + status.frozen).saturating_sub(status.chain.confirmed_closes)
+}
+
+/// The promised closes, at the highest rate at which a replica's wallet covers them beside its HTLCs.
+pub fn mass_close_covered_by(status: &Status) -> MassClose {
+    let (chain, closes) = (&status.chain, status.chain.mass_close.closes(unclosed(status)));
+    let is_covered = |sat_vb: &u32| {
+        let prices = Prices::at_sat_vb((*sat_vb).into());
+        let input_sat = prices.fee_sat(FeeCoin::INPUT_WEIGHT.to_wu());
+        let useful = chain.fee_coin_sizes.iter().filter(|(coins, sat)| *sat > coins * input_sat);
+        let (coins, held_sat) = useful.fold((0, 0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
+        let needed_sat = Cover::with_margin(closes * prices.close_sat(0)) + chain.htlc_cover_sat;
+        // A close's cost includes the input of only one coin.
+        needed_sat + u64::saturating_sub(coins, closes) * input_sat <= held_sat
+    };
+    let rates = Vec::from_iter(1..MassClose::HIGHEST_SAT_VB);
+    MassClose { channels: closes as u32, feerate_sat_vb: rates.partition_point(is_covered) as u32 }
 }

@@ -16,6 +16,8 @@ use crate::tracker::deadlines::{BURIED, PROMPT};
 
 /// A smaller coin costs about as much to spend as it brings.
 pub(crate) const MIN_COIN: Amount = Amount::from_sat(1_000);
+/// Change stays large enough to relay.
+pub(crate) const MIN_CHANGE: Amount = Amount::from_sat(330);
 /// Keeps a split under two thirds of the largest standard transaction.
 const MAX_PIECES: u64 = 2_000;
 /// A split may spend a tenth of what it splits off on its fee.
@@ -216,6 +218,13 @@ impl Wallet {
     /// The confirmed coins that no withdrawal is known to take.
     pub fn staying(&self) -> impl Iterator<Item = FeeCoin> {
         self.unspent().filter(|coin| !self.leaving.contains(coin.outpoint))
+    }
+
+    /// What they can pay in fees that each include the input of one coin.
+    pub fn can_pay(&self, rate: FeeRate) -> Amount {
+        let net: Amount = self.staying().map(|coin| worth(coin.value, rate)).sum();
+        let with_one_input = net + fee_at(rate, FeeCoin::INPUT_WEIGHT).min(net);
+        with_one_input.checked_sub(MIN_CHANGE).unwrap_or(Amount::ZERO)
     }
 
     pub fn undo_above(&mut self, fork: u32) {

@@ -51,14 +51,11 @@ impl Withdrawal {
         if statuses.iter().any(|status| status.chain.claims_pending > 0) {
             return Err(WithdrawalError::ClaimsPending);
         }
-        Ok(match statuses.iter().map(|status| status.open + status.sealed + status.frozen).max() {
-            None | Some(0) => Amount::ZERO,
-            Some(channels) => {
-                let reserve =
-                    |status: &Status| Reserve::recommended_now(channels as usize, &status.chain).total_sat();
-                Amount::from_sat(statuses.iter().map(reserve).max().unwrap_or(0))
-            }
-        })
+        let is_in_use =
+            |status: &&Status| status.open + status.sealed + status.frozen > status.chain.dormant_channels;
+        let reserves =
+            statuses.iter().filter(is_in_use).map(|status| Reserve::recommended_for(status).total_sat());
+        Ok(Amount::from_sat(reserves.max().unwrap_or(0)))
     }
 
     /// The rate for the next block that most replicas go by.
@@ -214,10 +211,10 @@ fn order_of_keeping(coin: &FeeCoin) -> impl Ord + use<> {
 }
 
 /// The coin that a withdrawal is surest to take, if one could take any.
-pub(crate) fn first_to_leave(coins: &[FeeCoin], channels: usize) -> Option<OutPoint> {
+pub(crate) fn first_to_leave(coins: &[FeeCoin], least_kept_sat: u64) -> Option<OutPoint> {
     let last = coins.iter().max_by_key(|coin| order_of_keeping(coin))?;
     let others = coins.iter().map(worth_as_reserve).sum::<u64>() - worth_as_reserve(last);
-    (channels == 0 || others >= Reserve::recommended(channels).total_sat()).then_some(last.outpoint)
+    (others >= least_kept_sat).then_some(last.outpoint)
 }
 
 /// Returns the coins that make up the reserve, and the rest.

@@ -157,7 +157,6 @@ impl Engine {
         self.tracker.fundings.lacking.contains_key(&id)
     }
 
-    /// The channels that fee coins are made ready for. A peer opens an unfunded one for nothing.
     pub(crate) fn funded_channels(&self) -> usize {
         self.channels.index.len().saturating_sub(self.tracker.fundings.lacking.len())
     }

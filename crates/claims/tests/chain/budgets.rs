@@ -8,7 +8,7 @@ use bitcoin::{Amount, OutPoint, Sequence, Transaction, TxIn, TxOut, Txid, Witnes
 use channel::Direction::{Offered, Received};
 use channel::tx::{self, CommitmentTx};
 use channel::{ANCHOR_SAT, ChannelId, Commitment, CounterpartyCommitment, Direction, Htlc, Preimage, Side};
-use quorumwatch_claims::Reserve;
+use quorumwatch_claims::{Reserve, Withdrawal};
 use simchain::Chain;
 
 use crate::world::World;
@@ -208,7 +208,7 @@ fn an_htlc_never_costs_more_to_get_back_than_it_is_worth() {
 }
 
 #[test]
-fn a_small_htlc_keeps_no_channel_closing_at_the_lowest_rate() {
+fn a_small_htlc_leaves_its_channel_dormant_and_the_wallet_free() {
     let mut world = World::new();
     world.set_fees(1, 1);
     let (sizes, expiry) = (Vec::from_iter((360..520).step_by(8)), world.height() + 3);
@@ -222,8 +222,10 @@ fn a_small_htlc_keeps_no_channel_closing_at_the_lowest_rate() {
     }
     world.mine(3);
     assert!(ids.iter().all(|id| world.is_closed(*id)));
-    let pruned = world.full_status(0).pruned;
-    open_bug::expect_failure("small-htlc-keeps-channel-closing", || assert_eq!(pruned, ids.len() as u64));
+    let statuses = [0, 1, 2].map(|replica| world.full_status(replica));
+    let (pruned, dormant) = (statuses[0].pruned, statuses[0].chain.dormant_channels);
+    assert!(dormant > 0 && pruned + dormant == ids.len() as u64, "{pruned} and {dormant}");
+    assert_eq!(Withdrawal::reserve(&statuses, world.height()).unwrap().to_sat(), 0);
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! A forward is declined when the cluster could not defend it, and that closes nothing.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bitcoind::Unfit;
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, ChannelLimits, Commitment, Direction, Htlc, OverLimit, Undefended};
+use channel::{ChannelId, ChannelLimits, ChannelState, Commitment, Direction, Htlc, OverLimit, Undefended};
 use counterparty::Peer;
-use quorum::{Condition, Error, Operation, Refusal, Reply, replicas};
+use quorum::{Channel, Condition, Error, Operation, Refusal, Reply, replicas};
 use quorumwatch_claims::Reserve;
 
 use crate::world::World;
@@ -647,6 +647,7 @@ fn a_coin_that_is_too_small_to_split_backs_no_more_forwards_than_it_has_blocks_f
 fn tiny_forwards_count_for_a_whole_close_each() {
     for waits_ms in [0, 1000] {
         let mut world = World::with_wallet(&[Reserve::COIN_SAT; 2]);
+        world.promise_closes(0);
         world.set_fees(50, 1);
         world.mine(4);
         let (incoming, onward) = (world.open(), world.open_many(24));
@@ -697,9 +698,10 @@ fn forwards_in_one_update_count_for_a_transaction_at_each_expiry() {
 #[test]
 fn forwards_count_for_a_transaction_at_each_size_also_while_their_channel_closes() {
     let mut world = World::with_wallet(&[Reserve::COIN_SAT; 8]);
+    world.promise_closes(0);
     world.set_fees(50, 1);
     world.mine(4);
-    let onward = world.open();
+    let [onward, _] = [world.open(), world.open()];
     let offered = (0..40).map(|n| world.htlc(Offered, n, 12_000 << (n % 4), 40 + n / 4));
     world.carry(onward, &Vec::from_iter(offered)).unwrap();
     for is_closing in [false, true] {
@@ -707,7 +709,7 @@ fn forwards_count_for_a_transaction_at_each_size_also_while_their_channel_closes
             world.close(&[onward], 6);
         }
         world.wait(2000);
-        let Ok(Reply::Covered(Some(cover))) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
+        let Ok(Reply::Covered(cover)) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
         // The close takes 108,000 sat, and each timeout 14,000, less the overhead of the first.
         assert!((650_000..800_000).contains(&cover.needed_sat), "{is_closing}: {cover:?}");
         // So it does for a node that knows only the amounts.
@@ -719,12 +721,13 @@ fn forwards_count_for_a_transaction_at_each_size_also_while_their_channel_closes
 #[test]
 fn tiny_forwards_count_for_their_outputs_in_a_close() {
     let mut world = World::with_wallet(&[Reserve::COIN_SAT; 2]);
+    world.promise_closes(0);
     world.set_fees(50, 1);
     world.mine(4);
-    let (incoming, onward) = (world.open(), world.open_many(5));
-    let received = Vec::from_iter((0..250).map(|payment| world.htlc(Received, payment, 400, 40)));
-    world.carry(incoming, &received).unwrap();
+    let (incoming, onward) = (world.open_many(5), world.open_many(5));
     let is_made = |(first, id): &(u32, ChannelId)| {
+        let received = (*first..first + 50).map(|payment| world.htlc(Received, payment, 400, 40));
+        world.carry(incoming[*first as usize / 50], &Vec::from_iter(received)).unwrap();
         world.wait(1000);
         let offered =
             Vec::from_iter((*first..first + 50).map(|payment| world.htlc(Offered, payment, 400, 30)));
@@ -737,7 +740,7 @@ fn tiny_forwards_count_for_their_outputs_in_a_close() {
     world.top_up(5_000_000);
     world.mine(2);
     world.wait(2000);
-    let Ok(Reply::Covered(Some(cover))) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
+    let Ok(Reply::Covered(cover)) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
     assert!(cover.needed_sat >= made as u64 * 120_000, "{made}: {cover:?}");
 }
 
@@ -770,11 +773,89 @@ fn a_channels_only_htlc_counts_for_its_whole_transaction() {
     world.receive(id, 0..1);
     world.save_preimages(id, [0]);
     world.wait(2000);
-    let Ok(Reply::Covered(Some(cover))) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
+    let Ok(Reply::Covered(cover)) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
     let held_sat = world.status(0).fee_reserve_sat;
     world.mine(35);
     let spent_sat = held_sat - world.status(0).fee_reserve_sat;
     assert!(world.is_closed(id));
     // Claims pay a small premium.
     assert!(cover.needed_sat > spent_sat * 9 / 10, "{cover:?} for {spent_sat}");
+}
+
+#[test]
+fn forwards_leave_the_wallet_enough_for_the_promised_closes() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 16]);
+    world.set_fees(2, 1);
+    world.mine(4);
+    let (idle, onward) = (world.open_many(80), world.open());
+    let is_made = |first: &u32| {
+        let incoming = world.open();
+        world.receive(incoming, *first..first + 10);
+        world.wait(1000);
+        world.offer(onward, 0..first + 10).is_none()
+    };
+    let batches = (0..400).step_by(10).take_while(is_made).count();
+    assert!(batches >= 3, "{batches}");
+    world.set_fees(60, 1);
+    world.close(&idle, 6);
+    world.wait(1000);
+    world.mine(6);
+    assert_eq!(idle.iter().filter(|id| world.is_closed(**id)).count(), idle.len());
+}
+
+#[test]
+fn a_wallet_that_is_too_small_for_the_promised_closes_still_forwards() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 4]);
+    let ids = world.open_many(60);
+    world.receive(ids[0], 0..1);
+    world.wait(1000);
+    assert_eq!(world.offer(ids[1], 0..1), None);
+}
+
+#[test]
+fn one_payer_that_holds_its_forwards_stops_no_other() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 12]);
+    let [hog, other, onward] = [world.open(), world.open(), world.open()];
+    world.receive(other, 1000..1020);
+    let mut made = 0;
+    // It takes what it can in large steps, and the rest in small ones.
+    for step in [20, 2] {
+        loop {
+            world.receive(hog, 0..made + step);
+            world.wait(1500);
+            if world.offer(onward, 0..made + step).is_some() {
+                break;
+            }
+            made += step;
+        }
+    }
+    world.wait(1500);
+    assert!(made > 80, "{made}");
+    assert_eq!(world.ask(1000..1020), None);
+}
+
+#[test]
+fn a_new_writer_waits_for_no_walk_over_the_idle_channels() {
+    let mut world = World::new();
+    let [incoming, onward] = [world.open(), world.open()];
+    world.wait(100);
+    let model = world.machines[0].disk.image.channels[&onward].newest().unwrap().clone();
+    let idle = Vec::from_iter((100..110_000).map(ChannelId).map(|id| {
+        Arc::new(Channel {
+            saved: Some(Arc::new(ChannelState { id, ..ChannelState::clone(&model) })),
+            ..Channel::empty(id)
+        })
+    }));
+    // Only the replica that has them knows the chain.
+    (1..5).for_each(|replica| world.machine(replica).look_up_error = Some(|| bitcoind::Error::Timeout));
+    world.restart_all();
+    world.machine(0).running.as_mut().unwrap().1.changed_all(&idle);
+    world.receive(incoming, 0..1);
+    while world.ask(0..0).is_some() {
+        world.wait(500);
+    }
+    world.new_writer();
+    let began = world.now;
+    assert_eq!(world.offer(onward, 0..1), None);
+    assert!(world.now < began + Duration::from_secs(2));
 }

@@ -2,10 +2,10 @@
 
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxIn, TxOut, Txid};
 use bitcoin::{absolute::LockTime, hashes::Hash, transaction::Version};
-use channel::ChannelId;
 use channel::Direction::{Offered, Received};
+use channel::{ChannelId, MassClose};
 use quorum::{DiskStatus, Fact};
-use quorumwatch_claims::{Reserve, Withdrawal, closes_payable_by};
+use quorumwatch_claims::{Reserve, Withdrawal, closes_payable_by, mass_close_covered_by};
 use simchain::Chain;
 
 use crate::budgets::{holding, htlc, preimage};
@@ -111,7 +111,7 @@ fn a_flood_that_the_wallet_cannot_pay_for_is_announced_before_any_claim() {
     let status = world.status(0);
     assert!(world.sent.is_empty() && world.has_alarm(SHORT) && status.pending_htlcs == 966, "{status:?}");
     assert!((10_000_000..10_200_000).contains(&status.fee_reserve_needed_sat), "{status:?}");
-    let recommended = Reserve::recommended_now(2, &status);
+    let recommended = Reserve::recommended_for(&world.full_status(0));
     let statuses = [0, 1, 2].map(|replica| world.full_status(replica));
     assert_eq!(Withdrawal::reserve(&statuses, world.height()).unwrap().to_sat(), recommended.total_sat());
     assert!(recommended.total_sat() > Reserve::recommended(2).total_sat() + status.fee_reserve_needed_sat);
@@ -321,4 +321,28 @@ fn the_need_counts_a_transaction_for_each_expiry_and_size() {
         assert!((550_000..620_000).contains(&need), "{open}, {closing} and {closed}, for {spent}");
         assert!(need > spent * 9 / 10, "{need} for {spent}");
     }
+}
+
+#[test]
+fn the_recommended_reserve_pays_for_the_promised_closes_at_the_promised_rate() {
+    let for_closes = |channels| Reserve::recommended(channels).coins - Reserve::recommended(0).coins;
+    assert_eq!(
+        [10_000, 1_000_000].map(|channels| for_closes(channels) as u64 * Reserve::COIN_SAT),
+        [1_383_000_000; 2]
+    );
+
+    // The coins that are recommended for HTLCs are left out.
+    let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; for_closes(300)]);
+    let ids = world.open_many(300);
+    world.mine(1);
+    assert_eq!(
+        mass_close_covered_by(&world.full_status(0)),
+        MassClose { channels: 300, feerate_sat_vb: 200 }
+    );
+    world.set_fees(200, 10);
+    world.wait(500);
+    world.close(&ids, 6);
+    world.wait(1_000);
+    world.mine(2);
+    assert!(ids.iter().all(|id| world.is_closed(*id)));
 }

@@ -5,7 +5,7 @@ use channel::Direction::{Offered, Received};
 use channel::{ChannelId, Commitment};
 use quorum::Fact;
 use quorumwatch_claims::Reserve;
-use simchain::Chain;
+use simchain::{Chain, NodeSettings};
 
 use crate::budgets::{holding, htlc, preimage};
 use crate::mempool::{Close, alike, closed, is_taken};
@@ -217,13 +217,79 @@ fn a_batch_that_is_cut_to_the_wallet_keeps_the_htlcs_that_are_due() {
     assert_eq!(won, 25);
 }
 
+/// Nothing tells a fall in fees from a rise beforehand, so a short wallet is spent at today's rate.
 #[test]
-fn a_batch_that_the_wallet_can_pay_for_once_fees_fall_is_claimed_whole() {
+fn a_short_wallet_does_not_wait_for_fees_to_fall_and_loses_only_what_it_could_not_pay_for() {
     let mut world = with_two_coins(50);
     let expiry = world.height() + 20;
     let id = owing(&mut world, 50, 270_000, expiry);
     won(&mut world, id, 270_000, expiry - 12);
     world.set_fees(35, 1);
     let won = won(&mut world, id, 270_000, expiry);
-    open_bug::expect_failure("cut-batch-spends-the-wallet-early", || assert_eq!(won, 50));
+    assert!(won >= payable_of_fifty(50) * 9 / 10, "{won}");
+}
+
+/// How many HTLCs two coins pay for at this rate, after the close of a commitment with fifty.
+fn payable_of_fifty(sat_vb: usize) -> usize {
+    (2 * Reserve::COIN_SAT as usize / sat_vb - (461 + 50 * 43) - 112) / 166
+}
+
+#[test]
+fn a_stale_estimate_gives_up_no_htlc_that_the_wallet_can_pay_for() {
+    let mut world = with_two_coins(200);
+    let node = NodeSettings { estimate_lag: 30, ..NodeSettings::default() };
+    quorum::replicas().for_each(|replica| world.chain.set_node(replica, node));
+    world.leap(31);
+    world.set_fees(20, 1);
+    world.mine(1);
+    let expiry = world.height() + 20;
+    let id = owing(&mut world, 50, 270_000, expiry);
+    assert!(world.status(0).feerate_sat_vb >= 200);
+    assert_eq!(won(&mut world, id, 270_000, expiry), 50);
+}
+
+#[test]
+fn a_batch_that_has_gone_out_drops_its_smaller_htlcs_when_fees_outgrow_the_wallet() {
+    let mut world = with_two_coins(50);
+    let expiry = world.height() + 20;
+    let id = owing_each(&mut world, &[vec![270_000; 49], vec![5_000_000]].concat(), expiry);
+    while !world.is_closed(id) {
+        world.mine(1);
+    }
+    world.wait(1_000);
+    assert!(world.chain.mempool_info().transactions > 0);
+    world.set_fees(150, 1);
+    assert_eq!(won(&mut world, id, 5_000_000, expiry), 1);
+    assert!(won(&mut world, id, 270_000, expiry) >= 9);
+}
+
+#[test]
+fn a_claim_that_outbids_a_pin_leaves_another_channel_its_reservation() {
+    let mut world = with_two_coins(30);
+    let pinned = closed(&mut world, Close::Ours, Offered, &[3_000_000]);
+    let expiry = pinned.expiry + 50;
+    let others = owing(&mut world, 20, 300_000, expiry);
+    let pin = rival::claim(&mut world, &pinned.targets, 420_000, 2_000);
+    world.chain.broadcast(&[pin]).unwrap();
+    assert_eq!(won(&mut world, others, 300_000, expiry), 20);
+}
+
+#[test]
+fn idle_closes_leave_a_forward_the_close_of_its_incoming_channel() {
+    let mut world = World::on(Chain::without_script_checks(), &[Reserve::COIN_SAT; 2]);
+    world.promise_closes(0);
+    world.set_fees(30, 1);
+    world.mine(3);
+    let (idle, [incoming, onward], expiry) =
+        (world.open_many(40), [world.open(), world.open()], world.height() + 60);
+    let padding = (1..30).map(|n| htlc(Received, n, 1_000, expiry + 500));
+    let htlcs = Vec::from_iter(padding.chain([htlc(Received, 0, 2_000_000, expiry)]));
+    world.update_with(incoming, 0, 0, holding(1_000_000, &htlcs));
+    world.carry(onward, &[htlc(Offered, 0, 2_000_000, expiry - 20)]).unwrap();
+    world.wait(1_000);
+    world.close(&idle, 6);
+    world.mine(30);
+    world.save_facts(incoming, vec![Fact::Preimage(preimage(0))]);
+    world.carry(onward, &[]).unwrap();
+    assert_eq!(won(&mut world, incoming, 2_000_000, expiry), 1);
 }

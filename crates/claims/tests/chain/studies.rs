@@ -110,6 +110,9 @@ studies! {
     bids_with_a_lagging_estimate_and_no_block_stats: Study { lagging_with_stats: Some(false), ..MASS_CLOSE },
     bids_for_a_few_with_a_lagging_estimate: Study { coins: 200, closes: &[(100, 6)], lagging_with_stats: Some(true), ..MASS_CLOSE },
     bids_for_a_few_with_no_block_stats: Study { coins: 200, closes: &[(100, 6)], lagging_with_stats: Some(false), ..MASS_CLOSE },
+    coins_at_the_promised_rate: Study { coins: Reserve::recommended(10_000).coins, rates: &[200], ..MASS_CLOSE },
+    coins_at_the_promised_rate_with_a_zone_down_and_a_lagging_estimate:
+        Study { coins: Reserve::recommended(10_000).coins, rates: &[200], down: &[0, 1], lagging_with_stats: Some(true), ..MASS_CLOSE },
     coins_with_a_zone_down: Study { coins: 11_000, down: &[0, 1], ..MASS_CLOSE },
     coins_for_one_block: Study { coins: 2500, ..MASS_CLOSE },
     coins_for_one_block_with_a_zone_down: Study { coins: 2500, down: &[0, 1], ..MASS_CLOSE },

@@ -117,7 +117,10 @@ fn a_top_up_is_split_while_a_larger_coin_is_being_withdrawn() {
     world.top_up(20_000_000);
     world.mine(4);
     let status = world.status(0);
-    assert!(status.fee_coins >= 122 && status.claims_pending == 0, "{status:?}");
+    assert!(
+        status.fee_coins > Reserve::recommended(21).coins as u64 && status.claims_pending == 0,
+        "{status:?}"
+    );
 }
 
 #[test]

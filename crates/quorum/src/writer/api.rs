@@ -169,7 +169,7 @@ pub enum Reply {
     Confirmed,
     LastWriter(Epoch),
     /// The measure by which a forward was allowed, with its age as of now. Replicas of 0.2.0 give none.
-    Covered(Option<Cover>),
+    Covered(Cover),
     Channel(View),
     OnChain(OnChain),
     Limits(Limits),

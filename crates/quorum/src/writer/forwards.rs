@@ -7,24 +7,22 @@ mod padding;
 
 use std::{collections::VecDeque, time::Duration};
 
-use channel::{Commitment, Htlc, Undefended};
+use channel::{Commitment, Direction, Htlc, Undefended};
 
 use self::padding::Padding;
 use super::{
     Error, Reply, Ticket,
     link::{self, Link},
-    outlooks::{Outlooks, View},
+    outlooks::{OLDEST_MEASURE, Outlooks, View},
 };
 use crate::{Cover, Refusal, Time, outlook::prefix};
 
-/// Two measures of 40,000 channels take about this long. The channel's later steps wait too.
+/// Time for two measures, however many channels there are. The channel's later steps wait too.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 /// After a refusal, the next forwards do not wait for another measure.
 const REFUSE_AT_ONCE_FOR: Duration = Duration::from_secs(1);
 /// Time for a node that asked beforehand to save the forward, and for a replica to count it.
 const PROMISE_LASTS: Duration = Duration::from_secs(2);
-/// Longer than any measure is used.
-const BOOKINGS_KEPT: Duration = Duration::from_secs(30);
 
 /// As many as steps may wait.
 const MAX_QUESTIONS: usize = 16_384;
@@ -60,7 +58,7 @@ pub(super) struct Forwards {
 
 impl Bookings {
     fn add(&mut self, at: Time, cost_sat: u64) {
-        while self.entries.pop_front_if(|(old, _)| *old + BOOKINGS_KEPT < at).is_some() {}
+        while self.entries.pop_front_if(|(old, _)| *old + OLDEST_MEASURE + PROMISE_LASTS < at).is_some() {}
         self.entries.push_back((at, self.total_sat));
         self.total_sat = self.total_sat.wrapping_add(cost_sat);
     }
@@ -88,7 +86,7 @@ impl Forwards {
             View::Unknown { since } if may_wait && now < since + LONGEST_WAIT => return Verdict::Wait,
             View::Known { .. } | View::Unknown { .. } => return Verdict::Refused(Undefended::ChainUnknown),
         };
-        let output_sat = cover.output_sat_in_a_spike();
+        let output_sat = cover.prices.output_sat();
         if htlcs.iter().any(|htlc| self.padding.prices_out(htlc, output_sat)) {
             return Verdict::Refused(Undefended::IncomingPadded);
         }
@@ -99,18 +97,33 @@ impl Forwards {
         let cost_sat =
             if htlcs.is_empty() { cover.cost_of_forwards([u64::MAX].into_iter()) } else { booked_sat };
         let uncounted_sat = self.in_flight_sat + self.saved.since(as_of) + self.promised.since(as_of);
-        let needed_sat = cover.wanted_sat(uncounted_sat + cost_sat);
+        let needed_sat = self.wanted_sat(&cover, htlcs, uncounted_sat + cost_sat);
         if needed_sat <= cover.held_sat {
             return Verdict::Defended(booked_sat);
         }
         // An older measure may count HTLCs that are resolved by now.
-        let is_sure = cover.wanted_sat(cost_sat) > cover.held_sat && (as_of >= since || htlcs.is_empty())
+        let is_sure = self.wanted_sat(&cover, htlcs, cost_sat) > cover.held_sat
+            && (as_of >= since || htlcs.is_empty())
             || now < self.refusing_until;
         if is_sure || !may_wait {
             Verdict::Refused(Undefended::FeeWallet { needed_sat, held_sat: cover.held_sat })
         } else {
             Verdict::Wait
         }
+    }
+
+    /// What the wallet must hold to take on so much more. A channel with more than the usual slots has to leave a
+    /// quarter as much free as its forwards take, so that no one payer stops the others'.
+    fn wanted_sat(&self, cover: &Cover, forwards: &[Htlc], more_sat: u64) -> u64 {
+        let of_all_sat = cover.htlcs_sat + more_sat;
+        let leaving_room = |share_sat: u64| cover.wanted_sat(more_sat + share_sat.min(of_all_sat) / 4);
+        if leaving_room(of_all_sat) <= cover.held_sat {
+            return leaving_room(0);
+        }
+        let shares = self.padding.sources_of(forwards).map(|ours| {
+            cover.cost_of_offers(ours.htlcs.iter().filter(|htlc| htlc.direction == Direction::Received))
+        });
+        leaving_room(shares.max().unwrap_or(0))
     }
 
     pub fn refuse(&mut self, now: Time, cause: Undefended) -> Refusal {
@@ -155,11 +168,12 @@ impl Forwards {
             Verdict::Wait => return false,
             Verdict::Defended(cost_sat) => {
                 self.promised.add(link.now + PROMISE_LASTS, cost_sat);
-                Ok(Reply::Covered(match self.outlooks.view(link.now) {
-                    View::Known { cover, as_of } => {
-                        Some(Cover { age_ms: link.now.saturating_sub(as_of).as_millis() as u64, ..cover })
-                    }
-                    View::Unknown { .. } => None,
+                let View::Known { cover, as_of } = self.outlooks.view(link.now) else {
+                    unreachable!("nothing is defended without a cover")
+                };
+                Ok(Reply::Covered(Cover {
+                    age_ms: link.now.saturating_sub(as_of).as_millis() as u64,
+                    ..cover
                 }))
             }
             Verdict::Refused(cause) => Err(self.refuse(link.now, cause).into()),

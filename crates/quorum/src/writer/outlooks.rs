@@ -18,6 +18,8 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// As long as a replica trusts its own view of the chain.
 const OUTLOOK_LASTS: Duration = Duration::from_secs(3);
+/// The writer forgets what it admitted before this, so no older measure counts.
+pub(super) const OLDEST_MEASURE: Duration = Duration::from_secs(30);
 /// A replica's watcher gets an update within a tick, unless the machine is very busy.
 const WATCHER_LAG: Duration = Duration::from_millis(100);
 /// The hashes of pruned channels are dropped by reading the list again, at most this often.
@@ -123,12 +125,13 @@ impl Outlooks {
             .filter(|last| now < last.asked_at + OUTLOOK_LASTS);
         let mut known = [None; REPLICAS];
         let covers = fresh.filter(|last| last.is_whole).filter_map(|last| Some((last.cover?, last.asked_at)));
+        let as_of = |(cover, asked_at): &(Cover, Time)| asked_at.saturating_sub(cover.age() + WATCHER_LAG);
+        let covers = covers.filter(|one| now < as_of(one) + OLDEST_MEASURE);
         let count = known.iter_mut().zip(covers).map(|(slot, cover)| *slot = Some(cover)).count();
         let known = &mut known[..count];
         known.sort_by_key(|one| {
             one.map(|(cover, _)| i128::from(cover.held_sat) - i128::from(cover.wanted_sat(0)))
         });
-        let as_of = |(cover, asked_at): &(Cover, Time)| asked_at.saturating_sub(cover.age() + WATCHER_LAG);
         match known.get(count.saturating_sub(1) / 2).copied().flatten() {
             Some(middle) => View::Known { cover: middle.0, as_of: as_of(&middle) },
             None => View::Unknown { since: self.known_at.unwrap_or(now) },

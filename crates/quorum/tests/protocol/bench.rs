@@ -89,9 +89,8 @@ const COVER: Cover = Cover {
     held_sat: u64::MAX,
     needed_sat: 0,
     close_sat: 0,
-    output_sat: 0,
-    claim_sat: 0,
-    least_htlc_sat: 0,
+    htlcs_sat: 0,
+    prices: quorumwatch_quorum::Prices::at_sat_vb(0),
     age_ms: 0,
 };
 

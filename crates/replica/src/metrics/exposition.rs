@@ -21,6 +21,7 @@ pub(super) fn render(status: &Status, timings: &Timings, certificate_expires: Op
     let flag = |holds| f64::from(u8::from(holds));
     let lost = matches!(status.trust, Trust::Doubted { too_many_lost: true, .. });
     let rate = FeeRate::from_sat_per_vb(chain.feerate_sat_vb).unwrap_or(FeeRate::MAX);
+    let covered = claims::mass_close_covered_by(status).feerate_sat_vb;
     let payable = claims::closes_payable_by(chain, rate);
     let known = [
         ("trusted", "1 if the replica may vote on every channel", flag(status.trust == Trust::Trusted)),
@@ -75,7 +76,8 @@ pub(super) fn render(status: &Status, timings: &Timings, certificate_expires: Op
         ("fee_coins", "Coins in the fee wallet", chain.fee_coins as f64),
         ("fee_reserve_sat", "Value of the fee wallet", chain.fee_reserve_sat as f64),
         ("fee_reserve_needed_sat", "Cost of pending HTLCs and claims", chain.fee_reserve_needed_sat as f64),
-        ("htlcs_pending", "HTLCs in open channels", chain.pending_htlcs as f64),
+        ("fee_reserve_covers_sat_per_vbyte", "Rate at which it covers the promised closes", covered.into()),
+        ("htlcs_pending", "HTLCs that are not resolved", chain.pending_htlcs as f64),
         ("closes_payable", "Forced closes that it can pay for at once, at that rate", payable as f64),
         ("claims_pending", "Outputs that the cluster has yet to claim", chain.claims_pending as f64),
         ("claims_near_deadline", "Claims that are about to be late", chain.claims_near_deadline as f64),

@@ -69,6 +69,7 @@ impl Watcher {
         let node = RpcNode::new(&config.chain, config.cluster.network, urgent.handle().clone(), stopped)?;
         let mut engine = Engine::new(config.index, &replica.signer(), Duration::ZERO);
         engine.set_siblings(config.siblings.iter().cloned());
+        engine.set_mass_close(config.cluster.mass_close);
         let tools = Arc::new(Tools { replica: replica.clone(), history, node, inbox: inbox.clone() });
         let thread = thread::Builder::new().name("watcher".to_owned()).spawn(move || {
             records.into_iter().for_each(|record| engine.changed(record));

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid, WPubkeyHash};
 use bitcoind::Rejection;
-use channel::ChannelId;
+use channel::{ChannelId, MassClose};
 use quorum::{
     Address, ChainStatus, Condition, Error, Event, Message, Operation, Reply, Role, Ticket, Time, Writer,
     replicas,
@@ -126,6 +126,12 @@ impl World {
             machine.signer = Arc::new(Signer::new(&Seed([7; 32]), machine.index, sweep.clone()));
         }
         self.restart_all();
+    }
+
+    /// Until the replicas restart.
+    pub fn promise_closes(&mut self, channels: u32) {
+        let engines = self.machines.iter_mut().filter_map(|machine| Some(&mut machine.running.as_mut()?.1));
+        engines.for_each(|engine| engine.set_mass_close(MassClose { channels, ..MassClose::default() }));
     }
 
     pub fn kill(&mut self, index: u8) {

@@ -1,7 +1,7 @@
 //! Channels with more than the usual slots, whose commitment small HTLCs can make too dear to confirm.
 
 use channel::{ChannelId, ChannelLimits, Commitment, Direction, Htlc, added};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::{HashPrefix, outlook::prefix};
@@ -35,6 +35,13 @@ impl Padding {
         }
         received_hashes(added(old, new))
             .for_each(|hash| self.received.entry(hash).or_default().push(channel));
+    }
+
+    /// Those of the commitments that these forwards came in on, each once.
+    pub fn sources_of(&self, forwards: &[Htlc]) -> impl Iterator<Item = &Commitment> {
+        let channels =
+            forwards.iter().filter_map(|forward| self.received.get(&prefix(&forward.payment_hash)));
+        FxHashSet::from_iter(channels.flatten()).into_iter().map(|channel| &self.commitments[channel])
     }
 
     /// Whether the commitment that `forward` came in on would cost more than it and half our balance can pay.

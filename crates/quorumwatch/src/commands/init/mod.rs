@@ -160,7 +160,7 @@ fn print_fee_wallet(args: &Args, layout: &ClusterFile, cluster: ClusterId) -> an
     let seed = SeedBytes::load(&args.dir.join("replica0"), cluster)?;
     let signer = Signer::new(&Seed(seed.0), 0, layout.sweep_script());
     let address = Address::from_script(signer.fee_script(), layout.network)?;
-    let reserve = Reserve::recommended(args.channels as usize);
+    let reserve = Reserve::covering(layout.mass_close, args.channels.into(), 0, 0);
     say!("\nFee wallet  {address}")?;
     say!(
         "Send it {} sat for {}. The cluster splits that into {}.",
@@ -168,6 +168,8 @@ fn print_fee_wallet(args: &Args, layout: &ClusterFile, cluster: ClusterId) -> an
         count(args.channels.into(), "channel"),
         count(reserve.coins as u64, "coin")
     )?;
+    let (closes, rate) = (layout.mass_close.closes(args.channels.into()), layout.mass_close.feerate_sat_vb);
+    say!("That covers {} at {rate} sat/vB, beside about 1,000 pending forwards.", count(closes, "close"))?;
     Ok(())
 }
 

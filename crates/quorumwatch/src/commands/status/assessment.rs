@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Address, FeeRate, Script};
-use claims::{Reserve, closes_payable_by};
+use claims::{Reserve, closes_payable_by, mass_close_covered_by};
 use quorum::{Birth, ChainStatus, DiskStatus, MAJORITY, REPLICAS, Status, Trust};
 use replica::metrics::{Unready, unready};
 use serde::Serialize;
@@ -103,6 +103,11 @@ pub struct Chain {
     pub fee_coins: u64,
     pub fee_reserve_sat: u64,
     pub recommended_reserve_sat: u64,
+    pub closes_promised: u64,
+    /// The highest rate at which the wallet covers those.
+    pub covered_feerate_sat_vb: u64,
+    /// Closing channels that wait only for fees low enough to claim something small.
+    pub dormant_channels: u64,
     pub pending_htlcs: u64,
     /// What those and the pending claims cost at today's rate.
     pub needed_reserve_sat: u64,
@@ -149,8 +154,8 @@ impl Assessment {
         let birth = births::prevailing(&answered);
         let kin: Vec<_> = answered.iter().copied().filter(|status| status.birth == birth).collect();
         let channels = Channels::new(&kin);
-        let (open, closing) = channels.as_ref().map_or((0, 0), |channels| (channels.open, channels.closing));
-        let chain = Chain::new(cluster, &answered, open + closing, feerate);
+        let open = channels.as_ref().map_or(0, |channels| channels.open);
+        let chain = Chain::new(cluster, &answered, feerate);
         let mut alarms = BTreeMap::<_, Vec<_>>::new();
         for status in &answered {
             for alarm in &status.chain.alarms {
@@ -345,14 +350,15 @@ impl Channels {
 }
 
 impl Chain {
-    fn new(cluster: &ClusterFile, answered: &[&Status], channels: u64, feerate: Option<u32>) -> Option<Self> {
+    fn new(cluster: &ClusterFile, answered: &[&Status], feerate: Option<u32>) -> Option<Self> {
         // After a start, a replica knows no coins for the minutes that its node takes to scan for them.
         // One that is cut off or doubted has not heard of the newest closes.
         let rank = |status: &&&Status| {
             let ChainStatus { height, reachable, fee_coins, claims_pending, .. } = status.chain;
             (height, reachable, vitals::is_in_touch(status), fee_coins, claims_pending)
         };
-        let chain = &answered.iter().max_by_key(rank)?.chain;
+        let status = answered.iter().max_by_key(rank)?;
+        let (chain, covered) = (&status.chain, mass_close_covered_by(status));
         let feerate_sat_vb = feerate.map_or(chain.feerate_sat_vb, u64::from).max(1);
         let rate = FeeRate::from_sat_per_vb(feerate_sat_vb)?;
         let address = Address::from_script(Script::from_bytes(&chain.fee_script), cluster.network).ok()?;
@@ -361,7 +367,10 @@ impl Chain {
             fee_address: address.to_string(),
             fee_coins: chain.fee_coins,
             fee_reserve_sat: chain.fee_reserve_sat,
-            recommended_reserve_sat: Reserve::recommended_now(channels as usize, chain).total_sat(),
+            recommended_reserve_sat: Reserve::recommended_for(status).total_sat(),
+            closes_promised: covered.channels.into(),
+            covered_feerate_sat_vb: covered.feerate_sat_vb.into(),
+            dormant_channels: chain.dormant_channels,
             pending_htlcs: chain.pending_htlcs,
             needed_reserve_sat: chain.fee_reserve_needed_sat,
             reserve_nearly_short: Reserve::is_nearly_short(chain),
@@ -375,7 +384,7 @@ impl Chain {
 
     fn warnings(&self, open: u64) -> impl Iterator<Item = String> {
         // Blocks take only so many closes, so more coins than are recommended would not close more.
-        let at_once = open.min(Reserve::recommended(open as usize).coins as u64);
+        let at_once = open.min(self.closes_promised).min(self.recommended_reserve_sat / Reserve::COIN_SAT);
         let short = (self.closes_payable < at_once / 2).then(|| {
             format!(
                 "At {} sat/vB the fee reserve closes only {} of {} at once. Send coins to {}.",

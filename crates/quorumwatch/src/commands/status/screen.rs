@@ -83,7 +83,12 @@ fn totals(assessment: &Assessment) -> Vec<String> {
     if let Some(channels) = &assessment.channels {
         let [open, closing, closed] = [channels.open, channels.closing, channels.closed].map(grouped);
         let updates = count(channels.updates_saved, "update");
-        lines.push(format!("Channels     {open} open, {closing} closing, {closed} closed; {updates} saved"));
+        let dormant =
+            assessment.chain.as_ref().map(|chain| chain.dormant_channels).filter(|count| *count > 0);
+        let dormant = dormant.map(|count| format!(" ({} dormant)", grouped(count))).unwrap_or_default();
+        lines.push(format!(
+            "Channels     {open} open, {closing} closing{dormant}, {closed} closed; {updates} saved"
+        ));
         if channels.values > 0 {
             let (values, bytes) = (count(channels.values, "value"), count(channels.value_bytes, "byte"));
             lines.push(format!("Node's store {values}, {bytes}"));
@@ -95,10 +100,13 @@ fn totals(assessment: &Assessment) -> Vec<String> {
         let [pending, near] = [chain.claims_pending, chain.claims_near_deadline].map(grouped);
         let (htlcs, needed) = (count(chain.pending_htlcs, "HTLC"), grouped(chain.needed_reserve_sat));
         let (coins, closes) = (count(chain.fee_coins, "coin"), count(chain.closes_payable, "close"));
+        let (promised, covered) =
+            (count(chain.closes_promised, "promised close"), grouped(chain.covered_feerate_sat_vb));
         let next = chain.nearest_deadline.map(|height| format!("; the first is due at height {height}"));
         lines.extend([
             format!("Claims       {pending} pending, {near} near the deadline{}", next.unwrap_or_default()),
             format!("Fee reserve  {reserve} sat in {coins} ({recommended} sat recommended)"),
+            format!("             covers {promised} at up to {covered} sat/vB"),
             format!("             pays for {closes} at once, at {rate} sat/vB"),
             format!("             {htlcs} pending; they and the claims need {needed} sat at today's rate"),
             format!("Fee address  {}", chain.fee_address),

@@ -8,6 +8,7 @@ mod fees;
 mod outcome;
 mod peer;
 mod plots;
+mod short_wallet;
 mod stakes;
 
 use std::{collections::BTreeSet, mem, time::Duration};
@@ -21,6 +22,7 @@ use self::{
     fees::Spending,
     peer::Attacker,
     plots::Front,
+    short_wallet::Quiet,
     stakes::{Claim, Stake},
 };
 use super::{ChainPlan, Nodes, OnChain, nodes::Estimates};
@@ -45,8 +47,16 @@ const RESTART: Duration = Duration::from_secs(3);
 /// Past every expiry of a plot.
 const MOST_BLOCKS: u32 = 40;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wallet {
+    Ample,
+    Short,
+}
+
 struct Siege<'w> {
     world: &'w mut World,
+    wallet: Wallet,
+    quiet: Option<Quiet>,
     nodes: Nodes,
     away: ReplicaSet,
     fronts: Vec<Front>,
@@ -65,9 +75,12 @@ struct Siege<'w> {
 
 impl World {
     /// Takes the place of [`World::run`]. Of the seed's plan it keeps only the speed of the machines.
-    pub fn besiege(&mut self) {
+    pub fn besiege(&mut self, wallet: Wallet) {
         let mut nodes = Nodes::draw(&mut self.dice);
-        let mempool_vb = self.dice.percent(40).then_some(SMALL_MEMPOOL_VB);
+        let mut mempool_vb = self.dice.percent(40).then_some(SMALL_MEMPOOL_VB);
+        if wallet == Wallet::Short {
+            (nodes, mempool_vb) = (nodes.with_exact_estimates(), None);
+        }
         nodes.settings.iter_mut().for_each(|node| node.mempool_vb = mempool_vb);
         note!(self.record, "SIEGE {nodes:?}");
         let plan = ChainPlan { nodes: Some(nodes), lump_sum: false, ..ChainPlan::draw(&mut self.dice) };
@@ -78,6 +91,8 @@ impl World {
         self.wait_for("every request ends", |world| world.all_answered());
         self.plan.storm = Duration::ZERO;
         let mut siege = Siege {
+            wallet,
+            quiet: None,
             nodes,
             away: ReplicaSet::default(),
             fronts: Vec::new(),
@@ -102,6 +117,9 @@ impl Siege<'_> {
         self.change_fees();
         self.mine();
         self.lay_plots();
+        if self.wallet == Wallet::Short {
+            self.quiet = self.shorten_wallet();
+        }
         if self.world.dice.percent(30) {
             self.away = self.world.dice.replicas(1..3);
             self.world.separate(parties(self.away), Time::MAX);
@@ -121,18 +139,20 @@ impl Siege<'_> {
         }
         self.count_stakes();
         self.compare_with_waiting();
+        self.claim_quiet_htlcs();
     }
 
     fn block(&mut self, round: u32, is_deaf: bool) {
         self.disturbed_at = self.disturbed_at.max(self.world.now);
-        let has_risen = self.world.dice.percent(12) && self.change_fees();
+        let fees_move = self.wallet == Wallet::Ample;
+        let has_risen = fees_move && self.world.dice.percent(12) && self.change_fees();
         if self.world.dice.percent(5) {
             self.restart_a_replica();
         }
         self.attacker.plan_block(&mut self.world.dice, round, self.world.now);
         let claims = self.wait_for_block(is_deaf);
         self.check_one_budget();
-        let is_dear = !is_deaf && self.takes_dear_block();
+        let is_dear = fees_move && !is_deaf && self.takes_dear_block();
         let is_fair = !is_deaf && !is_dear && (!has_risen || self.nodes.foresee_a_rise());
         if is_deaf {
             self.world.record.hit("siege", "a block ignores us");
@@ -148,6 +168,7 @@ impl Siege<'_> {
         }
         self.spending.block_mined();
         self.judge_block(&claims, is_fair);
+        self.check_reservation();
     }
 
     fn mine(&mut self) {
@@ -196,7 +217,8 @@ impl Siege<'_> {
 
     /// Returns whether they rose.
     fn change_fees(&mut self) -> bool {
-        let rate = self.world.dice.pick(&SAT_PER_VB);
+        let rate =
+            self.world.dice.pick(if self.wallet == Wallet::Short { &SAT_PER_VB[3..] } else { &SAT_PER_VB });
         self.floor = self.world.dice.pick(&[1, 1, rate / 2]);
         self.world.set_fees(rate, self.floor);
         let has_risen = rate > mem::replace(&mut self.sat_per_vb, rate);

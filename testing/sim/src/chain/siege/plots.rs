@@ -110,9 +110,7 @@ impl Siege<'_> {
             }
             Plot::Payment => {
                 let htlcs = self.draw_htlcs(Direction::Received, height + LEAD + 18);
-                let front = self.open(&htlcs, Ending::Signed)?;
-                let facts = htlcs.iter().map(|htlc| Fact::Preimage(htlc.preimage())).collect();
-                self.ask(self.node(), Operation::Facts { channel: self.fronts[front].id, facts });
+                let front = self.open_paid(&htlcs)?;
                 self.stakes.extend(htlcs.into_iter().map(|htlc| Stake::new(front, Kind::Payment(htlc))));
             }
             Plot::ShortExpiry => {
@@ -144,8 +142,16 @@ impl Siege<'_> {
         amounts.into_iter().map(|sat| self.htlc(direction, sat, expiry)).collect()
     }
 
-    fn htlc(&mut self, direction: Direction, amount_sat: u32, expiry: u32) -> Routed {
+    pub(super) fn htlc(&mut self, direction: Direction, amount_sat: u32, expiry: u32) -> Routed {
         Routed { payment: self.world.dice.bits() as u32, direction, amount_sat, expiry }
+    }
+
+    /// Opens a channel with received HTLCs whose preimages we hold.
+    pub(super) fn open_paid(&mut self, htlcs: &[Routed]) -> Option<usize> {
+        let front = self.open(htlcs, Ending::Signed)?;
+        let facts = htlcs.iter().map(|htlc| Fact::Preimage(htlc.preimage())).collect();
+        self.ask(self.node(), Operation::Facts { channel: self.fronts[front].id, facts });
+        Some(front)
     }
 
     /// Opens a channel whose state 1 has `htlcs`. `None` if the run has failed.
