@@ -7,6 +7,7 @@ mod alarms;
 pub(crate) mod attempts;
 pub(crate) mod coins;
 mod draft;
+mod draws;
 mod echoes;
 pub(crate) mod mempool_watch;
 pub(crate) mod misses;

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, FeeRate, Weight};
+use bitcoin::{Amount, Weight};
 use quorum::Time;
 use signer::onchain::{FeeCoin, Payment};
 
 use super::attempts::{BATCH_CLAIMS, BATCH_WEIGHT, Cleared};
 use crate::broadcaster::draft::Draft;
+use crate::broadcaster::draws::for_further_coins;
 use crate::broadcaster::mempool_watch::Probe;
-use crate::broadcaster::pending::{Entry, Trouble};
+use crate::broadcaster::pending::Trouble;
 use crate::broadcaster::send::Order;
 use crate::broadcaster::state::State;
 use crate::engine::Engine;
@@ -31,30 +32,6 @@ const MAX_COINS: usize = 100;
 pub(crate) fn means(claim: &Claim, coins: &[FeeCoin]) -> Amount {
     let total: Amount = coins.iter().map(|coin| coin.value).sum();
     claim.own_means + total.checked_sub(MIN_CHANGE).unwrap_or(Amount::ZERO)
-}
-
-/// What the coins after the first pay for their own inputs. The ledger counts each coin without that.
-fn for_further_coins(coins: usize, rate: FeeRate) -> Amount {
-    fee_at(rate, FeeCoin::INPUT_WEIGHT * coins.saturating_sub(1) as u64)
-}
-
-impl Entry {
-    /// It cannot reach the going rate, or outbid its rival.
-    pub(super) fn is_stuck(&self) -> bool {
-        self.is_outbid || self.bid.is_some_and(|bid| bid.is_priced_out)
-    }
-
-    pub(super) fn most_from_wallet(&self, surplus: Amount) -> Amount {
-        if self.claim.takes_coins() { self.grant.most + surplus } else { Amount::MAX_MONEY }
-    }
-
-    /// What the wallet loses if its transaction confirms as it is.
-    pub(super) fn fee_out(&self, rate: FeeRate) -> Amount {
-        if self.coins.is_empty() && self.claim.key.channel.is_some() {
-            return Amount::ZERO;
-        }
-        less(self.paid.unwrap_or_default().max(self.offered), for_further_coins(self.coins.len(), rate))
-    }
 }
 
 /// Nodes do not announce a transaction to a peer twice, so one that was evicted has to come back as another.
@@ -136,7 +113,8 @@ impl Engine {
             entry.progress.enter(State::Sending);
             return Some(Order { claim: claim.clone(), draft, payment, new_coins: Vec::new() });
         }
-        let (funded, refusals, is_stuck) = (entry.funded, entry.refusals, entry.is_stuck());
+        let height = self.tracker.height();
+        let (funded, refusals, need) = (entry.funded, entry.refusals, entry.need(height));
         let (mut coins, mut grant, paid) = (entry.coins.clone(), entry.grant, entry.paid);
         let (rate, surplus) = (market.planning_rate(), self.attempts.plan.surplus);
         let draws_on_wallet = claim.takes_coins() || claim.key.channel.is_none();
@@ -147,6 +125,8 @@ impl Engine {
                 Amount::MAX_MONEY
             }
         };
+        let fair_price =
+            if claim.deadline <= height + 2 { Amount::MAX_MONEY } else { draft.bid.fee(claim, 1) * 2 };
         let may_grow = coins.is_empty() || !entry.cannot_grow;
         let mut new_coins = Vec::new();
         let (needs_coins, mut is_short) = (may_grow && draft.needs_coins(market, refusals), false);
@@ -159,10 +139,18 @@ impl Engine {
             if draft.would_overshoot(market, (coins.len(), means(claim, &coins)), refusals) {
                 break;
             }
+            let plan = &mut self.attempts.plan;
+            let opening_fee = fee_at(draft.bid.opening_rate, draft.priced.weight_with(coins.len()));
+            let is_climb = !coins.is_empty() && means(claim, &coins) + draft.priced.parent.fee >= opening_fee;
+            if plan.free_coins.last().is_some_and(|coin| is_climb && plan.climbers_may_hold < coin.value) {
+                break;
+            }
             is_short = true;
             if !funded || coins.len() >= MAX_COINS {
                 break;
-            } else if let Some(coin) = self.attempts.plan.free_coins.pop() {
+            } else if let Some(coin) = plan.free_coins.pop() {
+                let its_own = if coins.is_empty() { grant.reserved + grant.for_later } else { Amount::ZERO };
+                plan.climbers_may_hold = less(plan.climbers_may_hold + its_own, coin.value);
                 // The claim may have been told of it since the plan was made.
                 if coins.contains(&coin) {
                     continue;
@@ -177,20 +165,23 @@ impl Engine {
                 }
                 new_coins.push(Probe { outpoint: coin.outpoint, spender });
                 coins.push(coin);
-            } else if let Some(key) = self.attempts.plan.yielding.pop_if(|_| !is_stuck) {
+            } else if let Some(other) = self.attempts.plan.take_yielding(&mut self.pending, need, fair_price)
+            {
                 // Taking a less urgent claim's coins replaces its transaction.
-                let Some(other) =
-                    self.pending.entries.get_mut(&key).filter(|other| !other.progress.is_busy())
-                else {
-                    continue;
-                };
-                grant.most += less(other.fee_out(rate), other.grant.reserved);
+                grant.most += other.frees_for(claim, height, rate);
+                draft.standing.coins = None;
+                draft.standing.top_rate = draft.standing.top_rate.max(other.rate_paid());
                 other.coins.retain(|coin| !coins.contains(coin));
                 coins.append(&mut other.coins);
                 // The parts of one batch replace the same transaction.
-                let is_counted = |fee: &Amount| key.channel == claim.key.channel && Some(*fee) == paid;
-                draft.standing.conflicts +=
-                    other.paid.take().filter(|fee| !is_counted(fee)).unwrap_or_default();
+                let is_counted =
+                    |fee: &Amount| other.claim.key.channel == claim.key.channel && Some(*fee) == paid;
+                draft.standing.conflicts += other
+                    .paid
+                    .take()
+                    .max(Some(other.offered))
+                    .filter(|fee| !is_counted(fee))
+                    .unwrap_or_default();
             } else {
                 break;
             }
@@ -220,8 +211,7 @@ impl Engine {
                 let returns =
                     draft.evicted_fee.is_some() || entry.since.is_some() && draft.standing.paid.is_none();
                 let most = means(claim, &coins).min(draft.bid.limit).min(allowed);
-                let fee =
-                    if returns { varied(fee, most, draft.evicted_fee, self.tracker.height()) } else { fee };
+                let fee = if returns { varied(fee, most, draft.evicted_fee, height) } else { fee };
                 if draws_on_wallet {
                     grant.extend(
                         less(fee, for_further_coins(coins.len(), rate)),

@@ -37,6 +37,8 @@ pub(crate) struct Entry {
     /// Set by each plan: its grant can get it mined, and there are coins for it once the more urgent ones have theirs.
     pub(super) funded: bool,
     pub(super) grant: Grant,
+    /// Blocks have kept leaving it out although it paid enough.
+    pub(super) seems_pinned: bool,
     /// What any replica last had it pay, which this one's mempool may not show yet.
     pub(super) offered: Amount,
     pub(super) progress: Progress,
@@ -119,6 +121,7 @@ impl Entry {
             bid: None,
             funded: false,
             grant: Grant::default(),
+            seems_pinned: false,
             offered: Amount::ZERO,
             progress: Progress::default(),
             is_deputy: false,

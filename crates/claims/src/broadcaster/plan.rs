@@ -13,6 +13,7 @@ use signer::onchain::FeeCoin;
 
 use crate::alarm::Tally;
 use crate::broadcaster::attempts::SKIPS_BEFORE_OUTBIDDING_SPLIT;
+use crate::broadcaster::draws::Need;
 use crate::broadcaster::peers::Peers;
 use crate::broadcaster::pending::{Entry, Pending};
 use crate::broadcaster::shares::{Funding, Shares};
@@ -25,7 +26,7 @@ use crate::priority::Priority;
 use crate::resolver::budget::less;
 use crate::resolver::claim::Key;
 use crate::resolver::wallet::{ONE_MORE_COIN, Wallet, worth};
-use crate::tracker::deadlines::{PROMPT, RECEIVED_LEAD};
+use crate::tracker::deadlines::PROMPT;
 
 /// Less than this of our claims overflows no mempool.
 const CROWD: Weight = Weight::from_wu(100_000);
@@ -43,9 +44,11 @@ pub(crate) struct Plan {
     /// The coins that we may take, from the end.
     pub free_coins: Vec<FeeCoin>,
     /// Claims that hold coins which more urgent ones may need, to be taken from the end.
-    pub yielding: Vec<Key>,
+    yielding: Vec<Key>,
     /// What no HTLC has reserved, and no claim has been granted.
     pub surplus: Amount,
+    /// The free coins' value beyond the reservations that have no coin yet. A pin could hold up whatever a climb takes.
+    pub climbers_may_hold: Amount,
     /// What the closes with no HTLC of ours will take from the wallet, at the going rate.
     pub idle_cost: Amount,
     /// Claims that the wallet is known to have too few coins for, and the fees that they need.
@@ -90,6 +93,20 @@ fn crowd_rate(entries: &[&mut Entry]) -> Option<FeeRate> {
 }
 
 impl Plan {
+    /// The least urgent claim that gives its coins up to one with this need.
+    pub(super) fn take_yielding<'a>(
+        &mut self,
+        pending: &'a mut Pending,
+        need: Need,
+        fair_price: Amount,
+    ) -> Option<&'a mut Entry> {
+        let gives_way = |key: &Key| {
+            pending.entries.get(key).is_some_and(|entry| entry.gives_way_to(need, fair_price, self.height))
+        };
+        let place = self.yielding.iter().rposition(gives_way)?;
+        pending.entries.get_mut(&self.yielding.remove(place))
+    }
+
     /// Between two plans, puts the penalties and the evicted claims whose turn has come at the front.
     pub fn take_prompt_turns(&mut self, pending: &mut Pending, peers: &Peers, now: Time) {
         let (turns, mut due) = (Turns::new(peers, self.height, now), BTreeMap::new());
@@ -137,10 +154,23 @@ impl Planner<'_> {
         let is_unscanned = !self.wallet.is_ready() && shares.worth() == Amount::ZERO;
         self.set_bids(&mut ranked, if is_unscanned { 1000 } else { headroom(shares.worth(), cost, doubled) });
         plan.crowd_rate = crowd_rate(&ranked);
-        ranked.sort_by_cached_key(|entry| self.place_for_coins(entry));
+        ranked.iter_mut().for_each(|entry| entry.look_for_pin(self.height));
+        ranked.sort_by_cached_key(|entry| {
+            (
+                entry.need(self.height),
+                entry.deadline(self.height),
+                Reverse(entry.claim.stake.contested_value()),
+            )
+        });
         ranked
             .iter_mut()
             .for_each(|entry| entry.grant = grants.open(&entry.claim, entry.fee_out(going_rate)));
+
+        let with_coins = ranked
+            .iter()
+            .filter(|entry| !entry.coins.is_empty())
+            .map(|entry| entry.grant.reserved + entry.grant.for_later);
+        plan.climbers_may_hold = less(shares.free_value(), less(grants.reserved(), with_coins.sum()));
 
         // Each replica takes back its own share first, or they would all reach for the same coins.
         let mut yielding = [Vec::new(), Vec::new()];
@@ -187,7 +217,9 @@ impl Planner<'_> {
                     // A claim takes a whole coin for a block, however small its fee.
                     Tally::add(&mut plan.short_of_coins, needed.max(ONE_MORE_COIN), deadline);
                 }
-                if let Some(coin) = entry.coins.first().filter(|_| payer.is_none() || entry.is_stuck()) {
+                if let Some(coin) =
+                    entry.coins.first().filter(|_| payer.is_none() || entry.need(self.height).is_stuck())
+                {
                     let is_ours = spenders.user_of(coin.outpoint) == Some(self.peers.me);
                     yielding[usize::from(is_ours)].push(claim.key);
                 }
@@ -229,20 +261,6 @@ impl Planner<'_> {
                 (costs[0] <= claim.limit(self.height, rate, rate)).then_some(costs)
             });
         costs.fold([Amount::ZERO; 2], |sum, each| [sum[0] + each[0], sum[1] + each[1]])
-    }
-
-    /// Coins go by deadline, and first to the claims that would soon lose money by missing theirs. What cannot reach the
-    /// going rate or outbid its rival comes last, and keeps its reservation.
-    fn place_for_coins(&self, entry: &Entry) -> impl Ord + use<> {
-        let stake = &entry.claim.stake;
-        let can_wait = stake.contested.iter().all(|htlc| htlc.due > self.height + RECEIVED_LEAD);
-        let is_stuck = (entry.is_outbid, entry.bid.is_some_and(|bid| bid.is_priced_out));
-        (
-            is_stuck,
-            can_wait && !entry.claim.is_penalty,
-            entry.deadline(self.height),
-            Reverse(stake.contested_value()),
-        )
     }
 
     /// The last deadline that is pressing. Each block that our claims fill leaves them one fewer to spare.

@@ -74,6 +74,10 @@ impl Shares {
         self.0.iter().map(|share| share.worth).sum()
     }
 
+    pub fn free_value(&self) -> Amount {
+        self.0.iter().flat_map(|share| &share.free).map(|coin| coin.value).sum()
+    }
+
     /// Deals coins to a claim. The first in `turns` that has enough pays, so the most urgent claims get the last
     /// coins. If none has, the first that has any pays, with those of the others too.
     pub fn take(&mut self, turns: impl Iterator<Item = u8>, fee: Amount) -> Option<Funding> {

@@ -14,7 +14,9 @@ use crate::resolver::claim::{Claim, Slot};
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Grant {
     pub reserved: Amount,
-    /// The most that it may pay: that, and its part of the surplus.
+    /// What is reserved for the claims that follow a close.
+    pub for_later: Amount,
+    /// The most that it may pay: its reservation, and its part of the surplus.
     pub most: Amount,
 }
 
@@ -40,12 +42,19 @@ impl<'a> Grants<'a> {
         Self { ledger, for_split, given_sat: BTreeMap::new(), surplus }
     }
 
+    pub fn reserved(&self) -> Amount {
+        Amount::from_sat(self.ledger.reserved_sat)
+    }
+
     /// Gives a claim its reservation. What it has `out` in a mempool may confirm whatever is planned now, so every
     /// claim is opened before any asks for more.
     pub fn open(&mut self, claim: &Claim, out: Amount) -> Grant {
         let reserved = self.take_reservation(claim);
         self.surplus = less(self.surplus, less(out, reserved));
-        Grant { reserved, most: reserved.max(out) }
+        let closed = claim.key.channel.filter(|_| claim.is_commitment());
+        let later = closed.and_then(|id| self.ledger.reservations.get(&id));
+        let for_later = Amount::from_sat(later.map_or(0, |reservation| reservation.claims_sat));
+        Grant { reserved, for_later, most: reserved.max(out) }
     }
 
     fn take_reservation(&mut self, claim: &Claim) -> Amount {

@@ -5,7 +5,7 @@ use channel::Direction::{Offered, Received};
 use channel::{ChannelId, Commitment};
 use quorum::Fact;
 use quorumwatch_claims::Reserve;
-use simchain::{Chain, NodeSettings};
+use simchain::{Chain, NodeSettings, Place};
 
 use crate::budgets::{holding, htlc, preimage};
 use crate::mempool::{Close, alike, closed, is_taken};
@@ -292,4 +292,32 @@ fn idle_closes_leave_a_forward_the_close_of_its_incoming_channel() {
     world.save_facts(incoming, vec![Fact::Preimage(preimage(0))]);
     world.carry(onward, &[]).unwrap();
     assert_eq!(won(&mut world, incoming, 2_000_000, expiry), 1);
+}
+
+/// Whether a later HTLC is won, once pins that only the miner has hold up these, of which each has a claim of its own.
+fn wins_behind_hidden_pins(coins: usize, sats: &[u64]) -> bool {
+    let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; coins]);
+    quorum::replicas().for_each(|replica| world.chain.set_node(replica, NodeSettings::default()));
+    world.set_fees(30, 1);
+    world.mine(3);
+    let expiry = world.height() + 110;
+    let later = owing(&mut world, 1, 150_000, expiry);
+    for sat in sats {
+        let pinned = closed(&mut world, Close::Ours, Offered, &[*sat]);
+        let pin = rival::claim(&mut world, &pinned.targets, 2_000_000, 2_000);
+        world.chain.plant(Place::Miner, &[pin]).unwrap();
+        world.wait(1_000);
+    }
+    won(&mut world, later, 150_000, expiry) == 1
+}
+
+#[test]
+fn a_climb_against_a_hidden_pin_leaves_free_the_coins_that_others_have_reserved() {
+    assert!(wins_behind_hidden_pins(4, &[5_000_000]));
+}
+
+#[test]
+fn an_htlc_is_won_although_a_pinned_claim_holds_each_coin() {
+    let is_won = wins_behind_hidden_pins(2, &[5_000_000, 4_000_000]);
+    open_bug::expect_failure!("pins-hold-every-coin", u8::from(is_won), right: 1, today: 0);
 }

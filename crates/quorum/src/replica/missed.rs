@@ -49,7 +49,7 @@ pub(super) fn watches_alone(core: &Core) -> bool {
 
 /// A full replica cannot rejoin. It catches up on one channel at a time instead, from three trusted peers.
 pub(super) fn relies_on_peers(core: &Core) -> bool {
-    core.disk.is_full && !core.trusted.every_channel() && !core.image.meta.blank
+    core.disk.is_full && !core.trusted.every_channel() && !core.is_lost()
 }
 
 pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {

@@ -383,9 +383,7 @@ impl Chain {
     }
 
     fn warnings(&self, open: u64) -> impl Iterator<Item = String> {
-        // Blocks take only so many closes, so more coins than are recommended would not close more.
-        let at_once = open.min(self.closes_promised).min(self.recommended_reserve_sat / Reserve::COIN_SAT);
-        let short = (self.closes_payable < at_once / 2).then(|| {
+        let short = (self.closes_payable < open.min(self.closes_promised) / 2).then(|| {
             format!(
                 "At {} sat/vB the fee reserve closes only {} of {} at once. Send coins to {}.",
                 grouped(self.feerate_sat_vb),

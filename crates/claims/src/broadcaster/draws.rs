@@ -1,0 +1,97 @@
+//! What a pending claim has drawn from the fee wallet, and when it gives its coins up to another.
+
+use std::cmp::Reverse;
+
+use bitcoin::{Amount, FeeRate};
+use signer::onchain::FeeCoin;
+
+use crate::broadcaster::pending::Entry;
+use crate::plan::market::fee_at;
+use crate::plan::price::Cause;
+use crate::resolver::budget::less;
+use crate::resolver::claim::Claim;
+use crate::tracker::deadlines::RECEIVED_LEAD;
+
+/// One miner may leave anything out. After so many blocks, they are taken to hold a rival.
+const PINNED_AFTER: u32 = 3;
+
+/// The order in which claims get coins. Within each, they go by deadline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Need {
+    /// Money is lost soon unless it confirms.
+    AtRisk,
+    /// The same, but blocks keep leaving it out, and so it holds up the change of its coins. With what it can still save.
+    Pinned(Reverse<Amount>),
+    CanWait,
+    PricedOut,
+    Outbid,
+}
+
+/// What the coins after the first pay for their own inputs. The ledger counts each coin without that.
+pub(super) fn for_further_coins(coins: usize, rate: FeeRate) -> Amount {
+    fee_at(rate, FeeCoin::INPUT_WEIGHT * coins.saturating_sub(1) as u64)
+}
+
+impl Need {
+    /// Whether its transaction is not expected to confirm as it is.
+    pub fn is_stuck(self) -> bool {
+        matches!(self, Self::Pinned(_) | Self::PricedOut | Self::Outbid)
+    }
+}
+
+impl Entry {
+    /// One that has given its coins up still seems so, or it would take them back.
+    pub(super) fn look_for_pin(&mut self, height: u32) {
+        match self.miss.map(|miss| miss.cause) {
+            Some(Cause::Unexplained) => self.seems_pinned = self.waited(height) >= PINNED_AFTER,
+            Some(Cause::TooCheap) => self.seems_pinned = false,
+            Some(Cause::Untested) | None => {}
+        }
+    }
+
+    pub(super) fn need(&self, height: u32) -> Need {
+        let htlcs = || self.claim.stake.contested.iter();
+        let is_at_risk = htlcs().any(|htlc| htlc.due <= height + RECEIVED_LEAD);
+        if self.is_outbid {
+            Need::Outbid
+        } else if self.bid.is_some_and(|bid| bid.is_priced_out) {
+            Need::PricedOut
+        } else if !is_at_risk && !self.claim.is_penalty {
+            Need::CanWait
+        } else if self.seems_pinned {
+            let in_time = htlcs().filter(|htlc| htlc.due.saturating_add(RECEIVED_LEAD) > height);
+            Need::Pinned(Reverse(in_time.map(|htlc| htlc.value).sum()))
+        } else {
+            Need::AtRisk
+        }
+    }
+
+    /// Whether a funded claim with this need may take its coins. One that is about to confirm gives its change back
+    /// anyway, so it is replaced only up to a `fair_price`.
+    pub(super) fn gives_way_to(&self, need: Need, fair_price: Amount, height: u32) -> bool {
+        match self.need(height) {
+            _ if self.progress.is_busy() => false,
+            own if own.is_stuck() => !self.funded || need < own,
+            _ => !self.funded && (self.paid <= Some(fair_price) || self.miss.is_some()),
+        }
+    }
+
+    /// What `taker` may add to its grant by replacing this one's transaction. A pinned claim keeps its reservation only
+    /// while that can save more than the taker would lose.
+    pub(super) fn frees_for(&self, taker: &Claim, height: u32, rate: FeeRate) -> Amount {
+        let is_forfeit = matches!(self.need(height), Need::Pinned(Reverse(saves)) if saves < taker.stake.contested_value());
+        less(self.fee_out(rate), if is_forfeit { Amount::ZERO } else { self.grant.reserved })
+    }
+
+    pub(super) fn most_from_wallet(&self, surplus: Amount) -> Amount {
+        if self.claim.takes_coins() { self.grant.most + surplus } else { Amount::MAX_MONEY }
+    }
+
+    /// What the wallet loses if its transaction confirms as it is.
+    pub(super) fn fee_out(&self, rate: FeeRate) -> Amount {
+        if self.coins.is_empty() && self.claim.key.channel.is_some() {
+            return Amount::ZERO;
+        }
+        less(self.paid.unwrap_or_default().max(self.offered), for_further_coins(self.coins.len(), rate))
+    }
+}
