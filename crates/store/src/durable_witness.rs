@@ -140,6 +140,13 @@ impl DurableWitness {
         Ok(id)
     }
 
+    /// Leaves a file that says nothing.
+    pub fn withdraw(&self) -> Result<()> {
+        let _turn = self.flushing.lock();
+        *self.held.lock() = None;
+        self.folder.create(self.store, SLOTS * SLOT_BYTES).map(drop)
+    }
+
     /// Says whether there was a file to write to. One that fails is given up.
     pub fn record(&self, link: Link, admitted: Incarnation) -> Result<bool> {
         let mut place = self.held.lock();

@@ -20,6 +20,11 @@ pub enum Error {
     #[error("the data folder has format version {0}, which needs a newer quorumwatch")]
     NewerFormat(u32),
     #[error(
+        "this store's cluster was BEHIND when it last ran, so it is left as it was; end that under release 0.4.0 \
+         before the upgrade, or if the cluster serves again, start this replica on an empty folder"
+    )]
+    OpenSetback,
+    #[error(
         "the witness folder {} is on a disk, where a restore could bring back an old witness; \
          use a tmpfs folder, such as one under /run or /dev/shm",
         .0.display()

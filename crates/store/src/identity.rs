@@ -28,6 +28,10 @@ pub(crate) fn encode(owner: Owner, salt: Salt) -> Vec<u8> {
     seal(&(MAGIC, FORMAT_VERSION, owner, salt))
 }
 
+pub(crate) fn may_hold_a_setback(bytes: &[u8]) -> bool {
+    bytes.strip_prefix(&MAGIC).is_some_and(|mut body| matches!(u32::deserialize(&mut body), Ok(3 | 4)))
+}
+
 pub(crate) fn check(bytes: &[u8], expected: Owner) -> Result<Salt> {
     let Some(mut body) = unseal(bytes).and_then(|body| body.strip_prefix(&MAGIC)) else {
         return damaged("the identity file fails its checksum");

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use quorum::{Condition, Image};
+use quorum::{Change, Condition, Image, Setback};
 
 use crate::{
     Error, HistoryReader, Owner, Result, Sizes, Store, Upkeep,
@@ -58,6 +58,9 @@ pub(crate) fn open(
     let testimony = memory.read()?;
     let existing = disk.read_identity()?.map(|bytes| {
         let salt = identity::check(&bytes, owner)?;
+        if identity::may_hold_a_setback(&bytes) {
+            refuse_an_open_setback(&*disk, &salt)?;
+        }
         // Before anything else is written or moved, which an earlier release would take for damage.
         let current = identity::encode(owner, salt);
         if bytes != current {
@@ -98,6 +101,7 @@ pub(crate) fn open(
     let standing = match condition {
         Condition::Witnessed => Standing::Admitted,
         Condition::Blank if meta.birth.is_none() && verdict == Verdict::Unwitnessed => Standing::New,
+        _ if meta.tripwire.tripped().is_some() && verdict == Verdict::Whole => Standing::Tripped,
         _ => Standing::Waiting,
     };
     // A store that is not lost takes a new incarnation at once.
@@ -124,6 +128,21 @@ pub(crate) fn open(
     // In the first frame, or frames that say nothing could carry the log past the witness that exposed it.
     store.start(random, (condition == Condition::Blank && !is_empty).then(|| meta.lost()))?;
     Ok(Opened { store, image, condition, is_exposed, damage })
+}
+
+/// Only the release that opened it can end it, so this writes nothing.
+fn refuse_an_open_setback(disk: &dyn Disk, salt: &Salt) -> Result<()> {
+    let (position, meta, _) =
+        match disk.open_table(TableKind::Records).and_then(|table| checkpoint::head(&*table)) {
+            // Such a store is lost, whatever it holds.
+            Err(Error::Damaged(_)) => return Ok(()),
+            head => head?,
+        };
+    let entries =
+        Trail::follow(disk, salt, position, |_| true)?.frames.into_iter().flat_map(|(_, entries)| entries);
+    let last =
+        entries.fold(meta, |last, entry| if let Change::Meta(meta) = entry.change { meta } else { last });
+    if last.setback == Setback::Open { Err(Error::OpenSetback) } else { Ok(()) }
 }
 
 /// The identity comes last, so a folder that has one has everything else.

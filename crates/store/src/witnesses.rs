@@ -25,6 +25,8 @@ pub(crate) enum Standing {
     Waiting,
     /// It has been proven, or its rejoin has had its first pages.
     Admitted,
+    /// It is proven to be behind, and has yet to withdraw its witnesses. They would expose the real disk.
+    Tripped,
 }
 
 pub(crate) struct Witnesses {
@@ -64,6 +66,10 @@ impl Witnesses {
                 if meta.admitted != before.admitted {
                     self.standing = Standing::Admitted;
                 }
+                let are_its_own = self.standing == Standing::Admitted || self.durable.anchor().is_some();
+                if meta.tripwire != before.tripwire && meta.tripwire.tripped().is_some() && are_its_own {
+                    self.standing = Standing::Tripped;
+                }
                 self.pace.next_answer_waits |= (meta.promised, meta.announced, meta.admitted)
                     != (before.promised, before.announced, before.admitted);
             }
@@ -83,6 +89,12 @@ impl Witnesses {
             }
             (None, Standing::Admitted) => self.memory.spend()?,
             (None, Standing::Waiting) => return Ok(None),
+            (None, Standing::Tripped) => {
+                self.memory.withdraw()?;
+                self.durable.withdraw()?;
+                self.standing = Standing::Waiting;
+                return Ok(None);
+            }
             (None, Standing::New) => {
                 let id = self.durable.begin(link, admitted)?;
                 self.standing = Standing::Waiting;
