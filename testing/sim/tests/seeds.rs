@@ -108,9 +108,15 @@ fn the_first_restores_sign_nothing_revoked_and_end_by_the_runbook() {
         met.extend(outcome.coverage);
     }
     let restores = ["three stores", "four stores", "five stores"].map(|name| ("restore", name));
-    let paths =
-        ["a channel has forked", "a second loss", "a tripped store comes back", "a blackout on the way back"]
-            .map(|name| ("path", name));
+    let paths = [
+        "a channel has forked",
+        "a second loss",
+        "a tripped store comes back",
+        "a blackout on the way back",
+        "three stores are exposed",
+        "a backup on a new machine",
+    ]
+    .map(|name| ("path", name));
     for wanted in restores.iter().chain(&paths) {
         assert!(met.contains_key(wanted), "no restore met {wanted:?}");
     }

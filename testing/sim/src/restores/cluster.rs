@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
 use quorum::{
-    Action, Address, Body, Effects, Error, Head, Job, Message, Operation, REPLICAS, Replica, Reply, Request,
-    Role, Status, Ticket, Time, Writer, replicas,
+    Action, Address, Body, Effects, Error, Head, Incarnation, Job, Message, Operation, REPLICAS, Replica,
+    Reply, Request, Role, Status, Ticket, Time, Writer, replicas,
 };
 use signer::Signer;
 use store::{Chore, Store, sim::Machine};
@@ -28,6 +28,7 @@ struct Process {
     store: Store,
     signer: Arc<Signer>,
     run: u64,
+    admitted_at_start: Incarnation,
 }
 
 enum Event {
@@ -70,6 +71,12 @@ impl Cluster {
         self.processes[usize::from(index)].as_ref().map(|process| &process.replica)
     }
 
+    /// Whether this process has taken the witnesses over.
+    pub fn was_admitted(&self, index: u8) -> bool {
+        let process = self.processes[usize::from(index)].as_ref();
+        process.is_some_and(|process| process.replica.image().meta.admitted != process.admitted_at_start)
+    }
+
     pub fn statuses(&self) -> impl Iterator<Item = Status> {
         replicas().filter_map(|index| Some(self.replica(index)?.status(self.now)))
     }
@@ -78,12 +85,12 @@ impl Cluster {
         let opened = self.machines[usize::from(index)].open().expect("a sound store opens");
         note!(self.record, "r{index} starts {:?}", opened.condition);
         require!(self.record, opened.damage.is_none(), "a sound disk works", "{:?}", opened.damage);
-        let signer = new_signer(index);
+        let (signer, admitted_at_start) = (new_signer(index), opened.image.meta.admitted);
         let replica =
             Replica::new(index, signer.clone(), opened.image, opened.condition, self.dice.bits(), self.now);
         self.runs += 1;
         self.processes[usize::from(index)] =
-            Some(Process { replica, store: opened.store, signer, run: self.runs });
+            Some(Process { replica, store: opened.store, signer, run: self.runs, admitted_at_start });
         self.drive_node(|writer, now| writer.connected(now, index));
     }
 

@@ -1,10 +1,11 @@
-//! Three to five stores are restored from backups and take updates, a peer proves the loss, and the operator follows
-//! the runbook.
+//! Stores are restored from backups, and their real disks return. On whole images of three to five machines, which no
+//! witness exposes, they take updates until a peer proves the loss.
 //!
-//! The oracle of the other runs keeps one history for each channel. These have two, so they are judged by what the
+//! The oracle of the other runs keeps one history for each channel. Those have two, so they are judged by what the
 //! node was given: its secrets, and the closes that the cluster agreed to.
 
 mod cluster;
+mod exposed;
 mod histories;
 mod node;
 mod way_back;
@@ -39,6 +40,7 @@ pub struct Restores {
     books: Vec<Book>,
     /// What is in flight, by the channel's place.
     asked: Vec<(usize, Ticket, Operation)>,
+    shelf: exposed::Shelf,
 }
 
 type Stores = Vec<(u8, Snapshot)>;
@@ -46,12 +48,28 @@ type Stores = Vec<(u8, Snapshot)>;
 impl Restores {
     pub fn new(seed: u64, record: Rc<Record>) -> Self {
         let cluster = Cluster::new(Dice::new(seed), record.clone());
-        Self { record, cluster, signer: new_signer(0), books: Vec::new(), asked: Vec::new() }
+        Self {
+            record,
+            cluster,
+            signer: new_signer(0),
+            books: Vec::new(),
+            asked: Vec::new(),
+            shelf: Default::default(),
+        }
     }
 
     pub fn run(&mut self) {
         self.found();
         self.trade(0..CHANNELS, 6);
+        if self.dice().percent(50) {
+            self.swap_stores()
+        } else {
+            self.restore_images()
+        }
+        self.close_all();
+    }
+
+    fn restore_images(&mut self) {
         let restored = self.dice().pick(&[3, 4, 5, 5, 5]);
         let restored = self.dice().replicas(restored..restored + 1);
         let backups = self.back_up(restored);
@@ -65,7 +83,6 @@ impl Restores {
         if self.dice().percent(20) {
             self.start_on_tripped_stores(tripped);
         }
-        self.close_all();
     }
 
     fn dice(&mut self) -> &mut Dice {

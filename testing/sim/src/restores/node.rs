@@ -15,6 +15,7 @@ pub struct Book {
     numbers: Option<(usize, usize)>,
     /// The newest secret of ours that the peer holds, from any history.
     pub secret: Option<Revocation>,
+    pub newest_saved: Option<u64>,
 }
 
 impl Book {
@@ -22,7 +23,7 @@ impl Book {
         let first = Peer::new(id.0, id, signer.basepoints(id), true).state();
         let step = first.step(signer.commitment_point(id, 0));
         (
-            Self { id, states: vec![first], numbers: None, secret: None },
+            Self { id, states: vec![first], numbers: None, secret: None, newest_saved: None },
             Operation::Update { channel: id, step },
         )
     }
@@ -57,6 +58,7 @@ impl Book {
     pub fn hear(&mut self, asked: &Operation, result: &Result<Reply, Error>) {
         match (asked, result) {
             (Operation::Update { step, .. }, Ok(Reply::Saved(saved))) => {
+                self.newest_saved = self.newest_saved.max(Some(saved.seq));
                 let released = saved.secret.map(|(number, secret)| Revocation { number, secret });
                 self.secret = self.secret.into_iter().chain(released).max_by_key(|secret| secret.number);
                 let ours = step.holder.as_ref().map(|ours| ours.commitment.number as usize);

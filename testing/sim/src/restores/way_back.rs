@@ -1,6 +1,6 @@
 //! The real disks return, amid blackouts, restarts and lost messages.
 
-use quorum::{Decision, MAJORITY, Request, Trust, replicas};
+use quorum::{Decision, MAJORITY, Trust, replicas};
 
 use super::{Restores, Stores};
 use crate::{dice::ms, network::Weather};
@@ -17,8 +17,14 @@ impl Restores {
             require!(self.record, trusted == 0, "no lost store serves", "{back} disks are back");
             let (index, store) = newer.swap_remove(self.cluster.dice.below(newer.len()));
             note!(self.record, "RETURN r{index}");
-            self.cluster.stop(index, true);
-            self.cluster.machines[usize::from(index)].restore_image(&store);
+            let (loses_power, brings_its_witness) = (self.dice().percent(50), self.dice().percent(50));
+            self.cluster.stop(index, loses_power);
+            let machine = &self.cluster.machines[usize::from(index)];
+            if brings_its_witness {
+                machine.restore_image(&store)
+            } else {
+                machine.restore(&store)
+            }
             self.cluster.start(index);
             back += 1;
             self.meet_trouble();
@@ -48,13 +54,14 @@ impl Restores {
         });
     }
 
-    /// The operator names only the stores that have tripped.
+    /// The operator replaces only stores that have tripped, and attests only real disks.
     fn await_resumption(&mut self) {
         self.wait_for("the real disks resume", |run| {
             for status in Vec::from_iter(run.cluster.statuses()) {
-                let is_asked = status.recovery.awaits_replace && status.recovery.behind.is_some();
-                if let Some(id) = status.recovery.run.filter(|_| is_asked) {
-                    run.cluster.tell(status.replica, Request::Decide(Decision::Replace { run: id }));
+                if status.recovery.awaits_replace && status.recovery.behind.is_some() {
+                    run.decide(status.replica, |run| Decision::Replace { run });
+                } else if status.recovery.is_unwitnessed {
+                    run.decide(status.replica, |run| Decision::Attest { run });
                 }
             }
             run.is_trusted()
