@@ -1,48 +1,22 @@
-"""Five stores start on backups, nobody proves it, and the newer stores then return."""
+"""Five machines start on whole images, nobody proves it, and the real disks then return."""
 
-import copy
 import time
-
-from quorumwatch import pb
 
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
-from faults.rig.disks import back_up, swap_disk
+from faults.rig.disks import swap_disk
+from faults.rig.restores import as_it_is_now, back_up_all, peer_proves_the_loss, restore_unnoticed
 from faults.rig.scenes import channels, refusal
 from faults.rig.transaction import named
 from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 
 
-def back_up_all(cluster: Cluster, opened: list[Channel]) -> list[Channel]:
-    """Returns the channels as a node of the backups' age knows them."""
-    time.sleep(1)
-    cluster.kill(*ALL)
-    for replica in ALL:
-        back_up(cluster, replica, "backup")
-    cluster.start(*ALL)
-    cluster.wait_until_ready()
-    copies = [copy.copy(channel) for channel in opened]
-    for channel in copies:
-        channel.ours, channel.theirs, channel.released = list(channel.ours), list(channel.theirs), {}
-    return copies
-
-
-def restore_all(cluster: Cluster) -> None:
-    time.sleep(2)
-    cluster.end("gateway")
-    cluster.kill(*ALL, power_cut=True)
-    for replica in ALL:
-        swap_disk(cluster, replica, keep_as="newer", put_back="backup", with_witness=True)
-    cluster.start(*ALL)
-    cluster.wait_until_ready()
-
-
 def return_newer_stores(cluster: Cluster) -> None:
     time.sleep(1)
     for replica in ALL:
         cluster.kill(replica, power_cut=True)
-        swap_disk(cluster, replica, keep_as="stand-in", put_back="newer", with_witness=True)
+        swap_disk(cluster, replica, keep_as="stand-in", put_back="real", with_witness=True)
         cluster.start(replica)
         until(
             lambda: [view["state"] for view in cluster.status()["replicas"]] == ["trusted"] * 5, "the rejoin"
@@ -59,10 +33,10 @@ def move(channel: Channel, sides: str, to_us: int) -> None:
 
 def test_the_last_update_before_a_restore_does_not_give_way_to_a_fork(cluster: Cluster) -> None:
     channel = Channel(cluster)
-    [as_backed_up] = back_up_all(cluster, [channel])
+    back_up_all(cluster)
+    as_backed_up = as_it_is_now(channel)
     move(channel, "o", 3_000_000)
-    restore_all(cluster)
-    cluster.start_gateway()
+    restore_unnoticed(cluster)
     move(as_backed_up, "t", 5_000_000)
     return_newer_stores(cluster)
     cluster.command("close", named(channel.funding), "--timeout", "5")
@@ -73,14 +47,15 @@ def test_the_last_update_before_a_restore_does_not_give_way_to_a_fork(cluster: C
 def test_a_read_saves_nothing_on_backups_after_three_processes_restart(cluster: Cluster) -> None:
     channel = Channel(cluster)
     move(channel, "o", 4_000_000)
-    [as_backed_up] = back_up_all(cluster, [channel])
+    back_up_all(cluster)
+    as_backed_up = as_it_is_now(channel)
     move(channel, "o", 3_000_000)
-    restore_all(cluster)
+    restore_unnoticed(cluster)
     for replica in range(3):
         cluster.kill(replica)
         cluster.start(replica)
         cluster.wait_until_ready()
-    cluster.start_gateway()
+    cluster.restart_gateway()
     cluster.kill(4)
     time.sleep(1)
     shown = until(lambda: cluster.writer.read(channel.id), "a read")
@@ -89,11 +64,11 @@ def test_a_read_saves_nothing_on_backups_after_three_processes_restart(cluster: 
 
 def test_the_cluster_serves_once_all_five_newer_stores_are_back(cluster: Cluster) -> None:
     bystander, *changed = channels(cluster, 9)
-    as_backed_up = back_up_all(cluster, changed)
+    back_up_all(cluster)
+    as_backed_up = list(map(as_it_is_now, changed))
     for channel in changed:
         move(channel, "tt", 3_000_000)
-    restore_all(cluster)
-    cluster.start_gateway()
+    restore_unnoticed(cluster)
     for channel in as_backed_up:
         move(channel, "o", 5_000_000)
     return_newer_stores(cluster)
@@ -103,14 +78,11 @@ def test_the_cluster_serves_once_all_five_newer_stores_are_back(cluster: Cluster
 
 def test_the_gateway_gives_no_list_once_the_backups_are_proven_to_lack_a_channel(cluster: Cluster) -> None:
     Channel(cluster)
-    back_up_all(cluster, [])
+    back_up_all(cluster)
     lost = Channel(cluster)
     lost.update(4_100_000)
     lost.update(4_200_000)
-    restore_all(cluster)
-    cluster.start_gateway()
-    proof = pb.Revocation(number=1, secret=lost.released[1])
-    until(lambda: cluster.writer.check_secret(lost.id, proof), "a verdict")
-    until(lambda: cluster.status()["behind"], "the stores to trip")
+    restore_unnoticed(cluster)
+    peer_proves_the_loss(lost)
     cause = refusal(lambda: list(cluster.writer.channels()))
     require(cause == "CAUSE_CLUSTER_BEHIND", "the node is shown a list that lacks a channel")

@@ -9,8 +9,9 @@ import pytest
 from faults.rig.bolt3 import IN, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, PROGRAM, SWEEP, Cluster
-from faults.rig.disks import back_up, swap_disk
+from faults.rig.disks import swap_disk
 from faults.rig.node_proxy import Forward, Json
+from faults.rig.restores import Kind, await_salvage, back_up_all, restore_all
 from faults.rig.scenes import channels, with_estimate
 from faults.rig.verdict import require
 from faults.rig.waiting import PATIENCE, until
@@ -85,20 +86,13 @@ def test_a_mistaken_bootstrap_does_not_free_the_real_clusters_reserve(cluster: C
     assert "a bootstrap may have hidden" in said
 
 
-def test_nothing_is_withdrawn_while_the_cluster_is_behind(cluster: Cluster) -> None:
+@pytest.mark.parametrize("kind", ["stores", "images"])
+def test_nothing_is_withdrawn_while_the_cluster_is_behind(cluster: Cluster, kind: Kind) -> None:
     channel = Channel(cluster)
-    cluster.kill(*ALL)
-    for replica in ALL:
-        back_up(cluster, replica, "backup")
-    cluster.start(*ALL)
-    cluster.wait_until_ready()
-    for _ in range(3):
-        until(lambda: channel.update(4_000_000), "an update")
-    cluster.kill(*ALL, power_cut=True)
-    for replica in ALL:
-        swap_disk(cluster, replica, keep_as="newer", put_back="backup", with_witness=True)
-    cluster.start(*ALL)
-    until(lambda: cluster.status().get("behind") and cluster.status()["serving"], "the proof")
+    back_up_all(cluster)
+    channel.update(4_000_000)
+    restore_all(cluster, kind)
+    await_salvage(cluster)
     until(lambda: len(set(cluster.heights().values())) == 1, "the chain")
     said = withdraw(cluster, 0).stderr
     require(withdrawn(cluster) == 0, "old stores were taken to know what the channels need")

@@ -207,3 +207,71 @@ fn a_preimage_for_an_htlc_of_the_real_disks_can_be_sent_again() {
     bring_back(&mut bench, &newest, 0..5);
     assert!(bench.run(writer, save).is_ok());
 }
+
+/// Returns the real disks. Since the backups, machines have rebooted and the node has restarted.
+fn restore_after_reboots(bench: &mut Bench, condition: Condition) -> [Disk; 5] {
+    let backups = bench.disks.clone();
+    [1, 2, 1, 2].into_iter().for_each(|index| reboot(bench, index));
+    revoke(bench, A);
+    (0..3).for_each(|_| _ = bench.new_writer());
+    bench.wait(500);
+    let newest = std::mem::replace(&mut bench.disks, backups);
+    replicas().for_each(|index| bench.start(index, condition));
+    newest
+}
+
+#[test]
+fn in_place_of_exposed_stores_they_need_no_proof_and_fence_no_writer() {
+    for is_one_down in [false, true] {
+        let mut bench = Bench::new();
+        let newest = restore_after_reboots(&mut bench, Condition::Blank);
+        if is_one_down {
+            bench.kill(2);
+        }
+        bring_back(&mut bench, &newest, [0, 3, 4, 1, 2]);
+        bench.advance(bench.writers.len() - 1, A, 2);
+    }
+}
+
+/// Each history's rejoins expose stores of the other.
+#[test]
+fn in_place_of_images_that_no_proof_has_tripped_they_can_need_one_image_back() {
+    let mut bench = Bench::new();
+    let newest = restore_after_reboots(&mut bench, Condition::Unproven);
+    bench.silence_writers();
+    bench.wait(1500);
+    let images = bench.disks.clone();
+    bring_back(&mut bench, &newest, [0, 3, 4, 1, 2]);
+    bench.restore(4, images[4].clone());
+    bench.wait(2000);
+    let asked = Vec::from_iter(replicas().filter(|index| bench.status(*index).recovery.awaits_replace));
+    asked.into_iter().for_each(|index| bench.replace(index));
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    assert_it_serves(&mut bench);
+}
+
+#[test]
+fn all_five_at_once_lack_what_the_images_saved_and_resume_once_they_have_copied_it() {
+    let mut bench = Bench::new();
+    let images = bench.disks.clone();
+    let secret = revoke(&mut bench, A);
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &images);
+    let writer = bench.new_writer();
+    bench.advance(writer, B, 1);
+    check(&mut bench, writer, A, secret);
+    bench.wait(1000);
+    let tripped = bench.disks.clone();
+    replicas().for_each(|index| bench.restore(index, newest[usize::from(index)].clone()));
+    bench.wait(1000);
+    assert_eq!(bench.close(writer, B), BEHIND);
+
+    let newest = bench.disks.clone();
+    for index in replicas() {
+        bring_back(&mut bench, &tripped, [index]);
+        bring_back(&mut bench, &newest, [index]);
+    }
+    replace_the_rest(&mut bench);
+    open_bug::expect_failure!("hasty-way-back-trips-the-real-disks", bench.trusted().len(), right: 5, today: 0);
+}

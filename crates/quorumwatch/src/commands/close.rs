@@ -87,8 +87,7 @@ async fn resolve(
     // Very slow disks count as hung for a part of each flush, and closes get through in between.
     let (give_up, told) = (Instant::now() + patience, Once::new());
     let is_passing = |error: &anyhow::Error| {
-        let is_passing =
-            Instant::now() < give_up && error.downcast_ref().is_some_and(client::Error::is_transient);
+        let is_passing = Instant::now() < give_up && error.downcast_ref().is_some_and(may_pass);
         if is_passing {
             told.call_once(|| {
                 output::note(format_args!("Retrying for up to {patience:?}, after: {error:#}"))
@@ -111,6 +110,11 @@ async fn resolve(
         bail!("nothing was closed:\n{}", first_few(&unknown));
     }
     Ok(ids)
+}
+
+/// A proven loss ends only with other disks, if at all.
+fn may_pass(error: &client::Error) -> bool {
+    error.is_transient() && *error != client::Error::Refused(Refusal::ClusterBehind)
 }
 
 async fn retry<T, E, F: Future<Output = Result<T, E>>>(
@@ -137,8 +141,7 @@ async fn close_all(
     let deadline = Instant::now() + patience;
     let told = Once::new();
     let is_passing = |error: &client::Error| {
-        // Only the operator can end that, and for a channel with a proven loss nobody can.
-        let is_passing = error.is_transient() && *error != client::Error::Refused(Refusal::ClusterBehind);
+        let is_passing = may_pass(error);
         if is_passing {
             let note = || output::note(format_args!("Retrying for up to {patience:?}, after: {error}"));
             told.call_once(|| bar.suspend(note));

@@ -64,8 +64,8 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
     let reserve_and_rate = || {
         let height = node.tip().context("cannot ask the Bitcoin node")?.height;
         let statuses: Vec<_> = runtime.block_on(operator.status()).into_iter().flatten().collect();
-        let reserve = Withdrawal::reserve(&statuses, height)?;
         ensure_real_cluster(&statuses, operator.known_birth()?, &client.bundle.join(BIRTH_FILE))?;
+        let reserve = Withdrawal::reserve(&statuses, height)?;
         let ours = address.to_string();
         let agreeing = statuses.iter().filter(|status| status.settings.sweep_address.as_ref() == Some(&ours));
         ensure!(
@@ -133,7 +133,7 @@ pub(super) fn send(withdrawal: &Withdrawal, signer: &Signer, node: &dyn Node) ->
 /// Old stores, and those of a mistaken bootstrap, have the real cluster's wallet and not all of its channels.
 fn ensure_real_cluster(statuses: &[Status], known: Option<Birth>, memory: &Path) -> anyhow::Result<()> {
     ensure!(
-        statuses.iter().all(|status| status.recovery.behind.is_none()),
+        !statuses.iter().any(Status::only_salvages),
         "the cluster has lost updates, so it may lack channels that need this wallet"
     );
     let births = BTreeSet::from_iter(statuses.iter().filter_map(|status| status.birth));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use quorum::{MAJORITY, Status, Trust};
+use quorum::{MAJORITY, Status};
 
 use crate::{
     commands::decisions::{BEFORE_ATTESTING, BEFORE_REPLACING},
@@ -41,8 +41,8 @@ pub fn advice_on_replacing(replicas: &[u8]) -> Vec<String> {
 pub fn advice_when_behind(answered: &[&Status]) -> Vec<String> {
     let behind = answered.iter().filter(|status| status.recovery.behind.is_some());
     let behind = Vec::from_iter(behind.map(|status| status.replica));
-    let trusted = answered.iter().filter(|status| status.trust == Trust::Trusted).count();
-    if behind.is_empty() || trusted >= MAJORITY {
+    // With fewer, the advice for any lost store applies.
+    if behind.len() < MAJORITY {
         return Vec::new();
     }
     // What the old stores saved before the proof is on no real disk, so it must be copied before they go.
@@ -58,7 +58,7 @@ pub fn advice_when_behind(answered: &[&Status]) -> Vec<String> {
         "The stores are older than what the node or a peer has proven, so updates and closes have stopped. Penalties and sweeps go on."
             .to_owned(),
         next,
-        "If those disks are gone, keep the replicas running, and ask every peer to force-close.".to_owned(),
+        "If those disks are gone, keep the replicas running, and see `quorumwatch recover`.".to_owned(),
     ]
 }
 
