@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the operator's tools
-- Test: `returning_stores_do_not_fence_the_writer_with_its_own_earlier_runs` in `crates/quorum/tests/protocol/setbacks.rs`
+- Test: `test_a_gateway_is_not_shut_out_by_its_own_earlier_runs` in `faults/tests/test_behind_salvage.py`
 
 **How it showed.** The gateway had been restarted twice since the backups, and once on them. With the first newer store back, every update was answered `fenced`.
 
@@ -12,3 +12,5 @@
 **Fix.** A doubted replica fences nobody by its own store's word, and a store that returns forgets which writer it last heard announced. It keeps its promise, so the writer takes a higher epoch and goes on. Each replica also raises its promise when a setback opens or ends, so that the writer reads every channel again. That leap alone was tried first, and the simulator showed stores that returned before the writer had followed it.
 
 [One case](second-accepted-loss-fences-gateway.md) is left, outside the runbook.
+
+**Since 0.5.0.** Restored stores admit no writer. One that has served on whole images can be fenced again, until it restarts. See [salvage](../salvage.md).

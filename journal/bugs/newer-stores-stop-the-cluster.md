@@ -3,10 +3,12 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the operator's tools
-- Test: `stores_return_however_often_their_machines_rebooted_after_the_backup` in `crates/quorum/tests/protocol/setbacks.rs`
+- Test: `three_are_enough_however_often_their_machines_had_rebooted` in `crates/quorum/tests/protocol/way_back.rs`
 
 **How it showed.** The first newer store took the cluster from five trusted replicas to two. With all five back, `status` asked for `replace` for the real disks.
 
 **Cause.** The backups and the newer stores each counted incarnations on from the backup, so each side's counts exposed the other's stores as old.
 
 **Fix.** During a setback, counts expose no store that the cluster has been running on. A store that returns always counts as lost, and needs no `replace` while at most two are lost. Three that return at once still need it, since what their stand-ins saved may be on none of the rest.
+
+**Since 0.5.0.** Setbacks are gone, and the test plays what is left of this scene. See [salvage](../salvage.md).

@@ -3,10 +3,12 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes
-- Test: `nor_does_one_from_an_accepted_loss_once_a_later_setback_has_ended` in `crates/quorum/tests/protocol/setbacks.rs`
+- Test: `stores_that_once_tripped_are_no_more_than_lost_to_the_cluster_that_has_resumed` in `crates/quorum/tests/protocol/way_back.rs`
 
 **How it showed.** A loss was accepted, and a later setback ended with its stores back. One replica then started on a copy from the first. The four others saved no update until another `accept-loss`.
 
 **Cause.** The copy weighs its proof again unless the last setback was accepted. The channel is still below that proof, so a setback begins.
 
 **Fix.** The later setback [remembers the earlier one](old-store-reopens-setback-in-blackout.md), so the copy learns that its own has ended.
+
+**Since 0.5.0.** Setbacks are gone, and the test plays what is left of this scene. See [salvage](../salvage.md).

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: independent testers of the operator's tools and of the fixes
-- Test: `such_a_copy_counts_as_lost_and_the_cluster_goes_on_once_it_is_replaced` in `crates/quorum/tests/protocol/setbacks.rs`
+- Test: `stores_that_once_tripped_are_no_more_than_lost_to_the_cluster_that_has_resumed` in `crates/quorum/tests/protocol/way_back.rs`
 
 **How it showed.** The cluster had been behind, and had recovered. After a later blackout, one replica started on a copy from that time. `status` asked for `replace` on the four others, which then forgot the last writer. A step that was never saved could be noted as a revocation, and an HTLC of 3,000,000 sat was lost. Two copies did the same.
 
@@ -18,3 +18,5 @@ Two earlier fixes were built, and testers showed that each could publish a revok
 - A doubted replica went by three peers, and the copy gave its setback up and counted as lost. Three true returns then outvoted two stand-ins and never heard of the setback. So a fork went unmarked, and a saved update was lost.
 
 **Cost.** 32 more bytes in a setback, on disk and on the wire. Three such copies beside two current stores now count as three lost stores. [A setback that no store has heard of](unheard-of-setback-reopens.md) is still taken up.
+
+**Since 0.5.0.** Setbacks are gone, and the test plays what is left of this scene. See [salvage](../salvage.md).

@@ -3,10 +3,12 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the operator's tools
-- Test: `one_old_store_from_a_setback_that_has_ended_does_not_open_it_again` in `crates/quorum/tests/protocol/setbacks.rs`
+- Test: `stores_that_once_tripped_are_no_more_than_lost_to_the_cluster_that_has_resumed` in `crates/quorum/tests/protocol/way_back.rs`
 
 **How it showed.** A cluster had been behind, lost power meanwhile, and recovered. Later one replica started on a copy of its store from that time. The four trusted replicas took up its setback, and refused every update and close.
 
 **Cause.** An open setback outranks an ended one of another name, whoever brings it.
 
 **Fix.** A doubted replica tells a trusted one of no setback. If it rejoins from three trusted peers that know of none that is open, it drops its own and weighs that setback's proof again. So a loss that only this replica had heard of still stops the cluster.
+
+**Since 0.5.0.** Setbacks are gone, and the test plays what is left of this scene. See [salvage](../salvage.md).

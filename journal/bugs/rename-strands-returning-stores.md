@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes
-- Test: `stores_that_return_in_a_blackout_rejoin_though_one_replica_is_far_ahead_of_the_rest` in `crates/quorum/tests/protocol/setbacks.rs`
+- Test: `three_that_start_together_may_restart_when_only_one_replica_has_rejoined` in `crates/quorum/tests/protocol/way_back.rs`
 
 **How it showed.** The cluster was behind, all five lost power, and one started on its newer store. In 4 of 16 runs one replica became trusted and the rest waited. With three such stores, no command ended it.
 
@@ -12,3 +12,5 @@
 **Fix.** A store that has been counted as returned says so in its pages until its rejoin ends. That excuses it as before, and adds nothing to the new count.
 
 **Cost.** One more byte in a page.
+
+**Since 0.5.0.** Setbacks are gone, and the test plays what is left of this scene. See [salvage](../salvage.md).

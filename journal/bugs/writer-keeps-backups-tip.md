@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer
-- Test: `a_writer_that_has_read_the_backups_goes_on_once_the_newer_stores_are_back_with_no_proof` in `crates/quorum/tests/protocol/forks.rs`
+- Test: `all_five_need_no_word_and_the_writer_forgets_what_it_read_of_the_images` in `crates/quorum/tests/protocol/way_back.rs`
 
 **How it showed.** Only in a test. Every step of the channel ended as unknown until the node connected again.
 
@@ -12,3 +12,5 @@
 **Fix.** A store that another has stood in for, and that finds all five incarnations changed, raises its promise too when it has rejoined. As for [its tails](last-update-gives-way.md), that misses a store whose machine rebooted more often than its stand-in's.
 
 **Cost.** One old backup can do the same, and the writer then reads each channel again.
+
+**Since 0.5.0.** Restored stores answer no read. After whole images the writer reads again if a proof came, and must otherwise be restarted. See [salvage](../salvage.md).
