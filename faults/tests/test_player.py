@@ -1,12 +1,14 @@
 """`replay --settle` waits for a penalty that is on its way, and still fails one that is late."""
 
 import json
+import subprocess
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
+from pathlib import Path
 
 from faults.rig.chain import Parsed
-from faults.rig.cluster import NODE, Cluster
+from faults.rig.cluster import NODE, PROGRAM, Cluster
 from faults.rig.node_proxy import Forward, HttpFailure, Json
 from faults.rig.waiting import PATIENCE
 
@@ -48,3 +50,12 @@ def test_a_penalty_that_is_held_back_for_three_blocks_is_late(cleanup: ExitStack
 
     report = settle_a_cheat(cleanup, hold_back)
     assert any("blocks to punish" in violation for violation in report["violations"]), report
+
+
+def test_a_run_whose_channels_cannot_be_read_back_fails(tmp_path: Path) -> None:
+    losses = [json.dumps({"t": 3000, "op": op, "replica": n}) for op in ("kill", "wipe") for n in range(3)]
+    (tmp_path / "trace.jsonl").write_text("\n".join([*CHEAT.splitlines()[:2], *losses]))
+    command = [PROGRAM, "replay", "trace.jsonl", "--out", "out", "--patience", "15"]
+    assert subprocess.run(command, cwd=tmp_path, check=False).returncode != 0
+    report = json.loads((tmp_path / "out/report.json").read_text())
+    assert any("read back" in violation for violation in report["violations"]), report

@@ -34,6 +34,15 @@ impl Call {
         Self { started, ..self }
     }
 
+    pub fn has_asked(&self) -> bool {
+        replicas().any(|replica| self.poll.was_asked(replica))
+    }
+
+    /// For one that waits in a line that is moving.
+    pub fn start_no_sooner_than(&mut self, time: Time) {
+        self.started = self.started.max(time);
+    }
+
     /// Returns whether the answer was a yes.
     pub fn hear(&mut self, link: &Link, from: u8, vector: &Vector, answer: Answer) -> bool {
         self.poll.follow(&link.vector);

@@ -17,6 +17,7 @@ mod points;
 mod proofs;
 mod queries;
 mod quota;
+mod reads;
 mod save;
 mod stages;
 mod subscription;

@@ -16,6 +16,7 @@ use super::{
     link::Link,
     listing, proofs,
     quota::Quota,
+    reads::Reads,
     tracker::Owner,
     views::{self, Horizon},
     vouching::{self, Sets, Vouching},
@@ -41,6 +42,9 @@ pub(super) struct Queries {
     queries: FxHashMap<u64, Box<Query>>,
     vouching: Vouching,
     quota: Quota<MAX_PENDING>,
+    reads: Reads,
+    /// When a read last had its majority.
+    last_read: Time,
 }
 
 impl Queries {
@@ -152,6 +156,9 @@ impl Queries {
             Answer::OnChain(found) if findings::is_worth_awaiting(&found, call, link) => Answer::Behind,
             answer => answer,
         };
+        if let Answer::Record { copy: Some(copy), .. } = &answer {
+            self.reads.hear(borsh::object_length(copy).unwrap_or_default());
+        }
         let goes_well = call.hear(link, from, vector, answer) && *vector == link.vector;
         if !goes_well || call.poll.has_majority() {
             self.drive(link, id);
@@ -162,10 +169,25 @@ impl Queries {
         self.queries.values_mut().for_each(|query| query.call.ask_again(replica));
     }
 
+    /// Moves this query on, and then the reads that it has made room for.
     pub fn drive(&mut self, link: &mut Link, id: u64) {
+        self.advance(link, id);
+        while let Some(id) = self.reads.admit_next() {
+            let call = &mut self.queries.get_mut(&id).expect("a read that ends leaves the line").call;
+            call.ask(link, id);
+            link.tracker.wake_at(id, Owner::Query, call.next_due(link).min(call.give_up_at()));
+        }
+    }
+
+    fn advance(&mut self, link: &mut Link, id: u64) {
         let Entry::Occupied(mut entry) = self.queries.entry(id) else { return };
         let Query { ticket, channel, ref mut call, horizon, ref mut is_split } = **entry.get_mut();
         let ending = call.ending(link).filter(|_| !findings::lacks_a_reader(call, link));
+        match (&ending, &call.request) {
+            (Some(Ending::Agreed), Request::Look { .. }) => self.last_read = link.now,
+            (None, Request::Look { .. }) if !call.has_asked() => call.start_no_sooner_than(self.last_read),
+            _ => {}
+        }
         let result = match (ending, &call.request) {
             (Some(Ending::Agreed), Request::Look { .. }) => match horizon.view(channel, call) {
                 Some(view) if view.exists() => Ok(Reply::Channel(view)),
@@ -173,6 +195,7 @@ impl Queries {
                 None if call.is_hopeless(link) => Err(Refusal::NoMajority.into()),
                 None => {
                     call.start_over(link);
+                    self.reads.leave(id);
                     return link.tracker.wake_at(
                         id,
                         Owner::Query,
@@ -216,6 +239,19 @@ impl Queries {
             }
             (None, Request::Recall { .. }) if call.is_hopeless(link) => Err(Error::Unknown),
             (None, _) if call.is_hopeless(link) => Err(Refusal::NoMajority.into()),
+            (None, Request::Look { .. }) => {
+                let due = Some(call.next_due(link)).filter(|due| *due > link.now);
+                if due.is_none() {
+                    self.reads.join_line(id, call.has_asked());
+                } else if call.is_stuck(link) {
+                    self.reads.leave(id);
+                }
+                return link.tracker.wake_at(
+                    id,
+                    Owner::Query,
+                    call.give_up_at().min(due.unwrap_or(Time::MAX)),
+                );
+            }
             (None, request) => {
                 if let Request::Facts(set) = request
                     && !*is_split
@@ -229,6 +265,7 @@ impl Queries {
         };
         link.tracker.end(entry.remove_entry().0);
         self.quota.give_back(channel);
+        self.reads.leave(id);
         link.finish(ticket, result);
     }
 

@@ -1,3 +1,5 @@
+use std::{cell::Cell, rc::Rc};
+
 use channel::ChannelId;
 use quorumwatch_quorum::*;
 
@@ -89,4 +91,36 @@ fn a_list_has_the_channels_that_some_replicas_missed_or_it_fails() {
     }
     bench.connect_only(&[3, 4]);
     assert_eq!(bench.run(0, Operation::List { from: A, limit: 9 }).err(), Some(Refusal::NoMajority.into()));
+}
+
+/// As a replica's outbox does, this drops all but three of the large answers that come at one time.
+#[test]
+fn many_reads_of_large_channels_are_all_answered() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 966);
+    bench.wait(100);
+    let has_room = Rc::new(Cell::new(false));
+    let passes = has_room.clone();
+    bench.pass_only(move |_, _, message| match &message.body {
+        Body::Answer(Answer::Record { copy: Some(copy), .. }) if copy.record.id == A => passes.take(),
+        _ => true,
+    });
+    // The small ones open the window wide.
+    let channels = [[B; 1000], [A; 1000]].concat();
+    let reads: Vec<_> =
+        channels.into_iter().map(|channel| bench.submit(0, Operation::Look { channel })).collect();
+    while !reads.iter().all(|read| bench.has_ended(*read)) {
+        let waiting = std::mem::take(&mut bench.held);
+        for replica in replicas().map(Address::Replica) {
+            for answer in waiting.iter().filter(|(from, ..)| *from == replica).take(3) {
+                let later = std::mem::replace(&mut bench.held, vec![answer.clone()]);
+                has_room.set(true);
+                bench.deliver_held();
+                bench.held = later;
+                bench.deliver();
+            }
+        }
+        bench.wait(10);
+    }
+    assert_eq!(reads.into_iter().filter(|read| bench.result(*read).is_err()).count(), 0);
 }

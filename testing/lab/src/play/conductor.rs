@@ -3,7 +3,7 @@
 use std::{
     path::Path,
     sync::{
-        Arc,
+        Arc, Once,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     thread,
@@ -39,6 +39,8 @@ use crate::{Cluster, poll_until};
 
 /// Requests in flight outside the trace: enough to keep the cluster busy, and too few to be refused.
 const IN_BULK: u64 = 2048;
+/// Replicas may have to start and rejoin first.
+const LEAST_PATIENCE_TO_READ: Duration = Duration::from_secs(20);
 
 /// The contents of `player.json`: how the player itself did.
 #[derive(Default, Serialize)]
@@ -95,7 +97,7 @@ impl Conductor<'_> {
             stage.workers.timed.store(false, SeqCst);
             stage.audit_on_hold.store(false, SeqCst);
             let settles = options.settle && !stage.has_failed() && self.resolve_htlcs(&mut planner);
-            self.read_back(&touched);
+            self.read_back(&touched, &hands);
             if settles {
                 self.say("mining until every claim is resolved");
                 let last_expiry = planner.last_expiry;
@@ -219,11 +221,23 @@ impl Conductor<'_> {
     }
 
     /// Records what a majority holds, so that the checker can see whether a saved update is missing.
-    fn read_back(&self, channels: &[u32]) {
-        let stage = self.stage;
+    /// Where the trace has left no majority, its faults are ended for this.
+    fn read_back(&self, channels: &[u32], hands: &Hands) {
+        let (stage, patience, healing) =
+            (self.stage, self.options.patience.max(LEAST_PATIENCE_TO_READ), Once::new());
         let read = async |ch: u32| {
-            let t = stage.clock.now();
-            let record = stage.observer.read(self.traffic.saved(ch)?.0).await;
+            let (t, id, began) = (stage.clock.now(), self.traffic.saved(ch)?.0, Instant::now());
+            let record = loop {
+                match stage.observer.read(id).await {
+                    Err(error)
+                        if error.is_transient() && !stage.has_failed() && began.elapsed() < patience =>
+                    {
+                        healing.call_once(|| hands.end_all());
+                        tokio::time::sleep(Duration::from_millis(100)).await;
+                    }
+                    result => break result,
+                }
+            };
             Some(record.map(|record| {
                 let state = record.current().and_then(|state| state.holder_number());
                 (!record.pruned)
@@ -237,7 +251,7 @@ impl Conductor<'_> {
                 match read {
                     Some(Ok(Some(line))) => stage.record(line, None, 0),
                     Some(Err(error)) => {
-                        return stage.note(format!("Not every channel was read back: {error}."));
+                        return stage.violation(format!("not every channel could be read back: {error}"));
                     }
                     _ => {}
                 }
