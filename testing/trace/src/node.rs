@@ -1,5 +1,7 @@
 //! How a replica's own Bitcoin node differs from the miner's.
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 
 use crate::reader::within;
@@ -14,6 +16,9 @@ const MAX_RELAY_MS: u32 = 3_600_000;
 pub struct NodeSettings {
     /// How long a transaction takes to or from this node. Between two nodes the longer time counts.
     pub relay_ms: u32,
+    /// How many transactions a second reach any one node to or from such nodes, the dearest first. Core relays 14 to 35.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub relay_per_s: Option<NonZeroU32>,
     /// The estimate is the rate that the block this many back was mined at. At 0 it is the present rate.
     pub estimate_lag: u32,
     /// Scales the estimate. At 0 the node has none.
@@ -30,6 +35,7 @@ impl Default for NodeSettings {
     fn default() -> Self {
         Self {
             relay_ms: 0,
+            relay_per_s: None,
             estimate_lag: 0,
             estimate_percent: 100,
             block_stats: true,

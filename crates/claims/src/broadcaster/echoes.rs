@@ -43,7 +43,6 @@ impl Engine {
             let can_be_evicted = claim.takes_revoked_htlcs() || claim.is_for_htlcs() || is_pressing_close;
             if can_be_evicted && bid.has_room_to_echo(claim, market, paid) {
                 entry.to_echo = Some(paid);
-                entry.first_echo.get_or_insert(self.now);
                 entry.progress.wake();
             }
         }

@@ -12,18 +12,40 @@ use crate::Command;
 use crate::broadcaster::peers::fingerprint;
 use crate::broadcaster::pending::{Entry, Pending};
 use crate::engine::Engine;
-use crate::plan::market::rounded_up;
+use crate::plan::market::{rounded_up, scaled};
 use crate::plan::price::{Cause, Miss};
 
 /// A transaction reaches nearly every miner within this. A block that came sooner says nothing of it, unless the
 /// transaction had most of the time that there was since the block before.
 const LONGEST_RELAY: Duration = Duration::from_secs(15);
 
+/// Bitcoin Core tells a peer of only so many transactions, the dearest first.
+const RELAYED_PER_SECOND: u32 = 14;
+
+/// The rate of each transaction of ours that is out, in order.
+struct RelayQueue(Vec<FeeRate>);
+
+impl RelayQueue {
+    fn of(pending: &Pending) -> Self {
+        let rates =
+            |entry: &Entry| [entry.best_rate(), entry.best_rate().filter(|_| entry.claim.is_commitment())];
+        let mut rates = Vec::from_iter(pending.entries.values().flat_map(rates).flatten());
+        rates.sort_unstable();
+        Self(rates)
+    }
+
+    /// Whether those that pay about as much or more may still be keeping one from the miners.
+    fn holds(&self, rate: FeeRate, out_for: Duration) -> bool {
+        let ahead = self.0.len() - self.0.partition_point(|other| *other < scaled(rate, 980));
+        Duration::from_secs(ahead as u64) / RELAYED_PER_SECOND > out_for.max(LONGEST_RELAY)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Block {
     /// It could have taken any claim that paid enough.
     HadRoom,
-    /// No higher bid mends that.
+    /// Our own claims filled it, or the way to its miner. No higher bid mends that.
     FullOfOurs,
     /// It was mined before the last bid was made.
     Old,
@@ -35,9 +57,13 @@ impl Entry {
         self.since.map_or(0, |since| height.saturating_sub(since))
     }
 
+    fn best_rate(&self) -> Option<FeeRate> {
+        self.rate_paid().max(self.rate_offered)
+    }
+
     /// `asked` is the rate that surely got into the block, if that is known.
     fn miss_in(&self, block: Block, asked: Option<FeeRate>, was_just_sent: bool) -> Option<Miss> {
-        let rate = self.rate_paid().max(self.rate_offered)?;
+        let rate = self.best_rate()?;
         let was = self.miss.map(|miss| miss.cause);
         let is_dearer = asked.is_some_and(|asked| rate >= asked);
         let cause = match block {
@@ -67,13 +93,21 @@ impl Engine {
     pub(super) fn judge_block(&mut self, block: Block) {
         let (height, asked) = (self.tracker.height(), self.gauge.last_block().map(rounded_up));
         let relay_time = LONGEST_RELAY.min((self.now - self.attempts.echoes.block_read) / 2);
+        let queue = RelayQueue::of(&self.pending);
         for entry in self.pending.entries.values_mut() {
             let latest = self.attempts.shared.latest(&entry.claim, &self.wallet).map(|latest| &*latest);
             // Its sender's node may have had the block before ours.
             let block = if latest.is_some_and(|latest| latest.bid_at == height) { Block::Old } else { block };
-            // Neither an announcement nor a rival makes it new, or a peer could keep it so for ever.
-            let sent_at = entry.first_echo.take().or(latest.map(|latest| latest.sent_at));
-            let was_just_sent = sent_at.is_some_and(|sent_at| self.now < sent_at + relay_time)
+            let out_for = latest.map(|latest| self.now - latest.sent_at);
+            let is_queued =
+                entry.best_rate().zip(out_for).is_some_and(|(rate, out_for)| queue.holds(rate, out_for));
+            let block = if is_queued && asked.is_some_and(|asked| entry.best_rate() >= Some(asked)) {
+                Block::FullOfOurs
+            } else {
+                block
+            };
+            // A rival does not make it new, or a peer could keep it so for ever.
+            let was_just_sent = out_for.is_some_and(|out_for| out_for < relay_time)
                 && !entry.was_evicted
                 && entry.miss.is_none_or(|miss| miss.cause != Cause::Unexplained);
             let miss = entry.miss_in(block, asked, was_just_sent);

@@ -72,8 +72,6 @@ pub(crate) struct Entry {
     pub(super) was_on_its_way: bool,
     /// The fee at which it is to be announced again, before the next block.
     pub(super) to_echo: Option<Amount>,
-    /// When it was first due for that since the last block. It had been sent by then.
-    pub(super) first_echo: Option<Time>,
     /// Its highest rate since the last block, in a transaction that was evicted or that another replica sent.
     pub(super) rate_offered: Option<FeeRate>,
     /// The node took it last time, and its mempool lacked it just after.
@@ -138,7 +136,6 @@ impl Entry {
             fee_passed_over: None,
             was_on_its_way: false,
             to_echo: None,
-            first_echo: None,
             rate_offered: None,
             was_queued: false,
             was_evicted: false,

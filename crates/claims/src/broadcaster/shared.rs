@@ -113,7 +113,7 @@ pub(crate) struct Latest {
     pub their_anchor: Option<OutPoint>,
     /// This replica's node has had it. If the node lacks it now, it was evicted.
     pub has_arrived: bool,
-    /// When this replica sent it, or heard of it.
+    /// When this replica first sent it at about this fee, or heard of it.
     pub sent_at: Time,
     /// Its sender's height then, and ours.
     pub bid_at: u32,
@@ -144,6 +144,10 @@ impl Shared {
         self.users.extend(coins.iter().map(|coin| (coin.outpoint, (sent.channel, sent.claim))));
         let payment = Payment { fee: Amount::from_sat(sent.fee_sat), coins };
         let their_anchor = sent.their_anchor.as_ref().map(OutPoint::from);
+        // Announcing it again, or a slightly higher premium, does not make it new.
+        let earlier = self.latest.get(&(sent.channel, sent.claim));
+        let earlier = earlier.filter(|earlier| earlier.payment.fee >= payment.fee - payment.fee / 20);
+        let sent_at = earlier.map_or(sent_at, |earlier| earlier.sent_at);
         self.latest.insert(
             (sent.channel, sent.claim),
             Latest { payment, their_anchor, has_arrived, sent_at, bid_at: sent.bid_at, height },

@@ -371,3 +371,22 @@ fn a_part_that_was_echoed_just_before_a_block_is_divided_again() {
     world.mine(1);
     assert_eq!(closed.targets.iter().filter(|target| !is_taken(&world, target.outpoint)).count(), 1);
 }
+
+/// They take 86 s to reach the miner, and blocks come 20 s apart.
+#[test]
+fn closes_that_are_queued_for_relay_have_not_been_passed_over() {
+    let mut world = world_with(700);
+    let node = NodeSettings { relay_per_s: 14.try_into().ok(), ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, node));
+    let ids = world.open_many(600);
+    world.set_fees(50, 1);
+    world.mine(1);
+    world.close(&ids, 2);
+    for _ in 0..5 {
+        world.wait(20_000);
+        world.chain.mine();
+    }
+    assert!(ids.iter().all(|id| world.is_closed(*id)));
+    let least = 600 * quorumwatch_claims::close_cost(bitcoin::FeeRate::from_sat_per_vb_u32(50)).to_sat();
+    assert!(world.fees_and_anchors().0 < least * 17 / 10, "{:?} of {least}", world.fees_and_anchors());
+}

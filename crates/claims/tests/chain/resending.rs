@@ -17,6 +17,7 @@ use crate::rival::{self, Target};
 use crate::world::World;
 
 const OWN_NODE: NodeSettings = NodeSettings {
+    relay_per_s: None,
     relay_ms: 100,
     estimate_lag: 0,
     estimate_percent: 100,

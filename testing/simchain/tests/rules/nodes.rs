@@ -127,3 +127,16 @@ fn an_estimate_lags_or_is_scaled_or_missing() {
     assert_eq!(estimates(&chain)[1], Some(10_025));
     assert_eq!(chain.block_rates(chain.tip().hash).unwrap().percentiles, [sat_vb(40); 5]);
 }
+
+#[test]
+fn a_limit_on_relay_holds_back_the_cheapest() {
+    let mut chain = with_nodes(NodeSettings { relay_per_s: 2.try_into().ok(), ..NodeSettings::default() });
+    let [first, cheap, dear] = [(0, 1000), (1, 1000), (2, 5000)].map(|(n, fee)| spend(coin(n), fee));
+    for tx in [&first, &cheap, &dear] {
+        chain.broadcast_at(3, from_ref(tx)).unwrap();
+    }
+    for (ms, arrived) in [(499, [true, false, false]), (500, [true, false, true]), (1000, [true; 3])] {
+        chain.pass_time(Duration::from_millis(ms));
+        assert_eq!([&first, &cheap, &dear].map(|tx| holds(&chain, tx)), arrived);
+    }
+}
