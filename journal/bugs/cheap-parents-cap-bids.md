@@ -7,9 +7,9 @@
 
 **How it showed.** An eighth of each block was parents at 1 sat/vB with dear children, while nothing got in under 40. The penalty took 6 blocks.
 
-**Cause.** The block's 10th percentile is of single transactions, and is taken for what it asked. The climb stops at four times that (`claims/src/resolver/market.rs`, `bidding.rs`).
+**Cause.** The block's 10th percentile is of single transactions, and is taken for what it asked. The climb stops at four times that (`claims/src/plan/market.rs`, `bidding.rs`).
 
-**Fix.** Each replica weighs the transactions that have a child in the same block, and takes the first percentile that they cannot fill (`claims/src/resolver/block_rates.rs`). The median of that is the most that the block can have asked. A claim that cannot wait goes by it after a miss. It climbs towards it if it is far off and there is a block to spare, or if it cannot afford it. Testers showed both halves: a small penalty that dropped that rate was still late, and a close that believed it with no miss paid 70 times too much. Where parents fill nine tenths, it climbs blind.
+**Fix.** Each replica weighs the transactions that have a child in the same block, and takes the first percentile that they cannot fill (`claims/src/plan/block_rates.rs`). The median of that is the most that the block can have asked. A claim that cannot wait goes by it after a miss. It climbs towards it if it is far off and there is a block to spare, or if it cannot afford it. Testers showed both halves: a small penalty that dropped that rate was still late, and a close that believed it with no miss paid 70 times too much. Where parents fill nine tenths, it climbs blind.
 
 A first fix took any bid that was passed over for proof of a higher rate, and let [a peer's pin](pin-passes-for-fee-rise.md) set everyone's. Now the evidence is in the block, the going rate does not change, and a claim that is passed over is still divided.
 

@@ -7,7 +7,7 @@
 
 **How it showed.** 300 closes met mempools of 50,000 vB, while blocks asked a steady 20 sat/vB. They paid 92 of the wallet's 100 million sat, and 118 were late.
 
-**Cause.** Our own closes lift the floor to our bid. The floor becomes the estimate, and the premium goes on top, with no block to check it (`claims/src/resolver/market.rs`).
+**Cause.** Our own closes lift the floor to our bid. The floor becomes the estimate, and the premium goes on top, with no block to check it (`claims/src/plan/market.rs`).
 
 **Fix.** While 25,000 vB or more of our bids could explain a rise in a node's floor, and its estimate only repeats that floor, the replica keeps the node's earlier figures until the next block.
 

@@ -1,6 +1,6 @@
 # After a long outage, one block that simply asks more can make a claim pay 85% of its HTLC
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
 - Test: `a_block_that_openly_asks_more_after_an_outage_is_no_pin` in `crates/claims/tests/chain/climbs.rs`
@@ -10,3 +10,5 @@
 **Cause.** Any miss with a majority passes for a test of the higher bid, even if the block's own rate explains it. So every miss that was [set aside](outage-and-a-fraction-burn-an-htlc.md) counts.
 
 **Tried.** Before misses were set aside, the same scene paid 2,275,521 sat. That fix stays, since without it the outage alone burns as much. Keeping the misses aside while a claim pays no more than the block asked has not been tried.
+
+**Fix.** Under the [price rule](../price.md), a block that asked more than the claim paid is only followed, however long the claim has waited.

@@ -9,6 +9,6 @@
 
 **Cause.** [The rate beyond the parents](cheap-parents-cap-bids.md) counted only after a miss that the block's own rate did not explain, and the parents' rate explained each one.
 
-**Fix.** With one block left, any miss is enough (`claims/src/resolver/price.rs`).
+**Fix.** With one block left, any miss is enough (`claims/src/plan/price.rs`).
 
 **Cost.** A claim that has sat out a real rise may pay the block's quartile or median in its last block.

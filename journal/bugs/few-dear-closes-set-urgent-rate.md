@@ -9,4 +9,4 @@
 
 **Cause.** The [fix for backlogs](urgent-close-behind-dearer-backlog.md) took a backlog to be in the way whenever all claims together needed the blocks that were left, and then took the rate of its dearest quarter of a block. No release had it.
 
-**Fix.** A claim beats only the rate at which less urgent claims overflow the room that it and the more urgent ones leave (`claims/src/resolver/bids.rs`).
+**Fix.** A claim beats only the rate at which less urgent claims overflow the room that it and the more urgent ones leave (`claims/src/plan/bids.rs`).

@@ -7,6 +7,6 @@
 
 **How it showed.** An HTLC took over 6 blocks while fees rose twice.
 
-**Cause.** It followed the cheapest of the last three blocks each time (`claims/src/resolver/price.rs`).
+**Cause.** It followed the cheapest of the last three blocks each time (`claims/src/plan/price.rs`).
 
 **Fix.** Once it has sat out three blocks, it follows the last two.

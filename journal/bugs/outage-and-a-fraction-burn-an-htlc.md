@@ -14,3 +14,5 @@
 **Cost.** A claim that really is pinned wins one block later, and may pay twice as much for that. If the majority is lost again before that block, [the pin can win the HTLC](set-aside-misses-help-a-pin.md).
 
 **Tried first.** Rounding the claim's rate down too, or counting only bids that were made, lost the last block to a real pin (`a_pin_that_outlasts_an_outage_is_outbid_at_once`).
+
+**Since then.** The [price rule](../price.md) has replaced this fix, and its test still holds.

@@ -12,3 +12,5 @@
 **Fix.** Until its first new block, a replica works out from a contested claim's fee in the mempool how many misses would explain it (`claims/src/resolver/resume.rs`). That raises no fee until another block passes the claim over.
 
 **Cost.** A fall in fees can pass for a few misses. A claim that the mempool has lost too still starts again.
+
+**Since then.** The [price rule](../price.md) has replaced this fix, and its test still holds.

@@ -1,6 +1,6 @@
 # A hidden pin can win an HTLC between two long outages, or make it cost 85% if blocks come seconds apart and clocks are fast
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
 - Test: `a_pin_is_outbid_between_two_outages_although_no_block_comes` and `a_clock_that_is_fast_does_not_make_a_pin_dearer_to_beat` in `crates/claims/tests/chain/climbs.rs`
@@ -15,3 +15,5 @@
 **Why that fix stays.** Without it, one outage or catch-up costs 85% of an HTLC with no attacker. These two take a hidden pin, and also a second long outage or an unbroken run of quick blocks.
 
 **Tried.** No change was made. Bids also rise during a true catch-up, so taking a raised bid there for a tested one would bring back the older bug.
+
+**Fix.** The [price rule](../price.md) sets nothing aside, and reads no clock. A claim on HTLCs opens above the next whole sat/vB, so one block that leaves it out shows the pin, and the bid goes by all the blocks since its first.

@@ -7,7 +7,7 @@
 
 **How it showed.** At a steady 120 sat/vB, 230 revoked HTLCs of 22,000 sat were taken after 5 blocks of our closes. At 30,000 updates/s offered, the audit saw 51 of 1,590 cheats and 23 of 14,882 closes late.
 
-**Cause.** A penalty holds back a third of its budget, which caps it under our own closes (`claims/src/resolver/bidding.rs`).
+**Cause.** A penalty holds back a third of its budget, which caps it under our own closes (`claims/src/plan/bidding.rs`).
 
 **Fix.** What a penalty holds back shrinks to a twentieth where that takes it past a backlog of ours, and in its last block. A few outputs that are too small for a penalty of their own go with our balance on that commitment.
 

@@ -1,9 +1,9 @@
 # A peer that evicts or pins a claim at the miners alone makes a penalty late, and can win an HTLC
 
-- State: open
+- State: limit
 - Harm: money
 - Found by: the simulator's sieges, once three loosened checks were restored
-- Test: `a_rival_that_only_the_miner_sees_makes_no_claim_late` in `testing/sim/tests/open_bugs.rs`
+- Test: `sieges_meet_no_limit_more_often_than_its_ceiling` in `testing/sim/tests/limits.rs`
 
 **How it showed.** In 45 of 4,000 sieges a claim that we could afford missed three blocks, or ten before its HTLC was lost. The peer pinned a revoked HTLC at the miner, or knocked a claim out there and withdrew its own transaction. Our nodes still held ours.
 
@@ -13,3 +13,5 @@
 
 - Each announcement raises the fee, so a budget buys only so many. The peer can evict each one at the miners for little more than it pays.
 - A hidden pin looks like a miner that ignores us. A penalty could pay its whole allowance against pins after any two such blocks, but it would then pay that where there is no pin, and with no money at risk.
+
+**Bound.** About 1% of the sieges meet it, and a run fails if clearly more do.

@@ -7,7 +7,7 @@
 
 **How it showed.** 2,300 closes went out at 120 sat/vB, and fees fell to 5. Ten closes that were then ordered for the next block missed it.
 
-**Cause.** Bids were ordered by today's rate, and not by what has been paid (`claims/src/resolver/bids.rs`). A penalty was ranked in the same way.
+**Cause.** Bids were ordered by today's rate, and not by what has been paid (`claims/src/plan/bids.rs`). A penalty was ranked in the same way.
 
 **Fix.** A claim that our less urgent claims would keep out of its blocks bids just above the rate at which they do, if its budget allows. One empty block does not make it forget what they pay. Claims with one deadline do not outbid each other, so the rate cannot feed on itself.
 

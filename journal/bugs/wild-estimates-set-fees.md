@@ -7,7 +7,7 @@
 
 **How it showed.** Two nodes said 1,500 sat/vB while two replicas were down. Blocks asked 2, and a penalty paid 2,050.
 
-**Cause.** The median is over whoever has an estimate, however few, and a block can only raise it (`claims/src/resolver/market.rs`).
+**Cause.** The median is over whoever has an estimate, however few, and a block can only raise it (`claims/src/plan/market.rs`).
 
 **Fix.** An estimate of over 12 times the last block's rate plus 50 sat/vB takes three nodes. With fewer, bids go by 4 times the block's rate, except in a claim's last block. A first version capped every estimate of fewer than three nodes, which cost a lone good node a block at each ordinary jump.
 

@@ -7,7 +7,7 @@
 
 **How it showed.** Blocks asked 2 sat/vB, one floor was 400, and the other four nodes had no estimate. Ten closes paid 1,997,526 sat, where 7,820 would do. Two such floors with two replicas down do the same.
 
-**Cause.** A node's estimate includes its floor, so the floor is compared with itself, and it also lifts the block's rate from which a leap is measured (`claims/src/resolver/market.rs`).
+**Cause.** A node's estimate includes its floor, so the floor is compared with itself, and it also lifts the block's rate from which a leap is measured (`claims/src/plan/market.rs`).
 
 **Fix.** Replicas tell each other their floors. One that is over twice both the last block's rate and the floor that three nodes reach is no evidence, nor is an estimate that only repeats it. A leap is measured, and a missing estimate replaced, without the node's own floor. Leaving an estimate out never raises the median: siege 511023256 showed that it could leave a wild one alone.
 

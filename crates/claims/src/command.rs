@@ -72,7 +72,7 @@ impl Command {
                 // A full disk may be slow to learn of closes, so it must hold no coins back.
                 beat.has_wallet &= !status.disk.is_full;
                 beat.chain.is_trusted = status.trust == Trust::Trusted;
-                beat.encode().for_each(|bytes| tell_peers(replica, now, &bytes));
+                tell_peers(replica, now, &beat.encode());
             }
         }
     }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelId;
 use quorum::{MAJORITY, REPLICAS, Time, replicas, turn};
 
-use crate::plan::market::{Quote, Remarks};
+use crate::plan::market::Quote;
 use crate::tracker::agreement::ChainView;
 
 const BEAT_EVERY: Duration = Duration::from_millis(100);
@@ -35,20 +35,9 @@ pub struct Heartbeat {
 
 impl Heartbeat {
     const VERSION: u8 = 2;
-    /// Begins the message with a quote's remarks, which release 0.3.0 ignores.
-    const REMARKS: u8 = 0x40;
 
-    /// The remarks go first, if there are any, so that no quote is believed without them.
-    pub(crate) fn encode(&self) -> impl Iterator<Item = Vec<u8>> {
-        let remarks = Some(self.quote.remarks).filter(|remarks| *remarks != Remarks::default());
-        let remarks = remarks.map(|remarks| borsh::to_vec(&(Self::REMARKS, self.height, remarks)));
-        let messages = remarks.into_iter().chain([borsh::to_vec(&(Self::VERSION, self))]);
-        messages.map(|bytes| bytes.expect("encoding to memory cannot fail"))
-    }
-
-    /// With the height that they are for.
-    fn decode_remarks(bytes: &[u8]) -> Option<(u32, Remarks)> {
-        borsh::from_slice(bytes.strip_prefix(&[Self::REMARKS])?).ok()
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(&(Self::VERSION, self)).expect("encoding to memory cannot fail")
     }
 
     /// A peer of another version counts as silent, which costs only some doubled work.
@@ -69,20 +58,6 @@ struct Peer {
     punishing: Time,
     quote: Quote,
     height: u32,
-    remarked: Option<Time>,
-    /// With the height that they are for.
-    remarks: (u32, Remarks),
-}
-
-impl Peer {
-    fn quote(&self, now: Time) -> Quote {
-        let (height, mut remarks) =
-            if is_recent(self.remarked, now) { self.remarks } else { Default::default() };
-        if height != self.height {
-            remarks.beyond_parents = 0;
-        }
-        self.quote.with(remarks)
-    }
 }
 
 /// The replicas that take turns at something.
@@ -151,9 +126,6 @@ impl Peers {
     /// Returns whether the peer has come back from silence.
     pub fn hear(&mut self, now: Time, from: u8, bytes: &[u8], our_height: u32) -> bool {
         let Some(peer) = self.peers.get_mut(usize::from(from)) else { return false };
-        if let Some(remarks) = Heartbeat::decode_remarks(bytes) {
-            (peer.remarked, peer.remarks) = (Some(now), remarks);
-        }
         let Some(beat) = Heartbeat::decode(bytes) else { return false };
         let returned = !is_recent(peer.heard.replace(now), now);
         if returned {
@@ -200,10 +172,7 @@ impl Peers {
     /// would otherwise bid on its own estimate alone.
     /// Each comes with the height that it is for.
     pub fn quotes(&self, now: Time) -> impl Iterator<Item = (Quote, u32)> {
-        self.peers
-            .iter()
-            .filter(move |peer| is_recent(peer.heard, now))
-            .map(move |peer| (peer.quote(now), peer.height))
+        self.peers.iter().filter(move |peer| is_recent(peer.heard, now)).map(|peer| (peer.quote, peer.height))
     }
 
     pub fn has_heard_a_majority_for(&self, span: Duration, now: Time) -> bool {

@@ -164,27 +164,15 @@ impl Market {
 pub(crate) struct Quote {
     estimates: Option<[u64; TARGETS.len()]>,
     last_block: Option<u64>,
-    /// Release 0.3.0 reads no longer heartbeat, so these travel apart.
-    #[borsh(skip)]
-    pub remarks: Remarks,
-}
-
-/// What a quote has to add in a market that is not calm. Each is zero otherwise.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Remarks {
+    /// Both are zero in a calm market.
     floor: u64,
-    pub beyond_parents: u64,
+    beyond_parents: u64,
 }
 
 impl Quote {
-    pub fn with(self, remarks: Remarks) -> Self {
-        Self { remarks, ..self }
-    }
-
     /// Nodes lift their estimates to their floor, which is read a moment apart from them.
     fn only_repeats_floor(&self) -> bool {
-        self.estimates
-            .is_some_and(|rates| rates[0] <= self.remarks.floor.saturating_add(self.remarks.floor / 10))
+        self.estimates.is_some_and(|rates| rates[0] <= self.floor.saturating_add(self.floor / 10))
     }
 }
 
@@ -282,10 +270,8 @@ impl Gauge {
         Quote {
             estimates: node.has_estimate.then(|| node.estimates.map(FeeRate::to_sat_per_kwu)),
             last_block: self.last_block().map(FeeRate::to_sat_per_kwu),
-            remarks: Remarks {
-                floor: if node.floor > FeeRate::BROADCAST_MIN { node.floor.to_sat_per_kwu() } else { 0 },
-                beyond_parents: self.blocks.beyond_parents.map_or(0, FeeRate::to_sat_per_kwu),
-            },
+            floor: if node.floor > FeeRate::BROADCAST_MIN { node.floor.to_sat_per_kwu() } else { 0 },
+            beyond_parents: self.blocks.beyond_parents.map_or(0, FeeRate::to_sat_per_kwu),
         }
     }
 
@@ -293,8 +279,7 @@ impl Gauge {
     pub fn superseded(&self, quote: Quote) -> Quote {
         let newer = self.last_block().map_or(u64::MAX, FeeRate::to_sat_per_kwu);
         let most = newer.max(quote.estimates.map_or(0, |rates| rates[0]));
-        let remarks = Remarks { beyond_parents: 0, ..quote.remarks };
-        Quote { last_block: quote.last_block.map(|rate| rate.min(most)), remarks, ..quote }
+        Quote { last_block: quote.last_block.map(|rate| rate.min(most)), beyond_parents: 0, ..quote }
     }
 
     /// The median of the replicas that have something to say.
@@ -303,10 +288,10 @@ impl Gauge {
         let quotes: Vec<_> = others.chain([self.quote_of(node)]).collect();
         let last_block = median(quotes.iter().filter_map(|quote| quote.last_block));
         // A floor may be left from a burst that has passed, in a mempool that is smaller than the others.
-        let common_floor = highest_of_a_majority(quotes.iter().map(|quote| quote.remarks.floor));
+        let common_floor = highest_of_a_majority(quotes.iter().map(|quote| quote.floor));
         let shown = last_block.unwrap_or(FeeRate::ZERO).max(common_floor).max(FeeRate::BROADCAST_MIN);
         let is_sound = |quote: &&Quote| {
-            !quote.only_repeats_floor() || !is_wild(FeeRate::from_sat_per_kwu(quote.remarks.floor), shown)
+            !quote.only_repeats_floor() || !is_wild(FeeRate::from_sat_per_kwu(quote.floor), shown)
         };
         let known = || quotes.iter().filter(is_sound).filter_map(|quote| quote.estimates);
         let recent = self.blocks.cheapest_of(RECENT_BLOCKS).map_or(FeeRate::ZERO, rounded_up);
@@ -330,7 +315,7 @@ impl Gauge {
         let floor = if has_wild_floor { estimates[TARGETS.len() - 1] } else { node.floor };
         let block_took = last_block.map(|rate| rounded_up(rate).max(floor));
         let of_blocks = quotes.iter().filter(|quote| quote.last_block.is_some());
-        let beyond_parents = median(of_blocks.map(|quote| quote.remarks.beyond_parents))
+        let beyond_parents = median(of_blocks.map(|quote| quote.beyond_parents))
             .filter(|rate| *rate < FeeRate::MAX)
             .map(|rate| if rate > FeeRate::ZERO { rounded_up(rate) } else { rate });
         let last_block = last_block.map(|rate| {

@@ -281,20 +281,14 @@ impl Price {
     ) -> FeeRate {
         let reach = reach(claim, market, self.next_block).min(HIGHEST_BELIEVED);
         let climb = |top, is_blind| urgency.climb(claim, opening, top, is_blind);
-        let rate = match (urgency.miss, market.block_took) {
-            (Some(Miss { cause: Cause::TooCheap, .. }), Some(asked)) if opening <= asked => {
-                climb(reach.max(at_risk).min(scaled(asked, 2000)), market.is_blind())
-            }
-            // Where blocks tell nothing, the estimate may explain a miss.
-            (Some(miss), None) if miss.rate <= self.going_rate && !self.is_priced_out => opening,
-            (Some(Miss { cause: Cause::Unexplained, .. }), _) => {
-                // Where a block's cheapest may be parents, what it asked lies anywhere up to the rate beyond them.
-                let hidden = market.beyond_parents.filter(|rate| self.heeds_block && *rate > self.going_rate);
-                let hidden = scaled(hidden.unwrap_or(FeeRate::ZERO), 2000).min(HIGHEST_BELIEVED);
-                climb(reach.max(at_risk), market.is_blind()).max(climb(hidden, true))
-            }
-            _ => opening,
-        };
+        let miss = urgency.miss.filter(|miss| miss.cause != Cause::Untested);
+        let rate = miss.map_or(opening, |miss| {
+            // Where a block's cheapest may be parents, what it asked lies anywhere up to the rate beyond them.
+            let hidden = market.beyond_parents.filter(|rate| self.heeds_block && *rate > self.going_rate);
+            let hidden = scaled(hidden.unwrap_or(FeeRate::ZERO), 2000).min(HIGHEST_BELIEVED);
+            let climbed = climb(reach.max(at_risk), market.is_blind()).max(climb(hidden, true));
+            climbed.min(self.enough_after(miss, market, opening)).max(opening)
+        });
         // Where blocks tell nothing, a climb takes blocks that the money at risk may not have.
         rate.max(match market.last_block {
             Some(_) => FeeRate::ZERO,
@@ -306,6 +300,19 @@ impl Price {
                 (overdue.map(|output| output.value).sum::<Amount>() / claim.usual_weight()).min(reach)
             }
         })
+    }
+
+    /// A climb goes no further than would mend the miss, where the market can explain it.
+    fn enough_after(&self, miss: Miss, market: &Market, opening: FeeRate) -> FeeRate {
+        let asked = market.block_took.filter(|_| miss.cause == Cause::TooCheap);
+        match (asked, market.beyond_parents) {
+            (Some(asked), _) if opening > asked => opening,
+            (Some(asked), _) => scaled(asked, 2000),
+            (None, Some(most_asked)) if miss.rate < most_asked => scaled(most_asked, 2000),
+            (None, Some(_)) => FeeRate::MAX,
+            (None, None) if miss.rate <= self.going_rate && !self.is_priced_out => opening,
+            (None, None) => scaled(miss.rate.max(opening), 1000 * BLIND_STEP as u64),
+        }
     }
 
     pub fn limit(&self, claim: &Claim, market: &Market, urgency: &Urgency, opening_rate: FeeRate) -> Amount {

@@ -61,7 +61,7 @@ impl Engine {
             return None;
         }
         let for_htlcs = htlcs_due(record, state).map_or(u32::MAX, |due| due.saturating_add(PROMPT));
-        // Release 0.3.0 does not mark its own closes. One for an HTLC has a deadline no earlier than that HTLC's.
+        // An order that an HTLC has overtaken adds nothing to what that HTLC is worth.
         let is_ordered = !intent.is_unasked() && intent.height() < for_htlcs;
         let stake = Stake { is_ordered, ..Stake::of_channel(record, state) };
         let mut claim = Claim::commitment(state, certificate, stake, intent.height().min(for_htlcs))?;

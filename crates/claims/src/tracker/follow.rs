@@ -58,6 +58,8 @@ pub(crate) struct Step {
     /// Why the blocks could not be read, and why the market is incomplete.
     pub block_failure: Option<Error>,
     pub market_failure: Option<Error>,
+    /// Why our siblings' transactions are not known.
+    pub sibling_failure: Option<Error>,
 }
 
 pub(crate) fn step(node: &dyn Node, ask: Ask, siblings: &Siblings) -> Result<Step, Error> {
@@ -94,7 +96,11 @@ pub(crate) fn step(node: &dyn Node, ask: Ask, siblings: &Siblings) -> Result<Ste
         blocks.push(block);
     }
     // Bids do without these, so a node that refuses the calls is still followed.
-    let of_siblings = blocks.iter().map(|block| siblings.find_in(block, node).unwrap_or_default()).collect();
+    let mut sibling_failure = None;
+    let found = blocks
+        .iter()
+        .map(|block| siblings.find_in(block, node).map_err(|error| sibling_failure = Some(error)));
+    let of_siblings = found.map(Result::unwrap_or_default).collect();
     let newest = blocks.last().filter(|_| tip == best);
     let paid = newest.and_then(|block| Some(Paid::new(block, node.block_rates(tip.hash).ok()?)));
     let asked = (from != Some(tip)).then(|| node.header_height().ok());
@@ -116,6 +122,7 @@ pub(crate) fn step(node: &dyn Node, ask: Ask, siblings: &Siblings) -> Result<Ste
         paid,
         block_failure,
         market_failure,
+        sibling_failure,
     })
 }
 

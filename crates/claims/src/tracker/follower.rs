@@ -64,6 +64,7 @@ pub(super) struct Follower {
     /// When the first of the pending claims came.
     busy_since: Option<Time>,
     block_failure: Option<String>,
+    sibling_failure: Option<String>,
     /// Since when, and why.
     market_failure: Option<(Time, String)>,
 }
@@ -89,6 +90,7 @@ impl Default for Follower {
             busy_since,
             block_failure,
             market_failure,
+            sibling_failure: None,
         }
     }
 }
@@ -143,6 +145,9 @@ impl Follower {
             self.block_failure = step.block_failure.as_ref().map(ToString::to_string);
         }
         let since = self.market_failure.as_ref().map_or(now, |(since, _)| *since);
+        if !step.blocks.is_empty() {
+            self.sibling_failure = step.sibling_failure.as_ref().map(ToString::to_string);
+        }
         self.market_failure = step.market_failure.as_ref().map(|error| (since, error.to_string()));
     }
 
@@ -150,7 +155,9 @@ impl Follower {
     pub fn lack(&self, now: Time) -> Option<String> {
         let market = self.market_failure.as_ref().filter(|(since, _)| now >= *since + LASTING_FAILURE);
         let blocks = self.block_failure.as_ref().map(|cause| format!("the blocks: {cause}"));
-        blocks.or(market.map(|(_, cause)| format!("the Bitcoin node's fee rates: {cause}")))
+        let siblings =
+            self.sibling_failure.as_ref().map(|cause| format!("its siblings' transactions: {cause}"));
+        blocks.or(market.map(|(_, cause)| format!("the Bitcoin node's fee rates: {cause}"))).or(siblings)
     }
 
     pub fn is_reachable(&self, now: Time) -> bool {

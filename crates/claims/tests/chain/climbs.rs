@@ -326,6 +326,23 @@ fn dearer_blocks_that_pass_without_a_majority_are_no_pin() {
     assert!(fee < 10_000, "{fee}");
 }
 
+#[test]
+fn no_outage_makes_a_timeout_pay_far_more_than_blocks_ask() {
+    let without_stats = NodeSettings { block_stats: false, estimate_percent: 50, ..NodeSettings::default() };
+    for (nodes, most_times) in [(NodeSettings::default(), 3), (stale_estimates(), 3), (without_stats, 24)] {
+        for (blocks, sat_kwu) in
+            [5, 12, 16, 18, 30].into_iter().flat_map(|blocks| [(blocks, 3_100), (blocks, 25_000)])
+        {
+            let fee = fee_after_an_outage(world_of(nodes), 10, blocks, sat_kwu);
+            // It weighs about 550 units.
+            assert!(
+                fee < most_times * sat_kwu * 550 / 1000,
+                "{fee} after {blocks} blocks at {sat_kwu}, {nodes:?}"
+            );
+        }
+    }
+}
+
 /// Nodes round a block's rates down, so 2.9 sat/vB reads as 2. A claim sent at 2 pays a little over 3.
 const FRACTIONS: [u64; 3] = [725, 975, 1_225];
 

@@ -38,7 +38,11 @@ fn expect_forwards_again(world: &mut World<Guard>, path: &mut Path) -> Result<()
         let delta = world.b().channel(path.bc.id).ok().and_then(|channel| channel.config);
         delta.is_some_and(|config| u32::from(config.cltv_expiry_delta) == EXPIRY_BLOCKS)
     })?;
-    closes::pay(world, path)
+    closes::pay(world, path)?;
+    let onward = world.cluster.observer().read(world.cluster_id(&path.bc)?).wait()?;
+    let delta = onward.expiry_deltas.of(channel::PaymentHash([0; 32]), 0);
+    ensure!(u32::from(delta) == EXPIRY_BLOCKS, "the cluster takes B's delta for {delta}");
+    Ok(())
 }
 
 pub fn full_store(world: &mut World<Guard>) -> Result<()> {

@@ -80,7 +80,7 @@ fn a_rotation_keeps_the_gateway_serving_and_drops_the_old_certificate() {
 #[test]
 fn the_largest_update_goes_through_and_an_outage_is_reported() {
     let site = Site::start();
-    let gateway = site.gateway();
+    let gateway = site.gateway_with(&["--cltv-expiry-delta", "80"]);
     Runtime::new().unwrap().block_on(async {
         let channel = gateway.connect(&site.cluster.bundle(Member::Node)).await;
         Gateway::wait_for_health(channel.clone(), true).await;
@@ -100,6 +100,9 @@ fn the_largest_update_goes_through_and_an_outage_is_reported() {
         let saved = update(&full.step(points[1])).await.unwrap();
         full.verify(&CommitmentSignatures::from_proto(saved.signatures).unwrap()).unwrap();
         assert_eq!(Revocation::from_proto(saved.revocation).unwrap().secret.point(), Some(points[0]));
+        let record = site.cluster.observer().read(ChannelId(keys.channel)).await.unwrap();
+        let htlc = full.commitment().htlcs[0];
+        assert_eq!(record.expiry_deltas.of(htlc.payment_hash, htlc.cltv_expiry), 80);
 
         let save = async |preimage: Preimage| {
             let facts = pb::SaveFactsRequest {

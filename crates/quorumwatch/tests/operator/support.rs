@@ -90,9 +90,14 @@ impl Site {
     }
 
     pub fn gateway(&self) -> Gateway {
+        self.gateway_with(&[])
+    }
+
+    pub fn gateway_with(&self, options: &[&str]) -> Gateway {
         let mut process = Command::new(BINARY)
             .args(["gateway", "--log", "error", "--listen", "127.0.0.1:0", "--dir"])
             .arg(self.cluster.bundle(Member::Node))
+            .args(options)
             .stdout(Stdio::piped())
             .spawn()
             .unwrap();
