@@ -35,6 +35,7 @@ The height is that of the first bid that a block with room left out, and not of 
 - Opening above the next whole sat/vB whatever the wallet held left 4 HTLCs of a flood unclaimed, in a wallet with 4% to spare. It now yields like any premium.
 - Insuring every late penalty made a cheat during a partition of 20 blocks dearer than before. Only the third block is insured, or a later one after a miss. A penalty that is late already is no longer insured after a restart.
 - Announcements doubled the insured bid, to over 1% of what the penalty took. They now stop at 0.8%.
+- At first only the very last block counted. A peer that kept a claim out of our mempools for one block then took its bid back to the start, which one siege found. A block for which the claim had no bid now changes nothing.
 - We guessed that the majority round before each broadcast would spread the height. It sends a record only if the summaries differ, so the height had to go into the summary.
 
 ## What it costs

@@ -144,7 +144,7 @@ impl Rescue {
             Command::Beat(beat) => {
                 let echo = Heartbeat { able: false, has_wallet: false, ..beat };
                 for from in 1..MAJORITY as u8 {
-                    echo.encode().for_each(|bytes| self.engine.notice(now, Notice::Gossip { from, bytes }));
+                    self.engine.notice(now, Notice::Gossip { from, bytes: echo.encode() });
                 }
             }
             _ => {}

@@ -63,7 +63,8 @@ impl Entry {
 
     /// `asked` is the rate that surely got into the block, if that is known.
     fn miss_in(&self, block: Block, asked: Option<FeeRate>, was_just_sent: bool) -> Option<Miss> {
-        let rate = self.best_rate()?;
+        // Keeping it out of the mempool for a block must not end its climb.
+        let Some(rate) = self.best_rate() else { return self.miss };
         let was = self.miss.map(|miss| miss.cause);
         let is_dearer = asked.is_some_and(|asked| rate >= asked);
         let cause = match block {

@@ -278,16 +278,20 @@ impl Pending {
         let mut old: BTreeMap<_, _> = self.entries.extract_if(keys_of(channel), |_, _| true).collect();
         // Regrouping outputs must not take their bid back to its start, or lower its end.
         let mut climbs = BTreeMap::new();
-        for entry in old.values().filter(|entry| entry.since.is_some() || entry.miss.is_some()) {
+        for entry in old
+            .values()
+            .filter(|entry| entry.since.is_some() || entry.miss.is_some() || entry.rate_offered.is_some())
+        {
             let reach = promised_reach(&entry.claim).max(entry.claim.inherited_reach);
-            let climb = (entry.since.map(Reverse), entry.miss, reach);
+            let climb = (entry.since.map(Reverse), entry.miss, entry.rate_offered, reach);
             climbs.extend(entry.claim.outpoints.iter().map(|outpoint| (*outpoint, climb)));
         }
         let in_batches: BTreeSet<_> = old.values().flat_map(|entry| entry.claim.outpoints.clone()).collect();
         let mut changed = false;
         for mut claim in claims {
             let climb = claim.outpoints.iter().filter_map(|outpoint| climbs.get(outpoint)).max();
-            let (since, miss, reach) = climb.copied().unwrap_or((None, None, FeeRate::ZERO));
+            let (since, miss, rate_offered, reach) =
+                climb.copied().unwrap_or((None, None, None, FeeRate::ZERO));
             let since = since.map(|Reverse(height)| height);
             let earlier = old.remove(&claim.key);
             let same = earlier.as_ref().filter(|entry| entry.claim.outpoints == claim.outpoints);
@@ -303,16 +307,14 @@ impl Pending {
                 Some(entry) if *entry.claim == claim => entry,
                 Some(entry) if entry.claim.outpoints == claim.outpoints => {
                     changed = true;
-                    let Entry {
-                        coins, coins_seen, paid, rate_offered, fee_passed_over, was_on_its_way, ..
-                    } = entry;
-                    let new = Entry { since, miss, ..Entry::new(claim) };
-                    Entry { coins, coins_seen, paid, rate_offered, fee_passed_over, was_on_its_way, ..new }
+                    let Entry { coins, coins_seen, paid, fee_passed_over, was_on_its_way, .. } = entry;
+                    let new = Entry { since, miss, rate_offered, ..Entry::new(claim) };
+                    Entry { coins, coins_seen, paid, fee_passed_over, was_on_its_way, ..new }
                 }
                 earlier => {
                     changed = true;
                     let coins = earlier.map_or(Vec::new(), |entry| entry.coins);
-                    let mut entry = Entry { coins, since, miss, ..Entry::new(claim) };
+                    let mut entry = Entry { coins, since, miss, rate_offered, ..Entry::new(claim) };
                     // The many parts of a batch may be more than their sender has coins for.
                     entry.progress.is_disturbed = is_regrouped && entry.claim.takes_coins();
                     entry

@@ -43,7 +43,7 @@ const STEP: f64 = 2.0;
 /// The same where blocks tell nothing. Two steps take a penalty from the floor to its reach, for its third block.
 const BLIND_STEP: f64 = 24.0;
 
-/// The last block left out a bid at this rate.
+/// The last block that a claim bid for left it out at this rate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Miss {
     pub cause: Cause,

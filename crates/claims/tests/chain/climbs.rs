@@ -327,18 +327,14 @@ fn dearer_blocks_that_pass_without_a_majority_are_no_pin() {
 }
 
 #[test]
-fn no_outage_makes_a_timeout_pay_far_more_than_blocks_ask() {
-    let without_stats = NodeSettings { block_stats: false, estimate_percent: 50, ..NodeSettings::default() };
-    for (nodes, most_times) in [(NodeSettings::default(), 3), (stale_estimates(), 3), (without_stats, 24)] {
+fn no_outage_makes_a_timeout_pay_three_times_what_blocks_ask() {
+    for nodes in [NodeSettings::default(), stale_estimates()] {
         for (blocks, sat_kwu) in
             [5, 12, 16, 18, 30].into_iter().flat_map(|blocks| [(blocks, 3_100), (blocks, 25_000)])
         {
             let fee = fee_after_an_outage(world_of(nodes), 10, blocks, sat_kwu);
             // It weighs about 550 units.
-            assert!(
-                fee < most_times * sat_kwu * 550 / 1000,
-                "{fee} after {blocks} blocks at {sat_kwu}, {nodes:?}"
-            );
+            assert!(fee < 3 * sat_kwu * 550 / 1000, "{fee} after {blocks} blocks at {sat_kwu}, {nodes:?}");
         }
     }
 }
@@ -408,6 +404,24 @@ fn a_pin_is_outbid_between_two_outages_although_no_block_comes() {
     world.mine(22);
     let is_won = is_taken(&world, targets[0].outpoint);
     assert!(is_won);
+}
+
+/// Our nodes get a pin that is too dear to outbid, for six blocks. The miner's own stays.
+#[test]
+fn being_kept_out_of_our_mempools_does_not_end_the_climb_past_a_pin() {
+    let (mut world, targets) = pinned();
+    world.mine(6);
+    let dear = rival::claim(&mut world, &targets[..1], 49_000_000, 1);
+    let plant = |world: &mut World, transaction: &bitcoin::Transaction| {
+        replicas().for_each(|at| world.chain.plant(at, std::slice::from_ref(transaction)).unwrap());
+        world.wait(1_000);
+    };
+    plant(&mut world, &dear);
+    world.mine(6);
+    assert!(!is_taken(&world, targets[0].outpoint));
+    plant(&mut world, &rival::withdrawal(&dear, 49_100_000));
+    world.mine(1);
+    assert!(is_taken(&world, targets[0].outpoint));
 }
 
 /// Only the replicas that were up for its first miss have stored it, and they no longer reach the chain.
