@@ -103,6 +103,11 @@ impl Agreement {
         self.left_behind.extend(tips);
     }
 
+    pub fn recent_blocks(&self) -> Vec<Tip> {
+        let oldest = self.ours.last_key_value().map_or(0, |(height, _)| height.saturating_sub(BLOCKS_KEPT));
+        self.ours.range(oldest..).map(|(&height, &hash)| Tip { height, hash }).collect()
+    }
+
     pub fn undo_above(&mut self, fork: u32) {
         self.left_behind.clear();
         self.ours.retain(|height, _| *height <= fork);

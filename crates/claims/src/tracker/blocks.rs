@@ -13,7 +13,7 @@ use crate::engine::Engine;
 use crate::plan::block_rates::weight_of;
 use crate::resolver::wallet::Wallet;
 use crate::task::Work;
-use crate::tracker::follow::{Spend, Step};
+use crate::tracker::follow::{Ask, Spend, Step};
 use crate::tracker::index::params;
 use crate::tracker::siblings::script_by_witness;
 
@@ -24,6 +24,7 @@ const PLAIN_CLOSE_OUTPUTS: usize = 14;
 impl Engine {
     pub(super) fn follow(&mut self) {
         if let Some(ask) = self.tracker.follower.take_poll(self.now, self.pending.is_empty()) {
+            let ask = Ask { recent: self.tracker.agreement.recent_blocks(), ..ask };
             self.start(Work::Follow(ask, self.tracker.siblings.clone()));
         }
     }

@@ -25,9 +25,11 @@ pub(crate) struct Spend {
 }
 
 /// Where a step starts, and what it may leave out.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Ask {
     pub from: Option<Tip>,
+    /// The recent blocks that lead there, oldest first.
+    pub recent: Vec<Tip>,
     /// Recent enough to be used again, unless there is a new block.
     pub market: Option<Market>,
     /// Blocks that the node will not give may be left unread.
@@ -72,7 +74,10 @@ pub(crate) fn step(node: &dyn Node, ask: Ask, siblings: &Siblings) -> Result<Ste
         )));
     }
     let fork = match from {
-        Some(from) if from != best => last_shared_block(node, from)?,
+        Some(from) if from != best => match last_shared_block(node, from)? {
+            None => newest_known_block(node, &ask.recent, best)?,
+            shared => shared,
+        },
         same_or_none => same_or_none,
     };
     let mut has_skipped = fork.is_some_and(|fork| best.height.saturating_sub(fork.height) > MAX_BLOCKS_READ);
@@ -134,6 +139,16 @@ fn last_shared_block(node: &dyn Node, from: Tip) -> Result<Option<Tip>, Error> {
             return Ok(Some(Tip { height: header.height, hash }));
         }
         next = header.previous;
+    }
+    Ok(None)
+}
+
+/// A node that has taken another's place may not have heard of our last blocks.
+fn newest_known_block(node: &dyn Node, recent: &[Tip], best: Tip) -> Result<Option<Tip>, Error> {
+    for block in recent.iter().rev().filter(|block| block.height <= best.height) {
+        if let Some(shared) = last_shared_block(node, *block)? {
+            return Ok(Some(shared));
+        }
     }
     Ok(None)
 }

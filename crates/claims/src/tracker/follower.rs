@@ -112,7 +112,12 @@ impl Follower {
         self.is_reading_market = market.is_none();
         let may_skip =
             matches!(self.contact, Contact::Failed { since, .. } if now >= since + LASTING_FAILURE);
-        Some(Ask { from: self.tip, market, may_skip: may_skip || self.block_failure.is_some() })
+        Some(Ask {
+            from: self.tip,
+            recent: Vec::new(),
+            market,
+            may_skip: may_skip || self.block_failure.is_some(),
+        })
     }
 
     pub fn poll_failed(&mut self, now: Time, cause: String) {

@@ -364,3 +364,25 @@ fn one_nodes_high_floor_raises_no_bid() {
         world.fees_and_anchors()
     );
 }
+
+#[test]
+fn failing_over_to_a_node_that_lacks_the_last_blocks_keeps_the_fee_wallet() {
+    for (lag, own_blocks) in [(1, 0), (5, 0), (1, 1)] {
+        let mut world = World::new();
+        world.mine(2);
+        let (mut fallback, id) = (fork(&world, 0), world.open());
+        world.close(&[id], 6);
+        world.mine(lag);
+        (0..own_blocks).for_each(|_| drop(fallback.mine()));
+        for replica in replicas() {
+            // A new scan would never end.
+            world.machine(replica).is_scanning = true;
+            world.machine(replica).node.own_chain = Some(fallback.clone());
+        }
+        world.wait(2000);
+        replicas().for_each(|replica| world.machine(replica).node.own_chain = None);
+        world.wait(3000);
+        let answer = world.run(Operation::MayForward(Vec::new()));
+        assert!(answer.is_ok(), "{lag} behind, with {own_blocks} of its own: {answer:?}");
+    }
+}
