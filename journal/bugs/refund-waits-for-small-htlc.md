@@ -1,6 +1,6 @@
 # A failed HTLC is not reported while it, or one with its hash and expiry, is too small to claim
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: an independent tester of other projects' public bug reports and Bitcoin's documents
 - Test: `a_part_that_was_taken_back_is_told_although_its_twin_is_too_small_to_claim` in `crates/claims/tests/chain/refunds.rs`
@@ -16,3 +16,5 @@
 - Telling of the large part alone needs an amount in the event. A node that follows today's guide would ignore it and refund both parts.
 
 What is left is a new kind of event, with the amount and with whether the peer can still claim it, so that the node can weigh that sum against the cost of a close. Old nodes would pass over it, and keep today's behaviour.
+
+**Fix.** That event is `HtlcUnclaimed`. It goes by the height alone, so it also covers an output that a pin or a short wallet has kept from us.

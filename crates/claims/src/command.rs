@@ -2,7 +2,7 @@
 
 use channel::{ChannelId, Preimage};
 use quorum::{
-    ChainStatus, Cover, Event, FailedHtlc, FirstBids, Intent, MAJORITY, Replica, Time, Trust, replicas,
+    ChainStatus, Cover, Event, FirstBids, Intent, MAJORITY, Replica, Time, Trust, Unpaid, replicas,
 };
 
 use crate::Heartbeat;
@@ -27,7 +27,7 @@ pub enum Command {
     FlagMisfunded(ChannelId),
     FlagSpent(ChannelId),
     SetCover(Option<Cover>),
-    ReportFinalClose(ChannelId, Vec<FailedHtlc>),
+    ReportFinalClose(ChannelId, Unpaid),
     SetRead(ChannelId, bool),
     ForgetFindings(ChannelId),
     SetUnfunded(u64),
@@ -54,7 +54,7 @@ impl Command {
             Self::KeepFirstBids(id, bids) => replica.keep_first_bids(id, bids),
             Self::Prune(id) => replica.prune(id),
             Self::FlagMisfunded(id) => replica.flag_misfunded(id),
-            Self::ReportFinalClose(id, failed) => replica.report_final_close(now, id, failed),
+            Self::ReportFinalClose(id, unpaid) => replica.report_final_close(now, id, unpaid),
             Self::SetRead(id, is_read) => replica.set_read(id, is_read),
             Self::ForgetFindings(id) => replica.forget_findings(id),
             Self::FlagSpent(id) => replica.flag_spent(id),

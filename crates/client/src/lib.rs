@@ -45,7 +45,7 @@ pub use pending::Pending;
 pub use quorum::{
     Birth, Channel, ChannelBrief, Cover, Decision, Event, Fact, FailedHtlc, MAX_TOTAL_VALUE_BYTES,
     MAX_VALUE_BYTES, MAX_VALUES, OnChain, Refusal, Saved, SignError, Stage, StageWaits, Status, Succession,
-    VALUE_RESERVE_BYTES, ValueId, Values, Verdict, View,
+    UnclaimedHtlc, VALUE_RESERVE_BYTES, ValueId, Values, Verdict, View,
 };
 pub use wire::ClientConfig;
 pub use writer::{ChannelKeys, Writer};

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use bitcoin::Address;
 use channel::{Basepoints, ChannelId, Limits, Point, Revocation};
-use quorum::{ChannelBrief, Event, FailedHtlc, OnChain, Saved, Spender, Status, Trust, View};
+use quorum::{ChannelBrief, Event, FailedHtlc, OnChain, Saved, Spender, Status, Trust, UnclaimedHtlc, View};
 
 use crate::{
     Proto, health,
@@ -62,6 +62,7 @@ pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Cha
     // A replica that has told of a failure may have yet to copy a preimage that came after it.
     let paid: HashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
     let unpaid = on_chain.failed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash));
+    let unspent = on_chain.unclaimed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash));
     pb::Channel {
         channel: record.id.0,
         phase: phase(&ChannelBrief::of(record)).into(),
@@ -71,6 +72,7 @@ pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Cha
         counterparty: state.map(|state| state.counterparty.to_proto()).unwrap_or_default(),
         preimages: record.preimages().map(|preimage| preimage.to_proto()).collect(),
         failed_htlcs: unpaid.map(failed).collect(),
+        unclaimed_htlcs: unspent.map(unclaimed).collect(),
         is_close_final: on_chain.is_close_final || record.pruned,
         is_chain_unknown: on_chain.is_unknown,
         is_undecided: record.is_undecided,
@@ -81,6 +83,11 @@ pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Cha
 fn failed(htlc: &FailedHtlc) -> pb::HtlcFailed {
     let FailedHtlc { payment_hash, cltv_expiry, is_absent } = *htlc;
     pb::HtlcFailed { payment_hash: payment_hash.to_proto(), cltv_expiry, is_absent }
+}
+
+fn unclaimed(htlc: &UnclaimedHtlc) -> pb::HtlcUnclaimed {
+    let UnclaimedHtlc { payment_hash, cltv_expiry, claimable_sat } = *htlc;
+    pb::HtlcUnclaimed { payment_hash: payment_hash.to_proto(), cltv_expiry, claimable_sat }
 }
 
 pub(crate) fn brief(brief: &ChannelBrief) -> pb::ChannelBrief {
@@ -130,6 +137,7 @@ pub(crate) fn event(event: Event) -> pb::Event {
             (Some(channel), Kind::PreimageSeen(pb::PreimageSeen { preimage: preimage.to_proto() }))
         }
         Event::HtlcFailed { channel, htlc } => (Some(channel), Kind::HtlcFailed(failed(&htlc))),
+        Event::HtlcUnclaimed { channel, htlc } => (Some(channel), Kind::HtlcUnclaimed(unclaimed(&htlc))),
         Event::Resolved { channel } => (Some(channel), Kind::Resolved(pb::Resolved {})),
         Event::Alarm { channel, text } => (channel, Kind::Alarm(pb::Alarm { text })),
     };

@@ -317,7 +317,7 @@ impl Desk {
             }
             Event::Alarm { text, .. } => self.news.tell(Notice::Alarm { text }),
             // LDK follows the chain itself.
-            Event::FundingSpent { .. } | Event::HtlcFailed { .. } => {}
+            Event::FundingSpent { .. } | Event::HtlcFailed { .. } | Event::HtlcUnclaimed { .. } => {}
         }
     }
 }

@@ -38,6 +38,11 @@ pub enum Event {
         channel: ChannelId,
         htlc: FailedHtlc,
     },
+    /// The node may fail the HTLC upstream at the risk of that amount, to keep the incoming channel open.
+    HtlcUnclaimed {
+        channel: ChannelId,
+        htlc: UnclaimedHtlc,
+    },
 }
 
 /// Every HTLC with this hash and expiry that we offered on a channel, once the counterparty can no longer claim
@@ -50,6 +55,23 @@ pub struct FailedHtlc {
     pub is_absent: bool,
 }
 
+/// Every HTLC with this hash and expiry that we offered on a channel, if some output of theirs is still unspent when
+/// their failure is due. Most often it is not worth its fee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct UnclaimedHtlc {
+    pub payment_hash: PaymentHash,
+    pub cltv_expiry: u32,
+    /// The most that the counterparty can still claim.
+    pub claimable_sat: u64,
+}
+
+/// What has become of the HTLCs that we offered on a channel whose close is final. Both are sorted.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Unpaid {
+    pub failed: Vec<FailedHtlc>,
+    pub unclaimed: Vec<UnclaimedHtlc>,
+}
+
 /// What the chain has shown of a channel.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OnChain {
@@ -59,6 +81,7 @@ pub struct OnChain {
     pub is_close_final: bool,
     /// Sorted.
     pub failed_htlcs: Vec<FailedHtlc>,
+    pub unclaimed_htlcs: Vec<UnclaimedHtlc>,
     /// No replica that answered has read the channel from today's chain. What is set above is true, but more may be.
     pub is_unknown: bool,
     /// It is unknown, but a replica is at work on it.

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
-use channel::{ChannelId, Direction};
-use quorum::{Channel, FailedHtlc};
+use channel::{ChannelId, Direction, PaymentHash};
+use quorum::{Channel, FailedHtlc, UnclaimedHtlc, Unpaid};
 
 use crate::Command;
 use crate::engine::Engine;
 use crate::resolver::case::{Case, Fate};
-use crate::tracker::identify::{Closure, Kind, Role};
+use crate::tracker::deadlines::PROMPT;
+use crate::tracker::identify::{Closure, Kind, Output, Role};
 
 /// A refund cannot be taken back, while a reorg could still hand the HTLC to the counterparty. This is the
 /// depth that LDK waits for too, and it leaves most of any usual `cltv_expiry_delta` to the claim itself.
@@ -76,44 +77,46 @@ impl Engine {
             height >= final_at
         };
         if record.frozen().is_some() && is_final(case.spend.height) {
-            let lost = unclaimable(record, case, closure).filter(|(_, since)| is_final(*since));
-            let failed = lost.map(|(htlc, _)| htlc).collect();
-            self.command(Command::ReportFinalClose(id, failed));
+            let unpaid = unpaid(record, case, closure, is_final);
+            self.command(Command::ReportFinalClose(id, unpaid));
         }
     }
 }
 
-/// The frozen state's offered HTLCs that the counterparty can no longer claim, in order, each with the height
-/// of the block that settled it. One whose preimage is known is left out, since it is to be settled upstream.
-fn unclaimable(record: &Channel, case: &Case, closure: &Closure) -> impl Iterator<Item = (FailedHtlc, u32)> {
-    // Twins are told apart by nothing that the chain shows, so they wait for the last of their outputs.
-    let mut taken_back = BTreeMap::new();
+/// The frozen state's offered HTLCs that the counterparty can no longer claim, or that should be ours by now. One
+/// whose preimage is known is left out, since it is to be settled upstream.
+fn unpaid(record: &Channel, case: &Case, closure: &Closure, mut is_final: impl FnMut(u32) -> bool) -> Unpaid {
+    let paid: BTreeSet<_> =
+        record.preimages().map(|preimage| preimage.hash()).chain(case.revealed.iter().copied()).collect();
+    // Twins are told apart by nothing that the chain shows, so they are told together.
+    let mut offered: BTreeMap<(PaymentHash, u32), Vec<&Output>> =
+        (record.frozen().into_iter().flat_map(|(state, _)| state.live_htlcs()))
+            .filter(|htlc| htlc.direction == Direction::Offered && !paid.contains(&htlc.payment_hash))
+            .map(|htlc| ((htlc.payment_hash, htlc.cltv_expiry), Vec::new()))
+            .collect();
     for output in &closure.outputs {
         if let Role::Htlc(htlc) = output.role
             && htlc.direction == Direction::Offered
         {
-            let this = spent_at(case, output.vout);
-            let all = taken_back.entry((htlc.payment_hash, htlc.cltv_expiry)).or_insert(this);
-            *all = all.zip(this).map(|(others, this)| others.max(this));
+            offered.entry((htlc.payment_hash, htlc.cltv_expiry)).and_modify(|twins| twins.push(output));
         }
     }
-    let paid: BTreeSet<_> =
-        record.preimages().map(|preimage| preimage.hash()).chain(case.revealed.iter().copied()).collect();
-    let offered: BTreeSet<_> = (record.frozen().into_iter().flat_map(|(state, _)| state.live_htlcs()))
-        .filter(|htlc| htlc.direction == Direction::Offered && !paid.contains(&htlc.payment_hash))
-        .map(|htlc| (htlc.payment_hash, htlc.cltv_expiry))
-        .collect();
-    offered.into_iter().filter_map(move |(payment_hash, cltv_expiry)| {
-        let on_chain = taken_back.get(&(payment_hash, cltv_expiry)).copied();
-        let since = on_chain.unwrap_or(Some(case.spend.height))?;
-        Some((FailedHtlc { payment_hash, cltv_expiry, is_absent: on_chain.is_none() }, since))
-    })
-}
-
-/// Only we can spend an HTLC that we offered without showing its preimage, which `Case::revealed` would hold.
-fn spent_at(case: &Case, vout: u32) -> Option<u32> {
-    match case.fates.get(&OutPoint::new(case.spend.txid, vout))? {
-        Fate::Spent(spend) => Some(spend.height),
-        Fate::Unknown | Fate::Unspent => None,
+    let fate = |output: &Output| case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
+    let mut unpaid = Unpaid::default();
+    for ((payment_hash, cltv_expiry), mut outputs) in offered {
+        let is_absent = outputs.is_empty();
+        // Only we can spend an HTLC that we offered without showing its preimage, which `Case::revealed` would hold.
+        outputs.retain(|output| !matches!(fate(output), Some(Fate::Spent(spend)) if is_final(spend.height)));
+        let is_known = |output: &&Output| matches!(fate(output), Some(Fate::Unspent | Fate::Spent(_)));
+        if outputs.is_empty() {
+            unpaid.failed.push(FailedHtlc { payment_hash, cltv_expiry, is_absent });
+        } else if outputs.iter().all(is_known)
+            && outputs.iter().any(|output| matches!(fate(output), Some(Fate::Unspent)))
+            && is_final(cltv_expiry.max(case.spend.height) + PROMPT)
+        {
+            let claimable_sat = outputs.iter().map(|output| output.value.to_sat()).sum();
+            unpaid.unclaimed.push(UnclaimedHtlc { payment_hash, cltv_expiry, claimable_sat });
+        }
     }
+    unpaid
 }

@@ -277,8 +277,38 @@ fn a_part_that_was_taken_back_is_told_although_its_twin_is_too_small_to_claim() 
     world.carry(id, &parts).unwrap();
     world.set_fees(50, 1);
     world.mine(45);
-    assert!(on_chain(&mut world, id).is_close_final);
-    open_bug::expect_failure("refund-waits-for-small-htlc", || assert_eq!(told(&world).len(), 1));
+    let Htlc { payment_hash, cltv_expiry, .. } = parts[0];
+    let htlc = quorum::UnclaimedHtlc { payment_hash, cltv_expiry, claimable_sat: 2_000 };
+    for _ in 0..2 {
+        let of_htlcs =
+            |event: &&Event| matches!(event, Event::HtlcUnclaimed { .. } | Event::HtlcFailed { .. });
+        let events = std::collections::HashSet::<_>::from_iter(world.events.iter().filter(of_htlcs));
+        assert_eq!(events, [&Event::HtlcUnclaimed { channel: id, htlc }].into());
+        assert_eq!(on_chain(&mut world, id).unclaimed_htlcs, [htlc]);
+        world.events.clear();
+        world.restart_all();
+        world.writers[0].subscribe();
+        world.wait(3000);
+    }
+    world.set_fees(1, 1);
+    world.mine(16);
+    assert_eq!((told(&world).len(), on_chain(&mut world, id).unclaimed_htlcs), (1, vec![]));
+}
+
+#[test]
+fn an_htlc_that_is_too_small_to_claim_is_not_told_before_its_expiry_or_once_it_is_paid() {
+    let mut world = World::new();
+    let id = world.open();
+    world.carry(id, &[world.htlc(Offered, 0, 2_000, 30)]).unwrap();
+    world.set_fees(50, 1);
+    world.close(&[id], 6);
+    world.mine(40);
+    assert_eq!(on_chain(&mut world, id).unclaimed_htlcs, []);
+    world.mine(1);
+    assert_eq!(on_chain(&mut world, id).unclaimed_htlcs.len(), 1);
+    world.save_preimages(id, [0]);
+    world.wait(500);
+    assert_eq!(on_chain(&mut world, id).unclaimed_htlcs, []);
 }
 
 /// A channel whose HTLC has failed, and whose close is final.

@@ -9,9 +9,7 @@ use channel::ChannelId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Replica, core::Core};
-use crate::{
-    Answer, ChainStatus, Change, Cursor, Event, FailedHtlc, FirstBids, OnChain, Time, outlook::prefix,
-};
+use crate::{Answer, ChainStatus, Change, Cursor, Event, FirstBids, OnChain, Time, Unpaid, outlook::prefix};
 
 /// A replica that has not caught up for this long may have missed a whole close.
 const STALE_AFTER: Duration = Duration::from_secs(5);
@@ -24,7 +22,7 @@ pub(super) struct Findings {
     read: FxHashSet<ChannelId>,
     /// Final closes, with when each was reported. One is told once this replica holds all that was saved by then,
     /// since it may have missed a preimage that any channel was given.
-    held_back: BTreeMap<ChannelId, (Time, Vec<FailedHtlc>)>,
+    held_back: BTreeMap<ChannelId, (Time, Unpaid)>,
     /// How far it had caught up when those were last gone through.
     current_as_of: Option<Time>,
 }
@@ -33,6 +31,7 @@ impl Findings {
     pub fn of(&self, core: &Core, chain: &ChainStatus, id: ChannelId) -> OnChain {
         let mut found = self.told.get(&id).cloned().unwrap_or_default();
         found.failed_htlcs.retain(|htlc| !core.hashes.has_preimage(&htlc.payment_hash));
+        found.unclaimed_htlcs.retain(|htlc| !core.hashes.has_preimage(&htlc.payment_hash));
         let is_sealed = core.record(id).seal.is_some();
         let is_unread = is_sealed && (!self.read.contains(&id) || self.held_back.contains_key(&id));
         let is_stale = self.current_as_of.is_none_or(|current| core.now > current + STALE_AFTER);
@@ -54,12 +53,18 @@ impl Findings {
 }
 
 impl Replica {
-    /// The channel's close is final, and the counterparty can no longer claim these HTLCs of ours, which are sorted.
-    pub fn report_final_close(&mut self, now: Time, channel: ChannelId, unclaimable: Vec<FailedHtlc>) {
-        let told = self.findings.told.get(&channel).filter(|found| found.is_close_final);
-        let held_back = self.findings.held_back.get(&channel).map(|(_, held)| held);
-        if held_back.or(told.map(|found| &found.failed_htlcs)) != Some(&unclaimable) {
-            self.findings.held_back.insert(channel, (now, unclaimable));
+    pub fn report_final_close(&mut self, now: Time, channel: ChannelId, unpaid: Unpaid) {
+        let is_told = |found: &OnChain| {
+            found.is_close_final
+                && found.failed_htlcs == unpaid.failed
+                && found.unclaimed_htlcs == unpaid.unclaimed
+        };
+        let is_known = match self.findings.held_back.get(&channel) {
+            Some((_, held)) => *held == unpaid,
+            None => self.findings.told.get(&channel).is_some_and(is_told),
+        };
+        if !is_known {
+            self.findings.held_back.insert(channel, (now, unpaid));
         }
     }
 
@@ -96,8 +101,8 @@ impl Replica {
             return;
         }
         // It cannot wait any longer: a full disk does not catch up until pruning has made room.
-        if let Some((_, unclaimable)) = self.findings.held_back.remove(&id) {
-            self.tell_final_close(id, unclaimable);
+        if let Some((_, unpaid)) = self.findings.held_back.remove(&id) {
+            self.tell_final_close(id, unpaid);
         }
         // One that never closed on chain has nothing to tell.
         if !self.findings.is_final(id) && !self.core.record(id).pruned {
@@ -113,22 +118,26 @@ impl Replica {
         }
         self.findings.current_as_of = current;
         let due = Vec::from_iter(self.findings.held_back.extract_if(.., |_, (at, _)| Some(*at) <= current));
-        due.into_iter().for_each(|(id, (_, unclaimable))| self.tell_final_close(id, unclaimable));
+        due.into_iter().for_each(|(id, (_, unpaid))| self.tell_final_close(id, unpaid));
     }
 
-    fn tell_final_close(&mut self, channel: ChannelId, unclaimable: Vec<FailedHtlc>) {
-        let failed_htlcs = failed_among(&self.core, channel, unclaimable);
+    fn tell_final_close(&mut self, channel: ChannelId, unpaid: Unpaid) {
+        let Unpaid { failed, unclaimed } = surely_unpaid(&self.core, channel, unpaid);
         let found = self.findings.told.entry(channel).or_default();
-        for htlc in failed_htlcs.iter().filter(|htlc| found.failed_htlcs.binary_search(htlc).is_err()) {
+        for htlc in failed.iter().filter(|htlc| found.failed_htlcs.binary_search(htlc).is_err()) {
             self.events.push(Event::HtlcFailed { channel, htlc: *htlc });
         }
-        (found.is_close_final, found.failed_htlcs) = (true, failed_htlcs);
+        for htlc in unclaimed.iter().filter(|htlc| found.unclaimed_htlcs.binary_search(htlc).is_err()) {
+            self.events.push(Event::HtlcUnclaimed { channel, htlc: *htlc });
+        }
+        (found.is_close_final, found.failed_htlcs, found.unclaimed_htlcs) = (true, failed, unclaimed);
     }
 
     /// What a client that has come this far is sent next. It leaves out the failures that a preimage has overtaken.
     pub fn events_after(&self, cursor: Cursor) -> Answer {
         self.events.after(cursor, |event| match event {
             Event::HtlcFailed { htlc, .. } => !self.core.hashes.has_preimage(&htlc.payment_hash),
+            Event::HtlcUnclaimed { htlc, .. } => !self.core.hashes.has_preimage(&htlc.payment_hash),
             _ => true,
         })
     }
@@ -136,15 +145,17 @@ impl Replica {
 
 /// An HTLC that only a revoked commitment lists ended off chain, and may have been paid. A forward was not, or the
 /// node would have saved its preimage. Of a payment of the node's own, nothing can be said.
-fn failed_among(core: &Core, channel: ChannelId, mut unclaimable: Vec<FailedHtlc>) -> Vec<FailedHtlc> {
+fn surely_unpaid(core: &Core, channel: ChannelId, mut unpaid: Unpaid) -> Unpaid {
     let record = core.record(channel);
     let unrevoked = record.current().into_iter().flat_map(|state| record.unrevoked_commitments(state));
     let htlcs = unrevoked.flat_map(|commitment| commitment.htlcs.iter());
     let pending: BTreeSet<_> = htlcs.map(|htlc| (htlc.payment_hash, htlc.cltv_expiry)).collect();
-    unclaimable.retain(|&FailedHtlc { payment_hash, cltv_expiry, .. }| {
+    let is_sure = |payment_hash, cltv_expiry| {
         !core.hashes.has_preimage(&payment_hash)
             && (pending.contains(&(payment_hash, cltv_expiry))
                 || core.hashes.is_received(prefix(&payment_hash)))
-    });
-    unclaimable
+    };
+    unpaid.failed.retain(|htlc| is_sure(htlc.payment_hash, htlc.cltv_expiry));
+    unpaid.unclaimed.retain(|htlc| is_sure(htlc.payment_hash, htlc.cltv_expiry));
+    unpaid
 }

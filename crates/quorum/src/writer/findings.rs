@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{call::Call, link::Link};
-use crate::{Answer, OnChain, Request, replicas};
+use crate::{Answer, OnChain, Request, UnclaimedHtlc, replicas};
 
 /// After this, a majority's word that they do not know is the answer.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -24,16 +24,28 @@ pub(super) fn lacks_a_reader(call: &Call, link: &Link) -> bool {
 
 pub(super) fn merge(call: &Call) -> OnChain {
     let mut all = OnChain { is_unknown: true, ..OnChain::default() };
-    for OnChain { is_misfunded, is_close_final, failed_htlcs, is_unknown, is_being_read } in answers(call) {
+    for OnChain { is_misfunded, is_close_final, failed_htlcs, unclaimed_htlcs, is_unknown, is_being_read } in
+        answers(call)
+    {
         all.is_misfunded |= is_misfunded;
         all.is_close_final |= is_close_final;
         all.failed_htlcs.extend(failed_htlcs);
+        all.unclaimed_htlcs.extend(unclaimed_htlcs);
         all.is_unknown &= is_unknown;
         all.is_being_read |= is_being_read;
     }
     all.is_being_read &= all.is_unknown;
     all.failed_htlcs.sort_unstable();
     all.failed_htlcs.dedup();
+    // The amount only falls, so the replica that has read furthest counts.
+    let name = |htlc: &UnclaimedHtlc| (htlc.payment_hash, htlc.cltv_expiry);
+    all.unclaimed_htlcs.sort_unstable();
+    all.unclaimed_htlcs.dedup_by_key(|htlc| name(htlc));
+    all.unclaimed_htlcs.retain(|htlc| {
+        all.failed_htlcs
+            .binary_search_by_key(&name(htlc), |failed| (failed.payment_hash, failed.cltv_expiry))
+            .is_err()
+    });
     all
 }
 

@@ -75,7 +75,9 @@ fn five_full_replicas_tell_of_a_failed_htlc_unless_they_have_missed_something() 
         fill(&mut bench, 2..5);
         let now = bench.now;
         let reporters = bench.replicas[reporting.clone()].iter_mut().flatten();
-        reporters.for_each(|replica| replica.report_final_close(now, B, vec![failed]));
+        reporters.for_each(|replica| {
+            replica.report_final_close(now, B, Unpaid { failed: vec![failed], ..Unpaid::default() })
+        });
         bench.wait(1000);
         let found = on_chain(&mut bench);
         let is_current = reporting.start == 2;

@@ -63,6 +63,11 @@ impl World {
                 self.judge_failure(channel, htlc);
                 self.told().failed.insert((channel, htlc.payment_hash, htlc.cltv_expiry));
             }
+            Event::HtlcUnclaimed { htlc, .. } => {
+                let is_true =
+                    self.truth().height() > htlc.cltv_expiry + FINAL_DEPTH && htlc.claimable_sat > 0;
+                require!(self.record, is_true, "an event is true", "{event:?}");
+            }
             // The rules for pruning and for alarms judge these.
             Event::Resolved { .. } | Event::Alarm { .. } => {}
         }
