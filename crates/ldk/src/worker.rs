@@ -171,8 +171,11 @@ async fn top_up_points(desk: &Desk, channel: &Guarded) {
     if let Some(first) = first
         && let Ok(points) = keys::fetch_points(&desk.cluster, channel.id, first).await
     {
-        channel.ledger.lock().points.insert(first, points);
-        if Some(first) <= channel.ledger.lock().outbox.holder_number().map(|newest| newest + 2) {
+        let mut ledger = channel.ledger.lock();
+        ledger.points.insert(first, points);
+        // Until the first commitment is saved, LDK would use a point to send `channel_ready` too early.
+        if ledger.is_closable && Some(first) <= ledger.outbox.holder_number().map(|newest| newest + 2) {
+            drop(ledger);
             wake_ldk(desk, channel);
         }
     }

@@ -81,8 +81,12 @@ pub fn run(plan: Plan, machine: usize, load: Load, half_way: impl FnOnce() + Sen
         sleep(Duration::from_secs(WARM_UP_S) + Duration::from_secs(load.seconds.into()) / 2).await;
         half_way();
     });
-    let outcome = outcomes.iter().take(routers.len()).collect();
-    runtime.shutdown_background();
+    let outcome: Result<()> = outcomes.iter().take(routers.len()).collect();
+    match outcome {
+        Ok(()) => runtime.shutdown_background(),
+        // The other routers' threads would panic without it, and end the program before it has given the cause.
+        Err(_) => std::mem::forget(runtime),
+    }
     samples::flush().and(outcome)
 }
 
