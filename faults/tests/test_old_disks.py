@@ -2,14 +2,17 @@
 
 import itertools
 import shutil
+import subprocess
 import time
+from contextlib import ExitStack
+from pathlib import Path
 
 import quorumwatch
 
 from faults.rig import scenes
 from faults.rig.bolt3 import OUT, Htlc
 from faults.rig.channel import Channel
-from faults.rig.cluster import ALL, Cluster
+from faults.rig.cluster import ALL, PROGRAM, Cluster
 from faults.rig.disks import back_up, swap_disk
 from faults.rig.transaction import named
 from faults.rig.verdict import require
@@ -104,7 +107,9 @@ def test_a_wrong_replace_beside_a_restored_store_refuses(cluster: Cluster) -> No
     require_refusal(cluster, channel)
     cluster.kill(*ALL)
     cluster.start(*ALL)
-    return_real_disks(cluster, 1, 0, 4)
+    return_real_disks(cluster, 1, 0)
+    until(lambda: cluster.status()["awaiting_replace"] == [4], "the request for `replace`")
+    cluster.must("replace", "4", "--yes")
     require_service(cluster, channel)
 
 
@@ -168,3 +173,42 @@ def test_a_plain_restart_of_all_five_holds_no_close_back(cluster: Cluster) -> No
     cluster.start(*ALL)
     cluster.wait_until_ready()
     require(cluster.offers_claim(channel.funding, seconds=15), "the close is held back")
+
+
+def test_with_trust_after_reboot_three_real_disks_end_a_blackout(cleanup: ExitStack) -> None:
+    def turn_on(cluster: Cluster) -> None:
+        for replica in ALL:
+            path = cluster.bundle(replica) / "cluster.toml"
+            path.write_text(path.read_text().replace("[[replica]]", "[[replica]]\ntrust_after_reboot = true"))
+
+    cluster = Cluster(cleanup, edit=turn_on)
+    channel = outgrown_backups(cluster, away=(2, 3))
+    restore(cluster, 4)
+    cluster.start(2, 3, 4)
+    until(lambda: "this replica is" in cluster.log("replica4").split("listening")[-1], "replica 4")
+    require(not within(3, lambda: cluster.status()["serving"]), "a backup serves beside two that lag")
+    return_real_disks(cluster, 4)
+    until(lambda: cluster.status()["serving"], "three replicas")
+    cluster.start_gateway()
+    require(cluster.writer.read(channel.id).seq == channel.seq, "an update is lost")
+
+
+def test_replicas_whose_witness_cannot_be_written_only_punish_until_it_can(cluster: Cluster) -> None:
+    cheater, channel, stricken = scenes.cheatable(cluster), Channel(cluster), (0, 1, 2)
+    cluster.kill(*ALL)
+    for replica in stricken:
+        shutil.rmtree(cluster.durable_witness(replica))
+        cluster.durable_witness(replica).write_text("not a folder")
+    check: list[str | Path] = [PROGRAM, "replica", "--check", "--dir", cluster.bundle(0)]
+    require(subprocess.run(check, check=False).returncode, "`--check` passes the folder")
+    cluster.start(*stricken)
+    until(lambda: sum("witness" in alarm for alarm in cluster.status()["alarms"]) == 3, "the alarms")
+    status = cluster.command("status")
+    require(status.returncode and "durable witness cannot be written" in status.stdout, status.stdout)
+    loot = scenes.cheat(cheater)
+    cluster.chain.mine()
+    require(cluster.offers_claim(loot), "the cheat is not punished")
+    for replica in stricken:
+        cluster.durable_witness(replica).unlink()
+    until(lambda: channel.update(4_000_000), "an update")
+    subprocess.run(check, check=True)

@@ -10,7 +10,7 @@ use std::{
 };
 
 use quorum::{Replica, Time};
-use store::{Flusher, Opened, Owner};
+use store::{AfterReboot, Flusher, Opened, Owner};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -169,7 +169,11 @@ pub fn store_config(config: &ReplicaConfig) -> store::Config {
     let mut owner = Owner { cluster: [0; 32], replica: config.index };
     owner.cluster[..16].copy_from_slice(&config.identity.cluster.0);
     let ReplicaConfig { data, witness, durable_witness, .. } = config.clone();
-    store::Config { data, witness, durable_witness, owner, sizes: store::Sizes::default() }
+    let after_reboot = match config.entry().trust_after_reboot {
+        Some(true) => AfterReboot::Trust,
+        _ => AfterReboot::Rejoin,
+    };
+    store::Config { data, witness, durable_witness, after_reboot, owner, sizes: store::Sizes::default() }
 }
 
 fn open_store(config: &ReplicaConfig) -> Result<Opened, Error> {

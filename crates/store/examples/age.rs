@@ -131,6 +131,7 @@ fn main() {
     let config = Config {
         data: data.path().into(),
         witness: witness.path().into(),
+        after_reboot: Default::default(),
         durable_witness: data.path().join("witness"),
         owner,
         sizes,

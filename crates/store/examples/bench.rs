@@ -207,6 +207,7 @@ fn main() {
     let config = |replica: u8| Config {
         data: folder.join(replica.to_string()),
         witness: memory.path().join(replica.to_string()),
+        after_reboot: Default::default(),
         durable_witness: folder.join(format!("witness-{replica}")),
         owner: Owner { cluster: [0; 32], replica },
         sizes: Sizes::default(),

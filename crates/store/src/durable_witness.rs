@@ -24,6 +24,10 @@ use crate::{
 const SLOTS: usize = 3;
 const SLOT_BYTES: usize = 4096;
 
+/// In a store's place, this names the file that says which witness is exact: every answer has waited for its flush, and
+/// no other store has voted since.
+const EXACT: StoreName = [0; 32];
+
 /// New for each file. The store logs it, so that a file which it has left behind vouches for no later copy.
 pub(crate) type WitnessId = [u8; 32];
 
@@ -127,7 +131,7 @@ impl DurableWitness {
     }
 
     /// Puts a new file in the place of any other, durably. It counts once the store has logged its id.
-    pub fn begin(&self, link: Link, admitted: Incarnation) -> Result<WitnessId> {
+    pub fn begin(&self, link: Link, admitted: Incarnation) -> Result<()> {
         let _turn = self.flushing.lock();
         let file = self.folder.create(self.store, SLOTS * SLOT_BYTES)?;
         // The hash is as random as the start of this process.
@@ -137,7 +141,7 @@ impl DurableWitness {
         held.write()?;
         held.file.flush()?;
         *self.held.lock() = Some(Held { slot: 1, ..held });
-        Ok(id)
+        Ok(())
     }
 
     /// Leaves a file that says nothing.
@@ -173,6 +177,26 @@ impl DurableWitness {
         };
         // After a failed flush the kernel counts the page as clean, so only a new file will do.
         file.flush().inspect_err(|_| *self.held.lock() = None).map(|()| true)
+    }
+
+    pub fn is_exact(&self) -> bool {
+        self.anchor().is_some_and(|anchor| self.named_as_exact().is_ok_and(|named| named == Some(anchor.id)))
+    }
+
+    /// Either way, no other store's witness is exact afterwards.
+    pub fn set_exact(&self, is_exact: bool) -> Result<()> {
+        let id = self.anchor().filter(|_| is_exact).map(|anchor| anchor.id);
+        if self.named_as_exact()? == id {
+            return Ok(());
+        }
+        let bytes = id.as_slice().as_flattened();
+        let file = self.folder.create(EXACT, bytes.len())?;
+        file.write(0, bytes).and_then(|()| file.flush())
+    }
+
+    fn named_as_exact(&self) -> Result<Option<WitnessId>> {
+        let bytes = self.folder.open(EXACT)?.map(|file| file.read()).transpose()?;
+        Ok(bytes.and_then(|bytes| bytes.try_into().ok()))
     }
 
     /// Names the flush that is under way, if one is.

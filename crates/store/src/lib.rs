@@ -50,6 +50,7 @@ pub use recovery::Opened;
 pub use store::{Sizes, Store};
 pub use survivor::Survivor;
 pub use upkeep::{Chore, Upkeep};
+pub use witnesses::AfterReboot;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -59,6 +60,7 @@ pub struct Config {
     pub witness: PathBuf,
     /// Its own folder on a device that is never backed up. Created if it is missing.
     pub durable_witness: PathBuf,
+    pub after_reboot: AfterReboot,
     pub owner: Owner,
     pub sizes: Sizes,
 }
@@ -69,5 +71,5 @@ pub fn open(config: &Config) -> Result<Opened> {
     let disk = Arc::new(machine::Folder::open(&config.data)?);
     let memory = Box::new(machine::Tmpfs::open(&config.witness)?);
     let folder = Box::new(machine::DurableFolder::new(&config.durable_witness)?);
-    recovery::open(disk, (memory, folder), config.owner, config.sizes, rand::random())
+    recovery::open(disk, (memory, folder, config.after_reboot), config.owner, config.sizes, rand::random())
 }

@@ -20,7 +20,7 @@ use crate::{
     stored_history::StoredHistory,
     trail::{Trail, undecodable},
     witness::{Testimony, Witness, name_of},
-    witnesses::{Naming, Pace, Standing, Witnesses},
+    witnesses::{AfterReboot, Naming, Pace, Standing, Witnesses},
 };
 
 pub struct Opened {
@@ -48,7 +48,7 @@ struct Recovered {
 
 pub(crate) fn open(
     disk: Arc<dyn Disk>,
-    (memory, folder): (Box<dyn WitnessMemory>, Box<dyn WitnessFolder>),
+    (memory, folder, after_reboot): (Box<dyn WitnessMemory>, Box<dyn WitnessFolder>, AfterReboot),
     owner: Owner,
     sizes: Sizes,
     random: [u8; 32],
@@ -80,7 +80,8 @@ pub(crate) fn open(
         Some(Err(refusal)) => return Err(refusal),
         None => create(&*disk, owner, sizes, random)?,
     };
-    let Recovered { salt, image, checkpoint, anchor, trail, backlog, records, history, damage } = recovered;
+    let Recovered { salt, mut image, checkpoint, anchor, trail, backlog, records, history, damage } =
+        recovered;
 
     let (name, meta) = (name_of(&salt), image.meta);
     let (durable, incarnation) = (Arc::new(DurableWitness::new(folder, name)), meta.vector.of(owner.replica));
@@ -89,11 +90,13 @@ pub(crate) fn open(
         || testimony.is_some_and(|t| t.shows_old(&salt, incarnation, trail.end.link));
     let passes_witness =
         testimony.is_some_and(|t| t.vouches_for(&trail.chain) && t.incarnation == incarnation);
+    let may_outlast_reboot = after_reboot == AfterReboot::Trust && meta.trusted && testimony.is_none();
     let is_empty = image == Image::default();
     let condition = match verdict {
         _ if is_exposed => Condition::Blank,
         _ if passes_witness && meta.trusted => Condition::Witnessed,
         _ if damage.is_some() || is_empty => Condition::Blank,
+        Verdict::Whole if may_outlast_reboot && durable.is_exact() => Condition::Witnessed,
         Verdict::Whole => Condition::Unproven,
         _ if meta.blank => Condition::Blank,
         _ => Condition::Unwitnessed,
@@ -120,13 +123,31 @@ pub(crate) fn open(
     if damage.is_some() {
         upkeep.health.found_damage();
     }
-    let trusted_in = (condition == Condition::Witnessed).then_some(incarnation);
+    let trusted_in = (standing == Standing::Admitted).then_some(incarnation);
     let naming = if condition == Condition::Unwitnessed { Naming::OnceTrusted } else { Naming::AtOnce };
-    let witnesses =
-        Witnesses { memory, durable, name, anchor, standing, trusted_in, naming, pace: Pace::default() };
+    let witnesses = Witnesses {
+        memory,
+        durable,
+        name,
+        anchor,
+        standing,
+        trusted_in,
+        naming,
+        after_reboot,
+        pace: Pace::default(),
+    };
     let mut store = Store::new(log, witnesses, backlog, upkeep, owner.replica, sizes);
-    // In the first frame, or frames that say nothing could carry the log past the witness that exposed it.
-    store.start(random, (condition == Condition::Blank && !is_empty).then(|| meta.lost()))?;
+    let first_meta = match condition {
+        // Or frames that say nothing could carry the log past the witness that exposed it.
+        Condition::Blank if !is_empty => Some(meta.lost()),
+        // The reboot may have been a blackout, and a crash must not forget that.
+        Condition::Witnessed if !passes_witness => {
+            image.meta.proof_wait_s = quorum::PROOF_WAIT.as_secs() as u8;
+            Some(image.meta)
+        }
+        _ => None,
+    };
+    store.start(random, first_meta)?;
     Ok(Opened { store, image, condition, is_exposed, damage })
 }
 

@@ -17,6 +17,20 @@ use crate::{
 /// Answers stop once one flush of the durable witness has outlasted this many calls of `tend`, which is a second.
 const MOST_TENDS_IN_A_FLUSH: u32 = 5;
 
+/// What becomes of a whole store after a reboot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum AfterReboot {
+    #[default]
+    Rejoin,
+    /// Every answer waits for the durable witness's flush, so that it alone proves the store. That ends nearly all
+    /// stalls after reboots, and a blackout needs only three machines back.
+    ///
+    /// It is off because one machine that is rolled back with both devices can then have a revoked state signed, and
+    /// each update waits for a second flush. Turn it on for hosts that are never restored from images. See
+    /// journal/durable-witness.md.
+    Trust,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
     /// An empty store that has yet to get its durable witness.
@@ -39,6 +53,7 @@ pub(crate) struct Witnesses {
     /// Set while the replica is trusted. An old disk's own `Meta` never sets it.
     pub trusted_in: Option<Incarnation>,
     pub naming: Naming,
+    pub after_reboot: AfterReboot,
     pub pace: Pace,
 }
 
@@ -53,6 +68,8 @@ pub(crate) enum Naming {
 #[derive(Default)]
 pub(crate) struct Pace {
     next_answer_waits: bool,
+    /// The witness of which the folder has been told whether it is exact.
+    declared: Option<WitnessId>,
     /// The flush that was under way at the last `tend`, and for how many.
     watched: (Option<usize>, u32),
 }
@@ -96,28 +113,40 @@ impl Witnesses {
                 return Ok(None);
             }
             (None, Standing::New) => {
-                let id = self.durable.begin(link, admitted)?;
+                self.durable.begin(link, admitted)?;
                 self.standing = Standing::Waiting;
-                return Ok(Some(id));
+                return Ok(self.id_to_log());
             }
         }
+        let is_exact = self.after_reboot == AfterReboot::Trust;
+        self.pace.next_answer_waits |= is_exact;
         let is_recorded =
             self.durable.record(link, admitted)? && (!self.pace.next_answer_waits || self.durable.flush()?);
-        let new_id = if is_recorded { None } else { Some(self.durable.begin(link, admitted)?) };
+        if !is_recorded {
+            self.durable.begin(link, admitted)?;
+        }
         self.pace.next_answer_waits = false;
-        Ok(match (self.naming, self.trusted_in) {
-            (Naming::AtOnce, _) => new_id,
-            (Naming::OnceTrusted, None) => None,
-            (Naming::OnceTrusted, Some(_)) => {
-                self.naming = Naming::AtOnce;
-                self.durable.anchor().map(|anchor| anchor.id)
-            }
-        })
+        let id = self.durable.anchor().map(|anchor| anchor.id);
+        if self.pace.declared.is_none() || self.pace.declared != id {
+            self.durable.set_exact(is_exact)?;
+            self.pace.declared = id;
+        }
+        if self.trusted_in.is_some() {
+            self.naming = Naming::AtOnce;
+        }
+        Ok(self.id_to_log())
+    }
+
+    fn id_to_log(&mut self) -> Option<WitnessId> {
+        let is_due = |anchor: &Anchor| anchor.id != self.anchor.id && self.naming == Naming::AtOnce;
+        self.anchor = self.durable.anchor().filter(is_due)?;
+        Some(self.anchor.id)
     }
 
     /// What a checkpoint is to keep, once no power cut can leave the witness behind it. `None` if it must wait.
     pub fn anchor_for_checkpoint(&mut self) -> Result<Option<Anchor>> {
-        self.anchor = self.durable.anchor().filter(|_| self.naming == Naming::AtOnce).unwrap_or(self.anchor);
+        self.anchor =
+            self.durable.anchor().filter(|anchor| anchor.id == self.anchor.id).unwrap_or(self.anchor);
         Ok((self.standing != Standing::Admitted || self.durable.flush()?).then_some(self.anchor))
     }
 

@@ -65,6 +65,8 @@ pub struct ReplicaEntry {
     pub witness: Option<PathBuf>,
     /// Relative to the bundle, and on a device that is never backed up. Defaults to `durable-witness`.
     pub durable_witness: Option<PathBuf>,
+    /// Off unless set. `store::AfterReboot` says what it gains and risks.
+    pub trust_after_reboot: Option<bool>,
     /// Threads that check and sign, if not as many as suit the machine's cores.
     pub workers: Option<NonZeroU8>,
     /// This replica's own chain endpoint, in place of the cluster's.
@@ -95,6 +97,7 @@ impl ReplicaEntry {
             data: None,
             witness: None,
             durable_witness: None,
+            trust_after_reboot: None,
             workers: None,
             chain: None,
         }

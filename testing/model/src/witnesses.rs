@@ -33,6 +33,10 @@ pub enum WitnessRule {
     /// Assumed: at most two machines are old unnoticed, and `replace` is not given beside one. That takes a rollback of
     /// both devices, or a power cut between the two flushes of the first update that a backup lacks.
     FewSilentDisks,
+    /// With `trust_after_reboot`, every vote waits for the witness's flush.
+    EveryVoteWaits,
+    /// Assumed with that setting: no machine is rolled back with both devices.
+    NoImages,
 }
 
 /// What a store holds, and so how far its log has come.
@@ -94,13 +98,14 @@ struct Site {
 }
 
 struct Witnesses {
+    trusts_after_reboot: bool,
     without: Option<WitnessRule>,
 }
 
 type Visit<'a> = &'a mut dyn FnMut(Site, Arguments);
 
-pub fn explore_witnesses(without: Option<WitnessRule>) -> Outcome {
-    visit_all(&Witnesses { without })
+pub fn explore_witnesses(trusts_after_reboot: bool, without: Option<WitnessRule>) -> Outcome {
+    visit_all(&Witnesses { trusts_after_reboot, without })
 }
 
 impl Machine {
@@ -164,6 +169,10 @@ impl Witnesses {
         self.without != Some(rule)
     }
 
+    fn switch_brings(&self, rule: WitnessRule) -> bool {
+        self.trusts_after_reboot && self.holds(rule)
+    }
+
     fn is_lost(&self, machine: &Machine) -> bool {
         match (machine.stage, machine.witness) {
             (Stage::Trusted, _) => false,
@@ -210,8 +219,13 @@ impl Witnesses {
             }
             for has_freeze in [false, true] {
                 let (mut next, log) = (*site, Log { has_update: !has_freeze, has_freeze });
-                let flushed =
-                    if has_freeze && self.holds(WitnessRule::FreezeWaits) { log } else { Log::default() };
+                let flushed = if (has_freeze && self.holds(WitnessRule::FreezeWaits))
+                    || self.switch_brings(WitnessRule::EveryVoteWaits)
+                {
+                    log
+                } else {
+                    Log::default()
+                };
                 for at in three.clone() {
                     let witness = Some(Witness { flushed, ..Witness::at(log) });
                     next.machines[at] = Machine { store: log, witness, ..site.machines[at] };
@@ -241,7 +255,8 @@ impl Witnesses {
         if machine.real_disk.is_none() && machine.stage != Stage::HalfRejoined {
             let restored = Machine { store: Log::default(), real_disk: Some(machine.store), ..rebooted };
             change(restored, "a store is put back to its backup");
-            if self.holds(WitnessRule::FreezeWaits) {
+            // Without the first, an image could not be told from the loss that the search is after.
+            if self.holds(WitnessRule::FreezeWaits) && !self.switch_brings(WitnessRule::NoImages) {
                 change(with(Witness::at(Log::default()), restored), "a machine is put back to its image");
             }
         }
@@ -249,6 +264,12 @@ impl Witnesses {
 
     /// The operator gives every `replace` that is asked for, though the real disk exists.
     fn rejoin(&self, site: &Site, machine: Machine, change: &mut dyn FnMut(Machine, &str)) {
+        if self.trusts_after_reboot && !self.is_lost(&machine) {
+            change(
+                Machine { stage: Stage::Trusted, real_disk: None, ..machine },
+                "a whole store is trusted at once",
+            );
+        }
         let follows_backup = machine.real_disk.is_some();
         let taken = Some(Witness { follows_backup, ..Witness::at(machine.store) });
         let half_rejoined = Machine { witness: taken, stage: Stage::HalfRejoined, ..machine };

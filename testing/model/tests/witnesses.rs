@@ -5,12 +5,14 @@ use quorumwatch_model::{Property, WitnessRule, explore_witnesses};
 
 #[test]
 fn nothing_revoked_is_signed_and_the_real_disks_always_resume() {
-    let outcome = explore_witnesses(None);
-    println!("{} states", outcome.states);
-    if let Some(violation) = outcome.violation {
-        panic!("{violation}");
+    for trusts_after_reboot in [false, true] {
+        let outcome = explore_witnesses(trusts_after_reboot, None);
+        println!("{} states", outcome.states);
+        if let Some(violation) = outcome.violation {
+            panic!("{violation}");
+        }
+        assert!(outcome.complete > 0);
     }
-    assert!(outcome.complete > 0);
 }
 
 #[test]
@@ -21,7 +23,7 @@ fn every_rule_of_the_durable_witness_is_needed() {
             LogFirst | LostStoreWritesNoWitness | AttestLifts => Property::RealDisksResume,
             _ => Property::NeverRevoked,
         };
-        let violation = explore_witnesses(Some(*rule)).violation;
+        let violation = explore_witnesses(matches!(rule, EveryVoteWaits | NoImages), Some(*rule)).violation;
         assert_eq!(violation.map(|violation| violation.property), Some(expected), "without {rule:?}");
     }
 }

@@ -2,7 +2,7 @@
 //! new machines, and a witness's device that fails.
 
 use quorum::{Decision, Time, replicas};
-use store::sim::Snapshot;
+use store::{AfterReboot, sim::Snapshot};
 
 use crate::{
     dice::{ms, us},
@@ -30,6 +30,10 @@ impl Backups {
 }
 
 impl World {
+    pub fn set_after_reboot(&mut self, setting: AfterReboot) {
+        self.hosts.iter_mut().for_each(|host| host.machine.after_reboot = setting);
+    }
+
     /// The real disk is kept, and may return.
     pub fn restore_store(&mut self, index: u8, until: Time) {
         let count = self.host(index).backups.old.len();

@@ -14,6 +14,7 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("fault", "OldDisk"),
         ("fault", "Blackout"),
         ("fault", "RestoredStore"),
+        ("start", "trusted after a reboot"),
         ("fault", "MistakenRestore"),
         ("fault", "WitnessDeviceFails"),
         ("path", "an original disk is attested"),

@@ -136,3 +136,21 @@ fn every_change_of_trust_is_told_however_brief() {
     let told = bench.replicas[0].as_mut().unwrap().take_trust_changes();
     assert_eq!(told, [TrustState::Unproven, TrustState::Trusted]);
 }
+
+#[test]
+fn two_unfinished_rejoins_let_no_third_store_disown_its_real_disk() {
+    let mut bench = Bench::new();
+    bench.run(0, Operation::PutValue { id: ValueId(1), bytes: [1].into() }).unwrap();
+    let real = bench.disks.clone();
+    let is_last =
+        |request: &Request| matches!(request, Request::Page { scope: Scope::From(RecordId::Value(_)), .. });
+    bench.pass_only(move |_, _, message| !is_request(message, is_last));
+    for index in 0..3 {
+        bench.restore(index, Disk::default());
+        bench.replace(index);
+        bench.wait(1000);
+    }
+    start_on(&mut bench, 2, &real, Condition::Unproven);
+    bench.heal();
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+}

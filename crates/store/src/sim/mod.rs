@@ -21,7 +21,7 @@ use self::{
     state::{Files, SECTOR, State},
     witness_device::WitnessDevice,
 };
-use crate::{Opened, Owner, Result, Sizes, medium::TableKind, recovery, rows, witness::Witness};
+use crate::{AfterReboot, Opened, Owner, Result, Sizes, medium::TableKind, recovery, rows, witness::Witness};
 
 /// How a write goes wrong. Any part of it may have happened, and what did may not be durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +40,7 @@ pub struct Machine {
     state: Arc<Mutex<State>>,
     owner: Owner,
     sizes: Sizes,
+    pub after_reboot: AfterReboot,
 }
 
 impl Machine {
@@ -51,7 +52,12 @@ impl Machine {
             segment_bytes: (256 << state.rng.random_range(0..5)).max(512),
             checkpoint_bytes: 1024 << state.rng.random_range(0..5),
         };
-        Self { state: Arc::new(Mutex::new(state)), owner: Owner { cluster: [0; 32], replica }, sizes }
+        Self {
+            state: Arc::new(Mutex::new(state)),
+            owner: Owner { cluster: [0; 32], replica },
+            sizes,
+            after_reboot: AfterReboot::Rejoin,
+        }
     }
 
     /// Starts a process. Drop the last one's store first. An armed failure or a full disk can make it fail.
@@ -64,7 +70,7 @@ impl Machine {
         let parts = FakeParts(self.state.clone());
         let opened = recovery::open(
             Arc::new(parts.clone()),
-            (Box::new(parts.clone()), Box::new(parts)),
+            (Box::new(parts.clone()), Box::new(parts), self.after_reboot),
             self.owner,
             self.sizes,
             random,

@@ -5,7 +5,7 @@ use std::{fs, os::unix::fs::PermissionsExt};
 use channel::ChannelId;
 use quorum::{Ballot, Change, Condition, Epoch, Intent, Meta, Seal};
 use quorumwatch_store::{
-    Chore, Error, Store, open, require_other_device, require_outside,
+    AfterReboot, Chore, Error, Store, open, require_other_device, require_outside,
     sim::{Failure, Machine, Snapshot},
 };
 
@@ -233,4 +233,45 @@ fn closing_a_folder_asks_for_no_set_group_id_bit_which_the_unit_forbids() {
     fs::set_permissions(data, fs::Permissions::from_mode(0o2750)).unwrap();
     open(&folders.config).unwrap();
     assert_eq!(fs::metadata(data).unwrap().permissions().mode() & 0o7777, 0o700);
+}
+
+/// Its last update was saved with the setting on.
+fn trusting_after_reboot(seed: u64) -> (Machine, Snapshot) {
+    let (mut machine, ..) = trusted_replica(seed);
+    machine.after_reboot = AfterReboot::Trust;
+    let (mut store, mut model) = start(&machine);
+    let backup = machine.snapshot();
+    save(&mut store, &mut model);
+    (machine, backup)
+}
+
+#[test]
+fn trust_after_reboot_proves_the_real_disk_and_no_backup_however_new() {
+    for seed in 0..20 {
+        let (machine, backup) = trusting_after_reboot(seed);
+        let real = machine.snapshot();
+        machine.restore(&backup);
+        assert_eq!(after_reboot(&machine), Condition::Blank);
+        machine.restore(&real);
+        assert_eq!(after_reboot(&machine), Condition::Witnessed);
+        assert_eq!(machine.open().unwrap().image.meta.proof_wait_s, 60);
+    }
+}
+
+#[test]
+fn trust_after_reboot_proves_nothing_after_a_run_without_it_or_on_another_disk() {
+    let (mut machine, _) = trusting_after_reboot(1);
+    machine.after_reboot = AfterReboot::Rejoin;
+    start(&machine);
+    machine.after_reboot = AfterReboot::Trust;
+    assert_eq!(after_reboot(&machine), Condition::Unproven);
+
+    let (machine, _) = trusting_after_reboot(1);
+    let replaced = machine.snapshot();
+    machine.wipe();
+    let (mut store, mut model) = start(&machine);
+    store.append([model.apply(traffic::admitted(2, false))]).unwrap();
+    store.flush().unwrap();
+    machine.restore(&replaced);
+    assert_eq!(after_reboot(&machine), Condition::Unproven);
 }

@@ -20,7 +20,14 @@ use crate::{
 pub fn config(data: PathBuf, witness: PathBuf) -> Config {
     let sizes = Sizes { segment_bytes: 8 << 10, checkpoint_bytes: 16 << 10 };
     let durable_witness = data.with_file_name("durable-witness");
-    Config { data, witness, durable_witness, owner: Owner { cluster: [9; 32], replica: 2 }, sizes }
+    Config {
+        data,
+        witness,
+        durable_witness,
+        after_reboot: Default::default(),
+        owner: Owner { cluster: [9; 32], replica: 2 },
+        sizes,
+    }
 }
 
 pub struct Folders {
