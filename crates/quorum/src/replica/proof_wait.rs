@@ -18,12 +18,14 @@ const LONGEST_TICK: Duration = Duration::from_secs(1);
 pub(super) struct ProofWait {
     left: Option<Duration>,
     ticked: Time,
+    /// It has copied from no peer, and so may have missed every channel.
+    is_witnessed: bool,
 }
 
 impl ProofWait {
     pub fn new(core: &Core, is_witnessed: bool) -> Self {
         let logged = Duration::from_secs(core.image.meta.proof_wait_s.into());
-        Self { left: Some(if is_witnessed { logged } else { PROOF_WAIT }), ticked: core.now }
+        Self { left: Some(if is_witnessed { logged } else { PROOF_WAIT }), ticked: core.now, is_witnessed }
     }
 
     pub fn left(&self) -> Option<Duration> {
@@ -52,7 +54,7 @@ impl ProofWait {
         let Some(left) = self.left.filter(|_| core.trusted.every_channel()) else { return };
         // A new cluster has nothing to close from old data. Values count, since they may hold a node's channels.
         let is_new = core.census.channels() == 0 && core.image.values.bytes() == 0;
-        if left.is_zero() || is_new {
+        if left.is_zero() || (is_new && !self.is_witnessed) {
             self.end(core);
         }
     }
