@@ -21,7 +21,7 @@ pub struct ReplaceArgs {
     /// The replica that runs on an empty, damaged or old store
     #[arg(value_parser = replica_number())]
     replica: u8,
-    /// Confirm that its disk is gone for good, and that no other store was restored from a backup
+    /// Confirm that its disk is gone for good, and that no other machine was restored from an image
     #[arg(long)]
     yes: bool,
     #[command(flatten)]
@@ -55,7 +55,7 @@ pub struct ExcludeArgs {
 /// What to check before `replace`. `status` says the same.
 pub const BEFORE_REPLACING: [&str; 3] = [
     "First check that the disk is not merely unmounted or misplaced. If it exists, start the replica on it.",
-    "Then check that no other store was restored from a backup or a snapshot.",
+    "Then check that no other machine was restored from an image or a snapshot.",
     "A wrong `replace` can publish a revoked commitment, and lose every coin in that channel.",
 ];
 
