@@ -19,7 +19,7 @@ from faults.rig.disks import back_up
 from faults.rig.scenes import channels, cheat, cheatable, owed, pay_onward
 from faults.rig.transaction import Outpoint, named
 from faults.rig.verdict import require
-from faults.rig.waiting import until, within
+from faults.rig.waiting import PATIENCE, until, within
 
 CHANNELS = int(os.environ.get("RECOVER_CHANNELS", "40"))
 
@@ -189,3 +189,34 @@ def test_the_fee_wallet_stays_until_the_cluster_only_salvages(cluster: Cluster) 
     cluster.start(0, 1, 2)
     require(within(30, lambda: "not emptied" not in recover()), "a cluster that salvages keeps its wallet")
     require(not wallet(cluster), "coins are left")
+
+
+def test_a_wild_estimate_does_not_burn_the_fee_wallet(cluster: Cluster) -> None:
+    ruin = Ruin(cluster)
+    ruin.chain.set_node(estimate_percent=100_000)
+    ruin.recover("--seed-only")
+    ruin.process.wait(PATIENCE)
+    require(len(wallet(cluster)) == 130, "it paid the wild rate")
+    assert "name a --feerate" in cluster.log("recover")
+    ruin.recover("--seed-only", "--feerate", "3")
+    ruin.finish()
+
+
+def test_a_channel_whose_funding_is_unconfirmed_is_listed_and_awaited(cluster: Cluster) -> None:
+    def fund(sat: int, script: bytes) -> Outpoint:
+        funding = cluster.chain.strangers_payment([(sat, script)], 1_000)
+        cluster.chain.relay(funding)
+        return funding.id, 0
+
+    channel = Channel(cluster, we_fund=True, fund=fund)
+    until(lambda: "channel " in backup_of(cluster).read_text(), "the backup")
+    ruin = Ruin(cluster)
+    ruin.recover("--backup", backup_of(cluster))
+    until(lambda: "Block" in cluster.log("recover"), "its report")
+    require(named(channel.funding) in cluster.log("recover"), "it is not listed")
+    ruin.chain.mine()
+    balance = peer_closes(channel)
+    ruin.chain.mine()
+    ruin.require_swept([balance])
+    ruin.finish(channel)
+    assert "WARN" not in cluster.log("recover")

@@ -30,7 +30,7 @@ pub struct Progress {
     pub height: u32,
     /// Channels whose peers have yet to close.
     pub open: usize,
-    /// Those whose funding is in no block.
+    /// Those of them whose funding is in no block.
     pub unfunded: usize,
     pub closed: usize,
     /// The closes that have HTLCs which no record explains.
@@ -108,7 +108,7 @@ impl Rescue {
             strays.waiting().filter(|outpoint| channels.watched.channels(*outpoint).next().is_none());
         Some(Progress {
             height,
-            open: engine.funded_channels().saturating_sub(cases().len()),
+            open: channels.index.len() - cases().len(),
             unfunded: channels.index.len() - engine.funded_channels(),
             closed: cases().len(),
             with_unknown_htlcs: cases().filter(|case| has_unknown_htlcs(case)).count(),

@@ -77,6 +77,7 @@ impl Command {
             Self::Status(_) | Self::Bootstrap(_) | Self::Replace(_) | Self::Attest(_) | Self::Exclude(_) => {
                 "error"
             }
+            Self::Recover(_) => "warn,lsm_tree::tree=error",
             _ => "warn",
         }
     }

@@ -125,7 +125,7 @@ fn read_ids(path: &Path) -> anyhow::Result<Vec<ChannelId>> {
 
 fn tell_what_is_left(progress: &Progress) -> anyhow::Result<()> {
     for (number, noun, fate) in [
-        (progress.open, "channel", "still open"),
+        (progress.open.saturating_sub(progress.unfunded), "channel", "still open"),
         (progress.unfunded, "channel", "whose funding is in no block"),
         (progress.with_unknown_htlcs, "close", "with HTLCs that only a newer store could claim"),
         (progress.negligible_claims, "claim", "not worth today's fee"),

@@ -1,6 +1,9 @@
 //! The list of channels whose peers must close.
 
+use std::collections::HashSet;
+
 use anyhow::Context;
+use bitcoin::OutPoint;
 use channel::tx::funding_outpoint;
 use claims::Node;
 
@@ -18,8 +21,8 @@ pub fn list(remains: &Remains, node: &dyn Node) -> anyhow::Result<()> {
         (Vec::from_iter(remains.records.values().filter_map(|it| it.current())), Vec::new());
     for some in states.chunks(LOOK_UPS_AT_ONCE) {
         let fundings = Vec::from_iter(some.iter().map(|state| funding_outpoint(&state.params)));
-        let unspent = node.unspent_outputs(&fundings).context("cannot ask the Bitcoin node")?;
-        for (state, _) in some.iter().zip(unspent).filter(|(_, found)| found.is_some()) {
+        let closed = spent_in_blocks(node, &fundings).context("cannot ask the Bitcoin node")?;
+        for (state, _) in some.iter().zip(fundings).filter(|(_, funding)| !closed.contains(funding)) {
             open.push((state.live_htlcs().map(|htlc| htlc.cltv_expiry).min(), *state));
         }
     }
@@ -40,4 +43,12 @@ pub fn list(remains: &Remains, node: &dyn Node) -> anyhow::Result<()> {
     output::print(table(["CHANNEL", "FUNDING", "CAPACITY", "HTLC EXPIRY", "PEER"], &[2, 3], rows))?;
     say!("\nAsk the peers to force-close the {} above.", count(open.len() as u64, "channel"))?;
     Ok(())
+}
+
+/// One that is in no block may yet confirm.
+fn spent_in_blocks(node: &dyn Node, outpoints: &[OutPoint]) -> Result<HashSet<OutPoint>, bitcoind::Error> {
+    let found = outpoints.iter().zip(node.unspent_outputs(outpoints)?);
+    let gone = Vec::from_iter(found.filter(|(_, unspent)| unspent.is_none()).map(|(outpoint, _)| *outpoint));
+    let spenders = node.spenders(&gone)?.into_iter().zip(gone);
+    Ok(spenders.filter_map(|(spender, outpoint)| spender?.block.map(|_| outpoint)).collect())
 }

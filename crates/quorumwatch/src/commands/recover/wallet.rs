@@ -19,6 +19,8 @@ use crate::{
     text::named,
 };
 
+/// There is no hurry, one node's estimate may be wild, and `--yes` may have been given days ago.
+const MAX_UNASKED_FEE_PERCENT: u64 = 1;
 const DIAL_PATIENCE: Duration = Duration::from_secs(5);
 
 pub fn empty(args: &Args, signer: &Signer, node: &dyn Node, runtime: &Runtime) -> anyhow::Result<()> {
@@ -29,6 +31,13 @@ pub fn empty(args: &Args, signer: &Signer, node: &dyn Node, runtime: &Runtime) -
     if withdrawal.payments.is_empty() {
         return Ok(());
     }
+    let fee: Amount = withdrawal.payments.iter().map(|payment| payment.fee).sum();
+    let taken: Amount =
+        withdrawal.payments.iter().flat_map(|payment| &payment.coins).map(|coin| coin.value).sum();
+    ensure!(
+        asked.is_some() || fee * 100 <= taken * MAX_UNASKED_FEE_PERCENT,
+        "that fee is over {MAX_UNASKED_FEE_PERCENT}% of it. Run this again when fees are lower, or name a --feerate"
+    );
     ensure!(args.yes || is_confirmed("Type yes to send this.")?, "it was not confirmed");
     // The answer may have taken hours.
     runtime.block_on(ensure_no_cluster(&args.bundle))?;

@@ -5,7 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use claims::{Progress, Rescue};
+use claims::{Milestone, Progress, Rescue};
+use quorum::Spender;
 use replica::RpcNode;
 use tokio::runtime::Runtime;
 
@@ -34,10 +35,12 @@ pub fn until(
                 (rescue.signer().clone(), stores.clone(), node.clone(), finished.clone());
             runtime.spawn_blocking(move || drop(finished.send(task.run(&signer, &*stores, &*node))));
         }
-        effects
-            .milestones
-            .into_iter()
-            .for_each(|(channel, milestone)| replica::log_milestone(channel, milestone));
+        for (channel, milestone) in effects.milestones {
+            // Without a current store, that is every honest close.
+            if !matches!(milestone, Milestone::FundingSpent { by: Spender::Unknown, .. }) {
+                replica::log_milestone(channel, milestone);
+            }
+        }
         if started.elapsed() < report_at {
             continue;
         }
