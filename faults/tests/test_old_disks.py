@@ -58,6 +58,12 @@ def move_to_new_machines(cluster: Cluster) -> None:
         shutil.rmtree(cluster.durable_witness(replica))
 
 
+def set_for_all(cluster: Cluster, setting: str) -> None:
+    for replica in ALL:
+        path = cluster.bundle(replica) / "cluster.toml"
+        path.write_text(path.read_text().replace("[[replica]]", f"[[replica]]\n{setting}"))
+
+
 def require_refusal(cluster: Cluster, channel: Channel) -> None:
     def has_settled() -> bool:
         status = cluster.command("status")
@@ -176,12 +182,7 @@ def test_a_plain_restart_of_all_five_holds_no_close_back(cluster: Cluster) -> No
 
 
 def test_with_trust_after_reboot_three_real_disks_end_a_blackout(cleanup: ExitStack) -> None:
-    def turn_on(cluster: Cluster) -> None:
-        for replica in ALL:
-            path = cluster.bundle(replica) / "cluster.toml"
-            path.write_text(path.read_text().replace("[[replica]]", "[[replica]]\ntrust_after_reboot = true"))
-
-    cluster = Cluster(cleanup, edit=turn_on)
+    cluster = Cluster(cleanup, edit=lambda cluster: set_for_all(cluster, "trust_after_reboot = true"))
     channel = outgrown_backups(cluster, away=(2, 3))
     restore(cluster, 4)
     cluster.start(2, 3, 4)
@@ -196,9 +197,9 @@ def test_with_trust_after_reboot_three_real_disks_end_a_blackout(cleanup: ExitSt
 def test_replicas_whose_witness_cannot_be_written_only_punish_until_it_can(cluster: Cluster) -> None:
     cheater, channel, stricken = scenes.cheatable(cluster), Channel(cluster), (0, 1, 2)
     cluster.kill(*ALL)
+    set_for_all(cluster, 'durable_witness = "blocked/witness"')
     for replica in stricken:
-        shutil.rmtree(cluster.durable_witness(replica))
-        cluster.durable_witness(replica).write_text("not a folder")
+        (cluster.bundle(replica) / "blocked").write_text("not a folder")
     check: list[str | Path] = [PROGRAM, "replica", "--check", "--dir", cluster.bundle(0)]
     require(subprocess.run(check, check=False).returncode, "`--check` passes the folder")
     cluster.start(*stricken)
@@ -209,6 +210,6 @@ def test_replicas_whose_witness_cannot_be_written_only_punish_until_it_can(clust
     cluster.chain.mine()
     require(cluster.offers_claim(loot), "the cheat is not punished")
     for replica in stricken:
-        cluster.durable_witness(replica).unlink()
+        (cluster.bundle(replica) / "blocked").unlink()
     until(lambda: channel.update(4_000_000), "an update")
     subprocess.run(check, check=True)

@@ -62,6 +62,8 @@ pub(crate) struct DurableWitness {
     store: StoreName,
     /// `None` while there is no file that speaks for the store.
     held: Mutex<Option<Held>>,
+    /// The last file that spoke for it, wherever that has gone since.
+    last_file: Mutex<Option<Arc<dyn WitnessFile>>>,
     flushing: Mutex<()>,
     has_unflushed: AtomicBool,
 }
@@ -103,8 +105,8 @@ impl Testimony {
 
 impl DurableWitness {
     pub fn new(folder: Box<dyn WitnessFolder>, store: StoreName) -> Self {
-        let (held, flushing, has_unflushed) = Default::default();
-        Self { folder, store, held, flushing, has_unflushed }
+        let (held, last_file, flushing, has_unflushed) = Default::default();
+        Self { folder, store, held, last_file, flushing, has_unflushed }
     }
 
     /// Changes nothing in the folder.
@@ -117,6 +119,7 @@ impl DurableWitness {
                 Verdict::Whole => {
                     // The last process may have left it in the page cache.
                     file.flush()?;
+                    *self.last_file.lock() = Some(file.clone());
                     *self.held.lock() = Some(Held { file, testimony, slot: (slot + 1) % SLOTS });
                     Ok(Verdict::Whole)
                 }
@@ -140,6 +143,10 @@ impl DurableWitness {
         let held = Held { file, testimony, slot: 0 };
         held.write()?;
         held.file.flush()?;
+        if let Some(last) = self.last_file.lock().replace(held.file.clone()) {
+            // One that was moved or mounted over would vouch for a backup of this moment. A dead one vouches for none.
+            _ = last.write(0, &[0; SLOTS * SLOT_BYTES]).and_then(|()| last.flush());
+        }
         *self.held.lock() = Some(Held { slot: 1, ..held });
         Ok(())
     }
@@ -179,12 +186,18 @@ impl DurableWitness {
         file.flush().inspect_err(|_| *self.held.lock() = None).map(|()| true)
     }
 
+    /// A file that is left behind, as on a disk that is not mounted, would vouch for a backup of this moment.
+    pub fn may_begin_anew(&self, known: Anchor) -> bool {
+        known.id == WitnessId::default() || self.folder.leaves_none_behind(self.store)
+    }
+
     pub fn is_exact(&self) -> bool {
         self.anchor().is_some_and(|anchor| self.named_as_exact().is_ok_and(|named| named == Some(anchor.id)))
     }
 
-    /// Either way, no other store's witness is exact afterwards.
-    pub fn set_exact(&self, is_exact: bool) -> Result<()> {
+    /// Before the first answer that rests on it. No other store's witness is exact afterwards.
+    pub fn declare(&self, is_exact: bool) -> Result<()> {
+        self.folder.note_in_use();
         let id = self.anchor().filter(|_| is_exact).map(|anchor| anchor.id);
         if self.named_as_exact()? == id {
             return Ok(());

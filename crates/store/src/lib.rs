@@ -70,6 +70,6 @@ pub struct Config {
 pub fn open(config: &Config) -> Result<Opened> {
     let disk = Arc::new(machine::Folder::open(&config.data)?);
     let memory = Box::new(machine::Tmpfs::open(&config.witness)?);
-    let folder = Box::new(machine::DurableFolder::new(&config.durable_witness)?);
+    let folder = Box::new(machine::DurableFolder::new(&config.durable_witness, &config.witness)?);
     recovery::open(disk, (memory, folder, config.after_reboot), config.owner, config.sizes, rand::random())
 }

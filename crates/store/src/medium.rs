@@ -310,6 +310,11 @@ pub trait WitnessFolder: Send + Sync {
     fn open(&self, store: StoreName) -> Result<Option<Arc<dyn WitnessFile>>>;
     /// Makes a file of zeros, durably, in the place of any that the store had.
     fn create(&self, store: StoreName, len: usize) -> Result<Arc<dyn WitnessFile>>;
+    /// Tells later processes of this boot that this is the folder in use.
+    fn note_in_use(&self);
+    /// Whether the store's file in the folder that was last in use is gone, or is one that `create` would replace.
+    /// It deletes that file if it can.
+    fn leaves_none_behind(&self, store: StoreName) -> bool;
 }
 
 /// Reads and flushes fail once the next start would not find this file.

@@ -94,7 +94,12 @@ pub(crate) fn open(
     let is_empty = image == Image::default();
     let condition = match verdict {
         _ if is_exposed => Condition::Blank,
-        _ if passes_witness && meta.trusted => Condition::Witnessed,
+        _ if passes_witness
+            && meta.trusted
+            && (verdict == Verdict::Whole || durable.may_begin_anew(anchor)) =>
+        {
+            Condition::Witnessed
+        }
         _ if damage.is_some() || is_empty => Condition::Blank,
         Verdict::Whole if may_outlast_reboot && durable.is_exact() => Condition::Witnessed,
         Verdict::Whole => Condition::Unproven,

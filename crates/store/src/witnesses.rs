@@ -128,7 +128,7 @@ impl Witnesses {
         self.pace.next_answer_waits = false;
         let id = self.durable.anchor().map(|anchor| anchor.id);
         if self.pace.declared.is_none() || self.pace.declared != id {
-            self.durable.set_exact(is_exact)?;
+            self.durable.declare(is_exact)?;
             self.pace.declared = id;
         }
         if self.trusted_in.is_some() {

@@ -1,14 +1,19 @@
 //! The durable witnesses' home: a file for each store, in a folder of the replica's own.
 
 use std::{
+    ffi::OsStr,
     fs::{self, File, OpenOptions},
     io::{ErrorKind, Write},
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{FileExt, MetadataExt},
+    },
     path::{Path, PathBuf},
     sync::Arc,
     time::UNIX_EPOCH,
 };
 
+use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 
 use super::{
@@ -19,12 +24,14 @@ use crate::{
     Error, Result,
     error::Doing,
     medium::{Fingerprint, WitnessFile, WitnessFolder},
-    sealed::encode,
+    sealed::{encode, seal, unseal},
     witness::StoreName,
 };
 
 pub(crate) struct DurableFolder {
     path: PathBuf,
+    /// A file in memory, with the path, the device and the inode of the folder in use.
+    note: PathBuf,
     /// `None` while the folder cannot be made.
     lock: Mutex<Option<FolderLock>>,
 }
@@ -75,8 +82,9 @@ fn passing<T>(outcome: Result<T>) -> Result<T> {
 }
 
 impl DurableFolder {
-    pub fn new(path: &Path) -> Result<Self> {
-        let folder = Self { path: path.to_owned(), lock: Mutex::default() };
+    pub fn new(path: &Path, memory: &Path) -> Result<Self> {
+        let folder =
+            Self { path: path.to_owned(), note: memory.join("durable-witness"), lock: Mutex::default() };
         match folder.take() {
             Ok(()) | Err(Error::Io { .. }) => Ok(folder),
             Err(refusal) => Err(refusal),
@@ -97,8 +105,26 @@ impl DurableFolder {
     }
 
     fn path_of(&self, store: StoreName) -> PathBuf {
-        self.path.join(&blake3::Hash::from(store).to_hex()[..32])
+        self.path.join(file_name(store))
     }
+
+    /// `None` unless its path still leads to that very folder.
+    fn last_in_use(&self) -> Option<PathBuf> {
+        let noted = Place::try_from_slice(unseal(&fs::read(&self.note).ok()?)?).ok()?;
+        let path = PathBuf::from(OsStr::from_bytes(&noted.0));
+        (place_of(&path)? == noted).then_some(path)
+    }
+}
+
+type Place = (Vec<u8>, (u64, u64));
+
+fn place_of(folder: &Path) -> Option<Place> {
+    let (path, found) = (folder.canonicalize().ok()?, fs::metadata(folder).ok()?);
+    Some((path.as_os_str().as_bytes().to_vec(), (found.dev(), found.ino())))
+}
+
+fn file_name(store: StoreName) -> String {
+    blake3::Hash::from(store).to_hex()[..32].to_owned()
 }
 
 impl WitnessFolder for DurableFolder {
@@ -114,6 +140,23 @@ impl WitnessFolder for DurableFolder {
         let path = self.path_of(store);
         let created = self.take().and_then(|()| create_whole(&path, |file| file.write_all(&vec![0; len])));
         passing(created.and_then(|file| hold(file, path)))
+    }
+
+    fn note_in_use(&self) {
+        // Without the note, a move only takes a rejoin.
+        _ = fs::write(&self.note, place_of(&self.path).map(|place| seal(&place)).unwrap_or_default());
+    }
+
+    fn leaves_none_behind(&self, store: StoreName) -> bool {
+        let Some(last) = self.last_in_use() else { return false };
+        let is_gone = || {
+            fs::remove_file(last.join(file_name(store)))
+                .err()
+                .is_none_or(|cause| cause.kind() == ErrorKind::NotFound)
+        };
+        // A twin that took the note along must leave the running replica its file.
+        place_of(&last) == place_of(&self.path)
+            || lock_folder(&last).is_ok_and(|_lock| is_gone() && sync_folder(&last).is_ok())
     }
 }
 

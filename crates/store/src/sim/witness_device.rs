@@ -70,6 +70,12 @@ impl WitnessFolder for FakeParts {
         state.atomically(false, |state| _ = state.witness_device.0.insert(store, file))?;
         Ok(Arc::new(Handle { state: self.0.clone(), store, fingerprint }))
     }
+
+    fn note_in_use(&self) {}
+
+    fn leaves_none_behind(&self, _: StoreName) -> bool {
+        !self.0.lock().witness_device_fails
+    }
 }
 
 impl Handle {

@@ -1,11 +1,11 @@
 //! What the durable witness makes of a store after a reboot.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
 
 use channel::ChannelId;
 use quorum::{Ballot, Change, Condition, Epoch, Intent, Meta, Seal};
 use quorumwatch_store::{
-    AfterReboot, Chore, Error, Store, open, require_other_device, require_outside,
+    AfterReboot, Chore, Config, Error, Store, open, require_other_device, require_outside,
     sim::{Failure, Machine, Snapshot},
 };
 
@@ -195,6 +195,50 @@ fn an_idle_store_writes_a_deleted_witness_again() {
     drop(store);
     fs::remove_dir_all(&folders.config.witness).unwrap();
     assert_eq!(open(&folders.config).unwrap().condition, Condition::Unproven);
+}
+
+/// The store has been backed up, and `leave` has it go on without the folder that it returns. After a reboot, that
+/// folder and the backup are back.
+fn backup_beside_a_witness_left_behind(leave: impl FnOnce(&Config, Store) -> PathBuf) -> Condition {
+    let (folders, store, _) = Folders::filled(3);
+    let (config, data) = (&folders.config, folders.config.data.with_file_name("backup"));
+    copy_folder(&config.data, &data);
+    let durable_witness = leave(config, store);
+    fs::remove_dir_all(&config.witness).unwrap();
+    open(&Config { data, durable_witness, ..config.clone() }).unwrap().condition
+}
+
+fn unmount(config: &Config) -> PathBuf {
+    let away = config.durable_witness.with_file_name("unmounted");
+    fs::rename(&config.durable_witness, &away).unwrap();
+    away
+}
+
+#[test]
+fn a_store_that_moves_to_a_new_folder_voids_its_old_witness() {
+    let by_the_setting = backup_beside_a_witness_left_behind(|config, store| {
+        drop(store);
+        let durable_witness = config.durable_witness.with_file_name("new");
+        assert_eq!(
+            open(&Config { durable_witness, ..config.clone() }).unwrap().condition,
+            Condition::Witnessed
+        );
+        config.durable_witness.clone()
+    });
+    let while_running = backup_beside_a_witness_left_behind(|config, mut store| {
+        let away = unmount(config);
+        store.tend().and_then(|()| store.flush()).unwrap();
+        away
+    });
+    assert_eq!([by_the_setting, while_running], [Condition::Unwitnessed; 2]);
+}
+
+#[test]
+fn a_store_that_cannot_reach_its_old_witness_is_not_trusted_with_a_new_one() {
+    let (folders, store, _) = Folders::filled(3);
+    drop(store);
+    unmount(&folders.config);
+    assert_eq!(open(&folders.config).unwrap().condition, Condition::Unwitnessed);
 }
 
 #[test]

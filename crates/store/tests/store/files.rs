@@ -159,7 +159,7 @@ fn damage_to_any_file_is_noticed_or_harmless() {
     for (file, kind) in files.iter().flat_map(|file| (0..5).map(move |kind| (file, kind))) {
         copy_folder(&good_data, data);
         copy_folder(&good_witness, witness);
-        fs::remove_dir_all(&folders.config.durable_witness).unwrap();
+        files_in(&folders.config.durable_witness).into_iter().for_each(|file| fs::remove_file(file).unwrap());
         let mut bytes = fs::read(file).unwrap();
         let len = bytes.len();
         match kind {
