@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the LDK connector
-- Test: `a_peers_new_fee_is_judged_by_the_nodes_own_fixed_limit` in `crates/ldk/tests/node/fees.rs`
+- Test: `a_peers_new_fee_is_not_judged_by_the_guards_cap_on_dust` in `crates/ldk/tests/node/fees.rs`
 
 **How it showed.** The node allowed 50,000 sat, and the guard 16,666. A rise from 4 to 10 sat/vB made 17,786 sat of dust, and LDK closed. No release had this.
 

@@ -12,4 +12,4 @@ A peer that funded 100,000 sat at 50 sat/vB and once had 14 HTLCs pending was re
 
 **Tried.** By reading only. LDK 0.2.9 has no setting for the number of HTLCs that it offers, and the peer's reserve is fixed at the opening. Declining forwards over that one channel, as for the fee wallet, could stop the first case. Only LDK knows where an HTLC goes next, so any 300 incoming ones would shut every small channel. That has not been built, and would not help the other two.
 
-**Fix.** A channel is [opened with slots](../fee-share.md) that its fee limit covers. The guard lowers `max_accepted_htlcs` in the peer's message before LDK reads it. A channel that was opened before that [keeps the risk](../../docs/channel-rules.md#channels-without-limits-of-their-own), since BOLT 2 cannot change its slots.
+**Fix.** A channel is [opened with slots](../fee-share.md) that its fee limit covers. The guard lowers `max_accepted_htlcs` in the peer's message before LDK reads it. The second case stays [a limit](peers-dear-fee-bounds-its-payments.md). A channel that was opened before that [keeps the risk](../../docs/channel-rules.md#channels-without-limits-of-their-own), since BOLT 2 cannot change its slots.

@@ -268,13 +268,20 @@ fn no_channel_is_opened_with_higher_limits_than_the_clusters() {
 }
 
 #[test]
-fn a_peer_that_keeps_to_the_channels_rate_may_pay_us_all_that_it_has() {
-    let mut bench = bench();
-    bench.open_theirs(FIXED, Some(ChannelLimits::USUAL)).unwrap();
-    let first = bench.peers[&FIXED].state().commitment();
-    let full = Change { theirs_sat: ChannelLimits::USUAL.fee_sat() - first.fee_sat, crowd: 50, ..NONE };
-    let drained = Change { paid_sat: first.to_counterparty_sat - 330, ..NONE };
-    assert!(bench.takes_apart(FIXED, full, full) && bench.takes_apart(FIXED, drained, drained));
+fn a_peer_must_keep_only_what_its_fee_was_over_the_channels_limit() {
+    for excess_sat in [0, 110_335] {
+        let mut bench = bench();
+        bench.open_theirs(FIXED, Some(ChannelLimits::USUAL)).unwrap();
+        let first = bench.peers[&FIXED].state().commitment();
+        let mut takes = |change| bench.takes_apart(FIXED, change, change);
+        let theirs_sat = ChannelLimits::USUAL.fee_sat() + excess_sat - first.fee_sat;
+        assert!(takes(Change { theirs_sat, crowd: 50, ..NONE }));
+        // The present fee and the anchors count as the peer's.
+        let kept_sat = excess_sat.saturating_sub(first.fee_sat + 660).max(330);
+        let paid_sat = first.to_counterparty_sat - kept_sat;
+        assert!(takes(Change { paid_sat, ..NONE }));
+        assert!(excess_sat == 0 || !takes(Change { paid_sat: paid_sat + 1, ..NONE }));
+    }
 }
 
 #[test]
