@@ -1,9 +1,9 @@
 # HTLCs that are pending when fees rise past 75 sat/vB, and by more than half, can outgrow the fee wallet and be lost
 
-- State: open
+- State: limit
 - Harm: money
 - Found by: the developers
-- Test: `test_forwards_are_claimed_when_fees_outgrow_the_wallet` in `faults/tests/test_admission_forwards.py`
+- Test: `test_a_wallet_that_fees_have_outgrown_loses_only_what_it_cannot_pay_for` in `faults/tests/test_admission_forwards.py`
 
 **How it showed.** With 2,000,000 sat in the wallet and a rise from 2 to 50 sat/vB, 425 of 483 HTLCs of 100,000 sat were unclaimed at their expiry.
 
@@ -18,3 +18,5 @@ The test now rises to 150 sat/vB. Nothing else helps:
   That is the only rule that loses nothing. Any wallet that admits more loses at some rate, so this is the operator's choice of size, which `status` guides.
 
 **Cost.** While fees are low, a wallet must hold about 22,000 sat for each pending forward, where 900 did at 2 sat/vB.
+
+**Why it is a limit.** With the same coins, a planner that knew the future would lose HTLCs too. What can be chosen is which: [the ledger](../fee-wallet-ledger.md) gives up the least valuable, also from a batch that has gone out. The test asserts that at least 90% as many are claimed as the wallet can pay for.

@@ -6,7 +6,7 @@ use quorum::{
 };
 
 use crate::Heartbeat;
-use crate::broadcaster::shared::News;
+use crate::gossip::Gossip;
 
 #[derive(Clone, Debug)]
 pub enum Command {
@@ -47,7 +47,7 @@ impl Command {
             }
             Self::ReadMissedHistory(id, number) => replica.read_missed_history(now, id, number),
             Self::Freeze(id, intent) if replica.relies_on_peers() => {
-                tell_peers(replica, now, &News::Freeze(id, intent).encode());
+                tell_peers(replica, now, &Gossip::Freeze(id, intent).encode());
             }
             Self::Freeze(id, intent) | Self::FreezeForPeer(id, intent) => replica.freeze(now, id, intent),
             Self::LearnPreimage(id, preimage) => replica.learn_preimage(id, preimage),
@@ -72,7 +72,7 @@ impl Command {
                 // A full disk may be slow to learn of closes, so it must hold no coins back.
                 beat.has_wallet &= !status.disk.is_full;
                 beat.chain.is_trusted = status.trust == Trust::Trusted;
-                tell_peers(replica, now, &beat.encode());
+                tell_peers(replica, now, &Gossip::Beat(beat).encode());
             }
         }
     }

@@ -16,6 +16,7 @@ mod broadcaster;
 mod chronicle;
 mod command;
 mod engine;
+mod gossip;
 mod node;
 mod plan;
 mod priority;

@@ -11,6 +11,7 @@ use quorum::{Channel, Fact, MAJORITY, Notice, Time};
 use signer::{PaymentKey, Signer};
 
 use crate::alarm::{self, Alarm};
+use crate::gossip::Gossip;
 use crate::resolver::case::Case;
 use crate::tracker::identify::{Kind, Role};
 use crate::{Command, Confirmed, Effects, Engine, Heartbeat, Milestone, Report};
@@ -144,7 +145,7 @@ impl Rescue {
             Command::Beat(beat) => {
                 let echo = Heartbeat { able: false, has_wallet: false, ..beat };
                 for from in 1..MAJORITY as u8 {
-                    self.engine.notice(now, Notice::Gossip { from, bytes: echo.encode() });
+                    self.engine.notice(now, Notice::Gossip { from, bytes: Gossip::Beat(echo).encode() });
                 }
             }
             _ => {}

@@ -33,19 +33,6 @@ pub struct Heartbeat {
     pub(crate) quote: Quote,
 }
 
-impl Heartbeat {
-    const VERSION: u8 = 2;
-
-    pub(crate) fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&(Self::VERSION, self)).expect("encoding to memory cannot fail")
-    }
-
-    /// A peer of another version counts as silent, which costs only some doubled work.
-    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        borsh::from_slice(bytes.strip_prefix(&[Self::VERSION])?).ok()
-    }
-}
-
 #[derive(Clone, Copy, Default)]
 struct Peer {
     heard: Option<Time>,
@@ -124,9 +111,8 @@ impl Peers {
     }
 
     /// Returns whether the peer has come back from silence.
-    pub fn hear(&mut self, now: Time, from: u8, bytes: &[u8], our_height: u32) -> bool {
+    pub fn hear(&mut self, now: Time, from: u8, beat: Heartbeat, our_height: u32) -> bool {
         let Some(peer) = self.peers.get_mut(usize::from(from)) else { return false };
-        let Some(beat) = Heartbeat::decode(bytes) else { return false };
         let returned = !is_recent(peer.heard.replace(now), now);
         if returned {
             peer.heard_since = now;

@@ -8,8 +8,8 @@ use channel::{ChannelId, Direction, PaymentHash, Preimage};
 use quorum::Time;
 
 use crate::broadcaster::mempool_watch::{Laps, ROUND_EVERY};
-use crate::broadcaster::shared::News;
 use crate::engine::Engine;
+use crate::gossip::Gossip;
 use crate::node::Node;
 use crate::resolver::case::{Case, Fate};
 use crate::task::Work;
@@ -121,7 +121,7 @@ impl Engine {
     pub(crate) fn saw_preimages(&mut self, channel: ChannelId, shown: &[Preimage]) {
         let preimages = self.take_preimages(channel, shown);
         if !preimages.is_empty() {
-            self.tell(&News::Preimages(channel, preimages));
+            self.tell(&Gossip::Preimages(channel, preimages));
         }
     }
 

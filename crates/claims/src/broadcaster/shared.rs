@@ -7,12 +7,11 @@
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, Preimage};
-use quorum::{Intent, Time};
+use channel::ChannelId;
+use quorum::Time;
 use rustc_hash::FxHashMap;
 use signer::onchain::Payment;
 
-use crate::Command;
 use crate::broadcaster::peers::fingerprint;
 use crate::broadcaster::send::Order;
 use crate::engine::Engine;
@@ -21,34 +20,6 @@ use crate::resolver::wallet::Wallet;
 
 /// In blocks. By then a transaction has been relayed, or never will be.
 const KEPT_FOR: u32 = 2;
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum News {
-    Sent(Vec<Sent>),
-    Preimages(ChannelId, Vec<Preimage>),
-    /// Blocks pass over the batch with these outputs, which the others cannot see in their mempools.
-    Divided(ChannelId, Vec<Spent>),
-    /// From a replica that has found the reason on three trusted peers, and may not freeze by itself.
-    Freeze(ChannelId, Intent),
-}
-
-impl News {
-    /// Tells it from a heartbeat, which begins with a small version number.
-    const TAG: u8 = 0x80;
-
-    pub fn divided<'a>(channel: ChannelId, parts: impl Iterator<Item = &'a Claim>) -> Self {
-        let outputs = parts.flat_map(|part| part.outpoints.iter().map(Spent::from));
-        Self::Divided(channel, outputs.collect())
-    }
-
-    pub fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&(Self::TAG, self)).expect("encoding to memory cannot fail")
-    }
-
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        borsh::from_slice(bytes.strip_prefix(&[Self::TAG])?).ok()
-    }
-}
 
 /// A transaction that some replica's node has accepted.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -173,22 +144,7 @@ impl Shared {
 }
 
 impl Engine {
-    pub(crate) fn tell(&mut self, news: &News) {
-        self.command(Command::Tell(news.encode()));
-    }
-
-    pub(crate) fn hear(&mut self, news: News) {
-        match news {
-            News::Sent(sent) => sent.iter().for_each(|sent| self.hear_of(sent)),
-            News::Divided(channel, outputs) => {
-                self.record_passed_over(channel, outputs.iter().map(OutPoint::from).collect());
-            }
-            News::Freeze(channel, intent) => self.freeze_for_peer(channel, intent),
-            News::Preimages(channel, preimages) => drop(self.take_preimages(channel, &preimages)),
-        }
-    }
-
-    fn hear_of(&mut self, sent: &Sent) {
+    pub(crate) fn hear_of(&mut self, sent: &Sent) {
         self.attempts.shared.record(sent, &mut self.wallet, (self.tracker.height(), self.now), false);
         let Some(id) = sent.channel else { return };
         if let Some(outpoints) = &sent.batch {

@@ -8,9 +8,9 @@ use bitcoin::{Amount, FeeRate, OutPoint};
 use channel::ChannelId;
 
 use crate::broadcaster::draft::Draft;
-use crate::broadcaster::shared::News;
 use crate::broadcaster::survey::{MempoolSpend, Sighting};
 use crate::engine::Engine;
+use crate::gossip::Gossip;
 use crate::plan::market::{Market, fee_at};
 use crate::resolver::claim::Claim;
 
@@ -77,7 +77,8 @@ impl Engine {
             let outpoints: BTreeSet<_> = claim.outpoints.iter().collect();
             let parts =
                 self.pending.of_channel(id).filter(|part| outpoints.contains(&part.claim.outpoints[0]));
-            let news = News::divided(id, parts.map(|part| &*part.claim));
+            let news =
+                Gossip::Divided(id, parts.flat_map(|part| &part.claim.outpoints).map(Into::into).collect());
             self.tell(&news);
         }
     }
@@ -92,7 +93,7 @@ impl Engine {
     }
 
     /// Records another replica's word that blocks pass over the batch with these outputs.
-    pub(super) fn record_passed_over(&mut self, id: ChannelId, outpoints: Vec<OutPoint>) {
+    pub(crate) fn record_passed_over(&mut self, id: ChannelId, outpoints: Vec<OutPoint>) {
         let Some(case) = self.channels.cases.get_mut(&id) else { return };
         if outpoints.first().is_some_and(|first| case.spends.record_passed_over(*first)) {
             self.refresh(id);

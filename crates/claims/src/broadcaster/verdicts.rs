@@ -5,9 +5,10 @@ use bitcoind::{Error, Rejection, RejectionKind};
 use crate::broadcaster::mempool_watch::Probe;
 use crate::broadcaster::pending::Trouble;
 use crate::broadcaster::send::{Order, Verdict};
-use crate::broadcaster::shared::{News, Sent};
+use crate::broadcaster::shared::Sent;
 use crate::broadcaster::state::{State, Watch};
 use crate::engine::Engine;
+use crate::gossip::Gossip;
 use crate::priority::Priority;
 use crate::resolver::wallet::CoinUse;
 
@@ -59,7 +60,7 @@ impl Engine {
             }
         }
         if !news.is_empty() {
-            self.tell(&News::Sent(news));
+            self.tell(&Gossip::Sent(news));
         }
     }
 

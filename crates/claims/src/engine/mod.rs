@@ -15,7 +15,6 @@ use self::status::Reporter;
 use crate::broadcaster::attempts::{Attempts, Cleared};
 use crate::broadcaster::peers::{Heartbeat, Peers};
 use crate::broadcaster::pending::Pending;
-use crate::broadcaster::shared::News;
 use crate::chronicle::{Chronicle, Milestone};
 use crate::plan::market::{Gauge, Market};
 use crate::resolver::case::Vetting;
@@ -157,20 +156,7 @@ impl Engine {
             Notice::ProofWaitOver => self.end_proof_wait(),
             Notice::LateHtlcs { id, htlcs } => self.set_late_htlcs(id, htlcs),
             Notice::Saving(is_saving) => self.set_saving(is_saving),
-            Notice::Gossip { from, bytes } => {
-                if let Some(news) = News::decode(&bytes) {
-                    return self.hear(news);
-                }
-                self.hear_if_opinion(from, &bytes);
-                if let Some(beat) = Heartbeat::decode(&bytes) {
-                    self.tracker.hear(now, from, beat.chain);
-                }
-                if self.peers.hear(now, from, &bytes, self.tracker.height()) {
-                    // It may hold what some claim lacks, or complete a majority.
-                    self.review_doubtful_cases();
-                    self.retry_claims();
-                }
-            }
+            Notice::Gossip { from, bytes } => self.hear(from, &bytes),
         }
     }
 

@@ -69,7 +69,7 @@ impl Engine {
     }
 
     fn begin_round(&mut self) -> Round {
-        let left = self.channels.index.take_changed();
+        let left = self.channels.index.take_changed(usize::MAX);
         // No plan may rest on a part of the first.
         let steps = if self.forecast.as_of.is_some() { MOST_STEPS } else { 1 };
         Round { began: self.now, per_step: left.len().div_ceil(steps).max(CHANNELS_PER_STEP), left }
@@ -111,7 +111,16 @@ impl Engine {
 
     /// Also regroups the HTLCs whose rates have changed.
     pub(crate) fn update_ledger(&mut self, market: &Market) {
-        if self.pending.is_empty() || !std::mem::take(&mut self.forecast.is_ledger_outdated) {
+        if self.pending.is_empty() {
+            return;
+        }
+        // A claim is about to be granted the surplus, so the newest HTLCs cannot wait for the next round.
+        self.channels
+            .index
+            .take_changed(CHANNELS_PER_STEP)
+            .into_iter()
+            .for_each(|id| self.count_obligations(id));
+        if !std::mem::take(&mut self.forecast.is_ledger_outdated) {
             return;
         }
         let held = less(self.wallet.can_pay(market.planning_rate()), self.reserved_for_split());

@@ -1,7 +1,7 @@
 //! The HTLCs that are about to call for a close: when they really do, and whether the cluster can make it.
 
 mod ages;
-mod lateness;
+pub(crate) mod lateness;
 mod outages;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -76,11 +76,13 @@ impl Index {
         self.changed.extend(entry.note_change());
     }
 
-    pub fn take_changed(&mut self) -> Vec<ChannelId> {
-        for id in &self.changed {
+    /// At most so many.
+    pub fn take_changed(&mut self, most: usize) -> Vec<ChannelId> {
+        let ids = self.changed.split_off(self.changed.len().saturating_sub(most));
+        for id in &ids {
             self.channels.entry(*id).and_modify(|entry| entry.has_changed = false);
         }
-        std::mem::take(&mut self.changed)
+        ids
     }
 
     /// Replaces the record of a channel, unless the channel or its parameters are new.

@@ -8,7 +8,7 @@ mod alarms;
 mod blocks;
 pub(crate) mod channels;
 pub(crate) mod deadlines;
-mod expiries;
+pub(crate) mod expiries;
 pub(crate) mod fitness;
 pub(crate) mod follow;
 mod follower;

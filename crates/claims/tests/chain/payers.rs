@@ -181,11 +181,12 @@ fn blind_the_others(world: &mut World) {
     world.wait(8000);
 }
 
-/// Drops the replicas' opinions on late HTLCs, as beside release 0.3.0, so that none covers for another's mistake.
+/// Drops the replicas' opinions on late HTLCs, so that none covers for another's mistake.
 fn without_opinions() -> World {
+    const OPINION: u8 = 1;
     let mut world = World::new();
     world.drops =
-        |message| matches!(&message.body, Body::Request(Request::Gossip(bytes)) if bytes[0] == 0x81);
+        |message| matches!(&message.body, Body::Request(Request::Gossip(bytes)) if bytes[0] == OPINION);
     world
 }
 

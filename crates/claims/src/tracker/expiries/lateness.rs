@@ -11,8 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, Digest, Direction, Htlc};
 use quorum::{Channel, MAJORITY, Time};
 
-use crate::Command;
 use crate::engine::Engine;
+use crate::gossip::Gossip;
 use crate::tracker::Tracker;
 use crate::tracker::deadlines::{NEAR, closing_htlcs};
 
@@ -30,21 +30,12 @@ fn print(htlc: &Htlc) -> Print {
 
 /// What one replica makes of a channel's received HTLCs. It leaves out those that it does not hold with their preimage.
 #[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Opinion {
+pub(crate) struct Opinion {
     channel: ChannelId,
     /// The sender has an HTLC near its deadline that came late or that it did not see come, and wants the others' opinions.
     asks: bool,
     late: BTreeSet<Print>,
     counted: BTreeSet<Print>,
-}
-
-impl Opinion {
-    /// Release 0.3.0 passes over gossip with this tag.
-    const TAG: u8 = 0x81;
-
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        borsh::from_slice(bytes.strip_prefix(&[Self::TAG])?).ok()
-    }
 }
 
 #[derive(Default)]
@@ -117,8 +108,7 @@ impl Engine {
         self.channels.stale.insert(id);
     }
 
-    pub(crate) fn hear_if_opinion(&mut self, from: u8, bytes: &[u8]) {
-        let Some(opinion) = Opinion::decode(bytes) else { return };
+    pub(crate) fn hear_opinion(&mut self, from: u8, opinion: Opinion) {
         let (id, lateness) = (opinion.channel, &mut self.tracker.expiries.lateness);
         let agreed_late = lateness.own(id).to_vec();
         let heard = lateness.heard.entry(id).or_insert(Heard { agreed_late, ..Heard::default() });
@@ -149,8 +139,7 @@ impl Engine {
         {
             self.weigh_opinions(id);
             if let Some(opinion) = self.opinion_to_tell(id) {
-                let bytes = borsh::to_vec(&(Opinion::TAG, opinion)).expect("encoding to memory cannot fail");
-                self.command(Command::Tell(bytes));
+                self.tell(&Gossip::Opinion(opinion));
             }
         }
         self.tracker.expiries.lateness.heard.retain(|_, heard| !heard.opinions.is_empty());
