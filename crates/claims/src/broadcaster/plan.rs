@@ -191,7 +191,7 @@ impl Planner<'_> {
             if let Some(fee) = entry.fee_from_coins(bid) {
                 let least = fee_at(bid.going_rate.min(least_rate), claim.usual_weight());
                 let least = if entry.is_outbid { fee } else { less(least, claim.parent.fee) };
-                let funding = grants.within(entry.grant, fee, least).and_then(|fee| {
+                let funding = grants.within(claim, entry.grant, fee, least).and_then(|fee| {
                     let turns = spenders.in_turn(claim.key.channel.unwrap_or(ChannelId(0)));
                     // The fee includes one coin's input, which a coin's worth has already paid for.
                     shares

@@ -79,8 +79,11 @@ impl<'a> Grants<'a> {
     }
 
     /// As much of `wanted` as a claim can have. `None` if that is under the `least` that could get it mined.
-    pub fn within(&self, grant: Grant, wanted: Amount, least: Amount) -> Option<Amount> {
-        Some(wanted.min(grant.most + self.surplus)).filter(|fee| *fee >= least.min(wanted))
+    pub fn within(&self, claim: &Claim, grant: Grant, wanted: Amount, least: Amount) -> Option<Amount> {
+        // A close with no HTLC loses nothing by waiting for a top-up.
+        let left_sat = if claim.stake.contested.is_empty() { self.ledger.cushion_sat } else { 0 };
+        let most = grant.most + less(self.surplus, Amount::from_sat(left_sat));
+        Some(wanted.min(most)).filter(|fee| *fee >= least.min(wanted))
     }
 
     pub fn extend(&mut self, grant: &mut Grant, fee: Amount) {

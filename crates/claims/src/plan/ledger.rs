@@ -28,6 +28,8 @@ pub(crate) struct Ledger {
     pub reservations: BTreeMap<ChannelId, Reservation>,
     pub reserved_sat: u64,
     pub surplus_sat: u64,
+    /// What the HTLCs would need of that at the stress rate.
+    pub cushion_sat: u64,
     /// Some HTLC has less than its whole reservation.
     pub is_short: bool,
 }
@@ -136,12 +138,15 @@ impl Ledger {
             Some(left_sat) => (Self::in_full(exposure), left_sat),
             None => Self::ration(exposure, held_sat, height),
         };
+        let at_stress_sat =
+            wanted_sat.saturating_mul(rates.stress().sat_per_kwu) / rates.reserved().sat_per_kwu.max(1);
         // A preimage can turn an offered HTLC into one that we are owed upstream, which takes that channel's close.
         let surplus_sat = left_sat.saturating_sub(exposure.upstream_sat(rates.reserved()));
         Self {
             reservations,
             reserved_sat: held_sat - surplus_sat,
             surplus_sat,
+            cushion_sat: at_stress_sat.min(exposure.sums().stress_sat).saturating_sub(wanted_sat),
             is_short: held_sat < wanted_sat,
         }
     }

@@ -22,7 +22,7 @@ pub(crate) struct Obligation {
     pub sat: u64,
     pub expiry: u32,
     pub title: Title,
-    /// Its output, once the commitment has confirmed.
+    /// Its output, once our commitment has confirmed.
     pub vout: Option<u32>,
 }
 
@@ -43,9 +43,7 @@ pub(crate) enum Close {
         outputs: usize,
         own_fee_sat: u64,
     },
-    Ours,
-    /// On their commitment an HTLC pays for its own claim.
-    Theirs,
+    Confirmed,
 }
 
 /// Those of one channel.
@@ -129,24 +127,27 @@ impl Obligations {
     /// Of a close that has confirmed. Until it has been read, it is taken for ours.
     pub fn of_case(record: &Channel, case: &Case, height: u32, prices: Prices) -> Self {
         let Some(closure) = &case.closure else {
-            return Self { close: Close::Ours, ..Self::of_unspent(record, &[]) };
+            return Self { close: Close::Confirmed, ..Self::of_unspent(record, &[]) };
         };
         let known = known_hashes(record);
+        let is_ours = matches!(closure.kind, Kind::Holder(_));
         let htlcs = closure.outputs.iter().filter(|_| !case.resolved).filter_map(|output| {
             let (Role::Htlc(htlc), sat) = (output.role, output.value.to_sat()) else { return None };
             let title = Title::of(htlc.direction, known.contains(&htlc.payment_hash));
             let is_live = match title {
+                // On their commitment an HTLC pays for its own claim. An offered one still stands for the incoming one.
+                Title::Earned | Title::Unearned if !is_ours => false,
                 Title::Unearned => height < htlc.cltv_expiry,
                 Title::Offered | Title::Earned => {
                     prices.is_worth_claiming(sat) || !has_lapsed(htlc.cltv_expiry, height)
                 }
             };
             let fate = case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
-            let obligation = Obligation { sat, expiry: htlc.cltv_expiry, title, vout: Some(output.vout) };
+            let obligation =
+                Obligation { sat, expiry: htlc.cltv_expiry, title, vout: is_ours.then_some(output.vout) };
             (is_live && !matches!(fate, Some(Fate::Spent(_)))).then_some(obligation)
         });
-        let close = if matches!(closure.kind, Kind::Holder(_)) { Close::Ours } else { Close::Theirs };
-        Self::new(close, htlcs.collect())
+        Self::new(Close::Confirmed, htlcs.collect())
     }
 
     pub fn have_lapsed(&self, height: u32) -> bool {
@@ -158,14 +159,14 @@ impl Obligations {
             Close::Unconfirmed { outputs, own_fee_sat } => {
                 prices.close_sat(outputs).saturating_sub(own_fee_sat)
             }
-            Close::Ours | Close::Theirs => 0,
+            Close::Confirmed => 0,
         }
     }
 
     /// What the close and the claims on these of its HTLCs take from the wallet. Nothing, if there are none.
     pub fn cost_sat<'a>(&self, prices: Prices, htlcs: impl Iterator<Item = &'a Obligation>) -> u64 {
         let mut htlcs = htlcs.map(|htlc| (htlc.batch(), htlc.sat)).peekable();
-        if self.close == Close::Theirs || htlcs.peek().is_none() {
+        if htlcs.peek().is_none() {
             return 0;
         }
         self.close_sat(prices) + prices.claims_sat(htlcs)

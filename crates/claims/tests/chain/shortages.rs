@@ -321,3 +321,38 @@ fn an_htlc_is_won_although_a_pinned_claim_holds_each_coin() {
     let is_won = wins_behind_hidden_pins(2, &[5_000_000, 4_000_000]);
     open_bug::expect_failure!("pins-hold-every-coin", u8::from(is_won), right: 1, today: 0);
 }
+
+#[test]
+fn a_forward_keeps_its_reservation_when_the_onward_peer_closes() {
+    for closes_incoming in [false, true] {
+        let mut world = World::on(Chain::without_script_checks(), &[Reserve::COIN_SAT; 4]);
+        world.promise_closes(0);
+        world.set_fees(30, 1);
+        world.mine(3);
+        let (idle, [incoming, onward], expiry) =
+            (world.open_many(90), [world.open(), world.open()], world.height() + 80);
+        let ten = |direction, expiry| Vec::from_iter((0..10).map(|n| htlc(direction, n, 2_000_000, expiry)));
+        world.update_with(incoming, 0, 0, holding(1_000_000, &ten(Received, expiry)));
+        let theirs = world.update_with(onward, 0, 0, holding(1_000_000, &ten(Offered, expiry - 36)));
+        world.publish_edited(onward, &theirs);
+        if closes_incoming {
+            world.close(&[incoming], 1);
+        }
+        world.mine(3);
+        world.close(&idle, 6);
+        world.mine(35);
+        world.save_facts(incoming, (0..10).map(|n| Fact::Preimage(preimage(n))).collect());
+        assert_eq!(won(&mut world, incoming, 2_000_000, expiry), 10);
+    }
+}
+
+#[test]
+fn idle_closes_in_a_dip_leave_what_htlcs_need_when_fees_return() {
+    let mut world = with_two_coins(10);
+    let (idle, expiry) = (world.open_many(110), world.height() + 80);
+    let payer = owing(&mut world, 20, 2_000_000, expiry);
+    world.close(&idle, 6);
+    world.mine(58);
+    world.set_fees(30, 1);
+    assert_eq!(won(&mut world, payer, 2_000_000, expiry), 20);
+}
