@@ -57,3 +57,5 @@ The earlier reproductions waited for setbacks and `accept-loss`. Their scenes ar
 | `gateway_fenced_by_its_past` | `a_gateway_is_not_shut_out…` | After images the gateway is restarted. |
 | `receipt_proves_any_channel` | `a_receipt_proves_nothing…` | |
 | `close_stuck_on_lost_channels` | `a_close_of_many_channels…` | No channel closes. |
+| `third_bad_disk backup`, `cluster_behind_node` | `a_backup_beside_two_unmounted_disks…` | The backup is now known to be old, so it needs `replace`. |
+| `proven_behind restarted` | `our_secret_among_the_peers…` | It runs on images, since no gateway can start on restored stores. |

@@ -5,11 +5,13 @@ from contextlib import ExitStack
 
 import pytest
 import quorumwatch
+from quorumwatch import pb
 
 from faults.rig import bolt3, scenes
 from faults.rig.bolt3 import IN, OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, NODE, Cluster
+from faults.rig.disks import swap_disk
 from faults.rig.restores import (
     Kind,
     as_it_is_now,
@@ -274,3 +276,39 @@ def test_a_close_of_many_channels_ends_at_once_with_the_true_cause(cluster: Clus
     require("is proven to have lost updates" in close.stderr, close.stderr)
     require("no majority" not in close.stderr and "Retrying" not in close.stderr, close.stderr)
     require(not cluster.chain.submitted(), "a commitment was sent")
+
+
+def test_a_backup_beside_two_unmounted_disks_goes_on_once_it_is_replaced(cluster: Cluster) -> None:
+    channel, spared = Channel(cluster), Channel(cluster)
+    channel.update(3_000_000, [soon_overdue(cluster)])
+    back_up_all(cluster)
+    cluster.kill(2, 3, power_cut=True)
+    for one in (channel, spared):
+        one.update(9_000_000)
+    cluster.kill(0, 1, 4, power_cut=True)
+    cluster.chain.mine(60)
+    for replica, put_back in [(0, None), (1, None), (4, "backup")]:
+        swap_disk(cluster, replica, "real", put_back)
+    cluster.start(*ALL)
+    await_salvage(cluster)
+    cluster.command("close", f"{channel.id:016x}", "--timeout", "2")
+    cluster.kill(0, 1)
+    for replica in (0, 1):
+        swap_disk(cluster, replica, "empty", "real")
+    cluster.start(0, 1)
+    cluster.must("replace", "4", "--yes")
+    until(lambda: spared.update(8_000_000), "an update")
+    require(closes(channel), "the channel does not close at its newest state")
+    require_nothing_revoked(channel)
+
+
+def test_our_secret_among_the_peers_trips_the_images(cluster: Cluster) -> None:
+    channel = outgrown(cluster, soon_overdue(cluster))
+    restore_unnoticed(cluster, blocks=54)
+    require(not is_saved(channel, 4_100_000, is_ours=True), "a step was saved after a gap")
+    with pytest.raises(quorumwatch.Error):
+        cluster.writer.save_facts(
+            channel.id, revocations=[pb.Revocation(number=1, secret=channel.released[1])]
+        )
+    await_salvage(cluster)
+    require_nothing_revoked(channel)
