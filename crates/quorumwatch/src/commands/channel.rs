@@ -240,7 +240,7 @@ impl Details {
         }
         if self.lost {
             lines.push(
-                "Lost      It is newer than the stores. Only its peer can close it, and nothing sweeps that close."
+                "Lost      It is newer than the stores. Ask its peer to force-close."
                     .to_owned(),
             );
         }
