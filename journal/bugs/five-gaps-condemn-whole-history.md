@@ -1,6 +1,6 @@
-# Damage to a channel's history on all five replicas at once is a lasting alarm to close it, even if no row is lost
+# Damage to a channel's history on all five replicas at once was a lasting alarm to close it, even if no row is lost
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: an independent tester of the operator's tools
 - Test: `no_channel_is_condemned_while_each_of_its_rows_is_left_on_four` in `crates/quorum/tests/protocol/disks.rs`
@@ -9,10 +9,14 @@
 
 **Cause.** A gap is a range of keys, and each file of the young table spans all channels, so different files leave the same gap. The replicas store the union of their rows, which is complete, and nothing shows them that it is.
 
-**Tried.** Three fixes were weighed, and none was built.
+**Tried.** Three fixes were rejected.
 
 - Closing a gap once all five have answered is what 0.3.0 did. It [hid real losses](mended-without-rows.md).
 - Counting the rows against the record's `past_htlcs` proves nothing for a channel that is older than that count: with all its older rows gone, the two agree exactly. After 65,536 HTLCs, the rows that list every pending HTLC spoil the sum too.
 - Building a lost index again from the data blocks would mend only that case, and data blocks are nearly all of a file.
 
-What is left is a running hash of a channel's rows in its record. That changes the formats on disk and on the wire, and serves only channels that open after it.
+**Fix.** A channel's record counts its rows. A replica that no peer can mend counts those that it holds, and closes the gap if none is missing.
+A running hash was the plan. But a row is the same everywhere and has its own checksum, so a count proves as much, and costs an update one addition.
+A channel from before 0.5.0 has no count, and keeps the alarm.
+
+On real processes with 10 channels, a flipped bit on all five and a lost manifest on all five were both mended within 20 s, with no alarm. With the history deleted on all five, all 10 channels got the alarm.

@@ -9,6 +9,6 @@
 
 **Cause.** The engine opens no table without its manifest, and the store relied on peers for those rows. `history/unread/` was set aside with them.
 
-**Fix.** Each file is linked into `history/unread/`, which stays too, and the salvage writes its rows to the new table. All 50 HTLCs are taken. History is still a gap, since nothing shows that no file is missing, so the same fault on all five raises [a false alarm](five-gaps-condemn-whole-history.md).
+**Fix.** Each file is linked into `history/unread/`, which stays too, and the salvage writes its rows to the new table. All 50 HTLCs are taken. History is still a gap, since nothing shows that no file is missing, so the same fault on all five raised [a false alarm](five-gaps-condemn-whole-history.md).
 
 **Cost.** The young table is written once more. For a store before 0.3.0 whose manifest is lost, that is all of its history, unless peers give the rows first.

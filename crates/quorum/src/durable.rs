@@ -196,6 +196,8 @@ impl Change {
                     let lists_all =
                         before / HTLCS_BETWEEN_FULL_ROWS != record.past_htlcs / HTLCS_BETWEEN_FULL_ROWS;
                     rows.extend(if lists_all { tail.state.history_row(None) } else { row });
+                    let past_rows = if record.saved.is_none() { Some(0) } else { record.past_rows };
+                    record.past_rows = past_rows.and_then(|count| count.checked_add(rows.len() as u32));
                     (record.saved, record.veto) = (Some(tail.state.clone()), None);
                     record.drop_spent_facts();
                     record.set_expiry_delta(record.expiry_deltas.current);

@@ -78,6 +78,7 @@ impl BorshSerialize for Channel {
             seal,
             pruned,
             past_htlcs,
+            past_rows,
             proven,
             displaced,
             expiry_deltas,
@@ -86,7 +87,14 @@ impl BorshSerialize for Channel {
         (id, saved, tail, facts, seal, VERSION).serialize(writer)?;
         let is_plain =
             *expiry_deltas == Default::default() && first_bids.is_empty() && *displaced == Default::default();
-        (pruned, past_htlcs, proven, veto, (!is_plain).then_some((expiry_deltas, first_bids, displaced)))
+        (
+            pruned,
+            past_htlcs,
+            past_rows,
+            proven,
+            veto,
+            (!is_plain).then_some((expiry_deltas, first_bids, displaced)),
+        )
             .serialize(writer)
     }
 }
@@ -101,7 +109,7 @@ impl BorshDeserialize for Channel {
                 reader,
             );
         }
-        let (pruned, past_htlcs, proven, veto) = BorshDeserialize::deserialize_reader(reader)?;
+        let (pruned, past_htlcs, past_rows, proven, veto) = BorshDeserialize::deserialize_reader(reader)?;
         let (expiry_deltas, first_bids, displaced) = Option::deserialize_reader(reader)?.unwrap_or_default();
         Ok(Self {
             id,
@@ -112,6 +120,7 @@ impl BorshDeserialize for Channel {
             seal,
             pruned,
             past_htlcs,
+            past_rows,
             proven,
             displaced,
             expiry_deltas,

@@ -71,6 +71,8 @@ pub struct Gaps {
     pub era: u64,
     /// The store has parts that it cannot read or has yet to examine, so the list may change with no help from peers.
     pub is_provisional: bool,
+    /// Some of those parts are still read from.
+    pub is_salvaging: bool,
     list: Vec<Gap>,
 }
 

@@ -13,7 +13,7 @@ use signer::{Attempt, Signer};
 
 use crate::{
     Address, Answer, Birth, Body, Channel, ChannelBrief, Epoch, Gap, Head, History, Message, Place, Position,
-    RecordCopy, Refusal, Rows, Stamp, Vector, offered::Offered,
+    RecordCopy, Refusal, Rows, Stamp, Vector, offered::Offered, replica::RowCount,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -69,6 +69,7 @@ pub(crate) enum Work {
         wanted: Gap,
         lacks_from: Place,
     },
+    CountRows(Box<RowCount>),
     /// Does nothing but come back, which gives the replica another turn after those who wait for it.
     NextTurn,
     /// Tells the store, and answers nobody.
@@ -125,6 +126,7 @@ pub(crate) enum Finding {
     Copied(ReplyTo, Box<Answer>, Vec<Verdict>),
     Facts(Vec<Offered>),
     Rows(ReplyTo, ChannelId, Rows),
+    Counted(Box<RowCount>),
     NextTurn,
 }
 
@@ -157,7 +159,7 @@ impl Job {
                 exports.len() > HEAVY_SIGNATURES
                     || exports.iter().any(|(_, export)| has_large_tail(&export.record))
             }
-            Work::Rows { .. } => true,
+            Work::Rows { .. } | Work::CountRows(_) => true,
             Work::CheckFacts(_)
             | Work::Vouch(_)
             | Work::SignClosing { .. }
@@ -251,6 +253,10 @@ impl Job {
             Work::Rows { wanted, lacks_from } => {
                 let rows = Rows::read(history, wanted, lacks_from, HTLCS_PER_ANSWER);
                 return (None, Some(Outcome(Finding::Rows(self.reply, wanted.first.0, rows))));
+            }
+            Work::CountRows(mut count) => {
+                count.read_page(history, HTLCS_PER_ANSWER);
+                return (None, Some(Outcome(Finding::Counted(count))));
             }
             Work::Mended { era, gap } => {
                 history.mended(era, gap);

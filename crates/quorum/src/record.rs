@@ -27,6 +27,8 @@ pub struct Channel {
     pub pruned: bool,
     /// The HTLCs in its history up to the saved state, but for those saved by a release that kept no count.
     pub past_htlcs: u64,
+    /// The rows of that history, unless the channel is older than this count.
+    pub past_rows: Option<u32>,
     /// What the channel was proven to have reached, at a time when three trusted replicas lacked it.
     pub proven: Proven,
     pub expiry_deltas: ExpiryDeltas,
@@ -132,6 +134,7 @@ impl Channel {
             seal: None,
             pruned: false,
             past_htlcs: 0,
+            past_rows: None,
             proven,
             displaced,
             expiry_deltas,
@@ -344,6 +347,7 @@ impl Channel {
             Ordering::Greater => {
                 (self.saved, self.tail, self.veto, self.past_htlcs) =
                     (other.saved.clone(), other.tail.clone(), other.veto, other.past_htlcs);
+                self.past_rows = other.past_rows;
             }
             Ordering::Equal => {
                 let tails = other.tail.iter().chain(&self.tail);

@@ -91,11 +91,14 @@ impl StoredHistory {
 
     pub fn gaps(&self) -> Gaps {
         let has_flaws = self.table.has_flaws();
-        self.with_missing(|missing| {
+        let mut gaps = self.with_missing(|missing| {
             let mut gaps = missing.gaps().clone();
             gaps.is_provisional = has_flaws || missing.unread_within(Gap::EVERYTHING).next().is_some();
             gaps
-        })
+        });
+        // Read afterwards, so that no file whose damage these gaps reflect is still in use if this is false.
+        gaps.is_salvaging = self.table.has_flaws();
+        gaps
     }
 
     /// Whether the head lists what has been mended, so that the next start would mend it again.

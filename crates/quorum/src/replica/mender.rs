@@ -1,8 +1,9 @@
 //! Filling the gaps in this replica's history from its peers.
 //!
 //! A row is the same on every replica for ever, so any peer's copy will do, trusted or not. Only a peer that has a
-//! stretch whole closes it. Any other stretch takes what rows there are, stays a gap, and is asked for again.
+//! stretch whole closes it, or a count of the channel's rows. Any other stretch stays a gap, and is asked for again.
 
+mod counts;
 mod losses;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -11,6 +12,8 @@ use channel::{ChannelId, Digest};
 use rustc_hash::FxHashSet;
 use signer::Receipt;
 
+use self::counts::Counts;
+pub(crate) use self::counts::RowCount;
 use self::losses::{Lack, Losses, lost_history_alarm};
 use super::{Replica, acceptor, core::Core};
 use crate::{
@@ -42,6 +45,9 @@ pub(super) struct Mender {
     is_provisional: bool,
     /// The answers that were not whole and have been stored in this era, which later passes bring again.
     stored: FxHashSet<Digest>,
+    /// Rows that can be read now may yet go with their file, so no count begins.
+    is_salvaging: bool,
+    counts: Counts,
     losses: Losses,
 }
 
@@ -82,7 +88,7 @@ impl Mender {
                 ..Self::default()
             };
         }
-        self.is_provisional = gaps.is_provisional;
+        (self.is_provisional, self.is_salvaging) = (gaps.is_provisional, gaps.is_salvaging);
         if self.repairs.is_empty() && self.waiting.is_empty() && self.rests_until <= core.now {
             (self.waiting, self.began) = (gaps.list().iter().rev().copied().collect(), core.now);
         }
@@ -132,6 +138,7 @@ impl Mender {
         };
         if !rows.is_empty() && (is_whole || self.stored.insert(Digest::of(&(channel, &rows)))) {
             core.commit(Change::Merge { record: Arc::new(Channel::empty(channel)), history: rows });
+            self.counts.rows_came(channel);
         }
         if !is_whole {
             repair.poll.count(peer, &Vector::default(), (end, is_provisional));
@@ -140,6 +147,20 @@ impl Mender {
             self.close(core, filled);
         }
         self.tick(core);
+    }
+
+    pub fn counted(&mut self, core: &mut Core, count: RowCount) {
+        if count.era != self.era {
+            return;
+        }
+        if !count.is_over() {
+            work(core, Work::CountRows(count.into()));
+        } else if count.is_whole() {
+            self.close(core, count.rows);
+        } else {
+            self.counts.fell_short(&count);
+            self.rests_until = self.rests_until.min(core.now + REST);
+        }
     }
 
     /// Starts on the gap's first channel, and puts the rest back.
@@ -188,9 +209,17 @@ impl Mender {
         let final_answers = repair.poll.answers().filter(|(_, (_, is_provisional))| !is_provisional).count();
         // An empty disk may be standing in for one that is only unmounted.
         let may_have_more = self.is_provisional || core.is_lost() || core.lack.is_some();
-        let lack =
-            if final_answers == REPLICAS - 1 && !may_have_more { Lack::Everywhere } else { Lack::ForNow };
+        let record = core.record(repair.wanted.first.0);
+        let is_final =
+            final_answers == REPLICAS - 1 && !may_have_more && !self.counts.may_prove_whole(&record);
+        let lack = if is_final { Lack::Everywhere } else { Lack::ForNow };
         let end = repair.poll.answers().map(|(_, (end, _))| *end).min().unwrap_or(Gap::END_PLACE);
+        if end >= repair.wanted.end.1
+            && !self.is_salvaging
+            && let Some(count) = self.counts.begin(&record, self.era, core.now)
+        {
+            work(core, Work::CountRows(count.into()));
+        }
         let unfilled = self.pass_stretch(core, repair, end);
         self.losses.note(unfilled, lack, core.now);
         self.rests_until = core.now + (core.now.saturating_sub(self.began).max(REST) * RESTS_FOR_A_PASS);
@@ -200,10 +229,14 @@ impl Mender {
     fn close(&mut self, core: &mut Core, gap: Gap) {
         if gap.first < gap.end {
             self.rests_until = self.rests_until.max(core.now + REST);
-            let nobody = core.reply_to(Address::Replica(core.index), 0);
-            core.work(nobody, Work::Mended { era: self.era, gap });
+            work(core, Work::Mended { era: self.era, gap });
         }
     }
+}
+
+fn work(core: &mut Core, work: Work) {
+    let nobody = core.reply_to(Address::Replica(core.index), 0);
+    core.work(nobody, work);
 }
 
 impl Repair {

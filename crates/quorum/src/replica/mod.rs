@@ -53,6 +53,7 @@ use std::{mem, sync::Arc};
 use channel::ChannelId;
 use signer::Signer;
 
+pub(crate) use self::mender::RowCount;
 pub(crate) use self::values::VALUE_BYTES_PER_ANSWER;
 use self::{
     birth::Unborn,
@@ -271,6 +272,7 @@ impl Replica {
             }
             Finding::Facts(offered) => self.facts.checked.extend(offered),
             Finding::Rows(reply, channel, rows) => mender::send(&mut self.core, reply, channel, rows),
+            Finding::Counted(count) => self.mender.counted(&mut self.core, *count),
             Finding::NextTurn => self.next_turn(),
         }
         self.follow_up();

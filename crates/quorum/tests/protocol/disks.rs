@@ -108,9 +108,11 @@ fn a_stretch_that_is_whole_nowhere_is_put_together_from_all_five() {
     for index in 0..5 {
         bench.disks[index].history.retain(|(_, _, seq), _| seq % 5 == index as u64);
         doubt_rows(&mut bench, index, 0..30);
+        std::sync::Arc::make_mut(bench.disks[index].image.channels.slot(A)).past_rows = None;
+        bench.start(index as u8, Condition::Witnessed);
     }
     mend_for_two_seconds(&mut bench);
-    // Nothing can show that no row is missing.
+    // The channel is older than the count of rows, so nothing can show that none is missing.
     assert!(bench.disks.iter().all(|disk| disk.history == whole && has_gaps(disk)));
     assert_eq!(alarmed(&bench), [0, 1, 2, 3, 4]);
 
@@ -130,9 +132,11 @@ fn no_channel_is_condemned_while_each_of_its_rows_is_left_on_four() {
         // A bad block spans whole channels, though it held only one checkpoint's rows of each.
         doubt_rows(&mut bench, index, 0..30);
     }
-    mend_for(&mut bench, 5);
-    assert!(bench.disks.iter().all(|disk| disk.history == whole));
-    open_bug::expect_failure("five-gaps-condemn-whole-history", || assert_eq!(alarmed(&bench), [0; 0]));
+    for _ in 0..5 {
+        mend_for(&mut bench, 1);
+        assert_eq!(alarmed(&bench), [0; 0]);
+    }
+    assert!(bench.disks.iter().all(|disk| disk.history == whole && !has_gaps(disk)));
 }
 
 #[test]

@@ -239,10 +239,7 @@ impl Details {
             );
         }
         if self.lost {
-            lines.push(
-                "Lost      It is newer than the stores. Ask its peer to force-close."
-                    .to_owned(),
-            );
+            lines.push("Lost      It is newer than the stores. Ask its peer to force-close.".to_owned());
         }
         if let Some(Close { cooperative, deadline_height }) = self.close {
             let how = if cooperative { "cooperative" } else { "forced" };

@@ -47,7 +47,8 @@ fn version_1_still_reads() {
     changes(&mut model, 10);
     // That release kept no count of HTLCs, so only those that the log replays are counted.
     for id in (10..13).map(ChannelId) {
-        Arc::make_mut(model.image.channels.slot(id)).past_htlcs = 0;
+        let record = Arc::make_mut(model.image.channels.slot(id));
+        (record.past_htlcs, record.past_rows) = (0, None);
     }
     changes(&mut model, 20);
     model.image.meta.birth = Some(Birth::FIRST_RELEASE);
