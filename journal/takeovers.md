@@ -8,7 +8,7 @@
 | No gateway replaces anyone without the operator's word | A first gateway after `replay`, as in a trial, would need a command that protects nothing. |
 | **No gateway replaces another folder's gateway without the word** | The last epoch shows whether its writer had a mark. A failover gains one command. |
 | The word is a flag | It allows any writer, however long after. |
-| **The word names the last announced epoch** | It is stale once any other writer has come. The command needs a majority, and so does the takeover. |
+| **The word names the last announced epoch** | It is stale once any other writer has come, or [after an hour](bugs/unused-takeover-word-lasts.md). The command needs a majority, and so does the takeover. |
 | One mark for a gateway's whole life | An image of its disk keeps the file's inode, and the two would fence each other in turn. |
 | **A new mark for each run** | An image is stale once its original has restarted. Until then it [is a restart](bugs/gateway-image-takes-over.md), byte for byte. |
 

@@ -6,7 +6,7 @@ use std::{
     net::SocketAddr,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::Context;
@@ -19,6 +19,8 @@ const FILE: &str = "gateway-tenure.json";
 const RUNS_OF_A_GATEWAY: usize = 16;
 /// Only a program that picks a new port at every start gets near this.
 const MAX_RUNS: usize = 256;
+/// A failover may be called off, and its word must not then fence the node at some later boot.
+const WORD_LASTS: Duration = Duration::from_secs(3600);
 
 /// The place of one gateway, which is known by its folder and the address that it listens on.
 pub struct Tenure {
@@ -41,8 +43,23 @@ struct Roll {
     runs: Vec<Run>,
     #[serde(default)]
     is_copy: bool,
-    /// The epoch that the operator has allowed to be replaced. It lasts until a gateway of this folder serves.
-    may_replace: Option<(u32, u64)>,
+    /// It ends when a gateway of this folder serves.
+    word: Option<Word>,
+}
+
+/// The operator allows this epoch's writer to be replaced.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Word {
+    counter: u32,
+    random: u64,
+    given_at: SystemTime,
+}
+
+impl Word {
+    fn epoch(self) -> Option<Epoch> {
+        let age = self.given_at.elapsed().unwrap_or_else(|ahead| ahead.duration());
+        (age < WORD_LASTS).then_some(Epoch { counter: self.counter, random: self.random })
+    }
 }
 
 /// Each has a new mark, so even an image of the whole disk is stale once its original has restarted.
@@ -65,12 +82,12 @@ impl Tenure {
         if recall(&path).is_err_and(|error| error.is::<serde_json::Error>()) {
             fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
         }
-        self.edit(|roll| roll.may_replace = Some((counter, random)))
+        self.edit(|roll| roll.word = Some(Word { counter, random, given_at: SystemTime::now() }))
     }
 
     /// Whom this gateway may replace. The mark is flushed before any replica hears it.
     pub(crate) fn begin(&self) -> anyhow::Result<Succession> {
-        self.edit(|Roll { runs, is_copy, may_replace }| {
+        self.edit(|Roll { runs, is_copy, word }| {
             let is_own = |run: &Run| run.address == self.address;
             // Starts that never get to serve share a mark, so that they push no other off the roll.
             let unserved = runs.extract_if(.., |run| is_own(run) && !run.has_served).next();
@@ -88,15 +105,15 @@ impl Tenure {
             Succession {
                 mark,
                 only_after: Some(marks.chain(is_first.then_some(Succession::UNMARKED)).collect()),
-                or_after: may_replace.map(|(counter, random)| Epoch { counter, random }),
+                or_after: word.and_then(Word::epoch),
             }
         })
     }
 
     /// Must succeed before the first call is served.
     pub(crate) fn note_serving(&self, mark: u32) -> anyhow::Result<()> {
-        self.edit(|Roll { runs, may_replace, .. }| {
-            *may_replace = None;
+        self.edit(|Roll { runs, word, .. }| {
+            *word = None;
             runs.retain(|run| run.mark != mark);
             runs.push(Run { address: self.address, mark, has_served: true });
         })
@@ -184,6 +201,27 @@ mod tests {
         }
         assert_eq!(serve(&first).or_after, Some(named));
         assert_eq!(serve(&first).or_after, None);
+    }
+
+    #[test]
+    fn a_word_that_is_not_used_ends_after_an_hour() {
+        let folder = tempfile::tempdir().unwrap();
+        let standby = at(folder.path(), 1);
+        standby.allow_takeover(Epoch { counter: 7, random: 8 }).unwrap();
+        standby.edit(|roll| roll.word.as_mut().unwrap().given_at -= WORD_LASTS).unwrap();
+        assert_eq!(standby.begin().unwrap().or_after, None);
+    }
+
+    #[test]
+    fn a_gateway_that_is_upgraded_in_place_follows_its_last_run() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = File::create(folder.path().join(FILE)).unwrap();
+        let gateways = [serde_json::json!({ "address": "127.0.0.1:1", "mark": 9, "has_served": true })];
+        let own = identity(&file.metadata().unwrap());
+        let memory = serde_json::json!({ "file": own, "gateways": gateways, "is_takeover_allowed": false });
+        serde_json::to_writer(file, &memory).unwrap();
+        let restart = at(folder.path(), 1).begin().unwrap();
+        assert_eq!(restart.only_after, Some(vec![9, restart.mark]));
     }
 
     #[test]

@@ -60,7 +60,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
             .context("cannot learn which writer is to be replaced")?;
         tenure.allow_takeover(epoch)?;
         say!(
-            "The next start of this gateway takes over from the writer of epoch {}, and from no later one. Stop that node first.",
+            "A start within an hour takes over from the writer of epoch {}, and from no later one. Stop that node first.",
             epoch.counter
         )?;
         return Ok(());
