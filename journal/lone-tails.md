@@ -14,6 +14,8 @@ and [brought that back](bugs/unvetoed-step-comes-back.md).
 was on a trusted replica before it was dropped (`TakeNoDoubtedTail`). A copy now says whether its sender is doubted, and its tail is left out while three replicas are trusted.
 With fewer it is taken, as it is by a chain watcher's look, since it may hold the only revocation that punishes a cheat.
 
+**A second one.** That rule was still too wide past the faults covered: beside whole images it [dropped the real disks' last update](bugs/rejoin-drops-real-disks-update.md). Only a later writer can have denied a step, so a tail of the newest epoch now stays.
+
 Only tails from before the rejoin are dropped. A later copy may be newer than the pages, and no peer would list it again.
 
 **What is left** is the old disk that returns while fewer than three replicas are trusted. The five then hold what they would if the step had been saved on that disk and two that are now old, so it must be kept.

@@ -138,7 +138,7 @@ impl Steps<'_> {
         *vector |= poll.vector;
         // Three trusted peers hold nothing past its saved state.
         if !poll.is_marked && poll.view.record.newest().seq() <= acceptor.record.saved.seq() {
-            acceptor.record.tail = None;
+            acceptor.record.tail.take_if(|tail| tail.stamp.epoch() < poll.view.promised);
         }
         acceptor.record.merge(&poll.view.record);
         if rules.hold(Rule::RejoinKeepsPromise) {

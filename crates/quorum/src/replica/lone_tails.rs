@@ -28,9 +28,13 @@ pub(super) fn drop_those_that_three_lack(core: &mut Core, merge: &Merge) {
     if pages.len() < MAJORITY {
         return;
     }
+    // Only a later writer can have told the node that a tail is not saved. Without one it stays, in case the three
+    // are whole images and this is the real disk.
+    let promised = pages.iter().map(|page| page.promised).max();
     let is_lone = |id: &ChannelId, stamp: &Stamp| {
         let record = core.record(*id);
         !core.trusted.channel(*id)
+            && Some(stamp.epoch) < promised
             && record.tail.as_ref().is_some_and(|tail| tail.stamp == *stamp)
             && pages.iter().all(|page| {
                 update_count(&merge.scope, page, *id).is_some_and(|count| count <= record.saved_count())

@@ -449,6 +449,24 @@ fn in_a_blackout_it_can_but_only_until_the_channels_next_step() {
 }
 
 #[test]
+fn real_disks_keep_their_last_update_beside_images_that_no_node_has_read() {
+    let mut bench = Bench::new();
+    let (images, step) = (bench.disks.clone(), bench.next_step(A, 1));
+    assert!(bench.save(0, A, step).unwrap().secret.is_some());
+    bench.silence_writers();
+    let real = bench.disks.clone();
+    assert!(real.iter().all(|disk| disk.image.channels[&A].tail.is_some()));
+    replicas().zip(images).for_each(|(index, image)| bench.restore(index, image));
+    for (index, disk) in replicas().zip(real) {
+        bench.wait_until(|bench| bench.trusted().len() == 5);
+        bench.restore(index, disk);
+    }
+    bench.wait(1000);
+    let writer = bench.new_writer();
+    assert_eq!(read(&mut bench, writer).holder_number(), Some(1));
+}
+
+#[test]
 fn a_saved_update_that_is_a_tail_everywhere_outlasts_every_rejoin() {
     for (rolled_back, rebooted) in [(0..0, 0..2), (0..0, 0..5), (0..2, 0..3)] {
         let mut bench = Bench::new();
@@ -462,6 +480,9 @@ fn a_saved_update_that_is_a_tail_everywhere_outlasts_every_rejoin() {
         bench.silence_writers();
         bench.held.clear();
         assert!(bench.record(2, A).tail.is_some());
+        // Without a later writer no rejoin drops anything.
+        let later = bench.disks[2].image.meta.promised.next(1);
+        replicas().for_each(|index| bench.request(index, Request::Promise(later)));
         rolled_back.for_each(|index: usize| bench.disks[index] = before[index].clone());
         rebooted.for_each(|index| bench.start(index, Condition::Unproven));
         bench.pass_only(|_, _, message| !is_request(message, |r| matches!(r, Request::Changes(_))));
