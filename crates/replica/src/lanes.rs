@@ -216,7 +216,7 @@ mod tests {
         let signer = Signer::new(&Seed([7; 32]), 0, ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros()));
         let (mut image, birth) = (Image::default(), Some(quorum::Birth([1; 16])));
         image.meta.birth = birth;
-        let mut replica = Replica::new(0, signer.into(), image, Condition::Blank, 0, Time::ZERO);
+        let mut replica = Replica::new(0, signer.into(), image, Condition::Unproven, 0, Time::ZERO);
         (0..100).for_each(|id| replica.prune(ChannelId(id)));
         replica.receive(
             Time::ZERO,
