@@ -13,18 +13,11 @@ from faults.rig import scenes
 from faults.rig.bolt3 import OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, PROGRAM, Cluster
-from faults.rig.disks import back_up, swap_disk
+from faults.rig.disks import swap_disk
+from faults.rig.restores import back_up_all
 from faults.rig.transaction import named
 from faults.rig.verdict import require
 from faults.rig.waiting import until, within
-
-
-def back_up_all(cluster: Cluster) -> None:
-    cluster.kill(*ALL)
-    for replica in ALL:
-        back_up(cluster, replica, "backup")
-    cluster.start(*ALL)
-    cluster.wait_until_ready()
 
 
 def outgrown_backups(cluster: Cluster, away: tuple[int, ...] = ()) -> Channel:

@@ -127,5 +127,6 @@ def test_a_node_of_another_birth_is_not_connected(cluster: Cluster) -> None:
     until(lambda: connected() == 5, "the node's pings to the empty stores")
     cluster.bootstrap_by_mistake()
     require(within(20, lambda: connected() == 0), "the node saves nothing, and counts as connected")
-    warnings = cluster.status()["warnings"]
+    answered = until(lambda: status if (status := cluster.status())["birth"] else None, "a replica's answer")
+    warnings = answered["warnings"]
     require(any("not of the birth" in warning for warning in warnings), f"status says only {warnings}")

@@ -1,4 +1,4 @@
-//! What only the operator can know: that a disk is gone, or that a machine will be away for long.
+//! What only the operator can know: that a disk is gone or is the original, or that a machine will be away for long.
 
 use std::time::Duration;
 
@@ -10,6 +10,8 @@ use wire::Member;
 
 use crate::{operator::Bundle, output::say, text::named};
 
+/// One that has just started may be busy.
+const WAIT_FOR_A_REPLICA: Duration = Duration::from_secs(10);
 const TRY_EVERY: Duration = Duration::from_millis(50);
 
 fn replica_number() -> clap::builder::RangedI64ValueParser<u8> {
@@ -121,11 +123,16 @@ pub async fn attest(AttestArgs { replica, yes, bundle }: AttestArgs) -> anyhow::
 }
 
 async fn status_of(operator: &Operator, replica: u8) -> anyhow::Result<Status> {
-    operator.status().await[usize::from(replica)].take().with_context(|| {
-        let cause = operator.link_errors()[usize::from(replica)].take();
-        let cause = cause.as_deref().unwrap_or("connected, but silent");
-        format!("nothing was changed: replica {replica} does not answer ({cause}). Start it first")
-    })
+    let deadline = Instant::now() + WAIT_FOR_A_REPLICA;
+    while Instant::now() < deadline {
+        if let Some(status) = operator.status().await[usize::from(replica)].take() {
+            return Ok(status);
+        }
+        sleep(TRY_EVERY).await;
+    }
+    let cause = operator.link_errors()[usize::from(replica)].take();
+    let cause = cause.as_deref().unwrap_or("connected, but silent");
+    bail!("nothing was changed: replica {replica} does not answer ({cause}). Start it first")
 }
 
 pub async fn exclude(ExcludeArgs { replica, wait, bundle }: ExcludeArgs) -> anyhow::Result<()> {
