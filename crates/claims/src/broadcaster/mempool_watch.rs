@@ -111,6 +111,7 @@ impl Engine {
             if progress.watch().is_some_and(|watch| watch.probes.contains(&probe)) {
                 progress.wake();
                 progress.is_disturbed = true;
+                self.attempts.plan.prompt.insert(key);
                 self.attempts.replan();
             }
         }

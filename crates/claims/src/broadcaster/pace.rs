@@ -9,8 +9,8 @@ use quorum::Time;
 const AFTER_A_CHANGE: Duration = Duration::from_millis(20);
 /// Turns and retries fall due with no event to announce them.
 const WITHOUT_A_CHANGE: Duration = Duration::from_millis(100);
-/// About thirty times what a plan takes for each claim.
-const PER_CLAIM: Duration = Duration::from_micros(75);
+/// About fifty times what a plan takes for each claim.
+const PER_CLAIM: Duration = Duration::from_micros(125);
 /// While the last plan has work left, another would mostly put that in the same order again.
 const PER_CLAIM_WHILE_BUSY: Duration = Duration::from_micros(300);
 
@@ -81,7 +81,7 @@ mod tests {
     #[test]
     fn planning_takes_no_more_work_with_more_claims() {
         for claims in [1_000, 10_000, 100_000] {
-            assert!(whole_plans(Change::Some, claims, false) * claims <= 400_000);
+            assert!(whole_plans(Change::Some, claims, false) * claims <= 300_000);
             assert!(whole_plans(Change::Some, claims, true) * claims <= 100_000);
         }
     }

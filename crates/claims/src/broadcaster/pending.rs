@@ -157,8 +157,9 @@ impl Entry {
 
     /// A small claim that waits for lower fees. It may wait for years, so it raises no alarm and holds nothing up.
     pub fn is_negligible(&self) -> bool {
-        let is_small = self.claim.key.channel.is_some() && self.claim.stake.value() < NEGLIGIBLE;
-        is_small && self.bid.is_some_and(|bid| bid.is_priced_out)
+        self.bid.is_some_and(|bid| bid.is_priced_out)
+            && self.claim.key.channel.is_some()
+            && self.claim.stake.value() < NEGLIGIBLE
     }
 
     /// Ends an attempt that leaves nothing to do for now.
@@ -376,7 +377,7 @@ impl Pending {
 
     /// All but the fee wallet's split, which loses nothing by being late.
     pub fn of_channels(&self) -> impl Iterator<Item = &Entry> + Clone {
-        self.entries.values().filter(|entry| entry.claim.key.channel.is_some())
+        self.entries.iter().filter(|(key, _)| key.channel.is_some()).map(|(_, entry)| entry)
     }
 
     /// `None` if the claim has ended or changed since an attempt took it.

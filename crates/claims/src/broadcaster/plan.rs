@@ -4,7 +4,7 @@
 //! briefly do not, the mempool settles it: a sender looks there first.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{Amount, FeeRate, Weight};
 use channel::ChannelId;
@@ -41,6 +41,8 @@ pub(crate) struct Plan {
     pub height: u32,
     /// The claims to attempt, most urgent first.
     pub queue: VecDeque<(Priority, Key)>,
+    /// The penalties and the evicted claims, whose turns cannot wait for the next plan.
+    pub prompt: BTreeSet<Key>,
     /// The coins that we may take, from the end.
     pub free_coins: Vec<FeeCoin>,
     /// Claims that hold coins which more urgent ones may need, to be taken from the end.
@@ -111,8 +113,9 @@ impl Plan {
     pub fn take_prompt_turns(&mut self, pending: &mut Pending, peers: &Peers, now: Time) {
         let (turns, mut due) = (Turns::new(peers, self.height, now), BTreeMap::new());
         self.is_punishing = false;
-        for entry in pending.entries.values_mut() {
-            let (key, is_penalty) = (entry.claim.key, entry.claim.is_penalty);
+        for &key in &self.prompt {
+            let Some(entry) = pending.entries.get_mut(&key) else { continue };
+            let is_penalty = entry.claim.is_penalty;
             let Some(bid) = entry.bid.filter(|_| is_penalty || entry.progress.is_disturbed) else { continue };
             if turns.is_due(entry, bid, None) {
                 due.insert(
@@ -121,6 +124,9 @@ impl Plan {
                 );
             }
             self.is_punishing |= entry.is_punishing();
+        }
+        if due.is_empty() {
+            return;
         }
         self.queue.retain(|(_, key)| !due.contains_key(key));
         let mut due = Vec::from_iter(due);
@@ -227,6 +233,8 @@ impl Planner<'_> {
             entry.set_funded(payer.is_some());
             let is_due = turns.is_due(entry, bid, payer);
             plan.is_punishing |= entry.is_punishing();
+            plan.prompt
+                .extend((entry.claim.is_penalty || entry.progress.is_disturbed).then_some(entry.claim.key));
             if is_due {
                 // Every replica checks every penalty after a block, and most are already on their way.
                 let can_wait = competes || entry.claim.is_penalty && entry.is_deputy;

@@ -164,8 +164,8 @@ impl Engine {
         {
             entry.coins.clone_from(&latest.payment.coins);
             entry.offered = latest.payment.fee;
-            // The sender has answered the rival, and is not raced for the next one.
-            entry.progress.owed.take_if(|_| entry.progress.is_disturbed);
+            // The sender has taken its turn, so the wait for ours begins again. A penalty's does only after a rival.
+            entry.progress.owed.take_if(|_| entry.progress.is_disturbed || !entry.claim.is_penalty);
         }
     }
 }

@@ -45,17 +45,19 @@ impl<'a> Turns<'a> {
         let Owed { since, height: since_height, .. } =
             *entry.progress.owed.get_or_insert(Owed { since: self.now, height: self.height, bid });
         let blocks_waited = self.height.saturating_sub(since_height);
+        let is_last_chance = blocks_waited > 0 && entry.deadline(self.height) <= self.height + 1;
         let is_our_turn = if place == 0 {
             true
         } else if entry.claim.is_penalty {
+            // A sender that is still at it gets one helper after a block, and all of them for the last.
             self.now >= since.max(self.peers.last_punishing(first)) + PENALTY_PATIENCE * place
-                || blocks_waited > 0
+                || blocks_waited >= place
+                || is_last_chance
         } else if entry.progress.is_disturbed {
             // The sender's node may not have seen the rival.
             self.now >= since + PENALTY_PATIENCE * place
         } else {
             // A slow sender is busy for a long time, and must not be left the last block too.
-            let is_last_chance = blocks_waited > 0 && entry.deadline(self.height) <= self.height + 1;
             self.now >= since.max(self.peers.last_sending(first)) + PATIENCE * place
                 || blocks_waited > place && self.now >= since + PENALTY_PATIENCE * place
                 || is_last_chance

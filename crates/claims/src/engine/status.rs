@@ -12,7 +12,7 @@ use crate::alarm::{self, Alarm};
 
 const REPORT_EVERY: Duration = Duration::from_millis(250);
 /// A report goes through every claim several times, so a mass close gets fewer.
-const PAUSE_PER_CLAIM: Duration = Duration::from_micros(100);
+const PAUSE_PER_CLAIM: Duration = Duration::from_micros(200);
 const NEAR_DEADLINE: u32 = 2;
 
 #[derive(Default)]
@@ -28,7 +28,7 @@ impl Engine {
         // The replica turns "within so many blocks" into a height, so it learns of a block at once.
         let height = self.tracker.shown_height(self.now);
         let is_height_doubted = self.tracker.believed_height(self.now).is_none();
-        let pause = REPORT_EVERY.max(PAUSE_PER_CLAIM * self.reporter.last.claims_pending.min(20_000) as u32);
+        let pause = REPORT_EVERY.max(PAUSE_PER_CLAIM * self.reporter.last.claims_pending.min(10_000) as u32);
         if (height, is_height_doubted) == (self.reporter.last.height, self.reporter.last.is_height_doubted)
             && self.reporter.at.is_some_and(|at| self.now < at + pause)
         {
