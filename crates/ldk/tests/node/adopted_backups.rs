@@ -1,6 +1,7 @@
 //! Adopted channels, of which only their peers can tell whether the store that was moved in is old.
 
 use std::{
+    mem,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -151,6 +152,48 @@ pub fn an_earlier_releases_proof_stops_every_start_until_a_recovery(cluster: &Ar
     let error = world.start_b(Image::new()).err().and_then(|error| error.downcast().ok());
     ensure!(matches!(error, Some(StartError::EarlierRecoveryUnfinished)), "the start ended with {error:?}");
     recover(&mut world, &bc, &payment)
+}
+
+/// A forward is pending in the backup. After the recovery both peers close, and C claims on chain.
+fn collects_a_forward(cluster: &Arc<Cluster>, has_paid_c_since: bool) -> Result<bool> {
+    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let path = stock.open_path()?;
+    let payment = payments::send(&stock, &path, SAT)?;
+    stock.books.held.insert(payment.hash, false);
+    stock.run_until("the payment to arrive", |world| world.books.held[&payment.hash])?;
+    let backup = stock.b().disk.image();
+    if has_paid_c_since {
+        let own = payments::send_over(stock.b(), &[(stock.c.id(), &path.bc, 5_000_000)], &stock.c, 5_000)?;
+        stock.run_until("B's payment", |world| world.books.sent.contains(&own.hash))?;
+        stock.run_for(SAVE / 4)?;
+    }
+    stock.crash_b();
+    stock.books.expects_closes = true;
+    let mut world = stock.move_image_in(backup)?;
+    world.recover_b(Image::new())?;
+    for hop in [path.ab, path.bc] {
+        mem::swap(&mut world.a, &mut world.c);
+        scene::publish_the_close_of_c(&mut world, &hop)?;
+    }
+    world.mine(2)?;
+    world.c.claim(payment.preimage);
+    scene::publish_the_htlc_claim_of_c(&mut world)?;
+    for _ in 0..refunds::BURIED_BLOCKS {
+        world.mine(1)?;
+        world.save_b()?;
+    }
+    Ok(world.books.sent.contains(&payment.hash))
+}
+
+pub fn old_monitors_carry_a_preimage_from_one_close_to_another(cluster: &Arc<Cluster>) -> Result<()> {
+    ensure!(collects_a_forward(cluster, false)?, "B has paid C, and not collected from A");
+    Ok(())
+}
+
+pub fn a_forward_is_collected_though_its_onward_channel_has_moved(cluster: &Arc<Cluster>) -> Result<()> {
+    let lost_sat = if collects_a_forward(cluster, true)? { 0 } else { SAT };
+    open_bug::expect_failure!("ldk-adopted-backup-misses-a-preimage", lost_sat, right: 0, today: SAT);
+    Ok(())
 }
 
 /// B is off, and its store lacks nothing.

@@ -119,6 +119,8 @@ fn main() -> Result<()> {
         recoveries::another_clusters_store_closes_nothing,
         recoveries::a_store_with_an_earlier_releases_doubts_is_refused,
         adopted_backups::a_proof_stops_every_start_until_a_recovery,
+        adopted_backups::old_monitors_carry_a_preimage_from_one_close_to_another,
+        adopted_backups::a_forward_is_collected_though_its_onward_channel_has_moved,
         adopted_backups::a_recovery_needs_no_proof,
         adopted_backups::a_plain_start_does_not_make_a_backup_current,
         adopted_backups::a_proof_counts_for_a_channel_that_ldk_has_closed,
