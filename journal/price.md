@@ -30,12 +30,26 @@ The height says how far a climb has come, and the last block says whether there 
 
 The height is that of the first bid that a block with room left out, and not of the first bid. So our own backlog and a catch-up start no climb, and most claims store nothing.
 
+## The sieges
+
+| of 20,000 | 0.4.0 | now |
+| --- | --- | --- |
+| failed | 1 | 0 |
+| lost an HTLC with no chance | 149, for 167 million sat | 152, for 193 million |
+| left open at the end | 281 million sat | 257 million |
+| our fees | 2,893 million sat | 2,810 million |
+| late or lost by an unseen rival | 185 | 142 |
+
+Any change to the replicas changes what each seed does, and the second run has the fee wallet's ledger too.
+
 ## What failed
 
 - Opening above the next whole sat/vB whatever the wallet held left 4 HTLCs of a flood unclaimed, in a wallet with 4% to spare. It now yields like any premium.
 - Insuring every late penalty made a cheat during a partition of 20 blocks dearer than before. Only the third block is insured, or a later one after a miss. A penalty that is late already is no longer insured after a restart.
 - Announcements doubled the insured bid, to over 1% of what the penalty took. They now stop at 0.8%.
 - At first only the very last block counted. A peer that kept a claim out of our mempools for one block then took its bid back to the start, which one siege found. A block for which the claim had no bid now changes nothing.
+- A review found that a catch-up never ended while blocks came under a minute apart, so a pin won. It now ends two blocks after its last sign.
+- It also found that closes which only waited for a coin got a height, and one empty block then made them pay 2.5 times as much. A commitment without its child has made no bid, and a lone empty block tests none.
 - We guessed that the majority round before each broadcast would spread the height. It sends a record only if the summaries differ, so the height had to go into the summary.
 
 ## What it costs

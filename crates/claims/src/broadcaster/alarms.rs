@@ -15,7 +15,7 @@ impl Engine {
             .filter(|entry| {
                 !entry.claim.is_penalty || entry.paid.is_some() || !entry.claim.stake.contested.is_empty()
             })
-            .filter(|entry| entry.since.is_some() || entry.was_kept_out)
+            .filter(|entry| entry.since.is_some() || entry.miss.is_some() || entry.was_kept_out)
             .filter(|entry| entry.deadline(self.tracker.height()) <= self.tracker.height())
             .count();
         if late > 0 {

@@ -47,7 +47,7 @@ pub(crate) enum Block {
     HadRoom,
     /// Our own claims filled it, or the way to its miner. No higher bid mends that.
     FullOfOurs,
-    /// It was mined before the last bid was made.
+    /// It was mined before the last bid was made, or before its miner had filled it.
     Old,
 }
 
@@ -57,7 +57,7 @@ impl Entry {
         self.since.map_or(0, |since| height.saturating_sub(since))
     }
 
-    fn best_rate(&self) -> Option<FeeRate> {
+    pub(super) fn best_rate(&self) -> Option<FeeRate> {
         self.rate_paid().max(self.rate_offered)
     }
 

@@ -17,7 +17,7 @@ use crate::plan::bidding::Bid;
 use crate::plan::grants::Grant;
 use crate::plan::market::fee_at;
 use crate::plan::price::{Miss, promised_reach};
-use crate::resolver::claim::{Claim, Key, Slot};
+use crate::resolver::claim::{Claim, Key, Parent, Slot};
 use crate::tracker::deadlines::LEISURELY;
 
 /// A new block also ends the wait.
@@ -243,10 +243,10 @@ impl Entry {
         self.coins.is_empty() && self.bid.is_some_and(|bid| self.fee_from_coins(bid).is_some())
     }
 
-    /// A commitment that is out alone because the coins are with more urgent claims. It has yet to make its bid.
+    /// A commitment that is out alone, although its bid needs a child.
     pub fn awaits_its_coin(&self) -> bool {
-        let has_none = !self.funded || self.trouble == Some(Trouble::NoCoins);
-        self.claim.is_commitment() && self.paid == Some(Amount::ZERO) && has_none && self.lacks_coins()
+        let Parent { fee, weight } = self.claim.parent;
+        self.claim.is_commitment() && self.best_rate() <= Some(fee / weight) && self.lacks_coins()
     }
 
     pub fn set_funded(&mut self, funded: bool) {

@@ -227,10 +227,12 @@ impl Gauge {
         self.planned_for
     }
 
-    /// Takes what a new tip paid, if that is known.
-    pub fn read_block(&mut self, reading: Option<Reading>) {
+    /// Takes what a new tip paid, if that is known. False if it leaves the rate of the block before standing.
+    pub fn read_block(&mut self, reading: Option<Reading>) -> bool {
         (self.sound, self.own_floor) = (None, None);
-        self.was_wrong &= !self.blocks.read(reading);
+        let is_news = self.blocks.read(reading);
+        self.was_wrong &= !is_news;
+        is_news
     }
 
     /// What got into the last block. An estimate that lags a fall in rates is far above it.

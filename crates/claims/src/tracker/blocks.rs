@@ -84,16 +84,17 @@ impl Engine {
             self.count_as_ours(block, of_siblings, &mut ours);
             had_room |= weight_of(block, &ours) < FULL_OF_OURS;
         }
+        let mut is_unfilled = false;
         if step.market.is_some() {
             let newest = step.paid.as_ref().zip(step.blocks.last());
-            self.gauge.read_block(newest.map(|(paid, block)| paid.reading(block, &ours)));
+            is_unfilled = !self.gauge.read_block(newest.map(|(paid, block)| paid.reading(block, &ours)));
         }
         self.tracker.follower.tip = Some(step.tip);
         self.tracker.agreement.add_block(step.tip);
         self.wallet.forget_buried(step.tip.height);
         self.wallet.take_matured(step.tip.height).into_iter().for_each(|coin| self.tracker.ask(coin, None));
         let is_old = self.tracker.follower.replay.note(self.now, step);
-        self.block_passed(match (had_room, is_old) {
+        self.block_passed(match (had_room, is_old || is_unfilled) {
             (false, _) => misses::Block::FullOfOurs,
             (true, true) => misses::Block::Old,
             (true, false) => misses::Block::HadRoom,

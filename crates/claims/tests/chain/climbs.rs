@@ -442,6 +442,24 @@ fn a_climb_outlasts_a_blackout_and_passes_to_replicas_that_never_saw_it() {
     assert!(is_taken(&world, targets[0].outpoint));
 }
 
+#[test]
+fn a_short_catch_up_does_not_make_the_quick_blocks_after_it_old() {
+    for has_headers in [true, false] {
+        let (mut world, targets) = pinned();
+        catch_up(&mut world, 3, has_headers);
+        world.machines.iter_mut().for_each(|machine| machine.node.own_chain = None);
+        world.mine(15);
+        assert!(is_taken(&world, targets[0].outpoint));
+    }
+}
+
+#[test]
+fn a_claim_climbs_although_blocks_always_come_three_at_once() {
+    let (mut world, targets) = pinned();
+    (0..6).for_each(|_| world.leap(3));
+    assert!(is_taken(&world, targets[0].outpoint));
+}
+
 /// Its raised bid is in the node's mempool while the old blocks come, and the last of them would have taken it.
 #[test]
 fn old_blocks_do_not_test_a_bid_that_followed_them() {
