@@ -35,12 +35,13 @@ The height is that of the first bid that a block with room left out, and not of 
 | of 20,000 | 0.4.0 | now |
 | --- | --- | --- |
 | failed | 1 | 0 |
-| lost an HTLC with no chance | 149, for 167 million sat | 152, for 193 million |
-| left open at the end | 281 million sat | 257 million |
-| our fees | 2,893 million sat | 2,810 million |
-| late or lost by an unseen rival | 185 | 142 |
+| lost an HTLC with no chance | 149, for 167 million sat | 156, for 163 million |
+| left open at the end | 281 million sat | 264 million |
+| our fees | 2,893 million sat | 2,863 million |
+| late or lost by an unseen rival | 185 | 157 |
+| late behind a pin over the budget | 0 | 3 |
 
-Any change to the replicas changes what each seed does, and the second run has the fee wallet's ledger too.
+Any change to the replicas changes what each seed does, and the second run has the fee wallet's ledger too. Three earlier runs of the rule lost 192 to 194 million sat in 151 to 155 sieges, so that sum is noisy.
 
 ## What failed
 
@@ -50,6 +51,7 @@ Any change to the replicas changes what each seed does, and the second run has t
 - At first only the very last block counted. A peer that kept a claim out of our mempools for one block then took its bid back to the start, which one siege found. A block for which the claim had no bid now changes nothing.
 - A review found that a catch-up never ended while blocks came under a minute apart, so a pin won. It now ends two blocks after its last sign.
 - It also found that closes which only waited for a coin got a height, and one empty block then made them pay 2.5 times as much. A commitment without its child has made no bid, and a lone empty block tests none.
+- Outbidding a pin and insuring the third block each had 0.8%, and one siege of 20,000 paid 1.07% of its channel. They now share one budget.
 - We guessed that the majority round before each broadcast would spread the height. It sends a record only if the summaries differ, so the height had to go into the summary.
 
 ## What it costs

@@ -5,9 +5,7 @@ use bitcoin::{Amount, FeeRate, Weight};
 
 use crate::broadcaster::survey::Standing;
 use crate::plan::market::{Market, REACH, fee_at, scaled};
-use crate::plan::price::{
-    BASE_PREMIUM, PENALTY_PREMIUM, Price, Urgency, believed, insured_rate, promised_reach,
-};
+use crate::plan::price::{BASE_PREMIUM, PENALTY_PREMIUM, Price, Urgency, believed, promised_reach};
 use crate::resolver::budget::{just_above, less};
 use crate::resolver::claim::Claim;
 use crate::tracker::deadlines::LEISURELY;
@@ -145,13 +143,12 @@ impl Bid {
             .map_or(claim.stake.at_risk(height, going_rate), |allowance| allowance.at_risk)
             / Weight::from_wu(4 * claim.usual_weight().to_vbytes_ceil());
         let rate = price.rate(claim, market, &urgency, opening_rate, at_risk);
-        let insured = insured_rate(claim, market, &urgency);
         // What it borrows beyond its own outputs it cannot pay, and must not count as held back.
         let means = if claim.takes_coins() { Amount::MAX_MONEY } else { claim.own_means };
         let alone = price.limit(claim, market, &urgency, opening_rate).max(backlog_limit.unwrap_or_default());
         Self {
-            rate: rate.max(insured.unwrap_or(rate)),
-            echo_rate: scaled(rate, 2000).max(insured.map_or(rate, |_| promised_reach(claim))),
+            rate,
+            echo_rate: scaled(rate, 2000),
             opening_rate,
             going_rate,
             limit: allowance.map_or(alone, |allowance| allowance.limit.min(means)),
@@ -161,6 +158,10 @@ impl Bid {
             is_last_chance: blocks_left == 1,
             relaxed: slack.is_none() && blocks_left > 0 && waited == 0 && !claim.is_penalty,
         }
+    }
+
+    pub(super) fn insure(&mut self, claim: &Claim, rate: FeeRate) {
+        (self.rate, self.echo_rate) = (self.rate.max(rate), self.echo_rate.max(promised_reach(claim)));
     }
 
     /// The rate once the claim's limit has capped it.

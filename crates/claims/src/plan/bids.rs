@@ -8,7 +8,7 @@ use bitcoin::{Amount, FeeRate, Weight};
 
 use crate::plan::bidding::{Allowance, Bid, Competition};
 use crate::plan::market::{Market, fee_at};
-use crate::plan::price::{Cause, Miss, Urgency};
+use crate::plan::price::{Cause, Miss, Urgency, insured_rate, promised_reach};
 use crate::resolver::budget::{WHOLE, less};
 use crate::resolver::claim::Claim;
 use crate::tracker::deadlines::PENALTY;
@@ -94,26 +94,41 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
     }
     let penalties = ranked.partition_point(|bidder| bidder.claim.is_penalty);
     let mut on_cheats: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for (bidder, bid) in ranked[..penalties].iter().zip(&mut bids) {
-        on_cheats.entry(bidder.claim.key.channel).or_default().push((bidder, bid));
+    for ((bidder, bid), urgency) in ranked[..penalties].iter().zip(&mut bids).zip(&urgencies) {
+        on_cheats.entry(bidder.claim.key.channel).or_default().push((bidder, bid, urgency));
     }
-    on_cheats.into_values().for_each(|penalties| outbid_pins(penalties, height));
+    on_cheats.into_values().for_each(|penalties| pay_for_haste(penalties, market, height));
     bids
 }
 
-/// Spends what is left of one cheat's budget on its pins, the cheapest first.
-fn outbid_pins(mut penalties: Vec<(&Bidder, &mut Bid)>, height: u32) {
-    let paid = penalties.iter().filter_map(|(Bidder { claim, paid, .. }, bid)| {
-        Some(Claim::paid_for_haste((*paid)?, claim.weight, bid.going_rate))
-    });
-    let mut left = less(penalties[0].0.claim.for_haste, paid.sum());
-    // We take a rival's output too, so the first block may as well take the rival.
-    penalties.retain(|(bidder, _)| bidder.rival_fee.is_some() && bidder.deadline < height + PENALTY);
-    penalties.sort_by_key(|(bidder, _)| bidder.rival_fee);
-    for (Bidder { claim, rival_fee, .. }, bid) in penalties {
-        let (usual, most) = (fee_at(bid.opening_rate, claim.weight), left.min(claim.most_against_pins()));
-        bid.rival_limit = bid.rival_limit.max(usual + most);
-        left -= rival_fee.map(|fee| less(fee, usual)).filter(|more| *more <= most).unwrap_or_default();
+/// Spends what is left of one cheat's budget: on its pins, the cheapest first, and then on insuring its last block.
+fn pay_for_haste(mut penalties: Vec<(&Bidder, &mut Bid, &Urgency)>, market: &Market, height: u32) {
+    let paid = |Bidder { claim, paid, .. }: &Bidder, bid: &Bid| {
+        Claim::paid_for_haste(paid.unwrap_or_default(), claim.weight, bid.going_rate)
+    };
+    let mut left = less(
+        penalties[0].0.claim.for_haste,
+        penalties.iter().map(|(bidder, bid, _)| paid(bidder, bid)).sum(),
+    );
+    penalties.sort_by_key(|(bidder, ..)| bidder.rival_fee.unwrap_or(Amount::MAX));
+    for (bidder @ Bidder { claim, .. }, bid, urgency) in penalties {
+        // We take a rival's output too, so the first block may as well take the rival.
+        if let Some(rival_fee) = bidder.rival_fee.filter(|_| bidder.deadline < height + PENALTY) {
+            let (usual, most) = (fee_at(bid.opening_rate, claim.weight), left.min(claim.most_against_pins()));
+            bid.rival_limit = bid.rival_limit.max(usual + most);
+            left -= Some(less(rival_fee, usual)).filter(|more| *more <= most).unwrap_or_default();
+        }
+        if let Some(rate) = insured_rate(claim, market, urgency) {
+            let most = Claim::paid_for_haste(
+                fee_at(promised_reach(claim), claim.weight),
+                claim.weight,
+                bid.going_rate,
+            );
+            if let Some(rest) = left.checked_sub(less(most, paid(bidder, bid))) {
+                left = rest;
+                bid.insure(claim, rate);
+            }
+        }
     }
 }
 

@@ -592,6 +592,25 @@ fn closes_that_wait_for_a_fee_coin_do_not_climb() {
     assert!(world.fees_and_anchors().0 < 400_000, "{:?}", world.fees_and_anchors());
 }
 
+#[test]
+fn a_close_that_has_waited_for_its_first_coin_only_doubles_after_one_miss() {
+    let mut world = World::with_wallet(&[]);
+    let nodes = NodeSettings { relay_ms: 30_000, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+    world.set_fees(10, 1);
+    let (id, expiry) = (world.open(), world.height() + 22);
+    world.update_with(id, 0, 0, holding(0, &[htlc(Received, 0, 5_000_000, expiry)]));
+    world.save_facts(id, vec![Fact::Preimage(preimage(0))]);
+    world.mine(14);
+    world.top_up(Reserve::COIN_SAT);
+    for milliseconds in [0, 20_000, 40_000] {
+        world.wait(milliseconds);
+        world.mine(1);
+    }
+    assert!(world.is_closed(id));
+    assert!((10_000..25_000).contains(&world.fees_and_anchors().0), "{:?}", world.fees_and_anchors());
+}
+
 /// Fees rise to this rate after a cheat. Over half of each of three blocks is commitments that the peer has paid for.
 fn is_punished_behind_commitments(side: Side, htlcs: usize, sat_vb: u32) -> bool {
     let mut world = world_of(stale_estimates());

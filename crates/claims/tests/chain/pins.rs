@@ -119,3 +119,19 @@ fn no_block_or_restart_gives_a_cheat_a_second_budget_against_pins() {
     assert_eq!([0, 1].map(|htlc| is_taken(&world, targets[htlc].outpoint)), [false, true]);
     assert!(world.fees_and_anchors().0 < 800_000);
 }
+
+#[test]
+fn a_pin_and_a_miner_that_ignores_us_cost_one_budget_together() {
+    let mut world = crate::rates::world_of(simchain::NodeSettings { relay_ms: 30_000, ..Default::default() });
+    let targets = closed(&mut world, Close::Revoked, Offered, &[9_000_000, 8_000_000, 7_000_000]).targets;
+    let pin = rival::claim(&mut world, &targets[..1], 790_000, 2_200);
+    quorum::replicas().for_each(|at| world.chain.plant(at, std::slice::from_ref(&pin)).unwrap());
+    for _ in 0..4 {
+        world.wait(3_000);
+        world.mine(1);
+    }
+    world.wait(40_000);
+    world.mine(1);
+    assert!(targets.iter().all(|target| is_taken(&world, target.outpoint)));
+    assert!(world.fees_and_anchors().0 < 850_000, "{:?}", world.fees_and_anchors());
+}

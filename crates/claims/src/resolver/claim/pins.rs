@@ -10,7 +10,7 @@ use channel::ChannelParams;
 use signer::onchain::Lock;
 
 use super::{Claim, Recipe};
-use crate::broadcaster::survey::is_by_revocation;
+use crate::broadcaster::survey::needs_our_key_alone;
 use crate::plan::market::fee_at;
 use crate::plan::price::FOR_HASTE;
 use crate::resolver::budget::less;
@@ -33,22 +33,24 @@ impl Claim {
             return;
         }
         let cheat = &case.spend;
-        // Nothing is outbid before the first block.
-        let later = case.fates.values().filter_map(|fate| match fate {
-            Fate::Spent(spend) if spend.height > cheat.height + 1 => Some((spend.txid, &*spend.transaction)),
+        let spends = case.fates.values().filter_map(|fate| match fate {
+            Fate::Spent(spend) => Some(spend),
             _ => None,
         });
+        let spends = BTreeMap::from_iter(spends.chain([cheat]).map(|spend| (spend.txid, spend)));
         let paid = |penalty: &Transaction| {
             let inputs = penalty.input.iter().map(|input| {
-                let is_ours = input.previous_output.txid == cheat.txid && is_by_revocation(&input.witness);
-                let spent = cheat.transaction.output.get(input.previous_output.vout as usize);
-                spent.filter(|_| is_ours).map(|output| output.value)
+                let parent = &spends.get(&input.previous_output.txid)?.transaction;
+                let spent = parent.output.get(input.previous_output.vout as usize)?;
+                needs_our_key_alone(&input.witness, true).then_some(spent.value)
             });
             let fee =
                 less(inputs.sum::<Option<_>>()?, penalty.output.iter().map(|output| output.value).sum());
             Some(Self::paid_for_haste(fee, penalty.weight(), going_rate))
         };
-        let paid = BTreeMap::from_iter(later).into_values().filter_map(paid).sum();
+        // Nothing is outbid before the first block.
+        let later = spends.values().filter(|spend| spend.height > cheat.height + 1);
+        let paid = later.filter_map(|spend| paid(&spend.transaction)).sum();
         let left = less(Amount::from_sat(params.funding.value_sat / 1000 * FOR_HASTE), paid);
         claims.iter_mut().for_each(|claim| claim.for_haste = left);
     }
