@@ -531,8 +531,8 @@ impl Lanes {
         match ending {
             SaveEnding::Saved(Release { receipt, secret, next_point, .. }, signatures) => {
                 let update = save.update();
-                self.note_saved(link, update, receipt, purpose);
-                self.receipts.keep(update, receipt, secret);
+                let digest = self.note_saved(link, update, receipt, purpose);
+                self.receipts.keep(update, digest, receipt, secret);
                 let next_number = holder_number_of(&update.step).map(|number| number + 1);
                 next_number.into_iter().for_each(|number| self.points.keep(channel, number, next_point));
                 if for_caller {
@@ -559,7 +559,13 @@ impl Lanes {
         }
     }
 
-    fn note_saved(&mut self, link: &mut Link, update: &Update, receipt: Receipt, purpose: Purpose) {
+    fn note_saved(
+        &mut self,
+        link: &mut Link,
+        update: &Update,
+        receipt: Receipt,
+        purpose: Purpose,
+    ) -> channel::Digest {
         let (channel, digest) = (update.channel, update.digest());
         let position = Position { seq: update.seq, digest, previous: update.previous, receipt };
         match purpose {
@@ -571,6 +577,7 @@ impl Lanes {
             self.admission.saved(link.now, channel, &update.step);
         }
         self.tips.tell_again(channel);
+        digest
     }
 
     fn answer_first(&mut self, link: &mut Link, channel: ChannelId, result: Result<Saved, Error>) {

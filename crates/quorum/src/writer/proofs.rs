@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use channel::{Revocation, Secret, Update};
+use channel::{Digest, Revocation, Secret, Update};
 use signer::Receipt;
 
 use super::{Error, Reply, call::Call, link::Link};
@@ -20,14 +20,14 @@ pub(super) struct Receipts {
 
 impl Receipts {
     /// A secret is the better proof, since a second history can outgrow a `seq` and leave our commitment revoked.
-    pub fn keep(&mut self, update: &Update, receipt: Receipt, secret: Option<(u64, Secret)>) {
+    pub fn keep(&mut self, update: &Update, digest: Digest, receipt: Receipt, secret: Option<(u64, Secret)>) {
         let Update { channel, seq, .. } = *update;
         if self.newest.len() == MAX_PROOFS {
             self.newest.pop_front();
         }
         self.newest.push_back(match secret {
             Some((number, secret)) => Proof::Secret { channel, revocation: Revocation { number, secret } },
-            None => Proof::Receipt { channel, seq, digest: update.digest(), receipt },
+            None => Proof::Receipt { channel, seq, digest, receipt },
         });
     }
 
