@@ -38,6 +38,9 @@ The stop is now final, so a false proof costs every channel.
 - Three things need more care after whole images, and none after restored stores. The node must be restarted. With no proof, the real disks' last 250 ms are not protected, since brought tails are gone.
   And if the images saved anything and all five are swapped at once, that is a second loss, and its proof [trips the real disks for good](bugs/hasty-way-back-trips-the-real-disks.md). `status` therefore says when to take the next.
 
+A real machine that returns among images with no proof [can drop its last update](bugs/rejoin-drops-real-disks-update.md). The commit "Keep the tails of a real machine that returns among images" kept the tails of any whole store whose peers had all rebooted since it ran.
+It was taken out again. One image among sound replicas sees the same bytes, so an unsaved step could have come back within the faults that are covered.
+
 ## The tests
 
 The earlier reproductions waited for setbacks and `accept-loss`. Their scenes are in `faults/tests/test_behind_*.py`, on whole images, on restored stores or on both.

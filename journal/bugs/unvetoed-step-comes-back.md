@@ -13,4 +13,4 @@
 
 **Fix.** A rejoin [drops a tail](../lone-tails.md) that three trusted peers lack. A read that can flush no veto is marked as undecided.
 
-**The limit.** With fewer than three trusted replicas the tail must be kept, since it may be a saved update. So must that of [a whole image after all five have rebooted](real-machine-drops-its-last-update.md). The channel's next step ends that.
+**The limit.** With fewer than three trusted replicas the tail must be kept, since it may be a saved update. The channel's next step ends that.

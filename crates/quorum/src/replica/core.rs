@@ -61,8 +61,6 @@ pub(super) struct Core {
     pub unsettled: Unsettled,
     pub late_tails: LateTails,
     pub doubted_tails: DoubtedTails,
-    /// The lives that the store knew at its start, if its durable witness found it whole, and until it has rejoined.
-    pub lives_when_whole: Option<crate::Lives>,
     pub missed: Missed,
     /// Channels whose seal has changed, and whether each was frozen before.
     pub seal_changes: Vec<(ChannelId, bool)>,
@@ -93,7 +91,6 @@ impl Core {
             unsettled: image.channels.unordered().map(Arc::as_ref).collect(),
             late_tails: LateTails::all_in(&image),
             doubted_tails: DoubtedTails::default(),
-            lives_when_whole: None,
             hashes: Hashes::of(image.channels.unordered().map(Arc::as_ref), now),
             adviser: Adviser::of(image.channels.unordered().map(Arc::as_ref)),
             summaries: image.channels.unordered().map(|record| Summary::of(record)).collect(),

@@ -25,7 +25,7 @@ impl DoubtedTails {
 /// To be called once the pages are a rejoin's quorum.
 pub(super) fn drop_those_that_three_lack(core: &mut Core, merge: &Merge) {
     let pages: Vec<_> = merge.pages().map(|(_, page)| page).filter(|page| vouches(core, page)).collect();
-    if pages.len() < MAJORITY || may_be_back_among_images(core) {
+    if pages.len() < MAJORITY {
         return;
     }
     // Only a later writer can have told the node that a tail is not saved. Without one it stays, in case the three
@@ -44,13 +44,6 @@ pub(super) fn drop_those_that_three_lack(core: &mut Core, merge: &Merge) {
     let lone: Vec<_> =
         core.doubted_tails.0.iter().filter(|(id, stamp)| is_lone(id, stamp)).map(|(id, _)| *id).collect();
     lone.into_iter().for_each(|id| core.commit(Change::DropTail(id)));
-}
-
-/// A whole store for which another has stood in, and all five have rebooted since it ran. Either it is an image or its
-/// peers are, and then its tails may be saved updates.
-fn may_be_back_among_images(core: &Core) -> bool {
-    core.is_lost()
-        && core.lives_when_whole.is_some_and(|lives| lives.shared_with((&core.vector()).into()) == 0)
 }
 
 pub(super) fn vouches(core: &Core, page: &Page) -> bool {
@@ -77,7 +70,6 @@ pub(super) fn leave_out_if_doubted(copy: &mut RecordCopy) {
 
 /// Peers may have left out the tails that have outlasted the rejoin.
 pub(super) fn list_the_rest(core: &mut Core) {
-    core.lives_when_whole = None;
     for id in mem::take(&mut core.doubted_tails).0.into_keys() {
         core.changes.push(core.now, RecordSummary::Channel(core.summary(id)));
     }

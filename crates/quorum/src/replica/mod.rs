@@ -127,8 +127,6 @@ impl Replica {
         let mut core = Core::new(index, signer, image, random_seed, now);
         migration::setback::marks(&core.image).into_iter().for_each(|mark| core.commit(mark));
         core.is_unwitnessed = condition == Condition::Unwitnessed;
-        core.lives_when_whole =
-            (condition == Condition::Unproven && !core.is_lost()).then(|| (&core.vector()).into());
         let mut replica = Self {
             rounds: Rounds::default(),
             freezer: Freezer::default(),

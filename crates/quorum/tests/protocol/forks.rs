@@ -231,20 +231,6 @@ fn a_saved_tail_outranks_the_veto_of_a_read_on_the_backups() {
 }
 
 #[test]
-fn a_saved_tail_outlasts_its_rejoin_beside_images_that_no_proof_has_tripped() {
-    let mut bench = Bench::new();
-    let images = bench.disks.clone();
-    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Settle(_))));
-    grow(&mut bench, 0, Branch::Ours(1));
-    let newest = bench.disks.clone();
-    bench.silence_writers();
-    roll_back(&mut bench, &images);
-    bring_back(&mut bench, &newest, 0..5);
-    let writer = bench.new_writer();
-    assert_eq!(bench.close(writer, A), Ok(1));
-}
-
-#[test]
 fn a_secret_of_the_history_that_gave_way_stops_no_other_channel() {
     let mut bench = Bench::new();
     let backups = bench.disks.clone();
