@@ -59,7 +59,9 @@ impl Rescue {
         let own_keys = known_by_id.iter().map(|id| PaymentKey::Own(*id));
         Arc::make_mut(&mut engine.strays.scripts)
             .extend(own_keys.map(|key| (signer.payment_script(key), key)));
+        let mut preimages = BTreeSet::new();
         for mut record in records {
+            preimages.extend(record.preimages());
             if let Some(choice) = record.seal.as_mut().and_then(|seal| Arc::make_mut(seal).choice.as_mut()) {
                 choice.certificate = None;
             }
@@ -67,7 +69,9 @@ impl Rescue {
             by_hash.extend(htlcs.map(|htlc| (htlc.payment_hash, record.id)));
             engine.changed(Arc::new(record));
         }
-        Self { engine, signer, by_hash, confirmed: BTreeMap::new() }
+        let mut rescue = Self { engine, signer, by_hash, confirmed: BTreeMap::new() };
+        preimages.into_iter().for_each(|preimage| rescue.learn(preimage));
+        rescue
     }
 
     /// The one that its tasks must be run with.
