@@ -24,7 +24,7 @@ Worst first. Each has a test that is [expected to fail](testing.md#open-bugs), a
 What no design can fix is a limit, and is stated with [the promises](promises.md) or [on chain](on-chain.md#limits).
 """
 COUNT = "[Open bugs](docs/known-issues.md): "
-MARK = re.compile(r'(?:open_bug|expect_failure|expect_race)!?\(\s*"([a-z0-9-]+)"')
+MARK = re.compile(r'expect_(?:failure|race)!?\(\s*"([a-z0-9-]+)"')
 
 
 @dataclass(frozen=True)

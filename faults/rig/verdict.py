@@ -24,8 +24,3 @@ def expect_failure(bug: str, found: object, *, right: object, today: object) -> 
     """The same for a bug that shows on every run, so that the right result fails the test too."""
     assert found != right, f"the open bug {bug} did not show: if it is fixed, unmark this test"
     expect_race(bug, found, right=right, today=today)
-
-
-def open_bug(name: str) -> pytest.MarkDecorator:
-    """For the bug in journal/bugs/<name>.md, which shows on every run. A pass fails the test."""
-    return pytest.mark.xfail(reason=name, raises=WrongResult, strict=True)

@@ -165,7 +165,7 @@ impl Status {
 /// How near the open channels are to their limit of past HTLCs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct HistoryReport {
-    /// The limit in force on this replica. Zero from 0.2.0, which does not say.
+    /// The limit in force on this replica.
     pub max_past_htlcs: u64,
     pub channels_near_limit: u64,
     /// The id of the one among them that has had the most, and its count.

@@ -13,7 +13,6 @@ use crate::{
 
 /// In the head, it stands between the gaps and the unread parts.
 const BORDER: Gap = Gap { first: Gap::EVERYTHING.first, end: Gap::EVERYTHING.first };
-const GAP_BYTES: usize = 48;
 
 #[derive(Clone, Default)]
 pub(crate) struct Missing {
@@ -92,8 +91,6 @@ impl Missing {
         let parts = Vec::from_iter(wanted.map(|(unread, gaps)| (unread, gaps.list())));
         if !parts.is_empty() {
             (BORDER, parts).serialize(&mut bytes).expect("encoding to memory cannot fail");
-            // 0.3.0 would take the parts for gaps. It refuses a head that ends in the middle of one.
-            bytes.resize(bytes.len().next_multiple_of(GAP_BYTES) + 1, 0);
         }
         bytes
     }

@@ -2,11 +2,6 @@
 //!
 //! A mark names the right result and today's wrong one. It excuses nothing else: not a worse result, and no panic.
 
-use std::{
-    io::Write,
-    panic::{AssertUnwindSafe, catch_unwind},
-};
-
 /// For a bug that shows on every run. Both results are patterns, and the right one fails the test too.
 ///
 /// ```
@@ -45,30 +40,13 @@ macro_rules! shows {
     }};
 }
 
-/// For a bug that shows on every run. Panics if `judge` does not.
-#[track_caller]
-pub fn expect_failure(bug: &str, judge: impl FnOnce()) {
-    assert!(
-        !passes(judge),
-        "the open bug {bug} did not show: if it is fixed, unmark this test and say so in the journal and README"
-    );
-}
-
-/// For a bug that only a race shows. A pass is reported, and fails nothing.
-pub fn expect_race(bug: &str, judge: impl FnOnce()) {
-    if passes(judge) {
-        // Unlike `eprintln!`, this gets past the harness's capture.
-        let _ = writeln!(std::io::stderr(), "note: the open bug {bug} did not show in this run");
-    }
-}
-
-fn passes(judge: impl FnOnce()) -> bool {
-    catch_unwind(AssertUnwindSafe(judge)).is_ok()
-}
-
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::panic::{UnwindSafe, catch_unwind};
+
+    fn passes(test: impl FnOnce() + UnwindSafe) -> bool {
+        catch_unwind(test).is_ok()
+    }
 
     #[test]
     fn a_mark_excuses_only_todays_wrong_result() {

@@ -10,7 +10,9 @@ const SIEGES: u64 = 500;
 fn sieges_meet_no_limit_more_often_than_its_ceiling() {
     let mut met = BTreeMap::new();
     for seed in 0..SIEGES {
-        for (_, limit) in besiege(seed, false).coverage.into_keys().filter(|(group, _)| *group == "limit") {
+        for (_, limit) in
+            besiege(seed, false).coverage.into_keys().filter(|name| matches!(name, ("bug" | "limit", _)))
+        {
             *met.entry(limit).or_insert(0) += 1;
         }
     }

@@ -58,7 +58,7 @@ pub(super) fn is_familiar(core: &Core, theirs: &Vector) -> bool {
     origin.is_empty() || [*origin, vector.into()].iter().any(|mine| mine.shared_with(theirs.into()) > 0)
 }
 
-/// For a peer whose vector is not familiar. Release 0.2.0 tells no origin, and makes no such distinction itself.
+/// For a peer whose vector is not familiar. A store with no origin yet cannot be told apart.
 pub(super) fn is_kin(core: &Core, theirs: &Lineage) -> bool {
     let Meta { birth, origin, vector, .. } = &core.image.meta;
     let shares_a_life = [*origin, vector.into()].iter().any(|mine| mine.shared_with(theirs.origin) > 0);

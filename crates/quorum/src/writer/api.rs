@@ -168,7 +168,7 @@ pub enum Reply {
     Verdict(Verdict),
     Confirmed,
     LastWriter(Epoch),
-    /// The measure by which a forward was allowed, with its age as of now. Replicas of 0.2.0 give none.
+    /// The measure by which a forward was allowed, with its age as of now.
     Covered(Cover),
     Channel(View),
     OnChain(OnChain),

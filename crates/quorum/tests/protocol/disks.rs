@@ -619,7 +619,7 @@ fn three_stores_that_each_lost_another_record_to_a_bad_block_rejoin() {
     bench.wait(1000);
     (0..3).for_each(|index| bench.replace(index));
     bench.wait(10_000);
-    open_bug::expect_failure("three-bad-blocks-stop-cluster", || assert_eq!(bench.trusted().len(), 5));
+    open_bug::expect_failure!("three-bad-blocks-stop-cluster", bench.trusted().len(), right: 5, today: 0);
 }
 
 #[test]
@@ -631,5 +631,6 @@ fn a_peer_s_48_channels_cannot_take_most_of_the_free_disk() {
         set_disk(&mut bench, 0, &disk);
         free -= bench.status(0).history.max_past_htlcs * BYTES_AN_HTLC;
     }
-    open_bug::expect_failure("peer-fills-disks", || assert!(free >= (1 << 40) / 5, "{free} bytes are left"));
+    let percent_free = (100 * free) >> 40;
+    open_bug::expect_failure!("peer-fills-disks", percent_free, right: 20.., today: 11);
 }

@@ -133,7 +133,6 @@ fn a_client_carries_a_retirement_to_a_cut_off_replica_and_nothing_back() {
 fn a_client_that_does_carry_its_lives_back_costs_one_for_each_delay() {
     let mut bench = Bench::new();
     cut_off_from_its_peers(&mut bench);
-    // As a writer of release 0.2.0 does.
     for _ in 0..200 {
         bench.wait(50);
         for (from, to) in [(4, 0), (0, 4)] {

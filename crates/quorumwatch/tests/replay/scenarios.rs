@@ -115,9 +115,8 @@ fn mass_cheat_five_nodes_with_quick_blocks() {
     assert!(report.cheats.confirmed > 100 && report.cheats.unclaimed_sat == 0, "{report}");
     let mut broken = report.verdicts.iter().filter(|verdict| verdict.status == Status::Broken);
     assert!(broken.all(|verdict| verdict.id == Punished), "{report}");
-    open_bug::expect_race("mass-cheat-late-on-slow-cores", || {
-        assert!(report.violations.is_empty(), "{report}")
-    });
+    let found = (report.violations.len(), report.cheats.blocks_max);
+    open_bug::expect_race!("mass-cheat-late-on-slow-cores", found, right: (0, _), today: (_, 4..=12));
 }
 
 macro_rules! scenarios {

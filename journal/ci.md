@@ -1,0 +1,37 @@
+# CI in lanes, and marks that excuse one result
+
+## The problem
+
+A run took 2,069 s on 32 cores, in six stages that waited for each other. Cargo ran 33 test programs in turn, and three builds optimised the same dependencies.
+
+Expected failures caught any panic in a closure. One wrapped a whole seed's verdict, so it would have passed a signed revoked state.
+
+## What was measured
+
+The tests against the clock add up to about 4,000 s of waiting, but only 40 minutes of CPU: seven cores on average when they go ten to sixteen at a time. The replays take 1,670 s of that, and LDK's nodes 1,860.
+Compiling the workspace's own crates for the tests takes 20 minutes of CPU, and their dependencies 12.
+
+## What was chosen
+
+| change | gain |
+| --- | --- |
+| One nextest pool, with three cores for a replay and two for an LDK test | The tests against the clock take 284 s |
+| Tests in simulated time run beside the release build | Their 90 to 160 s leave the critical path |
+| `cargo install` shares the release build's folder | 76 s, where it built everything a third time |
+| The fault tests and the examples run beside that pool, and the routing checks side by side | Three stages become one |
+
+Steps run copies of the programs, since a later build replaces the files under `target`. The quick mass cheat, the demo and the takeover's limit still run alone. No deadline changed.
+
+## What failed
+
+- Tests against the clock beside compilers, even at low priority. At a load of 110 one mass cheat took four blocks, and at 370 eleven replays failed. So no build shares their stage.
+- A process for each test made two tests of the store write one preloaded library at once, and a child then ran without it. It is now renamed into place.
+
+## Marks
+
+A mark now takes the result, a pattern for the right one and a pattern for today's. It catches no panic. The simulator's limits and open bugs each have a ceiling, and one without an entry may not show at all.
+
+## Stores of earlier releases
+
+Building four releases in CI would take most of its time, and stores written by today's code only imitate them. So each release ran once, with small segments and checkpoints, and its bundles and stores are kept in `faults/releases`, at 300 KB each.
+Their witnesses in memory name a boot, so those tests take the path of an upgrade with a reboot. `audit.upgrade` takes the other, with both programs.
