@@ -10,7 +10,7 @@ use crate::{Change, Channel, Fact, MAX_FACTS, Proven};
 
 /// Writes into each record how far it has come here. That outlasts any merge, and makes the records of two histories
 /// differ in their summaries, so that each side gets to see the other.
-pub(super) fn note_progress(core: &mut Core) {
+pub(super) fn note_progress(core: &mut Core, may_have_met_the_other: fn(&Channel) -> bool) {
     let open = Vec::from_iter(core.image.channels.values().filter(|record| !record.pruned).cloned());
     for record in open {
         // It may be saved, and its secret released.
@@ -19,21 +19,15 @@ pub(super) fn note_progress(core: &mut Core) {
             core.commit(Change::Judge { channel: record.id, valid });
         }
         let record = core.record(record.id);
-        mark(
-            core,
-            Channel {
-                proven: progress_of(&record),
-                displaced: record.accepted(),
-                ..Channel::empty(record.id)
-            },
-        );
+        let proven = progress_of(&record, may_have_met_the_other(&record));
+        mark(core, Channel { proven, displaced: record.accepted(), ..Channel::empty(record.id) });
     }
 }
 
-/// The other history may have displaced a saved tail already. A certificate shows that no tail beside it was saved, but
-/// it may be the other history's too.
-fn progress_of(record: &Channel) -> Proven {
-    let accepted = Some(record.accepted().revoked_count).filter(|count| *count != u64::MAX);
+/// A tail that the other history has displaced may be saved. One that its own history dropped is not.
+fn progress_of(record: &Channel, counts_displaced: bool) -> Proven {
+    let accepted =
+        Some(record.accepted().revoked_count).filter(|count| counts_displaced && *count != u64::MAX);
     Proven {
         saved_count: record.saved_count(),
         revoked_count: accepted.unwrap_or(record.held().revoked_count),

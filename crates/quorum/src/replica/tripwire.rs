@@ -70,7 +70,8 @@ impl Replica {
             // Beside a cluster that serves, the peer is one more lost store.
             _ if core.trusted.anything() || core.liveness.majority_serving(core.now) => {}
             _ => {
-                forks::note_progress(core);
+                // Every record of a store that has tripped carries a note.
+                forks::note_progress(core, |record| record.proven != Proven::default());
                 core.commit(Change::Meta(Meta { tripwire: Tripwire::Heard(loss), ..core.image.meta }));
             }
         }
@@ -79,7 +80,8 @@ impl Replica {
     fn trip(&mut self, loss: Loss) {
         let core = &mut self.core;
         forks::keep_proven(core, loss.channel, loss.proven);
-        forks::note_progress(core);
+        // Real disks may have returned before the proof.
+        forks::note_progress(core, |_| true);
         core.commit(Change::Meta(Meta {
             tripwire: Tripwire::Tripped(loss),
             trusted: false,

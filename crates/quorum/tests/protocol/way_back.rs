@@ -275,3 +275,16 @@ fn all_five_at_once_lack_what_the_images_saved_and_resume_once_they_have_copied_
     replace_the_rest(&mut bench);
     open_bug::expect_failure!("hasty-way-back-trips-the-real-disks", bench.trusted().len(), right: 5, today: 0);
 }
+
+#[test]
+fn a_step_that_the_real_disks_had_dropped_as_unsaved_stops_no_channel() {
+    let Rollback { mut bench, writer, mut newest, secrets } = rollback();
+    let saved = newest[0].image.channels[&B].saved.clone();
+    let update = channel::Update::after(B, saved.as_deref(), bench.next_step(B, 2)).into();
+    let epoch = newest[0].image.meta.promised;
+    newest[0].image.apply(Change::Accept { update, stamp: Stamp { epoch, attempt: 99 } });
+    newest[0].image.apply(Change::DropTail(B));
+    check(&mut bench, writer, A, secrets[0]);
+    bring_back(&mut bench, &newest, 0..5);
+    assert_eq!(bench.close(writer, B), Ok(1));
+}

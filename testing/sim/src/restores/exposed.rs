@@ -63,6 +63,8 @@ impl Restores {
         }
         some.iter().for_each(|index| meanwhile(self, index));
         stopped.iter().for_each(|index| self.cluster.start(index));
+        // A backup that lacks nothing is trusted at once, and may be doubted again before the next look.
+        self.note_rejoins();
     }
 
     /// A store that has rejoined is its replica's real disk from then on.
