@@ -18,3 +18,4 @@
 What is left is a new kind of event, with the amount and with whether the peer can still claim it, so that the node can weigh that sum against the cost of a close. Old nodes would pass over it, and keep today's behaviour.
 
 **Fix.** That event is `HtlcUnclaimed`. It goes by the height alone, so it also covers an output that a pin or a short wallet has kept from us.
+The scene `refund_waits_for_small_htlc` waited for `HtlcFailed`, and its test now waits for this event.
