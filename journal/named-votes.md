@@ -28,3 +28,5 @@ It still leads if it alone follows the chain.
 
 Only two replicas hold the certificate until the third returns or a disk has room. Until then the last step, if it is sent again, ends as unknown.
 A tail is still stored whole, but a writer sends no update without three replicas with room, so those are only the ones that were in flight. [Facts](bugs/facts-bring-grown-states.md) still bring states.
+
+On real processes, 60 channels that had grown to 400 HTLCs were closed with a zone full and a third replica stopped. All confirmed in 2 blocks, but each full replica still logged about 7.5 MB, which is what those states take twice. Whether facts or another path brought them has not been found.

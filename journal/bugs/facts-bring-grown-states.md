@@ -11,3 +11,5 @@ Hundreds of states with 966 HTLCs would [take the reserve](grown-states-outgrow-
 **Cause.** A fact is saved by three replicas, and each checks it against a state that it has stored.
 
 **Tried.** Refusing the fact loses that HTLC for certain. A full replica could keep it on the word of one that has checked it, which takes a second round that the writer does not have.
+
+**Also seen.** On real processes, 60 channels that had grown to 400 HTLCs were closed with a zone full and a third replica stopped. All confirmed in 2 blocks, but each full replica still logged about 7.5 MB, which is what those states take twice. Whether facts or another path brought them has not been found.
