@@ -22,7 +22,7 @@ The other option was one more rule in the old ranking for each bug. That is how 
 | The bare cost first, and each margin by its merit | 87% |
 | A stuck claim also gives up its coins | 96.5% |
 
-The last step also changed the judge, which now allows for two more coin inputs, since a real wallet is made of coins. The two changes were not measured apart.
+The last step also changed the judge, which now adds the fee of two inputs to the wallet, since it has three coins and the optimum pays for one. The two changes were not measured apart.
 The worst of the 39 scenes keeps 61%.
 
 ## What the sieges and a review found

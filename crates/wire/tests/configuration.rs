@@ -131,3 +131,15 @@ fn provisioning_never_replaces_a_seed() {
     assert!(provision(&load(SAMPLE).unwrap(), dir.path()).unwrap_err().cause.contains("already exists"));
     assert_eq!(fs::read(dir.path().join("replica0/seed")).unwrap(), seed);
 }
+
+#[test]
+fn the_promised_mass_close_has_defaults_and_a_bounded_rate() {
+    let with = |line: &str| load(format!("{SAMPLE}\n[mass_close]\n{line}\n"));
+    let file = with("feerate_sat_vb = 50").unwrap();
+    assert_eq!((file.mass_close.channels, file.mass_close.feerate_sat_vb), (10_000, 50));
+    assert_eq!(load(file.to_toml().unwrap()).unwrap(), file);
+    for rate in [0, 2_000] {
+        assert!(with(&format!("feerate_sat_vb = {rate}")).unwrap_err().contains("over 0 and under 2000"));
+    }
+    assert!(with("closes = 5").unwrap_err().contains("unknown field `closes`"));
+}
