@@ -45,11 +45,12 @@ So reserving satoshis is not enough. We had guessed that coins would need no rul
 
 ## What failed
 
+- A reserve sized by its sum alone gave 3,000 channels 1,760 coins, which is less than a block of closes. With blocks 1.3 s apart, 114 closes were late. Each promised close now has a coin, up to two blocks' worth.
 - Dealing coins by deadline alone lost HTLCs to closes that were due sooner and had none.
 - One transaction for each reserved rate split the batches. A batch now pools its HTLCs' reservations.
 - Taking a claim as pinned just because it had waited made idle closes climb.
 
 ## What is left
 
-Following the chain, planning and sending still import each other, and the crate is no shorter. Only the ledger, the grants, the price and the pace are pure.
+Following the chain, planning and sending still import each other, and the crate has grown by a tenth. Only the ledger, the grants, the price and the pace are pure.
 Each replica still has a share of the coins, where one sender for all would be simpler.

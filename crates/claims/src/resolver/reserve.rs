@@ -20,6 +20,9 @@ impl Reserve {
     pub const COIN_SAT: u64 = 250_000;
     /// The least cover for HTLCs, which is room for about a thousand forwards.
     const SPARE_COINS: u64 = 100;
+    /// Two blocks' worth. A close that must wait for another's change is signed only after a block, and the next may
+    /// come at once.
+    const CLOSES_AT_ONCE: u64 = 4_400;
 
     /// For the default mass close, with no HTLC pending.
     pub fn recommended(channels: usize) -> Self {
@@ -36,8 +39,9 @@ impl Reserve {
     pub fn covering(mass_close: MassClose, channels: u64, htlc_cover_sat: u64, needed_sat: u64) -> Self {
         let close_sat = Prices::at_sat_vb(mass_close.feerate_sat_vb.into()).close_sat(0);
         let sat = Cover::with_margin(mass_close.closes(channels) * close_sat);
-        let coins =
-            Self::SPARE_COINS + sat.div_ceil(Self::COIN_SAT) + htlc_cover_sat.div_ceil(Self::COIN_SAT);
+        let at_once = mass_close.closes(channels).min(Self::CLOSES_AT_ONCE);
+        let coins = (Self::SPARE_COINS + sat.div_ceil(Self::COIN_SAT)).max(at_once)
+            + htlc_cover_sat.div_ceil(Self::COIN_SAT);
         let coins = coins.max(needed_sat.saturating_mul(2).div_ceil(Self::COIN_SAT));
         Self { coins: coins as usize, coin_sat: Self::COIN_SAT }
     }

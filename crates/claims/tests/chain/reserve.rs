@@ -331,8 +331,9 @@ fn the_recommended_reserve_pays_for_the_promised_closes_at_the_promised_rate() {
         [1_383_000_000; 2]
     );
 
-    // The coins that are recommended for HTLCs are left out.
-    let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; for_closes(300)]);
+    // These closes have their share of the largest reserve, without the coins for HTLCs.
+    let coins = (for_closes(10_000) * 300).div_ceil(10_000);
+    let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; coins]);
     let ids = world.open_many(300);
     world.mine(1);
     assert_eq!(

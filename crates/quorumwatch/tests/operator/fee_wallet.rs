@@ -40,7 +40,7 @@ impl Site {
 
 #[test]
 fn an_unused_wallet_is_emptied_in_standard_transactions_which_a_higher_rate_replaces() {
-    let site = Site::with_reserve_for(5_422);
+    let site = Site::with_reserve_for(3_100);
     site.set_feerate(20);
     site.withdraw("").fails_with("it was not confirmed");
     site.withdraw("--yes --feerate 0").fails_with("the fee rate must be from 1 to");
@@ -60,14 +60,14 @@ fn an_unused_wallet_is_emptied_in_standard_transactions_which_a_higher_rate_repl
     let arrived: u64 = site.coins(&site.cluster.layout().sweep_script()).iter().sum();
     assert!(said.replace(',', "").starts_with(&format!("Withdraw  {arrived} sat to")), "{said}");
     // A coin takes 68 vB.
-    let fee = Reserve::recommended(5_422).total_sat() - arrived;
+    let fee = Reserve::recommended(3_100).total_sat() - arrived;
     assert!((3_100 * 68 * 25..3_100 * 69 * 25).contains(&fee), "{fee}");
 }
 
 #[test]
 fn every_channel_closes_in_a_spike_while_a_withdrawal_is_stuck() {
     const CHANNELS: u64 = 150;
-    let site = Site::with_reserve_for(3_600);
+    let site = Site::with_reserve_for(2_092);
     let writer = site.writer();
     let peers: Vec<_> = (0..CHANNELS).map(|seed| open(&writer, seed, 0)).collect();
     let fundings: Vec<_> =
