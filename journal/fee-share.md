@@ -56,3 +56,7 @@ They now declare what an honest node would, and are judged as before.
 | `restart_counts_peers_fee` | `test_a_restart_of_the_gateway_does_not_count_the_peers_fee_as_ours` |
 | `refused_step_leaves_fee_mark` | `test_a_refused_fee_rise_bounds_no_later_payment` |
 | `fee_mark_blinds_old_replica` | Releases no longer run side by side. `the_excess_that_an_old_store_has_marked_stays_the_peers` covers the marks that they left |
+
+## What the slots cost a busy channel
+
+`ldk_failover` timed 256 payments in flight over four channels each way, which is 64 on each. With 50 slots some failed, so it now spreads the same window over 64 channels, and still allows no failure.
