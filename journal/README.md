@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options tried, their numbers and the wrong guesses. A file's figures belong to the commit and the
 machine that it names. [docs/](../README.md#documentation) describes the product as it is, and [Performance](../docs/performance.md) has the current figures.
 
-[bugs/](bugs) has a file for each bug, open or fixed: who found it, how it showed, its cause, its fix or what was tried, and its test.
+[bugs/](bugs) has a file for each bug, whether open, fixed or a stated limit: who found it, how it showed, its cause, its fix or what was tried, and its test.
 [leads](leads.md) has the suspicions about 0.3.0 that have no such file, and what became of each.
 
 ## The protocol
@@ -24,6 +24,12 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [settings](settings.md) | Claims pay the address that three name, or else the fee wallet | One dissenter had taken 10 to 24% of the penalties |
 | [values](values.md) | The node's state goes in numbered registers, where the highest stamp wins | By argument. A read moves 1.5 GB, and not a majority's 4.5 |
 | [formats](formats.md) | Stored bytes are fixed, and grow through unused values | By argument: one new field would have voided every frozen channel |
+| [tickets](tickets.md) | Each read and each step voids the channel's earlier tickets | Under late and repeated requests a checker had 326 findings, and now has none |
+| [lone-tails](lone-tails.md) | A rejoin drops a tail only if three trusted peers lack it | Both wider rules freeze a revoked state in the model |
+| [takeovers](takeovers.md) | A gateway replaces another only at the operator's word, which names the epoch | A backup has the same bytes as a standby |
+| [fee-share](fee-share.md) | The node declares its share of a fee, and a channel's limits are fixed at its opening | Histories that need opposite verdicts have the same commitments |
+| [named-votes](named-votes.md) | A full replica's vote names a saved state by its digest | Naming a tail too leaves a channel with no close in the model |
+| [salvage](salvage.md) | A proven loss makes the stores lost, and no command overrides that | Setbacks and `accept-loss` had nine open bugs |
 
 ## Disks
 
@@ -36,6 +42,9 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [store-speed](store-speed.md) | Files are freed in steps, and flushes spaced out under load | The longest wait at 30,000/s fell from 18.4 to 5.0 ms. A million channels in 1 GiB was missed |
 | [slow-start](slow-start.md) | After a reboot a replica listened before it had checked its history, which [sound-data](sound-data.md) undoes | With one slow disk, service resumes in 1.17 to 1.27 s, against 2.7 to 5.7 |
 | [recovery](recovery.md) | A rejoin gets a head start on the backlog | The third replica was trusted after 0.8 and 2.0 s, against 1.3 and 14.6 |
+| [durable-witness](durable-witness.md) | A file on a second disk exposes a restored store, even after a reboot | Trusting it after a reboot cuts stalls from 10 to 30% to 0.1%, but one whole image could then publish a revoked state |
+| [static-backup](static-backup.md) | Each node keeps a file of its channels, and payment keys come from 1,000 fixed ones | The earlier backup recovered nothing once five stores were lost |
+| [recover](recover.md) | The claims engine runs with no cluster, and a signer that accepts no certificate | The balances of 1,000 channels came back to the satoshi, less fees |
 
 ## On chain
 
@@ -49,6 +58,9 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [doubting-the-node](doubting-the-node.md) | Doubt in a Bitcoin node stops only what cannot be undone | With slow look-ups 10 of 10 cheats are punished, against none |
 | [slowness](slowness.md) | Work ends for want of a majority or an answer, and never at a fixed time | 250 large channels froze in 1 s and 30 MB, against 54 in 60 s and 3.5 GB |
 | [alarms](alarms.md) | An alarm waits for its evidence, not for a timer | No false alarm in 20,000 seeds, against 3 in 5,000 |
+| [fee-wallet-ledger](fee-wallet-ledger.md) | Each HTLC has a reservation in the fee wallet, and everything else has only the surplus | A short wallet keeps 96.5% of the optimum on average, against 81% for whole reservations |
+| [price](price.md) | A bid follows the last block, and climbs by the blocks since its first only if that block shows a reason | A timeout pays under 20,000 sat after a long outage, against 4,275,000 |
+| [siblings](siblings.md) | Clusters recognise each other's closes, and each assumes that the others have its backlog | 10,000 closes in two clusters at 1.39 times the least fee, as in one |
 
 ## Speed
 
@@ -84,6 +96,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [closing-answers](closing-answers.md) | A certificate opens the frozen state's answers, and failed HTLCs are found again from the chain | The node heard of a timeout 244 blocks late, and now at a depth of 6 |
 | [guards](guards.md) | The idle are pushed out, and each kind of caller has its own share | Under floods the gateway peaked at 241 MiB, against over 6 GiB |
 | [operations](operations.md) | The witness is in `/run`, and the runbook is drilled under load | A rolling restart's longest wait was 20.4 ms |
+| [ldk-recovery](ldk-recovery.md) | A node never resumes an old manager, and a recovery closes every channel | Eight open bugs end, with 1,470 lines fewer |
 
 ## The checks
 
@@ -100,3 +113,4 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [conformance](conformance.md) | The code is read against the BOLTs and the sources that it relies on | One mismatch lost an HTLC, and another hid a theft |
 | [seams](seams.md) | The defaults are read for ways to lose money | Six faults, none of which could release a secret early or sign a revoked state |
 | [review](review.md) | The core is read for what the simulator does not look at | Four faults, none of which could release a secret early |
+| [ci](ci.md) | Work for the CPU and tests against the clock take separate stages, and a mark excuses one result | The tests against the clock mostly wait: 4,000 s on seven cores |
