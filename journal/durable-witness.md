@@ -65,4 +65,4 @@ The plan was to keep what is left of the minute in the witness in memory. It is 
 | --- | --- | --- |
 | `third_bad_disk backup`, `cluster_behind_node` | The restored store needs `replace`. | `test_a_wrong_replace_beside_a_restored_store_refuses` |
 | `proven_behind restarted` | The backups never become ready. | `test_five_restored_stores_refuse…` |
-| `health_on_other_birth` | The second bootstrap needs a bundle that names no birth. | `test_a_node_of_another_birth_is_not_connected` |
+| `health_on_other_birth` | The second bootstrap needs a bundle that names no birth. | `a_node_does_not_take_another_births_replicas_for_trusted_ones` |

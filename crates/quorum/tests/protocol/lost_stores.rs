@@ -75,6 +75,8 @@ fn original_disks_with_no_witness_serve_once_each_is_attested_in_its_present_run
 #[test]
 fn attest_lifts_no_other_loss() {
     let (mut bench, backups, _) = backed_up();
+    // Its proofs would stop the backups anyway.
+    bench.silence_writers();
     replicas().for_each(|index| start_on(&mut bench, index, &backups, Condition::Blank));
     bench.wait(100);
     // They have logged that they are old, and now move to new machines.
