@@ -135,6 +135,20 @@ fn a_minority_neither_loosens_nor_tightens_the_limits_of_an_opening() {
 }
 
 #[test]
+fn an_opening_over_a_limit_leaves_no_record_while_a_replica_is_away() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[0, 1, 2, 3]);
+    let mut hasty = Step { holder: None, ..bench.opening(NEW) };
+    Arc::make_mut(hasty.open.as_mut().unwrap()).counterparty.to_self_delay = 71;
+    let refusal = Refusal::OverLimit(OverLimit::DelayTooShort { blocks: 71, least: 72 });
+    assert_eq!(bench.save(0, NEW, hasty), Err(refusal.into()));
+    bench.heal();
+    bench.wait(5000);
+    let records = bench.disks.iter().filter_map(|disk| disk.image.channels.get(&NEW)).count();
+    open_bug::expect_failure!("opening-over-a-limit-leaves-a-veto", records, right: 0, today: 5);
+}
+
+#[test]
 fn a_later_writer_saves_a_tail_again_under_any_limits() {
     let mut bench = Bench::new();
     bench.limit_all(lax());

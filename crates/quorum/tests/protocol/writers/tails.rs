@@ -448,8 +448,8 @@ fn in_a_blackout_it_can_but_only_until_the_channels_next_step() {
     }
 }
 
-#[test]
-fn real_disks_keep_their_last_update_beside_images_that_no_node_has_read() {
+/// Power is cut as commitment 0 is revoked. Whole images run, and the real machines return one at a time.
+fn return_beside_images(on_images: impl FnOnce(&mut Bench)) -> Bench {
     let mut bench = Bench::new();
     let (images, step) = (bench.disks.clone(), bench.next_step(A, 1));
     assert!(bench.save(0, A, step).unwrap().secret.is_some());
@@ -457,13 +457,31 @@ fn real_disks_keep_their_last_update_beside_images_that_no_node_has_read() {
     let real = bench.disks.clone();
     assert!(real.iter().all(|disk| disk.image.channels[&A].tail.is_some()));
     replicas().zip(images).for_each(|(index, image)| bench.restore(index, image));
+    on_images(&mut bench);
     for (index, disk) in replicas().zip(real) {
         bench.wait_until(|bench| bench.trusted().len() == 5);
         bench.restore(index, disk);
     }
     bench.wait(1000);
+    bench
+}
+
+#[test]
+fn real_disks_keep_their_last_update_beside_images_that_no_node_has_read() {
+    let mut bench = return_beside_images(|_| ());
     let writer = bench.new_writer();
     assert_eq!(read(&mut bench, writer).holder_number(), Some(1));
+}
+
+#[test]
+fn real_disks_keep_their_last_update_beside_images_that_a_node_has_connected_to() {
+    let mut bench = return_beside_images(|bench| {
+        bench.wait_until(|bench| bench.trusted().len() == 5);
+        bench.new_writer();
+    });
+    let writer = restart(&mut bench);
+    let signed = bench.close(writer, A);
+    open_bug::expect_failure!("node-on-images-drops-real-disks-update", signed, right: Ok(1), today: Ok(0));
 }
 
 #[test]
