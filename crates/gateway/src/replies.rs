@@ -1,6 +1,6 @@
 //! The messages that only the gateway sends.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use bitcoin::Address;
 use channel::{Basepoints, ChannelId, Limits, Point, Revocation};
@@ -60,7 +60,8 @@ pub(crate) fn settings(
 pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Channel {
     let state = record.current();
     // A replica that has told of a failure may have yet to copy a preimage that came after it.
-    let paid: HashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
+    let preimages: BTreeSet<_> = record.preimages().chain(on_chain.preimages.iter().copied()).collect();
+    let paid: HashSet<_> = preimages.iter().map(|preimage| preimage.hash()).collect();
     let unpaid = on_chain.failed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash));
     let unspent = on_chain.unclaimed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash));
     pb::Channel {
@@ -70,7 +71,7 @@ pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Cha
         params: state.map(|state| state.params.to_proto()),
         holder: state.and_then(|state| state.holder.to_proto()),
         counterparty: state.map(|state| state.counterparty.to_proto()).unwrap_or_default(),
-        preimages: record.preimages().map(|preimage| preimage.to_proto()).collect(),
+        preimages: preimages.iter().map(|preimage| preimage.to_proto()).collect(),
         failed_htlcs: unpaid.map(failed).collect(),
         unclaimed_htlcs: unspent.map(unclaimed).collect(),
         is_close_final: on_chain.is_close_final || record.pruned,

@@ -79,6 +79,8 @@ pub struct OnChain {
     pub is_misfunded: bool,
     /// A spend of the funding output is six blocks deep, so an HTLC too small for an output is over.
     pub is_close_final: bool,
+    /// The channel's, as those replicas hold them that call its close final. A majority may not have copied them yet.
+    pub preimages: Vec<Preimage>,
     /// Sorted.
     pub failed_htlcs: Vec<FailedHtlc>,
     pub unclaimed_htlcs: Vec<UnclaimedHtlc>,

@@ -32,6 +32,9 @@ impl Findings {
         let mut found = self.told.get(&id).cloned().unwrap_or_default();
         found.failed_htlcs.retain(|htlc| !core.hashes.has_preimage(&htlc.payment_hash));
         found.unclaimed_htlcs.retain(|htlc| !core.hashes.has_preimage(&htlc.payment_hash));
+        if found.is_close_final {
+            found.preimages.extend(core.record(id).preimages());
+        }
         let is_sealed = core.record(id).seal.is_some();
         let is_unread = is_sealed && (!self.read.contains(&id) || self.held_back.contains_key(&id));
         let is_stale = self.current_as_of.is_none_or(|current| core.now > current + STALE_AFTER);

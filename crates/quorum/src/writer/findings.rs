@@ -24,17 +24,27 @@ pub(super) fn lacks_a_reader(call: &Call, link: &Link) -> bool {
 
 pub(super) fn merge(call: &Call) -> OnChain {
     let mut all = OnChain { is_unknown: true, ..OnChain::default() };
-    for OnChain { is_misfunded, is_close_final, failed_htlcs, unclaimed_htlcs, is_unknown, is_being_read } in
-        answers(call)
+    for OnChain {
+        is_misfunded,
+        is_close_final,
+        preimages,
+        failed_htlcs,
+        unclaimed_htlcs,
+        is_unknown,
+        is_being_read,
+    } in answers(call)
     {
         all.is_misfunded |= is_misfunded;
         all.is_close_final |= is_close_final;
+        all.preimages.extend(preimages);
         all.failed_htlcs.extend(failed_htlcs);
         all.unclaimed_htlcs.extend(unclaimed_htlcs);
         all.is_unknown &= is_unknown;
         all.is_being_read |= is_being_read;
     }
     all.is_being_read &= all.is_unknown;
+    all.preimages.sort_unstable();
+    all.preimages.dedup();
     all.failed_htlcs.sort_unstable();
     all.failed_htlcs.dedup();
     // The amount only falls, so the replica that has read furthest counts.
