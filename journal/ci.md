@@ -22,8 +22,11 @@ Compiling the workspace's own crates for the tests takes 20 minutes of CPU, and 
 
 Steps run copies of the programs, since a later build replaces the files under `target`. The quick mass cheat, the demo and the takeover's limit still run alone. No deadline changed.
 
+A cold run on 32 cores took 942 s, which misses the aim of 900. The builds take 325 s, `ldk_routing` 410 while the rest of its stage ends sooner, and the lone steps 207.
+
 ## What failed
 
+- Once, as the second stage began, `ldk_routing` waited in vain for its first channels to be announced. 117 further openings did not show it. Delaying the announcement's signature by 7 s gives the same error and 3 s does not, but no such delay was seen. The cause is not known, and the error now says whether the channels were usable.
 - Tests against the clock beside compilers, even at low priority. At a load of 110 one mass cheat took four blocks, and at 370 eleven replays failed. So no build shares their stage.
 - A process for each test made two tests of the store write one preloaded library at once, and a child then ran without it. It is now renamed into place.
 

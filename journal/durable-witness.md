@@ -39,6 +39,7 @@ The default folder is in the bundle, the one place that every cluster file has a
 The witness is written before each answer and flushed beside the updates. A write took 6.6 µs of CPU on ext4, and a flush, at most 25 a second, took 170 µs.
 
 At 3,000 updates a second on a quiet machine of 32 cores, over five alternating turns against 0.4.0, the p50 went from 1.46 to 1.50 ms, the p99 from 3.10 to 3.27 ms, and the replicas' CPU from 4.91 to 5.12 cores. That build had other changes too.
+Ten more turns with all of those changes gave 1.46 and 1.50 ms again, and 5.02 and 5.15 cores. The worst turns were 1.62 and 1.65 ms, and 5.10 and 5.42 cores.
 
 One or two restored stores after a blackout used to pass unnoticed, and rejoin. They are now lost, and wait for `replace`. Sparing them that would let two whole images beside one restored store publish a revoked state, with no word from anybody.
 

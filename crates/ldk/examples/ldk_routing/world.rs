@@ -261,8 +261,10 @@ impl<S: Signing> World<S> {
     }
 
     pub fn await_announcement(&mut self, label: u128) -> Result<Path> {
-        self.run_until("the channels to be announced", |world| world.is_announced(label))?;
+        let announced = self.run_until("the channels to be announced", |world| world.is_announced(label));
         let channels = self.funded_with(label);
+        let usable = channels.iter().filter(|channel| channel.is_usable).count();
+        announced.with_context(|| format!("{usable} of the two channels are usable"))?;
         Path::new(&channels[0], &channels[1])
     }
 
