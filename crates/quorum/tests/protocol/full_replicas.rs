@@ -90,13 +90,13 @@ fn a_final_close_comes_with_a_preimage_that_no_peer_has_copied_yet() {
     let mut bench = Bench::new();
     let (preimage, _) = offer(&mut bench);
     bench.pass_only(|_, to, message| {
-        to != Address::Replica(4) || !is_request(message, |request| matches!(request, Request::Fetch(_)))
+        to != Address::Replica(0) || !is_request(message, |request| matches!(request, Request::Fetch(_)))
     });
-    let (now, first) = (bench.now, bench.replicas[4].as_mut().unwrap());
+    let (now, first) = (bench.now, bench.replicas[0].as_mut().unwrap());
     first.learn_preimage(B, preimage);
     first.report_final_close(now, B, Unpaid::default());
     bench.wait(1000);
     let found = on_chain(&mut bench);
-    assert!((0..4).all(|index| bench.record(index, B).preimages().next().is_none()));
+    assert!((1..5).all(|index| bench.record(index, B).preimages().next().is_none()));
     assert_eq!((found.is_close_final, found.preimages), (true, vec![preimage]));
 }
