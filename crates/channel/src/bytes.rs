@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Invalid, curve};
 
-/// Names a channel. All of the holder's keys derive from the seed and this id.
+/// What a node calls one of its channels.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ChannelId(pub u64);
 

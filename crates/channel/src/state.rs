@@ -5,14 +5,14 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use crate::{
-    ChannelId, ChannelParams, Commitment, CounterpartyCommitment, Digest, Direction, Fees, HolderCommitment,
-    Htlc, PaymentHash, Revocations, Step,
+    ChannelName, ChannelParams, Commitment, CounterpartyCommitment, Digest, Direction, Fees,
+    HolderCommitment, Htlc, PaymentHash, Revocations, Step,
 };
 
 /// A function of the channel's updates alone, so replicas that hold the same digest hold the same state.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ChannelState {
-    pub id: ChannelId,
+    pub id: ChannelName,
     pub seq: u64,
     /// The digest of update `seq`.
     pub digest: Digest,

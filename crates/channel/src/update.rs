@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::{
-    ChannelId, ChannelParams, ChannelState, Commitment, CounterpartyCommitment, Digest, HolderCommitment,
+    ChannelName, ChannelParams, ChannelState, Commitment, CounterpartyCommitment, Digest, HolderCommitment,
     OwnFees, Revocation, Side,
 };
 
@@ -24,7 +24,7 @@ pub struct Step {
 /// A step, placed in its channel's sequence.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Update {
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     /// 0 for the update that opens the channel.
     pub seq: u64,
     /// The digest of the update before, or [`Digest::NONE`].
@@ -47,7 +47,7 @@ impl Step {
 
 impl Update {
     /// Places `step` after `previous`, or first in a new channel.
-    pub fn after(channel: ChannelId, previous: Option<&ChannelState>, step: Step) -> Self {
+    pub fn after(channel: ChannelName, previous: Option<&ChannelState>, step: Step) -> Self {
         let (seq, previous) = previous.map_or((0, Digest::NONE), |state| (state.seq + 1, state.digest));
         Self { channel, seq, previous, step }
     }

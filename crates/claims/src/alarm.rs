@@ -4,7 +4,7 @@ use std::fmt;
 use std::mem::{Discriminant, discriminant};
 
 use bitcoin::{Amount, Txid};
-use channel::ChannelId;
+use channel::ChannelName;
 use rustc_hash::FxHashMap;
 
 /// Of each kind. It keeps the status small, however many channels are in trouble.
@@ -19,10 +19,10 @@ pub(crate) enum Alarm {
     LookUpsFail { cause: String },
     ScanFails { cause: String },
     CallFails { cause: String },
-    Unexplained { channel: ChannelId, txid: Txid },
-    Unchecked { channel: ChannelId, txid: Txid },
-    OtherAddress { channel: ChannelId, txid: Txid },
-    Unfunded { channel: ChannelId, cause: String },
+    Unexplained { channel: ChannelName, txid: Txid },
+    Unchecked { channel: ChannelName, txid: Txid },
+    OtherAddress { channel: ChannelName, txid: Txid },
+    Unfunded { channel: ChannelName, cause: String },
     CannotFreeze { channels: u64, sat: u64, blocks_left: i64 },
 
     // The resolver's.
@@ -55,10 +55,10 @@ impl Tally {
 }
 
 /// What stays the same while an alarm's figures change.
-pub(crate) type Subject = (Discriminant<Alarm>, Option<ChannelId>);
+pub(crate) type Subject = (Discriminant<Alarm>, Option<ChannelName>);
 
 impl Alarm {
-    pub fn channel(&self) -> Option<ChannelId> {
+    pub fn channel(&self) -> Option<ChannelName> {
         match self {
             Self::Unexplained { channel, .. }
             | Self::Unchecked { channel, .. }

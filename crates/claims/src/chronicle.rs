@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Amount, OutPoint, Script, Transaction, Txid};
-use channel::{ANCHOR_SAT, ChannelId, Direction};
+use channel::{ANCHOR_SAT, ChannelName, Direction};
 use quorum::{Channel, Spender};
 
 use crate::engine::Engine;
@@ -55,9 +55,9 @@ pub struct Confirmed {
 
 #[derive(Default)]
 pub(crate) struct Chronicle {
-    stories: BTreeMap<ChannelId, Story>,
+    stories: BTreeMap<ChannelName, Story>,
     /// The spends of funding outputs that blocks have shown. They have the anchors.
-    closes: BTreeMap<Txid, ChannelId>,
+    closes: BTreeMap<Txid, ChannelName>,
 }
 
 #[derive(Default)]
@@ -74,11 +74,11 @@ struct Story {
 }
 
 impl Chronicle {
-    pub fn note_cause(&mut self, id: ChannelId, cause: &'static str) {
+    pub fn note_cause(&mut self, id: ChannelName, cause: &'static str) {
         self.stories.entry(id).or_default().cause = Some(cause);
     }
 
-    pub fn note_close(&mut self, id: ChannelId, txid: Txid) {
+    pub fn note_close(&mut self, id: ChannelName, txid: Txid) {
         if self.closes.insert(txid, id).is_none() {
             self.stories.entry(id).or_default().closes.push(txid);
         }
@@ -108,7 +108,7 @@ impl Engine {
         self.effects.milestones.push((record.id, Milestone::Frozen { cause, holder_number, deadline }));
     }
 
-    fn tell_outcome(&mut self, id: ChannelId) {
+    fn tell_outcome(&mut self, id: ChannelName) {
         let story = self.chronicle.stories.remove(&id).unwrap_or_default();
         for txid in &story.closes {
             self.chronicle.closes.remove(txid);

@@ -1,6 +1,6 @@
 //! What the engine asks of its replica.
 
-use channel::{ChannelId, Preimage};
+use channel::{ChannelName, Preimage};
 use quorum::{
     ChainStatus, Cover, Event, FirstBids, Intent, MAJORITY, Replica, Time, Trust, Unpaid, replicas,
 };
@@ -11,25 +11,25 @@ use crate::gossip::Gossip;
 #[derive(Clone, Debug)]
 pub enum Command {
     Look {
-        id: ChannelId,
+        id: ChannelName,
         trusted_only: bool,
         /// A lost store may hold only part of a channel, so it leaves claims to a peer if any can send.
         has_able_peer: bool,
         token: u64,
     },
     /// Up to the commitment with this number.
-    ReadMissedHistory(ChannelId, u64),
-    Freeze(ChannelId, Intent),
-    FreezeForPeer(ChannelId, Intent),
-    LearnPreimage(ChannelId, Preimage),
-    KeepFirstBids(ChannelId, FirstBids),
-    Prune(ChannelId),
-    FlagMisfunded(ChannelId),
-    FlagSpent(ChannelId),
+    ReadMissedHistory(ChannelName, u64),
+    Freeze(ChannelName, Intent),
+    FreezeForPeer(ChannelName, Intent),
+    LearnPreimage(ChannelName, Preimage),
+    KeepFirstBids(ChannelName, FirstBids),
+    Prune(ChannelName),
+    FlagMisfunded(ChannelName),
+    FlagSpent(ChannelName),
     SetCover(Option<Cover>),
-    ReportFinalClose(ChannelId, Unpaid),
-    SetRead(ChannelId, bool),
-    ForgetFindings(ChannelId),
+    ReportFinalClose(ChannelName, Unpaid),
+    SetRead(ChannelName, bool),
+    ForgetFindings(ChannelName),
     SetUnfunded(u64),
     Beat(Heartbeat),
     /// For the other replicas' engines.

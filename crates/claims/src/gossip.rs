@@ -1,7 +1,7 @@
 //! What the replicas' engines tell each other. It steers work, and no safety rule rests on it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, Preimage};
+use channel::{ChannelName, Preimage};
 use quorum::Intent;
 
 use crate::Command;
@@ -15,11 +15,11 @@ pub(crate) enum Gossip {
     Beat(Heartbeat),
     Opinion(Opinion),
     Sent(Vec<Sent>),
-    Preimages(ChannelId, Vec<Preimage>),
+    Preimages(ChannelName, Vec<Preimage>),
     /// Blocks pass over the batch with these outputs, which the others cannot see in their mempools.
-    Divided(ChannelId, Vec<Spent>),
+    Divided(ChannelName, Vec<Spent>),
     /// From a replica that has found the reason on three trusted peers, and may not freeze by itself.
-    Freeze(ChannelId, Intent),
+    Freeze(ChannelName, Intent),
 }
 
 impl Gossip {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::Txid;
-use channel::{ChannelId, PaymentHash, Preimage};
+use channel::{ChannelName, PaymentHash, Preimage};
 use quorum::{Channel, Fact, MAJORITY, Notice, Time};
 use signer::{PaymentKey, Signer};
 
@@ -22,7 +22,7 @@ const FINAL_DEPTH: u32 = 6;
 pub struct Rescue {
     engine: Engine,
     signer: Arc<Signer>,
-    by_hash: BTreeSet<(PaymentHash, ChannelId)>,
+    by_hash: BTreeSet<(PaymentHash, ChannelName)>,
     confirmed: BTreeMap<Txid, Confirmed>,
 }
 
@@ -51,7 +51,7 @@ impl Rescue {
     pub fn new(
         signer: Signer,
         records: impl IntoIterator<Item = Channel>,
-        known_by_id: &[ChannelId],
+        known_by_id: &[ChannelName],
     ) -> Self {
         let signer = Arc::new(signer.that_takes_no_certificate());
         let (mut engine, mut by_hash) = (Engine::new(0, &signer, Time::ZERO), BTreeSet::new());
@@ -158,7 +158,7 @@ impl Rescue {
 
     fn learn(&mut self, preimage: Preimage) {
         let (hash, fact) = (preimage.hash(), Fact::Preimage(preimage));
-        for (_, id) in self.by_hash.range((hash, ChannelId(0))..=(hash, ChannelId(u64::MAX))) {
+        for (_, id) in self.by_hash.range((hash, ChannelName::MIN)..=(hash, ChannelName::MAX)) {
             let Some(mut record) = self.engine.channels.index.get(*id).cloned() else { continue };
             if let Err(place) = record.facts.binary_search(&fact) {
                 Arc::make_mut(&mut record).facts.insert(place, fact);

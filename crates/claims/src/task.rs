@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, Block, OutPoint};
 use bitcoind::{Coin, Error, Tip};
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::History;
 use signer::{PaymentScripts, Signer};
 
@@ -67,7 +67,7 @@ pub(crate) enum Finding {
     FoundLeaving(Result<Vec<OutPoint>, Error>),
     Checked(Checkup),
     LookedUp { era: u64, tip: Tip, batch: Batch, answers: Answers },
-    Identified(Priority, Vec<(ChannelId, Spend, Closure, Vetting)>),
+    Identified(Priority, Vec<(ChannelName, Spend, Closure, Vetting)>),
     Surveyed(Priority, Vec<Arc<Claim>>, Result<(Market, Survey), Error>),
     Probed(Result<Option<Changes>, Error>),
     SpendersRead(Result<Vec<Reading>, Error>),

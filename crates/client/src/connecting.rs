@@ -32,7 +32,7 @@ impl Connecting {
         let known = birth::recall(&memory)?;
         let thread = Arc::new(Handle::start(config, Role::Node, known, succession)?);
         Ok(Self {
-            writer: Writer(Operator { thread }),
+            writer: Writer(Operator { thread, node: channel::NodeId::FIRST }),
             memory: known.is_none().then_some(memory),
             cluster: config.identity.cluster,
             backup_folder: config.backup.clone(),

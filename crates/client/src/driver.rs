@@ -16,7 +16,6 @@ use tokio::sync::{mpsc, watch};
 use wire::{Batch, Deframer, FrameError, Item, Link, MAX_REQUEST_BYTES};
 
 use crate::{
-    Event,
     inbox::{Command, Inbox},
     pending::Outcome,
     streams::Streams,
@@ -44,7 +43,7 @@ struct State {
     machine: quorum::Writer,
     streams: [Streams<Link>; REPLICAS],
     callers: FxHashMap<Ticket, oneshot::Sender<Outcome>>,
-    subscribers: Vec<mpsc::Sender<Event>>,
+    subscribers: Vec<mpsc::Sender<quorum::Event>>,
     busy_since: Option<Time>,
     sender_wakes_at: Time,
 }

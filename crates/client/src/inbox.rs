@@ -8,7 +8,7 @@ use quorum::{Operation, Refusal};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 
-use crate::{ChannelId, Event, pending::Outcome};
+use crate::{ChannelName, pending::Outcome};
 
 /// Enough to open every channel of a large node at once.
 const MAX_QUEUED: usize = 1 << 18;
@@ -19,7 +19,7 @@ const BATCH: usize = 256;
 
 pub(crate) enum Command {
     Submit(Operation, oneshot::Sender<Outcome>),
-    Subscribe(mpsc::Sender<Event>),
+    Subscribe(mpsc::Sender<quorum::Event>),
 }
 
 #[derive(Default)]
@@ -31,7 +31,7 @@ pub(crate) struct Inbox {
 #[derive(Default)]
 struct State {
     commands: VecDeque<Command>,
-    added_when_crowded: FxHashMap<Option<ChannelId>, u8>,
+    added_when_crowded: FxHashMap<Option<ChannelName>, u8>,
     is_woken: bool,
     is_closed: bool,
 }
@@ -99,7 +99,10 @@ mod tests {
     fn one_channels_flood_leaves_room_for_the_others() {
         let inbox = Inbox::default();
         let push = |id| {
-            inbox.push(Command::Submit(Operation::Read { channel: ChannelId(id) }, oneshot::channel().0))
+            inbox.push(Command::Submit(
+                Operation::Read { channel: ChannelName::of_first_node(id) },
+                oneshot::channel().0,
+            ))
         };
         assert!((0..MAX_QUEUED).any(|_| push(0) == Err(Refusal::Overloaded)));
         assert!((1..100_000).all(|id| push(id).is_ok()));

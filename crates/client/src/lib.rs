@@ -36,16 +36,23 @@ mod writer;
 
 pub use backup::{Backup, BackupError, BackupState, FILE_PREFIX as BACKUP_PREFIX, MAX_PEER_BYTES, Origin};
 pub use birth::BootstrapError;
-pub use channel::{ChannelId, Closing, Invalid, Limits, OverLimit, Revocation, Step, Undefended};
+pub use channel::{
+    ChannelId, ChannelName, Closing, Invalid, Limits, NodeId, OverLimit, Revocation, Step, Undefended,
+};
 pub use connecting::Connecting;
 pub use error::{ConnectError, Error};
 pub use events::Events;
 pub use operator::{Frozen, Operator};
 pub use pending::Pending;
 pub use quorum::{
-    Birth, Channel, ChannelBrief, Cover, Decision, Event, Fact, FailedHtlc, MAX_TOTAL_VALUE_BYTES,
-    MAX_VALUE_BYTES, MAX_VALUES, OnChain, Refusal, Saved, SignError, Stage, StageWaits, Status, Succession,
-    UnclaimedHtlc, VALUE_RESERVE_BYTES, ValueId, Values, Verdict, View,
+    Birth, Channel, Cover, Decision, Fact, FailedHtlc, MAX_TOTAL_VALUE_BYTES, MAX_VALUE_BYTES, MAX_VALUES,
+    OnChain, Refusal, Saved, SignError, Stage, StageWaits, Status, Succession, UnclaimedHtlc,
+    VALUE_RESERVE_BYTES, ValueId, Values, Verdict, View,
 };
 pub use wire::ClientConfig;
 pub use writer::{ChannelKeys, Writer};
+
+/// Something that a node should know. It may be told more than once.
+pub type Event = quorum::Event<ChannelId>;
+/// One line of a list of channels.
+pub type ChannelBrief = quorum::ChannelBrief<ChannelId>;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use quorum::{Operation, REPLICAS, Reply, Role};
 
 use crate::{
-    Channel, ChannelBrief, ChannelId, ClientConfig, ConnectError, Decision, Error, Events, OnChain, Pending,
-    Refusal, Status, View, thread::Handle,
+    Channel, ChannelBrief, ChannelId, ClientConfig, ConnectError, Decision, Error, Events, NodeId, OnChain,
+    Pending, Refusal, Status, View, thread::Handle,
 };
 
 /// A replica makes a page under its lock, so this many keep updates waiting for well under a millisecond.
@@ -18,6 +18,8 @@ pub(crate) const LIST_PAGE: u32 = 512;
 #[derive(Clone)]
 pub struct Operator {
     pub(crate) thread: Arc<Handle>,
+    /// Whose channels the ids name.
+    pub(crate) node: NodeId,
 }
 
 /// A channel that a majority has frozen.
@@ -30,7 +32,7 @@ pub struct Frozen {
 impl Operator {
     /// Starts connecting, with the operator's bundle or the node's, and returns at once.
     pub fn start(config: &ClientConfig) -> Result<Self, ConnectError> {
-        Ok(Self { thread: Arc::new(Handle::start(config, Role::Operator, None, None)?) })
+        Ok(Self { thread: Arc::new(Handle::start(config, Role::Operator, None, None)?), node: NodeId::FIRST })
     }
 
     /// Like [`start`](Self::start), but waits until a majority is connected or every replica has been tried.
@@ -43,7 +45,7 @@ impl Operator {
 
     /// The channel as a majority holds it, and whether its newest update is decided.
     pub fn view(&self, channel: ChannelId) -> Pending<View> {
-        self.thread.submit(Operation::Read { channel }, |reply| match reply {
+        self.thread.submit(Operation::Read { channel: self.node.channel(channel) }, |reply| match reply {
             Reply::Channel(view) => Some(Ok(view)),
             _ => None,
         })
@@ -51,7 +53,7 @@ impl Operator {
 
     /// Only the record of a [`view`](Self::view), whose `tail` may be undecided.
     pub fn read(&self, channel: ChannelId) -> Pending<Arc<Channel>> {
-        self.thread.submit(Operation::Read { channel }, |reply| match reply {
+        self.thread.submit(Operation::Read { channel: self.node.channel(channel) }, |reply| match reply {
             Reply::Channel(view) => Some(Ok(view.record)),
             _ => None,
         })
@@ -59,7 +61,7 @@ impl Operator {
 
     /// What the chain has shown of the channel, such as the HTLCs that may be refunded upstream.
     pub fn on_chain(&self, channel: ChannelId) -> Pending<OnChain> {
-        self.thread.submit(Operation::OnChain { channel }, |reply| match reply {
+        self.thread.submit(Operation::OnChain { channel: self.node.channel(channel) }, |reply| match reply {
             Reply::OnChain(found) => Some(Ok(found)),
             _ => None,
         })
@@ -67,8 +69,9 @@ impl Operator {
 
     /// Up to `limit` channels with ids from `from` on, as a majority holds them. An empty page is the end.
     pub fn list(&self, from: ChannelId, limit: u32) -> Pending<Vec<ChannelBrief>> {
-        self.thread.submit(Operation::List { from, limit }, |reply| match reply {
-            Reply::List(page) => Some(Ok(page)),
+        let node = self.node;
+        self.thread.submit(Operation::List { from: node.channel(from), limit }, move |reply| match reply {
+            Reply::List(page) => Some(Ok(page.into_iter().filter_map(|brief| brief.seen_by(node)).collect())),
             _ => None,
         })
     }
@@ -87,7 +90,7 @@ impl Operator {
     /// Freezes the channel for good. The cluster then broadcasts our commitment, and pays to have it
     /// confirmed within that many blocks. Repeating this is harmless.
     pub fn close(&self, channel: ChannelId, within_blocks: u32) -> Pending<Frozen> {
-        self.freeze(Operation::Close { channel, within_blocks, closing: None })
+        self.freeze(Operation::Close { channel: self.node.channel(channel), within_blocks, closing: None })
     }
 
     pub(crate) fn freeze(&self, close: Operation) -> Pending<Frozen> {
@@ -150,7 +153,7 @@ impl Operator {
 
     /// Subscribes to events, from the oldest that the replicas still keep. Other open streams get those again.
     pub fn events(&self) -> Events {
-        self.thread.subscribe()
+        self.thread.subscribe(self.node)
     }
 
     /// Closes the connections of every clone. Whatever is in flight fails with [`Error::Stopped`].

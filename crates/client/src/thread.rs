@@ -13,7 +13,7 @@ use tokio::{sync::watch, task::JoinSet};
 use wire::{Credentials, Dialer};
 
 use crate::{
-    ClientConfig, ConnectError, Error, Events, Pending,
+    ClientConfig, ConnectError, Error, Events, NodeId, Pending,
     backup::Keeper,
     driver::Driver,
     inbox::{Command, Inbox},
@@ -126,8 +126,8 @@ impl Handle {
         self.driver.upgrade().map_or(Ok(()), |driver| driver.submit(command))
     }
 
-    pub fn subscribe(&self) -> Events {
-        let (sender, events) = Events::new();
+    pub fn subscribe(&self, node: NodeId) -> Events {
+        let (sender, events) = Events::new(node);
         // On failure the stream ends at once, which tells the caller.
         let _ = self.queue(Command::Subscribe(sender));
         events

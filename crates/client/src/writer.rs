@@ -80,25 +80,33 @@ impl Writer {
 
     /// A channel's keys, which depend on its id and the cluster's seed and birth alone.
     pub fn keys(&self, id: ChannelId) -> Pending<ChannelKeys> {
-        self.thread.submit(Operation::Keys { channel: id, first: 0, count: 2 }, move |reply| match reply {
-            Reply::Keys { basepoints, points } => {
-                Some(Ok(ChannelKeys { id, basepoints: *basepoints, points: points.try_into().ok()? }))
-            }
-            _ => None,
-        })
+        self.thread.submit(
+            Operation::Keys { channel: self.node.channel(id), first: 0, count: 2 },
+            move |reply| match reply {
+                Reply::Keys { basepoints, points } => {
+                    Some(Ok(ChannelKeys { id, basepoints: *basepoints, points: points.try_into().ok()? }))
+                }
+                _ => None,
+            },
+        )
     }
 
     /// Our per-commitment points from number `first` on, at most [`quorum::MAX_POINTS`] of them.
     pub fn points(&self, channel: ChannelId, first: u64, count: u32) -> Pending<Vec<Point>> {
-        self.thread.submit(Operation::Keys { channel, first, count }, |reply| match reply {
-            Reply::Keys { points, .. } => Some(Ok(points)),
-            _ => None,
+        self.thread.submit(Operation::Keys { channel: self.node.channel(channel), first, count }, |reply| {
+            match reply {
+                Reply::Keys { points, .. } => Some(Ok(points)),
+                _ => None,
+            }
         })
     }
 
     /// Our funding key's signature on a channel's announcement, which makes the channel public.
     pub fn sign_announcement(&self, channel: ChannelId, announcement: Announcement) -> Pending<Signature> {
-        let sign = Operation::SignAnnouncement { channel, announcement: Box::new(announcement) };
+        let sign = Operation::SignAnnouncement {
+            channel: self.node.channel(channel),
+            announcement: Box::new(announcement),
+        };
         self.thread.submit(sign, |reply| match reply {
             Reply::AnnouncementSigned(signature) => Some(Ok(signature)),
             _ => None,
@@ -121,24 +129,25 @@ impl Writer {
     /// Sending the newest step again returns the same answer, also from a later writer, and also once the
     /// channel is frozen at a state that includes it.
     pub fn update(&self, channel: ChannelId, step: Step) -> Pending<Saved> {
-        self.save(Operation::Update { channel, step })
+        self.save(Operation::Update { channel: self.node.channel(channel), step })
     }
 
     /// [`update`](Self::update), for a step that was built on the update whose `seq` is `follows`. If the
     /// channel has moved on to any other step, this one is refused as [`OutOfOrder`](crate::Invalid::OutOfOrder).
     pub fn update_after(&self, channel: ChannelId, follows: u64, step: Step) -> Pending<Saved> {
-        self.save(Operation::UpdateAfter { channel, follows, step })
+        self.save(Operation::UpdateAfter { channel: self.node.channel(channel), follows, step })
     }
 
     /// [`update`](Self::update), for a step that may have been overtaken on its way to this process. It is refused
     /// as [`OutOfOrder`](crate::Invalid::OutOfOrder) if it has other contents under a commitment's saved number.
     pub fn update_unordered(&self, channel: ChannelId, step: Step) -> Pending<Saved> {
-        self.save(Operation::UpdateUnordered { channel, step })
+        self.save(Operation::UpdateUnordered { channel: self.node.channel(channel), step })
     }
 
     fn save(&self, update: Operation) -> Pending<Saved> {
-        let opening =
-            update.opening().and_then(|(id, params)| Some(self.thread.backup.get()?.expect(id, params)));
+        let opening = update
+            .opening()
+            .and_then(|(name, params)| Some(self.thread.backup.get()?.expect(name.id, params)));
         let finish = |reply| match reply {
             Reply::Saved(saved) => Some(check_secret(saved)),
             _ => None,
@@ -188,7 +197,7 @@ impl Writer {
 
     /// Saves preimages and the counterparty's revocations on a majority. A closing channel takes them too.
     pub fn save_facts(&self, channel: ChannelId, facts: Vec<Fact>) -> Pending<()> {
-        self.thread.submit(Operation::Facts { channel, facts }, |_| Some(Ok(())))
+        self.thread.submit(Operation::Facts { channel: self.node.channel(channel), facts }, |_| Some(Ok(())))
     }
 
     /// Shows the cluster the secret of ours that a peer sends in `channel_reestablish`. Its number is the message's
@@ -197,10 +206,13 @@ impl Writer {
     /// After [`Verdict::Behind`], send the peer an `error`, so that it closes from its side. A peer cannot bring
     /// that verdict about.
     pub fn check_secret(&self, channel: ChannelId, revocation: Revocation) -> Pending<Verdict> {
-        self.thread.submit(Operation::CheckSecret { channel, revocation }, |reply| match reply {
-            Reply::Verdict(verdict) => Some(Ok(verdict)),
-            _ => None,
-        })
+        self.thread.submit(
+            Operation::CheckSecret { channel: self.node.channel(channel), revocation },
+            |reply| match reply {
+                Reply::Verdict(verdict) => Some(Ok(verdict)),
+                _ => None,
+            },
+        )
     }
 
     /// [`save_facts`](Self::save_facts), but a preimage that unlocks no HTLC of the channel, such as a trimmed
@@ -222,9 +234,11 @@ impl Writer {
                 result => return result.map(|()| unused),
             };
             // A read would wait for the channel's steps, which a preimage must not.
-            let look = self.thread.submit(Operation::Look { channel }, |reply| match reply {
-                Reply::Channel(record) => Some(Ok(record)),
-                _ => None,
+            let look = self.thread.submit(Operation::Look { channel: self.node.channel(channel) }, |reply| {
+                match reply {
+                    Reply::Channel(record) => Some(Ok(record)),
+                    _ => None,
+                }
             });
             let record = look.await?;
             let live: HashSet<_> =
@@ -277,7 +291,10 @@ impl Writer {
     /// [`close`](Operator::close), for a close that the peer has brought about. The cluster pays no more for it than
     /// the channel is worth to us, as for one that it has decided on by itself.
     pub fn close_unordered(&self, channel: ChannelId, within_blocks: u16) -> Pending<Frozen> {
-        self.freeze(Operation::CloseUnordered { channel, within_blocks: within_blocks.into() })
+        self.freeze(Operation::CloseUnordered {
+            channel: self.node.channel(channel),
+            within_blocks: within_blocks.into(),
+        })
     }
 
     /// Freezes a channel that has no HTLCs, and returns our signature on its closing transaction.
@@ -288,7 +305,11 @@ impl Writer {
         closing: Closing,
         within_blocks: u32,
     ) -> Pending<Signature> {
-        let close = Operation::Close { channel, within_blocks, closing: Some(Arc::new(closing)) };
+        let close = Operation::Close {
+            channel: self.node.channel(channel),
+            within_blocks,
+            closing: Some(Arc::new(closing)),
+        };
         self.thread.submit(close, |reply| match reply {
             Reply::Frozen { signature, .. } => Some(signature.ok_or(Error::Closing)),
             _ => None,

@@ -65,7 +65,7 @@ pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Cha
     let unpaid = on_chain.failed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash));
     let unspent = on_chain.unclaimed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash));
     pb::Channel {
-        channel: record.id.0,
+        channel: record.id.id.0,
         phase: phase(&ChannelBrief::of(record)).into(),
         seq: state.map_or(0, |state| state.seq),
         params: state.map(|state| state.params.to_proto()),
@@ -91,7 +91,7 @@ fn unclaimed(htlc: &UnclaimedHtlc) -> pb::HtlcUnclaimed {
     pb::HtlcUnclaimed { payment_hash: payment_hash.to_proto(), cltv_expiry, claimable_sat }
 }
 
-pub(crate) fn brief(brief: &ChannelBrief) -> pb::ChannelBrief {
+pub(crate) fn brief(brief: &ChannelBrief<ChannelId>) -> pb::ChannelBrief {
     pb::ChannelBrief {
         channel: brief.id.0,
         phase: phase(brief).into(),
@@ -103,7 +103,7 @@ pub(crate) fn brief(brief: &ChannelBrief) -> pb::ChannelBrief {
     }
 }
 
-fn phase(brief: &ChannelBrief) -> pb::Phase {
+fn phase<C>(brief: &ChannelBrief<C>) -> pb::Phase {
     match brief {
         ChannelBrief { pruned: true, .. } => pb::Phase::Closed,
         ChannelBrief { frozen: true, .. } => pb::Phase::Frozen,
@@ -125,7 +125,7 @@ pub(crate) fn replica(status: &Status) -> pb::ReplicaStatus {
     }
 }
 
-pub(crate) fn event(event: Event) -> pb::Event {
+pub(crate) fn event(event: Event<ChannelId>) -> pb::Event {
     let (channel, kind) = match event {
         Event::Frozen { channel, holder_number } => {
             (Some(channel), Kind::Frozen(pb::Frozen { holder_number }))

@@ -42,11 +42,11 @@ pub(crate) fn recover(cluster: &Cluster, store: &Store, commits: Option<&Commits
         let offered = htlcs::hashes(live.chain(outbox.htlcs()), Direction::Offered);
         offered.into_iter().for_each(|hash| unknown_payments::write(store, hash.0));
         if record.pruned {
-            Outbox::retire(store, record.id);
+            Outbox::retire(store, record.id.id);
         } else if is_closable(record) || record.is_outdated() {
-            Outbox { fate: Fate::Recovered, ..Outbox::default() }.write(store, record.id);
+            Outbox { fate: Fate::Recovered, ..Outbox::default() }.write(store, record.id.id);
         } else {
-            Outbox::remove(store, record.id);
+            Outbox::remove(store, record.id.id);
         }
     }
     migration::forget(cluster, store, commits)?;
@@ -69,7 +69,7 @@ async fn close(
     preimages: &HashMap<PaymentHash, Preimage>,
 ) -> Result<(), Error> {
     let Some(state) = record.current().filter(|_| is_closable(&record)) else { return Ok(()) };
-    let (id, incoming) = (record.id, htlcs::hashes(state.live_htlcs(), Direction::Received));
+    let (id, incoming) = (record.id.id, htlcs::hashes(state.live_htlcs(), Direction::Received));
     let mut facts: Vec<_> =
         incoming.iter().filter_map(|hash| Some(Fact::Preimage(*preimages.get(hash)?))).collect();
     facts.extend(outbox.revocation.map(Fact::Revocation));

@@ -30,7 +30,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>) -> Result<(),
     *desk.unknown_payments.lock() = UnknownPayments::read(&desk.store).map_err(StartError::Store)?;
     let mut survey = Survey::take(&desk.cluster, &desk.store, is_current)?;
     for (record, ledger) in &mut survey.channels {
-        if given_up.contains(&convert::keys_id(record.id)) {
+        if given_up.contains(&convert::keys_id(record.id.id)) {
             ledger.outbox.fate = Fate::GivenUp;
         }
     }
@@ -46,7 +46,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>) -> Result<(),
     let missed_prunes = allow_for_a_backup(desk, &survey, is_current)?;
     let (mut ledgers, mut lost_openings) = (Vec::new(), Vec::new());
     for (record, mut ledger) in survey.channels {
-        let id = record.id;
+        let id = record.id.id;
         match record.current() {
             Some(state) => {
                 take_up(&mut ledger, &record, state, is_current);
@@ -119,7 +119,7 @@ fn allow_for_a_backup(
 ) -> Result<HashSet<ChannelId>, StartError> {
     let kept = || survey.channels.iter().filter(|(_, ledger)| !ledger.outbox.is_written_off());
     let pruned = || kept().filter(|(record, _)| record.pruned);
-    let mut missed: HashSet<_> = pruned().map(|(record, _)| record.id).collect();
+    let mut missed: HashSet<_> = pruned().map(|(record, _)| record.id.id).collect();
     missed.extend(&survey.unknown_tombstones);
 
     // An incoming HTLC leaves our commitment last. The peer's older ones also list payments that are over.
@@ -138,7 +138,7 @@ fn allow_for_a_backup(
     }
 
     for state in kept().filter_map(|(record, _)| record.current()) {
-        desk.earned.lock().insert(state.id, state.live_htlcs().copied(), &earned);
+        desk.earned.lock().insert(state.id.id, state.live_htlcs().copied(), &earned);
     }
     if !missed.is_empty() {
         desk.earned.lock().forbid_forwards(earned);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use channel::{
-    Basepoints, ChannelId, ChannelParams, ChannelState, Commitment, CommitmentSignatures,
+    Basepoints, ChannelName, ChannelParams, ChannelState, Commitment, CommitmentSignatures,
     CounterpartyCommitment, Digest, Direction, Funding, HolderCommitment, Htlc, Party, Point, Preimage,
     Signature,
 };
@@ -44,7 +44,7 @@ pub fn theirs(number: u64, htlcs: &[Htlc]) -> Arc<CounterpartyCommitment> {
 pub fn state(holder: Arc<HolderCommitment>, counterparty: &[Arc<CounterpartyCommitment>]) -> ChannelState {
     ChannelState {
         fees: channel::Fees::default(),
-        id: ChannelId(1),
+        id: ChannelName::of_first_node(1),
         seq: 0,
         digest: Digest::NONE,
         previous: Digest::NONE,

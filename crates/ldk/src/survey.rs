@@ -40,7 +40,7 @@ impl Survey {
             is_unknown && ledger.outbox.holder_number() > Some(0) && !is_current
         };
         match survey.channels.iter().find(is_foreign) {
-            Some((record, _)) => Err(StartError::UnknownChannel(record.id)),
+            Some((record, _)) => Err(StartError::UnknownChannel(record.id.id)),
             None => Ok(survey),
         }
     }
@@ -50,7 +50,9 @@ async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Ar
     let points = keys::points_at_start(cluster, id, outbox.holder_number().unwrap_or(0));
     let (record, points) = tokio::join!(cluster.insist(|writer| writer.read(id)), points);
     let mut record = match record {
-        Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => Arc::new(Channel::empty(id)),
+        Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => {
+            Arc::new(Channel::empty(channel::NodeId::FIRST.channel(id)))
+        }
         record => record?,
     };
     let newest = record.newest().and_then(|state| state.holder_number());

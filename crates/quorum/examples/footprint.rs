@@ -3,7 +3,7 @@
 use std::{error::Error, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, Side, SideSecrets, Step, Update};
+use channel::{ChannelName, Side, SideSecrets, Step, Update};
 use counterparty::{Peer, State};
 use quorumwatch_quorum::{Change, Fact, Image, Stamp};
 use rand::{Rng, SeedableRng};
@@ -21,7 +21,7 @@ const LONGEST_HISTORY: usize = 80;
 fn main() -> Result<(), Box<dyn Error>> {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let histories: Vec<_> = (0..HISTORIES).map(|seed| history(seed, &mut random)).collect();
-    let ids: Vec<_> = (0..CHANNELS).map(|_| ChannelId(random.random())).collect();
+    let ids: Vec<_> = (0..CHANNELS).map(|_| ChannelName::of_first_node(random.random())).collect();
     let (mut image, before) = (Image::default(), resident_bytes()?);
     for round in 0..=UPDATES_EACH {
         for turn in 0..CHANNELS {
@@ -38,7 +38,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 /// Steps with 2 HTLCs on average, each with the revocation that follows it.
 fn history(seed: u64, random: &mut impl Rng) -> Vec<(Step, Option<Fact>)> {
     let holder = SideSecrets::from_hash(Side::Holder, blake3::Hasher::new().finalize_xof());
-    let mut peer = Peer::new(seed, ChannelId(seed), holder.basepoints(), true);
+    let mut peer = Peer::named(seed, ChannelName::of_first_node(seed), holder.basepoints(), true);
     let mut states = vec![peer.state()];
     for _ in 0..LONGEST_HISTORY {
         states.push(peer.advance((0..200).filter(|_| random.random_ratio(1, 100)).count(), 1000));
@@ -50,7 +50,7 @@ fn history(seed: u64, random: &mut impl Rng) -> Vec<(Step, Option<Fact>)> {
     states.iter().map(|state| (state.step(point), revoked(state))).collect()
 }
 
-fn update(image: &mut Image, channel: ChannelId, history: &[(Step, Option<Fact>)]) -> std::io::Result<()> {
+fn update(image: &mut Image, channel: ChannelName, history: &[(Step, Option<Fact>)]) -> std::io::Result<()> {
     let saved = image.channels.get(&channel).and_then(|record| record.saved.clone());
     let (step, fact) = &history[saved.as_ref().map_or(0, |state| state.seq as usize + 1)];
     let update = Arc::new(as_received(&Update::after(channel, saved.as_deref(), step.clone()))?);

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelId;
+use channel::ChannelName;
 
 use crate::{Channel, Summary, Value, ValueId, ValueSummary};
 
 /// Channels come first, so a replica that returns can vote on them while it still copies values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum RecordId {
-    Channel(ChannelId),
+    Channel(ChannelName),
     Value(ValueId),
 }
 
@@ -29,7 +29,7 @@ pub enum RecordSummary {
 /// The first of all.
 impl Default for RecordId {
     fn default() -> Self {
-        Self::Channel(ChannelId::default())
+        Self::Channel(ChannelName::MIN)
     }
 }
 

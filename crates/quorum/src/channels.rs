@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Index, sync::Arc};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustc_hash::FxHashMap;
 
 use crate::{Channel, chunked::Chunked};
@@ -15,8 +15,8 @@ const SHARDS: usize = 64;
 #[derive(Clone, Debug)]
 pub struct Channels {
     records: Chunked<Arc<Channel>>,
-    by_hash: Box<[FxHashMap<ChannelId, u32>; SHARDS]>,
-    in_order: BTreeMap<ChannelId, u32>,
+    by_hash: Box<[FxHashMap<ChannelName, u32>; SHARDS]>,
+    in_order: BTreeMap<ChannelName, u32>,
 }
 
 impl Default for Channels {
@@ -27,8 +27,8 @@ impl Default for Channels {
 }
 
 /// Its multiplier is not the maps' own, so one shard's ids still spread over all its buckets.
-fn shard_of(id: ChannelId) -> usize {
-    (id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SHARDS.ilog2())) as usize
+fn shard_of(id: ChannelName) -> usize {
+    (id.folded().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SHARDS.ilog2())) as usize
 }
 
 impl Channels {
@@ -40,34 +40,34 @@ impl Channels {
         self.len() == 0
     }
 
-    pub fn get(&self, id: &ChannelId) -> Option<&Arc<Channel>> {
+    pub fn get(&self, id: &ChannelName) -> Option<&Arc<Channel>> {
         self.place(*id).map(|place| &self.records[place])
     }
 
     /// Where [`Channels::unordered`] has the channel. That never changes, and a new channel comes last.
-    pub(crate) fn place(&self, id: ChannelId) -> Option<usize> {
+    pub(crate) fn place(&self, id: ChannelName) -> Option<usize> {
         self.by_hash[shard_of(id)].get(&id).map(|place| *place as usize)
     }
 
-    pub(crate) fn places_from(&self, first: ChannelId) -> impl Iterator<Item = usize> {
+    pub(crate) fn places_from(&self, first: ChannelName) -> impl Iterator<Item = usize> {
         self.in_order.range(first..).map(|(_, place)| *place as usize)
     }
 
     /// In the order of their ids.
     pub fn values(&self) -> impl Iterator<Item = &Arc<Channel>> {
-        self.starting_at(ChannelId::default())
+        self.starting_at(ChannelName::MIN)
     }
 
     pub fn unordered(&self) -> impl Iterator<Item = &Arc<Channel>> {
         self.records.iter()
     }
 
-    pub fn starting_at(&self, first: ChannelId) -> impl Iterator<Item = &Arc<Channel>> {
+    pub fn starting_at(&self, first: ChannelName) -> impl Iterator<Item = &Arc<Channel>> {
         self.places_from(first).map(|place| &self.records[place])
     }
 
     /// The place of a channel's record, which is empty if the channel is new.
-    pub fn slot(&mut self, id: ChannelId) -> &mut Arc<Channel> {
+    pub fn slot(&mut self, id: ChannelName) -> &mut Arc<Channel> {
         let place = *self.by_hash[shard_of(id)].entry(id).or_insert_with(|| {
             let place = u32::try_from(self.records.len()).expect("no memory holds so many channels");
             self.records.push(Arc::new(Channel::empty(id)));
@@ -86,17 +86,17 @@ impl PartialEq for Channels {
 
 impl Eq for Channels {}
 
-impl Index<&ChannelId> for Channels {
+impl Index<&ChannelName> for Channels {
     type Output = Arc<Channel>;
 
-    fn index(&self, id: &ChannelId) -> &Arc<Channel> {
+    fn index(&self, id: &ChannelName) -> &Arc<Channel> {
         self.get(id).expect("the channel has a record")
     }
 }
 
 /// No id may come twice.
-impl FromIterator<(ChannelId, Arc<Channel>)> for Channels {
-    fn from_iter<I: IntoIterator<Item = (ChannelId, Arc<Channel>)>>(records: I) -> Self {
+impl FromIterator<(ChannelName, Arc<Channel>)> for Channels {
+    fn from_iter<I: IntoIterator<Item = (ChannelName, Arc<Channel>)>>(records: I) -> Self {
         let mut channels = Self::default();
         let mut places = Vec::new();
         for (place, (id, record)) in (0..).zip(records) {
@@ -116,7 +116,7 @@ mod tests {
     fn no_growth_moves_more_than_a_small_share_of_the_channels() {
         for stride in [1, 1 << 16, 1 << 40] {
             let mut channels = Channels::default();
-            (0..20_000).for_each(|number| _ = channels.slot(ChannelId(number * stride)));
+            (0..20_000).for_each(|number| _ = channels.slot(ChannelName::of_first_node(number * stride)));
             assert!(channels.by_hash.iter().all(|shard| shard.len() < 2 * 20_000 / SHARDS));
         }
     }

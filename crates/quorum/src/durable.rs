@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, ChannelState, Digest, HistoryRow, Update};
+use channel::{ChannelName, ChannelState, Digest, HistoryRow, Update};
 use signer::Certificate;
 
 use crate::{
@@ -74,23 +74,23 @@ pub enum Change {
         stamp: Stamp,
     } = 1,
     /// The tail is known saved.
-    Settle(ChannelId) = 2,
+    Settle(ChannelName) = 2,
     /// A signer has checked the tail.
     Judge {
-        channel: ChannelId,
+        channel: ChannelName,
         valid: bool,
     } = 3,
     Facts {
-        channel: ChannelId,
+        channel: ChannelName,
         facts: Vec<Fact>,
     } = 4,
     Seal {
-        channel: ChannelId,
+        channel: ChannelName,
         seal: Seal,
     } = 5,
     /// The accepted choice has its certificate.
     Certify {
-        channel: ChannelId,
+        channel: ChannelName,
         certificate: Certificate,
     } = 6,
     /// A peer's record, with the history rows that lead up to its saved state.
@@ -106,18 +106,18 @@ pub enum Change {
     Gap(Gap) = 10,
     /// Voids the tails of earlier epochs that would follow the saved state.
     Veto {
-        channel: ChannelId,
+        channel: ChannelName,
         epoch: Epoch,
     } = 11,
     /// A rejoin has found that the tail was never saved.
-    DropTail(ChannelId) = 12,
+    DropTail(ChannelName) = 12,
     /// The node's `cltv_expiry_delta`, from the update that is accepted next.
     ExpiryDelta {
-        channel: ChannelId,
+        channel: ChannelName,
         blocks: u16,
     } = 20,
     FirstBids {
-        channel: ChannelId,
+        channel: ChannelName,
         bids: FirstBids,
     } = 21,
 }
@@ -147,7 +147,7 @@ impl Change {
         !matches!(self, Self::Settle(_) | Self::Judge { .. })
     }
 
-    pub fn channel(&self) -> Option<ChannelId> {
+    pub fn channel(&self) -> Option<ChannelName> {
         match self {
             Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) | Self::Gap(_) => None,
             Self::Accept { update, .. } => Some(update.channel),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, Htlc, PastHtlc};
+use channel::{ChannelName, Htlc, PastHtlc};
 
 use crate::{Address, Channel, Job, Message, Write};
 
@@ -32,7 +32,7 @@ pub enum Notice {
     /// `None` means that no majority answered.
     Looked {
         token: u64,
-        id: ChannelId,
+        id: ChannelName,
         view: Option<Arc<Channel>>,
         /// All that was written before the look began can be read. A hung disk does not wait for that.
         is_flushed: bool,
@@ -41,12 +41,12 @@ pub enum Notice {
     Missed(Arc<Channel>),
     /// Part of a channel's history as one peer has it, which this replica has no room to store either.
     MissedHtlcs {
-        id: ChannelId,
+        id: ChannelName,
         htlcs: Vec<PastHtlc>,
     },
     /// All of a channel's received HTLCs that came after their preimage, and that nothing of ours rests on.
     LateHtlcs {
-        id: ChannelId,
+        id: ChannelName,
         htlcs: Vec<Htlc>,
     },
     /// Whether a majority takes updates.

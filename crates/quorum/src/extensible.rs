@@ -53,14 +53,14 @@ fn known<T: BorshDeserialize>(mut bytes: &[u8]) -> Option<T> {
 
 #[cfg(test)]
 mod tests {
-    use channel::ChannelId;
+    use channel::ChannelName;
 
     use super::*;
     use crate::{DiskStatus, Event};
 
     #[test]
     fn what_a_later_release_adds_does_not_hide_the_rest() {
-        let event = Event::Resolved { channel: ChannelId(7) };
+        let event = Event::Resolved { channel: ChannelName::of_first_node(7) };
         let with_a_field = borsh::to_vec(&(&event, 9_u64)).unwrap();
         let events = borsh::to_vec(&vec![vec![200, 1, 2], with_a_field]).unwrap();
         assert_eq!(list::read::<Event>(&mut &events[..]).unwrap(), [event]);

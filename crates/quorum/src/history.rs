@@ -1,13 +1,13 @@
 //! The HTLCs of the counterparty's past commitments, and the gaps that damage leaves in them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, HistoryRow};
+use channel::{ChannelName, HistoryRow};
 
 /// A row's commitment number and `seq`, which is the order of a channel's rows.
 pub type Place = (u64, u64);
 
 /// A channel and a place in it, which is the order of all rows.
-pub type RowKey = (ChannelId, Place);
+pub type RowKey = (ChannelName, Place);
 
 /// Rows, and the channel's first gap at or after the place that they were read from.
 pub type HistoryPage = (Vec<HistoryRow>, Option<Gap>);
@@ -18,18 +18,18 @@ pub type HistoryPage = (Vec<HistoryRow>, Option<Gap>);
 /// that no penalty takes, so whatever is copied to a peer must come from [`History::page_from`].
 pub trait History {
     /// The rows at or after `from`, oldest first.
-    fn rows_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> Vec<HistoryRow>;
+    fn rows_from(&self, channel: ChannelName, from: Place, max_htlcs: usize) -> Vec<HistoryRow>;
 
     /// The rows at or before `through`, newest first.
-    fn rows_back(&self, channel: ChannelId, through: Place, max_htlcs: usize) -> Vec<HistoryRow>;
+    fn rows_back(&self, channel: ChannelName, through: Place, max_htlcs: usize) -> Vec<HistoryRow>;
 
     /// As [`History::rows_from`], with the channel's first gap at or after `from`.
-    fn page_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> HistoryPage {
+    fn page_from(&self, channel: ChannelName, from: Place, max_htlcs: usize) -> HistoryPage {
         (self.rows_from(channel, from, max_htlcs), None)
     }
 
     /// As [`History::page_from`], and whether that gap may only hide rows that cannot be read just now.
-    fn page_for_mending(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> (HistoryPage, bool) {
+    fn page_for_mending(&self, channel: ChannelName, from: Place, max_htlcs: usize) -> (HistoryPage, bool) {
         (self.page_from(channel, from, max_htlcs), false)
     }
 
@@ -48,10 +48,10 @@ impl Gap {
     pub const FIRST_PLACE: Place = (0, 0);
     pub const END_PLACE: Place = (u64::MAX, u64::MAX);
     pub const EVERYTHING: Self =
-        Self { first: (ChannelId(0), Self::FIRST_PLACE), end: (ChannelId(u64::MAX), Self::END_PLACE) };
+        Self { first: (ChannelName::MIN, Self::FIRST_PLACE), end: (ChannelName::MAX, Self::END_PLACE) };
 
     /// A channel's rows, starting at `from`.
-    pub fn rest_of(channel: ChannelId, from: Place) -> Self {
+    pub fn rest_of(channel: ChannelName, from: Place) -> Self {
         Self { first: (channel, from), end: (channel, Self::END_PLACE) }
     }
 
@@ -165,7 +165,10 @@ mod tests {
     use super::*;
 
     fn gap(first: u64, end: u64) -> Gap {
-        Gap { first: (ChannelId(1), (first, 0)), end: (ChannelId(1), (end, 0)) }
+        Gap {
+            first: (ChannelName::of_first_node(1), (first, 0)),
+            end: (ChannelName::of_first_node(1), (end, 0)),
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! What no change may do to a channel's record. Each would let a revoked state be signed.
 
-use channel::{ChannelId, Invalid};
+use channel::{ChannelName, Invalid};
 
 use crate::Channel;
 
@@ -8,7 +8,7 @@ use crate::Channel;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a change to channel {channel} {what}")]
 pub struct BrokenInvariant {
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     pub what: Breach,
 }
 
@@ -54,12 +54,12 @@ mod tests {
     use super::*;
     use crate::{Ballot, Intent, Seal};
 
-    const ID: ChannelId = ChannelId(1);
+    const ID: ChannelName = ChannelName::of_first_node(1);
 
     #[test]
     fn the_saved_count_may_not_fall() {
         let signer = Signer::new(&Seed([7; 32]), 0, Default::default());
-        let first = counterparty::Peer::new(1, ID, signer.basepoints(ID), true).state();
+        let first = counterparty::Peer::named(1, ID, signer.basepoints(ID), true).state();
         let update = Update::after(ID, None, first.step(signer.commitment_point(ID, 0)));
         let saved = ChannelState::apply(None, &update, update.digest()).unwrap();
         let open = Channel { saved: Some(Arc::new(saved)), ..Channel::empty(ID) };

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use channel::{
-    Announcement, Basepoints, ChannelId, ChannelState, Closing, Commitment, Digest, Invalid, Secret, Step,
+    Announcement, Basepoints, ChannelName, ChannelState, Closing, Commitment, Digest, Invalid, Secret, Step,
     Update,
 };
 use signer::{Attempt, Signer};
@@ -84,14 +84,14 @@ pub(crate) enum Work {
         asked: u32,
     },
     Keys {
-        channel: ChannelId,
+        channel: ChannelName,
         /// Those that it was opened with, which may have its own payment key.
         named: Option<Box<Basepoints>>,
         first: u64,
         count: u32,
     },
     SignAnnouncement {
-        channel: ChannelId,
+        channel: ChannelName,
         announcement: Box<Announcement>,
     },
     /// The record must be frozen.
@@ -125,13 +125,13 @@ pub(crate) enum Finding {
     /// An answer with history in it, which the replica must approve.
     Copied(ReplyTo, Box<Answer>, Vec<Verdict>),
     Facts(Vec<Offered>),
-    Rows(ReplyTo, ChannelId, Rows),
+    Rows(ReplyTo, ChannelName, Rows),
     Counted(Box<RowCount>),
     NextTurn,
 }
 
 pub(crate) struct Verdict {
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     pub tail: Digest,
     pub valid: bool,
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    Announcement, Basepoints, ChannelId, ChannelState, Digest, HistoryRow, Invalid, Ledger, Limits,
+    Announcement, Basepoints, ChannelName, ChannelState, Digest, HistoryRow, Invalid, Ledger, Limits,
     OverLimit, Point, Secret, Signature, Step, Undefended, Update,
 };
 use signer::{
@@ -77,7 +77,7 @@ pub enum Request {
     } = 2,
 
     List {
-        from: ChannelId,
+        from: ChannelName,
         limit: u32,
     } = 3,
     Events {
@@ -85,13 +85,13 @@ pub enum Request {
     } = 4,
     /// Freezes the channel.
     Close {
-        channel: ChannelId,
+        channel: ChannelName,
         within_blocks: u32,
         kind: CloseKind,
     } = 5,
 
     Keys {
-        channel: ChannelId,
+        channel: ChannelName,
         first: u64,
         count: u32,
     } = 6,
@@ -99,15 +99,15 @@ pub enum Request {
     Announce(Epoch) = 8,
     /// Where a channel stands, for a writer that has not touched it under this epoch.
     Read {
-        channel: ChannelId,
+        channel: ChannelName,
         epoch: Epoch,
     } = 9,
     Update(Proposal, Duties) = 10,
     Facts(FactSet) = 11,
     /// These tails are saved. Not answered.
-    Settle(Vec<(ChannelId, Receipt)>) = 12,
+    Settle(Vec<(ChannelName, Receipt)>) = 12,
     /// This channel's tail failed its check elsewhere. Not answered.
-    Withdraw(ChannelId) = 13,
+    Withdraw(ChannelName) = 13,
 
     Seal {
         have: Have,
@@ -115,7 +115,7 @@ pub enum Request {
         intent: Intent,
     } = 14,
     Choose {
-        channel: ChannelId,
+        channel: ChannelName,
         state: Option<Arc<ChannelState>>,
         /// The proposer knows that the state is saved.
         is_saved: bool,
@@ -124,7 +124,7 @@ pub enum Request {
     } = 15,
     /// Not answered.
     Certify {
-        channel: ChannelId,
+        channel: ChannelName,
         certificate: Certificate,
     } = 16,
     Changes(Cursor) = 17,
@@ -141,7 +141,7 @@ pub enum Request {
     /// Between chain watchers. Not answered.
     Gossip(Vec<u8>) = 20,
     SignAnnouncement {
-        channel: ChannelId,
+        channel: ChannelName,
         announcement: Box<Announcement>,
     } = 21,
     /// Which channels need a receipt to lift an HTLC's deadline. Not answered if none does.
@@ -184,15 +184,15 @@ pub enum Request {
 
     /// The answer to a step that the channel's frozen state includes.
     Recall {
-        channel: ChannelId,
+        channel: ChannelName,
         step: Box<Step>,
     } = 40,
-    OnChain(ChannelId) = 41,
+    OnChain(ChannelName) = 41,
     Inquire(Inquiry) = 48,
 
     /// [`Request::Choose`] for a large state that the replica should hold already. If not, it is behind.
     ChooseHeld {
-        channel: ChannelId,
+        channel: ChannelName,
         state: Digest,
         ballot: Ballot,
         intent: Intent,
@@ -200,7 +200,7 @@ pub enum Request {
     /// A majority has shown this epoch's writer no tail after `tip`, so none that an earlier writer left there may
     /// be adopted.
     Veto {
-        channel: ChannelId,
+        channel: ChannelName,
         epoch: Epoch,
         /// `None` for a channel that is not open.
         tip: Option<Box<Position>>,
@@ -312,7 +312,7 @@ pub enum Answer {
     } = 21,
     Page(Page) = 22,
     AnnouncementSigned(Signature) = 23,
-    Unsettled(Vec<ChannelId>) = 24,
+    Unsettled(Vec<ChannelName>) = 24,
     Lineage(Box<Lineage>) = 25,
     Rows(Rows) = 26,
 
@@ -424,7 +424,7 @@ pub struct Advice {
     pub unfunded_channels: u64,
     pub value_bytes: u64,
     /// Some of the channels whose funding output has another script or value. That holds for as long as it runs.
-    pub misfunded: Vec<ChannelId>,
+    pub misfunded: Vec<ChannelName>,
 }
 
 /// How much curve work there is, and how much of it a replica can do. All zero from one that does not say.
@@ -438,7 +438,7 @@ pub struct Load {
 /// One channel's facts.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct FactSet {
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     /// Proves that the channel's newest update is saved.
     pub receipt: Option<Receipt>,
     pub facts: Vec<Fact>,
@@ -515,7 +515,7 @@ pub struct Listing {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Scope {
     From(RecordId),
-    Only(Vec<ChannelId>),
+    Only(Vec<ChannelName>),
     /// None: a lost store asks whether it could rejoin.
     Heading,
 }

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, ChannelState, Invalid};
+use channel::{ChannelName, ChannelState, Invalid};
 
 use crate::{Channel, Fact, Standing, job::ReplyTo};
 
 /// One channel's facts.
 pub(crate) struct Offered {
     pub reply: ReplyTo,
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     /// Whether the replica was trusted for the channel when it took them. If not, a refusal is void.
     pub trusted: bool,
     /// The record to check them against, until they are checked.

@@ -1,7 +1,7 @@
 //! The numbers that order writers, freezes and a replica's lives.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelId;
+use channel::ChannelName;
 
 use crate::REPLICAS;
 
@@ -153,9 +153,9 @@ impl Lives {
 }
 
 /// A replica's place, 0 to 4, in the order in which replicas take turns at a channel.
-pub fn turn(channel: ChannelId, replica: u8) -> u8 {
+pub fn turn(channel: ChannelName, replica: u8) -> u8 {
     // Fibonacci hashing, so that consecutive ids spread too.
-    let hash = channel.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    let hash = channel.folded().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
     let count = REPLICAS as u64;
     // Varying the stride shares a dead replica's turns among all the others.
     let (first, stride) = (hash % count, hash / count % (count - 1) + 1);

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, DUST_SAT, Direction, Htlc, PaymentHash};
+use channel::{ChannelName, DUST_SAT, Direction, Htlc, PaymentHash};
 use smallvec::SmallVec;
 
 use crate::{HtlcBatch, Prices};
@@ -36,7 +36,7 @@ pub struct Outlook {
     /// `None` unless the replica knows which channels are open and what the fee wallet holds.
     pub cover: Option<Cover>,
     /// The next of the channels that are closed or closing, with the hashes of the HTLCs that they received.
-    pub closed: Vec<(ChannelId, Vec<HashPrefix>)>,
+    pub closed: Vec<(ChannelName, Vec<HashPrefix>)>,
     /// The places in the list that those follow and reach.
     pub after: u64,
     pub read: u64,

@@ -1,7 +1,7 @@
 //! Proof that the cluster once saved more than it holds, and what the replicas keep of it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, ChannelState, Digest, Revocation};
+use channel::{ChannelName, ChannelState, Digest, Revocation};
 use signer::{Receipt, Signer};
 
 use crate::{Channel, Lives};
@@ -13,14 +13,14 @@ pub(crate) const MAX_PROOFS: usize = 32;
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Proof {
     Receipt {
-        channel: ChannelId,
+        channel: ChannelName,
         seq: u64,
         digest: Digest,
         receipt: Receipt,
     },
     /// One of our own per-commitment secrets, as a peer shows it in `channel_reestablish`.
     Secret {
-        channel: ChannelId,
+        channel: ChannelName,
         revocation: Revocation,
     },
 }
@@ -47,7 +47,7 @@ pub struct Proven {
 /// A proof of more than three trusted replicas had ever accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Loss {
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     pub proven: Proven,
     /// The replicas' lives at the time, which tell the stores that were in service from those that they stood in for.
     pub lives: Lives,
@@ -65,7 +65,7 @@ pub enum Tripwire {
 }
 
 impl Proof {
-    pub(crate) fn claim(&self) -> (ChannelId, Proven) {
+    pub(crate) fn claim(&self) -> (ChannelName, Proven) {
         match *self {
             Self::Receipt { channel, seq, .. } => {
                 (channel, Proven { saved_count: seq.saturating_add(1), revoked_count: 0 })

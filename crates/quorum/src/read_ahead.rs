@@ -12,7 +12,7 @@ use crate::Channel;
 /// It changes nothing. More than about a hundred records would push each other out of the cache.
 pub fn read_ahead<'a>(records: impl Iterator<Item = &'a Channel>) {
     let records: Vec<_> = records.collect();
-    touch(records.iter().map(|record| record.id.0 ^ record.past_htlcs));
+    touch(records.iter().map(|record| record.id.folded() ^ record.past_htlcs));
     touch(records.iter().flat_map(|record| &record.tail).map(|tail| tail.stamp.attempt));
     let states: Vec<&ChannelState> =
         records.iter().flat_map(|record| record.states()).map(|state| &**state).collect();

@@ -4,8 +4,8 @@ use std::{cmp::Ordering, mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    ChannelId, ChannelState, Commitment, Digest, Direction, Htlc, PaymentHash, Preimage, Revocation, Secret,
-    Update,
+    ChannelName, ChannelState, Commitment, Digest, Direction, Htlc, PaymentHash, Preimage, Revocation,
+    Secret, Update,
 };
 use rustc_hash::FxHashSet;
 use signer::Certificate;
@@ -14,7 +14,7 @@ use crate::{Ballot, Epoch, ExpiryDeltas, FirstBids, Intent, Proven, Stamp, migra
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Channel {
-    pub id: ChannelId,
+    pub id: ChannelName,
     /// The newest state known to be on a majority.
     pub saved: Option<Arc<ChannelState>>,
     pub tail: Option<Arc<Tail>>,
@@ -123,7 +123,7 @@ impl Seal {
 }
 
 impl Channel {
-    pub fn empty(id: ChannelId) -> Self {
+    pub fn empty(id: ChannelName) -> Self {
         let (saved, tail, veto, facts, proven, displaced, expiry_deltas, first_bids) = Default::default();
         Self {
             id,
@@ -142,7 +142,7 @@ impl Channel {
         }
     }
 
-    pub fn tombstone(id: ChannelId) -> Self {
+    pub fn tombstone(id: ChannelName) -> Self {
         Self { pruned: true, ..Self::empty(id) }
     }
 

@@ -1,48 +1,71 @@
 //! What the cluster tells nodes and operators.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, Funding, PaymentHash, Preimage};
+use channel::{ChannelId, ChannelName, Funding, NodeId, PaymentHash, Preimage};
 use serde::{Deserialize, Serialize};
 
 use crate::{Birth, Channel};
 
 /// Something that a node should know. It may be told more than once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Event {
+pub enum Event<C = ChannelName> {
     /// The channel is frozen for good, at this commitment of ours.
     Frozen {
-        channel: ChannelId,
+        channel: C,
         holder_number: Option<u64>,
     },
     /// A spend of the funding output has confirmed. The txid is in wire order.
     FundingSpent {
-        channel: ChannelId,
+        channel: C,
         txid: [u8; 32],
         by: Spender,
     },
     /// An HTLC that we offered on a closing channel is paid: the chain has shown its preimage, or the node has saved it.
     Preimage {
-        channel: ChannelId,
+        channel: C,
         preimage: Preimage,
     },
     /// Everything of ours is claimed and buried.
     Resolved {
-        channel: ChannelId,
+        channel: C,
     },
     Alarm {
-        channel: Option<ChannelId>,
+        channel: Option<C>,
         text: String,
     },
     /// The node may now fail the HTLC upstream.
     HtlcFailed {
-        channel: ChannelId,
+        channel: C,
         htlc: FailedHtlc,
     },
     /// The node may fail the HTLC upstream at the risk of that amount, to keep the incoming channel open.
     HtlcUnclaimed {
-        channel: ChannelId,
+        channel: C,
         htlc: UnclaimedHtlc,
     },
+}
+
+impl Event {
+    /// As that node names its channels. `None` if it is another's.
+    pub fn seen_by(self, node: NodeId) -> Option<Event<ChannelId>> {
+        let own = |channel: ChannelName| channel.id_at(node);
+        Some(match self {
+            Self::Frozen { channel, holder_number } => {
+                Event::Frozen { channel: own(channel)?, holder_number }
+            }
+            Self::FundingSpent { channel, txid, by } => {
+                Event::FundingSpent { channel: own(channel)?, txid, by }
+            }
+            Self::Preimage { channel, preimage } => Event::Preimage { channel: own(channel)?, preimage },
+            Self::Resolved { channel } => Event::Resolved { channel: own(channel)? },
+            Self::Alarm { channel: None, text } => Event::Alarm { channel: None, text },
+            Self::Alarm { channel: Some(channel), text } => {
+                Event::Alarm { channel: Some(own(channel)?), text }
+            }
+            Self::HtlcFailed { channel, htlc } => Event::HtlcFailed { channel: own(channel)?, htlc },
+            Self::HtlcUnclaimed { channel, htlc } => Event::HtlcUnclaimed { channel: own(channel)?, htlc },
+        })
+    }
 }
 
 /// Every HTLC with this hash and expiry that we offered on a channel, once the counterparty can no longer claim
@@ -242,7 +265,8 @@ impl RecoveryStatus {
     }
 
     fn fork_alarm(&self) -> Option<String> {
-        let named: Vec<_> = self.first_forked.iter().map(|id| ChannelId(*id).to_string()).collect();
+        let named: Vec<_> =
+            self.first_forked.iter().map(|id| ChannelName::of_first_node(*id).to_string()).collect();
         let rest = if self.forked_channels > named.len() as u64 { " and more" } else { "" };
         (self.forked_channels > 0).then(|| {
             format!(
@@ -259,7 +283,7 @@ impl RecoveryStatus {
             (Some(channel), _) => Some(format!(
                 "The cluster is behind: channel {} is proven to have had a later state than the stores hold. \
                  No update is saved and none of our commitments is published, on any channel.",
-                ChannelId(channel)
+                ChannelName::of_first_node(channel)
             )),
             (None, 0) => None,
             (None, channels) => Some(format!(
@@ -359,8 +383,8 @@ pub struct ChainStatus {
 
 /// One line of a list of channels.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ChannelBrief {
-    pub id: ChannelId,
+pub struct ChannelBrief<C = ChannelName> {
+    pub id: C,
     pub holder_number: Option<u64>,
     pub funding: Option<Funding>,
     pub to_holder_sat: u64,
@@ -375,6 +399,35 @@ pub struct ChannelBrief {
 }
 
 impl ChannelBrief {
+    /// As that node names its channels. `None` if it is another's.
+    pub fn seen_by(self, node: NodeId) -> Option<ChannelBrief<ChannelId>> {
+        let Self {
+            id,
+            holder_number,
+            funding,
+            to_holder_sat,
+            htlcs,
+            sealed,
+            frozen,
+            pruned,
+            seq,
+            is_undecided,
+        } = self;
+        let id = id.id_at(node)?;
+        Some(ChannelBrief {
+            id,
+            holder_number,
+            funding,
+            to_holder_sat,
+            htlcs,
+            sealed,
+            frozen,
+            pruned,
+            seq,
+            is_undecided,
+        })
+    }
+
     pub fn of(record: &Channel) -> Self {
         let state = record.current();
         let holder = state.and_then(|state| state.holder.as_ref()).map(|holder| &holder.commitment);

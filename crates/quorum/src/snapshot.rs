@@ -38,7 +38,7 @@ impl Snapshot {
 
 #[cfg(test)]
 mod tests {
-    use channel::ChannelId;
+    use channel::ChannelName;
 
     use super::*;
     use crate::{Change, Channel};
@@ -46,12 +46,12 @@ mod tests {
     #[test]
     fn it_takes_a_slice_at_a_time_and_ends_with_the_newest_of_every_record() {
         let mut image = Image::default();
-        (0..3 * SLICE as u64).for_each(|id| _ = image.channels.slot(ChannelId(id)));
+        (0..3 * SLICE as u64).for_each(|id| _ = image.channels.slot(ChannelName::of_first_node(id)));
         let mut snapshot = Snapshot::of(&image);
         assert_eq!((snapshot.advance(&image), snapshot.channels.len()), (None, SLICE));
         for id in [0, u64::MAX] {
             image.apply(Change::Merge {
-                record: Channel::tombstone(ChannelId(id)).into(),
+                record: Channel::tombstone(ChannelName::of_first_node(id)).into(),
                 history: Vec::new(),
             });
         }

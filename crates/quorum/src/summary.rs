@@ -1,13 +1,13 @@
 //! A few bytes that tell whether a peer's record is worth copying.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, Digest};
+use channel::{ChannelName, Digest};
 
 use crate::{Ballot, Channel, Fact, Intent, Stamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
-    pub id: ChannelId,
+    pub id: ChannelName,
     saved_count: u64,
     tail: Option<Stamp>,
     /// The counterparty's commitments below this number are revoked, by updates or by facts.
@@ -62,7 +62,7 @@ impl Summary {
     }
 
     /// Stands for any record with this many saved updates.
-    pub(crate) fn reaching(id: ChannelId, saved_count: u64) -> Self {
+    pub(crate) fn reaching(id: ChannelName, saved_count: u64) -> Self {
         Self { id, saved_count, ..Self::default() }
     }
 

@@ -12,13 +12,13 @@ const ID_DIGITS: usize = 16;
 const QUOTED_CHARS: usize = 80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum ChannelName {
+pub enum ChannelRef {
     Id(ChannelId),
     /// What Lightning nodes call the channel point.
     Funding(OutPoint),
 }
 
-impl FromStr for ChannelName {
+impl FromStr for ChannelRef {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
@@ -31,7 +31,7 @@ impl FromStr for ChannelName {
     }
 }
 
-impl fmt::Display for ChannelName {
+impl fmt::Display for ChannelRef {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Id(id) => id.fmt(f),
@@ -41,11 +41,11 @@ impl fmt::Display for ChannelName {
 }
 
 /// The channels in a file, each with its line number.
-pub fn read_list(path: &Path) -> anyhow::Result<Vec<(usize, ChannelName)>> {
+pub fn read_list(path: &Path) -> anyhow::Result<Vec<(usize, ChannelRef)>> {
     parse_list(&wire::read_text(path)?).map_err(|error| anyhow!("{}: {error}", path.display()))
 }
 
-fn parse_list(text: &str) -> anyhow::Result<Vec<(usize, ChannelName)>> {
+fn parse_list(text: &str) -> anyhow::Result<Vec<(usize, ChannelRef)>> {
     let mut names = Vec::new();
     // A lone carriage return ends a line too, or a comment could swallow the channels after it.
     for (line, number) in text.replace("\r\n", "\n").split(['\n', '\r']).zip(1..) {

@@ -5,11 +5,11 @@ use std::{collections::HashMap, path::PathBuf};
 use anyhow::{Context, bail};
 use bitcoin::{OutPoint, Txid, hashes::Hash};
 use channel::{ChannelId, Funding};
+use client::ChannelBrief;
 use client::Operator;
-use quorum::ChannelBrief;
 use wire::ClientConfig;
 
-use crate::channel_names::ChannelName;
+use crate::channel_names::ChannelRef;
 
 #[derive(clap::Args)]
 pub struct Bundle {
@@ -35,14 +35,14 @@ pub async fn all_channels(operator: &Operator) -> anyhow::Result<Vec<ChannelBrie
 }
 
 /// The channels under each of their names.
-pub struct Directory(HashMap<ChannelName, Vec<ChannelId>>);
+pub struct Directory(HashMap<ChannelRef, Vec<ChannelId>>);
 
 impl Directory {
     pub fn of(channels: &[ChannelBrief]) -> Self {
         let mut named = HashMap::<_, Vec<_>>::new();
         for brief in channels {
-            let funding = brief.funding.as_ref().map(|funding| ChannelName::Funding(outpoint(funding)));
-            for name in funding.into_iter().chain([ChannelName::Id(brief.id)]) {
+            let funding = brief.funding.as_ref().map(|funding| ChannelRef::Funding(outpoint(funding)));
+            for name in funding.into_iter().chain([ChannelRef::Id(brief.id)]) {
                 named.entry(name).or_default().push(brief.id);
             }
         }
@@ -51,9 +51,9 @@ impl Directory {
 
     /// A peer can open a channel that names another's funding output, and update it too. So only the chain says
     /// whose an output is.
-    pub async fn find(&self, operator: &Operator, name: ChannelName) -> anyhow::Result<ChannelId> {
+    pub async fn find(&self, operator: &Operator, name: ChannelRef) -> anyhow::Result<ChannelId> {
         let named = self.0.get(&name).with_context(|| format!("the cluster has no channel {name}"))?;
-        if let ChannelName::Id(id) = name {
+        if let ChannelRef::Id(id) = name {
             return Ok(id);
         }
         let mut owners = Vec::new();

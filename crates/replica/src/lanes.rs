@@ -203,13 +203,13 @@ impl Lane {
 #[cfg(test)]
 mod tests {
     use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
-    use channel::ChannelId;
+    use channel::ChannelName;
     use quorum::{Body, Channel, Condition, Have, Image, Refusal, Replica, Request, Summary, Time};
     use signer::{Seed, Signer};
 
     use super::*;
 
-    const KEYS: Request = Request::Keys { channel: ChannelId(0), first: 0, count: 1 };
+    const KEYS: Request = Request::Keys { channel: ChannelName::of_first_node(0), first: 0, count: 1 };
 
     /// What a replica with 100 tombstones makes of a request.
     fn job(from: Address, request: Request) -> Job {
@@ -217,7 +217,7 @@ mod tests {
         let (mut image, birth) = (Image::default(), Some(quorum::Birth([1; 16])));
         image.meta.birth = birth;
         let mut replica = Replica::new(0, signer.into(), image, Condition::Unproven, 0, Time::ZERO);
-        (0..100).for_each(|id| replica.prune(ChannelId(id)));
+        (0..100).for_each(|id| replica.prune(ChannelName::of_first_node(id)));
         replica.receive(
             Time::ZERO,
             from,
@@ -239,8 +239,10 @@ mod tests {
     #[test]
     fn copying_for_a_peer_takes_no_worker_from_updates() {
         let lanes = Lanes::new();
-        let haves = (0..100)
-            .map(|id| Have { summary: Summary::of(&Channel::empty(ChannelId(id))), history_from: None });
+        let haves = (0..100).map(|id| Have {
+            summary: Summary::of(&Channel::empty(ChannelName::of_first_node(id))),
+            history_from: None,
+        });
         lanes.push(job(Address::Replica(1), Request::Fetch(haves.map(|have| (have, 0)).collect())));
         assert_eq!([&lanes.light, &lanes.heavy, &lanes.copies].map(waiting), [(0, 0), (0, 0), (1, 0)]);
     }
@@ -258,7 +260,8 @@ mod tests {
 
     #[test]
     fn no_flood_of_reads_takes_a_peers_place() {
-        let have = Have { summary: Summary::of(&Channel::empty(ChannelId(0))), history_from: None };
+        let have =
+            Have { summary: Summary::of(&Channel::empty(ChannelName::of_first_node(0))), history_from: None };
         let (lanes, read) = (Lanes::new(), Request::Look { have, trusted_only: false });
         let observer = new_client(Purpose::Observer);
         let refused = (0..=MAX_OBSERVER_JOBS).filter_map(|_| lanes.push(job(observer, read.clone())));

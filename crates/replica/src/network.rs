@@ -262,14 +262,14 @@ async fn log_trust(replica: Handle) {
 
 #[cfg(test)]
 mod tests {
-    use channel::{ChannelId, Digest, Update};
+    use channel::{ChannelName, Digest, Update};
     use quorum::{Answer, Duties, Proposal, Stamp};
 
     use super::*;
 
     #[test]
     fn a_busy_disk_costs_updates_and_a_stalled_one_everything() {
-        let channel = ChannelId(1);
+        let channel = ChannelName::of_first_node(1);
         let update = Update { channel, seq: 0, previous: Digest::NONE, step: Default::default() }.into();
         let update = Request::Update(
             Proposal { update, expiry_delta: 36, stamp: Stamp::default(), receipt: None, is_trial: false },

@@ -3,13 +3,13 @@
 //! `cargo bench -p quorumwatch-signer`
 
 use bitcoin::ScriptBuf;
-use channel::{ChannelId, ChannelState, Digest, Update};
+use channel::{ChannelName, ChannelState, Digest, Update};
 use counterparty::Peer;
 use divan::{Bencher, black_box};
 use quorumwatch_signer::{Attempt, Seed, Signer};
 
 const HTLCS: [usize; 4] = [0, 2, 10, 966];
-const ID: ChannelId = ChannelId(1);
+const ID: ChannelName = ChannelName::of_first_node(1);
 
 fn main() {
     divan::main();
@@ -32,7 +32,7 @@ struct Case {
 impl Case {
     fn new(htlcs: usize) -> Self {
         let (signer, mut previous) = (signer(0), None);
-        let mut peer = Peer::new(0, ID, signer.basepoints(ID), true);
+        let mut peer = Peer::named(0, ID, signer.basepoints(ID), true);
         loop {
             let step = peer.state().step(signer.commitment_point(ID, peer.number()));
             let update = Update::after(ID, previous.as_ref(), step);

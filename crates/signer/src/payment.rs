@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{ScriptBuf, secp256k1::SecretKey};
-use channel::{Basepoints, ChannelId, Point, Side, SideSecrets, curve, tx};
+use channel::{Basepoints, ChannelName, Point, Side, SideSecrets, curve, tx};
 use parking_lot::Mutex;
 
 use crate::Signer;
@@ -19,31 +19,31 @@ static FIXED_SCRIPTS: Mutex<Option<Arc<PaymentScripts>>> = Mutex::new(None);
 pub enum PaymentKey {
     Fixed(u16),
     /// A channel that was opened before release 0.5.0 has its own.
-    Own(ChannelId),
+    Own(ChannelName),
 }
 
 /// Output scripts, with the keys that open them.
 pub type PaymentScripts = BTreeMap<ScriptBuf, PaymentKey>;
 
 impl PaymentKey {
-    fn fixed_for(channel: ChannelId) -> Self {
-        Self::Fixed((channel.0 % u64::from(FIXED_KEYS)) as u16)
+    fn fixed_for(channel: ChannelName) -> Self {
+        Self::Fixed((channel.folded() % u64::from(FIXED_KEYS)) as u16)
     }
 }
 
 impl Signer {
     /// For a new channel.
-    pub fn basepoints(&self, channel: ChannelId) -> Basepoints {
+    pub fn basepoints(&self, channel: ChannelName) -> Basepoints {
         self.basepoints_with(channel, PaymentKey::fixed_for(channel))
     }
 
     /// For a channel that has [its own payment key](PaymentKey::Own).
-    pub fn original_basepoints(&self, channel: ChannelId) -> Basepoints {
+    pub fn original_basepoints(&self, channel: ChannelName) -> Basepoints {
         self.basepoints_with(channel, PaymentKey::Own(channel))
     }
 
     /// Whether this signer holds the secrets of a channel with these keys.
-    pub fn owns(&self, channel: ChannelId, keys: &Basepoints) -> bool {
+    pub fn owns(&self, channel: ChannelName, keys: &Basepoints) -> bool {
         *keys == self.basepoints(channel) || *keys == self.original_basepoints(channel)
     }
 
@@ -61,7 +61,7 @@ impl Signer {
     }
 
     /// The key of a channel whose parameters name this point.
-    pub(crate) fn payment_key(&self, channel: ChannelId, point: Point) -> PaymentKey {
+    pub(crate) fn payment_key(&self, channel: ChannelName, point: Point) -> PaymentKey {
         let fixed = PaymentKey::fixed_for(channel);
         if self.payment_point(fixed) == point { fixed } else { PaymentKey::Own(channel) }
     }
@@ -81,7 +81,7 @@ impl Signer {
         }
     }
 
-    fn basepoints_with(&self, channel: ChannelId, payment: PaymentKey) -> Basepoints {
+    fn basepoints_with(&self, channel: ChannelName, payment: PaymentKey) -> Basepoints {
         let mut secrets = self.secrets(channel);
         secrets.payment = self.payment_secret(payment);
         secrets.basepoints()

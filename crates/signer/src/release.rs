@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    ChannelId, ChannelState, CommitmentSignatures, CounterpartyCommitment, Digest, Invalid, Point, Secret,
+    ChannelName, ChannelState, CommitmentSignatures, CounterpartyCommitment, Digest, Invalid, Point, Secret,
     tx::CommitmentTx,
 };
 
@@ -15,7 +15,7 @@ use crate::{
 /// One try at saving an update. Shares combine only within one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Attempt {
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     pub update: Digest,
     /// The digest of the writer's epoch and the incarnation vector.
     pub context: Digest,
@@ -50,12 +50,11 @@ impl Signer {
     }
 
     /// It covers the birth, the channel and the `seq`, so that it proves nothing of any other.
-    pub fn receipt_for(&self, channel: ChannelId, seq: u64, update: &Digest) -> Receipt {
-        let mut named = [0; 48];
-        named[..8].copy_from_slice(&channel.0.to_le_bytes());
-        named[8..16].copy_from_slice(&seq.to_le_bytes());
-        named[16..].copy_from_slice(&update.0);
-        Receipt(blake3::keyed_hash(&self.birth_keys().receipts, &named).into())
+    pub fn receipt_for(&self, channel: ChannelName, seq: u64, update: &Digest) -> Receipt {
+        let mut hasher = blake3::Hasher::new_keyed(&self.birth_keys().receipts);
+        hasher.update(channel.encoded(&mut [0; _])).update(&seq.to_le_bytes()).update(&update.0);
+
+        Receipt(hasher.finalize().into())
     }
 
     /// Funds are lost if `state` has not passed [`Signer::check`].
@@ -101,7 +100,10 @@ impl Signer {
 
     fn polynomial(&self, attempt: &Attempt) -> Polynomial {
         let mut hasher = blake3::Hasher::new_keyed(&self.share_key);
-        hasher.update(&attempt.channel.0.to_le_bytes()).update(&attempt.update.0).update(&attempt.context.0);
+        hasher
+            .update(attempt.channel.encoded(&mut [0; _]))
+            .update(&attempt.update.0)
+            .update(&attempt.context.0);
         Polynomial::from_hash(hasher.finalize_xof())
     }
 }

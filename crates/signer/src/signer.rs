@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bitcoin::{Script, ScriptBuf};
-use channel::{ChannelId, Cores, Point, Revocation, Side, SideSecrets};
+use channel::{ChannelName, Cores, Point, Revocation, Side, SideSecrets};
 use zeroize::Zeroizing;
 
 use crate::{REPLICAS, Seed, onchain::FeeKey, upcoming::UpcomingByChannel};
@@ -109,12 +109,12 @@ impl Signer {
         if self.is_sweep_agreed { &self.sweep_script } else { self.fee_script() }
     }
 
-    pub fn commitment_point(&self, channel: ChannelId, number: u64) -> Point {
+    pub fn commitment_point(&self, channel: ChannelName, number: u64) -> Point {
         self.secrets(channel).commitment_point(number)
     }
 
     /// Whether this is the holder's secret for that commitment. A counterparty may have chosen both.
-    pub fn is_own_revocation(&self, channel: ChannelId, revocation: &Revocation) -> bool {
+    pub fn is_own_revocation(&self, channel: ChannelName, revocation: &Revocation) -> bool {
         // A larger number would wrap round, and pass an old secret off as a later one.
         let is_numbered = revocation.number < 1 << 48;
         // Hashes compare in constant time.
@@ -123,9 +123,9 @@ impl Signer {
     }
 
     /// Its payment key is the channel's own, which a new channel does not use.
-    pub(crate) fn secrets(&self, channel: ChannelId) -> SideSecrets {
+    pub(crate) fn secrets(&self, channel: ChannelName) -> SideSecrets {
         let key = &self.birth_keys().channels;
-        let output = blake3::Hasher::new_keyed(key).update(&channel.0.to_le_bytes()).finalize_xof();
+        let output = blake3::Hasher::new_keyed(key).update(channel.encoded(&mut [0; _])).finalize_xof();
         SideSecrets::from_hash(Side::Holder, output)
     }
 }

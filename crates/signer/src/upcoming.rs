@@ -2,7 +2,7 @@
 //!
 //! It follows from the seed, the channel and the number. Forgetting it costs only time.
 
-use channel::{ChannelId, ChannelParams, ChannelState, Point, SecretRun, SideSecrets, tx::Derivation};
+use channel::{ChannelName, ChannelParams, ChannelState, Point, SecretRun, SideSecrets, tx::Derivation};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 
@@ -28,7 +28,7 @@ impl Upcoming {
     }
 }
 
-pub(crate) struct UpcomingByChannel(Mutex<Cache<ChannelId, Upcoming>>);
+pub(crate) struct UpcomingByChannel(Mutex<Cache<ChannelName, Upcoming>>);
 
 impl Default for UpcomingByChannel {
     fn default() -> Self {

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use channel::{ChannelId, Direction, HistoryRow, PastHtlc, PaymentHash};
+use channel::{ChannelName, Direction, HistoryRow, PastHtlc, PaymentHash};
 use clap::Parser;
 use quorum::{Change, Channel, History, Write};
 use quorumwatch_store::{Chore, Config, Owner, Sizes, Store, open};
@@ -39,8 +39,8 @@ struct Options {
     folder: PathBuf,
 }
 
-fn id(channel: usize) -> ChannelId {
-    ChannelId((channel as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+fn id(channel: usize) -> ChannelName {
+    ChannelName::of_first_node((channel as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
 /// The room that a folder takes, and its count of files.

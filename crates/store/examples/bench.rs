@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use clap::Parser;
 use quorum::{Change, History, Image};
 use quorumwatch_store::{Config, Flusher, Opened, Owner, Sizes, open};
@@ -51,11 +51,11 @@ struct Args {
 const STEP: Duration = Duration::from_micros(10);
 const STEPS: usize = 200_000;
 
-fn channel(index: u64) -> ChannelId {
-    ChannelId(index.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+fn channel(index: u64) -> ChannelName {
+    ChannelName::of_first_node(index.wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
-fn update(image: &mut Image, id: ChannelId) -> Vec<quorum::Write> {
+fn update(image: &mut Image, id: ChannelName) -> Vec<quorum::Write> {
     let accept = image.apply(traffic::accept(image, id));
     let settle = image.apply(Change::Settle(id));
     vec![accept, settle, image.apply(traffic::fact(image, id))]

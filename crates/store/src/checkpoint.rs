@@ -6,7 +6,7 @@
 use std::{iter, ops::RangeInclusive, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelId;
+use channel::ChannelName;
 use itertools::Itertools;
 use quorum::{Image, Meta, Record, RecordId, Registers, Value};
 
@@ -68,17 +68,19 @@ pub(crate) struct Loaded {
 #[derive(Default)]
 pub(crate) struct InDoubt {
     lost: Vec<RangeInclusive<Vec<u8>>>,
-    known_newest: FxHashSet<ChannelId>,
+    known_newest: FxHashSet<ChannelName>,
 }
 
 impl InDoubt {
-    pub fn holds(&self, id: ChannelId) -> bool {
+    pub fn holds(&self, id: ChannelName) -> bool {
         self.lost.iter().any(|keys| keys.contains(&channel_key(id))) && !self.known_newest.contains(&id)
     }
 }
 
-fn channel_key(id: ChannelId) -> Vec<u8> {
-    [&[CHANNEL][..], &id.0.to_be_bytes()].concat()
+fn channel_key(id: ChannelName) -> Vec<u8> {
+    let mut key = vec![CHANNEL];
+    crate::rows::put_name(&mut key, id);
+    key
 }
 
 fn decode_record(key: &[u8], value: &[u8]) -> Result<Record> {

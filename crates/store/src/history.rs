@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use channel::{ChannelId, HistoryRow};
+use channel::{ChannelName, HistoryRow};
 use parking_lot::RwLock;
 use quorum::{Gap, History, HistoryPage};
 use rustc_hash::FxHashMap;
@@ -20,14 +20,14 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct RecentRows {
     /// Each channel's are in order.
-    pub rows: FxHashMap<ChannelId, Vec<HistoryRow>>,
-    pub pruned: BTreeSet<ChannelId>,
+    pub rows: FxHashMap<ChannelName, Vec<HistoryRow>>,
+    pub pruned: BTreeSet<ChannelName>,
 }
 
 impl RecentRows {
     fn of(
         &self,
-        channel: ChannelId,
+        channel: ChannelName,
         first: Place,
         last: Place,
     ) -> impl DoubleEndedIterator<Item = HistoryRow> {
@@ -84,7 +84,7 @@ impl HistoryReader {
         Self { recent: Arc::default(), stored }
     }
 
-    pub(crate) fn add(&self, channel: ChannelId, rows: Vec<HistoryRow>) {
+    pub(crate) fn add(&self, channel: ChannelName, rows: Vec<HistoryRow>) {
         if rows.is_empty() {
             return;
         }
@@ -104,7 +104,7 @@ impl HistoryReader {
         self.stored.open_gap(gap);
     }
 
-    pub(crate) fn prune(&self, channel: ChannelId) {
+    pub(crate) fn prune(&self, channel: ChannelName) {
         let growing = &mut self.recent.write().growing;
         growing.rows.remove(&channel);
         growing.pruned.insert(channel);
@@ -139,7 +139,7 @@ impl HistoryReader {
     /// The rows that can be read, the first gap among those asked for, and whether a failed read may be its cause.
     fn read_around_damage(
         &self,
-        channel: ChannelId,
+        channel: ChannelName,
         (first, last): (Place, Place),
         order: Order,
         max: usize,
@@ -168,7 +168,7 @@ impl HistoryReader {
     /// Also says whether damage or a failed read cut the table's part short.
     fn read(
         &self,
-        channel: ChannelId,
+        channel: ChannelName,
         first: Place,
         last: Place,
         order: Order,
@@ -209,20 +209,20 @@ impl HistoryReader {
 }
 
 impl History for HistoryReader {
-    fn rows_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> Vec<HistoryRow> {
+    fn rows_from(&self, channel: ChannelName, from: Place, max_htlcs: usize) -> Vec<HistoryRow> {
         self.page_from(channel, from, max_htlcs).0
     }
 
-    fn rows_back(&self, channel: ChannelId, through: Place, max_htlcs: usize) -> Vec<HistoryRow> {
+    fn rows_back(&self, channel: ChannelName, through: Place, max_htlcs: usize) -> Vec<HistoryRow> {
         let page = self.read_around_damage(channel, (FIRST, through), Order::Descending, max_htlcs);
         page.unwrap_or_else(|error| end_process(&error)).0.0
     }
 
-    fn page_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> HistoryPage {
+    fn page_from(&self, channel: ChannelName, from: Place, max_htlcs: usize) -> HistoryPage {
         self.page_for_mending(channel, from, max_htlcs).0
     }
 
-    fn page_for_mending(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> (HistoryPage, bool) {
+    fn page_for_mending(&self, channel: ChannelName, from: Place, max_htlcs: usize) -> (HistoryPage, bool) {
         self.read_around_damage(channel, (from, LAST), Order::Ascending, max_htlcs)
             .unwrap_or_else(|error| end_process(&error))
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Channel, Image, Value, ValueId};
 use rustc_hash::FxHashMap;
 
@@ -17,7 +17,7 @@ const SIGNATURE_BYTES: u64 = 64;
 #[derive(Default)]
 pub(crate) struct Holdings {
     /// The replica's own records, each with its `room_to_freeze`.
-    channels: FxHashMap<ChannelId, (Arc<Channel>, u64)>,
+    channels: FxHashMap<ChannelName, (Arc<Channel>, u64)>,
     room_to_freeze: u64,
     value_lens: FxHashMap<ValueId, usize>,
 }
@@ -39,7 +39,7 @@ impl Holdings {
         holdings
     }
 
-    pub fn channel(&self, id: ChannelId) -> Option<&Channel> {
+    pub fn channel(&self, id: ChannelName) -> Option<&Channel> {
         self.channels.get(&id).map(|(record, _)| &**record)
     }
 

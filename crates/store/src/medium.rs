@@ -9,7 +9,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Place;
 
 use crate::{Result, witness::StoreName};
@@ -152,7 +152,7 @@ pub enum Flaw {
     /// A file of an earlier release's history, or with none its lost files.
     Earlier(Option<u64>),
     /// Pages of one of a channel's files.
-    Pages(ChannelId, u32),
+    Pages(ChannelName, u32),
 }
 
 /// What is left of the part of a table that has a flaw.
@@ -175,7 +175,7 @@ pub enum Part {
     },
     /// With the first page and the one after the last, and the first and last row.
     Pages {
-        channel: ChannelId,
+        channel: ChannelName,
         file: u32,
         pages: (u64, u64),
         rows: (Place, Place),
@@ -265,7 +265,7 @@ pub trait Table: Send + Sync {
     }
 
     /// Hides these channels' history, for `free_pruned` and `compact` to delete. It writes nothing, so each start must say it again.
-    fn prune(&self, _channels: &[ChannelId]) {}
+    fn prune(&self, _channels: &[ChannelName]) {}
 
     /// Whether `free_pruned` has work.
     fn has_pruned_files(&self) -> bool {

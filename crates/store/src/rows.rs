@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, HistoryRow, PastHtlc};
+use channel::{ChannelId, ChannelName, HistoryRow, NodeId, PastHtlc};
 
 use quorum::{Gap, RowKey};
 
@@ -22,10 +22,31 @@ pub(crate) fn place(row: &HistoryRow) -> Place {
     (row.number, row.seq)
 }
 
+/// Begins every name but the first node's. It sorts after all of those, since no place begins with its last byte.
+const OTHER_NODE: [u8; 9] = [0xff; 9];
+
+/// Sorts as the names do.
+pub(crate) fn put_name(key: &mut Vec<u8>, channel: ChannelName) {
+    if channel.node != NodeId::FIRST {
+        key.extend(OTHER_NODE);
+        key.extend(channel.node.0.to_be_bytes());
+    }
+    key.extend(channel.id.0.to_be_bytes());
+}
+
+fn take_name(key: &mut &[u8]) -> Option<ChannelName> {
+    let take_word = |key: &mut &[u8]| Some(u64::from_be_bytes(key.split_off(..8)?.try_into().ok()?));
+    let Some(rest) = key.strip_prefix(&OTHER_NODE) else {
+        return take_word(key).map(ChannelName::of_first_node);
+    };
+    *key = rest;
+    Some(NodeId(take_word(key)?).channel(ChannelId(take_word(key)?)))
+}
+
 /// Sorts as the values do. Each number is its count of significant bytes, and then those bytes.
-pub(crate) fn key(channel: ChannelId, (number, seq): Place) -> Vec<u8> {
+pub(crate) fn key(channel: ChannelName, (number, seq): Place) -> Vec<u8> {
     let mut key = Vec::with_capacity(26);
-    key.extend(channel.0.to_be_bytes());
+    put_name(&mut key, channel);
     for value in [number, seq] {
         let zeros = value.leading_zeros() as usize / 8;
         key.push(8 - zeros as u8);
@@ -45,9 +66,8 @@ fn take_number(bytes: &mut &[u8]) -> Option<u64> {
     Some(bytes.split_off(..len)?.iter().fold(0, |number, byte| number << 8 | u64::from(*byte)))
 }
 
-pub(crate) fn parse_key(key: &[u8]) -> Option<RowKey> {
-    let (channel, mut place) = key.split_first_chunk()?;
-    Some((ChannelId(u64::from_be_bytes(*channel)), (take_number(&mut place)?, take_number(&mut place)?)))
+pub(crate) fn parse_key(mut key: &[u8]) -> Option<RowKey> {
+    Some((take_name(&mut key)?, (take_number(&mut key)?, take_number(&mut key)?)))
 }
 
 /// The rows among these keys. Keys shorter than a channel id lie before them all, and other keys that are no
@@ -64,8 +84,7 @@ pub(crate) fn gap(keys: &RangeInclusive<Vec<u8>>) -> Option<Gap> {
 
 pub(crate) fn decode(key: &[u8], mut value: &[u8]) -> Result<HistoryRow> {
     let mut parse = || {
-        let mut place = key.get(8..)?;
-        let (number, seq) = (take_number(&mut place)?, take_number(&mut place)?);
+        let (_, (number, seq)) = parse_key(key)?;
         let mut htlcs = Vec::new();
         while !value.is_empty() {
             htlcs.push(PastHtlc::deserialize(&mut value).ok()?);
@@ -73,4 +92,21 @@ pub(crate) fn decode(key: &[u8], mut value: &[u8]) -> Result<HistoryRow> {
         Some(HistoryRow { number, seq, htlcs })
     };
     parse().map_or_else(|| damaged("a history row is malformed"), Ok)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_sort_as_names_and_places_do_and_are_read_back() {
+        let nodes = [0, 1, u64::MAX].map(NodeId);
+        let names =
+            nodes.iter().flat_map(|node| [0, 1 << 56, u64::MAX].map(|id| node.channel(ChannelId(id))));
+        let rows: Vec<_> =
+            names.flat_map(|name| [FIRST, (1, 300), LAST].map(|place| (name, place))).collect();
+        let keys: Vec<_> = rows.iter().map(|(name, place)| key(*name, *place)).collect();
+        assert!(rows.is_sorted() && keys.is_sorted());
+        assert!(keys.iter().map(|key| parse_key(key).unwrap()).eq(rows));
+    }
 }

@@ -116,7 +116,7 @@ async fn timed(
     let revocation = request.state.revocation_of(request.state.number() - 1);
     state.check_revocation(&revocation)?;
     // If the writer has failed, its own error ends the run.
-    let _ = shared.revocations.send((state.id, revocation)).await;
+    let _ = shared.revocations.send((state.id.id, revocation)).await;
     Ok(Some(Finished { request, answer, wait }))
 }
 
@@ -141,7 +141,7 @@ async fn update(
 ) -> Result<(Arc<ChannelState>, Answer)> {
     let applied = Arc::new(Applied::new(previous, request)?);
     let answer = signer.answer(&applied).await?;
-    store.save(applied.state.id, applied.state.seq, borsh::to_vec(&applied.update)?).await?;
+    store.save(applied.state.id.id, applied.state.seq, borsh::to_vec(&applied.update)?).await?;
     Ok((applied.state.clone(), answer))
 }
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bitcoin::ScriptBuf;
-use channel::{Basepoints, ChannelId, ChannelState, CommitmentSignatures, Digest, Point, Secret, Update};
+use channel::{
+    Basepoints, ChannelId, ChannelState, CommitmentSignatures, Digest, NodeId, Point, Secret, Update,
+};
 use signer::{Attempt, LockedSignatures, Release, Seed, Signer};
 use tokio::task::spawn_blocking;
 
@@ -24,7 +26,7 @@ pub struct Applied {
 
 impl Applied {
     pub fn new(previous: Option<Arc<ChannelState>>, request: &Request) -> Result<Self> {
-        let update = Update::after(request.state.id(), previous.as_deref(), request.step.clone());
+        let update = Update::after(request.state.name(), previous.as_deref(), request.step.clone());
         let state = Arc::new(ChannelState::apply(previous.as_deref(), &update, update.digest())?);
         Ok(Self { previous, update, state })
     }
@@ -40,11 +42,11 @@ impl ValidatingSigner {
     }
 
     pub fn basepoints(&self, channel: ChannelId) -> Basepoints {
-        self.0[0].basepoints(channel)
+        self.0[0].basepoints(NodeId::FIRST.channel(channel))
     }
 
     pub fn point(&self, channel: ChannelId, number: u64) -> Point {
-        self.0[0].commitment_point(channel, number)
+        self.0[0].commitment_point(NodeId::FIRST.channel(channel), number)
     }
 
     pub fn check(&self, Applied { previous, update, state }: &Applied) -> Result<Release> {

@@ -1,21 +1,24 @@
 //! What the peer derives from its seed. Deriving again is cheap, and saves memory with a million channels.
 
 use bitcoin::{CompressedPublicKey, ScriptBuf};
-use channel::{ChannelId, Preimage, Side, SideSecrets, curve};
+use channel::{ChannelName, Preimage, Side, SideSecrets, curve};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Identity {
     pub seed: u64,
-    pub id: ChannelId,
+    pub name: ChannelName,
 }
 
 impl Identity {
     pub fn secrets(&self) -> SideSecrets {
-        SideSecrets::from_hash(Side::Counterparty, hasher(b"keys", [self.seed, self.id.0, 0]).finalize_xof())
+        SideSecrets::from_hash(
+            Side::Counterparty,
+            hasher(b"keys", [self.seed, self.name.folded(), 0]).finalize_xof(),
+        )
     }
 
     pub fn preimage(&self, payment: u32) -> Preimage {
-        Preimage(hasher(b"paid", [self.seed, self.id.0, payment.into()]).finalize().into())
+        Preimage(hasher(b"paid", [self.seed, self.name.folded(), payment.into()]).finalize().into())
     }
 
     /// Random bits for a payment. The cluster picks the channel's id, so that is left out to keep runs alike.

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use channel::{
-    ANCHOR_SAT, ChannelId, Commitment, Direction, Htlc, MAX_HTLCS, Preimage, Side, commitment_weight,
+    ANCHOR_SAT, ChannelName, Commitment, Direction, Htlc, MAX_HTLCS, Preimage, Side, commitment_weight,
 };
 
 use crate::{FUNDING_SAT, identity::Identity};
@@ -17,7 +17,7 @@ const LOW_BALANCE_SAT: u64 = FUNDING_SAT / 4;
 const FEE_SAT_PER_1000_WEIGHT: u64 = 625;
 
 /// Where the preimages of routed payments come from.
-const ROUTE: Identity = Identity { seed: u64::MAX, id: ChannelId(u64::MAX) };
+const ROUTE: Identity = Identity { seed: u64::MAX, name: ChannelName::of_first_node(u64::MAX) };
 
 /// What one update asks for.
 #[derive(Clone, Copy, Debug)]

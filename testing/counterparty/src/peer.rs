@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bitcoin::{
     Amount, OutPoint, Transaction, TxIn, TxOut, Txid, absolute::LockTime, hashes::Hash, transaction::Version,
 };
-use channel::{Basepoints, ChannelId, ChannelParams, Funding, Party, tx};
+use channel::{Basepoints, ChannelId, ChannelName, ChannelParams, Funding, NodeId, Party, tx};
 
 use crate::{
     FUNDING_SAT, State, TO_SELF_DELAY,
@@ -27,7 +27,12 @@ impl Peer {
     /// Amounts and directions follow from `seed` alone, so give each channel its own. Keys and preimages
     /// follow from `id` as well.
     pub fn new(seed: u64, id: ChannelId, holder: Basepoints, holder_is_funder: bool) -> Self {
-        let identity = Identity { seed, id };
+        Self::named(seed, NodeId::FIRST.channel(id), holder, holder_is_funder)
+    }
+
+    /// The same, for a channel of any node.
+    pub fn named(seed: u64, name: ChannelName, holder: Basepoints, holder_is_funder: bool) -> Self {
+        let identity = Identity { seed, name };
         let party = |keys| Party { keys, to_self_delay: TO_SELF_DELAY };
         let params = Arc::new(ChannelParams {
             funding: Funding { txid: [0; 32], vout: 0, value_sat: FUNDING_SAT },
@@ -65,7 +70,11 @@ impl Peer {
     }
 
     pub fn id(&self) -> ChannelId {
-        self.newest.identity.id
+        self.name().id
+    }
+
+    pub fn name(&self) -> ChannelName {
+        self.newest.identity.name
     }
 
     pub fn params(&self) -> &Arc<ChannelParams> {

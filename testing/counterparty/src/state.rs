@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use channel::{
-    ChannelId, ChannelParams, Commitment, CommitmentSignatures, CounterpartyCommitment, HolderCommitment,
-    Invalid, OwnFees, PaymentHash, Point, Preimage, Revocation, Side, Step,
+    ChannelId, ChannelName, ChannelParams, Commitment, CommitmentSignatures, CounterpartyCommitment,
+    HolderCommitment, Invalid, OwnFees, PaymentHash, Point, Preimage, Revocation, Side, Step,
     tx::{CommitmentTx, Derivation, Known},
 };
 
@@ -24,7 +24,11 @@ pub struct State {
 
 impl State {
     pub fn id(&self) -> ChannelId {
-        self.identity.id
+        self.name().id
+    }
+
+    pub fn name(&self) -> ChannelName {
+        self.identity.name
     }
 
     /// For tests that make transactions of their own.

@@ -70,7 +70,7 @@ fn every_step_keeps_the_channels_rules() {
             let ours = step.holder.as_ref().unwrap();
             let built = holder().own_commitment(peer.params(), &ours.commitment).unwrap();
             assert_eq!(built.verify(peer.params(), &ours.counterparty_signatures), Ok(()));
-            let update = Update::after(peer.id(), saved.as_ref(), step);
+            let update = Update::after(peer.name(), saved.as_ref(), step);
             let state = ChannelState::apply(saved.as_ref(), &update, update.digest()).unwrap();
             assert_eq!(state.check_revocation(&peer.state().revocation()), Ok(()));
             saved = Some(state);
@@ -85,7 +85,7 @@ fn a_state_holds_both_sides_htlcs_once_also_when_it_is_read_back() {
     let mut saved = None;
     for state in [peer.state(), peer.advance(3, 500)] {
         let step = state.step(holder().commitment_point(state.number()));
-        let sent = borsh::to_vec(&Update::after(peer.id(), saved.as_ref(), step)).unwrap();
+        let sent = borsh::to_vec(&Update::after(peer.name(), saved.as_ref(), step)).unwrap();
         let update: Update = borsh::from_slice(&sent).unwrap();
         saved = ChannelState::apply(saved.as_ref(), &update, update.digest()).ok();
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{ScriptBuf, WPubkeyHash};
-use channel::{ChannelId, ChannelState, Digest, HistoryRow};
+use channel::{ChannelName, ChannelState, Digest, HistoryRow};
 use counterparty::Peer;
 use quorum::{Action, Address, Answer, Body, Channel, Condition, Image, Message, Replica, Request, Time};
 use quorumwatch_model::Rules;
@@ -14,7 +14,7 @@ use quorumwatch_model::acceptor::Acceptor;
 use quorumwatch_model::record::{Choice, Record, Stamp, Tail, Update};
 use signer::{Seed, Signer};
 
-const ID: ChannelId = ChannelId(1);
+const ID: ChannelName = ChannelName::of_first_node(1);
 
 #[derive(Clone, Copy, Debug)]
 enum Input {
@@ -67,11 +67,11 @@ fn model(acceptor: &mut Acceptor, input: Input) -> Output {
 struct NoHistory;
 
 impl quorum::History for NoHistory {
-    fn rows_from(&self, _: ChannelId, _: (u64, u64), _: usize) -> Vec<HistoryRow> {
+    fn rows_from(&self, _: ChannelName, _: (u64, u64), _: usize) -> Vec<HistoryRow> {
         Vec::new()
     }
 
-    fn rows_back(&self, _: ChannelId, _: (u64, u64), _: usize) -> Vec<HistoryRow> {
+    fn rows_back(&self, _: ChannelName, _: (u64, u64), _: usize) -> Vec<HistoryRow> {
         Vec::new()
     }
 }
@@ -94,7 +94,7 @@ impl Real {
             let previous = [None, opening, Some(saved)][usize::from(name.seq())];
             let peer = match previous {
                 Some(previous) => peers[&previous].next(1, variant),
-                None => Peer::new(variant.into(), ID, real.signer.basepoints(ID), true).state(),
+                None => Peer::named(variant.into(), ID, real.signer.basepoints(ID), true).state(),
             };
             // Signing for the wrong point leaves an update well formed, and wrong.
             let point = real.signer.commitment_point(ID, peer.number() + u64::from(!name.is_valid()));

@@ -53,7 +53,7 @@ impl World {
     pub fn rot(&mut self) {
         for (channel, row) in self.oracle.rows_on_every_disk() {
             if self.dice.percent(50) {
-                let index = (channel.0.wrapping_add(row.1) % 5) as u8;
+                let index = (channel.id.0.wrapping_add(row.1) % 5) as u8;
                 self.host(index).machine.rot(channel, row);
             }
         }

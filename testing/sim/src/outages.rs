@@ -118,7 +118,7 @@ impl World {
         self.perform(Deed::Update, None);
 
         let (mut outages, began) = (trouble.draw(&mut Dice::new(seed)), self.now);
-        let (node, channel) = (self.clients_started - 1, self.channels[0].id());
+        let (node, channel) = (self.clients_started - 1, self.channels[0].name());
         let mut availability = Availability::default();
         while self.now < began + trouble.lasts() && !self.record.has_failed() {
             for outage in Vec::from_iter(outages.extract_if(.., |outage| began + outage.from <= self.now)) {

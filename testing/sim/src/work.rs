@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use channel::{ChannelId, Point, Preimage, Revocation, Secret, Step};
+use channel::{ChannelName, Point, Preimage, Revocation, Secret, Step};
 use counterparty::{Peer, State};
 use quorum::{Address, Error, Fact, Intent, Operation, Refusal, Reply, Saved};
 
@@ -41,7 +41,7 @@ weighted!(Deed {
 
 /// What a node knows of its channels.
 #[derive(Clone, Default)]
-pub struct Books(BTreeMap<ChannelId, Book>);
+pub struct Books(BTreeMap<ChannelName, Book>);
 
 #[derive(Clone, Default)]
 pub struct Book {
@@ -55,7 +55,7 @@ pub struct Book {
 }
 
 impl Books {
-    pub fn of(&mut self, id: ChannelId) -> &mut Book {
+    pub fn of(&mut self, id: ChannelName) -> &mut Book {
         self.0.entry(id).or_default()
     }
 
@@ -92,7 +92,7 @@ impl World {
             return;
         }
         let place = channel.unwrap_or_else(|| self.pick_channel());
-        let channel = self.channels[place].id();
+        let channel = self.channels[place].name();
         let anyone = self.dice.pick(&[node, OPERATOR]);
         let within_blocks = self.dice.within(2..12);
         self.record.hit("deed", deed.name());
@@ -140,18 +140,18 @@ impl World {
         }
     }
 
-    pub fn book(&mut self, node: u64, channel: ChannelId) -> &mut Book {
+    pub fn book(&mut self, node: u64, channel: ChannelName) -> &mut Book {
         self.clients.get_mut(&node).expect("the node is running").books.of(channel)
     }
 
     /// Mostly a channel that is not frozen, and a new one when too few are left.
     fn pick_channel(&mut self) -> usize {
         let open =
-            (0..self.channels.len()).filter(|at| self.oracle.frozen(self.channels[*at].id()).is_none());
+            (0..self.channels.len()).filter(|at| self.oracle.frozen(self.channels[*at].name()).is_none());
         let open = Vec::from_iter(open);
         if open.len() < self.plan.open_channels && self.channels.len() < MOST_CHANNELS {
-            let id = ChannelId(self.dice.bits());
-            let peer = Peer::new(self.dice.bits(), id, self.signer.basepoints(id), self.dice.percent(50));
+            let id = ChannelName::of_first_node(self.dice.bits());
+            let peer = Peer::named(self.dice.bits(), id, self.signer.basepoints(id), self.dice.percent(50));
             if let Some(on_chain) = &mut self.chain {
                 on_chain.chain.fund([(chain::funding(&peer.state()), peer.funding_output())]);
             }
@@ -171,18 +171,18 @@ impl World {
         let (height, ahead) = self.chain.as_ref().map_or((1000, 100), |on| (on.height(), on.plan.expiries));
         let (htlcs, expiry) =
             (self.dice.below(self.plan.most_htlcs + 1), height + self.dice.within(0..ahead));
-        let book = self.book(node, first.id());
+        let book = self.book(node, first.name());
         let last = book.planned.back().and_then(|(_, state)| state.as_ref()).or(book.saved.as_ref());
         last.map_or(first, |last| last.next(htlcs, expiry))
     }
 
     pub fn step_to(&self, state: &State) -> Step {
-        state.step(self.signer.commitment_point(state.id(), state.number()))
+        state.step(self.signer.commitment_point(state.name(), state.number()))
     }
 
     /// Plans the next state unless one is still unsaved, and sends it.
     pub fn update(&mut self, node: u64, place: usize, how: Deed) {
-        let channel = self.channels[place].id();
+        let channel = self.channels[place].name();
         if self.book(node, channel).in_flight > 0 {
             return;
         }
@@ -217,11 +217,11 @@ impl World {
             _ => unreachable!("a whole step has both commitments"),
         }
         self.oracle.introduce(&step, &state, false);
-        self.book(node, state.id()).in_flight += 1;
-        self.submit(node, Operation::Update { channel: state.id(), step });
+        self.book(node, state.name()).in_flight += 1;
+        self.submit(node, Operation::Update { channel: state.name(), step });
     }
 
-    fn send_facts(&mut self, node: u64, channel: ChannelId) {
+    fn send_facts(&mut self, node: u64, channel: ChannelName) {
         let Some(state) = self.book(node, channel).saved.clone() else { return };
         let revocation = state.number().checked_sub(1).map(|old| Fact::Revocation(state.revocation_of(old)));
         let known = revocation.into_iter().chain(state.preimages().map(Fact::Preimage));
@@ -261,7 +261,7 @@ impl World {
             self.take_over_values(node);
         }
         let Operation::Update { channel, step } = operation else { return };
-        let place = self.channels.iter().position(|first| first.id() == channel);
+        let place = self.channels.iter().position(|first| first.name() == channel);
         let book = self.clients.get_mut(&node).expect("the node is running").books.of(channel);
         book.in_flight -= 1;
         book.last_error = result.as_ref().err().cloned();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bitcoin::OutPoint;
 use bitcoin::hashes::Hash;
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{MAJORITY, REPLICAS, Time, replicas, turn};
 
 use crate::plan::market::Quote;
@@ -53,7 +53,7 @@ pub(crate) struct Rotation([bool; REPLICAS]);
 
 impl Rotation {
     /// In the order in which they take turns at `subject`.
-    pub fn in_turn(self, subject: ChannelId) -> impl Iterator<Item = u8> {
+    pub fn in_turn(self, subject: ChannelName) -> impl Iterator<Item = u8> {
         let mut order = [None; REPLICAS];
         for replica in replicas().filter(|replica| self.0[usize::from(*replica)]) {
             order[usize::from(turn(subject, replica))] = Some(replica);
@@ -63,7 +63,7 @@ impl Rotation {
 
     /// A coin passes down an order of its own, as a channel does, so no failure strands it.
     pub fn user_of(self, coin: OutPoint) -> Option<u8> {
-        self.in_turn(ChannelId(fingerprint(coin))).next()
+        self.in_turn(ChannelName::of_first_node(fingerprint(coin))).next()
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Weight};
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Time;
 use signer::onchain::FeeCoin;
 
@@ -269,13 +269,13 @@ pub(crate) struct Pending {
     untried: BTreeSet<Key>,
 }
 
-fn keys_of(channel: Option<ChannelId>) -> RangeInclusive<Key> {
+fn keys_of(channel: Option<ChannelName>) -> RangeInclusive<Key> {
     Key { channel, slot: Slot::Commitment }..=Key { channel, slot: Slot::Split }
 }
 
 impl Pending {
     /// Makes `claims` the channel's only ones. Returns whether anything changed.
-    pub fn set(&mut self, channel: Option<ChannelId>, claims: Vec<Claim>) -> bool {
+    pub fn set(&mut self, channel: Option<ChannelName>, claims: Vec<Claim>) -> bool {
         let mut old: BTreeMap<_, _> = self.entries.extract_if(keys_of(channel), |_, _| true).collect();
         // Regrouping outputs must not take their bid back to its start, or lower its end.
         let mut climbs = BTreeMap::new();
@@ -327,7 +327,7 @@ impl Pending {
     }
 
     /// Returns whether anything changed.
-    pub fn mark_provisional(&mut self, id: ChannelId, is_provisional: impl Fn(&Claim) -> bool) -> bool {
+    pub fn mark_provisional(&mut self, id: ChannelName, is_provisional: impl Fn(&Claim) -> bool) -> bool {
         let mut changed = false;
         for entry in self.of_channel(id) {
             let now = is_provisional(&entry.claim);
@@ -366,12 +366,12 @@ impl Pending {
         self.entries.values().filter(|entry| !entry.spends_nothing && !entry.is_negligible()).count()
     }
 
-    pub fn has_only_negligible(&self, id: ChannelId) -> bool {
+    pub fn has_only_negligible(&self, id: ChannelName) -> bool {
         let mut entries = self.entries.range(keys_of(Some(id))).peekable();
         entries.peek().is_some() && entries.all(|(_, entry)| entry.is_negligible())
     }
 
-    pub(super) fn of_channel(&mut self, id: ChannelId) -> impl Iterator<Item = &mut Entry> {
+    pub(super) fn of_channel(&mut self, id: ChannelName) -> impl Iterator<Item = &mut Entry> {
         self.entries.range_mut(keys_of(Some(id))).map(|(_, entry)| entry)
     }
 

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{Amount, FeeRate, Weight};
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{REPLICAS, Time};
 use signer::onchain::FeeCoin;
 
@@ -198,7 +198,7 @@ impl Planner<'_> {
                 let least = fee_at(bid.going_rate.min(least_rate), claim.usual_weight());
                 let least = if entry.is_outbid { fee } else { less(least, claim.parent.fee) };
                 let funding = grants.within(claim, entry.grant, fee, least).and_then(|fee| {
-                    let turns = spenders.in_turn(claim.key.channel.unwrap_or(ChannelId(0)));
+                    let turns = spenders.in_turn(claim.key.channel.unwrap_or(ChannelName::MIN));
                     // The fee includes one coin's input, which a coin's worth has already paid for.
                     shares
                         .take(turns, worth(fee, going_rate))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use bitcoind::Error;
-use channel::{ChannelId, Direction, PaymentHash, Preimage};
+use channel::{ChannelName, Direction, PaymentHash, Preimage};
 use quorum::Time;
 
 use crate::broadcaster::mempool_watch::{Laps, ROUND_EVERY};
@@ -23,7 +23,7 @@ const TRANSACTIONS_PER_ROUND: usize = 32;
 /// An HTLC that we offered, on a confirmed commitment, whose preimage has not been seen.
 #[derive(Clone, Copy)]
 pub(crate) struct Offered {
-    channel: ChannelId,
+    channel: ChannelName,
     outpoint: OutPoint,
     /// The last spender that was read.
     read: Option<Txid>,
@@ -118,7 +118,7 @@ impl Engine {
     }
 
     /// The others are told at once, as their nodes may never see the transaction.
-    pub(crate) fn saw_preimages(&mut self, channel: ChannelId, shown: &[Preimage]) {
+    pub(crate) fn saw_preimages(&mut self, channel: ChannelName, shown: &[Preimage]) {
         let preimages = self.take_preimages(channel, shown);
         if !preimages.is_empty() {
             self.tell(&Gossip::Preimages(channel, preimages));
@@ -126,7 +126,7 @@ impl Engine {
     }
 
     /// Returns those that were new, and open an HTLC that we offered on this channel.
-    pub(crate) fn take_preimages(&mut self, channel: ChannelId, shown: &[Preimage]) -> Vec<Preimage> {
+    pub(crate) fn take_preimages(&mut self, channel: ChannelName, shown: &[Preimage]) -> Vec<Preimage> {
         let Some(case) = self.channels.cases.get(&channel).filter(|_| !shown.is_empty()) else {
             return Vec::new();
         };

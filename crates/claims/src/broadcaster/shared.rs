@@ -7,7 +7,7 @@
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Time;
 use rustc_hash::FxHashMap;
 use signer::onchain::Payment;
@@ -24,7 +24,7 @@ const KEPT_FOR: u32 = 2;
 /// A transaction that some replica's node has accepted.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Sent {
-    channel: Option<ChannelId>,
+    channel: Option<ChannelName>,
     claim: ClaimPrint,
     /// Its outputs, so that the others group them alike.
     batch: Option<Vec<Spent>>,
@@ -92,7 +92,7 @@ pub(crate) struct Latest {
 }
 
 /// Both ends of a channel may be ours, and their commitments spend the same output.
-type Name = (Option<ChannelId>, ClaimPrint);
+type Name = (Option<ChannelName>, ClaimPrint);
 
 #[derive(Default)]
 pub(crate) struct Shared {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint};
-use channel::ChannelId;
+use channel::ChannelName;
 
 use crate::broadcaster::draft::Draft;
 use crate::broadcaster::survey::{MempoolSpend, Sighting};
@@ -84,7 +84,7 @@ impl Engine {
     }
 
     /// Records a transaction of ours that some replica's node has accepted.
-    pub(super) fn record_sent(&mut self, id: ChannelId, outpoints: Vec<OutPoint>, fee: Amount) {
+    pub(super) fn record_sent(&mut self, id: ChannelName, outpoints: Vec<OutPoint>, fee: Amount) {
         let Some(case) = self.channels.cases.get_mut(&id) else { return };
         let is_grouped_so = self.pending.of_channel(id).any(|entry| entry.claim.outpoints == outpoints);
         if case.spends.record_ours(outpoints, fee) && !is_grouped_so {
@@ -93,7 +93,7 @@ impl Engine {
     }
 
     /// Records another replica's word that blocks pass over the batch with these outputs.
-    pub(crate) fn record_passed_over(&mut self, id: ChannelId, outpoints: Vec<OutPoint>) {
+    pub(crate) fn record_passed_over(&mut self, id: ChannelName, outpoints: Vec<OutPoint>) {
         let Some(case) = self.channels.cases.get_mut(&id) else { return };
         if outpoints.first().is_some_and(|first| case.spends.record_passed_over(*first)) {
             self.refresh(id);

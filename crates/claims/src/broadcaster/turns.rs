@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Time;
 
 use crate::broadcaster::peers::{Peers, Rotation};
@@ -29,7 +29,7 @@ impl<'a> Turns<'a> {
 
     /// Whether to look at the mempool for this claim now. The replica whose coins are to pay goes first.
     pub fn is_due(&self, entry: &mut Entry, bid: Bid, payer: Option<u8>) -> bool {
-        let subject = entry.claim.key.channel.unwrap_or(ChannelId(0));
+        let subject = entry.claim.key.channel.unwrap_or(ChannelName::MIN);
         let others = self.senders.in_turn(subject).filter(|next| Some(*next) != payer);
         let mut order = payer.into_iter().chain(others).peekable();
         let first = order.peek().copied().unwrap_or(self.peers.me);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::ScriptBuf;
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Channel, Notice, Time};
 use signer::Signer;
 
@@ -65,11 +65,11 @@ pub struct Effects {
     pub commands: Vec<Command>,
     pub tasks: Vec<Task>,
     /// For the log.
-    pub milestones: Vec<(ChannelId, Milestone)>,
+    pub milestones: Vec<(ChannelName, Milestone)>,
 }
 
 pub(crate) struct Look {
-    id: ChannelId,
+    id: ChannelName,
     began: Time,
     /// What its view will show about the channel's close. Nothing, if it began before that was seen.
     pub vetting: Vetting,
@@ -149,8 +149,11 @@ impl Engine {
             Notice::MissedHtlcs { id, htlcs } => self.take_missed_htlcs(id, htlcs),
             Notice::ClusterBehind(is_behind) => {
                 self.is_cluster_behind = is_behind;
-                let frozen =
-                    self.channels.index.records_from(ChannelId(0)).filter(|record| record.frozen().is_some());
+                let frozen = self
+                    .channels
+                    .index
+                    .records_from(ChannelName::MIN)
+                    .filter(|record| record.frozen().is_some());
                 Vec::from_iter(frozen.map(|record| record.id)).into_iter().for_each(|id| self.refresh(id));
             }
             Notice::ProofWaitOver => self.end_proof_wait(),
@@ -242,7 +245,7 @@ impl Engine {
         self.effects.tasks.push(Task(work));
     }
 
-    pub(crate) fn look(&mut self, id: ChannelId, trusted_only: bool, purpose: Purpose) {
+    pub(crate) fn look(&mut self, id: ChannelName, trusted_only: bool, purpose: Purpose) {
         let token = self.next_token;
         self.next_token += 1;
         let vetting = match (self.channels.cases.contains_key(&id), trusted_only) {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Cover, Prices};
 
 use crate::plan::obligations::{Close, Obligations, Title};
@@ -49,9 +49,9 @@ pub(crate) struct Sums {
 #[derive(Default)]
 pub(crate) struct Exposure {
     /// Only those that have HTLCs.
-    channels: BTreeMap<ChannelId, Obligations>,
+    channels: BTreeMap<ChannelName, Obligations>,
     /// Those of them that may have claims.
-    closing: BTreeSet<ChannelId>,
+    closing: BTreeSet<ChannelName>,
     rates: Rates,
     sums: Sums,
     /// How many open channels have so many HTLCs, none of which is ours yet.
@@ -98,25 +98,25 @@ impl Exposure {
         self.sums
     }
 
-    pub fn channels(&self) -> impl Iterator<Item = (ChannelId, &Obligations)> {
+    pub fn channels(&self) -> impl Iterator<Item = (ChannelName, &Obligations)> {
         self.channels.iter().map(|(id, channel)| (*id, channel))
     }
 
-    pub fn closing(&self) -> impl Iterator<Item = (ChannelId, &Obligations)> {
+    pub fn closing(&self) -> impl Iterator<Item = (ChannelName, &Obligations)> {
         self.closing.iter().map(|id| (*id, &self.channels[id]))
     }
 
-    pub fn of(&self, id: ChannelId) -> Option<&Obligations> {
+    pub fn of(&self, id: ChannelName) -> Option<&Obligations> {
         self.channels.get(&id)
     }
 
     /// What one channel adds to the sums.
-    pub fn sums_of(&self, id: ChannelId) -> Sums {
+    pub fn sums_of(&self, id: ChannelName) -> Sums {
         self.channels.get(&id).map(|channel| Sums::of(channel, self.rates)).unwrap_or_default()
     }
 
     /// Returns whether anything has changed.
-    pub fn set(&mut self, id: ChannelId, new: Option<Obligations>, is_closing: bool) -> bool {
+    pub fn set(&mut self, id: ChannelName, new: Option<Obligations>, is_closing: bool) -> bool {
         let new = new.filter(|new| !new.htlcs.is_empty());
         let has_moved =
             if is_closing && new.is_some() { self.closing.insert(id) } else { self.closing.remove(&id) };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::Amount;
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Prices;
 
 use crate::plan::ledger::Ledger;
@@ -25,7 +25,7 @@ pub(crate) struct Grants<'a> {
     ledger: &'a Ledger,
     for_split: Amount,
     /// What each channel's earlier batches have been given. A divided batch has more overheads than were reserved for.
-    given_sat: BTreeMap<ChannelId, u64>,
+    given_sat: BTreeMap<ChannelName, u64>,
     pub surplus: Amount,
 }
 

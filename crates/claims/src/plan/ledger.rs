@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{HtlcBatch, Prices};
 
 use crate::plan::exposure::{Exposure, RESERVED_PERCENT, Rates};
@@ -25,7 +25,7 @@ pub(crate) type RatesByOutput = BTreeMap<u32, Prices>;
 #[derive(Debug, Default)]
 pub(crate) struct Ledger {
     /// Those of the channels that may have claims. The others' are only missing from the surplus.
-    pub reservations: BTreeMap<ChannelId, Reservation>,
+    pub reservations: BTreeMap<ChannelName, Reservation>,
     pub reserved_sat: u64,
     pub surplus_sat: u64,
     /// What the HTLCs would need of that at the stress rate.
@@ -152,7 +152,7 @@ impl Ledger {
     }
 
     /// With enough for all, the open channels need not be looked at.
-    fn in_full(exposure: &Exposure) -> BTreeMap<ChannelId, Reservation> {
+    fn in_full(exposure: &Exposure) -> BTreeMap<ChannelName, Reservation> {
         let (rates, mut left_sat) = (exposure.rates(), exposure.sums().reserved_sat);
         let reserve = |(id, channel)| {
             let mut account = Account::new(channel, rates);
@@ -167,7 +167,7 @@ impl Ledger {
         exposure: &Exposure,
         mut left_sat: u64,
         height: u32,
-    ) -> (BTreeMap<ChannelId, Reservation>, u64) {
+    ) -> (BTreeMap<ChannelName, Reservation>, u64) {
         let rates = exposure.rates();
         let mut accounts =
             Vec::from_iter(exposure.channels().map(|(id, channel)| (id, Account::new(channel, rates))));
@@ -197,7 +197,7 @@ impl Ledger {
     }
 
     /// `None` unless some of the channel's HTLCs may have to be left out of its transactions.
-    pub fn rationed(&self, id: ChannelId) -> Option<&RatesByOutput> {
+    pub fn rationed(&self, id: ChannelName) -> Option<&RatesByOutput> {
         self.reservations.get(&id).filter(|_| self.is_short).map(|reservation| &reservation.outputs)
     }
 }

@@ -5,7 +5,7 @@ mod pins;
 use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, Weight};
-use channel::{ChannelId, ChannelParams, ChannelState, Side, commitment_weight, tx};
+use channel::{ChannelName, ChannelParams, ChannelState, Side, commitment_weight, tx};
 use signer::onchain::{
     ANCHOR_INPUT_WEIGHT, BARE_WEIGHT, Basis, ClaimError, FeeCoin, HtlcClaim, Lock, Payment, Swept,
 };
@@ -23,12 +23,12 @@ pub(crate) const CHANGE_WEIGHT: Weight = Weight::from_wu(124);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key {
     /// `None` for the fee wallet's own transaction.
-    pub channel: Option<ChannelId>,
+    pub channel: Option<ChannelName>,
     pub slot: Slot,
 }
 
 impl Key {
-    pub fn of_batch(channel: ChannelId, first: Swept) -> Self {
+    pub fn of_batch(channel: ChannelName, first: Swept) -> Self {
         Self {
             channel: Some(channel),
             slot: Slot::Batch { size_class: size_class(first.value), first: first.outpoint },
@@ -50,7 +50,7 @@ pub(crate) enum Slot {
 /// What opens a sweep's inputs.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Keys {
-    Channel(ChannelId, Arc<ChannelParams>),
+    Channel(ChannelName, Arc<ChannelParams>),
     /// Nothing else is known of the channel.
     Payment(PaymentKey),
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::Amount;
-use channel::{ChannelId, MassClose};
+use channel::{ChannelName, MassClose};
 use quorum::{Cover, Time};
 
 use crate::engine::Engine;
@@ -42,7 +42,7 @@ pub(crate) struct Forecast {
 
 struct Round {
     began: Time,
-    left: Vec<ChannelId>,
+    left: Vec<ChannelName>,
     per_step: usize,
 }
 
@@ -89,7 +89,7 @@ impl Engine {
         }
     }
 
-    pub(crate) fn count_obligations(&mut self, id: ChannelId) {
+    pub(crate) fn count_obligations(&mut self, id: ChannelName) {
         let (record, case) = (self.channels.index.get(id), self.channels.cases.get(&id));
         let (height, late) = (self.tracker.height(), self.tracker.late_htlcs(id));
         let obligations = record.map(|record| match case {
@@ -171,7 +171,7 @@ impl Engine {
 
     /// The closed channels that are buried, and whose only claims are small, old and not worth their fee.
     pub(crate) fn dormant_channels(&self) -> u64 {
-        let is_dormant = |(id, case): &(&ChannelId, &Case)| {
+        let is_dormant = |(id, case): &(&ChannelName, &Case)| {
             self.tracker.height() >= case.spend.height + BURIED
                 && !case.waiting
                 && self.pending.has_only_negligible(**id)

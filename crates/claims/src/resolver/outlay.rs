@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint, Txid, Witness};
-use channel::{ChannelId, ChannelParams};
+use channel::{ChannelName, ChannelParams};
 use quorum::{Channel, Spender, Time};
 
 use crate::broadcaster::survey::needs_our_key_alone;
@@ -24,7 +24,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
 /// A transaction of ours that spent fee coins which this replica never saw.
 pub(crate) struct Unpriced {
-    channel: ChannelId,
+    channel: ChannelName,
     txid: Txid,
     height: u32,
 }

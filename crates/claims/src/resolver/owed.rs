@@ -1,6 +1,6 @@
 //! Working out a channel's claims again, when its record or the chain has changed.
 
-use channel::{ChannelId, Preimage};
+use channel::{ChannelName, Preimage};
 use quorum::{Channel, Event};
 
 use crate::Command;
@@ -14,7 +14,7 @@ use crate::tracker::index::{Arrival, params};
 
 impl Engine {
     /// Tells the node of a preimage that a closed channel has shown, and has it saved wherever it is of use.
-    pub(crate) fn reveal(&mut self, id: ChannelId, preimage: Preimage) {
+    pub(crate) fn reveal(&mut self, id: ChannelName, preimage: Preimage) {
         let (channels, hash) = (&mut self.channels, preimage.hash());
         if channels.cases.get_mut(&id).is_some_and(|case| case.revealed.insert(hash)) {
             channels.preimages.insert(hash, preimage);
@@ -23,7 +23,7 @@ impl Engine {
         }
     }
 
-    pub(crate) fn refresh(&mut self, id: ChannelId) {
+    pub(crate) fn refresh(&mut self, id: ChannelName) {
         let Some(record) = self.channels.index.get(id).cloned() else { return };
         let claims = if self.channels.cases.contains_key(&id) {
             if !record.is_closing() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use crate::alarm::Alarm;
 use crate::engine::Engine;
@@ -53,7 +53,7 @@ impl Engine {
     }
 
     /// For a close with outputs that are not understood.
-    fn close_alarm(&self, channel: ChannelId) -> Option<Alarm> {
+    fn close_alarm(&self, channel: ChannelName) -> Option<Alarm> {
         let case = self.channels.cases.get(&channel)?;
         let txid = case.spend.txid;
         let is_overdue = self.now >= case.unexplained_since?.max(self.peers.awake_since()) + TRUST_PATIENCE;

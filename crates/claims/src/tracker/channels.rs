@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
-use channel::{ChannelId, ChannelState, PaymentHash, Preimage, tx};
+use channel::{ChannelName, ChannelState, PaymentHash, Preimage, tx};
 use quorum::{Channel, Event};
 use rustc_hash::FxHashMap;
 
@@ -25,15 +25,15 @@ use crate::tracker::unread::Unread;
 #[derive(Default)]
 pub(crate) struct Channels {
     pub index: Index,
-    pub cases: BTreeMap<ChannelId, Case>,
+    pub cases: BTreeMap<ChannelName, Case>,
     /// The cases that lack data.
-    pub incomplete: BTreeSet<ChannelId>,
+    pub incomplete: BTreeSet<ChannelName>,
     /// For channels whose close a reorg undid: the height up to which it is left to confirm again.
-    pub undone: BTreeMap<ChannelId, u32>,
+    pub undone: BTreeMap<ChannelName, u32>,
     /// The outputs that cases watch.
     pub watched: Watched,
     /// Those whose claims have to be worked out again.
-    pub stale: BTreeSet<ChannelId>,
+    pub stale: BTreeSet<ChannelName>,
     pub unread: Unread,
     /// Seen on the chain, and kept as long as the channel that showed them.
     pub preimages: BTreeMap<PaymentHash, Preimage>,
@@ -43,14 +43,14 @@ pub(crate) struct Channels {
 
 /// Both ends of a channel may be ours, and then two cases watch the same outputs.
 #[derive(Default)]
-pub(crate) struct Watched(FxHashMap<OutPoint, Vec<ChannelId>>);
+pub(crate) struct Watched(FxHashMap<OutPoint, Vec<ChannelName>>);
 
 impl Watched {
-    pub fn insert(&mut self, outpoint: OutPoint, id: ChannelId) {
+    pub fn insert(&mut self, outpoint: OutPoint, id: ChannelName) {
         self.0.entry(outpoint).or_default().push(id);
     }
 
-    pub fn remove(&mut self, outpoint: OutPoint, id: ChannelId) {
+    pub fn remove(&mut self, outpoint: OutPoint, id: ChannelName) {
         let Some(ids) = self.0.get_mut(&outpoint) else { return };
         ids.retain(|other| *other != id);
         if ids.is_empty() {
@@ -58,7 +58,7 @@ impl Watched {
         }
     }
 
-    pub fn channels(&self, outpoint: OutPoint) -> impl Iterator<Item = ChannelId> {
+    pub fn channels(&self, outpoint: OutPoint) -> impl Iterator<Item = ChannelName> {
         self.0.get(&outpoint).into_iter().flatten().copied()
     }
 }
@@ -77,7 +77,7 @@ impl Channels {
         self.openness.unchecked.is_empty() && self.unread.is_empty() && self.stale.is_empty()
     }
 
-    pub fn concerned_with(&self, outpoint: OutPoint) -> Vec<ChannelId> {
+    pub fn concerned_with(&self, outpoint: OutPoint) -> Vec<ChannelName> {
         self.index.funded_by(outpoint).chain(self.watched.channels(outpoint)).collect()
     }
 }
@@ -145,7 +145,7 @@ impl Engine {
         }
     }
 
-    fn reconsider(&mut self, id: ChannelId) {
+    fn reconsider(&mut self, id: ChannelName) {
         self.refresh(id);
         let is_closing = self.channels.index.get(id).is_some_and(|record| record.is_closing());
         if is_closing || self.channels.cases.contains_key(&id) {
@@ -154,7 +154,7 @@ impl Engine {
     }
 
     /// Records what a block or a look-up says of an output. `None` is older news than any spend.
-    pub(crate) fn settle_output(&mut self, id: ChannelId, outpoint: OutPoint, spend: Option<Spend>) {
+    pub(crate) fn settle_output(&mut self, id: ChannelName, outpoint: OutPoint, spend: Option<Spend>) {
         let Channels { index, cases, stale, openness, .. } = &mut self.channels;
         let Some(record) = index.get(id) else { return };
         let mut matters = record.is_closing() || spend.is_some();
@@ -203,7 +203,7 @@ impl Engine {
 
     /// For when blocks have gone by unread.
     pub(super) fn look_up_everything(&mut self) {
-        let records: Vec<_> = self.channels.index.records_from(ChannelId(0)).cloned().collect();
+        let records: Vec<_> = self.channels.index.records_from(ChannelName::MIN).cloned().collect();
         for record in records {
             let Some(case) = self.channels.cases.get_mut(&record.id) else {
                 self.channels.openness.unchecked.insert(record.id);
@@ -241,7 +241,7 @@ impl Engine {
     }
 
     /// Has a case read again, with whatever history has arrived since.
-    pub(crate) fn identify_again(&mut self, id: ChannelId) {
+    pub(crate) fn identify_again(&mut self, id: ChannelName) {
         if let Some(case) = self.channels.cases.get_mut(&id) {
             case.outdated = true;
             self.channels.stale.insert(id);
@@ -251,7 +251,7 @@ impl Engine {
     pub(crate) fn identified(
         &mut self,
         priority: Priority,
-        closures: Vec<(ChannelId, Spend, Closure, Vetting)>,
+        closures: Vec<(ChannelName, Spend, Closure, Vetting)>,
     ) {
         self.channels.unread.tasks[priority] -= 1;
         for (id, spend, closure, evidence) in closures {
@@ -285,7 +285,7 @@ impl Engine {
         }
     }
 
-    fn drop_case(&mut self, id: ChannelId) {
+    fn drop_case(&mut self, id: ChannelName) {
         let Some(case) = self.channels.cases.remove(&id) else { return };
         self.channels.incomplete.remove(&id);
         for outpoint in case.fates.keys() {
@@ -296,7 +296,7 @@ impl Engine {
         }
     }
 
-    fn forget(&mut self, id: ChannelId) {
+    fn forget(&mut self, id: ChannelName) {
         self.drop_case(id);
         self.channels.undone.remove(&id);
         self.channels.index.remove(id);

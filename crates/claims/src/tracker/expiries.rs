@@ -7,7 +7,7 @@ mod outages;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use channel::{ChannelId, Direction, Htlc, PastHtlc};
+use channel::{ChannelName, Direction, Htlc, PastHtlc};
 use quorum::{Channel, Intent, MAJORITY, Time};
 
 use self::ages::Ages;
@@ -76,16 +76,16 @@ struct Near {
 
 #[derive(Default)]
 pub(super) struct Expiries {
-    near: BTreeMap<ChannelId, Near>,
+    near: BTreeMap<ChannelName, Near>,
     lateness: Lateness,
     /// The closes that were ordered with no height known, until this replica has one to count their blocks from.
-    undated: BTreeMap<ChannelId, Intent>,
+    undated: BTreeMap<ChannelName, Intent>,
     ages: Ages,
     outages: Outages,
     /// The node and its peers have had their time to prove that the stores are old, or there was no blackout.
     is_proof_wait_over: bool,
     /// When each grace ends, in order.
-    graces: VecDeque<(Time, ChannelId)>,
+    graces: VecDeque<(Time, ChannelName)>,
     probing_since: Option<Time>,
     next_probe: Time,
     /// Since when no look has found three trusted replicas.
@@ -102,7 +102,7 @@ pub(crate) struct AtRisk {
 }
 
 impl Expiries {
-    pub fn forget(&mut self, id: ChannelId) {
+    pub fn forget(&mut self, id: ChannelName) {
         self.near.remove(&id);
         self.ages.forget(id);
     }
@@ -113,7 +113,7 @@ impl Engine {
         self.tracker.expiries.outages.is_saving = is_saving;
     }
 
-    pub(crate) fn freeze_for_peer(&mut self, id: ChannelId, intent: Intent) {
+    pub(crate) fn freeze_for_peer(&mut self, id: ChannelName, intent: Intent) {
         if self.tracker.expiries.is_proof_wait_over {
             self.command(Command::FreezeForPeer(id, intent));
         }
@@ -121,8 +121,11 @@ impl Engine {
 
     pub(crate) fn end_proof_wait(&mut self) {
         self.tracker.expiries.is_proof_wait_over = true;
-        let closing =
-            self.channels.index.records_from(ChannelId(0)).filter(|record| fallback_due(record).is_some());
+        let closing = self
+            .channels
+            .index
+            .records_from(ChannelName::MIN)
+            .filter(|record| fallback_due(record).is_some());
         let near = self.tracker.expiries.near.keys().copied();
         self.channels.stale.extend(closing.map(|record| record.id).chain(near));
     }
@@ -264,7 +267,7 @@ impl Engine {
     }
 
     /// A replica that cannot check its record may hold an HTLC that ended long ago.
-    pub(super) fn leave_alarm_to_trusted_peers(&mut self, id: ChannelId) {
+    pub(super) fn leave_alarm_to_trusted_peers(&mut self, id: ChannelName) {
         let has_trusted_peers = self.tracker.agreement.trusted_peers(self.now) >= MAJORITY;
         if let Some(near) = self.tracker.expiries.near.get_mut(&id).filter(|_| has_trusted_peers) {
             near.close_due_since = near.close_due_since.map(|_| self.now);

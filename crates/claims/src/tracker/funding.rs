@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use bitcoin::{Amount, OutPoint, TxOut};
-use channel::{ChannelId, ChannelState, tx};
+use channel::{ChannelName, ChannelState, tx};
 use quorum::Channel;
 
 use crate::Command;
@@ -23,16 +23,16 @@ const DORMANT_PER_BLOCK: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Fundings {
-    lacking: BTreeMap<ChannelId, Lack>,
+    lacking: BTreeMap<ChannelName, Lack>,
     /// What is to be looked up again once the chain has passed this height.
-    to_recheck: BTreeSet<(u32, ChannelId)>,
+    to_recheck: BTreeSet<(u32, ChannelName)>,
     /// No funding that has been taken as final is in a later block.
     newest_final: u32,
     /// Closed channels whose funding was only ever promised. Nothing in them is at risk, and a peer makes them for
     /// nothing, so they have no claim and wait for their turn to be looked up.
-    dormant: BTreeSet<ChannelId>,
+    dormant: BTreeSet<ChannelName>,
     /// The height of the last such turn, and the last channel in it.
-    dormant_turn: (u32, ChannelId),
+    dormant_turn: (u32, ChannelName),
 }
 
 struct Lack {
@@ -61,7 +61,7 @@ impl Fundings {
             && record.states().all(|state| is_only_promised(state))
     }
 
-    fn take_dormant_turn(&mut self, height: u32) -> Vec<ChannelId> {
+    fn take_dormant_turn(&mut self, height: u32) -> Vec<ChannelName> {
         let (turned_at, last) = self.dormant_turn;
         let in_turn = self.dormant.range((Excluded(last), Unbounded)).chain(self.dormant.range(..=last));
         let due: Vec<_> =
@@ -80,7 +80,7 @@ pub(super) fn holds_nothing_of_ours(state: &ChannelState) -> bool {
 
 impl Engine {
     /// Takes the answer to a look-up that was made at height `as_of`.
-    pub(super) fn check_funding(&mut self, id: ChannelId, outpoint: OutPoint, past: &Past, as_of: u32) {
+    pub(super) fn check_funding(&mut self, id: ChannelName, outpoint: OutPoint, past: &Past, as_of: u32) {
         let record = self.channels.index.get(id).filter(|record| funding(record) == Some(outpoint));
         let Some(params) = record.and_then(|record| params(record)) else { return };
         let (fault, is_final) = match past {
@@ -138,14 +138,14 @@ impl Engine {
         let fundings = &mut self.tracker.fundings;
         if fork < fundings.newest_final {
             fundings.newest_final = fork;
-            let ids = self.channels.index.records_from(ChannelId(0)).map(|record| record.id);
+            let ids = self.channels.index.records_from(ChannelName::MIN).map(|record| record.id);
             fundings
                 .to_recheck
                 .extend(ids.filter(|id| !self.channels.cases.contains_key(id)).map(|id| (0, id)));
         }
     }
 
-    pub(super) fn clear_funding_fault(&mut self, id: ChannelId) {
+    pub(super) fn clear_funding_fault(&mut self, id: ChannelName) {
         self.tracker.fundings.dormant.remove(&id);
         if self.tracker.fundings.lacking.remove(&id).is_some() {
             self.channels.stale.insert(id);
@@ -153,7 +153,7 @@ impl Engine {
     }
 
     /// Whether the funding output is known to be in no block, or wrong.
-    pub(crate) fn lacks_funding_output(&self, id: ChannelId) -> bool {
+    pub(crate) fn lacks_funding_output(&self, id: ChannelName) -> bool {
         self.tracker.fundings.lacking.contains_key(&id)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, Script, ScriptBuf, Transaction};
 use channel::tx::{self, CommitmentTx, Scripts};
-use channel::{ChannelId, ChannelParams, ChannelState, Closing, Htlc, PastHtlc, Point, Side};
+use channel::{ChannelName, ChannelParams, ChannelState, Closing, Htlc, PastHtlc, Point, Side};
 use quorum::{Channel, Gap, History};
 use rustc_hash::FxHashMap;
 use signer::Signer;
@@ -283,7 +283,7 @@ impl<'a> Matcher<'a> {
 
     /// Every HTLC of a commitment was added by it or before it, so walking backwards finds them all, at the latest
     /// in a row that lists every pending one.
-    fn search_history(&mut self, history: &dyn History, id: ChannelId, number: u64, scripts: &Scripts) {
+    fn search_history(&mut self, history: &dyn History, id: ChannelName, number: u64, scripts: &Scripts) {
         let mut through = Some((number, u64::MAX));
         while let Some(end) = through.filter(|_| !self.open.is_empty()) {
             let rows = history.rows_back(id, end, HISTORY_PAGE);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
-use channel::{ChannelId, ChannelParams, tx};
+use channel::{ChannelName, ChannelParams, tx};
 use quorum::Channel;
 use rustc_hash::FxHashMap;
 
@@ -35,12 +35,12 @@ struct Entry {
 #[derive(Default)]
 pub(crate) struct Index {
     /// Every update finds its channel here, which in an ordered map took a cache miss at each level.
-    channels: FxHashMap<ChannelId, Entry>,
-    in_order: BTreeSet<ChannelId>,
-    by_funding: BTreeSet<(u64, ChannelId)>,
-    by_wake: BTreeSet<(u32, ChannelId)>,
+    channels: FxHashMap<ChannelName, Entry>,
+    in_order: BTreeSet<ChannelName>,
+    by_funding: BTreeSet<(u64, ChannelName)>,
+    by_wake: BTreeSet<(u32, ChannelName)>,
     /// Those whose HTLCs have to be counted again.
-    changed: Vec<ChannelId>,
+    changed: Vec<ChannelName>,
 }
 
 pub(crate) fn params(record: &Channel) -> Option<&Arc<ChannelParams>> {
@@ -53,7 +53,7 @@ pub(crate) fn funding(record: &Channel) -> Option<OutPoint> {
 
 impl Entry {
     /// Returns its id, unless that is listed already.
-    fn note_change(&mut self) -> Option<ChannelId> {
+    fn note_change(&mut self) -> Option<ChannelName> {
         (!std::mem::replace(&mut self.has_changed, true)).then_some(self.record.id)
     }
 }
@@ -63,21 +63,21 @@ impl Index {
         self.channels.len()
     }
 
-    pub fn get(&self, id: ChannelId) -> Option<&Arc<Channel>> {
+    pub fn get(&self, id: ChannelName) -> Option<&Arc<Channel>> {
         self.channels.get(&id).map(|entry| &entry.record)
     }
 
-    pub fn records_from(&self, first: ChannelId) -> impl Iterator<Item = &Arc<Channel>> {
+    pub fn records_from(&self, first: ChannelName) -> impl Iterator<Item = &Arc<Channel>> {
         self.in_order.range(first..).map(|id| &self.channels[id].record)
     }
 
-    pub fn note_change(&mut self, id: ChannelId) {
+    pub fn note_change(&mut self, id: ChannelName) {
         let Some(entry) = self.channels.get_mut(&id) else { return };
         self.changed.extend(entry.note_change());
     }
 
     /// At most so many.
-    pub fn take_changed(&mut self, most: usize) -> Vec<ChannelId> {
+    pub fn take_changed(&mut self, most: usize) -> Vec<ChannelName> {
         let ids = self.changed.split_off(self.changed.len().saturating_sub(most));
         for id in &ids {
             self.channels.entry(*id).and_modify(|entry| entry.has_changed = false);
@@ -112,7 +112,7 @@ impl Index {
         );
     }
 
-    pub fn remove(&mut self, id: ChannelId) {
+    pub fn remove(&mut self, id: ChannelName) {
         self.set_wake(id, None);
         self.in_order.remove(&id);
         if let Some(outpoint) = self.channels.remove(&id).and_then(|entry| funding(&entry.record)) {
@@ -120,37 +120,37 @@ impl Index {
         }
     }
 
-    pub fn funded_by(&self, outpoint: OutPoint) -> impl Iterator<Item = ChannelId> {
+    pub fn funded_by(&self, outpoint: OutPoint) -> impl Iterator<Item = ChannelName> {
         let print = fingerprint(outpoint);
-        let candidates = self.by_funding.range((print, ChannelId(0))..=(print, ChannelId(u64::MAX)));
+        let candidates = self.by_funding.range((print, ChannelName::MIN)..=(print, ChannelName::MAX));
         candidates.map(|(_, id)| *id).filter(move |id| funding(&self.channels[id].record) == Some(outpoint))
     }
 
-    pub fn stored(&self, id: ChannelId) -> u64 {
+    pub fn stored(&self, id: ChannelName) -> u64 {
         self.channels.get(&id).map_or(0, |entry| entry.stored)
     }
 
-    pub fn set_stored(&mut self, id: ChannelId, stored: u64) {
+    pub fn set_stored(&mut self, id: ChannelName, stored: u64) {
         self.channels.entry(id).and_modify(|entry| entry.stored = stored);
     }
 
-    pub fn may_be_funded(&self, id: ChannelId) -> bool {
+    pub fn may_be_funded(&self, id: ChannelName) -> bool {
         self.channels.get(&id).is_some_and(|entry| entry.may_be_funded)
     }
 
-    pub fn set_may_be_funded(&mut self, id: ChannelId, may_be_funded: bool) {
+    pub fn set_may_be_funded(&mut self, id: ChannelName, may_be_funded: bool) {
         self.channels.entry(id).and_modify(|entry| entry.may_be_funded = may_be_funded);
     }
 
-    pub fn arrival(&self, id: ChannelId) -> Arrival {
+    pub fn arrival(&self, id: ChannelName) -> Arrival {
         self.channels.get(&id).map_or(Arrival::OffChain, |entry| entry.arrival)
     }
 
-    pub fn set_arrival(&mut self, id: ChannelId, arrival: Arrival) {
+    pub fn set_arrival(&mut self, id: ChannelName, arrival: Arrival) {
         self.channels.entry(id).and_modify(|entry| entry.arrival = arrival);
     }
 
-    pub fn set_wake(&mut self, id: ChannelId, wake: Option<u32>) {
+    pub fn set_wake(&mut self, id: ChannelName, wake: Option<u32>) {
         let Some(entry) = self.channels.get_mut(&id).filter(|entry| entry.wake != wake) else { return };
         if let Some(old) = std::mem::replace(&mut entry.wake, wake) {
             self.by_wake.remove(&(old, id));
@@ -160,13 +160,13 @@ impl Index {
 
     /// Keeps an earlier wake. Most HTLCs are gone long before they are due, and one needless look costs less than
     /// moving the wake with every update.
-    pub fn wake_by(&mut self, id: ChannelId, height: u32) {
+    pub fn wake_by(&mut self, id: ChannelName, height: u32) {
         if self.channels.get(&id).is_some_and(|entry| entry.wake.is_none_or(|wake| height < wake)) {
             self.set_wake(id, Some(height));
         }
     }
 
-    pub fn take_woken(&mut self, height: u32) -> Option<ChannelId> {
+    pub fn take_woken(&mut self, height: u32) -> Option<ChannelName> {
         let (_, id) = *self.by_wake.first().filter(|(wake, _)| *wake <= height)?;
         self.set_wake(id, None);
         Some(id)

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bitcoin::OutPoint;
 use bitcoind::{Coin, Error, Tip};
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Time, doubled};
 
 use crate::engine::Engine;
@@ -26,7 +26,7 @@ const LONGEST_RETRY: Duration = Duration::from_millis(500);
 const SCAN_RETRY_AFTER: Duration = Duration::from_millis(500);
 
 /// An output whose past has to be looked up, and whom it concerns: a channel, or else the fee wallet.
-pub(crate) type Question = (OutPoint, Option<ChannelId>);
+pub(crate) type Question = (OutPoint, Option<ChannelName>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lane {

@@ -27,7 +27,7 @@ pub(crate) mod strays;
 mod unread;
 
 use bitcoin::OutPoint;
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Time;
 
 use self::agreement::{Agreement, ChainView, Verdict};
@@ -112,12 +112,12 @@ impl Tracker {
     }
 
     /// As [`Tracker::ask`], for an output that a penalty may be waiting for.
-    pub fn ask_first(&mut self, outpoint: OutPoint, channel: ChannelId) {
+    pub fn ask_first(&mut self, outpoint: OutPoint, channel: ChannelName) {
         self.look_ups.ask(Lane::Suspect, (outpoint, Some(channel)));
     }
 
     /// Has the node asked what spent an output of a channel, or else of the fee wallet.
-    pub fn ask(&mut self, outpoint: OutPoint, channel: Option<ChannelId>) {
+    pub fn ask(&mut self, outpoint: OutPoint, channel: Option<ChannelName>) {
         self.look_ups.ask(Lane::Urgent, (outpoint, channel));
     }
 

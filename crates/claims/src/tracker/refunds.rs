@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
-use channel::{ChannelId, Direction, PaymentHash};
+use channel::{ChannelName, Direction, PaymentHash};
 use quorum::{Channel, FailedHtlc, UnclaimedHtlc, Unpaid};
 
 use crate::Command;
@@ -21,13 +21,13 @@ const CHANNELS_PER_TICK: usize = 256;
 #[derive(Default)]
 pub(super) struct Refunds {
     /// The channels whose record or outputs have changed.
-    changed: BTreeSet<ChannelId>,
+    changed: BTreeSet<ChannelName>,
     /// The heights at which a spend becomes final.
-    waiting: BTreeSet<(u32, ChannelId)>,
+    waiting: BTreeSet<(u32, ChannelName)>,
 }
 
 impl Refunds {
-    pub fn reconsider(&mut self, id: ChannelId) {
+    pub fn reconsider(&mut self, id: ChannelName) {
         self.changed.insert(id);
     }
 }
@@ -37,7 +37,7 @@ impl Engine {
     pub(super) fn report_refunds(&mut self) {
         let Some(height) = self.tracker.believed_height(self.now) else { return };
         let Refunds { changed, waiting } = &mut self.tracker.refunds;
-        changed.extend(waiting.extract_if(..=(height, ChannelId(u64::MAX)), |_| true).map(|(_, id)| id));
+        changed.extend(waiting.extract_if(..=(height, ChannelName::MAX), |_| true).map(|(_, id)| id));
         let due: Vec<_> = std::iter::from_fn(|| changed.pop_first()).take(CHANNELS_PER_TICK).collect();
         for id in due {
             self.report_refunds_of(id, height);
@@ -48,7 +48,7 @@ impl Engine {
     }
 
     /// Whether the chain can hold no final close or failure of this channel that has not been reported.
-    fn is_read(&self, id: ChannelId) -> bool {
+    fn is_read(&self, id: ChannelName) -> bool {
         let Some(case) = self.channels.cases.get(&id) else {
             return self.channels.index.may_be_funded(id) || self.lacks_funding_output(id);
         };
@@ -58,7 +58,7 @@ impl Engine {
             && !case.fates.values().any(|fate| matches!(fate, Fate::Unknown))
     }
 
-    pub(super) fn report_refunds_of(&mut self, id: ChannelId, height: u32) {
+    pub(super) fn report_refunds_of(&mut self, id: ChannelName, height: u32) {
         let Some((case, record)) = self.channels.cases.get(&id).zip(self.channels.index.get(id)) else {
             return;
         };

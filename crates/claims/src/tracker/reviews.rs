@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Channel, Intent, Spender, Time, doubled};
 
 use crate::Command;
@@ -25,11 +25,11 @@ const LONGEST_RETRY_WITHOUT_MAJORITY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Reviews {
     /// At most one for each channel.
-    planned: BTreeMap<ChannelId, Review>,
-    queue: BTreeSet<(Time, ChannelId)>,
+    planned: BTreeMap<ChannelName, Review>,
+    queue: BTreeSet<(Time, ChannelName)>,
     /// The closes whose last look let doubted replicas count, and left a doubt. The two kinds take turns: a
     /// penalty must not wait for trust, and no alarm may rest on less.
-    to_confirm: BTreeSet<ChannelId>,
+    to_confirm: BTreeSet<ChannelName>,
     running: usize,
 }
 
@@ -59,7 +59,7 @@ fn is_empty_for_good(record: &Channel) -> bool {
 }
 
 impl Reviews {
-    fn plan(&mut self, id: ChannelId, at: Time, tries: u32) {
+    fn plan(&mut self, id: ChannelName, at: Time, tries: u32) {
         if let Some(earlier) = self.planned.insert(id, Review { at: Some(at), tries }).and_then(|old| old.at)
         {
             self.queue.remove(&(earlier, id));
@@ -67,7 +67,7 @@ impl Reviews {
         self.queue.insert((at, id));
     }
 
-    fn hasten(&mut self, id: ChannelId, now: Time) {
+    fn hasten(&mut self, id: ChannelName, now: Time) {
         if self.planned.get(&id).is_none_or(|review| review.at.is_some()) {
             self.plan(id, now, 0);
         }
@@ -75,7 +75,7 @@ impl Reviews {
 }
 
 impl Engine {
-    fn concern(&self, id: ChannelId) -> Option<Concern> {
+    fn concern(&self, id: ChannelName) -> Option<Concern> {
         let record = self.channels.index.get(id)?;
         let Some(case) = self.channels.cases.get(&id) else {
             if self.tracker.fundings.is_abandoned(record) && (!is_forced(record) || is_empty_for_good(record))
@@ -94,7 +94,7 @@ impl Engine {
         }
     }
 
-    pub(crate) fn schedule_review(&mut self, id: ChannelId) {
+    pub(crate) fn schedule_review(&mut self, id: ChannelName) {
         let Some(concern) = self.concern(id) else { return };
         let ahead =
             self.peers.senders(self.now).in_turn(id).take_while(|next| *next != self.peers.me).count();
@@ -156,13 +156,13 @@ impl Engine {
         }
     }
 
-    fn lacks_only_trust(&self, id: ChannelId) -> bool {
+    fn lacks_only_trust(&self, id: ChannelName) -> bool {
         let held = self.channels.cases.get(&id).zip(self.channels.index.get(id));
         held.is_some_and(|(case, record)| case.evidence(record) == Vetting::AnyMajority)
     }
 
     /// The view has been merged into the record.
-    pub(crate) fn reviewed(&mut self, id: ChannelId, view: Option<&Channel>, trusted: bool) {
+    pub(crate) fn reviewed(&mut self, id: ChannelName, view: Option<&Channel>, trusted: bool) {
         self.tracker.reviews.running -= 1;
         let tries = self.tracker.reviews.planned.remove(&id).map_or(0, |review| review.tries);
         let Some(concern) = self.concern(id) else { return };

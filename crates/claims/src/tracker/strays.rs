@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, OutPoint, Script, ScriptBuf};
 use bitcoind::Coin;
-use channel::ChannelId;
+use channel::ChannelName;
 use signer::onchain::{Basis, Lock, Swept};
 use signer::{PaymentKey, PaymentScripts};
 
@@ -49,8 +49,8 @@ enum State {
 }
 
 /// Stands in for the lost channel's id, alike on every replica.
-fn name(outpoint: OutPoint) -> ChannelId {
-    ChannelId(fingerprint(outpoint))
+fn name(outpoint: OutPoint) -> ChannelName {
+    ChannelName::of_first_node(fingerprint(outpoint))
 }
 
 impl Strays {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Channel, turn};
 
 use crate::engine::Engine;
@@ -27,7 +27,7 @@ enum Rank {
 
 #[derive(Default)]
 pub(crate) struct Unread {
-    queue: BTreeSet<(Rank, ChannelId)>,
+    queue: BTreeSet<(Rank, ChannelName)>,
     pub(super) tasks: ByPriority<usize>,
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bitcoin::Transaction;
 use bitcoind::RpcError;
-use channel::{ChannelId, tx};
+use channel::{ChannelName, tx};
 use quorum::{Condition, Event, Spender, replicas};
 use quorumwatch_claims::Reserve;
 use simchain::Chain;
@@ -31,7 +31,7 @@ fn spenders(world: &World) -> Vec<Spender> {
 }
 
 /// Gives the channel so many states with HTLCs, and has the last of them published once it is revoked.
-fn cheat_after(world: &mut World, id: ChannelId, states: &[usize]) -> Transaction {
+fn cheat_after(world: &mut World, id: ChannelName, states: &[usize]) -> Transaction {
     states.iter().for_each(|htlcs| world.update(id, *htlcs, 500));
     let number = world.state(id).number();
     (0..3).for_each(|_| world.update(id, 0, 500));
@@ -40,7 +40,7 @@ fn cheat_after(world: &mut World, id: ChannelId, states: &[usize]) -> Transactio
     cheat
 }
 
-fn steal(world: &mut World, id: ChannelId) {
+fn steal(world: &mut World, id: ChannelName) {
     let state = world.state(id);
     let mut terms = state.closing(world.signer().sweep_script());
     terms.to_counterparty_sat += std::mem::take(&mut terms.to_holder_sat);

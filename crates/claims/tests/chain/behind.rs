@@ -1,6 +1,6 @@
 //! A cluster that is proven to have lost updates publishes no commitment, and claims all else.
 
-use channel::{ChannelId, Revocation};
+use channel::{ChannelName, Revocation};
 use quorum::{Answer, Body, Condition, Operation, PROOF_WAIT, Reply, Verdict, replicas};
 
 use crate::cheats::revoked;
@@ -11,7 +11,7 @@ fn backups(world: &World) -> Vec<Disk> {
 }
 
 /// Moves the channel on, and puts every store back. The node's receipts then show the loss.
-fn lose_an_update(world: &mut World, id: ChannelId, old: Vec<Disk>) -> Vec<Disk> {
+fn lose_an_update(world: &mut World, id: ChannelName, old: Vec<Disk>) -> Vec<Disk> {
     world.update(id, 0, 500);
     let real = backups(world);
     start_on(world, old);
@@ -104,7 +104,7 @@ const PROOF_WAIT_MS: u64 = PROOF_WAIT.as_millis() as u64;
 
 /// The backups hold an HTLC that has since been settled, and whose expiry is long past when they start. The node
 /// starts with them, and knows nothing.
-fn restore_with_an_overdue_htlc(condition: Condition) -> (World, ChannelId, Revocation) {
+fn restore_with_an_overdue_htlc(condition: Condition) -> (World, ChannelName, Revocation) {
     let mut world = World::new();
     let id = world.open();
     world.update(id, 6, 10);

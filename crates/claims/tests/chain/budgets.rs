@@ -7,7 +7,7 @@ use bitcoin::transaction::Version;
 use bitcoin::{Amount, OutPoint, Sequence, Transaction, TxIn, TxOut, Txid, Witness, hashes::Hash};
 use channel::Direction::{Offered, Received};
 use channel::tx::{self, CommitmentTx};
-use channel::{ANCHOR_SAT, ChannelId, Commitment, CounterpartyCommitment, Direction, Htlc, Preimage, Side};
+use channel::{ANCHOR_SAT, ChannelName, Commitment, CounterpartyCommitment, Direction, Htlc, Preimage, Side};
 use quorumwatch_claims::{Reserve, Withdrawal};
 use simchain::Chain;
 
@@ -44,7 +44,7 @@ fn lenient_world() -> World {
 
 /// Puts their commitment in the mempool with descendants on their anchor that leave no room for a child of ours.
 /// So only a replacement of them all closes the channel.
-fn pin_their_commitment(world: &mut World, id: ChannelId, commitment: &Commitment, fee_sat: u64) {
+fn pin_their_commitment(world: &mut World, id: ChannelName, commitment: &Commitment, fee_sat: u64) {
     const COIN_SAT: u64 = 10_000_000;
     const CLUSTER_VB: usize = 101_000;
     const OUTPUTS: u64 = 3_100;

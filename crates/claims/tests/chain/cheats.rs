@@ -7,7 +7,7 @@ use bitcoin::opcodes::all::{OP_DROP, OP_PUSHNUM_1};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness, absolute, transaction};
 use channel::Direction::Offered;
 use channel::tx::CommitmentTx;
-use channel::{ANCHOR_SAT, ChannelId, Commitment, Side};
+use channel::{ANCHOR_SAT, ChannelName, Commitment, Side};
 use quorum::{Body, Condition, Event, Request, Spender, replicas, turn};
 use signer::onchain::{Basis, Lock, Swept};
 
@@ -15,7 +15,7 @@ use crate::budgets::{holding, htlc};
 use crate::world::{World, without_anchors};
 
 /// A channel whose revoked commitment 1 has so many HTLCs.
-pub fn revoked(world: &mut World, htlcs: usize) -> ChannelId {
+pub fn revoked(world: &mut World, htlcs: usize) -> ChannelName {
     let id = world.open();
     for htlcs in [htlcs, 0, 0] {
         world.update(id, htlcs, 50);
@@ -32,7 +32,7 @@ pub fn cheat_with(world: &mut World, sats: &[u64]) -> Transaction {
     world.publish_edited(id, &commitment)
 }
 
-pub fn in_turn(id: ChannelId) -> Vec<u8> {
+pub fn in_turn(id: ChannelName) -> Vec<u8> {
     let mut order: Vec<_> = replicas().collect();
     order.sort_by_key(|replica| turn(id, *replica));
     order

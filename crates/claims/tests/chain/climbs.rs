@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, FeeRate, OutPoint, TxOut, Witness};
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, Side, commitment_weight};
+use channel::{ChannelName, Side, commitment_weight};
 use counterparty::Peer;
 use quorum::{Condition, Fact, replicas};
 use quorumwatch_claims::Reserve;
@@ -75,8 +75,8 @@ fn a_cheaters_bulky_claims_hide_no_rise_from_a_penalty() {
 }
 
 fn name_as_funding(world: &mut World, outpoint: OutPoint) {
-    let id = ChannelId(world.remotes.len() as u64 + 1);
-    world.open_unfunded(Peer::new(id.0, id, world.signer().basepoints(id), false).funded_at(outpoint));
+    let id = ChannelName::of_first_node(world.remotes.len() as u64 + 1);
+    world.open_unfunded(Peer::named(id.id.0, id, world.signer().basepoints(id), false).funded_at(outpoint));
 }
 
 #[test]
@@ -508,7 +508,7 @@ fn fees_after_a_top_up(block_stats: bool) -> u64 {
     world.fees_and_anchors().0
 }
 
-fn has_taken_the_large_htlc(world: &World, id: ChannelId) -> bool {
+fn has_taken_the_large_htlc(world: &World, id: ChannelName) -> bool {
     let close = world.chain.spender(world.funding(id)).unwrap().transaction;
     let vout = close.output.iter().position(|output| output.value.to_sat() == 5_000_000).unwrap();
     is_taken(world, OutPoint::new(close.compute_txid(), vout as u32))
@@ -583,7 +583,7 @@ fn closes_that_wait_for_a_fee_coin_do_not_climb() {
         world.wait(2_000);
         world.mine(1);
     }
-    let is_claimed = |id: &&ChannelId| {
+    let is_claimed = |id: &&ChannelName| {
         let Some(close) = world.chain.spender(world.funding(**id)) else { return false };
         let vout = close.transaction.output.iter().position(|output| output.value.to_sat() == 1_000_000);
         is_taken(&world, OutPoint::new(close.transaction.compute_txid(), vout.unwrap() as u32))

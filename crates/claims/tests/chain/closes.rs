@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
-use channel::{ChannelId, Direction, Side, tx};
+use channel::{ChannelName, Direction, Side, tx};
 use counterparty::Peer;
 use quorum::{Condition, Error, Event, Operation, Reply, Spender, replicas};
 use quorumwatch_claims::{Reserve, Withdrawal};
@@ -11,13 +11,17 @@ use quorumwatch_claims::{Reserve, Withdrawal};
 use crate::cheats::{in_turn, revoked};
 use crate::world::{World, without_anchors};
 
-fn told(world: &World, id: ChannelId, spender: Spender) -> bool {
+fn told(world: &World, id: ChannelName, spender: Spender) -> bool {
     let is_it = |event: &Event| matches!(event, Event::FundingSpent { channel, by, .. } if (*channel, *by) == (id, spender));
     world.events.iter().any(is_it)
 }
 
 /// Freezes the channel and returns the transaction that the counterparty could publish.
-fn agree_to_close(world: &mut World, channel: ChannelId, within_blocks: u32) -> (bitcoin::Transaction, u64) {
+fn agree_to_close(
+    world: &mut World,
+    channel: ChannelName,
+    within_blocks: u32,
+) -> (bitcoin::Transaction, u64) {
     let state = world.state(channel);
     let terms = Arc::new(state.closing(world.signer().sweep_script()));
     let reply = world.run(Operation::Close { channel, within_blocks, closing: Some(terms.clone()) });
@@ -42,9 +46,9 @@ fn our_commitment_is_paid_for_by_its_anchor_and_swept_after_the_delay() {
 }
 
 /// Anyone can open a channel and never publish its funding, and the node then gives up on it.
-fn close_with_no_funding(world: &mut World) -> (ChannelId, bitcoin::TxOut) {
-    let id = ChannelId(1);
-    let peer = Peer::new(1, id, world.signer().basepoints(id), false);
+fn close_with_no_funding(world: &mut World) -> (ChannelName, bitcoin::TxOut) {
+    let id = ChannelName::of_first_node(1);
+    let peer = Peer::named(1, id, world.signer().basepoints(id), false);
     let output = peer.funding_output();
     world.open_unfunded(peer);
     world.close(&[id], 6);
@@ -94,9 +98,9 @@ fn a_close_with_no_funding_leaves_the_last_coin_to_another() {
 }
 
 /// A channel whose peer has named the funding output of `real` as its own.
-fn impostor_of(world: &mut World, real: ChannelId) -> ChannelId {
-    let id = ChannelId(99);
-    let peer = Peer::new(99, id, world.signer().basepoints(id), false).funded_at(world.funding(real));
+fn impostor_of(world: &mut World, real: ChannelName) -> ChannelName {
+    let id = ChannelName::of_first_node(99);
+    let peer = Peer::named(99, id, world.signer().basepoints(id), false).funded_at(world.funding(real));
     world.open_unfunded(peer)
 }
 
@@ -300,8 +304,8 @@ fn a_close_pays_nothing_towards_the_peers_unconfirmed_funding() {
 #[test]
 fn a_close_asks_again_for_a_funding_that_was_missing() {
     let mut world = World::new();
-    let id = ChannelId(1);
-    let peer = Peer::new(1, id, world.signer().basepoints(id), false);
+    let id = ChannelName::of_first_node(1);
+    let peer = Peer::named(1, id, world.signer().basepoints(id), false);
     let output = peer.funding_output();
     world.open_unfunded(peer);
     world.wait(1000);
@@ -317,8 +321,8 @@ fn a_close_asks_again_for_a_funding_that_was_missing() {
 fn no_fee_coins_are_split_off_for_unfunded_channels() {
     let mut world = World::with_wallet(&[vec![Reserve::COIN_SAT; 100], vec![100_000_000]].concat());
     for number in 1..50 {
-        let id = ChannelId(number);
-        world.open_unfunded(Peer::new(number, id, world.signer().basepoints(id), false));
+        let id = ChannelName::of_first_node(number);
+        world.open_unfunded(Peer::named(number, id, world.signer().basepoints(id), false));
     }
     world.wait(1000);
     world.mine(3);

@@ -1,7 +1,7 @@
 //! HTLCs that are due as they arrive, and ones that fall due while the cluster cannot freeze.
 
 use channel::Direction::{self, Offered, Received};
-use channel::{ChannelId, Commitment, Htlc, Preimage};
+use channel::{ChannelName, Commitment, Htlc, Preimage};
 use quorum::{Answer, Body, Condition, DiskStatus, Fact, Gaps, replicas};
 
 use crate::world::World;
@@ -9,7 +9,7 @@ use crate::world::World;
 const CANNOT_FREEZE: &str = "cannot freeze";
 
 /// Saves a state whose only HTLC is of 30,000 sat, and its preimage if it pays us.
-fn add(world: &mut World, id: ChannelId, direction: Direction, tag: u8, blocks: u32) -> Commitment {
+fn add(world: &mut World, id: ChannelName, direction: Direction, tag: u8, blocks: u32) -> Commitment {
     let (preimage, cltv_expiry) = (Preimage([tag; 32]), world.height() + blocks);
     let htlc = Htlc { direction, amount_msat: 30_000_000, payment_hash: preimage.hash(), cltv_expiry };
     let commitment = world.update_with(id, 0, 0, |commitment| {

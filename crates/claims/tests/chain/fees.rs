@@ -10,7 +10,7 @@ use crate::budgets::{holding, htlc, preimage};
 use crate::cheats::{in_turn, revoked};
 use crate::world::{World, without_anchors};
 
-fn closed(world: &World, ids: &[channel::ChannelId]) -> usize {
+fn closed(world: &World, ids: &[channel::ChannelName]) -> usize {
     ids.iter().filter(|id| world.is_closed(**id)).count()
 }
 
@@ -338,7 +338,7 @@ fn the_only_coin_is_split_for_many_closes_although_a_block_passed_the_split_over
 }
 
 /// The block after the HTLC calls for a close, at a rate at which a coin's own input takes half of it.
-fn closing_at_1_700_sat_vb(htlc_sat: u64) -> (World, channel::ChannelId) {
+fn closing_at_1_700_sat_vb(htlc_sat: u64) -> (World, channel::ChannelName) {
     let mut world = World::with_wallet(&[Reserve::COIN_SAT; 200]);
     let (id, expiry) = (world.open(), world.height() + 19);
     world.update_with(id, 0, 0, holding(40_000_000, &[htlc(Received, 0, htlc_sat, expiry)]));

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bitcoind::Unfit;
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, ChannelLimits, ChannelState, Commitment, Direction, Htlc, OverLimit, Undefended};
+use channel::{ChannelLimits, ChannelName, ChannelState, Commitment, Direction, Htlc, OverLimit, Undefended};
 use counterparty::Peer;
 use quorum::{Channel, Condition, Error, Operation, Refusal, Reply, replicas};
 use quorumwatch_claims::Reserve;
@@ -26,14 +26,14 @@ fn is_short(cause: Option<Undefended>) -> bool {
 }
 
 impl World {
-    fn open_with_slots(&mut self) -> ChannelId {
-        let id = ChannelId(self.remotes.len() as u64 + 1);
-        let peer = Peer::new(id.0, id, self.signer().basepoints(id), false);
+    fn open_with_slots(&mut self) -> ChannelName {
+        let id = ChannelName::of_first_node(self.remotes.len() as u64 + 1);
+        let peer = Peer::named(id.id.0, id, self.signer().basepoints(id), false);
         self.open_with(peer.limited_to(ChannelLimits::USUAL))
     }
 
     /// We have 10,000 sat beside these HTLCs.
-    fn hold_on_no_balance(&mut self, id: ChannelId, htlcs: &[Htlc]) -> Result<(), Error> {
+    fn hold_on_no_balance(&mut self, id: ChannelName, htlcs: &[Htlc]) -> Result<(), Error> {
         let state = self.state(id).next(0, 0);
         let first = self.remotes[&id].peer.state_at(0).unwrap().commitment();
         let ours_sat = 10_000 + htlcs.iter().map(Htlc::amount_sat).sum::<u64>();
@@ -52,7 +52,7 @@ impl World {
         saved.map(drop)
     }
 
-    fn receive(&mut self, id: ChannelId, payments: Range<u32>) {
+    fn receive(&mut self, id: ChannelName, payments: Range<u32>) {
         let htlcs = Vec::from_iter(payments.map(|payment| self.htlc(Received, payment, SAT, 40)));
         self.carry(id, &htlcs).unwrap();
     }
@@ -61,7 +61,7 @@ impl World {
         payments.map(|payment| self.htlc(Offered, payment, SAT, 30)).collect()
     }
 
-    fn offer(&mut self, id: ChannelId, payments: Range<u32>) -> Option<Undefended> {
+    fn offer(&mut self, id: ChannelName, payments: Range<u32>) -> Option<Undefended> {
         cause(self.carry(id, &self.onward(payments)))
     }
 
@@ -485,8 +485,8 @@ fn closed_channels_that_were_never_funded_stop_no_forward() {
     let mut world = World::with_small_wallet();
     world.set_fees(2, 1);
     world.mine(4);
-    let (incoming, id) = (world.open(), ChannelId(2));
-    let dead = world.open_unfunded(Peer::new(id.0, id, world.signer().basepoints(id), false));
+    let (incoming, id) = (world.open(), ChannelName::of_first_node(2));
+    let dead = world.open_unfunded(Peer::named(id.id.0, id, world.signer().basepoints(id), false));
     // The wallet does not limit a node's own payments, so these stand for forwards that took all its room.
     assert_eq!(world.offer(dead, 100..200), None);
     world.close(&[dead], 6);
@@ -529,12 +529,12 @@ fn forwards_in_a_spike_are_made_only_as_far_as_the_wallet_can_claim_them_after_i
 }
 
 /// A channel that has no funding is closed with 200 HTLCs. We hold the preimages of received ones.
-fn closed_unfunded(sat_vb: u32, direction: Direction, blocks: u32) -> (World, ChannelId) {
+fn closed_unfunded(sat_vb: u32, direction: Direction, blocks: u32) -> (World, ChannelName) {
     let mut world = World::with_small_wallet();
     world.set_fees(sat_vb, 1);
     world.mine(4);
-    let (incoming, id) = (world.open(), ChannelId(2));
-    let late = world.open_unfunded(Peer::new(id.0, id, world.signer().basepoints(id), false));
+    let (incoming, id) = (world.open(), ChannelName::of_first_node(2));
+    let late = world.open_unfunded(Peer::named(id.id.0, id, world.signer().basepoints(id), false));
     let htlcs = Vec::from_iter((100..300).map(|payment| world.htlc(direction, payment, SAT / 2, blocks)));
     world.carry(late, &htlcs).unwrap();
     if direction == Received {
@@ -545,7 +545,7 @@ fn closed_unfunded(sat_vb: u32, direction: Direction, blocks: u32) -> (World, Ch
     (world, incoming)
 }
 
-fn next_forward(world: &mut World, incoming: ChannelId) -> Option<Undefended> {
+fn next_forward(world: &mut World, incoming: ChannelName) -> Option<Undefended> {
     world.wait(3000);
     world.receive(incoming, 0..1);
     world.ask(0..1)
@@ -653,7 +653,7 @@ fn tiny_forwards_count_for_a_whole_close_each() {
         let (incoming, onward) = (world.open(), world.open_many(24));
         let htlcs = Vec::from_iter((0..24).map(|payment| world.htlc(Received, payment, 500, 40)));
         world.carry(incoming, &htlcs).unwrap();
-        let is_made = |(payment, id): &(u32, ChannelId)| {
+        let is_made = |(payment, id): &(u32, ChannelName)| {
             world.wait(waits_ms);
             cause(world.carry(*id, &[world.htlc(Offered, *payment, 500, 30)])).is_none()
         };
@@ -725,7 +725,7 @@ fn tiny_forwards_count_for_their_outputs_in_a_close() {
     world.set_fees(50, 1);
     world.mine(4);
     let (incoming, onward) = (world.open_many(5), world.open_many(5));
-    let is_made = |(first, id): &(u32, ChannelId)| {
+    let is_made = |(first, id): &(u32, ChannelName)| {
         let received = (*first..first + 50).map(|payment| world.htlc(Received, payment, 400, 40));
         world.carry(incoming[*first as usize / 50], &Vec::from_iter(received)).unwrap();
         world.wait(1000);
@@ -840,7 +840,7 @@ fn a_new_writer_waits_for_no_walk_over_the_idle_channels() {
     let [incoming, onward] = [world.open(), world.open()];
     world.wait(100);
     let model = world.machines[0].disk.image.channels[&onward].newest().unwrap().clone();
-    let idle = Vec::from_iter((100..110_000).map(ChannelId).map(|id| {
+    let idle = Vec::from_iter((100..110_000).map(ChannelName::of_first_node).map(|id| {
         Arc::new(Channel {
             saved: Some(Arc::new(ChannelState { id, ..ChannelState::clone(&model) })),
             ..Channel::empty(id)

@@ -1,7 +1,7 @@
 //! Funding outputs that are wrong, late or never come.
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
-use channel::{ChannelId, Commitment, CounterpartyCommitment};
+use channel::{ChannelName, Commitment, CounterpartyCommitment};
 use counterparty::Peer;
 use quorum::{Error, Operation, replicas};
 
@@ -11,14 +11,14 @@ use crate::world::{Remote, World};
 const UNFUNDED: &str = "is not funded";
 
 fn peer(world: &World) -> Peer {
-    let id = ChannelId(world.remotes.len() as u64 + 1);
-    Peer::new(id.0, id, world.signer().basepoints(id), false)
+    let id = ChannelName::of_first_node(world.remotes.len() as u64 + 1);
+    Peer::named(id.id.0, id, world.signer().basepoints(id), false)
 }
 
 /// The peer promises a channel, and gives us nothing in it.
-fn promise_with_no_gift(world: &mut World) -> (ChannelId, TxOut) {
+fn promise_with_no_gift(world: &mut World) -> (ChannelName, TxOut) {
     let peer = peer(world);
-    let (id, state, output) = (peer.id(), peer.state(), peer.funding_output());
+    let (id, state, output) = (peer.name(), peer.state(), peer.funding_output());
     let mut step = world.step_to(&state);
     let gift = state.commitment();
     let to_counterparty_sat = gift.to_counterparty_sat + gift.to_holder_sat + channel::ANCHOR_SAT;
@@ -44,7 +44,7 @@ fn pruned(world: &World) -> Vec<u64> {
 fn a_channel_whose_funding_has_another_amount_or_script_takes_no_update() {
     for kind in 0..2 {
         let mut world = World::new();
-        let (peer, honest) = (peer(&world), ChannelId(2));
+        let (peer, honest) = (peer(&world), ChannelName::of_first_node(2));
         let wrong = wrong_outputs(&peer.funding_output())[kind].clone();
         let id = world.open_unfunded(peer);
         assert_eq!(world.open(), honest);
@@ -172,7 +172,7 @@ fn channels_that_were_never_funded_count_towards_the_limit_after_they_are_closed
     let is_refused = |world: &mut World| {
         world.mine(2);
         let peer = peer(world);
-        let (id, step) = (peer.id(), world.step_to(&peer.state()));
+        let (id, step) = (peer.name(), world.step_to(&peer.state()));
         world.remotes.insert(id, Remote { peer, signatures: Vec::new() });
         matches!(world.save(id, step), Err(Error::Refused(_)))
     };

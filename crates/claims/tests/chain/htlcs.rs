@@ -3,7 +3,7 @@
 use bitcoin::absolute::LockTime;
 use bitcoin::{Amount, OutPoint, Script, Sequence, Transaction, TxIn, TxOut, Witness};
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, Commitment, Direction, Htlc, Step};
+use channel::{ChannelName, Commitment, Direction, Htlc, Step};
 use quorum::{Event, Fact, Operation, Role, Writer};
 
 use crate::world::{Machine, World, without_anchors};
@@ -27,7 +27,7 @@ fn htlc(direction: Direction, preimage: channel::Preimage, cltv_expiry: u32) -> 
 
 const PREIMAGE: channel::Preimage = channel::Preimage([9; 32]);
 
-fn with_one(world: &mut World, direction: Direction, expiry: u32) -> (ChannelId, Commitment) {
+fn with_one(world: &mut World, direction: Direction, expiry: u32) -> (ChannelName, Commitment) {
     let (id, htlcs) = (world.open(), [htlc(direction, PREIMAGE, world.height() + expiry)]);
     (id, world.update_with(id, 0, 0, only(&htlcs)))
 }
@@ -232,7 +232,7 @@ fn a_slow_rival_claim_that_pays_us_dust_is_not_taken_for_ours() {
 }
 
 /// Channels with an HTLC that falls due in 12 blocks, each with the one step that would lift that deadline.
-fn steps_that_lift_a_deadline() -> Vec<(World, ChannelId, Step)> {
+fn steps_that_lift_a_deadline() -> Vec<(World, ChannelName, Step)> {
     let our_commitment = |(direction, expiry)| {
         let mut world = World::new();
         let (id, _) = with_one(&mut world, direction, expiry);

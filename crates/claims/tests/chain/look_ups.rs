@@ -2,7 +2,7 @@
 
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
-use channel::ChannelId;
+use channel::ChannelName;
 use counterparty::Peer;
 use quorum::replicas;
 
@@ -11,9 +11,9 @@ use crate::world::World;
 
 /// The peer of a channel that was never funded chooses the output that is looked up.
 fn open_with_unanswerable_funding(world: &mut World) {
-    let id = ChannelId(world.remotes.len() as u64 + 1);
-    let named = OutPoint::new(Txid::hash(&id.0.to_le_bytes()), u16::MAX.into());
-    world.open_unfunded(Peer::new(id.0, id, world.signer().basepoints(id), false).funded_at(named));
+    let id = ChannelName::of_first_node(world.remotes.len() as u64 + 1);
+    let named = OutPoint::new(Txid::hash(&id.id.0.to_le_bytes()), u16::MAX.into());
+    world.open_unfunded(Peer::named(id.id.0, id, world.signer().basepoints(id), false).funded_at(named));
 }
 
 #[test]

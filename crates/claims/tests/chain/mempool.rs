@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{FeeRate, OutPoint, Transaction};
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, Commitment, Direction, Htlc};
+use channel::{ChannelName, Commitment, Direction, Htlc};
 use quorum::Event;
 use quorumwatch_claims::close_cost;
 
@@ -24,7 +24,7 @@ pub enum Close {
 
 /// A closed channel, and its HTLC outputs in the order of `sats`.
 pub struct Closed {
-    pub id: ChannelId,
+    pub id: ChannelName,
     pub targets: Vec<Target>,
     pub expiry: u32,
 }
@@ -72,14 +72,14 @@ fn claimed(world: &mut World, close: Close, direction: Direction, sats: &[u64]) 
 }
 
 /// The channel that pays us for the first so many HTLCs.
-pub fn upstream(world: &mut World, sats: &[u64], expiry: u32) -> ChannelId {
+pub fn upstream(world: &mut World, sats: &[u64], expiry: u32) -> ChannelName {
     let htlcs: Vec<Htlc> = sats.iter().enumerate().map(|(n, sat)| htlc(Received, n, *sat, expiry)).collect();
     let id = world.open();
     world.update_with(id, 0, 0, holding(1_000_000, &htlcs));
     id
 }
 
-pub fn is_saved_everywhere(world: &World, id: ChannelId, preimages: usize) -> bool {
+pub fn is_saved_everywhere(world: &World, id: ChannelName, preimages: usize) -> bool {
     world.machines.iter().all(|machine| machine.disk.image.channels[&id].preimages().count() == preimages)
 }
 
@@ -242,12 +242,12 @@ fn a_preimage_is_read_from_a_rival_that_stays_for_half_a_second() {
 }
 
 /// A channel that has to close in the next block, for an HTLC of 3,000,000 sat.
-fn due_to_close(world: &mut World) -> (ChannelId, Commitment) {
+fn due_to_close(world: &mut World) -> (ChannelName, Commitment) {
     let (id, expiry) = (world.open(), world.height() + 1);
     (id, world.update_with(id, 0, 0, holding(1_000_000, &[htlc(Offered, 0, 3_000_000, expiry)])))
 }
 
-fn pin_their_commitment(world: &mut World, vb: u64, fee_sat: u64) -> (ChannelId, Transaction) {
+fn pin_their_commitment(world: &mut World, vb: u64, fee_sat: u64) -> (ChannelName, Transaction) {
     let (id, commitment) = due_to_close(world);
     world.set_fees(50, 1);
     let theirs = rival::commitment(world, id, &commitment);
@@ -275,9 +275,9 @@ fn their_pinned_commitment_is_paid_for_through_our_anchor() {
 #[test]
 fn their_commitment_is_not_taken_for_ours_when_they_name_our_payment_key_as_theirs() {
     let mut world = rival::world();
-    let id = ChannelId(1);
+    let id = ChannelName::of_first_node(1);
     let ours = world.signer().basepoints(id);
-    world.open_with(counterparty::Peer::new(1, id, ours, true).paid_to(ours.payment));
+    world.open_with(counterparty::Peer::named(1, id, ours, true).paid_to(ours.payment));
     world.set_fees(50, 1);
     let theirs = world.theirs(id, 0).tx;
     let children = rival::children(&mut world, id, &theirs, 96_000, 4_000_000);

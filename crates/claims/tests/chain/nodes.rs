@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bitcoind::Unfit;
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Condition, DiskStatus, Operation, replicas};
 use simchain::{Chain, NodeSettings};
 
@@ -28,7 +28,7 @@ fn unready(world: &World) -> Vec<u8> {
     replicas().filter(|replica| !world.status(*replica).reachable).collect()
 }
 
-fn with_htlcs(world: &mut World, expiry: u32) -> ChannelId {
+fn with_htlcs(world: &mut World, expiry: u32) -> ChannelName {
     let id = world.open();
     world.update(id, 4, expiry);
     id
@@ -142,7 +142,7 @@ fn blocks_and_reorgs_that_reach_the_nodes_a_moment_apart_are_no_fault() {
     assert!(!world.has_alarm(""));
 }
 
-fn deadline(world: &World, id: ChannelId) -> u32 {
+fn deadline(world: &World, id: ChannelName) -> u32 {
     world.machines[0].disk.image.channels[&id].seal.as_ref().unwrap().intent.height()
 }
 

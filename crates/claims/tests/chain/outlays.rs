@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::OutPoint;
 use channel::Direction::Received;
-use channel::{ANCHOR_SAT, ChannelId, Closing};
+use channel::{ANCHOR_SAT, ChannelName, Closing};
 use quorum::{Condition, Fact, Operation, replicas};
 use simchain::NodeSettings;
 
@@ -15,7 +15,7 @@ use crate::world::World;
 const TINY_BALANCE: u64 = 1_000;
 
 /// A cooperative close that the peer never publishes is forced while that is free. Then blocks ask 100 sat/vB.
-fn force_late_cooperative_close(world: &mut World) -> ChannelId {
+fn force_late_cooperative_close(world: &mut World) -> ChannelName {
     let channel = world.open();
     let commitment = world.update_with(channel, 0, 0, holding(TINY_BALANCE, &[]));
     let terms = Closing {

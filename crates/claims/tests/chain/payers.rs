@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, Htlc, Invalid};
+use channel::{ChannelName, Htlc, Invalid};
 use quorum::{Answer, Body, Condition, Fact, Operation, Refusal, Request, replicas};
 
 use crate::world::{World, payments::preimage};
@@ -11,7 +11,7 @@ use crate::world::{World, payments::preimage};
 const SAT: u64 = 1_000_000;
 
 /// A channel on which we hold the preimage of payment 0, and an HTLC with its hash that is due as it arrives.
-fn with_known_preimage(world: &mut World) -> (ChannelId, Htlc, Htlc) {
+fn with_known_preimage(world: &mut World) -> (ChannelName, Htlc, Htlc) {
     let (id, first) = (world.open(), world.htlc(Received, 0, 30_000, 500));
     world.carry(id, &[first]).unwrap();
     world.save_preimages(id, [0]);
@@ -51,7 +51,7 @@ fn htlcs_that_come_after_their_preimage_close_nothing_on_any_channel() {
 
 #[test]
 fn such_an_htlc_is_claimed_once_we_pay_it_onward_or_settle_it() {
-    let deeds: [fn(&mut World, ChannelId, Htlc); 3] = [
+    let deeds: [fn(&mut World, ChannelName, Htlc); 3] = [
         |world, id, _| world.save_preimages(id, [0]),
         |world, _, _| {
             let onward = world.open();
@@ -95,7 +95,7 @@ fn a_restart_forgets_which_htlcs_came_late_and_so_claims_them() {
 }
 
 /// An HTLC of ours is `overdue` blocks past its expiry when the replicas from `first_down` on come back.
-fn after_an_outage(first_down: u8, overdue: u32) -> (World, ChannelId) {
+fn after_an_outage(first_down: u8, overdue: u32) -> (World, ChannelName) {
     let mut world = World::new();
     let id = world.open();
     world.carry(id, &[world.htlc(Offered, 0, SAT, 3)]).unwrap();

@@ -1,14 +1,14 @@
 //! When the node is told that it may fail an HTLC upstream.
 
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, Htlc, Preimage};
+use channel::{ChannelName, Htlc, Preimage};
 use quorum::{Answer, Body, Condition, Event, FailedHtlc, OnChain, Operation, Reply, Request, replicas};
 
 use crate::world::{World, payments::preimage};
 
 const SAT: u64 = 1_000_000;
 
-fn on_chain(world: &mut World, channel: ChannelId) -> OnChain {
+fn on_chain(world: &mut World, channel: ChannelName) -> OnChain {
     let Ok(Reply::OnChain(found)) = world.run(Operation::OnChain { channel }) else { panic!("no answer") };
     found
 }
@@ -22,7 +22,7 @@ fn told(world: &World) -> Vec<FailedHtlc> {
 }
 
 /// A channel with HTLCs both ways that expire in 20 blocks, and those that we offered.
-fn forwarding(world: &mut World) -> (ChannelId, Vec<Htlc>) {
+fn forwarding(world: &mut World) -> (ChannelName, Vec<Htlc>) {
     let id = world.open();
     let step = world.next_step(id, 8, 20);
     world.save(id, step).unwrap();
@@ -32,7 +32,7 @@ fn forwarding(world: &mut World) -> (ChannelId, Vec<Htlc>) {
 }
 
 /// The block at the tip has settled them. They must be told five blocks later, and again after a restart.
-fn assert_told_at_depth_six(world: &mut World, id: ChannelId, offered: &[Htlc], is_absent: bool) {
+fn assert_told_at_depth_six(world: &mut World, id: ChannelName, offered: &[Htlc], is_absent: bool) {
     let failed = |htlc: &Htlc| FailedHtlc {
         payment_hash: htlc.payment_hash,
         cltv_expiry: htlc.cltv_expiry,
@@ -97,13 +97,13 @@ fn an_htlc_that_the_counterparty_claims_never_fails() {
     assert!(found.is_close_final && found.failed_htlcs.is_empty() && told(&world).is_empty());
 }
 
-fn preimages_read(world: &mut World, channel: ChannelId) -> Vec<Preimage> {
+fn preimages_read(world: &mut World, channel: ChannelName) -> Vec<Preimage> {
     let Ok(Reply::Channel(record)) = world.run(Operation::Read { channel }) else { panic!("no answer") };
     record.preimages().collect()
 }
 
 /// Payment 0 comes in on the first channel, and goes on through the second.
-fn forward(world: &mut World) -> [ChannelId; 2] {
+fn forward(world: &mut World) -> [ChannelName; 2] {
     let [incoming, onward] = [world.open(), world.open()];
     world.carry(incoming, &[world.htlc(Received, 0, SAT, 440)]).unwrap();
     world.carry(onward, &[world.htlc(Offered, 0, SAT, 400)]).unwrap();
@@ -111,30 +111,30 @@ fn forward(world: &mut World) -> [ChannelId; 2] {
 }
 
 /// Our commitment drops the HTLCs, while theirs still lists them.
-fn remove_from_ours(world: &mut World, id: ChannelId) {
+fn remove_from_ours(world: &mut World, id: ChannelName) {
     let state = world.state(id).next(0, 0);
     let step = channel::Step { counterparty: None, ..world.step_to(&state) };
     world.save(id, step).unwrap();
 }
 
-fn close_for_good(world: &mut World, id: ChannelId) {
+fn close_for_good(world: &mut World, id: ChannelName) {
     world.close(&[id], 6);
     world.mine(9);
     assert!(on_chain(world, id).is_close_final);
 }
 
-fn assert_paid(world: &mut World, id: ChannelId) {
+fn assert_paid(world: &mut World, id: ChannelName) {
     assert_eq!((told(world), on_chain(world, id).failed_htlcs), (vec![], vec![]));
     assert_eq!(preimages_read(world, id), [preimage(0)]);
 }
 
-fn is_told_paid(world: &World, channel: ChannelId) -> bool {
+fn is_told_paid(world: &World, channel: ChannelName) -> bool {
     world.events.contains(&Event::Preimage { channel, preimage: preimage(0) })
 }
 
 #[test]
 fn a_forward_whose_preimage_is_saved_upstream_never_fails() {
-    let removals: [fn(&mut World, ChannelId); 2] =
+    let removals: [fn(&mut World, ChannelName); 2] =
         [remove_from_ours, |world, id| drop(world.carry(id, &[]).unwrap())];
     for (remove, is_pending) in removals.into_iter().zip([true, false]) {
         let mut world = World::new();
@@ -157,7 +157,7 @@ fn a_forward_whose_preimage_is_saved_upstream_never_fails() {
 
 #[test]
 fn a_forward_that_failed_off_chain_is_still_told() {
-    let removals: [fn(&mut World, ChannelId); 2] =
+    let removals: [fn(&mut World, ChannelName); 2] =
         [remove_from_ours, |world, id| drop(world.carry(id, &[]).unwrap())];
     for remove in removals {
         let mut world = World::new();
@@ -242,8 +242,8 @@ fn a_pruned_channel_keeps_the_preimages_that_we_paid_for() {
 fn a_preimage_reaches_the_last_of_many_channels_before_its_own_is_pruned() {
     let mut world = World::new();
     let (onward, offered) = forwarding(&mut world);
-    let incoming = ChannelId(u64::MAX);
-    world.open_with(counterparty::Peer::new(7, incoming, world.signer().basepoints(incoming), true));
+    let incoming = ChannelName::of_first_node(u64::MAX);
+    world.open_with(counterparty::Peer::named(7, incoming, world.signer().basepoints(incoming), true));
     let received = Htlc { direction: Received, cltv_expiry: world.height() + 500, ..offered[0] };
     world.carry(incoming, &[received]).unwrap();
     let filler = world.open();
@@ -252,7 +252,7 @@ fn a_preimage_reaches_the_last_of_many_channels_before_its_own_is_pruned() {
     replicas().for_each(|replica| world.kill(replica));
     for machine in &mut world.machines {
         let record = quorum::Channel::clone(&machine.disk.image.channels[&filler]);
-        for id in (100..50_100).map(ChannelId) {
+        for id in (100..50_100).map(ChannelName::of_first_node) {
             *machine.disk.image.channels.slot(id) = quorum::Channel { id, ..record.clone() }.into();
         }
     }
@@ -312,7 +312,7 @@ fn an_htlc_that_is_too_small_to_claim_is_not_told_before_its_expiry_or_once_it_i
 }
 
 /// A channel whose HTLC has failed, and whose close is final.
-fn with_failed_htlc(world: &mut World) -> ChannelId {
+fn with_failed_htlc(world: &mut World) -> ChannelName {
     let [_, onward] = forward(world);
     remove_from_ours(world, onward);
     close_for_good(world, onward);

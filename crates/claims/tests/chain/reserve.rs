@@ -3,7 +3,7 @@
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxIn, TxOut, Txid};
 use bitcoin::{absolute::LockTime, hashes::Hash, transaction::Version};
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, MassClose};
+use channel::{ChannelName, MassClose};
 use quorum::{DiskStatus, Fact};
 use quorumwatch_claims::{Reserve, Withdrawal, closes_payable_by, mass_close_covered_by};
 use simchain::Chain;
@@ -66,11 +66,11 @@ fn replicas_do_not_fight_over_the_coins_that_they_take_back_for_urgent_closes() 
 }
 
 /// Each channel has 483 HTLCs of 100,000 sat whose preimages we hold, and which expire in 20 blocks.
-fn flooded(coins: usize, channels: usize) -> (World, Vec<ChannelId>) {
+fn flooded(coins: usize, channels: usize) -> (World, Vec<ChannelName>) {
     flooded_until(coins, channels, 20)
 }
 
-pub fn flooded_until(coins: usize, channels: usize, blocks: u32) -> (World, Vec<ChannelId>) {
+pub fn flooded_until(coins: usize, channels: usize, blocks: u32) -> (World, Vec<ChannelName>) {
     let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; coins]);
     let (ids, expiry) = (world.open_many(channels), world.height() + blocks);
     world.set_fees(50, 1);
@@ -79,14 +79,14 @@ pub fn flooded_until(coins: usize, channels: usize, blocks: u32) -> (World, Vec<
     (world, ids)
 }
 
-fn flood(world: &mut World, id: ChannelId, expiry: u32) {
+fn flood(world: &mut World, id: ChannelName, expiry: u32) {
     let htlcs: Vec<_> = (0..483).map(|number| htlc(Received, number, 100_000, expiry)).collect();
     world.update_with(id, 0, 0, holding(4_000_000, &htlcs));
     world.save_facts(id, (0..483).map(|number| Fact::Preimage(preimage(number))).collect());
 }
 
-pub fn unclaimed(world: &World, ids: &[ChannelId]) -> usize {
-    let left = |id: &ChannelId| {
+pub fn unclaimed(world: &World, ids: &[ChannelName]) -> usize {
+    let left = |id: &ChannelName| {
         let Some(close) = world.chain.spender(world.funding(*id)) else { return 483 };
         let txid = close.transaction.compute_txid();
         let htlcs =

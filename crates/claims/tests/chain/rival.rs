@@ -5,7 +5,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid, Witness};
 use channel::tx::{self, CommitmentTx};
-use channel::{ChannelId, Commitment, Preimage, Side};
+use channel::{ChannelName, Commitment, Preimage, Side};
 use quorumwatch_claims::Reserve;
 use simchain::Chain;
 
@@ -79,7 +79,7 @@ pub fn withdrawal(claim: &Transaction, fee_sat: u64) -> Transaction {
 }
 
 /// Their commitment with these contents, which must be the last that we signed.
-pub fn commitment(world: &World, id: ChannelId, commitment: &Commitment) -> Transaction {
+pub fn commitment(world: &World, id: ChannelName, commitment: &Commitment) -> Transaction {
     let state = world.state(id);
     let point = state.revocation().secret.point().unwrap();
     let built = CommitmentTx::build(state.params(), Side::Counterparty, point, commitment).unwrap();
@@ -89,7 +89,7 @@ pub fn commitment(world: &World, id: ChannelId, commitment: &Commitment) -> Tran
 /// Children on the peer's anchor of either side's commitment, which together have about this size and fee.
 pub fn children(
     world: &mut World,
-    id: ChannelId,
+    id: ChannelName,
     parent: &Transaction,
     vb: u64,
     fee_sat: u64,

@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, Transaction};
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, Commitment};
+use channel::{ChannelName, Commitment};
 use quorum::Fact;
 use quorumwatch_claims::Reserve;
 use simchain::{Chain, NodeSettings, Place};
@@ -20,12 +20,12 @@ fn with_two_coins(sat_vb: u32) -> World {
 }
 
 /// A channel whose silent peer owes us so many HTLCs.
-fn owing(world: &mut World, count: usize, sat: u64, expiry: u32) -> ChannelId {
+fn owing(world: &mut World, count: usize, sat: u64, expiry: u32) -> ChannelName {
     owing_each(world, &vec![sat; count], expiry)
 }
 
 /// The same for HTLCs of these values.
-fn owing_each(world: &mut World, sats: &[u64], expiry: u32) -> ChannelId {
+fn owing_each(world: &mut World, sats: &[u64], expiry: u32) -> ChannelName {
     let (id, first) = (world.open(), 100 * world.remotes.len());
     let htlcs = Vec::from_iter((first..).zip(sats).map(|(n, sat)| htlc(Received, n, *sat, expiry)));
     world.update_with(id, 0, 0, holding(1_000_000, &htlcs));
@@ -34,7 +34,7 @@ fn owing_each(world: &mut World, sats: &[u64], expiry: u32) -> ChannelId {
 }
 
 /// How many of its HTLCs of this value are ours by their expiry.
-fn won(world: &mut World, id: ChannelId, sat: u64, expiry: u32) -> usize {
+fn won(world: &mut World, id: ChannelName, sat: u64, expiry: u32) -> usize {
     while world.height() < expiry {
         world.wait(1_000);
         world.mine(1);
@@ -138,7 +138,7 @@ fn a_batch_that_is_cut_to_the_wallet_keeps_its_largest_htlc() {
 
 /// The peer puts its commitment in the mempool, with children that leave no room for ours and that no block takes.
 /// Returns the first child.
-fn fill_cluster(world: &mut World, id: ChannelId, commitment: &Commitment, fee_sat: u64) -> Transaction {
+fn fill_cluster(world: &mut World, id: ChannelName, commitment: &Commitment, fee_sat: u64) -> Transaction {
     let theirs = rival::commitment(world, id, commitment);
     let children = rival::children(world, id, &theirs, 100_650, fee_sat);
     let first = children[0].clone();

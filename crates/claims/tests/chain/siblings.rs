@@ -1,7 +1,7 @@
 //! Several clusters on one chain.
 
 use bitcoin::{FeeRate, Witness};
-use channel::ChannelId;
+use channel::ChannelName;
 use counterparty::Peer;
 use quorum::replicas;
 use quorumwatch_claims::{Reserve, close_cost};
@@ -19,12 +19,12 @@ const TURN_MS: u64 = 50;
 /// Each world borrows the chain for its turn.
 struct Fleet {
     chain: Chain,
-    clusters: Vec<(World, Vec<ChannelId>)>,
+    clusters: Vec<(World, Vec<ChannelName>)>,
 }
 
-fn open(world: &mut World, id: u64) -> ChannelId {
-    let id = ChannelId(id);
-    world.open_with(Peer::new(id.0, id, world.signer().basepoints(id), id.0.is_multiple_of(2)))
+fn open(world: &mut World, id: u64) -> ChannelName {
+    let id = ChannelName::of_first_node(id);
+    world.open_with(Peer::named(id.id.0, id, world.signer().basepoints(id), id.id.0.is_multiple_of(2)))
 }
 
 impl Fleet {
@@ -54,8 +54,8 @@ impl Fleet {
         fleet
     }
 
-    fn each<T>(&mut self, act: impl Fn(&mut World, &[ChannelId], ChannelId) -> T) -> Vec<T> {
-        let turn = |(world, ids): &mut (World, Vec<ChannelId>)| {
+    fn each<T>(&mut self, act: impl Fn(&mut World, &[ChannelName], ChannelName) -> T) -> Vec<T> {
+        let turn = |(world, ids): &mut (World, Vec<ChannelName>)| {
             let (cheated, closing) = ids.split_last().unwrap();
             std::mem::swap(&mut world.chain, &mut self.chain);
             let result = act(world, closing, *cheated);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::Transaction;
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Body, Operation, Request, replicas};
 use quorumwatch_claims::Reserve;
 use simchain::{Chain, NodeSettings};
@@ -132,7 +132,7 @@ fn starve_routine_tasks(world: &mut World) {
     world.machines.iter_mut().for_each(|machine| machine.is_slow = true);
 }
 
-fn cheat_on(world: &mut World, ids: &[ChannelId]) -> Vec<Transaction> {
+fn cheat_on(world: &mut World, ids: &[ChannelName]) -> Vec<Transaction> {
     ids.iter().map(|id| world.publish(*id, 1).tx).collect()
 }
 
@@ -205,7 +205,7 @@ fn a_penalty_waits_for_no_look_at_the_cheaters_channel() {
     let ids = [(); 3].map(|()| revoked(&mut world, 2));
     // As if each had a large update in flight, which a replica must check before it answers.
     world.drops = |message| match &message.body {
-        Body::Request(Request::Look { have, .. }) => have.summary.id != ChannelId::default(),
+        Body::Request(Request::Look { have, .. }) => have.summary.id != ChannelName::MIN,
         _ => false,
     };
     let cheats = cheat_on(&mut world, &ids);

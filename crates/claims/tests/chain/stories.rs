@@ -1,17 +1,17 @@
 //! What a replica tells its log about a close, checked against the chain.
 
-use channel::{ChannelId, Direction::Offered};
+use channel::{ChannelName, Direction::Offered};
 use quorumwatch_claims::{Confirmed, Milestone};
 
 use crate::cheats::revoked;
 use crate::world::{World, without_anchors};
 
-fn story(world: &World, replica: usize, id: ChannelId) -> impl Iterator<Item = &Milestone> {
+fn story(world: &World, replica: usize, id: ChannelName) -> impl Iterator<Item = &Milestone> {
     let told = world.machines[replica].milestones.iter();
     told.filter(move |(channel, _)| *channel == id).map(|(_, milestone)| milestone)
 }
 
-fn outline(world: &World, replica: usize, id: ChannelId) -> Vec<String> {
+fn outline(world: &World, replica: usize, id: ChannelName) -> Vec<String> {
     let line = |milestone: &Milestone| match milestone {
         Milestone::Frozen { holder_number, .. } => format!("frozen at {}", holder_number.unwrap()),
         Milestone::FundingSpent { by, number, .. } => format!("{by:?} {}", number.unwrap()),

@@ -1,6 +1,6 @@
 //! Our balances in channels that no store knows, and in those that have a payment key of their own.
 
-use channel::ChannelId;
+use channel::ChannelName;
 use counterparty::Peer;
 use quorum::Condition;
 
@@ -61,9 +61,9 @@ fn a_commitment_of_ours_that_the_stores_have_lost_is_swept() {
 
 #[test]
 fn a_channel_with_its_own_payment_key_keeps_it() {
-    let (mut world, id) = (World::new(), ChannelId(1));
+    let (mut world, id) = (World::new(), ChannelName::of_first_node(1));
     let keys = world.signer().original_basepoints(id);
-    world.open_with(Peer::new(1, id, keys, true));
+    world.open_with(Peer::named(1, id, keys, true));
     let told = world.run(quorum::Operation::Keys { channel: id, first: 0, count: 0 });
     assert!(matches!(told, Ok(quorum::Reply::Keys { basepoints, .. }) if *basepoints == keys));
     world.publish(id, 0);

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Event, Operation, ValueId, replicas};
 
 use crate::world::World;
 
 fn resolved(id: u64) -> Event {
-    Event::Resolved { channel: ChannelId(id) }
+    Event::Resolved { channel: ChannelName::of_first_node(id) }
 }
 
 fn publish(world: &mut World, ids: impl Iterator<Item = u64> + Clone) {
@@ -83,7 +83,7 @@ fn a_preimage_that_only_the_disks_still_have_is_told_after_a_restart() {
 }
 
 /// A peer closes the channel, and all of it is buried.
-fn bury(world: &mut World, id: ChannelId) {
+fn bury(world: &mut World, id: ChannelName) {
     world.publish(id, 0);
     world.mine(3);
     world.leap(110);

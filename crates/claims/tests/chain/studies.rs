@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bitcoin::FeeRate;
-use channel::{ChannelId, ChannelState, Digest};
+use channel::{ChannelName, ChannelState, Digest};
 use quorum::Channel;
 use quorumwatch_claims::{Engine, Reserve, close_cost};
 use simchain::{Chain, NodeSettings};
@@ -61,7 +61,8 @@ impl Study {
             world.wait(1000);
         }
 
-        let closed = |world: &World, ids: &[ChannelId]| ids.iter().filter(|id| world.is_closed(**id)).count();
+        let closed =
+            |world: &World, ids: &[ChannelName]| ids.iter().filter(|id| world.is_closed(**id)).count();
         let (all, mut done, mut least, mut late) = (groups.concat(), 0, 0, 0);
         let mut blocks = 0;
         while done < all.len() && blocks < MAX_BLOCKS {
@@ -165,8 +166,10 @@ fn index_of_a_million_channels() {
     world.update(id, 2, 1000);
     let model = world.machines[0].disk.image.channels[&id].newest().unwrap().clone();
     let record = |number: u64| {
-        let (id, mut state) =
-            (ChannelId(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)), ChannelState::clone(&model));
+        let (id, mut state) = (
+            ChannelName::of_first_node(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)),
+            ChannelState::clone(&model),
+        );
         Arc::make_mut(&mut state.params).funding.txid = Digest::of(&number).0;
         Arc::new(Channel { saved: Some(Arc::new(ChannelState { id, ..state })), ..Channel::empty(id) })
     };

@@ -24,7 +24,10 @@ pub(super) struct Source(pub Weak<Handle>);
 
 impl Source {
     fn ask<T>(&self, question: impl FnOnce(&Operator) -> Pending<T>) -> Result<Pending<T>, Error> {
-        Ok(question(&Operator { thread: self.0.upgrade().ok_or(Error::Stopped)? }))
+        Ok(question(&Operator {
+            thread: self.0.upgrade().ok_or(Error::Stopped)?,
+            node: channel::NodeId::FIRST,
+        }))
     }
 
     pub fn refresh(&self, file: &Mutex<BackupFile>) -> Result<(), BackupError> {
@@ -86,11 +89,14 @@ impl Operator {
     }
 
     fn opening_of(&self, channel: ChannelId) -> Pending<Option<Line>> {
-        self.thread.submit(Operation::Look { channel }, move |reply| match reply {
-            Reply::Channel(record) => {
-                Some(Ok(record.current().map(|state| Line::Channel(channel, state.params.clone()))))
-            }
-            _ => None,
-        })
+        self.thread.submit(
+            Operation::Look { channel: self.node.channel(channel) },
+            move |reply| match reply {
+                Reply::Channel(record) => {
+                    Some(Ok(record.current().map(|state| Line::Channel(channel, state.params.clone()))))
+                }
+                _ => None,
+            },
+        )
     }
 }

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelId;
+use channel::ChannelName;
 
 use crate::{Change, Channel, Image, Lives, MAJORITY, Meta, Proven, ReplicaSet};
 
@@ -29,7 +29,7 @@ impl Setback {
 }
 
 pub(super) fn read(version: u8, reader: &mut impl io::Read) -> io::Result<Setback> {
-    type Stored = (u32, ChannelId, Proven, ReplicaSet, ReplicaSet, Option<Lives>);
+    type Stored = (u32, ChannelName, Proven, ReplicaSet, ReplicaSet, Option<Lives>);
     let Some((.., recovered, accepted_under)) = Option::<Stored>::deserialize_reader(reader)? else {
         return Ok(Setback::None);
     };

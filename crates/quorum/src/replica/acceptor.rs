@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, sync::Arc};
 
-use channel::{ChannelId, ChannelState, Digest, Invalid, Step, Update};
+use channel::{ChannelName, ChannelState, Digest, Invalid, Step, Update};
 use signer::{Attempt, Receipt};
 
 use super::{core::Core, fetcher::Want, late_tails, suspicions};
@@ -35,7 +35,7 @@ pub(super) fn promise(core: &mut Core, reply: ReplyTo, epoch: Epoch, announce: b
     core.answer(reply, Answer::Epochs { promised, announced });
 }
 
-pub(super) fn read(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) {
+pub(super) fn read(core: &mut Core, reply: ReplyTo, id: ChannelName, epoch: Epoch) {
     match admit(core, reply, id, epoch) {
         // The writer would judge the node's next step by a state that is known to be old.
         Some(_) if suspicions::is_behind_on(core, id) => {
@@ -48,7 +48,7 @@ pub(super) fn read(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch)
 }
 
 /// It is taken as an update after `tip` would be, and for the same reasons.
-pub(super) fn veto(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch, tip: Option<&Position>) {
+pub(super) fn veto(core: &mut Core, reply: ReplyTo, id: ChannelName, epoch: Epoch, tip: Option<&Position>) {
     tip.into_iter().for_each(|tip| settle(core, id, &tip.receipt));
     let Some(record) = admit(core, reply, id, epoch) else { return };
     let saved_count = tip.map_or(0, |tip| tip.seq.saturating_add(1));
@@ -97,7 +97,7 @@ pub(super) fn accept(core: &mut Core, reply: ReplyTo, proposal: Proposal, duties
 }
 
 /// A certificate is true whoever holds it, so this needs no trust.
-pub(super) fn recall(core: &mut Core, reply: ReplyTo, id: ChannelId, step: Box<Step>) {
+pub(super) fn recall(core: &mut Core, reply: ReplyTo, id: ChannelName, step: Box<Step>) {
     let record = core.record(id);
     match record.frozen() {
         Some((state, _)) if state.includes(&step) => core.work(reply, Work::Recall { record, step }),
@@ -107,7 +107,7 @@ pub(super) fn recall(core: &mut Core, reply: ReplyTo, id: ChannelId, step: Box<S
 }
 
 /// A receipt exists only for an update that three replicas flushed and one checked.
-pub(super) fn settle(core: &mut Core, id: ChannelId, receipt: &Receipt) {
+pub(super) fn settle(core: &mut Core, id: ChannelName, receipt: &Receipt) {
     let tail = core.image.channels.get(&id).and_then(|record| record.tail.as_ref());
     if tail.is_some_and(|tail| core.signer.receipt(&tail.state) == *receipt) {
         core.commit(Change::Settle(id));
@@ -116,7 +116,7 @@ pub(super) fn settle(core: &mut Core, id: ChannelId, receipt: &Receipt) {
 
 /// The stamp of a tail that it has accepted, or would if it came again. A tail that was copied under a
 /// higher promise, or after a seal, is no acceptance: a rival may have been told that it was not there.
-pub(super) fn accept_tail_again(core: &mut Core, id: ChannelId) -> Option<Stamp> {
+pub(super) fn accept_tail_again(core: &mut Core, id: ChannelName) -> Option<Stamp> {
     if suspicions::holds_updates(core, id) {
         return None;
     }
@@ -127,7 +127,7 @@ pub(super) fn accept_tail_again(core: &mut Core, id: ChannelId) -> Option<Stamp>
 }
 
 /// The writer's word is only a hint: the tail is dropped if it fails its check here too.
-pub(super) fn withdraw(core: &mut Core, reply: ReplyTo, id: ChannelId) {
+pub(super) fn withdraw(core: &mut Core, reply: ReplyTo, id: ChannelName) {
     let record = core.record(id);
     if record.unchecked_tail().is_some() {
         core.work_now(reply, Work::Judge(record));
@@ -176,7 +176,7 @@ pub(super) fn follows_writer(core: &mut Core, reply: ReplyTo, epoch: Epoch) -> b
 }
 
 /// The channel's record, if this writer may touch it. Otherwise the writer is told why not.
-fn admit(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) -> Option<Arc<Channel>> {
+fn admit(core: &mut Core, reply: ReplyTo, id: ChannelName, epoch: Epoch) -> Option<Arc<Channel>> {
     if !core.vouches_for(reply, id) || !follows_writer(core, reply, epoch) {
         return None;
     }

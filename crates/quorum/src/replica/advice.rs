@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use channel::{ChannelId, Limits};
+use channel::{ChannelName, Limits};
 
 use super::{core::Core, hashes::received_by};
 use crate::{
@@ -29,22 +29,22 @@ pub(super) struct Adviser {
     /// The room on the disk, once the store has said.
     available_bytes: Option<u64>,
     /// The open channels that had half of their limit of HTLCs when they last changed, and how many.
-    nearly_full: BTreeMap<ChannelId, u64>,
+    nearly_full: BTreeMap<ChannelName, u64>,
     pub unfunded_channels: u64,
     /// The watcher's last report, and when it came.
     cover: Option<(Time, Cover)>,
-    misfunded: BTreeSet<ChannelId>,
+    misfunded: BTreeSet<ChannelName>,
     /// Pages go round.
-    listed_up_to: ChannelId,
+    listed_up_to: ChannelName,
     closed: ClosedList,
 }
 
 /// The unpruned channels that are not known to be open, in the order in which that was learned.
 #[derive(Default)]
 struct ClosedList {
-    by_place: BTreeMap<u64, ChannelId>,
+    by_place: BTreeMap<u64, ChannelName>,
     /// With the count of updates that each had then.
-    places: BTreeMap<ChannelId, (u64, u64)>,
+    places: BTreeMap<ChannelName, (u64, u64)>,
     end: u64,
 }
 
@@ -60,7 +60,7 @@ impl ClosedList {
         }
     }
 
-    fn remove(&mut self, id: ChannelId) {
+    fn remove(&mut self, id: ChannelName) {
         if let Some((place, _)) = self.places.remove(&id) {
             self.by_place.remove(&place);
         }
@@ -103,7 +103,7 @@ impl Adviser {
         let max_past_htlcs = self.limits().max_past_htlcs;
         let near =
             self.nearly_full.iter().filter(|(_, count)| HistoryReport::is_near(**count, max_past_htlcs));
-        let fullest = near.clone().max_by_key(|(_, count)| **count).map(|(id, count)| (id.0, *count));
+        let fullest = near.clone().max_by_key(|(_, count)| **count).map(|(id, count)| (id.id.0, *count));
         HistoryReport { max_past_htlcs, channels_near_limit: near.count() as u64, fullest }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use crate::Channel;
 
@@ -15,9 +15,9 @@ pub(super) struct Census {
     pub updates_saved: u64,
     pub outdated: u64,
     pub wholly_lost: u64,
-    pub forked: BTreeSet<ChannelId>,
+    pub forked: BTreeSet<ChannelName>,
     /// Those with a proof of more than they have ever accepted.
-    pub unexplained: BTreeSet<ChannelId>,
+    pub unexplained: BTreeSet<ChannelName>,
 }
 
 impl Census {

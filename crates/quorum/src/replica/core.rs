@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use channel::{ChannelId, ChannelState, Digest};
+use channel::{ChannelName, ChannelState, Digest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
@@ -63,11 +63,11 @@ pub(super) struct Core {
     pub doubted_tails: DoubtedTails,
     pub missed: Missed,
     /// Channels whose seal has changed, and whether each was frozen before.
-    pub seal_changes: Vec<(ChannelId, bool)>,
+    pub seal_changes: Vec<(ChannelName, bool)>,
     /// Channels to fetch at once, with the peer to ask if it matters.
     pub lacking: Vec<(Option<u8>, Want)>,
     /// For each copy under way, the count of updates whose history has come ahead of their state.
-    pub copied_ahead: FxHashMap<ChannelId, u64>,
+    pub copied_ahead: FxHashMap<ChannelName, u64>,
     pub turn: Turn,
     /// Every channel's, at its place in the image. Working one out again takes five cache misses.
     summaries: Chunked<Summary>,
@@ -208,7 +208,7 @@ impl Core {
         self.disk.is_full && with_room.clone().count() >= MAJORITY && with_room.filter(serves).any(can_lead)
     }
 
-    pub fn record(&self, id: ChannelId) -> Arc<Channel> {
+    pub fn record(&self, id: ChannelName) -> Arc<Channel> {
         self.image.channels.get(&id).cloned().unwrap_or_else(|| Arc::new(Channel::empty(id)))
     }
 
@@ -226,13 +226,13 @@ impl Core {
         }
     }
 
-    pub fn summary(&self, id: ChannelId) -> Summary {
+    pub fn summary(&self, id: ChannelName) -> Summary {
         let place = self.image.channels.place(id);
         place.map_or_else(|| Summary::reaching(id, 0), |place| self.summaries[place].clone())
     }
 
     /// In the order of their ids.
-    pub fn summaries_from(&self, first: ChannelId) -> impl Iterator<Item = &Summary> {
+    pub fn summaries_from(&self, first: ChannelName) -> impl Iterator<Item = &Summary> {
         self.image.channels.places_from(first).map(|place| &self.summaries[place])
     }
 
@@ -280,7 +280,7 @@ impl Core {
         }
     }
 
-    pub fn prune(&mut self, id: ChannelId) {
+    pub fn prune(&mut self, id: ChannelName) {
         if !self.record(id).pruned {
             self.commit(Change::Merge { record: Arc::new(Channel::tombstone(id)), history: Vec::new() });
         }
@@ -323,7 +323,7 @@ impl Core {
     }
 
     /// Answers `Doubted` unless this replica may vote on the channel.
-    pub fn vouches_for(&mut self, reply: ReplyTo, id: ChannelId) -> bool {
+    pub fn vouches_for(&mut self, reply: ReplyTo, id: ChannelName) -> bool {
         let trusted = self.trusted.channel(id);
         if !trusted {
             self.trusted.want_soon(id);

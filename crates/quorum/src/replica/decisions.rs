@@ -27,10 +27,10 @@ impl Replica {
             is_unwitnessed: core.is_unwitnessed && !core.image.meta.blank,
             twins: self.twins.known(core, now),
             strangers: self.strangers.iter().collect(),
-            behind: core.image.meta.tripwire.tripped().map(|loss| loss.channel.0),
+            behind: core.image.meta.tripwire.tripped().map(|loss| loss.channel.id.0),
             outdated_channels: core.census.outdated,
             forked_channels: core.census.forked.len() as u64,
-            first_forked: core.census.forked.iter().take(FORKS_NAMED).map(|id| id.0).collect(),
+            first_forked: core.census.forked.iter().take(FORKS_NAMED).map(|id| id.id.0).collect(),
             proof_wait_ms: self.proof_wait.left().map(|left| left.as_millis() as u64),
         }
     }

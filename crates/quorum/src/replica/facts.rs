@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, mem};
 
-use channel::{ChannelId, Invalid, Secret};
+use channel::{ChannelName, Invalid, Secret};
 
 use super::{acceptor, core::Core, fetcher::Want, suspicions};
 use crate::{
@@ -106,7 +106,7 @@ impl Incoming {
     }
 }
 
-pub(super) fn keep(core: &mut Core, channel: ChannelId, mut facts: Vec<Fact>) {
+pub(super) fn keep(core: &mut Core, channel: ChannelName, mut facts: Vec<Fact>) {
     let record = core.record(channel);
     facts.retain(|fact| is_new(&record, fact));
     if !facts.is_empty() {

@@ -5,7 +5,7 @@ mod stalls;
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustc_hash::FxHashSet;
 
 pub(super) use self::reserve::spare_reserve;
@@ -39,7 +39,7 @@ pub(super) struct Want {
 }
 
 impl Want {
-    pub fn reaching(id: ChannelId, saved_count: u64) -> Self {
+    pub fn reaching(id: ChannelName, saved_count: u64) -> Self {
         RecordSummary::Channel(Summary::reaching(id, saved_count)).into()
     }
 }

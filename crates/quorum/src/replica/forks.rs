@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, ChannelState, Revocation};
+use channel::{ChannelName, ChannelState, Revocation};
 
 use super::core::Core;
 use crate::{Change, Channel, Fact, MAX_FACTS, Proven};
@@ -35,12 +35,12 @@ fn progress_of(record: &Channel, counts_displaced: bool) -> Proven {
 }
 
 /// The channel keeps it for ever, and is not signed below it.
-pub(super) fn keep_proven(core: &mut Core, id: ChannelId, proven: Proven) {
+pub(super) fn keep_proven(core: &mut Core, id: ChannelName, proven: Proven) {
     mark(core, Channel { proven, ..Channel::empty(id) });
 }
 
 /// The same for what concerns this channel alone, and must never be taken for a loss of the cluster's.
-pub(super) fn keep_explained(core: &mut Core, id: ChannelId, proven: Proven) {
+pub(super) fn keep_explained(core: &mut Core, id: ChannelName, proven: Proven) {
     mark(core, Channel { proven, displaced: proven, ..Channel::empty(id) });
 }
 

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, mem, sync::Arc, time::Duration};
 
-use channel::{ChannelId, Invalid};
+use channel::{ChannelName, Invalid};
 use rustc_hash::FxHashMap;
 use signer::Certificate;
 
@@ -58,11 +58,11 @@ struct Task {
 
 #[derive(Default)]
 pub(super) struct Freezer {
-    tasks: FxHashMap<ChannelId, Task>,
+    tasks: FxHashMap<ChannelName, Task>,
     /// Every time that a task has been due at, soonest first. The task knows whether it still holds.
-    deadlines: BinaryHeap<Reverse<(Time, ChannelId)>>,
+    deadlines: BinaryHeap<Reverse<(Time, ChannelName)>>,
     /// Orders that came while no height was known. In a seal, those give way to an earlier order's deadline.
-    undated: FxHashMap<ChannelId, Intent>,
+    undated: FxHashMap<ChannelName, Intent>,
     dated_at: Time,
     /// When the first of the tasks came, or a task last ended with its channel frozen.
     progressed: Time,
@@ -75,7 +75,7 @@ impl Freezer {
         (!self.tasks.is_empty()).then_some(self.progressed)
     }
 
-    pub fn order(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId, order: Order) {
+    pub fn order(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelName, order: Order) {
         if !core.vouches_for(order.reply, id) {
             return;
         }
@@ -94,7 +94,7 @@ impl Freezer {
         self.start_if_due(core, rounds, id);
     }
 
-    pub fn want(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId, intent: Intent) {
+    pub fn want(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelName, intent: Intent) {
         let task = self.task(core, id, core.now + TURN * place(core, id));
         task.wanted = Some(task.wanted.map_or(intent, |wanted| wanted.merged(intent)));
         task.wanted_at = core.now;
@@ -102,7 +102,7 @@ impl Freezer {
     }
 
     /// A seal with no certificate is a freeze that somebody must finish.
-    pub fn seal_changed(&mut self, core: &mut Core, id: ChannelId) {
+    pub fn seal_changed(&mut self, core: &mut Core, id: ChannelName) {
         let record = core.record(id);
         if let Some(seal) = record.seal.as_ref().filter(|_| record.frozen().is_none()) {
             let (away, task) = (self.away, self.task(core, id, core.now));
@@ -232,14 +232,14 @@ impl Freezer {
         }
     }
 
-    fn task(&mut self, core: &Core, id: ChannelId, due: Time) -> &mut Task {
+    fn task(&mut self, core: &Core, id: ChannelName, due: Time) -> &mut Task {
         if self.tasks.is_empty() {
             self.progressed = core.now;
         }
         self.tasks.entry(id).or_insert_with(|| Task { due: Some(due), ..Task::default() })
     }
 
-    fn start_if_due(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId) {
+    fn start_if_due(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelName) {
         self.conclude(core, id);
         let Some(task) = self.tasks.get_mut(&id) else { return };
         if task.due.take_if(|due| *due <= core.now).is_none() {
@@ -262,7 +262,7 @@ impl Freezer {
     }
 
     /// Answers the orders that the record now meets, and drops a task with nothing left to do or queues its deadline.
-    fn conclude(&mut self, core: &mut Core, id: ChannelId) {
+    fn conclude(&mut self, core: &mut Core, id: ChannelName) {
         let Some(task) = self.tasks.get_mut(&id) else { return };
         let record = core.record(id);
         let is_frozen = record.frozen().is_some();
@@ -297,7 +297,7 @@ impl Task {
             && self.seal_changed.is_some_and(|changed| core.now < changed + patience)
     }
 
-    fn wait_turn(&mut self, core: &Core, id: ChannelId) {
+    fn wait_turn(&mut self, core: &Core, id: ChannelName) {
         let wait = match self.tries {
             0 if !self.orders.is_empty() => TURN_WHEN_ORDERED,
             tries => doubled(TURN, tries, LONGEST_TURN) * (1 + place(core, id)),
@@ -306,14 +306,14 @@ impl Task {
     }
 
     /// Turns grow with each try so that rivals stop outbidding each other, and a proposer that is away outbids nobody.
-    fn hasten_if_abandoned(&mut self, core: &Core, id: ChannelId, away: ReplicaSet) {
+    fn hasten_if_abandoned(&mut self, core: &Core, id: ChannelName, away: ReplicaSet) {
         if self.last_ballot != Ballot::default() && away.contains(self.last_ballot.proposer()) {
             self.due = self.due.map(|due| due.min(core.now + TURN * (1 + place(core, id))));
         }
     }
 
     /// There is nothing left to duel over, so a client need not wait for this replica's turn.
-    fn hasten_if_frozen(&mut self, core: &Core, id: ChannelId) {
+    fn hasten_if_frozen(&mut self, core: &Core, id: ChannelName) {
         if self.due.is_some() && !self.orders.is_empty() && core.record(id).frozen().is_some() {
             self.due = Some(core.now);
         }
@@ -390,13 +390,13 @@ fn is_away(core: &Core, peer: u8, round: Duration) -> bool {
 }
 
 /// How many of the replicas that could freeze the channel come before this one.
-fn place(core: &Core, id: ChannelId) -> u32 {
+fn place(core: &Core, id: ChannelName) -> u32 {
     let before =
         |other: &u8| turn(id, *other) < turn(id, core.index) && core.liveness.is_serving(*other, core.now);
     replicas().filter(before).count() as u32
 }
 
-fn spread(core: &mut Core, channel: ChannelId, intent: Intent, choice: Choice) {
+fn spread(core: &mut Core, channel: ChannelName, intent: Intent, choice: Choice) {
     // A store that has just returned may have brought a certificate of its own.
     if core.record(channel).frozen().is_some_and(|(state, _)| Some(state) != choice.state.whole()) {
         return forks::keep_explained(core, channel, Proven::FORKED);

@@ -11,7 +11,7 @@ use std::{
     sync::Arc,
 };
 
-use channel::{ChannelId, Direction, HistoryRow, Htlc, PaymentHash, Preimage};
+use channel::{ChannelName, Direction, HistoryRow, Htlc, PaymentHash, Preimage};
 use smallvec::SmallVec;
 
 use self::{index::HashIndex, order::Order};
@@ -41,13 +41,13 @@ pub(super) struct Hashes {
     known: BTreeMap<PaymentHash, Known>,
     /// Received HTLCs that came after their preimage, and that we have neither paid onward nor settled. Any
     /// payer can send those, and giving them up costs us nothing, so they set no deadline.
-    late: BTreeMap<ChannelId, Vec<Htlc>>,
+    late: BTreeMap<ChannelName, Vec<Htlc>>,
     /// The channels whose late HTLCs the watcher has yet to be told.
-    retold: BTreeSet<ChannelId>,
+    retold: BTreeSet<ChannelName>,
     /// Preimages that a channel with their hash may lack.
-    to_share: Vec<(ChannelId, Preimage)>,
+    to_share: Vec<(ChannelName, Preimage)>,
     /// The preimages of HTLCs that we offered on closing channels, which the node has yet to be told.
-    to_tell: Vec<(ChannelId, Preimage)>,
+    to_tell: Vec<(ChannelName, Preimage)>,
 }
 
 impl Hashes {
@@ -120,7 +120,7 @@ impl Hashes {
         }
     }
 
-    fn note_known_hashes(&mut self, id: ChannelId, old: &[&[Htlc]], new: &[&[Htlc]], may_be_late: bool) {
+    fn note_known_hashes(&mut self, id: ChannelName, old: &[&[Htlc]], new: &[&[Htlc]], may_be_late: bool) {
         let [old, new] = [old, new].map(|lists| {
             let htlcs = lists.iter().copied().flatten();
             count_each(lists, htlcs.filter(|htlc| self.known.contains_key(&htlc.payment_hash)))
@@ -184,7 +184,7 @@ impl Hashes {
 
     /// The node shows a preimage before it settles with it, even one that the cluster has. The HTLC on that channel
     /// may be trimmed, and settling it still gives the payer the preimage for every other part.
-    pub fn note_settling(&mut self, id: ChannelId, preimage: Preimage) {
+    pub fn note_settling(&mut self, id: ChannelName, preimage: Preimage) {
         let hash = preimage.hash();
         if !self.has_preimage(&hash) {
             self.share(id, preimage);
@@ -198,7 +198,7 @@ impl Hashes {
         }
     }
 
-    fn share(&mut self, from: ChannelId, preimage: Preimage) {
+    fn share(&mut self, from: ChannelName, preimage: Preimage) {
         let hash = prefix(&preimage.hash());
         let others = self.received.channels(hash).chain(self.offered.channels(hash)).filter(|id| *id != from);
         self.to_share.extend(others.map(|id| (id, preimage)));
@@ -225,7 +225,7 @@ impl Hashes {
 
 impl Replica {
     /// Keeps a preimage that the close of channel `id` has shown, on every channel with an HTLC for it.
-    pub fn learn_preimage(&mut self, id: ChannelId, preimage: Preimage) {
+    pub fn learn_preimage(&mut self, id: ChannelName, preimage: Preimage) {
         self.core.hashes.to_share.push((id, preimage));
         self.core.hashes.share(id, preimage);
         // It may have missed the HTLC for good, and its peers copy the preimage from here.

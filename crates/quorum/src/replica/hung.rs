@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use super::core::Core;
 use crate::{
@@ -34,10 +34,10 @@ pub(super) fn look(core: &mut Core, reply: ReplyTo, have: Have) {
 
 /// The latest looks whose results were left to follow a flush.
 #[derive(Default)]
-pub(super) struct Undelivered(VecDeque<(u64, ChannelId)>);
+pub(super) struct Undelivered(VecDeque<(u64, ChannelName)>);
 
 impl Undelivered {
-    pub fn note(&mut self, token: u64, id: ChannelId) {
+    pub fn note(&mut self, token: u64, id: ChannelName) {
         if self.0.len() == REMEMBERED_LOOKS {
             self.0.pop_front();
         }

@@ -3,7 +3,7 @@
 //! Any other tail is an acceptance whatever has been promised since, because every later writer's read was shown it.
 //! An acceptance counts only within one life, so no disk keeps it. Tails are settled while it is still known.
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustc_hash::FxHashSet;
 
 use super::{
@@ -13,7 +13,7 @@ use super::{
 use crate::{Change, Channel, Epoch, Image};
 
 pub(super) struct LateTails {
-    channels: FxHashSet<ChannelId>,
+    channels: FxHashSet<ChannelName>,
     /// The promise under which earlier writers' tails were last looked at.
     looked_under: Epoch,
 }
@@ -37,7 +37,7 @@ impl LateTails {
         }
     }
 
-    pub fn contains(&self, id: ChannelId) -> bool {
+    pub fn contains(&self, id: ChannelName) -> bool {
         self.channels.contains(&id)
     }
 }

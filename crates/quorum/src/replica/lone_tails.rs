@@ -6,14 +6,14 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use super::{core::Core, merge::Merge};
 use crate::{Change, Channel, Image, MAJORITY, Page, RecordCopy, RecordId, RecordSummary, Scope, Stamp};
 
 /// Those held when the rejoin began. A later copy may be of an update that is newer than the pages.
 #[derive(Default)]
-pub(super) struct DoubtedTails(BTreeMap<ChannelId, Stamp>);
+pub(super) struct DoubtedTails(BTreeMap<ChannelName, Stamp>);
 
 impl DoubtedTails {
     pub fn all_in(image: &Image) -> Self {
@@ -31,7 +31,7 @@ pub(super) fn drop_those_that_three_lack(core: &mut Core, merge: &Merge) {
     // Only a later writer can have told the node that a tail is not saved. Without one it stays, in case the three
     // are whole images and this is the real disk.
     let promised = pages.iter().map(|page| page.promised).max();
-    let is_lone = |id: &ChannelId, stamp: &Stamp| {
+    let is_lone = |id: &ChannelName, stamp: &Stamp| {
         let record = core.record(*id);
         !core.trusted.channel(*id)
             && Some(stamp.epoch) < promised
@@ -51,7 +51,7 @@ pub(super) fn vouches(core: &Core, page: &Page) -> bool {
 }
 
 /// `None` if the page does not cover the channel.
-fn update_count(scope: &Scope, page: &Page, channel: ChannelId) -> Option<u64> {
+fn update_count(scope: &Scope, page: &Page, channel: ChannelName) -> Option<u64> {
     let id = RecordId::Channel(channel);
     let listed = page.summaries.binary_search_by_key(&id, RecordSummary::id).map(|at| &page.summaries[at]);
     match (listed, scope) {

@@ -8,7 +8,7 @@ mod losses;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use channel::{ChannelId, Digest};
+use channel::{ChannelName, Digest};
 use rustc_hash::FxHashSet;
 use signer::Receipt;
 
@@ -64,11 +64,11 @@ struct Repair {
 
 impl Replica {
     /// The channels with history that no replica can give. Each has an alarm for as long as that lasts.
-    pub fn lost_history(&self) -> impl Iterator<Item = ChannelId> {
+    pub fn lost_history(&self) -> impl Iterator<Item = ChannelName> {
         self.mender.losses.alarmed()
     }
 
-    pub fn lost_history_alarm(channel: ChannelId) -> String {
+    pub fn lost_history_alarm(channel: ChannelName) -> String {
         lost_history_alarm(channel)
     }
 }
@@ -165,7 +165,7 @@ impl Mender {
 
     /// Starts on the gap's first channel, and puts the rest back.
     fn begin(&mut self, core: &mut Core, gap: Gap) {
-        let within = |id: ChannelId| gap.overlap(Gap::rest_of(id, Gap::FIRST_PLACE));
+        let within = |id: ChannelName| gap.overlap(Gap::rest_of(id, Gap::FIRST_PLACE));
         let records =
             core.image.channels.starting_at(gap.first.0).take_while(|record| record.id <= gap.end.0);
         let first = records.filter_map(|record| Some((record.clone(), within(record.id)?))).next();
@@ -275,7 +275,7 @@ pub(super) fn serve(
 }
 
 /// Pruning may have deleted rows while they were being read. The asker is about to prune its own.
-pub(super) fn send(core: &mut Core, reply: ReplyTo, channel: ChannelId, rows: Rows) {
+pub(super) fn send(core: &mut Core, reply: ReplyTo, channel: ChannelName, rows: Rows) {
     let rows = Rows { is_provisional: rows.is_provisional || core.is_lost(), ..rows };
     let answer = if core.record(channel).pruned { Answer::Behind } else { Answer::Rows(rows) };
     core.answer_now(reply, answer);

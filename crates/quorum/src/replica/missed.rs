@@ -5,7 +5,7 @@ pub(super) mod history;
 
 use std::collections::BTreeSet;
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use super::{
     core::Core,
@@ -21,15 +21,15 @@ const BLOCKS_OF_SLACK: u32 = 1;
 #[derive(Default)]
 pub(super) struct Missed {
     /// A peer has listed more of each than this replica held, and no look has begun since.
-    unseen: BTreeSet<ChannelId>,
+    unseen: BTreeSet<ChannelName>,
     /// The channels take turns, so that busy ones hold up no other.
-    last: ChannelId,
+    last: ChannelName,
     looking: usize,
     readings: history::Readings,
 }
 
 impl Missed {
-    pub fn note(&mut self, id: ChannelId) {
+    pub fn note(&mut self, id: ChannelName) {
         self.unseen.insert(id);
     }
 }
@@ -69,7 +69,7 @@ pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
 }
 
 /// `view` is that of three trusted replicas, or `None` if they did not answer.
-pub(super) fn looked(core: &mut Core, id: ChannelId, view: Option<Channel>) {
+pub(super) fn looked(core: &mut Core, id: ChannelName, view: Option<Channel>) {
     core.missed.looking -= 1;
     match view {
         None => core.missed.note(id),

@@ -50,7 +50,7 @@ mod voter;
 
 use std::{mem, sync::Arc};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use signer::Signer;
 
 pub(crate) use self::mender::RowCount;
@@ -295,7 +295,7 @@ impl Replica {
 
     /// Starts a majority round that ends in [`Notice::Looked`]. Without `trusted_only`, doubted replicas
     /// count too, which is enough to claim the outputs of a confirmed commitment and for nothing else.
-    pub fn look(&mut self, now: Time, id: ChannelId, trusted_only: bool, token: u64) {
+    pub fn look(&mut self, now: Time, id: ChannelName, trusted_only: bool, token: u64) {
         self.core.now = now;
         // A doubted replica makes only the round that doubted ones may join.
         if trusted_only && !self.core.trusted.channel(id) && !self.relies_on_peers() {
@@ -313,7 +313,7 @@ impl Replica {
 
     /// Freezes the channel, when it is this replica's turn. The caller must have found its reason in a
     /// trusted look. With no majority nothing happens, and the caller must try again.
-    pub fn freeze(&mut self, now: Time, id: ChannelId, intent: Intent) {
+    pub fn freeze(&mut self, now: Time, id: ChannelName, intent: Intent) {
         self.core.now = now;
         self.freezer.want(&mut self.core, &mut self.rounds, id, intent);
         self.follow_up();

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Replica, core::Core};
@@ -17,18 +17,18 @@ const STALE_AFTER: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct Findings {
     /// Only unpruned channels that are misfunded or closed have an entry.
-    told: FxHashMap<ChannelId, OnChain>,
+    told: FxHashMap<ChannelName, OnChain>,
     /// The closing channels of which the watcher has looked up every output.
-    read: FxHashSet<ChannelId>,
+    read: FxHashSet<ChannelName>,
     /// Final closes, with when each was reported. One is told once this replica holds all that was saved by then,
     /// since it may have missed a preimage that any channel was given.
-    held_back: BTreeMap<ChannelId, (Time, Unpaid)>,
+    held_back: BTreeMap<ChannelName, (Time, Unpaid)>,
     /// How far it had caught up when those were last gone through.
     current_as_of: Option<Time>,
 }
 
 impl Findings {
-    pub fn of(&self, core: &Core, chain: &ChainStatus, id: ChannelId) -> OnChain {
+    pub fn of(&self, core: &Core, chain: &ChainStatus, id: ChannelName) -> OnChain {
         let mut found = self.told.get(&id).cloned().unwrap_or_default();
         found.failed_htlcs.retain(|htlc| !core.hashes.has_preimage(&htlc.payment_hash));
         found.unclaimed_htlcs.retain(|htlc| !core.hashes.has_preimage(&htlc.payment_hash));
@@ -46,17 +46,17 @@ impl Findings {
         found
     }
 
-    fn is_final(&self, id: ChannelId) -> bool {
+    fn is_final(&self, id: ChannelName) -> bool {
         self.told.get(&id).is_some_and(|found| found.is_close_final)
     }
 
-    pub fn note_misfunded(&mut self, id: ChannelId) {
+    pub fn note_misfunded(&mut self, id: ChannelName) {
         self.told.entry(id).or_default().is_misfunded = true;
     }
 }
 
 impl Replica {
-    pub fn report_final_close(&mut self, now: Time, channel: ChannelId, unpaid: Unpaid) {
+    pub fn report_final_close(&mut self, now: Time, channel: ChannelName, unpaid: Unpaid) {
         let is_told = |found: &OnChain| {
             found.is_close_final
                 && found.failed_htlcs == unpaid.failed
@@ -72,14 +72,14 @@ impl Replica {
     }
 
     /// A full disk keeps its reserve for freezes.
-    pub fn keep_first_bids(&mut self, channel: ChannelId, bids: FirstBids) {
+    pub fn keep_first_bids(&mut self, channel: ChannelName, bids: FirstBids) {
         if !self.core.disk.is_full && self.core.record(channel).exists() {
             self.core.commit(Change::FirstBids { channel, bids });
         }
     }
 
     /// Whether the watcher has reported all that the chain shows of a closing channel.
-    pub fn set_read(&mut self, channel: ChannelId, is_read: bool) {
+    pub fn set_read(&mut self, channel: ChannelName, is_read: bool) {
         if is_read {
             self.findings.read.insert(channel)
         } else {
@@ -88,7 +88,7 @@ impl Replica {
     }
 
     /// For a channel that is pruned, or whose close a reorg has undone.
-    pub fn forget_findings(&mut self, channel: ChannelId) {
+    pub fn forget_findings(&mut self, channel: ChannelName) {
         if self.findings.is_final(channel) && self.core.record(channel).pruned {
             self.events.note_told_and_pruned();
         }
@@ -98,7 +98,7 @@ impl Replica {
     }
 
     /// Leaves only a tombstone, here and in time on every replica. The caller must have made a trusted look.
-    pub fn prune(&mut self, id: ChannelId) {
+    pub fn prune(&mut self, id: ChannelName) {
         // A store that returns may hold the revocation that makes the close a cheat.
         if self.core.image.meta.tripwire.tripped().is_some() {
             return;
@@ -124,7 +124,7 @@ impl Replica {
         due.into_iter().for_each(|(id, (_, unpaid))| self.tell_final_close(id, unpaid));
     }
 
-    fn tell_final_close(&mut self, channel: ChannelId, unpaid: Unpaid) {
+    fn tell_final_close(&mut self, channel: ChannelName, unpaid: Unpaid) {
         let Unpaid { failed, unclaimed } = surely_unpaid(&self.core, channel, unpaid);
         let found = self.findings.told.entry(channel).or_default();
         for htlc in failed.iter().filter(|htlc| found.failed_htlcs.binary_search(htlc).is_err()) {
@@ -148,7 +148,7 @@ impl Replica {
 
 /// An HTLC that only a revoked commitment lists ended off chain, and may have been paid. A forward was not, or the
 /// node would have saved its preimage. Of a payment of the node's own, nothing can be said.
-fn surely_unpaid(core: &Core, channel: ChannelId, mut unpaid: Unpaid) -> Unpaid {
+fn surely_unpaid(core: &Core, channel: ChannelName, mut unpaid: Unpaid) -> Unpaid {
     let record = core.record(channel);
     let unrevoked = record.current().into_iter().flat_map(|state| record.unrevoked_commitments(state));
     let htlcs = unrevoked.flat_map(|commitment| commitment.htlcs.iter());

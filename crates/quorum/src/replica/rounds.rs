@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use channel::{ChannelId, ChannelState, Digest};
+use channel::{ChannelName, ChannelState, Digest};
 use signer::Vote;
 
 use self::{tempo::Tempo, window::Window};
@@ -53,7 +53,7 @@ pub(super) enum Phase {
 }
 
 pub(super) struct Ended {
-    pub id: ChannelId,
+    pub id: ChannelName,
     pub purpose: Purpose,
     pub phase: Phase,
     pub result: Result<Agreed, Failure>,
@@ -101,7 +101,7 @@ pub(super) struct Rounds {
 }
 
 impl Rounds {
-    pub fn queue(&mut self, id: ChannelId, purpose: Purpose, phase: Phase) {
+    pub fn queue(&mut self, id: ChannelName, purpose: Purpose, phase: Phase) {
         self.window(purpose).waiting.push_back((id, purpose, phase));
     }
 

@@ -1,6 +1,6 @@
 //! Showing what this replica holds. An unchecked tail goes through a job, which checks it first.
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use super::{acceptor, core::Core};
 use crate::{
@@ -15,7 +15,7 @@ const LISTED_CHANNELS: usize = 2 * PAGE_CHANNELS;
 /// BOLT 3 numbers commitments with 48 bits.
 const COMMITMENT_NUMBERS: u64 = 1 << 48;
 
-pub(super) fn keys(core: &mut Core, reply: ReplyTo, channel: ChannelId, first: u64, count: u32) {
+pub(super) fn keys(core: &mut Core, reply: ReplyTo, channel: ChannelName, first: u64, count: u32) {
     if count > MAX_POINTS || first.saturating_add(count.into()) > COMMITMENT_NUMBERS {
         let why = format!("at most {MAX_POINTS} points at a time, numbered below 2^48");
         return core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
@@ -66,7 +66,7 @@ pub(super) fn send_copies(core: &mut Core, reply: ReplyTo, mut answer: Answer) {
     core.answer_now(reply, answer);
 }
 
-pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelId, limit: u32) {
+pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelName, limit: u32) {
     if !core.trusted.every_channel() {
         return core.answer_now(reply, Answer::Doubted);
     }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use channel::{ChannelId, Limits};
+use channel::{ChannelName, Limits};
 use signer::Signer;
 
 use super::Replica;
@@ -66,13 +66,13 @@ impl Replica {
 
     /// The chain shows another output than the one that the channel names. Once three replicas have said so,
     /// its new updates are refused.
-    pub fn flag_misfunded(&mut self, id: ChannelId) {
+    pub fn flag_misfunded(&mut self, id: ChannelName) {
         self.findings.note_misfunded(id);
         self.core.adviser.note_misfunded(&self.core.record(id));
     }
 
     /// The channel's funding output is spent. Nothing that came in on it is forwarded from now on.
-    pub fn flag_spent(&mut self, id: ChannelId) {
+    pub fn flag_spent(&mut self, id: ChannelName) {
         self.core.adviser.note_closed(&self.core.record(id));
     }
 

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use super::{
     core::Core,
@@ -23,7 +23,7 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// The proofs that this replica's records do not reach, and that no look has settled yet.
 #[derive(Default)]
-pub(super) struct Suspicions(BTreeMap<ChannelId, Suspicion>);
+pub(super) struct Suspicions(BTreeMap<ChannelName, Suspicion>);
 
 struct Suspicion {
     proven: Proven,
@@ -38,7 +38,7 @@ enum Stage {
 }
 
 impl Suspicions {
-    fn raise(&mut self, id: ChannelId, proven: Proven, now: Time) {
+    fn raise(&mut self, id: ChannelName, proven: Proven, now: Time) {
         if self.0.len() < MAX_SUSPICIONS || self.0.contains_key(&id) {
             let held = self.0.entry(id).or_insert(Suspicion { proven, stage: Stage::Due(now) });
             held.proven = held.proven.merged(proven);
@@ -52,13 +52,13 @@ pub(super) fn holds_closes(core: &Core) -> bool {
 }
 
 /// Whether the channel is proven to have come further than this store shows.
-pub(super) fn is_behind_on(core: &Core, id: ChannelId) -> bool {
+pub(super) fn is_behind_on(core: &Core, id: ChannelName) -> bool {
     core.image.channels.get(&id).is_some_and(|record| record.is_outdated())
 }
 
 /// Whether this replica gives no share for a new update of the channel. Counts order only one history, so an update
 /// on top of an old state would start a second.
-pub(super) fn holds_updates(core: &Core, id: ChannelId) -> bool {
+pub(super) fn holds_updates(core: &Core, id: ChannelName) -> bool {
     is_behind_on(core, id) || core.suspicions.0.contains_key(&id)
 }
 
@@ -117,7 +117,7 @@ pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
 
 impl Replica {
     /// `view` is that of three trusted replicas, or `None` if they did not answer.
-    pub(super) fn settle_suspicion(&mut self, id: ChannelId, view: Option<Channel>) {
+    pub(super) fn settle_suspicion(&mut self, id: ChannelName, view: Option<Channel>) {
         let core = &mut self.core;
         let Some(suspicion) = core.suspicions.0.get_mut(&id) else { return };
         let Stage::LookingFor(proven) = suspicion.stage else { return };

@@ -4,7 +4,7 @@
 //! So each store that was in service becomes a lost store. With three of those the cluster only salvages, and the rules
 //! of the rejoin are the only way back.
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use super::{Replica, core::Core, forks};
 use crate::{Action, Change, Incarnation, Lives, Loss, Meta, Notice, Proven, Tripwire, Vector};
@@ -53,7 +53,7 @@ fn lives(Meta { vector, rejoined, .. }: &Meta) -> Lives {
 }
 
 impl Replica {
-    pub(super) fn confirm_loss(&mut self, channel: ChannelId, proven: Proven) {
+    pub(super) fn confirm_loss(&mut self, channel: ChannelName, proven: Proven) {
         forks::keep_proven(&mut self.core, channel, proven);
         if !is_out_of_service(&self.core) {
             self.trip(Loss { channel, proven, lives: lives(&self.core.image.meta) });

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem};
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use crate::RecordId;
 
@@ -13,9 +13,9 @@ const MAX_WANTED: usize = super::source::PAGE_CHANNELS;
 pub(super) struct Trusted {
     everything: bool,
     below: RecordId,
-    others: BTreeSet<ChannelId>,
+    others: BTreeSet<ChannelName>,
     /// Doubted channels that somebody has asked for.
-    wanted: BTreeSet<ChannelId>,
+    wanted: BTreeSet<ChannelName>,
 }
 
 impl Trusted {
@@ -37,7 +37,7 @@ impl Trusted {
         self.everything || self.below > RecordId::default()
     }
 
-    pub fn channel(&self, id: ChannelId) -> bool {
+    pub fn channel(&self, id: ChannelName) -> bool {
         self.everything || RecordId::Channel(id) < self.below || self.others.contains(&id)
     }
 
@@ -62,17 +62,17 @@ impl Trusted {
         }
     }
 
-    pub fn add(&mut self, ids: &[ChannelId]) {
+    pub fn add(&mut self, ids: &[ChannelName]) {
         self.others.extend(ids);
     }
 
-    pub fn want_soon(&mut self, id: ChannelId) {
+    pub fn want_soon(&mut self, id: ChannelName) {
         if self.wanted.len() < MAX_WANTED {
             self.wanted.insert(id);
         }
     }
 
-    pub fn take_wanted(&mut self) -> Vec<ChannelId> {
+    pub fn take_wanted(&mut self) -> Vec<ChannelName> {
         mem::take(&mut self.wanted).into_iter().filter(|id| !self.channel(*id)).collect()
     }
 }

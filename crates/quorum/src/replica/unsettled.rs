@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use crate::Channel;
 
@@ -11,9 +11,9 @@ const PAGE: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Unsettled {
-    channels: BTreeSet<ChannelId>,
+    channels: BTreeSet<ChannelName>,
     /// Pages go round, so a tail that can never be saved does not hide the rest.
-    listed_up_to: ChannelId,
+    listed_up_to: ChannelName,
 }
 
 impl Unsettled {
@@ -25,11 +25,11 @@ impl Unsettled {
         }
     }
 
-    pub fn all(&self) -> impl Iterator<Item = ChannelId> {
+    pub fn all(&self) -> impl Iterator<Item = ChannelName> {
         self.channels.iter().copied()
     }
 
-    pub fn next_page(&mut self) -> Vec<ChannelId> {
+    pub fn next_page(&mut self) -> Vec<ChannelName> {
         let (rest, listed) =
             (self.channels.range(self.listed_up_to..), self.channels.range(..self.listed_up_to));
         let page: Vec<_> = rest.chain(listed).take(PAGE).copied().collect();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, ChannelState, Digest};
+use channel::{ChannelName, ChannelState, Digest};
 use signer::{Certificate, Motion};
 
 use super::{core::Core, source, suspicions};
@@ -12,7 +12,7 @@ use crate::{
 
 /// Whether a full replica leaves a freeze to three others that can vote. Its reserve fits only the states that it held
 /// when it filled. Once it has a seal, it must see the freeze through. A proposer can use only those that it hears.
-pub(super) fn stands_aside(core: &Core, id: ChannelId, asker: Address) -> bool {
+pub(super) fn stands_aside(core: &Core, id: ChannelName, asker: Address) -> bool {
     let proposers = replicas().filter(|one| match asker {
         Address::Replica(proposer) => *one == proposer,
         Address::Client(_) => *one != core.index,
@@ -34,7 +34,7 @@ pub(super) fn seal(core: &mut Core, reply: ReplyTo, have: Have, ballot: Ballot, 
 pub(super) fn choose(
     core: &mut Core,
     reply: ReplyTo,
-    id: ChannelId,
+    id: ChannelName,
     state: Option<Arc<ChannelState>>,
     is_saved: bool,
     ballot: Ballot,
@@ -58,7 +58,7 @@ pub(super) fn choose(
 pub(super) fn choose_held(
     core: &mut Core,
     reply: ReplyTo,
-    id: ChannelId,
+    id: ChannelName,
     digest: Digest,
     ballot: Ballot,
     intent: Intent,
@@ -71,7 +71,7 @@ pub(super) fn choose_held(
 }
 
 /// A replica that lacks the certified state gets both by catching up.
-pub(super) fn certify(core: &mut Core, channel: ChannelId, certificate: Certificate) {
+pub(super) fn certify(core: &mut Core, channel: ChannelName, certificate: Certificate) {
     let record = core.record(channel);
     let uncertified =
         record.choice().filter(|choice| choice.certificate.is_none()).and_then(|choice| choice.state.whole());
@@ -86,7 +86,7 @@ pub(super) fn motion(state: Option<&ChannelState>, ballot: Ballot, vector: &Vect
 }
 
 /// Takes the seal unless a higher ballot is promised, and otherwise tells the asker why not.
-fn promise(core: &mut Core, reply: ReplyTo, channel: ChannelId, seal: Seal) -> bool {
+fn promise(core: &mut Core, reply: ReplyTo, channel: ChannelName, seal: Seal) -> bool {
     if !core.vouches_for(reply, channel) {
         return false;
     }

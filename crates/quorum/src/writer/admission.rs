@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use channel::{ChannelId, Htlc, Invalid, Ledger, Limits, Node, OverLimit, Step, Undefended, Update};
+use channel::{ChannelName, Htlc, Invalid, Ledger, Limits, Node, OverLimit, Step, Undefended, Update};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
@@ -20,7 +20,7 @@ struct Heard {
     limits: Limits,
     unfunded_channels: u64,
     value_bytes: u64,
-    misfunded: FxHashSet<ChannelId>,
+    misfunded: FxHashSet<ChannelName>,
 }
 
 /// What the writer knows of a channel that it has read or opened under its epoch.
@@ -61,19 +61,19 @@ pub(super) enum Next {
 #[derive(Default)]
 pub(super) struct Admission {
     heard: [Option<Heard>; REPLICAS],
-    accounts: FxHashMap<ChannelId, Box<Account>>,
+    accounts: FxHashMap<ChannelName, Box<Account>>,
     pub forwards: Forwards,
     pub node: Node,
 }
 
 impl Admission {
-    pub fn align(&self, channel: ChannelId, step: &mut Step) {
+    pub fn align(&self, channel: ChannelName, step: &mut Step) {
         if let Some(ledger) = self.ledger(channel) {
             ledger.align(step);
         }
     }
 
-    fn ledger(&self, channel: ChannelId) -> Option<&Ledger> {
+    fn ledger(&self, channel: ChannelName) -> Option<&Ledger> {
         self.accounts.get(&channel).map(|account| &account.ledger)
     }
 
@@ -144,7 +144,7 @@ impl Admission {
     }
 
     /// A majority has answered a [`Next::Ask`]. `waiting` is the step that it was for, unless its caller gave up.
-    pub fn answered(&self, channel: ChannelId, call: &Call, waiting: Option<(&Step, &mut Case)>) {
+    pub fn answered(&self, channel: ChannelName, call: &Call, waiting: Option<(&Step, &mut Case)>) {
         let (Some(ledger), Request::Inquire(Inquiry::Incoming(asked)), Some((step, case))) =
             (self.ledger(channel), &call.request, waiting)
         else {
@@ -163,7 +163,7 @@ impl Admission {
     }
 
     /// Takes up a channel from a majority's tips. `seq` is that of the newest saved update among them.
-    pub fn read(&mut self, channel: ChannelId, call: &Call, seq: Option<u64>) {
+    pub fn read(&mut self, channel: ChannelName, call: &Call, seq: Option<u64>) {
         let (mut newest, mut excess_sat) = (None, 0);
         for (_, answer) in call.poll.answers() {
             if let Answer::Tip { saved, ledger, earlier_excess_sat, .. } = answer {
@@ -181,7 +181,7 @@ impl Admission {
     }
 
     /// A step is saved for the first time under this epoch.
-    pub fn saved(&mut self, now: Time, channel: ChannelId, step: &Step) {
+    pub fn saved(&mut self, now: Time, channel: ChannelName, step: &Step) {
         if let Some(ledger) = Ledger::opened_by(step) {
             self.accounts.insert(channel, Box::new(Account { ledger, in_flight: None }));
         }
@@ -195,29 +195,29 @@ impl Admission {
     }
 
     /// The step in flight has ended in another way.
-    pub fn not_saved(&mut self, now: Time, channel: ChannelId) {
+    pub fn not_saved(&mut self, now: Time, channel: ChannelName) {
         let in_flight = self.accounts.get_mut(&channel).and_then(|account| account.in_flight.take());
         self.forwards.end(now, in_flight.map_or(0, |(_, cost_sat)| cost_sat));
     }
 
     /// The writer need not wait for a replica to tell of its own order.
-    pub fn close_ordered(&mut self, now: Time, channel: ChannelId) {
+    pub fn close_ordered(&mut self, now: Time, channel: ChannelName) {
         self.foresee_closed(channel);
         self.forwards.outlooks.foreseen.ordered(now, channel);
     }
 
-    pub fn found_sealed(&mut self, now: Time, channel: ChannelId) {
+    pub fn found_sealed(&mut self, now: Time, channel: ChannelName) {
         self.foresee_closed(channel);
         self.forwards.outlooks.foreseen.may_be_closed(now, channel);
     }
 
-    fn foresee_closed(&mut self, channel: ChannelId) {
+    fn foresee_closed(&mut self, channel: ChannelName) {
         let ledger = self.accounts.get(&channel).map(|account| &account.ledger);
         let hashes = ledger.into_iter().flat_map(Ledger::received).map(|htlc| prefix(&htlc.payment_hash));
         self.forwards.outlooks.foreseen.add(channel, hashes);
     }
 
-    pub fn forget(&mut self, now: Time, channel: ChannelId) {
+    pub fn forget(&mut self, now: Time, channel: ChannelName) {
         self.not_saved(now, channel);
         self.forwards.padding.note(channel, None);
         self.accounts.remove(&channel);

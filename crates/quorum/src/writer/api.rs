@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use channel::{
-    Announcement, Basepoints, ChannelId, Closing, CommitmentSignatures, Htlc, Limits, Point, Revocation,
+    Announcement, Basepoints, ChannelName, Closing, CommitmentSignatures, Htlc, Limits, Point, Revocation,
     Secret, Signature, Step,
 };
 
@@ -25,29 +25,29 @@ pub enum Operation {
     LastWriter,
     /// A channel's basepoints, and `count` of our per-commitment points from number `first` on.
     Keys {
-        channel: ChannelId,
+        channel: ChannelName,
         first: u64,
         count: u32,
     },
     SignAnnouncement {
-        channel: ChannelId,
+        channel: ChannelName,
         announcement: Box<Announcement>,
     },
     /// Saves a step, after the channel's earlier ones. The newest step sent again gets the same answer.
     Update {
-        channel: ChannelId,
+        channel: ChannelName,
         step: Step,
     },
     /// The same, but refused if the channel has moved on from update `follows`.
     UpdateAfter {
-        channel: ChannelId,
+        channel: ChannelName,
         follows: u64,
         step: Step,
     },
     /// The same for a step that may have been overtaken on its way, and that does not say what it follows. It is
     /// refused if it would replace a commitment.
     UpdateUnordered {
-        channel: ChannelId,
+        channel: ChannelName,
         step: Step,
     },
     /// Succeeds if the cluster could defend these offered HTLCs on chain, and books what that would cost.
@@ -55,43 +55,43 @@ pub enum Operation {
     /// From now on no step is refused for its forwards, since the node asks beforehand.
     AskBeforeForwarding,
     Facts {
-        channel: ChannelId,
+        channel: ChannelName,
         facts: Vec<Fact>,
     },
     /// Has the cluster weigh one of our own secrets that a peer has shown.
     CheckSecret {
-        channel: ChannelId,
+        channel: ChannelName,
         revocation: Revocation,
     },
     /// The channel after the node's earlier steps, with no update that could still be lost, and none missing that
     /// could still be saved. An operator cannot decide those, so for one this is a [`Look`](Self::Look).
     Read {
-        channel: ChannelId,
+        channel: ChannelName,
     },
     /// The channel as a majority holds it now, with an update whose fate may be open.
     Look {
-        channel: ChannelId,
+        channel: ChannelName,
     },
     /// What any of a majority has seen of the channel on the chain.
     OnChain {
-        channel: ChannelId,
+        channel: ChannelName,
     },
     /// The limits that new updates are held to.
     Limits,
     /// Freezes the channel. With `closing`, also signs that cooperative close.
     Close {
-        channel: ChannelId,
+        channel: ChannelName,
         within_blocks: u32,
         closing: Option<Arc<Closing>>,
     },
     /// A forced close that the peer has brought about, which is [no order](crate::Intent::is_unasked).
     CloseUnordered {
-        channel: ChannelId,
+        channel: ChannelName,
         within_blocks: u32,
     },
     /// The channels from `from` on, as a majority holds them. An empty list is the end.
     List {
-        from: ChannelId,
+        from: ChannelName,
         limit: u32,
     },
     Status {
@@ -127,7 +127,7 @@ impl Operation {
     }
 
     /// The channel that it opens.
-    pub fn opening(&self) -> Option<(ChannelId, Arc<channel::ChannelParams>)> {
+    pub fn opening(&self) -> Option<(ChannelName, Arc<channel::ChannelParams>)> {
         match self {
             Self::Update { step, .. }
             | Self::UpdateAfter { step, .. }
@@ -136,7 +136,7 @@ impl Operation {
         }
     }
 
-    pub fn channel(&self) -> Option<ChannelId> {
+    pub fn channel(&self) -> Option<ChannelName> {
         match self {
             Self::Keys { channel, .. }
             | Self::SignAnnouncement { channel, .. }

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustc_hash::FxHashSet;
 
 use super::Ticket;
@@ -19,7 +19,7 @@ const PASS_OVER: Duration = Duration::from_secs(1);
 
 pub(super) struct Waiting {
     pub ticket: Ticket,
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     pub request: Request,
     pub since: Time,
 }
@@ -28,14 +28,14 @@ pub(super) struct Waiting {
 pub(super) struct Closes {
     line: VecDeque<Waiting>,
     /// In line or in the window. A channel has one place, so repeating its close keeps no other waiting.
-    channels: FxHashSet<ChannelId>,
+    channels: FxHashSet<ChannelName>,
     /// A moving average of how long the replica that confirms a close has had it.
     usual: Duration,
     passed_over_until: [Time; REPLICAS],
 }
 
 impl Closes {
-    pub fn has_place(&self, channel: ChannelId) -> bool {
+    pub fn has_place(&self, channel: ChannelName) -> bool {
         self.channels.contains(&channel)
     }
 
@@ -54,7 +54,7 @@ impl Closes {
         self.line.pop_front_if(|_| in_window < WINDOW)
     }
 
-    pub fn leave(&mut self, channel: ChannelId) {
+    pub fn leave(&mut self, channel: ChannelName) {
         self.channels.remove(&channel);
     }
 

@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use super::{
     link::Link,
@@ -75,13 +75,13 @@ pub(super) struct Duty {
     asked_at: [Option<Time>; REPLICAS],
     signatures: usize,
     /// Decides among equal replicas.
-    channel: ChannelId,
+    channel: ChannelName,
     /// How often every replica has been tried.
     laps: u8,
 }
 
 impl Duty {
-    pub fn new(channel: ChannelId, signatures: usize) -> Self {
+    pub fn new(channel: ChannelName, signatures: usize) -> Self {
         Self { channel, signatures, ..Self::default() }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -220,7 +220,7 @@ impl Errand {
         let lags = |replica: u8| peers.is_quiet(replica, now) || lagging.contains(replica);
         // A close goes first to the replica that would freeze the channel anyway. The rest are spread.
         let is_close = matches!(self.request, Request::Close { .. });
-        let order = if is_close { self.channel(id) } else { ChannelId(id) };
+        let order = if is_close { self.channel(id) } else { ChannelName::of_first_node(id) };
         let untried = live().filter(|replica| !self.tried.contains(*replica));
         let next = untried.min_by_key(|one| {
             let is_slow = is_close && closes.is_passed_over(*one, now);
@@ -306,7 +306,7 @@ impl Errand {
     }
 
     /// A request that is for no channel, or for an update that has its own place, counts as one of its own.
-    fn channel(&self, id: u64) -> ChannelId {
+    fn channel(&self, id: u64) -> ChannelName {
         match (&self.asker, &self.request) {
             (
                 Asker::Caller(_),
@@ -314,7 +314,7 @@ impl Errand {
                 | Request::Keys { channel, .. }
                 | Request::SignAnnouncement { channel, .. },
             ) => *channel,
-            _ => ChannelId(id),
+            _ => ChannelName::of_first_node(id),
         }
     }
 }

@@ -8,7 +8,7 @@ mod deciding;
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
-use channel::{ChannelId, Digest, Invalid, Step, Update};
+use channel::{ChannelName, Digest, Invalid, Step, Update};
 use rustc_hash::FxHashMap;
 use signer::{Receipt, Release};
 
@@ -115,13 +115,13 @@ pub(super) struct Lanes {
     pub receipts: Receipts,
     pub duty_times: DutyTimes,
     /// Steps of frozen channels, which get their answer only if the frozen state includes them.
-    pub shut_out: Vec<(Ticket, ChannelId, Step, Time)>,
+    pub shut_out: Vec<(Ticket, ChannelName, Step, Time)>,
     /// Reads whose turn has come, and when each was asked for.
-    pub cleared: Vec<(Ticket, ChannelId, Horizon, Time)>,
+    pub cleared: Vec<(Ticket, ChannelName, Horizon, Time)>,
     readers: Readers,
     epoch: Option<Epoch>,
     attempts: u64,
-    lanes: FxHashMap<ChannelId, Lane>,
+    lanes: FxHashMap<ChannelName, Lane>,
     quota: Quota<MAX_PENDING>,
     window: Window,
     tips: Tips,
@@ -138,7 +138,7 @@ impl Lanes {
         self.lanes.len()
     }
 
-    pub fn take_receipt(&mut self, channel: ChannelId) -> Option<Receipt> {
+    pub fn take_receipt(&mut self, channel: ChannelName) -> Option<Receipt> {
         self.tips.take_receipt(channel)
     }
 
@@ -146,7 +146,7 @@ impl Lanes {
         &mut self,
         link: &mut Link,
         ticket: Ticket,
-        channel: ChannelId,
+        channel: ChannelName,
         order: Order,
         step: Step,
     ) -> Result<(), Error> {
@@ -173,7 +173,7 @@ impl Lanes {
     }
 
     /// Gets a receipt to the replicas without waiting for the channel's next step, which may never come.
-    pub fn settle(&mut self, link: &mut Link, channel: ChannelId) {
+    pub fn settle(&mut self, link: &mut Link, channel: ChannelName) {
         let Some(epoch) = self.epoch.filter(|_| !self.lanes.contains_key(&channel)) else { return };
         if self.tips.knows(channel) {
             self.tips.tell_again(channel);
@@ -184,7 +184,7 @@ impl Lanes {
         }
     }
 
-    pub fn hear(&mut self, link: &mut Link, channel: ChannelId, from: u8, vector: &Vector, answer: Answer) {
+    pub fn hear(&mut self, link: &mut Link, channel: ChannelName, from: u8, vector: &Vector, answer: Answer) {
         let Some(Lane { task: Some(task), .. }) = self.lanes.get_mut(&channel) else { return };
         let goes_well = *vector == link.vector
             && matches!(answer, Answer::Accepted(_) | Answer::Checked(_) | Answer::Signed(_));
@@ -209,7 +209,7 @@ impl Lanes {
     }
 
     /// The lane's deadline has come.
-    pub fn wake(&mut self, link: &mut Link, channel: ChannelId) {
+    pub fn wake(&mut self, link: &mut Link, channel: ChannelName) {
         let oldest = self.lanes.get(&channel).and_then(|lane| lane.queue.front());
         if oldest.is_some_and(|oldest| !link.has_majority() || link.now >= oldest.since + GIVE_UP) {
             self.refuse_unsent(link, channel, &Refusal::NoMajority);
@@ -261,12 +261,12 @@ impl Lanes {
         self.change_epoch(link, None);
     }
 
-    fn refuse_unsent(&mut self, link: &mut Link, channel: ChannelId, refusal: &Refusal) {
+    fn refuse_unsent(&mut self, link: &mut Link, channel: ChannelName, refusal: &Refusal) {
         self.fail(link, channel, |sent| if sent { Error::Unknown } else { refusal.clone().into() });
     }
 
     /// Ends every step queued for the channel. An update in flight goes on without its caller.
-    fn fail(&mut self, link: &mut Link, channel: ChannelId, error: impl Fn(bool) -> Error) {
+    fn fail(&mut self, link: &mut Link, channel: ChannelName, error: impl Fn(bool) -> Error) {
         let Some(lane) = self.lanes.get_mut(&channel) else { return };
         if let Some(Task::Save { for_caller, .. }) = &mut lane.task {
             *for_caller = false;
@@ -277,7 +277,7 @@ impl Lanes {
         }
     }
 
-    fn shut(&mut self, channel: ChannelId) {
+    fn shut(&mut self, channel: ChannelName) {
         self.clear_reads(channel, Horizon::Frozen, |_| true);
         for queued in self.lanes.get_mut(&channel).into_iter().flat_map(|lane| lane.queue.drain(..)) {
             self.quota.give_back(channel);
@@ -285,7 +285,7 @@ impl Lanes {
         }
     }
 
-    fn end_task(&mut self, link: &mut Link, channel: ChannelId) -> Option<Task> {
+    fn end_task(&mut self, link: &mut Link, channel: ChannelName) -> Option<Task> {
         let lane = self.lanes.get_mut(&channel)?;
         lane.id.take().into_iter().for_each(|id| link.tracker.end(id));
         let mut task = lane.task.take()?;
@@ -295,12 +295,12 @@ impl Lanes {
         Some(task)
     }
 
-    fn begin_task(&mut self, link: &mut Link, channel: ChannelId, task: Task) {
+    fn begin_task(&mut self, link: &mut Link, channel: ChannelName, task: Task) {
         self.end_task(link, channel);
         self.lanes.entry(channel).or_default().task = Some(task);
     }
 
-    fn begin_read(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelId) {
+    fn begin_read(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelName) {
         let read = Call::new(link, Request::Read { channel, epoch });
         self.begin_task(link, channel, Task::Read(Box::new(read)));
     }
@@ -333,14 +333,14 @@ impl Lanes {
         self.begin_task(link, channel, Task::Save { save, purpose, for_caller });
     }
 
-    fn leave_window(&mut self, channel: ChannelId) {
+    fn leave_window(&mut self, channel: ChannelName) {
         if let Some(place) = self.lanes.get_mut(&channel).and_then(|lane| lane.place.take()) {
             self.window.leave(place);
         }
     }
 
     /// A stuck channel gives up its place, and asks again in turn with the others that are stuck.
-    fn step_aside(&mut self, link: &mut Link, channel: ChannelId) {
+    fn step_aside(&mut self, link: &mut Link, channel: ChannelName) {
         self.leave_window(channel);
         if self.quota.is_tight() {
             self.refuse_unsent(link, channel, &Refusal::Overloaded);
@@ -356,7 +356,7 @@ impl Lanes {
     }
 
     /// Moves this channel on, and then those that it has made room for.
-    fn drive(&mut self, link: &mut Link, channel: ChannelId) {
+    fn drive(&mut self, link: &mut Link, channel: ChannelName) {
         self.advance(link, channel);
         while let Some((next, place)) = self.window.admit_next() {
             let lane = self.lanes.get_mut(&next).expect("a lane stays while it is in line");
@@ -366,7 +366,7 @@ impl Lanes {
     }
 
     /// Takes the lane as far as it can go now, and sets its deadline.
-    fn advance(&mut self, link: &mut Link, channel: ChannelId) {
+    fn advance(&mut self, link: &mut Link, channel: ChannelName) {
         let next_due = loop {
             self.serve_reads(link, channel);
             let Some(lane) = self.lanes.get_mut(&channel) else { return };
@@ -430,7 +430,7 @@ impl Lanes {
     }
 
     /// Sends the first step, or does what admission wants instead. Returns until when it waits, if it does.
-    fn send_first(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelId) -> Option<Time> {
+    fn send_first(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelName) -> Option<Time> {
         let first = self.lanes.get_mut(&channel)?.queue.front_mut()?;
         self.admission.align(channel, &mut first.step);
         let (next, proposed) = match self.tips.place(channel, first.follows, first.step.clone()) {
@@ -461,7 +461,7 @@ impl Lanes {
         None
     }
 
-    fn called(&mut self, link: &mut Link, channel: ChannelId, epoch: Epoch, ending: Ending) {
+    fn called(&mut self, link: &mut Link, channel: ChannelName, epoch: Epoch, ending: Ending) {
         match (ending, self.end_task(link, channel)) {
             (Ending::Sealed, _) => self.shut(channel),
             // A store has returned with more than the read showed.
@@ -482,7 +482,7 @@ impl Lanes {
     }
 
     /// Adopts the highest that a majority holds. A tail may have been saved, so it is saved again.
-    fn read(&mut self, link: &mut Link, channel: ChannelId, epoch: Epoch, call: &Call) {
+    fn read(&mut self, link: &mut Link, channel: ChannelName, epoch: Epoch, call: &Call) {
         let tips = call.poll.answers().filter_map(|(_, answer)| match answer {
             Answer::Tip { saved, tail, veto, .. } => Some((saved, tail, *veto)),
             _ => None,
@@ -525,7 +525,7 @@ impl Lanes {
         }
     }
 
-    fn saved(&mut self, link: &mut Link, channel: ChannelId, ending: SaveEnding) {
+    fn saved(&mut self, link: &mut Link, channel: ChannelName, ending: SaveEnding) {
         let Some(Task::Save { save, purpose, for_caller }) = self.end_task(link, channel) else { return };
         self.leave_window(channel);
         match ending {
@@ -580,7 +580,7 @@ impl Lanes {
         digest
     }
 
-    fn answer_first(&mut self, link: &mut Link, channel: ChannelId, result: Result<Saved, Error>) {
+    fn answer_first(&mut self, link: &mut Link, channel: ChannelName, result: Result<Saved, Error>) {
         let lane = self.lanes.get_mut(&channel);
         let Some(Queued { ticket, .. }) = lane.and_then(|lane| lane.queue.pop_front()) else { return };
         self.quota.give_back(channel);

@@ -32,7 +32,7 @@ mod window;
 
 use std::{mem, time::Duration};
 
-use channel::{ChannelId, Step};
+use channel::{ChannelName, Step};
 
 pub use api::{Error, Operation, Reply, Saved, Ticket, Values};
 pub use stages::{Stage, StageWaits};
@@ -495,7 +495,13 @@ impl Writer {
         Ok(())
     }
 
-    fn update(&mut self, ticket: Ticket, channel: ChannelId, order: Order, step: Step) -> Result<(), Error> {
+    fn update(
+        &mut self,
+        ticket: Ticket,
+        channel: ChannelName,
+        order: Order,
+        step: Step,
+    ) -> Result<(), Error> {
         self.updates.beat(self.link.now);
         self.lanes.submit(&mut self.link, ticket, channel, order, step)
     }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use crate::{Answer, Load, MAJORITY, REPLICAS, ReplicaSet, Time, liveness::Liveness, replicas, turn};
 
@@ -141,7 +141,7 @@ impl Peers {
         &self,
         candidates: ReplicaSet,
         silent: ReplicaSet,
-        channel: ChannelId,
+        channel: ChannelName,
         is_heavy: bool,
     ) -> Option<u8> {
         let peer = |replica: u8| &self.peers[usize::from(replica)];
@@ -189,8 +189,8 @@ fn busy_duties(round_trip: Duration) -> usize {
 }
 
 /// From 0 to 1, and unrelated to the channel's [`turn`].
-fn place_of(channel: ChannelId) -> f32 {
-    f32::from((channel.0.wrapping_mul(0xd6e8_feb8_6659_fd93) >> 48) as u16) / 65_536.0
+fn place_of(channel: ChannelName) -> f32 {
+    f32::from((channel.folded().wrapping_mul(0xd6e8_feb8_6659_fd93) >> 48) as u16) / 65_536.0
 }
 
 impl Deref for Peers {

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use channel::{ChannelId, Invalid, Revocation, Step};
+use channel::{ChannelName, Invalid, Revocation, Step};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -29,7 +29,7 @@ const SPLIT_FACTS_AFTER: Duration = Duration::from_secs(1);
 
 struct Query {
     ticket: Ticket,
-    channel: ChannelId,
+    channel: ChannelName,
     call: Call,
     /// For a read.
     horizon: Horizon,
@@ -53,7 +53,7 @@ impl Queries {
         &mut self,
         link: &mut Link,
         ticket: Ticket,
-        channel: ChannelId,
+        channel: ChannelName,
         horizon: Horizon,
         since: Time,
     ) {
@@ -68,18 +68,18 @@ impl Queries {
         &mut self,
         link: &mut Link,
         ticket: Ticket,
-        from: ChannelId,
+        from: ChannelName,
         limit: u32,
     ) -> Result<(), Error> {
-        self.submit(link, ticket, ChannelId(ticket), Request::List { from, limit })
+        self.submit(link, ticket, ChannelName::of_first_node(ticket), Request::List { from, limit })
     }
 
-    pub fn on_chain(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId) -> Result<(), Error> {
+    pub fn on_chain(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelName) -> Result<(), Error> {
         self.submit(link, ticket, channel, Request::OnChain(channel))
     }
 
     /// One replica could answer, but only a majority knows whether this is still the writer.
-    pub fn recall(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId, step: Step, since: Time) {
+    pub fn recall(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelName, step: Step, since: Time) {
         let call = Call::new(link, Request::Recall { channel, step: step.into() }).since(since);
         match self.admit(link, channel, &call.request) {
             Ok(()) => {
@@ -93,7 +93,7 @@ impl Queries {
         &mut self,
         link: &mut Link,
         ticket: Ticket,
-        channel: ChannelId,
+        channel: ChannelName,
         revocation: Revocation,
     ) -> Result<(), Error> {
         self.submit(link, ticket, channel, Request::Prove(vec![Proof::Secret { channel, revocation }]))
@@ -101,7 +101,7 @@ impl Queries {
 
     /// Asking for the epoch held changes nothing, and any majority has one that knows of a later writer.
     pub fn confirm(&mut self, link: &mut Link, ticket: Ticket, epoch: Epoch) -> Result<(), Error> {
-        self.submit(link, ticket, ChannelId(ticket), Request::Promise(epoch))
+        self.submit(link, ticket, ChannelName::of_first_node(ticket), Request::Promise(epoch))
     }
 
     /// A quiet node's revocation takes no round trip for a voucher: the replicas have time to spare.
@@ -273,7 +273,7 @@ impl Queries {
         &mut self,
         link: &mut Link,
         ticket: Ticket,
-        channel: ChannelId,
+        channel: ChannelName,
         request: Request,
     ) -> Result<(), Error> {
         self.admit(link, channel, &request)?;
@@ -281,14 +281,14 @@ impl Queries {
         Ok(())
     }
 
-    fn admit(&mut self, link: &Link, channel: ChannelId, request: &Request) -> Result<(), Error> {
+    fn admit(&mut self, link: &Link, channel: ChannelName, request: &Request) -> Result<(), Error> {
         if !link.has_majority_for(request) {
             return Err(Refusal::NoMajority.into());
         }
         Ok(self.quota.take(channel)?)
     }
 
-    fn begin(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId, request: Request) {
+    fn begin(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelName, request: Request) {
         let call = Call::new(link, request);
         self.start(link, Query { ticket, channel, call, horizon: Horizon::None, is_split: false });
     }

@@ -1,6 +1,6 @@
 //! A bound on waiting requests that no channel can use up.
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustc_hash::FxHashMap;
 
 use crate::Refusal;
@@ -9,12 +9,12 @@ use crate::Refusal;
 /// stops at half of `LIMIT`, several that flood get equal parts, and as much stays free for the rest.
 #[derive(Default)]
 pub(super) struct Quota<const LIMIT: usize> {
-    held: FxHashMap<ChannelId, usize>,
+    held: FxHashMap<ChannelName, usize>,
     total: usize,
 }
 
 impl<const LIMIT: usize> Quota<LIMIT> {
-    pub fn take(&mut self, channel: ChannelId) -> Result<(), Refusal> {
+    pub fn take(&mut self, channel: ChannelName) -> Result<(), Refusal> {
         let channels = self.held.len();
         match self.held.get_mut(&channel) {
             Some(held) if *held + self.total >= LIMIT => return Err(Refusal::Overloaded),
@@ -31,7 +31,7 @@ impl<const LIMIT: usize> Quota<LIMIT> {
         self.held.len() > LIMIT - LIMIT / 8
     }
 
-    pub fn give_back(&mut self, channel: ChannelId) {
+    pub fn give_back(&mut self, channel: ChannelName) {
         self.total -= 1;
         if let Some(held @ 2..) = self.held.remove(&channel) {
             self.held.insert(channel, held - 1);

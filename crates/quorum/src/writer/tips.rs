@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use channel::{ChannelId, Digest, Step, Update};
+use channel::{ChannelName, Digest, Step, Update};
 use rustc_hash::FxHashMap;
 use signer::Receipt;
 
@@ -45,44 +45,44 @@ pub(super) enum Placed {
 
 #[derive(Default)]
 pub(super) struct Tips {
-    tips: FxHashMap<ChannelId, Box<Tip>>,
-    untold: Vec<ChannelId>,
+    tips: FxHashMap<ChannelName, Box<Tip>>,
+    untold: Vec<ChannelName>,
     settle_at: Time,
 }
 
 impl Tips {
-    pub fn knows(&self, channel: ChannelId) -> bool {
+    pub fn knows(&self, channel: ChannelName) -> bool {
         self.tips.contains_key(&channel)
     }
 
-    pub fn set(&mut self, channel: ChannelId, position: Option<Position>, certainty: Certainty) {
+    pub fn set(&mut self, channel: ChannelName, position: Option<Position>, certainty: Certainty) {
         self.tips.insert(channel, Box::new(Tip { position, certainty, ..Tip::default() }));
     }
 
-    pub fn position(&self, channel: ChannelId) -> Option<&Position> {
+    pub fn position(&self, channel: ChannelName) -> Option<&Position> {
         self.tips.get(&channel)?.position.as_ref()
     }
 
-    pub fn certainty(&self, channel: ChannelId) -> Certainty {
+    pub fn certainty(&self, channel: ChannelName) -> Certainty {
         self.tips.get(&channel).map(|tip| tip.certainty).unwrap_or_default()
     }
 
-    pub fn note_vetoed(&mut self, channel: ChannelId) {
+    pub fn note_vetoed(&mut self, channel: ChannelName) {
         self.tips.entry(channel).and_modify(|tip| tip.certainty = Certainty::Decided);
     }
 
-    pub fn forget_if_unopened(&mut self, channel: ChannelId) {
+    pub fn forget_if_unopened(&mut self, channel: ChannelName) {
         if self.tips.get(&channel).is_some_and(|tip| tip.position.is_none()) {
             self.forget(channel);
         }
     }
 
-    pub fn forget(&mut self, channel: ChannelId) {
+    pub fn forget(&mut self, channel: ChannelName) {
         self.tips.remove(&channel);
     }
 
     /// Numbers a step that was built on update `follows`, if the caller says.
-    pub fn place(&self, channel: ChannelId, follows: Option<u64>, step: Step) -> Placed {
+    pub fn place(&self, channel: ChannelName, follows: Option<u64>, step: Step) -> Placed {
         let Some(Tip { position: Some(tip), holder_number, .. }) = self.tips.get(&channel).map(Box::as_ref)
         else {
             let opening = Update { channel, seq: 0, previous: Digest::NONE, step };
@@ -101,7 +101,7 @@ impl Tips {
         }
     }
 
-    pub fn take_receipt(&mut self, channel: ChannelId) -> Option<Receipt> {
+    pub fn take_receipt(&mut self, channel: ChannelName) -> Option<Receipt> {
         let tip = self.tips.get_mut(&channel)?;
         tip.untold = false;
         Some(tip.position.as_ref()?.receipt)
@@ -115,7 +115,7 @@ impl Tips {
     }
 
     /// Sees to it that the replicas get the channel's receipt.
-    pub fn tell_again(&mut self, channel: ChannelId) {
+    pub fn tell_again(&mut self, channel: ChannelName) {
         if let Some(tip) = self.tips.get_mut(&channel).filter(|tip| !tip.untold) {
             tip.untold = true;
             self.untold.push(channel);

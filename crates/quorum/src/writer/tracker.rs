@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeSet, mem};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustc_hash::FxHashMap;
 
 use crate::Time;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Owner {
-    Lane(ChannelId),
+    Lane(ChannelName),
     Query,
     Errand,
     Vouching,

@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, sync::Arc};
 
-use channel::{ChannelId, Digest};
+use channel::{ChannelName, Digest};
 
 use super::call::Call;
 use crate::{Answer, Channel, Have, MAJORITY, Request, Summary};
@@ -30,14 +30,14 @@ pub(super) enum Horizon {
     Frozen,
 }
 
-pub(super) fn look(channel: ChannelId) -> Request {
+pub(super) fn look(channel: ChannelName) -> Request {
     let have = Have { summary: Summary::reaching(channel, 0), history_from: None };
     Request::Look { have, trusted_only: true }
 }
 
 impl Horizon {
     /// `None` if the replicas must be asked again.
-    pub fn view(self, channel: ChannelId, look: &Call) -> Option<View> {
+    pub fn view(self, channel: ChannelName, look: &Call) -> Option<View> {
         let (mut record, mut accepted) = (Channel::empty(channel), Vec::new());
         for (_, answer) in look.poll.answers() {
             if let Answer::Record { copy, accepts } = answer {

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use channel::{ChannelId, Secret};
+use channel::{ChannelName, Secret};
 
 use super::{
     LONGEST_HOLD, Ticket,
@@ -63,7 +63,8 @@ impl Vouching {
             return Sets::new();
         };
         // A multiplication costs half of what a signature does.
-        let duty = batch.duty.get_or_insert_with(|| Duty::new(ChannelId(id), batch.sets.len() / 2));
+        let duty =
+            batch.duty.get_or_insert_with(|| Duty::new(ChannelName::of_first_node(id), batch.sets.len() / 2));
         let is_over = batch.tries == TRIES && link.now >= duty.late_at;
         let asked =
             if batch.tries < TRIES { duty.assign(link, &mut self.times) } else { ReplicaSet::default() };

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use channel::{ChannelId, Step};
+use channel::{ChannelName, Step};
 
 /// A cost counts an update's HTLCs, and the rest of it takes as long as this many.
 const BASE_COST: usize = 6;
@@ -68,7 +68,7 @@ impl Limit {
 
 #[derive(Default)]
 struct Line {
-    waiting: VecDeque<(ChannelId, Place)>,
+    waiting: VecDeque<(ChannelName, Place)>,
     in_flight: usize,
 }
 
@@ -104,7 +104,7 @@ impl Window {
         self.lines[place.line].in_flight -= place.cost;
     }
 
-    pub fn join_line(&mut self, channel: ChannelId, place: Place) {
+    pub fn join_line(&mut self, channel: ChannelName, place: Place) {
         self.lines[place.line].waiting.push_back((channel, place));
     }
 
@@ -114,7 +114,7 @@ impl Window {
     }
 
     /// A channel whose turn has come, and the place that it now holds.
-    pub fn admit_next(&mut self) -> Option<(ChannelId, Place)> {
+    pub fn admit_next(&mut self) -> Option<(ChannelName, Place)> {
         let line = (0..=STUCK).find(|line| !self.lines[*line].waiting.is_empty() && self.has_room(*line))?;
         let line = &mut self.lines[line];
         line.waiting.pop_front().inspect(|(_, place)| line.in_flight += place.cost)

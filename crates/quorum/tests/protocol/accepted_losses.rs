@@ -1,12 +1,12 @@
 //! Stores on which an earlier release accepted a loss.
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::{bench::*, proofs::*};
 
-const LOST: ChannelId = ChannelId(0xc);
-const NEW: ChannelId = ChannelId(0xd);
+const LOST: ChannelName = ChannelName::of_first_node(0xc);
+const NEW: ChannelName = ChannelName::of_first_node(0xd);
 
 #[test]
 fn a_late_proof_stops_only_its_channel_unless_that_was_opened_since_the_upgrade() {

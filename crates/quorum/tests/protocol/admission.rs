@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, Commitment, Direction, Limits, Node, OverLimit, Side, Step, Undefended};
+use channel::{ChannelName, Commitment, Direction, Limits, Node, OverLimit, Side, Step, Undefended};
 use counterparty::{Peer, Routed};
 use quorumwatch_quorum::*;
 
 use crate::bench::{A, B, Bench, is_request};
 
-const NEW: ChannelId = ChannelId(0xc);
+const NEW: ChannelName = ChannelName::of_first_node(0xc);
 
 /// Every commitment of the scripted peer pays more than this allows.
 fn strict() -> Limits {
@@ -42,7 +42,7 @@ impl Bench {
     }
 
     #[track_caller]
-    fn refusal(&mut self, writer: usize, id: ChannelId, step: Step) -> OverLimit {
+    fn refusal(&mut self, writer: usize, id: ChannelName, step: Step) -> OverLimit {
         let stored = |bench: &Self| bench.disks.each_ref().map(|disk| disk.image.channels.get(&id).cloned());
         self.wait(20);
         let before = stored(self);
@@ -263,7 +263,7 @@ fn the_default_history_limit_follows_the_free_disk_and_is_warned_of_at_half() {
         let step = bench.peers[&A].state().next_with(&[htlc]).step(bench.signer().commitment_point(A, 1));
         (bench.status(0).history.fullest, bench.save(writer, A, step).map(drop))
     };
-    let warned = Some((A.0, 20_000_000));
+    let warned = Some((A.id.0, 20_000_000));
     assert_eq!(offer(&mut bench, 10), (warned, Err(Refusal::Forward(Undefended::ChannelFull).into())));
     assert_eq!(offer(&mut bench, 20), (warned, Ok(())));
     assert_eq!(offer(&mut bench, 1_000), (None, Ok(())));
@@ -274,12 +274,12 @@ fn unfunded_channels_stop_only_more_of_the_counterpartys_and_only_on_a_majoritys
     let mut bench = Bench::new();
     let signer = bench.signers[0].clone();
     let inbound =
-        |id| Peer::new(1, id, signer.basepoints(id), false).state().step(signer.commitment_point(id, 0));
+        |id| Peer::named(1, id, signer.basepoints(id), false).state().step(signer.commitment_point(id, 0));
     bench.tell(&[0, 1], |replica| replica.set_unfunded(10_000));
-    bench.save(0, ChannelId(1), inbound(ChannelId(1))).unwrap();
+    bench.save(0, ChannelName::of_first_node(1), inbound(ChannelName::of_first_node(1))).unwrap();
     bench.tell(&[2], |replica| replica.set_unfunded(10_000));
     assert_eq!(bench.refusal(0, NEW, inbound(NEW)), OverLimit::UnfundedChannels { most: 10_000 });
-    bench.open(ChannelId(2));
+    bench.open(ChannelName::of_first_node(2));
     bench.advance(0, A, 1);
 }
 

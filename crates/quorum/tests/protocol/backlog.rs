@@ -1,6 +1,6 @@
 //! Replicas whose workers have a long queue. Holding back their answers stands for the time in it.
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -21,11 +21,11 @@ fn open_many(bench: &mut Bench, ids: std::ops::Range<u64>) -> Vec<Ticket> {
         let step = bench.opening(channel);
         bench.submit(0, Operation::Update { channel, step })
     };
-    ids.map(ChannelId).map(open).collect()
+    ids.map(ChannelName::of_first_node).map(open).collect()
 }
 
 /// Offers B's revocation for these two channels in one batch.
-fn revoke_twice(bench: &mut Bench, channels: [ChannelId; 2]) -> [Ticket; 2] {
+fn revoke_twice(bench: &mut Bench, channels: [ChannelName; 2]) -> [Ticket; 2] {
     let fact = Fact::Revocation(bench.peers[&B].state().revocation_of(0));
     channels.map(|channel| bench.submit(0, Operation::Facts { channel, facts: vec![fact] }))
 }
@@ -149,12 +149,15 @@ fn save_beside_stuck_channels(burst: usize) {
             matches!(&message.body, Body::Request(Request::Read { .. }) if to == Address::Replica(2));
         is_up(from) && is_up(to) && !is_doubted
     });
-    let (step, stuck) = (bench.next_step(A, 0), bench.opening(ChannelId(100)));
+    let (step, stuck) = (bench.next_step(A, 0), bench.opening(ChannelName::of_first_node(100)));
     bench.wait(600);
     let mut ids = 1000..21_000;
     for _ in 0..20 {
         for id in ids.by_ref().take(burst) {
-            bench.submit(0, Operation::Update { channel: ChannelId(id), step: stuck.clone() });
+            bench.submit(
+                0,
+                Operation::Update { channel: ChannelName::of_first_node(id), step: stuck.clone() },
+            );
         }
         bench.wait(1);
         for (_, to, Message { id, .. }) in std::mem::take(&mut bench.held) {

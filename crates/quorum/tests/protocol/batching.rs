@@ -1,4 +1,4 @@
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -26,7 +26,7 @@ fn a_fact_waits_for_company_only_amid_many_updates() {
 #[test]
 fn only_a_writer_with_much_in_flight_pauses_between_packets_and_only_briefly() {
     let mut bench = Bench::new();
-    let pauses = (100..1100).map(ChannelId).map(|channel| {
+    let pauses = (100..1100).map(ChannelName::of_first_node).map(|channel| {
         bench.submit(0, Operation::Update { channel, step: Default::default() });
         bench.writers[0].pause_after_send().as_micros()
     });

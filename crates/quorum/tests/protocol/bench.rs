@@ -7,13 +7,13 @@ use std::{
 };
 
 use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
-use channel::{ChannelId, HistoryRow, Step};
+use channel::{ChannelName, HistoryRow, Step};
 use counterparty::Peer;
 use quorumwatch_quorum::*;
 use signer::{Seed, Signer};
 
-pub const A: ChannelId = ChannelId(0xa);
-pub const B: ChannelId = ChannelId(0xb);
+pub const A: ChannelName = ChannelName::of_first_node(0xa);
+pub const B: ChannelName = ChannelName::of_first_node(0xb);
 pub const HEIGHT: u32 = 500;
 /// For a message that a test makes up, to a cluster from [`Bench::new`].
 pub const HEAD: Head = Head {
@@ -25,7 +25,7 @@ pub const HEAD: Head = Head {
 #[derive(Clone, Default)]
 pub struct Disk {
     pub image: Image,
-    pub history: BTreeMap<(ChannelId, u64, u64), HistoryRow>,
+    pub history: BTreeMap<(ChannelName, u64, u64), HistoryRow>,
     pub gaps: GapList,
     /// While it is set, no row can be read.
     pub reads_fail: bool,
@@ -49,7 +49,7 @@ impl Clone for GapList {
 }
 
 impl History for Disk {
-    fn page_from(&self, id: ChannelId, from: Place, max_htlcs: usize) -> HistoryPage {
+    fn page_from(&self, id: ChannelName, from: Place, max_htlcs: usize) -> HistoryPage {
         match self.reads_fail {
             true => (Vec::new(), Some(Gap::rest_of(id, from))),
             false => {
@@ -58,7 +58,7 @@ impl History for Disk {
         }
     }
 
-    fn page_for_mending(&self, id: ChannelId, from: Place, max_htlcs: usize) -> (HistoryPage, bool) {
+    fn page_for_mending(&self, id: ChannelName, from: Place, max_htlcs: usize) -> (HistoryPage, bool) {
         (self.page_from(id, from, max_htlcs), self.reads_fail)
     }
 
@@ -69,7 +69,7 @@ impl History for Disk {
         }
     }
 
-    fn rows_from(&self, id: ChannelId, from: (u64, u64), mut max_htlcs: usize) -> Vec<HistoryRow> {
+    fn rows_from(&self, id: ChannelName, from: (u64, u64), mut max_htlcs: usize) -> Vec<HistoryRow> {
         let rows = self.history.range((id, from.0, from.1)..=(id, u64::MAX, u64::MAX)).map(|(_, row)| row);
         let fits = |row: &&HistoryRow| {
             let left = max_htlcs;
@@ -79,7 +79,7 @@ impl History for Disk {
         rows.take_while(fits).cloned().collect()
     }
 
-    fn rows_back(&self, _: ChannelId, _: (u64, u64), _: usize) -> Vec<HistoryRow> {
+    fn rows_back(&self, _: ChannelName, _: (u64, u64), _: usize) -> Vec<HistoryRow> {
         unreachable!("only claims read history backwards")
     }
 }
@@ -106,7 +106,7 @@ pub struct Bench {
     /// What each has last told its watcher.
     pub is_saving: [bool; 5],
     pub writers: Vec<Writer>,
-    pub peers: BTreeMap<ChannelId, Peer>,
+    pub peers: BTreeMap<ChannelName, Peer>,
     /// What the filter has stopped, which a test may deliver late.
     pub held: Vec<(Address, Address, Message)>,
     /// The jobs that replicas drop instead of running, as an overloaded one may.
@@ -258,31 +258,31 @@ impl Bench {
         self.flying.extend(self.held.drain(..));
     }
 
-    pub fn opening(&mut self, id: ChannelId) -> Step {
-        let peer = Peer::new(id.0, id, self.signer().basepoints(id), true);
+    pub fn opening(&mut self, id: ChannelName) -> Step {
+        let peer = Peer::named(id.id.0, id, self.signer().basepoints(id), true);
         let step = peer.state().step(self.signer().commitment_point(id, 0));
         self.peers.insert(id, peer);
         step
     }
 
-    pub fn open(&mut self, id: ChannelId) {
+    pub fn open(&mut self, id: ChannelName) {
         let step = self.opening(id);
         self.save(0, id, step).unwrap();
     }
 
-    pub fn next_step(&mut self, id: ChannelId, htlcs: usize) -> Step {
+    pub fn next_step(&mut self, id: ChannelName, htlcs: usize) -> Step {
         let state = self.peers.get_mut(&id).unwrap().advance(htlcs, 1000);
         state.step(self.signer().commitment_point(id, state.number()))
     }
 
     /// Saves the channel's next state, and checks the secret and the signatures.
-    pub fn advance(&mut self, writer: usize, id: ChannelId, htlcs: usize) {
+    pub fn advance(&mut self, writer: usize, id: ChannelName, htlcs: usize) {
         let step = self.next_step(id, htlcs);
         let saved = self.save(writer, id, step).unwrap();
         self.check(id, &saved);
     }
 
-    pub fn check(&self, id: ChannelId, saved: &Saved) {
+    pub fn check(&self, id: ChannelName, saved: &Saved) {
         let state = self.peers[&id].state();
         let (revoked, secret) = saved.secret.unwrap();
         assert_eq!(revoked + 1, state.number());
@@ -291,7 +291,7 @@ impl Bench {
         state.verify(saved.signatures.as_ref().unwrap()).unwrap();
     }
 
-    pub fn save(&mut self, writer: usize, channel: ChannelId, step: Step) -> Result<Saved, Error> {
+    pub fn save(&mut self, writer: usize, channel: ChannelName, step: Step) -> Result<Saved, Error> {
         match self.run(writer, Operation::Update { channel, step })? {
             Reply::Saved(saved) => Ok(saved),
             other => panic!("{other:?}"),
@@ -299,7 +299,7 @@ impl Bench {
     }
 
     /// The number of our commitment that the channel froze at.
-    pub fn close(&mut self, writer: usize, channel: ChannelId) -> Result<u64, Error> {
+    pub fn close(&mut self, writer: usize, channel: ChannelName) -> Result<u64, Error> {
         match self.run(writer, Operation::Close { channel, within_blocks: 6, closing: None })? {
             Reply::Frozen { holder_number, .. } => Ok(holder_number.unwrap()),
             other => panic!("{other:?}"),
@@ -357,7 +357,7 @@ impl Bench {
         }
     }
 
-    pub fn record(&self, index: u8, id: ChannelId) -> &Channel {
+    pub fn record(&self, index: u8, id: ChannelName) -> &Channel {
         &self.disks[usize::from(index)].image.channels[&id]
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -319,7 +319,7 @@ fn a_full_disk_copies_nothing_while_three_others_have_room() {
 fn after_a_blackout_full_disks_copy_a_little_and_not_a_lot() {
     let mut bench = Bench::new();
     bench.connect_only(&[1, 2, 3, 4]);
-    (100..1200).for_each(|id| bench.open(channel::ChannelId(id)));
+    (100..1200).for_each(|id| bench.open(channel::ChannelName::of_first_node(id)));
     bench.wait(200);
     bench.connect_only(&[2, 3, 4]);
     bench.advance(0, A, 1);
@@ -356,8 +356,8 @@ fn checkpoints_that_lag_put_off_values_and_then_updates_but_no_fact_or_freeze() 
     set_all(&mut bench, true, true);
     let facts = vec![Fact::Revocation(bench.peers[&A].state_at(3).unwrap().revocation())];
     bench.run(0, Operation::Facts { channel: A, facts }).unwrap();
-    let step = bench.opening(ChannelId(77));
-    let update = bench.submit(0, Operation::Update { channel: ChannelId(77), step });
+    let step = bench.opening(ChannelName::of_first_node(77));
+    let update = bench.submit(0, Operation::Update { channel: ChannelName::of_first_node(77), step });
     bench.close(0, A).unwrap();
     bench.wait(200);
     assert!(!bench.has_ended(put) && !bench.has_ended(update));
@@ -490,8 +490,8 @@ fn frees_that_give_a_full_replica_no_room_take_none_of_its_reserve() {
 }
 
 /// Replicas 0 and 1 fill, and miss that every channel comes to hold 100 HTLCs.
-fn with_states_that_outgrew_a_full_zone() -> (Bench, Vec<ChannelId>) {
-    let (mut bench, ids) = (Bench::new(), Vec::from_iter((100..110).map(ChannelId)));
+fn with_states_that_outgrew_a_full_zone() -> (Bench, Vec<ChannelName>) {
+    let (mut bench, ids) = (Bench::new(), Vec::from_iter((100..110).map(ChannelName::of_first_node)));
     ids.iter().for_each(|id| bench.open(*id));
     bench.wait(200);
     (0..2).for_each(|index| {
@@ -502,7 +502,7 @@ fn with_states_that_outgrew_a_full_zone() -> (Bench, Vec<ChannelId>) {
     (bench, ids)
 }
 
-fn has_logged_a_grown_state(bench: &Bench, ids: &[ChannelId]) -> bool {
+fn has_logged_a_grown_state(bench: &Bench, ids: &[ChannelName]) -> bool {
     (0..2).any(|index| ids.iter().any(|id| bench.record(index, *id).states().any(|state| state.seq > 0)))
 }
 
@@ -539,7 +539,7 @@ fn closes_take_no_more_from_a_needed_replica_than_it_had_reserved() {
     // Nor does a restart, or the look of a watcher that has seen the close.
     bench.start(1, Condition::Witnessed);
     set_disk(&mut bench, 1, &DiskStatus { is_full: true, ..DiskStatus::default() });
-    ids.iter().for_each(|id| bench.replicas[0].as_mut().unwrap().look(bench.now, *id, true, id.0));
+    ids.iter().for_each(|id| bench.replicas[0].as_mut().unwrap().look(bench.now, *id, true, id.id.0));
     bench.wait(10_000);
     assert!(!has_logged_a_grown_state(&bench, &ids));
     assert!((0..2).all(|index| bench.status(index).vitals.freezer_stalled_ms == 0));
@@ -605,7 +605,7 @@ fn a_full_replica_stores_a_chosen_state_that_may_be_on_no_majority() {
 
 #[test]
 fn three_stores_that_each_lost_another_record_to_a_bad_block_rejoin() {
-    let (mut bench, third) = (Bench::new(), ChannelId(0xc));
+    let (mut bench, third) = (Bench::new(), ChannelName::of_first_node(0xc));
     bench.open(third);
     bench.wait(200);
     replicas().for_each(|index| bench.kill(index));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::{A, Bench, Disk};
@@ -137,9 +137,9 @@ fn one_that_a_peer_still_hears_is_not_excluded() {
 fn what_was_saved_with_the_absent_is_copied_before_they_are_excluded() {
     let mut bench = impatient();
     // Tombstones fill the first page, and the channel is on the second.
-    let far = ChannelId(u64::MAX);
+    let far = ChannelName::of_first_node(u64::MAX);
     for replica in bench.replicas.iter_mut().flatten() {
-        (1000..).take(SCAN_CHANNELS).for_each(|id| replica.prune(ChannelId(id)));
+        (1000..).take(SCAN_CHANNELS).for_each(|id| replica.prune(ChannelName::of_first_node(id)));
     }
     bench.open(far);
     bench.wait(200);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, Closing, Direction, Htlc, PaymentHash, Revocation, Secret, Step};
+use channel::{ChannelName, Closing, Direction, Htlc, PaymentHash, Revocation, Secret, Step};
 use quorumwatch_quorum::*;
 
 use crate::bench::{A, B, Bench, HEAD};
@@ -52,14 +52,21 @@ fn no_number_in_a_call_panics_or_stops_the_next() {
         for bad in [
             Operation::Facts { channel: A, facts: vec![Fact::Revocation(revocation)] },
             Operation::Close { channel: A, within_blocks: huge as u32, closing },
-            Operation::Close { channel: ChannelId(huge), within_blocks: huge as u32, closing: None },
+            Operation::Close {
+                channel: ChannelName::of_first_node(huge),
+                within_blocks: huge as u32,
+                closing: None,
+            },
             Operation::Keys { channel: A, first: huge, count: u32::MAX },
-            Operation::Read { channel: ChannelId(huge) },
+            Operation::Read { channel: ChannelName::of_first_node(huge) },
         ] {
             assert!(matches!(bench.run(0, bad), Err(Error::Refused(_))));
         }
-        bench.run(0, Operation::List { from: ChannelId(huge), limit: huge as u32 | 1 }).unwrap();
-        let keys = bench.run(0, Operation::Keys { channel: ChannelId(huge), first: huge, count: 1 });
+        bench
+            .run(0, Operation::List { from: ChannelName::of_first_node(huge), limit: huge as u32 | 1 })
+            .unwrap();
+        let keys = bench
+            .run(0, Operation::Keys { channel: ChannelName::of_first_node(huge), first: huge, count: 1 });
         assert_eq!(keys.is_ok(), huge < 1 << 48);
     }
     let saved = bench.save(0, A, usual).unwrap();
@@ -80,6 +87,6 @@ fn orders_for_made_up_channels_do_not_queue_without_end() {
             matches!(body, Body::Answer(Answer::Refused(Refusal::Overloaded)))
         })
     };
-    assert_eq!((100..2100).filter(|id| !is_refused(ChannelId(*id))).count(), 1024);
+    assert_eq!((100..2100).filter(|id| !is_refused(ChannelName::of_first_node(*id))).count(), 1024);
     assert!(!is_refused(A));
 }

@@ -1,6 +1,6 @@
 //! A slow, heavy, stuck or flooded channel takes only its share of the writer.
 
-use channel::{ChannelId, Step};
+use channel::{ChannelName, Step};
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -8,7 +8,7 @@ use crate::bench::*;
 const CROWD: std::ops::Range<u64> = 100..4100;
 
 /// The channel that a writer's request is for.
-fn channel_of(message: &Message) -> Option<ChannelId> {
+fn channel_of(message: &Message) -> Option<ChannelName> {
     match &message.body {
         Body::Request(Request::Read { channel, .. } | Request::Keys { channel, .. }) => Some(*channel),
         Body::Request(Request::Update(proposal, _)) => Some(proposal.update.channel),
@@ -20,7 +20,7 @@ fn channel_of(message: &Message) -> Option<ChannelId> {
 /// Only channel `A` gets answers. The others each have this step waiting.
 fn beside_a_crowd(bench: &mut Bench, step: &Step) {
     bench.pass_only(|_, _, message| channel_of(message).is_none_or(|channel| channel == A));
-    for channel in CROWD.map(ChannelId) {
+    for channel in CROWD.map(ChannelName::of_first_node) {
         bench.submit(0, Operation::Update { channel, step: step.clone() });
     }
     bench.deliver();
@@ -76,7 +76,7 @@ fn a_backlog_of_cold_channels_asks_for_no_more_points_than_it_has_updates_in_fli
 
 #[test]
 fn flooded_channels_are_refused_and_no_other_is() {
-    let floods: [fn(ChannelId) -> Operation; 3] = [
+    let floods: [fn(ChannelName) -> Operation; 3] = [
         |channel| Operation::Update { channel, step: Step::default() },
         |channel| Operation::Facts { channel, facts: Vec::new() },
         |channel| Operation::Keys { channel, first: 0, count: 1 },
@@ -84,7 +84,7 @@ fn flooded_channels_are_refused_and_no_other_is() {
     for flood in floods {
         let mut writer = Writer::new(Role::Node, 0, Time::ZERO);
         let mut is_refused = |id| {
-            writer.submit(Time::ZERO, flood(ChannelId(id)));
+            writer.submit(Time::ZERO, flood(ChannelName::of_first_node(id)));
             writer.take_sends();
             let result = writer.take_results().pop();
             result

@@ -69,7 +69,7 @@ fn a_receipt_proves_nothing_of_another_channel_or_place_though_no_writer_has_spo
     bench.start(0, Condition::Witnessed);
     let state = bench.record(0, A).saved.clone().unwrap();
     let (digest, receipt) = (state.digest, bench.signer().receipt(&state));
-    let named = [(A, 1000), (B, 1000), (channel::ChannelId(7), 0)];
+    let named = [(A, 1000), (B, 1000), (channel::ChannelName::of_first_node(7), 0)];
     assert_sound(&mut bench, &named.map(|(channel, seq)| Proof::Receipt { channel, seq, digest, receipt }));
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use channel::{
-    ChannelId, ChannelLimits, Commitment, Direction, Htlc, Invalid, Limits, OverLimit, OwnFees, Preimage,
+    ChannelLimits, ChannelName, Commitment, Direction, Htlc, Invalid, Limits, OverLimit, OwnFees, Preimage,
     Step,
 };
 use counterparty::Peer;
@@ -12,9 +12,9 @@ use quorumwatch_quorum::*;
 use crate::bench::{A, Bench};
 
 /// The peer funds it.
-const THEIRS: ChannelId = ChannelId(0xc);
+const THEIRS: ChannelName = ChannelName::of_first_node(0xc);
 /// The same, with limits of its own.
-const FIXED: ChannelId = ChannelId(0xd);
+const FIXED: ChannelName = ChannelName::of_first_node(0xd);
 const LIMIT_SAT: u64 = 240_500;
 const PREIMAGE: Preimage = Preimage([1; 32]);
 
@@ -45,8 +45,8 @@ const NONE: Change =
     Change { ours_sat: 0, theirs_sat: 0, onward_sat: 0, paid_sat: 0, htlc_sat: 0, offered_sat: 0, crowd: 0 };
 
 impl Bench {
-    fn open_theirs(&mut self, id: ChannelId, limits: Option<ChannelLimits>) -> Result<Saved, Error> {
-        let peer = Peer::new(1, id, self.signer().basepoints(id), false);
+    fn open_theirs(&mut self, id: ChannelName, limits: Option<ChannelLimits>) -> Result<Saved, Error> {
+        let peer = Peer::named(1, id, self.signer().basepoints(id), false);
         let peer = limits.into_iter().fold(peer, Peer::limited_to);
         let opening = peer.state().step(self.signer().commitment_point(id, 0));
         self.peers.insert(id, peer);
@@ -54,7 +54,7 @@ impl Bench {
     }
 
     /// With what an honest node declares.
-    fn step_to(&self, id: ChannelId, holder: Change, counterparty: Change) -> Step {
+    fn step_to(&self, id: ChannelName, holder: Change, counterparty: Change) -> Step {
         let (state, first) =
             (self.peers[&id].state().next(0, 0), self.peers[&id].state_at(0).unwrap().commitment());
         let commitment = |Change { ours_sat, theirs_sat, paid_sat, htlc_sat, offered_sat, crowd, .. }| {
@@ -88,12 +88,12 @@ impl Bench {
         Step { own_fees: OwnFees { holder: own(holder), counterparty: own(counterparty) }, ..step }
     }
 
-    fn takes_apart(&mut self, id: ChannelId, holder: Change, counterparty: Change) -> bool {
+    fn takes_apart(&mut self, id: ChannelName, holder: Change, counterparty: Change) -> bool {
         self.takes_step(id, self.step_to(id, holder, counterparty))
     }
 
     /// Returns whether the newest writer saves the step.
-    fn takes_step(&mut self, id: ChannelId, step: Step) -> bool {
+    fn takes_step(&mut self, id: ChannelName, step: Step) -> bool {
         match self.save(self.writers.len() - 1, id, step) {
             Ok(_) => self.peers.get_mut(&id).unwrap().advance(0, 0).number() > 0,
             Err(Error::Refused(Refusal::OverLimit(OverLimit::Fee { .. }))) => false,

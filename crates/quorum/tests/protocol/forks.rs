@@ -1,12 +1,12 @@
 //! Stores that were put back in time must not start a second history, and one that began unnoticed must do no harm.
 
-use channel::{ChannelId, Step};
+use channel::{ChannelName, Step};
 use quorumwatch_quorum::*;
 
 use crate::{bench::*, proofs::*};
 
 const REFUSED: Option<Error> = Some(Error::Refused(Refusal::ClusterBehind));
-const SPARED: ChannelId = ChannelId(7);
+const SPARED: ChannelName = ChannelName::of_first_node(7);
 
 fn theirs_alone(step: &Step) -> Step {
     Step { holder: None, ..step.clone() }

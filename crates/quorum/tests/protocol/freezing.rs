@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -117,7 +117,7 @@ fn a_tombstone_spreads_and_the_id_is_never_used_again() {
 
 #[test]
 fn a_close_is_not_called_refused_while_another_replica_may_act_on_it() {
-    let (mut bench, channel) = (Bench::new(), ChannelId(0xc));
+    let (mut bench, channel) = (Bench::new(), ChannelName::of_first_node(0xc));
     let first = Address::Replica(replicas().find(|index| turn(channel, *index) == 0).unwrap());
     bench.pass_only(move |from, to, _| from != Address::Client(0) || to != first);
     // The second replica finds no such channel, but the order to the first is still on its way.
@@ -131,7 +131,7 @@ fn a_close_is_not_called_refused_while_another_replica_may_act_on_it() {
 
 #[test]
 fn a_sealed_channel_whose_unsaved_opening_is_lost_ends_as_a_tombstone() {
-    let (mut bench, channel) = (Bench::new(), ChannelId(0xc));
+    let (mut bench, channel) = (Bench::new(), ChannelName::of_first_node(0xc));
     let seal = Seal { ballot: Ballot::default().next(1), intent: Intent::ordered(6), choice: None };
     bench.disks[0].image.apply(Change::Seal { channel, seal });
     bench.start(0, Condition::Witnessed);
@@ -141,7 +141,7 @@ fn a_sealed_channel_whose_unsaved_opening_is_lost_ends_as_a_tombstone() {
 
 #[test]
 fn rival_freezes_of_an_unsaved_opening_end_alike() {
-    let (mut bench, channel) = (Bench::new(), ChannelId(0xc));
+    let (mut bench, channel) = (Bench::new(), ChannelName::of_first_node(0xc));
     // The opening reaches replica 4 alone, and a seal from a freeze that died reaches replica 0 alone.
     bench.pass_only(|from, to, message| match (from, to) {
         (Address::Replica(one), Address::Replica(other)) => one == other,
@@ -366,7 +366,7 @@ fn failed_tries_do_not_make_the_others_wait_long_for_a_proposer_that_is_away() {
 /// A replica catches up from only two of its peers, and a look ends with its first three answers.
 #[test]
 fn a_tombstone_that_only_the_last_replica_holds_ends_the_others_freeze() {
-    let (mut bench, id) = (Bench::new(), ChannelId(0xc));
+    let (mut bench, id) = (Bench::new(), ChannelName::of_first_node(0xc));
     let seal = Seal { ballot: Ballot::default().next(1), intent: Intent::ordered(6), choice: None };
     for disk in &mut bench.disks[..4] {
         disk.image.apply(Change::Seal { channel: id, seal: seal.clone() });

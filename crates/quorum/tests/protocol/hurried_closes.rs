@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
 
-fn close(channel: ChannelId) -> Operation {
+fn close(channel: ChannelName) -> Operation {
     Operation::Close { channel, within_blocks: 6, closing: None }
 }
 
@@ -38,7 +38,8 @@ fn two_replicas_that_hang_at_any_step_of_a_freeze_delay_it_little() {
 fn a_mass_close_goes_out_a_window_at_a_time_and_every_order_ends() {
     let mut bench = Bench::new();
     bench.pass_only(|_, _, message| !is_close(message));
-    let unknown: Vec<_> = (100..3100).map(|id| bench.submit(0, close(ChannelId(id)))).collect();
+    let unknown: Vec<_> =
+        (100..3100).map(|id| bench.submit(0, close(ChannelName::of_first_node(id)))).collect();
     let last = bench.submit(0, close(A));
     bench.wait(10);
     assert_eq!(bench.held.len(), 512);
@@ -65,7 +66,7 @@ fn repeating_one_close_keeps_no_other_waiting() {
 fn a_close_that_a_slow_replica_and_its_stand_in_both_refuse_is_refused() {
     let mut bench = Bench::new();
     bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::Refused(_))));
-    let ticket = bench.submit(0, close(ChannelId(99)));
+    let ticket = bench.submit(0, close(ChannelName::of_first_node(99)));
     bench.wait(70);
     assert_eq!(bench.held.len(), 2);
     bench.heal();

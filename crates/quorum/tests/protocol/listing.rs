@@ -1,11 +1,11 @@
 use std::{cell::Cell, rc::Rc};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
 
-const C: ChannelId = ChannelId(0xc);
+const C: ChannelName = ChannelName::of_first_node(0xc);
 
 /// No replica learns that a tail is saved, as when all five crash before their next flush.
 fn without_receipts() -> Bench {
@@ -16,8 +16,8 @@ fn without_receipts() -> Bench {
     bench
 }
 
-fn list(bench: &mut Bench, limit: u32) -> Vec<(ChannelId, Option<u64>)> {
-    match bench.run(0, Operation::List { from: ChannelId(0), limit }).unwrap() {
+fn list(bench: &mut Bench, limit: u32) -> Vec<(ChannelName, Option<u64>)> {
+    match bench.run(0, Operation::List { from: ChannelName::of_first_node(0), limit }).unwrap() {
         Reply::List(briefs) => briefs.iter().map(|brief| (brief.id, brief.holder_number)).collect(),
         other => panic!("{other:?}"),
     }
@@ -34,7 +34,7 @@ fn a_list_shows_saved_updates_whose_receipts_were_lost() {
 
 #[test]
 fn an_invalid_opening_is_not_listed_and_does_not_end_the_list() {
-    let (mut bench, first) = (without_receipts(), ChannelId(1));
+    let (mut bench, first) = (without_receipts(), ChannelName::of_first_node(1));
     let opening = with_bad_signature(bench.opening(first));
     // Earlier releases stored an opening before it was checked.
     let (update, epoch) =
@@ -49,7 +49,7 @@ fn an_invalid_opening_is_not_listed_and_does_not_end_the_list() {
 #[test]
 fn an_invalid_opening_leaves_no_record() {
     for present in [&[0, 1, 2, 3, 4][..], &[0, 2, 4]] {
-        let (mut bench, id) = (Bench::new(), ChannelId(1));
+        let (mut bench, id) = (Bench::new(), ChannelName::of_first_node(1));
         bench.connect_only(present);
         let opening = with_bad_signature(bench.opening(id));
         assert_eq!(
@@ -74,20 +74,20 @@ fn a_list_has_the_channels_that_some_replicas_missed_or_it_fails() {
             !(is_copy(message)
                 || missed.contains(&to) && is_request(message, |asked| matches!(asked, Request::Update(..))))
         });
-        bench.open(ChannelId(id.into()));
+        bench.open(ChannelName::of_first_node(id.into()));
     }
     for limit in [1, 2, 3, 100] {
         let mut listed = Vec::new();
         loop {
-            let from = ChannelId(listed.last().map_or(0, |last| last + 1));
+            let from = ChannelName::of_first_node(listed.last().map_or(0, |last| last + 1));
             let Ok(Reply::List(page)) = bench.run(0, Operation::List { from, limit }) else { panic!() };
             assert!(page.len() <= limit as usize);
             if page.is_empty() {
                 break;
             }
-            listed.extend(page.iter().map(|brief| brief.id.0));
+            listed.extend(page.iter().map(|brief| brief.id.id.0));
         }
-        assert_eq!(listed, Vec::from_iter(1..=B.0), "in pages of {limit}");
+        assert_eq!(listed, Vec::from_iter(1..=B.id.0), "in pages of {limit}");
     }
     bench.connect_only(&[3, 4]);
     assert_eq!(bench.run(0, Operation::List { from: A, limit: 9 }).err(), Some(Refusal::NoMajority.into()));

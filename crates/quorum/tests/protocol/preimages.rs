@@ -163,7 +163,7 @@ fn doubted_replicas_keep_every_true_fact_of_a_set_that_has_false_ones() {
 fn a_replica_that_lacks_the_channel_does_not_name_the_cause_of_a_refusal() {
     for lagging in replicas() {
         let mut bench = Bench::new();
-        let (channel, away) = (channel::ChannelId(0xc), Address::Replica(lagging));
+        let (channel, away) = (channel::ChannelName::of_first_node(0xc), Address::Replica(lagging));
         bench.pass_only(move |from, to, message| {
             !is_copying(message)
                 && (to != away || from == to || !is_request(message, |r| matches!(r, Request::Update(..))))

@@ -1,6 +1,6 @@
 //! A cluster that is shown a later state than it holds only salvages.
 
-use channel::{ChannelId, Revocation};
+use channel::{ChannelName, Revocation};
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -8,13 +8,13 @@ use crate::bench::*;
 pub const BEHIND: Result<u64, Error> = Err(Error::Refused(Refusal::ClusterBehind));
 
 /// Saves the channel's next state, and returns the secret that the peer now holds.
-pub fn revoke(bench: &mut Bench, id: ChannelId) -> Revocation {
+pub fn revoke(bench: &mut Bench, id: ChannelName) -> Revocation {
     let step = bench.next_step(id, 1);
     let (number, secret) = bench.save(0, id, step).unwrap().secret.unwrap();
     Revocation { number, secret }
 }
 
-pub fn check(bench: &mut Bench, writer: usize, channel: ChannelId, revocation: Revocation) -> Verdict {
+pub fn check(bench: &mut Bench, writer: usize, channel: ChannelName, revocation: Revocation) -> Verdict {
     match bench.run(writer, Operation::CheckSecret { channel, revocation }) {
         Ok(Reply::Verdict(verdict)) => verdict,
         other => panic!("{other:?}"),

@@ -1,6 +1,6 @@
 //! Tails whose receipts were lost.
 
-use channel::{ChannelId, Step};
+use channel::{ChannelName, Step};
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -9,12 +9,12 @@ fn is_receipt(message: &Message) -> bool {
     is_request(message, |request| matches!(request, Request::Settle(_)))
 }
 
-fn tails(bench: &Bench, id: ChannelId) -> usize {
+fn tails(bench: &Bench, id: ChannelName) -> usize {
     replicas().filter(|index| bench.record(*index, id).tail.is_some()).count()
 }
 
 /// Gives the channel a saved HTLC, and returns the step that removes it.
-fn removal(bench: &mut Bench, id: ChannelId) -> Step {
+fn removal(bench: &mut Bench, id: ChannelName) -> Step {
     bench.advance(0, id, 1);
     bench.wait(10);
     bench.next_step(id, 0)
@@ -44,7 +44,7 @@ fn a_look_settles(bench: &mut Bench, trusted_only: bool) -> bool {
 #[test]
 fn a_new_writer_settles_every_tail_that_holds_up_a_deadline_without_being_asked() {
     let mut bench = Bench::new();
-    let ids = Vec::from_iter((100..1124).map(ChannelId));
+    let ids = Vec::from_iter((100..1124).map(ChannelName::of_first_node));
     ids.iter().for_each(|id| bench.open(*id));
     let steps = Vec::from_iter(ids.iter().map(|id| (*id, removal(&mut bench, *id))));
     steps.into_iter().for_each(|(id, step)| drop(bench.save(0, id, step).unwrap()));

@@ -1,4 +1,4 @@
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -47,7 +47,7 @@ fn a_share_given_just_before_a_disk_was_lost_does_not_count() {
 fn a_wiped_and_a_rolled_back_replica_rejoin_with_everything() {
     let mut bench = Bench::new();
     let old = bench.disks[1].clone();
-    (100..8400).for_each(|id| bench.open(ChannelId(id)));
+    (100..8400).for_each(|id| bench.open(ChannelName::of_first_node(id)));
     (1..4).for_each(|htlcs| bench.advance(0, A, htlcs));
     bench.close(0, B).unwrap();
     bench.restore(0, Disk::default());
@@ -201,7 +201,8 @@ fn a_blackout_takes_one_page_of_many_channels() {
     replicas().for_each(|index| bench.kill(index));
     for (disk, id) in (0..5).flat_map(|disk| (100..100 + 2 * SCAN_CHANNELS as u64).map(move |id| (disk, id)))
     {
-        *bench.disks[disk].image.channels.slot(ChannelId(id)) = Channel::tombstone(ChannelId(id)).into();
+        *bench.disks[disk].image.channels.slot(ChannelName::of_first_node(id)) =
+            Channel::tombstone(ChannelName::of_first_node(id)).into();
     }
     let is_later_page = |request: &Request| matches!(request, Request::Page { scope: Scope::From(id), .. } if *id > RecordId::default());
     bench.pass_only(move |_, _, message| !is_request(message, is_later_page));
@@ -214,7 +215,7 @@ fn a_blackout_takes_one_page_of_many_channels() {
 fn a_rejoin_that_has_stalled_after_its_first_page_counts_as_an_outage() {
     let mut bench = Bench::new();
     for replica in bench.replicas.iter_mut().flatten() {
-        (1000..).take(SCAN_CHANNELS).for_each(|id| replica.prune(ChannelId(id)));
+        (1000..).take(SCAN_CHANNELS).for_each(|id| replica.prune(ChannelName::of_first_node(id)));
     }
     bench.wait(500);
     let is_later_page = |request: &Request| matches!(request, Request::Page { scope: Scope::From(id), .. } if *id > RecordId::default());
@@ -247,7 +248,7 @@ fn a_peer_that_sends_no_copies_does_not_hold_up_a_rejoin() {
 /// there were.
 fn rejoin_over_a_slow_line(delay_ms: u64, shows_progress: bool) -> usize {
     let mut bench = Bench::new();
-    (100..700).for_each(|id| bench.open(ChannelId(id)));
+    (100..700).for_each(|id| bench.open(ChannelName::of_first_node(id)));
     bench.wait(200);
     bench.pass_only(|_, to, message| {
         let is_long = matches!(message.body, Body::Answer(Answer::Page(_) | Answer::Copies { .. }));

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -17,7 +17,7 @@ const BULK_BYTES: i64 = 8 << 10;
 /// Closes every channel, with each replica's line limited. Returns the seconds that took, and the states sent.
 fn close_over_thin_lines(are_peers_old: bool) -> (u64, u64) {
     let mut bench = Bench::new();
-    let ids = Vec::from_iter((100..100 + CHANNELS).map(ChannelId));
+    let ids = Vec::from_iter((100..100 + CHANNELS).map(ChannelName::of_first_node));
     for &id in &ids {
         bench.open(id);
         bench.advance(0, id, HTLCS);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -12,7 +12,7 @@ const PAGE_ID: u64 = 7;
 const PEER: Address = Address::Replica(1);
 
 fn add_tombstones(disk: &mut Disk, count: usize) {
-    for id in (FIRST..).take(count).map(ChannelId) {
+    for id in (FIRST..).take(count).map(ChannelName::of_first_node) {
         *disk.image.channels.slot(id) = Channel::tombstone(id).into();
     }
 }
@@ -80,7 +80,10 @@ fn a_page_is_listed_over_many_turns_and_once_however_often_it_is_asked_for() {
     let records = bench.disks[0].image.channels.values();
     let expected = records.take(SCAN_CHANNELS).map(|record| RecordSummary::Channel(Summary::of(record)));
     assert!(page.summaries.iter().cloned().eq(expected));
-    assert_eq!(page.end, Some(RecordId::Channel(ChannelId(FIRST + SCAN_CHANNELS as u64 - 2))));
+    assert_eq!(
+        page.end,
+        Some(RecordId::Channel(ChannelName::of_first_node(FIRST + SCAN_CHANNELS as u64 - 2)))
+    );
 }
 
 #[test]
@@ -143,7 +146,7 @@ fn the_pages_of_an_exclusion_are_compared_over_many_turns() {
 #[test]
 fn one_turn_lists_one_page_of_channels_for_clients() {
     let mut bench = with_ballast(&[0]);
-    let body = Body::Request(Request::List { from: ChannelId(0), limit: u32::MAX });
+    let body = Body::Request(Request::List { from: ChannelName::of_first_node(0), limit: u32::MAX });
     (0..3).for_each(|id| {
         receive(&mut bench, 0, Address::Client(9), Message { id, head: HEAD, body: body.clone() })
     });

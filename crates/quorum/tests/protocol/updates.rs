@@ -1,4 +1,4 @@
-use channel::{ChannelId, Invalid, Preimage};
+use channel::{ChannelName, Invalid, Preimage};
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -57,8 +57,8 @@ fn a_gap_and_an_unknown_channel_are_refused() {
     let (_, second) = (bench.next_step(A, 1), bench.next_step(A, 1));
     assert!(matches!(bench.save(0, A, second.clone()), Err(Error::Refused(Refusal::Invalid(_)))));
     let unknown = Error::Refused(Invalid::UnknownChannel.into());
-    assert_eq!(bench.save(0, ChannelId(99), second), Err(unknown.clone()));
-    assert_eq!(bench.close(0, ChannelId(99)), Err(unknown));
+    assert_eq!(bench.save(0, ChannelName::of_first_node(99), second), Err(unknown.clone()));
+    assert_eq!(bench.close(0, ChannelName::of_first_node(99)), Err(unknown));
 }
 
 #[test]
@@ -134,7 +134,9 @@ fn a_backlog_waits_in_the_writer_and_is_refused_unsent_when_the_majority_goes() 
     bench.connect_only(&[]);
     let step = bench.next_step(A, 1);
     let tickets: Vec<_> = (100..3100)
-        .map(|id| bench.submit(0, Operation::Update { channel: ChannelId(id), step: step.clone() }))
+        .map(|id| {
+            bench.submit(0, Operation::Update { channel: ChannelName::of_first_node(id), step: step.clone() })
+        })
         .collect();
     bench.wait(100);
     let reads = bench

@@ -72,7 +72,9 @@ async fn verify(args: Verify, bundle: &Bundle) -> anyhow::Result<()> {
         let config = ReplicaConfig::load(replica).context("cannot read the bundle that --replica names")?;
         ensure!(config.identity.cluster == cluster, "the two bundles are of different clusters");
         let signer = signer_of(&config, backup.birth);
-        let foreign = channels.iter().find(|(id, params)| !signer.owns(**id, &params.holder.keys));
+        let foreign = channels
+            .iter()
+            .find(|(id, params)| !signer.owns(channel::NodeId::FIRST.channel(**id), &params.holder.keys));
         faults.extend(foreign.map(|(id, _)| format!("the seed does not give the keys of channel {id}")));
     }
     if let Some((birth, listed)) = running {

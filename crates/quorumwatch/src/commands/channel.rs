@@ -6,7 +6,7 @@ use quorum::{ChannelBrief, HistoryReport, View};
 use serde::Serialize;
 
 use crate::{
-    channel_names::ChannelName,
+    channel_names::ChannelRef,
     commands::status::history,
     operator::{Bundle, Directory, all_channels, outpoint},
     output,
@@ -38,7 +38,7 @@ enum Action {
     /// Show a channel as a majority holds it
     Show {
         /// Its id, or its funding txid:vout
-        channel: ChannelName,
+        channel: ChannelRef,
     },
 }
 
@@ -56,7 +56,7 @@ enum Phase {
 }
 
 impl Phase {
-    fn of(brief: &ChannelBrief) -> Self {
+    fn of(brief: &ChannelBrief<impl ToString>) -> Self {
         match brief {
             ChannelBrief { pruned: true, .. } => Self::Closed,
             ChannelBrief { frozen: true, .. } => Self::Frozen,
@@ -140,8 +140,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Action::Show { channel: name } => {
             let id = match name {
-                ChannelName::Id(id) => id,
-                ChannelName::Funding(_) => {
+                ChannelRef::Id(id) => id,
+                ChannelRef::Funding(_) => {
                     Directory::of(&all_channels(&operator).await?).find(&operator, name).await?
                 }
             };
@@ -174,7 +174,7 @@ fn list_table(lines: impl Iterator<Item = Line>) -> String {
 }
 
 impl Line {
-    fn new(brief: &ChannelBrief) -> Self {
+    fn new(brief: &ChannelBrief<impl ToString>) -> Self {
         Self {
             id: brief.id.to_string(),
             phase: Phase::of(brief),

@@ -11,7 +11,7 @@ use quorum::Refusal;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    channel_names::{ChannelName, read_list},
+    channel_names::{ChannelRef, read_list},
     operator::{Bundle, Directory, all_channels},
     output::{self, say},
     text::{count, grouped},
@@ -27,7 +27,7 @@ const LISTED: usize = 10;
 pub struct Args {
     /// Channel ids, or funding outpoints as txid:vout
     #[arg(required_unless_present = "file", conflicts_with = "file")]
-    channels: Vec<ChannelName>,
+    channels: Vec<ChannelRef>,
     /// A file that names one channel a line. # starts a comment
     #[arg(long)]
     file: Option<PathBuf>,
@@ -81,7 +81,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 /// A close cannot be undone, so every name must be a channel before any is closed.
 async fn resolve(
     operator: &Operator,
-    names: &[(String, ChannelName)],
+    names: &[(String, ChannelRef)],
     patience: Duration,
 ) -> anyhow::Result<BTreeSet<ChannelId>> {
     // Very slow disks count as hung for a part of each flush, and closes get through in between.

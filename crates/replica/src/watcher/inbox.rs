@@ -2,7 +2,7 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use claims::Report;
 use parking_lot::{Condvar, Mutex};
 use quorum::{Channel, Notice, Write};
@@ -20,7 +20,7 @@ pub(crate) struct Inbox {
 #[derive(Default)]
 pub(super) struct Mail {
     /// Only the newest of each channel.
-    pub records: FxHashMap<ChannelId, Arc<Channel>>,
+    pub records: FxHashMap<ChannelName, Arc<Channel>>,
     pub notices: Vec<Notice>,
     pub reports: Vec<Report>,
     pub is_stopping: bool,

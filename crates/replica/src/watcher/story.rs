@@ -1,11 +1,11 @@
 //! One log line for each event in a channel's closing.
 
-use channel::ChannelId;
+use channel::ChannelName;
 use claims::{Confirmed, Milestone};
 use quorum::Spender;
 use tracing::{info, warn};
 
-pub fn log(channel: ChannelId, milestone: Milestone) {
+pub fn log(channel: ChannelName, milestone: Milestone) {
     match milestone {
         Milestone::Frozen { cause, holder_number, deadline } => {
             info!(%channel, cause, commitment = holder_number, deadline, "frozen")

@@ -1,6 +1,6 @@
 //! Callers that take as much of a replica as they can.
 
-use channel::{ChannelId, Closing};
+use channel::Closing;
 use client::{Error, Refusal};
 use quorum::{Answer, Body, Request};
 
@@ -11,7 +11,7 @@ async fn a_burst_of_lists_gets_one_page_and_refusals() {
     let cluster = Cluster::running().await;
     let mut operator = cluster.raw("operator").await;
     for id in 1..=64 {
-        operator.queue(id, Body::Request(Request::List { from: ChannelId(0), limit: u32::MAX }));
+        operator.queue(id, Body::Request(Request::List { from: channel::ChannelName::MIN, limit: u32::MAX }));
     }
     let answers = operator.answers::<64>().await;
     let count = |is: fn(&Answer) -> bool| answers.iter().filter(|answer| is(answer)).count();

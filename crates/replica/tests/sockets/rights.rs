@@ -1,4 +1,4 @@
-use channel::ChannelId;
+use channel::ChannelName;
 use client::{ConnectError, Refusal, Writer};
 use quorum::{Answer, Body, Cursor, Epoch, Request, Trust, Vector};
 
@@ -9,7 +9,7 @@ async fn a_request_outside_the_certificates_role_is_refused() {
     let mut cluster = Cluster::running().await;
     // The real replica 4 would take its route back.
     cluster.stop(4);
-    let keys = || Body::Request(Request::Keys { channel: ChannelId(1), first: 0, count: 1 });
+    let keys = || Body::Request(Request::Keys { channel: ChannelName::of_first_node(1), first: 0, count: 1 });
     let promise = || Body::Request(Request::Promise(Epoch::default()));
     let changes = || Body::Request(Request::Changes(Cursor::default()));
     for (member, forbidden) in [

@@ -45,16 +45,16 @@ fn each_store_opens_whole_with_its_history_and_its_certificates() {
         assert!(opened.damage.is_none());
         assert!(matches!(opened.image.meta, Meta { trusted: true, birth: Some(_), .. }));
 
-        for (id, updates) in UPDATES.map(|(id, updates)| (ChannelId(id), updates)) {
+        for (id, updates) in UPDATES.map(|(id, updates)| (channel::ChannelName::of_first_node(id), updates)) {
             let record = &opened.image.channels[&id];
             assert_eq!(record.saved.as_ref().unwrap().holder_number(), Some(updates));
-            assert_eq!(record.preimages().count(), usize::from(id.0 == 1));
-            assert_eq!(record.frozen().is_some(), id.0 >= 3);
+            assert_eq!(record.preimages().count(), usize::from(id.id.0 == 1));
+            assert_eq!(record.frozen().is_some(), id.id.0 >= 3);
             if let Some((state, certificate)) = record.frozen() {
                 signer.verify_certificate(certificate, state).unwrap();
             }
 
-            let mut peer = Peer::new(id.0, id, signer.original_basepoints(id), true);
+            let mut peer = Peer::named(id.id.0, id, signer.original_basepoints(id), true);
             let mut hashes = BTreeSet::new();
             for number in 0..updates {
                 assert_eq!(record.revocation(number), Some(peer.state().revocation().secret));

@@ -5,7 +5,7 @@ use bitcoin::{
     secp256k1::SecretKey, sighash::SighashCache,
 };
 use channel::{
-    ChannelId, ChannelParams, Invalid, PastHtlc, Point, Preimage, Secret, Side,
+    ChannelName, ChannelParams, Invalid, PastHtlc, Point, Preimage, Secret, Side,
     tx::{self, Scripts},
 };
 
@@ -71,7 +71,7 @@ impl Signer {
     /// Moves outputs of one closed channel to the sweep address. They pay the fee.
     pub fn sign_sweep(
         &self,
-        (channel, params): (ChannelId, &ChannelParams),
+        (channel, params): (ChannelName, &ChannelParams),
         basis: Basis,
         inputs: &[Swept],
         fee: Amount,

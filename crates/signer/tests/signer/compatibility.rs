@@ -1,14 +1,14 @@
 //! What derives from the seed must never change: open channels depend on the keys, and replicas of two
 //! versions must agree on the rest. The expected digests were recorded from the first version.
 
-use channel::{ChannelId, Digest};
+use channel::{ChannelName, Digest};
 use quorumwatch_signer::{Attempt, Motion, Signer};
 
 use crate::fixture::signers;
 
 #[test]
 fn keys_shares_and_votes_are_those_of_the_first_version() {
-    let (signers, channel, digest) = (signers(1), ChannelId(7), Digest([2; 32]));
+    let (signers, channel, digest) = (signers(1), ChannelName::of_first_node(7), Digest([2; 32]));
     let attempt = Attempt { channel, update: digest, context: Digest([3; 32]) };
     let motion = Motion { state: digest, context: Digest([3; 32]) };
     let derived = [
@@ -28,7 +28,7 @@ fn keys_shares_and_votes_are_those_of_the_first_version() {
 
 #[test]
 fn each_birth_has_its_own_keys_and_a_replacement_signer_shares_them() {
-    let keys = |signer: &Signer| Digest::of(&signer.original_basepoints(ChannelId(7)));
+    let keys = |signer: &Signer| Digest::of(&signer.original_basepoints(ChannelName::of_first_node(7)));
     let [first, second, unbound, replacement, _] = signers(1);
     let replacement = replacement.with_birth_of(&first);
     first.bind_to_birth([1; 16]);
@@ -47,7 +47,7 @@ fn a_new_channel_pays_one_of_a_thousand_keys_that_no_birth_changes() {
     reborn.bind_to_birth([1; 16]);
     let scripts = signer.fixed_payment_scripts();
     assert_eq!(scripts.len(), 1_000);
-    for id in [0, 999, 1_000, u64::MAX].map(ChannelId) {
+    for id in [0, 999, 1_000, u64::MAX].map(ChannelName::of_first_node) {
         let keys = reborn.basepoints(id);
         assert!(scripts.contains_key(&channel::tx::payment_script(keys.payment).to_p2wsh()));
         assert!(reborn.owns(id, &keys) && reborn.owns(id, &reborn.original_basepoints(id)));

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use bitcoin::{ScriptBuf, Transaction, TxOut, WPubkeyHash, hashes::Hash};
 use channel::{
-    ChannelId, ChannelState, Commitment, CounterpartyCommitment, Digest, Invalid, Point, Step, Update,
+    ChannelName, ChannelState, Commitment, CounterpartyCommitment, Digest, Invalid, Point, Step, Update,
 };
 use counterparty::Peer;
 use quorumwatch_signer::{Attempt, Certificate, Motion, Seed, Signer};
@@ -34,7 +34,12 @@ pub struct Channel {
 impl Channel {
     pub fn unopened(id: u64) -> Self {
         let signers = signers(1);
-        let peer = Peer::new(id, ChannelId(id), signers[0].basepoints(ChannelId(id)), id.is_multiple_of(2));
+        let peer = Peer::named(
+            id,
+            ChannelName::of_first_node(id),
+            signers[0].basepoints(ChannelName::of_first_node(id)),
+            id.is_multiple_of(2),
+        );
         Self { signers, peer, saved: None }
     }
 
@@ -54,7 +59,7 @@ impl Channel {
     }
 
     pub fn point(&self, number: u64) -> Point {
-        self.signers[0].commitment_point(self.peer.id(), number)
+        self.signers[0].commitment_point(self.peer.name(), number)
     }
 
     /// The step to the peer's newest state.
@@ -76,7 +81,7 @@ impl Channel {
     }
 
     pub fn update(&self, step: Step) -> Update {
-        Update::after(self.peer.id(), self.saved.as_ref(), step)
+        Update::after(self.peer.name(), self.saved.as_ref(), step)
     }
 
     pub fn apply(&self, update: &Update) -> Result<ChannelState, Invalid> {

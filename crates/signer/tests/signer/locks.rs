@@ -1,6 +1,6 @@
 //! Nothing of an answer can be had without three shares of one attempt.
 
-use channel::{ChannelId, Digest, Step};
+use channel::{ChannelName, Digest, Step};
 use quorumwatch_signer::{Attempt, LockedRelease, Receipt, Release, Seed, Share};
 
 use crate::fixture::{Channel, signers};
@@ -45,7 +45,7 @@ fn shares_of_different_attempts_do_not_combine() {
     let attempt = channel.attempt();
     let [first, second, _] = shares(&channel, &attempt, [0, 1, 2]);
     for other in [
-        Attempt { channel: ChannelId(1), ..attempt },
+        Attempt { channel: ChannelName::of_first_node(1), ..attempt },
         Attempt { update: channel.state().previous, ..attempt },
         Attempt { context: Digest([0; 32]), ..attempt },
     ] {

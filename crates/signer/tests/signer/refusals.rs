@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::secp256k1::SecretKey;
 use channel::{
-    ChannelId, ChannelParams, Commitment, Digest, Direction, HolderCommitment, Invalid, MAX_VERSIONS,
+    ChannelName, ChannelParams, Commitment, Digest, Direction, HolderCommitment, Invalid, MAX_VERSIONS,
     Revocation, Secret, Signature, Step, Update,
 };
 
@@ -33,7 +33,7 @@ fn an_update_follows_the_newest_of_its_own_channel() {
         Update { seq: next.seq + 1, ..next.clone() },
         Update { seq: next.seq - 1, ..next.clone() },
         Update { previous: channel.state().previous, ..next.clone() },
-        Update { channel: ChannelId(1), ..next.clone() },
+        Update { channel: ChannelName::of_first_node(1), ..next.clone() },
     ] {
         assert_eq!(channel.apply(&misplaced), Err(Invalid::OutOfOrder));
     }
@@ -51,11 +51,11 @@ fn bad_parameters() {
     refuses(&|params| params.holder.to_self_delay = 0, Invalid::NoDelay);
     refuses(&|params| params.counterparty.to_self_delay = 0, Invalid::NoDelay);
     refuses(
-        &|params| params.holder.keys = signers(2)[0].basepoints(ChannelId(0)),
+        &|params| params.holder.keys = signers(2)[0].basepoints(ChannelName::of_first_node(0)),
         Invalid::ForeignBasepoints,
     );
     refuses(
-        &|params| params.holder.keys = signers(1)[0].basepoints(ChannelId(1)),
+        &|params| params.holder.keys = signers(1)[0].basepoints(ChannelName::of_first_node(1)),
         Invalid::ForeignBasepoints,
     );
     refuses(

@@ -11,7 +11,7 @@ mod witness_device;
 
 use std::sync::Arc;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use parking_lot::Mutex;
 use quorum::Place;
 use rand::Rng;
@@ -142,7 +142,7 @@ impl Machine {
     }
 
     /// Makes a row of the history table unreadable, under a running process too. Says whether it was there.
-    pub fn rot(&self, channel: ChannelId, place: Place) -> bool {
+    pub fn rot(&self, channel: ChannelName, place: Place) -> bool {
         let (key, table) =
             (rows::key(channel, place), &mut self.state.lock().files.tables[TableKind::History as usize]);
         table.entries.contains_key(&key) && table.unreadable.insert(key)

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use parking_lot::Mutex;
 use rand::Rng;
 
@@ -248,7 +248,7 @@ impl Table for TableHandle {
         Ok(())
     }
 
-    fn prune(&self, channels: &[ChannelId]) {
+    fn prune(&self, channels: &[ChannelName]) {
         let state = &mut *self.state.lock();
         let FakeTable { entries, unreadable } = &mut state.files.tables[self.index];
         for channel in channels {

@@ -9,7 +9,7 @@ use std::{
     },
 };
 
-use channel::{ChannelId, Direction, HistoryRow, PastHtlc, PaymentHash};
+use channel::{ChannelName, Direction, HistoryRow, PastHtlc, PaymentHash};
 use lsm_tree::{AbstractTree, SequenceNumberCounter};
 use quorum::{Change, Channel, Condition, History};
 use quorumwatch_store::{Chore, Store, open};
@@ -43,7 +43,7 @@ impl Aged {
 
     /// Odd channels get rows of every size and far apart, and even ones an HTLC for each commitment.
     pub fn next_rows(&mut self, id: u64, count: usize) -> Vec<HistoryRow> {
-        let last = self.model.rows.get(&ChannelId(id)).and_then(|rows| rows.last());
+        let last = self.model.rows.get(&ChannelName::of_first_node(id)).and_then(|rows| rows.last());
         let (mut number, mut seq) = last.map_or((0, 0), |row| (row.number, row.seq));
         let (rng, is_odd) = (&mut self.rng, id % 2 == 1);
         let row = |_| {
@@ -63,7 +63,10 @@ impl Aged {
     pub fn checkpoint(&mut self, store: &mut Store) {
         for id in 0..CHANNELS {
             let history = self.next_rows(id, [300, 3, 40, 1, 1, 2][id as usize]);
-            let record = Arc::new(Channel { past_htlcs: self.rng.random(), ..Channel::empty(ChannelId(id)) });
+            let record = Arc::new(Channel {
+                past_htlcs: self.rng.random(),
+                ..Channel::empty(ChannelName::of_first_node(id))
+            });
             store.append([self.model.apply(Change::Merge { record, history })]).unwrap();
         }
         store.flush().unwrap();
@@ -174,11 +177,11 @@ fn the_archive_takes_under_36_bytes_an_htlc_and_a_pruned_channel_s_file_goes_wit
 
 #[test]
 fn an_htlc_that_stays_pending_is_listed_again_so_that_a_penalty_need_not_read_far_back() {
-    let (mut model, id) = (Model::default(), ChannelId(1));
-    model.update(id.0);
+    let (mut model, id) = (Model::default(), ChannelName::of_first_node(1));
+    model.update(id.id.0);
     let record = Channel { past_htlcs: (1 << 16) - 2, ..Channel::clone(&model.image.channels[&id]) };
     model.image.channels = [(id, Arc::new(record))].into_iter().collect();
-    (0..3).for_each(|_| _ = model.update(id.0));
+    (0..3).for_each(|_| _ = model.update(id.id.0));
     assert_eq!(Vec::from_iter(model.rows[&id].iter().map(|row| row.htlcs.len())), [2, 1, 2, 1]);
     assert_eq!(model.image.channels[&id].past_htlcs, (1 << 16) + 1);
 }
@@ -192,7 +195,7 @@ fn a_reader_misses_no_row_while_rows_move() {
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_done.load(Relaxed) {
-                let (rows, gap) = history.page_from(ChannelId(2), (0, 0), usize::MAX);
+                let (rows, gap) = history.page_from(ChannelName::of_first_node(2), (0, 0), usize::MAX);
                 let is_whole = rows.iter().map(|row| row.number).eq(1..=rows.len() as u64);
                 assert!(is_whole && rows.len() >= 12 * 40 && gap.is_none());
             }
@@ -217,7 +220,8 @@ fn damage_to_a_channel_s_file_leaves_a_gap_of_no_more_than_it_took() {
         aged.grow(&mut store, 8);
         [0, 1].into_iter().for_each(|id| spoil(&aged.file_of(id)));
         if seed % 2 == 0 {
-            let found = [0, 1].map(|id| store.history().page_from(ChannelId(id), (0, 0), usize::MAX).1);
+            let found = [0, 1]
+                .map(|id| store.history().page_from(ChannelName::of_first_node(id), (0, 0), usize::MAX).1);
             assert!(found.iter().all(Option::is_some));
         }
         assert!((2..most_rows).contains(&aged.recover(store)), "spoiler {seed}");

@@ -8,7 +8,7 @@ use std::{
     thread,
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Change, Channel, History};
 use quorumwatch_store::{Chore, Flusher, Store};
 
@@ -42,7 +42,8 @@ fn trouble(name: &str) -> PathBuf {
 
 fn add_rows(aged: &mut Aged, store: &mut Store, channels: impl Iterator<Item = u64>, count: usize) {
     for id in channels {
-        let (record, history) = (Arc::new(Channel::empty(ChannelId(id))), aged.next_rows(id, count));
+        let (record, history) =
+            (Arc::new(Channel::empty(ChannelName::of_first_node(id))), aged.next_rows(id, count));
         store.append([aged.model.apply(Change::Merge { record, history })]).unwrap();
     }
     store.flush().unwrap();
@@ -59,7 +60,7 @@ fn more_bad_files_than_the_table_has_runs_are_all_mended() {
     add_rows(&mut aged, &mut store, channels.clone(), 150);
     aged.grow(&mut store, 8);
     // A row that has come again, which no move can pass without a look at the file that is salvaged last.
-    let last = ChannelId(698);
+    let last = ChannelName::of_first_node(698);
     let again = Change::Merge {
         record: Arc::new(Channel::empty(last)),
         history: aged.model.rows[&last][..1].to_vec(),
@@ -117,7 +118,10 @@ fn a_disk_that_is_too_full_for_a_checkpoint_gets_pruned_room_back_and_then_goes_
         assert!(upkeep.is_due(Chore::Checkpoint));
         fs::remove_file(trouble("no-room")).unwrap();
         until(|| !upkeep.is_due(Chore::Checkpoint));
-        assert_eq!(history.rows_from(ChannelId(2), (0, 0), usize::MAX), aged.model.rows[&ChannelId(2)]);
+        assert_eq!(
+            history.rows_from(ChannelName::of_first_node(2), (0, 0), usize::MAX),
+            aged.model.rows[&ChannelName::of_first_node(2)]
+        );
     });
 }
 
@@ -150,7 +154,7 @@ fn a_fact_does_not_wait_for_an_overdue_checkpoint_and_an_update_does() {
         store.append([model.apply(Change::PutValue(value(1, stamp, &bytes)))]).unwrap();
         store.flush().unwrap();
     }
-    store.append([model.apply(traffic::fact(&model.image, ChannelId(1)))]).unwrap();
+    store.append([model.apply(traffic::fact(&model.image, ChannelName::of_first_node(1)))]).unwrap();
     assert!(store.upkeep().is_due(Chore::Checkpoint));
     store.append(model.update(1)).unwrap();
     assert!(!store.upkeep().is_due(Chore::Checkpoint));

@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Ballot, Change, Condition, Epoch, Intent, Meta, Seal};
 use quorumwatch_store::{
     AfterReboot, Chore, Config, Error, Store, open, require_other_device, require_outside,
@@ -125,7 +125,7 @@ fn a_seal_and_a_promise_are_witnessed_before_they_are_answered() {
         let (machine, mut store, mut model) = trusted_replica(seed);
         let backup = machine.snapshot();
         let change = match seed % 2 {
-            0 => Change::Seal { channel: ChannelId(1), seal: seal.clone() },
+            0 => Change::Seal { channel: ChannelName::of_first_node(1), seal: seal.clone() },
             _ => Change::Meta(Meta { promised: Epoch::default().next(1), ..model.image.meta }),
         };
         store.append([model.apply(change)]).unwrap();

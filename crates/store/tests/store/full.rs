@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Ballot, Change, Channel, Choice, Condition, History, Intent, Seal};
 use quorumwatch_store::{Chore, Flusher, Store, sim::Machine};
 
@@ -24,7 +24,7 @@ fn do_chores(store: &Store) -> bool {
 /// Flushes facts, and returns how many went in before the log had no room.
 fn use_up_the_log(store: &mut Store, model: &mut Model) -> usize {
     let no_room = |_: &usize| {
-        store.append([model.apply(traffic::fact(&model.image, ChannelId(1)))]).unwrap();
+        store.append([model.apply(traffic::fact(&model.image, ChannelName::of_first_node(1)))]).unwrap();
         store.flush().inspect_err(|error| assert!(error.is_no_room())).is_err()
     };
     (0..10_000).find(no_room).unwrap()
@@ -50,7 +50,7 @@ fn a_store_says_that_it_is_full_while_its_reserve_is_left_and_goes_on_once_there
     for seed in 0..50 {
         let (machine, mut store, mut model) = full_machine(seed);
         while !do_chores(&store) {
-            store.append([model.apply(traffic::fact(&model.image, ChannelId(1)))]).unwrap();
+            store.append([model.apply(traffic::fact(&model.image, ChannelName::of_first_node(1)))]).unwrap();
             store.flush().unwrap();
         }
         let segments = |machine: &Machine| machine.edit_segments(|segments| segments.len());
@@ -122,14 +122,18 @@ fn an_idle_flusher_makes_progress_until_its_disk_hangs() {
 #[test]
 fn damage_that_a_full_disk_keeps_from_being_salvaged_hides_no_newer_row_from_a_penalty() {
     let (machine, mut store, mut model) = trusted_replica(1);
-    while !machine.rot(ChannelId(1), (2, 2)) {
+    while !machine.rot(ChannelName::of_first_node(1), (2, 2)) {
         save(&mut store, &mut model);
         do_chores(&store);
     }
     machine.set_full(true);
-    let newest_first = store.history().rows_back(ChannelId(1), (u64::MAX, u64::MAX), usize::MAX);
-    assert!(model.rows[&ChannelId(1)][3..].iter().all(|row| newest_first.contains(row)));
-    assert!(!newest_first.is_empty() && store.history().page_from(ChannelId(1), (0, 0), 99).1.is_some());
+    let newest_first =
+        store.history().rows_back(ChannelName::of_first_node(1), (u64::MAX, u64::MAX), usize::MAX);
+    assert!(model.rows[&ChannelName::of_first_node(1)][3..].iter().all(|row| newest_first.contains(row)));
+    assert!(
+        !newest_first.is_empty()
+            && store.history().page_from(ChannelName::of_first_node(1), (0, 0), 99).1.is_some()
+    );
 }
 
 #[test]
@@ -174,11 +178,11 @@ fn a_store_starts_on_a_full_disk_that_copies_on_write_and_says_at_once_that_it_c
 fn every_channel_can_be_frozen_on_a_full_disk_whatever_its_size_and_after_a_reboot() {
     for seed in 0..10 {
         let (machine, mut store, mut model) = trusted_replica(seed);
-        let ids = (10..30).map(ChannelId);
+        let ids = (10..30).map(ChannelName::of_first_node);
         for id in ids.clone() {
             let accept = model.apply(traffic::accept_with(&model.image, id, 300));
             store.append([accept, model.apply(Change::Settle(id))]).unwrap();
-            if id.0 % 2 == 0 {
+            if id.id.0 % 2 == 0 {
                 store.append([model.apply(traffic::accept_with(&model.image, id, 300))]).unwrap();
             }
             store.flush().unwrap();

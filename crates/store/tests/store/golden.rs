@@ -5,7 +5,7 @@
 use std::{path::Path, sync::Arc};
 
 use borsh::BorshDeserialize;
-use channel::{ChannelId, Preimage};
+use channel::{ChannelName, Preimage};
 use quorum::{Ballot, Birth, Change, Choice, Condition, Fact, Intent, Seal, Write};
 use quorumwatch_store::open;
 
@@ -17,7 +17,7 @@ use crate::{
 
 /// Every kind of change, on channels from `first` on.
 fn changes(model: &mut Model, first: u64) -> Vec<Write> {
-    let [open, frozen, pruned] = [first, first + 1, first + 2].map(ChannelId);
+    let [open, frozen, pruned] = [first, first + 1, first + 2].map(ChannelName::of_first_node);
     let mut writes = vec![model.apply(traffic::meta(first as u32, true))];
     writes.extend((0..27).flat_map(|n| model.update(first + n % 3)));
     let ballot = Ballot { counter: 3, random: 4 };
@@ -35,7 +35,7 @@ fn changes(model: &mut Model, first: u64) -> Vec<Write> {
         Change::Merge { record, history: Vec::new() },
     ];
     writes.extend(changes.map(|change| model.apply(change)));
-    writes.push(model.prune(pruned.0));
+    writes.push(model.prune(pruned.id.0));
     writes
 }
 
@@ -46,7 +46,7 @@ fn version_1_still_reads() {
     // The first are in the checkpoint, and the rest in the log.
     changes(&mut model, 10);
     // That release kept no count of HTLCs, so only those that the log replays are counted.
-    for id in (10..13).map(ChannelId) {
+    for id in (10..13).map(ChannelName::of_first_node) {
         let record = Arc::make_mut(model.image.channels.slot(id));
         (record.past_htlcs, record.past_rows) = (0, None);
     }

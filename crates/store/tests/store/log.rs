@@ -1,6 +1,6 @@
 //! Damaged logs.
 
-use channel::{ChannelId, Preimage};
+use channel::{ChannelName, Preimage};
 use quorum::{Change, Condition, Fact, Image};
 use quorumwatch_store::{Chore, Lag, sim::Machine};
 use rand::{Rng, SeedableRng};
@@ -33,7 +33,9 @@ fn a_bad_last_frame_is_cut_and_a_bad_earlier_one_is_damage() {
         for marker in [EARLIER, LATEST] {
             before_last = model.image.clone();
             let facts = vec![Fact::Preimage(Preimage(marker)); 6];
-            store.append([model.apply(Change::Facts { channel: ChannelId(9), facts })]).unwrap();
+            store
+                .append([model.apply(Change::Facts { channel: ChannelName::of_first_node(9), facts })])
+                .unwrap();
             store.flush().unwrap();
         }
         let whole = machine.snapshot();

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use channel::{ChannelId, HistoryRow, Preimage};
+use channel::{ChannelName, HistoryRow, Preimage};
 use quorum::{Change, Channel, Fact, History, Image, Meta, Write};
 use quorumwatch_store::{Chore, Store};
 use rand::Rng;
@@ -15,7 +15,7 @@ const CHANNELS: u64 = 6;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Model {
     pub image: Image,
-    pub rows: BTreeMap<ChannelId, Vec<HistoryRow>>,
+    pub rows: BTreeMap<ChannelName, Vec<HistoryRow>>,
 }
 
 impl Model {
@@ -33,12 +33,15 @@ impl Model {
 
     /// A saved update.
     pub fn update(&mut self, id: u64) -> Vec<Write> {
-        let accept = self.apply(traffic::accept(&self.image, ChannelId(id)));
-        vec![accept, self.apply(Change::Settle(ChannelId(id)))]
+        let accept = self.apply(traffic::accept(&self.image, ChannelName::of_first_node(id)));
+        vec![accept, self.apply(Change::Settle(ChannelName::of_first_node(id)))]
     }
 
     pub fn prune(&mut self, id: u64) -> Write {
-        self.apply(Change::Merge { record: Arc::new(Channel::tombstone(ChannelId(id))), history: Vec::new() })
+        self.apply(Change::Merge {
+            record: Arc::new(Channel::tombstone(ChannelName::of_first_node(id))),
+            history: Vec::new(),
+        })
     }
 
     pub fn random_writes(&mut self, rng: &mut ChaCha8Rng) -> Vec<Write> {
@@ -47,9 +50,9 @@ impl Model {
             0 => vec![self.prune(id)],
             1..15 => {
                 let facts = vec![Fact::Preimage(Preimage(rng.random())); rng.random_range(0..18)];
-                vec![self.apply(Change::Facts { channel: ChannelId(id), facts })]
+                vec![self.apply(Change::Facts { channel: ChannelName::of_first_node(id), facts })]
             }
-            15..30 => vec![self.apply(traffic::fact(&self.image, ChannelId(id)))],
+            15..30 => vec![self.apply(traffic::fact(&self.image, ChannelName::of_first_node(id)))],
             _ => self.update(id),
         }
     }

@@ -7,7 +7,7 @@ use std::{
     sync::mpsc,
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Condition, History, Image};
 use quorumwatch_store::{Config, Flusher, open};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
@@ -41,7 +41,7 @@ fn child() {
     for n in updates_in(&model.image).. {
         flusher.submit(model.update(n % CHANNELS), [()]);
         flushed.recv().unwrap();
-        let rows = history.rows_from(ChannelId(n % CHANNELS), (0, 0), usize::MAX);
+        let rows = history.rows_from(ChannelName::of_first_node(n % CHANNELS), (0, 0), usize::MAX);
         assert_eq!(rows.len() as u64, n / CHANNELS + 1);
         println!("\nflushed {}", n + 1);
     }

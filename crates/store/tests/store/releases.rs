@@ -2,13 +2,13 @@
 
 use std::{fs, sync::Arc};
 
-use channel::{ChannelId, ChannelState, Digest, Update};
+use channel::{ChannelName, ChannelState, Digest, Update};
 use quorum::{Ballot, Breach, Change, Channel, Choice, Condition, Image, Intent, Seal, Write};
 use quorumwatch_store::{Error, open};
 
 use crate::{files::Folders, traffic};
 
-const ID: ChannelId = ChannelId(1);
+const ID: ChannelName = ChannelName::of_first_node(1);
 
 fn changed_update(image: &Image, change: impl FnOnce(&mut Update)) -> Change {
     let Change::Accept { mut update, stamp } = traffic::accept(image, ID) else { unreachable!() };

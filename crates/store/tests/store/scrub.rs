@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Change, Condition, History};
 use quorumwatch_store::{Chore, Error, Flusher, Sizes, Store, open};
 
@@ -77,7 +77,8 @@ fn a_flipped_bit_costs_one_block_of_history_whoever_finds_it() {
         match finder {
             "scrub" => assert_eq!(scrub(&store), ["history"]),
             "reader" => {
-                let pages = (0..10).map(|id| store.history().page_from(ChannelId(id), (0, 0), usize::MAX));
+                let pages = (0..10)
+                    .map(|id| store.history().page_from(ChannelName::of_first_node(id), (0, 0), usize::MAX));
                 assert!(pages.filter(|(_, gap)| gap.is_some()).count() > 0);
             }
             _ => {
@@ -98,14 +99,17 @@ fn a_flipped_bit_costs_one_block_of_history_whoever_finds_it() {
 #[test]
 fn a_gap_that_came_with_a_copy_is_kept_by_the_log_and_then_by_the_checkpoint() {
     let (folders, mut store, mut model) = Folders::filled(1);
-    let gap = quorum::Gap { first: (ChannelId(7), (1, 1)), end: (ChannelId(7), (5, 5)) };
+    let gap = quorum::Gap {
+        first: (ChannelName::of_first_node(7), (1, 1)),
+        end: (ChannelName::of_first_node(7), (5, 5)),
+    };
     store.append([model.apply(Change::Gap(gap))]).unwrap();
     store.flush().unwrap();
     for flushes in [0, 40] {
         work(&mut store, &mut model, flushes);
         drop(store);
         store = open(&folders.config).unwrap().store;
-        assert_eq!(store.history().page_from(ChannelId(7), (0, 0), 1).1, Some(gap));
+        assert_eq!(store.history().page_from(ChannelName::of_first_node(7), (0, 0), 1).1, Some(gap));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Change, Condition, History};
 use quorumwatch_store::{Flusher, open, sim::Machine};
 
@@ -20,7 +20,11 @@ fn values_come_back_in_order_with_their_history_readable() {
         for expected in 0..UPDATES {
             assert_eq!(flushed.recv().unwrap(), Some(expected));
             assert_eq!(flushed.recv().unwrap(), None);
-            let rows = history.rows_back(ChannelId(expected % 30), (expected / 30, u64::MAX), usize::MAX);
+            let rows = history.rows_back(
+                ChannelName::of_first_node(expected % 30),
+                (expected / 30, u64::MAX),
+                usize::MAX,
+            );
             assert!(rows.iter().map(|row| row.number).eq((0..=expected / 30).rev()));
         }
     });
@@ -47,9 +51,10 @@ fn only_writes_that_need_a_flush_wait_for_one() {
 
     flusher.submit(Vec::new(), ["nothing"]);
     assert_eq!(events.recv(), Ok("nothing"));
-    flusher.submit(vec![model.apply(traffic::accept(&model.image, ChannelId(1)))], ["accept"]);
+    flusher
+        .submit(vec![model.apply(traffic::accept(&model.image, ChannelName::of_first_node(1)))], ["accept"]);
     assert_eq!([events.recv(), events.recv()], [Ok("accept"), Ok("flush")]);
-    flusher.submit(vec![model.apply(Change::Settle(ChannelId(1)))], ["settle"]);
+    flusher.submit(vec![model.apply(Change::Settle(ChannelName::of_first_node(1)))], ["settle"]);
     drop(flusher);
     assert!(events.iter().eq(["settle"]));
     assert_eq!(machine.open().unwrap().image, model.image, "stopping flushes the rest");

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use channel::{
-    ANCHOR_SAT, Basepoints, ChannelId, ChannelParams, Commitment, CommitmentSignatures,
+    ANCHOR_SAT, Basepoints, ChannelName, ChannelParams, Commitment, CommitmentSignatures,
     CounterpartyCommitment, Digest, Direction, Funding, HolderCommitment, Htlc, Party, PaymentHash, Point,
     Revocation, Secret, Signature, Step, Update,
 };
@@ -13,19 +13,19 @@ use quorum::{Change, Fact, Image, Incarnation, Meta, Stamp, Vector};
 const FUNDING_SAT: u64 = 10_000_000;
 const HTLC_SAT: u64 = 5_000;
 
-fn noise<const N: usize>(id: ChannelId, number: u64, purpose: u64) -> [u8; N] {
+fn noise<const N: usize>(id: ChannelName, number: u64, purpose: u64) -> [u8; N] {
     let mut bytes = [0; N];
-    let input = [id.0, number, purpose].map(u64::to_le_bytes);
+    let input = [id.id.0, number, purpose].map(u64::to_le_bytes);
     blake3::Hasher::new().update(input.as_flattened()).finalize_xof().fill(&mut bytes);
     bytes
 }
 
-fn revocation(id: ChannelId, number: u64) -> Revocation {
+fn revocation(id: ChannelName, number: u64) -> Revocation {
     // Only the low bits of the index: the secrets still chain, at a fraction of the hashing.
     Revocation { number, secret: Secret(build_commitment_secret(&noise(id, 0, 0), !number & 0xf_ffff)) }
 }
 
-fn params(id: ChannelId) -> Arc<ChannelParams> {
+fn params(id: ChannelName) -> Arc<ChannelParams> {
     let key = Point(noise(id, 0, 1));
     let keys = Basepoints { funding: key, revocation: key, payment: key, delayed_payment: key, htlc: key };
     let party = Party { keys, to_self_delay: 144 };
@@ -40,11 +40,11 @@ fn params(id: ChannelId) -> Arc<ChannelParams> {
 }
 
 /// The channel's next update. Each has two HTLCs, one of them new.
-pub fn accept(image: &Image, id: ChannelId) -> Change {
+pub fn accept(image: &Image, id: ChannelName) -> Change {
     accept_with(image, id, 2)
 }
 
-pub fn accept_with(image: &Image, id: ChannelId, htlcs: u64) -> Change {
+pub fn accept_with(image: &Image, id: ChannelName, htlcs: u64) -> Change {
     let saved = image.channels.get(&id).and_then(|record| record.saved.as_deref());
     let (number, previous) = saved.map_or((0, Digest::NONE), |state| (state.seq + 1, state.digest));
     let htlc = |n| Htlc {
@@ -80,7 +80,7 @@ pub fn accept_with(image: &Image, id: ChannelId, htlcs: u64) -> Change {
 }
 
 /// The revocation that follows the channel's saved update.
-pub fn fact(image: &Image, id: ChannelId) -> Change {
+pub fn fact(image: &Image, id: ChannelName) -> Change {
     let saved = image.channels.get(&id).map_or(0, |record| record.saved_count());
     Change::Facts { channel: id, facts: vec![Fact::Revocation(revocation(id, saved.saturating_sub(2)))] }
 }

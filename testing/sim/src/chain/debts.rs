@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, OutPoint, Transaction, TxOut, Txid};
 use channel::{
-    ANCHOR_SAT, ChannelId, ChannelParams, Direction, Side,
+    ANCHOR_SAT, ChannelName, ChannelParams, Direction, Side,
     tx::{CommitmentTx, to_remote_script},
 };
 use counterparty::{State, TO_SELF_DELAY};
@@ -67,7 +67,7 @@ impl World {
     pub(super) fn commitment_with(
         &self,
         txid: Txid,
-        id: ChannelId,
+        id: ChannelName,
         params: &ChannelParams,
     ) -> Option<CommitmentTx> {
         let built = if let Some((state, _)) = self.chain.as_ref()?.published.get(&txid) {
@@ -91,7 +91,7 @@ impl World {
             open_until: 0,
         };
         // A channel that never opened has no funds in it.
-        if self.oracle.newest_planned(first.id()).or(self.oracle.frozen_planned(first.id())).is_some() {
+        if self.oracle.newest_planned(first.name()).or(self.oracle.frozen_planned(first.name())).is_some() {
             audit.channel(first);
         }
         audit
@@ -105,7 +105,7 @@ impl Audit<'_> {
     }
 
     fn channel(&mut self, first: &State) {
-        let (world, id, outpoint) = (self.world, first.id(), funding(first));
+        let (world, id, outpoint) = (self.world, first.name(), funding(first));
         let Some((close, height)) = self.spend(outpoint) else {
             let due = world.oracle.close_due(id).map(|from| Debt { outpoint, duty: Duty::Close, from });
             let frozen = world.oracle.frozen(id).map(|_| Debt { outpoint, duty: Duty::Sweep, from: 0 });
@@ -149,7 +149,7 @@ impl Audit<'_> {
                 continue;
             };
             let Some((spend, height)) = self.spend(outpoint) else {
-                let has_preimage = self.world.oracle.holds_preimage(first.id(), htlc.payment_hash);
+                let has_preimage = self.world.oracle.holds_preimage(first.name(), htlc.payment_hash);
                 self.debts.extend(match htlc.direction {
                     _ if is_revoked => Some(Debt { outpoint, duty: Duty::Penalty, from: height }),
                     Direction::Offered => Some(Debt { outpoint, duty: Duty::Htlc, from: htlc.cltv_expiry }),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid, hashes::Hash};
-use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage, tx::funding_outpoint};
+use channel::{ChannelName, Direction, Htlc, PaymentHash, Preimage, tx::funding_outpoint};
 use quorum::{Answer, Cursor, Event, FailedHtlc, REPLICAS};
 
 use super::OnChain;
@@ -15,10 +15,10 @@ const FINAL_DEPTH: u32 = 6;
 #[derive(Default)]
 pub struct Told {
     cursors: [Cursor; REPLICAS],
-    failed: BTreeSet<(ChannelId, PaymentHash, u32)>,
-    paid: BTreeSet<(ChannelId, PaymentHash)>,
+    failed: BTreeSet<(ChannelName, PaymentHash, u32)>,
+    paid: BTreeSet<(ChannelName, PaymentHash)>,
     /// The first block that came after a preimage for a frozen channel was acknowledged, on whichever channel.
-    saved_before: BTreeMap<(ChannelId, PaymentHash), u32>,
+    saved_before: BTreeMap<(ChannelName, PaymentHash), u32>,
 }
 
 /// What the chain shows of the HTLCs with one hash and expiry that we offered.
@@ -73,7 +73,7 @@ impl World {
         }
     }
 
-    fn judge_failure(&self, id: ChannelId, htlc: FailedHtlc) {
+    fn judge_failure(&self, id: ChannelName, htlc: FailedHtlc) {
         let fate = self.fate(id, htlc.payment_hash, htlc.cltv_expiry);
         let Fate::Lost { height, is_absent } = fate else {
             return self.record.fail("a paid HTLC never fails", format!("{htlc:?} of {id} is {fate:?}"));
@@ -99,7 +99,7 @@ impl World {
     }
 
     /// Once a channel is pruned, each HTLC that we offered in our last commitment has had its event.
-    pub(super) fn check_fates_told(&self, id: ChannelId) -> Result<(), String> {
+    pub(super) fn check_fates_told(&self, id: ChannelName) -> Result<(), String> {
         let Told { failed, paid, .. } = &self.truth().told;
         let ours = self.oracle.frozen(id).and_then(|state| state.holder.as_ref());
         let htlcs = ours.into_iter().flat_map(|ours| ours.commitment.htlcs.iter());
@@ -125,7 +125,7 @@ impl World {
         Ok(())
     }
 
-    fn fate(&self, id: ChannelId, hash: PaymentHash, expiry: u32) -> Fate {
+    fn fate(&self, id: ChannelName, hash: PaymentHash, expiry: u32) -> Fate {
         let spend = |outpoint| self.truth().confirmed_spend(outpoint);
         let Some(params) = self.oracle.frozen(id).map(|state| &state.params) else { return Fate::Claimable };
         let Some((close, mut height)) = spend(funding_outpoint(params)) else { return Fate::Claimable };

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use channel::{ChannelId, ChannelState, HistoryRow};
+use channel::{ChannelName, ChannelState, HistoryRow};
 use quorum::{
     Change, Channel, Gap, History, Image, MAJORITY, Meta, Place, REPLICAS, Registers, ReplicaSet, Vector,
     Write, replicas,
@@ -15,7 +15,7 @@ use crate::settle::Pending;
 #[derive(Clone, Default)]
 pub struct Disk {
     pub(super) meta: Meta,
-    pub(super) channels: BTreeMap<ChannelId, Arc<Channel>>,
+    pub(super) channels: BTreeMap<ChannelName, Arc<Channel>>,
     pub(super) values: Registers,
     /// False for a new disk, and from a fault that may have lost data until the replica is trusted again.
     pub(super) sound: bool,
@@ -33,7 +33,7 @@ pub struct Disk {
 
 #[derive(Clone, Default)]
 pub(super) struct Owed {
-    channels: BTreeMap<ChannelId, Known>,
+    channels: BTreeMap<ChannelName, Known>,
     values: Registers,
 }
 
@@ -95,7 +95,7 @@ impl Oracle {
         }
     }
 
-    fn pruned(&mut self, id: ChannelId) {
+    fn pruned(&mut self, id: ChannelName) {
         let Some(truth) = self.channels.get_mut(&id).filter(|truth| !truth.pruned) else { return };
         truth.pruned = true;
         let is_over = truth.is_void || truth.finished;
@@ -223,7 +223,7 @@ impl Oracle {
             && within.all(|row| holds(own, row) || is_lost(row))
     }
 
-    pub fn rows_on_every_disk(&self) -> Vec<(ChannelId, Place)> {
+    pub fn rows_on_every_disk(&self) -> Vec<(ChannelName, Place)> {
         let held =
             |disk: &Disk, id| disk.channels.get(id).filter(|_| disk.sound).map_or(0, |r| r.saved_count());
         let rows = self.channels.iter().flat_map(|(id, truth)| {
@@ -262,7 +262,7 @@ impl Oracle {
             .any(|rival| rival.seq == state.seq && rival.digest != state.digest && self.is_valid(rival))
     }
 
-    pub(super) fn check_held(&self, id: ChannelId) {
+    pub(super) fn check_held(&self, id: ChannelName) {
         let Some(truth) = self.channels.get(&id) else { return };
         let held = |holds: &dyn Fn(&Channel) -> bool| {
             self.on_a_majority(|disk| disk.channels.get(&id).is_some_and(|record| holds(record)))

@@ -1,6 +1,6 @@
 //! What the truth about a channel calls for on the chain.
 
-use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
+use channel::{ChannelName, Direction, Htlc, PaymentHash, Preimage};
 use counterparty::State;
 use quorum::{Channel, Fact, Time};
 use rustc_hash::FxHashSet;
@@ -31,15 +31,15 @@ impl Oracle {
     }
 
     /// The channel may now be pruned.
-    pub fn finished(&mut self, id: ChannelId) {
+    pub fn finished(&mut self, id: ChannelName) {
         self.truth(id).finished = true;
     }
 
-    pub fn is_pruned(&self, id: ChannelId) -> bool {
+    pub fn is_pruned(&self, id: ChannelName) -> bool {
         self.channels.get(&id).is_some_and(|truth| truth.pruned)
     }
 
-    pub fn frozen_planned(&self, id: ChannelId) -> Option<&State> {
+    pub fn frozen_planned(&self, id: ChannelName) -> Option<&State> {
         Some(&self.step(self.frozen(id)?)?.state)
     }
 
@@ -48,7 +48,7 @@ impl Oracle {
         self.last_majority[usize::from(index)]
     }
 
-    pub fn holds_revocation(&self, id: ChannelId, number: u64) -> bool {
+    pub fn holds_revocation(&self, id: ChannelName, number: u64) -> bool {
         let truth = &self.channels[&id];
         truth.saved.iter().chain(&truth.frozen).any(|state| number < state.revocations.count())
             || truth
@@ -58,11 +58,11 @@ impl Oracle {
     }
 
     /// Whether a later commitment of theirs is saved, so that they may have revoked this one.
-    pub fn is_superseded(&self, id: ChannelId, number: u64) -> bool {
+    pub fn is_superseded(&self, id: ChannelName, number: u64) -> bool {
         self.channels[&id].saved.iter().any(|state| state.counterparty_number() > Some(number))
     }
 
-    pub fn holds_preimage(&self, id: ChannelId, hash: PaymentHash) -> bool {
+    pub fn holds_preimage(&self, id: ChannelName, hash: PaymentHash) -> bool {
         self.channels[&id]
             .facts
             .iter()
@@ -70,7 +70,7 @@ impl Oracle {
     }
 
     /// The hashes that frozen channels have offered, and whose preimage is acknowledged on any channel.
-    pub fn paid_on_frozen_channels(&self) -> Vec<(ChannelId, PaymentHash)> {
+    pub fn paid_on_frozen_channels(&self) -> Vec<(ChannelName, PaymentHash)> {
         let facts = self.channels.values().filter(|truth| !truth.pruned).flat_map(|truth| &truth.facts);
         let held: FxHashSet<_> = facts.filter_map(Fact::preimage).map(|preimage| preimage.hash()).collect();
         let frozen =
@@ -83,7 +83,7 @@ impl Oracle {
     }
 
     /// The height from which the channel *must* close. It counts only what is certain to be known.
-    pub fn close_due(&self, id: ChannelId) -> Option<u32> {
+    pub fn close_due(&self, id: ChannelName) -> Option<u32> {
         let truth = self.channels.get(&id)?;
         let state = truth.frozen.as_ref().or(truth.saved.last())?;
         let theirs = state.counterparty.iter().map(|theirs| &theirs.commitment);
@@ -112,7 +112,7 @@ impl Oracle {
 
     /// Whether this replica *may* close the channel unasked: some state that its last trusted look could
     /// have shown has an HTLC that is due.
-    pub fn was_due(&self, index: u8, id: ChannelId, height: u32) -> bool {
+    pub fn was_due(&self, index: u8, id: ChannelName, height: u32) -> bool {
         let (Some(truth), Some(&from)) = (self.channels.get(&id), self.looked_from.get(&(index, id))) else {
             return false;
         };

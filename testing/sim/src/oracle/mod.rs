@@ -13,7 +13,7 @@ mod wire;
 
 use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
-use channel::{ChannelId, ChannelState, Digest, HistoryRow, PaymentHash, Step, Update};
+use channel::{ChannelName, ChannelState, Digest, HistoryRow, PaymentHash, Step, Update};
 use counterparty::State;
 use quorum::{Address, Birth, Channel, Epoch, Fact, REPLICAS, ReplicaSet, Stamp, Time, Vector};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -30,7 +30,7 @@ use crate::record::Record;
 pub struct Oracle {
     record: Rc<Record>,
     signer: Arc<Signer>,
-    channels: BTreeMap<ChannelId, Truth>,
+    channels: BTreeMap<ChannelName, Truth>,
     values: ValueTruth,
     steps: FxHashMap<Digest, KnownStep>,
     /// The step of each update that has been sent.
@@ -47,7 +47,7 @@ pub struct Oracle {
     voted: Vector,
     disks: [Disk; REPLICAS],
     /// The rows of history, by `seq`, that only disks which had lost data can have held at some time.
-    rows_maybe_lost: FxHashSet<(ChannelId, u64)>,
+    rows_maybe_lost: FxHashSet<(ChannelName, u64)>,
     updates: FxHashMap<Digest, Answers>,
     /// The update that each request carried, by asker and request id.
     attempts: FxHashMap<(Address, u64), (Digest, Stamp)>,
@@ -58,13 +58,13 @@ pub struct Oracle {
     looks: FxHashMap<(u8, u64), Look>,
     /// The newest `seq` saved when a replica's last trusted look at a channel began, or the one before if the look
     /// showed it only as a tail.
-    looked_from: FxHashMap<(u8, ChannelId), u64>,
+    looked_from: FxHashMap<(u8, ChannelName), u64>,
     /// When each replica's look was first sent, and who has answered it.
     looks_sent: FxHashMap<(Address, u64), (Time, ReplicaSet)>,
     last_majority: [Option<(Time, Time)>; REPLICAS],
     shown_preimages: FxHashSet<PaymentHash>,
     /// Their commitments whose revocations have been sent as facts.
-    shown_revocations: FxHashSet<(ChannelId, u64)>,
+    shown_revocations: FxHashSet<(ChannelName, u64)>,
 }
 
 /// What is true of one channel.
@@ -157,7 +157,7 @@ impl Oracle {
         self.false_facts.insert(fact);
     }
 
-    pub fn close_ordered(&mut self, id: ChannelId) {
+    pub fn close_ordered(&mut self, id: ChannelName) {
         self.truth(id).reasons_to_close += 1;
     }
 
@@ -166,36 +166,36 @@ impl Oracle {
     }
 
     /// A cooperative close was asked for, and nobody has been told of a forced one.
-    pub fn is_only_cooperative(&self, id: ChannelId) -> bool {
+    pub fn is_only_cooperative(&self, id: ChannelName) -> bool {
         self.channels.get(&id).is_some_and(|truth| truth.was_asked_to_cooperate && !truth.is_forced)
     }
 
-    pub fn was_sealed_undated(&self, id: ChannelId) -> bool {
+    pub fn was_sealed_undated(&self, id: ChannelName) -> bool {
         self.channels.get(&id).is_some_and(|truth| truth.was_sealed_undated)
     }
 
-    pub fn frozen(&self, id: ChannelId) -> Option<&Arc<ChannelState>> {
+    pub fn frozen(&self, id: ChannelName) -> Option<&Arc<ChannelState>> {
         self.channels.get(&id)?.frozen.as_ref()
     }
 
     /// The counterparty's side of the newest saved update.
-    pub fn newest_planned(&self, id: ChannelId) -> Option<&State> {
+    pub fn newest_planned(&self, id: ChannelName) -> Option<&State> {
         Some(&self.step(self.channels.get(&id)?.saved.last()?)?.state)
     }
 
     /// The same for the highest number saved. A twin may have signed the number before it again since.
-    pub fn furthest_planned(&self, id: ChannelId) -> Option<&State> {
+    pub fn furthest_planned(&self, id: ChannelName) -> Option<&State> {
         let saved = self.channels.get(&id)?.saved.iter();
         saved.filter_map(|state| Some(&self.step(state)?.state)).max_by_key(|state| state.number())
     }
 
     /// The same for the newest update that left both sides at one number.
-    pub fn newest_whole(&self, id: ChannelId) -> Option<&State> {
+    pub fn newest_whole(&self, id: ChannelName) -> Option<&State> {
         let mut saved = self.channels.get(&id)?.saved.iter();
         Some(&self.step(saved.rfind(|state| state.holder_number() == state.counterparty_number())?)?.state)
     }
 
-    fn truth(&mut self, id: ChannelId) -> &mut Truth {
+    fn truth(&mut self, id: ChannelName) -> &mut Truth {
         self.channels.entry(id).or_default()
     }
 
@@ -274,7 +274,7 @@ impl Oracle {
     }
 
     /// Three votes for no state exist.
-    fn voided(&mut self, id: ChannelId) {
+    fn voided(&mut self, id: ChannelName) {
         let truth = self.channels.entry(id).or_default();
         note!(self.record, "VOID {id}");
         truth.is_void = true;
@@ -299,7 +299,7 @@ impl Oracle {
         require!(self.record, step.wanted > 0, "refused changes nothing", "update {seq} of {id} was refused");
     }
 
-    fn check_frozen(&self, id: ChannelId) {
+    fn check_frozen(&self, id: ChannelName) {
         let truth = &self.channels[&id];
         let Some(frozen) = &truth.frozen else { return };
         let number = frozen.holder_number().unwrap_or(0);

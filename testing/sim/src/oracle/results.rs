@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
-use channel::{ChannelId, ChannelState, Closing, Digest, Signature, Step};
+use channel::{ChannelName, ChannelState, Closing, Digest, Signature, Step};
 use quorum::{Channel, Epoch, Error, Fact, Operation, Refusal, Registers, Reply, Saved};
 
 use super::{Oracle, holds_fact, holds_state, is_of_use};
@@ -39,7 +39,7 @@ pub(super) struct Node {
 }
 
 pub(super) struct Look {
-    channel: ChannelId,
+    channel: ChannelName,
     /// `None` for a look that doubted replicas may answer.
     before: Option<Known>,
 }
@@ -163,7 +163,7 @@ impl Oracle {
         }
     }
 
-    pub fn look_begins(&mut self, index: u8, token: u64, channel: ChannelId, trusted_only: bool) {
+    pub fn look_begins(&mut self, index: u8, token: u64, channel: ChannelName, trusted_only: bool) {
         self.looks
             .insert((index, token), Look { channel, before: trusted_only.then(|| self.known(channel)) });
     }
@@ -178,7 +178,7 @@ impl Oracle {
         }
     }
 
-    pub(super) fn known(&self, id: ChannelId) -> Known {
+    pub(super) fn known(&self, id: ChannelName) -> Known {
         self.channels.get(&id).map_or_else(Known::default, |truth| Known {
             state: truth.saved.last().cloned(),
             facts: truth.facts.clone(),
@@ -194,7 +194,7 @@ impl Oracle {
         }
     }
 
-    fn check_saved(&mut self, id: ChannelId, step: &Step, saved: &Saved) {
+    fn check_saved(&mut self, id: ChannelName, step: &Step, saved: &Saved) {
         let state = self.channels.get(&id).and_then(|truth| truth.saved.get(saved.seq as usize));
         let by_shares = state.filter(|state| self.step_of.get(&state.digest) == Some(&Digest::of(step)));
         // Three votes have flushed a frozen state, just as three shares have a saved one.
@@ -214,14 +214,14 @@ impl Oracle {
     }
 
     /// The true facts among these that were of use when they were sent, and still are.
-    fn needed(&self, id: ChannelId, facts: &[Fact], before: &Known) -> Vec<Fact> {
+    fn needed(&self, id: ChannelName, facts: &[Fact], before: &Known) -> Vec<Fact> {
         let (Some(first), Some(truth)) = (&before.state, self.channels.get(&id)) else { return Vec::new() };
         let since = &truth.saved[first.seq as usize..];
         let is_needed = |fact: &&Fact| since.iter().all(|state| is_of_use(fact, state));
         facts.iter().filter(|fact| !self.false_facts.contains(fact)).filter(is_needed).copied().collect()
     }
 
-    fn facts_saved(&mut self, id: ChannelId, facts: &[Fact], before: &Known) {
+    fn facts_saved(&mut self, id: ChannelName, facts: &[Fact], before: &Known) {
         // A channel is pruned only once no fact can be of use.
         let needed = if self.is_pruned(id) { Vec::new() } else { self.needed(id, facts, before) };
         self.truth(id).facts.extend(needed);
@@ -240,7 +240,7 @@ impl Oracle {
             && (!before.frozen || view.is_closing())
     }
 
-    fn check_closed(&self, id: ChannelId, number: Option<u64>, signed: Option<(&Closing, &Signature)>) {
+    fn check_closed(&self, id: ChannelName, number: Option<u64>, signed: Option<(&Closing, &Signature)>) {
         if number.is_none() && self.channels[&id].pruned {
             return;
         }

@@ -1,6 +1,6 @@
 //! A node acts on its reads and refusals, so each is a promise about the updates that only a minority holds.
 
-use channel::{ChannelId, Digest};
+use channel::{ChannelName, Digest};
 use quorum::{Channel, Error, Operation, Refusal, Reply};
 
 use super::{Asked, Oracle};
@@ -54,7 +54,7 @@ impl Oracle {
     }
 
     /// Marks the channel's unsaved steps, or just this one, unless a later call or a later node wants them.
-    fn write_off(&mut self, asked: &Asked, channel: ChannelId, only: Option<Digest>) {
+    fn write_off(&mut self, asked: &Asked, channel: ChannelName, only: Option<Digest>) {
         let epoch_of = |client: &u64| self.nodes[client].epoch;
         let own = epoch_of(&asked.client);
         for (digest, _) in self.updates.iter().filter(|(_, sent)| sent.update.channel == channel) {

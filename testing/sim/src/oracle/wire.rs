@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, ChannelState, Digest, Update};
+use channel::{ChannelName, ChannelState, Digest, Update};
 use quorum::{Address, Answer, Body, Epoch, MAJORITY, Message, ReplicaSet, Request, Stamp, Vector};
 use rustc_hash::FxHashMap;
 use signer::{LockedRelease, Release, Share};
@@ -19,7 +19,7 @@ pub(super) struct Answers {
 
 /// The votes for one ballot's choice.
 pub(super) struct Election {
-    channel: ChannelId,
+    channel: ChannelName,
     state: Option<Arc<ChannelState>>,
     voters: FxHashMap<Vector, ReplicaSet>,
 }

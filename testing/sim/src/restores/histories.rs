@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use channel::{ChannelId, Digest};
+use channel::{ChannelName, Digest};
 use quorum::Channel;
 
 #[derive(Default)]
-pub struct Histories(BTreeMap<ChannelId, Written>);
+pub struct Histories(BTreeMap<ChannelName, Written>);
 
 #[derive(Default)]
 struct Written {
@@ -27,7 +27,7 @@ impl Histories {
     }
 
     /// Two updates have one `seq`, or one history was frozen where the other went on.
-    pub fn has_two(&self, id: ChannelId) -> bool {
+    pub fn has_two(&self, id: ChannelName) -> bool {
         self.0.get(&id).is_some_and(|Written { states, chosen }| {
             states.iter().any(|(seq, rivals)| rivals.len() > 1 || chosen.is_some_and(|chosen| chosen < *seq))
         })

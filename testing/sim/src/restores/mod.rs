@@ -12,7 +12,7 @@ mod way_back;
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{
     Bootstrap, Channel, Error, FOUNDER, MAJORITY, Operation, REPLICAS, Refusal, ReplicaSet, Reply, Request,
     Ticket, Trust, Verdict, replicas,
@@ -106,7 +106,8 @@ impl Restores {
     }
 
     fn open(&mut self) {
-        let (book, opening) = Book::open(ChannelId(self.books.len() as u64 + 1), &self.signer);
+        let (book, opening) =
+            Book::open(ChannelName::of_first_node(self.books.len() as u64 + 1), &self.signer);
         self.books.push(book);
         let result = self.ask(self.books.len() - 1, opening);
         require!(self.record, result.is_ok(), "a majority finishes all work", "an opening: {result:?}");
@@ -274,7 +275,7 @@ impl Restores {
         frozen.filter_map(|(state, _)| state.holder_number()).any(|number| book.is_revoked(number))
     }
 
-    fn records(&self, id: ChannelId) -> impl Iterator<Item = &Arc<Channel>> {
+    fn records(&self, id: ChannelName) -> impl Iterator<Item = &Arc<Channel>> {
         replicas().filter_map(move |index| self.cluster.replica(index)?.image().channels.get(&id))
     }
 

@@ -1,6 +1,6 @@
 //! What the node and its peer do with one channel, and what they have been given.
 
-use channel::{ChannelId, Revocation, Step};
+use channel::{ChannelName, Revocation, Step};
 use counterparty::{Peer, State};
 use quorum::{Error, Operation, Reply};
 use signer::Signer;
@@ -8,7 +8,7 @@ use signer::Signer;
 use crate::dice::Dice;
 
 pub struct Book {
-    pub id: ChannelId,
+    pub id: ChannelName,
     /// By number. Those past both sides' numbers are drawn anew, so two histories seldom agree.
     states: Vec<State>,
     /// The newest commitments of ours and theirs, as far as the node knows. `None` until it has read the channel.
@@ -19,8 +19,8 @@ pub struct Book {
 }
 
 impl Book {
-    pub fn open(id: ChannelId, signer: &Signer) -> (Self, Operation) {
-        let first = Peer::new(id.0, id, signer.basepoints(id), true).state();
+    pub fn open(id: ChannelName, signer: &Signer) -> (Self, Operation) {
+        let first = Peer::named(id.id.0, id, signer.basepoints(id), true).state();
         let step = first.step(signer.commitment_point(id, 0));
         (
             Self { id, states: vec![first], numbers: None, secret: None, newest_saved: None },

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use channel::{ChannelId, PastHtlc, tx};
+use channel::{ChannelName, PastHtlc, tx};
 use quorum::Channel;
 
 use crate::Command;
@@ -12,10 +12,10 @@ use crate::tracker::index::params;
 
 /// Each view is kept until the replica's own record holds all of it.
 #[derive(Default)]
-pub(crate) struct Missed(BTreeMap<ChannelId, Arc<Channel>>);
+pub(crate) struct Missed(BTreeMap<ChannelName, Arc<Channel>>);
 
 impl Missed {
-    pub fn contains(&self, id: ChannelId) -> bool {
+    pub fn contains(&self, id: ChannelName) -> bool {
         self.0.contains_key(&id)
     }
 
@@ -34,7 +34,7 @@ impl Missed {
 
 impl Engine {
     /// The replica does nothing unless it is full.
-    pub(crate) fn read_missed_history(&mut self, id: ChannelId) {
+    pub(crate) fn read_missed_history(&mut self, id: ChannelName) {
         let held =
             self.channels.index.get(id).and_then(|record| params(record)).zip(self.channels.cases.get(&id));
         if let Some(number) =
@@ -44,7 +44,7 @@ impl Engine {
         }
     }
 
-    pub(crate) fn take_missed_htlcs(&mut self, id: ChannelId, htlcs: Vec<PastHtlc>) {
+    pub(crate) fn take_missed_htlcs(&mut self, id: ChannelName, htlcs: Vec<PastHtlc>) {
         if let Some(case) = self.channels.cases.get_mut(&id).filter(|case| case.is_incomplete()) {
             Arc::make_mut(&mut case.missed_htlcs).extend(htlcs);
             self.identify_again(id);

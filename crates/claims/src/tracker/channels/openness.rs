@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Time;
 
 use crate::engine::Engine;
@@ -10,7 +10,7 @@ use crate::engine::Engine;
 #[derive(Default)]
 pub(super) struct Openness {
     /// The channels that may have closed in blocks that were never read, until their funding is looked up.
-    pub unchecked: BTreeSet<ChannelId>,
+    pub unchecked: BTreeSet<ChannelName>,
     believed_since: Option<Time>,
 }
 

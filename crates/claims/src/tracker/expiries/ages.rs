@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use channel::{ChannelId, Direction, Htlc};
+use channel::{ChannelName, Direction, Htlc};
 use quorum::{Channel, Time};
 
 use super::{GRACE, GRACE_BLOCKS, Key, key};
@@ -12,7 +12,7 @@ use crate::tracker::deadlines::LAST_CALL;
 use crate::tracker::index::Arrival;
 
 #[derive(Default)]
-pub(super) struct Ages(BTreeMap<ChannelId, BTreeMap<Key, (Time, Arrival)>>);
+pub(super) struct Ages(BTreeMap<ChannelName, BTreeMap<Key, (Time, Arrival)>>);
 
 impl Ages {
     /// Returns the next height at which the channel has to be noted again.
@@ -33,14 +33,14 @@ impl Ages {
         next
     }
 
-    pub fn forget(&mut self, id: ChannelId) {
+    pub fn forget(&mut self, id: ChannelName) {
         self.0.remove(&id);
     }
 
     /// One that a start found stored may be of any age. It counts as old only if `nobody_knows_better`.
     pub fn is_old(
         &self,
-        id: ChannelId,
+        id: ChannelName,
         htlc: &Htlc,
         (now, height): (Time, u32),
         nobody_knows_better: bool,

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, Digest, Direction, Htlc};
+use channel::{ChannelName, Digest, Direction, Htlc};
 use quorum::{Channel, MAJORITY, Time};
 
 use crate::engine::Engine;
@@ -31,7 +31,7 @@ fn print(htlc: &Htlc) -> Print {
 /// What one replica makes of a channel's received HTLCs. It leaves out those that it does not hold with their preimage.
 #[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Opinion {
-    channel: ChannelId,
+    channel: ChannelName,
     /// The sender has an HTLC near its deadline that came late or that it did not see come, and wants the others' opinions.
     asks: bool,
     late: BTreeSet<Print>,
@@ -41,8 +41,8 @@ pub(crate) struct Opinion {
 #[derive(Default)]
 pub(super) struct Lateness {
     /// As this replica saw them come.
-    own: BTreeMap<ChannelId, Vec<Htlc>>,
-    heard: BTreeMap<ChannelId, Heard>,
+    own: BTreeMap<ChannelName, Vec<Htlc>>,
+    heard: BTreeMap<ChannelName, Heard>,
     next_telling: Time,
     tellings_listened: u8,
 }
@@ -54,11 +54,11 @@ struct Heard {
 }
 
 impl Lateness {
-    fn own(&self, id: ChannelId) -> &[Htlc] {
+    fn own(&self, id: ChannelName) -> &[Htlc] {
         self.own.get(&id).map_or(&[], Vec::as_slice)
     }
 
-    pub fn of(&self, id: ChannelId) -> &[Htlc] {
+    pub fn of(&self, id: ChannelName) -> &[Htlc] {
         self.heard.get(&id).map_or(self.own(id), |heard| &heard.agreed_late)
     }
 
@@ -66,7 +66,7 @@ impl Lateness {
         is_received(htlc) && self.tellings_listened < TELLINGS_AWAITED
     }
 
-    fn opinions(&self, id: ChannelId) -> impl Iterator<Item = &Opinion> + Clone {
+    fn opinions(&self, id: ChannelName) -> impl Iterator<Item = &Opinion> + Clone {
         self.heard.get(&id).into_iter().flat_map(|heard| heard.opinions.values()).map(|(_, opinion)| opinion)
     }
 
@@ -91,13 +91,13 @@ fn is_received(htlc: &Htlc) -> bool {
 }
 
 impl Tracker {
-    pub fn late_htlcs(&self, id: ChannelId) -> &[Htlc] {
+    pub fn late_htlcs(&self, id: ChannelName) -> &[Htlc] {
         self.expiries.lateness.of(id)
     }
 }
 
 impl Engine {
-    pub(crate) fn set_late_htlcs(&mut self, id: ChannelId, htlcs: Vec<Htlc>) {
+    pub(crate) fn set_late_htlcs(&mut self, id: ChannelName, htlcs: Vec<Htlc>) {
         let own = &mut self.tracker.expiries.lateness.own;
         if htlcs.is_empty() {
             own.remove(&id)
@@ -145,7 +145,7 @@ impl Engine {
         self.tracker.expiries.lateness.heard.retain(|_, heard| !heard.opinions.is_empty());
     }
 
-    fn weigh_opinions(&mut self, id: ChannelId) {
+    fn weigh_opinions(&mut self, id: ChannelName) {
         let lateness = &mut self.tracker.expiries.lateness;
         if !lateness.heard.contains_key(&id) {
             return;
@@ -158,7 +158,7 @@ impl Engine {
     }
 
     /// Only on the HTLCs that are in question, so that ordinary payments cost no message.
-    fn opinion_to_tell(&self, id: ChannelId) -> Option<Opinion> {
+    fn opinion_to_tell(&self, id: ChannelName) -> Option<Opinion> {
         let (record, lateness) = (self.channels.index.get(id)?, &self.tracker.expiries.lateness);
         let (own, horizon) = (lateness.own(id), self.tracker.height().saturating_add(NEAR));
         let own_prints = BTreeSet::from_iter(own.iter().map(print));

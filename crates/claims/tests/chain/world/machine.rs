@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use channel::{ChannelId, HistoryRow};
+use channel::{ChannelName, HistoryRow};
 use quorum::{Action, Address, Condition, History, Image, Message, Replica, Time};
 use quorumwatch_claims::{Engine, Report, Task};
 use signer::Signer;
@@ -17,12 +17,12 @@ use super::moving::{Ailments, Move, MovingNode};
 type Flying = VecDeque<(Address, Address, Message)>;
 
 /// When it ends, the history that can then be read, and what waited for it.
-type Flush = (Time, Vec<(ChannelId, HistoryRow)>, Vec<Action>);
+type Flush = (Time, Vec<(ChannelName, HistoryRow)>, Vec<Action>);
 
 #[derive(Clone, Default)]
 pub struct Disk {
     pub image: Image,
-    pub history: BTreeMap<(ChannelId, u64, u64), HistoryRow>,
+    pub history: BTreeMap<(ChannelName, u64, u64), HistoryRow>,
 }
 
 pub struct Machine {
@@ -47,7 +47,7 @@ pub struct Machine {
     pub node: Ailments,
     pub next_move: Cell<Option<Move>>,
     pub writes: usize,
-    pub milestones: Vec<(ChannelId, quorumwatch_claims::Milestone)>,
+    pub milestones: Vec<(ChannelName, quorumwatch_claims::Milestone)>,
     /// How long its disk takes over a write.
     pub flush_time: Duration,
     flushes: VecDeque<Flush>,
@@ -65,14 +65,14 @@ fn page<'a>(rows: impl Iterator<Item = &'a HistoryRow>, mut max_htlcs: usize) ->
 }
 
 impl History for Disk {
-    fn rows_from(&self, id: ChannelId, from: (u64, u64), max_htlcs: usize) -> Vec<HistoryRow> {
+    fn rows_from(&self, id: ChannelName, from: (u64, u64), max_htlcs: usize) -> Vec<HistoryRow> {
         page(
             self.history.range((id, from.0, from.1)..=(id, u64::MAX, u64::MAX)).map(|(_, row)| row),
             max_htlcs,
         )
     }
 
-    fn rows_back(&self, id: ChannelId, through: (u64, u64), max_htlcs: usize) -> Vec<HistoryRow> {
+    fn rows_back(&self, id: ChannelName, through: (u64, u64), max_htlcs: usize) -> Vec<HistoryRow> {
         page(self.history.range((id, 0, 0)..=(id, through.0, through.1)).map(|(_, row)| row).rev(), max_htlcs)
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid, WPubkeyHash};
 use bitcoind::Rejection;
-use channel::{ChannelId, MassClose};
+use channel::{ChannelName, MassClose};
 use quorum::{
     Address, ChainStatus, Condition, Error, Event, Message, Operation, Reply, Role, Ticket, Time, Writer,
     replicas,
@@ -34,7 +34,7 @@ pub struct World {
     pub chain: Chain,
     pub machines: [Machine; 5],
     pub writers: Vec<Writer>,
-    pub remotes: BTreeMap<ChannelId, Remote>,
+    pub remotes: BTreeMap<ChannelName, Remote>,
     /// Every package that a replica sent.
     pub sent: Vec<Sent>,
     /// What the newest writer was told.

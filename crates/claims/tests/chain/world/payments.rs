@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, Commitment, CounterpartyCommitment, Direction, Htlc, Preimage, Step};
+use channel::{ChannelName, Commitment, CounterpartyCommitment, Direction, Htlc, Preimage, Step};
 use quorum::{Error, Fact};
 
 use super::World;
@@ -20,13 +20,13 @@ impl World {
     }
 
     /// Moves both sides to the opening balances with these HTLCs. A refusal leaves the peer where it was.
-    pub fn carry(&mut self, id: ChannelId, htlcs: &[Htlc]) -> Result<Commitment, Error> {
+    pub fn carry(&mut self, id: ChannelName, htlcs: &[Htlc]) -> Result<Commitment, Error> {
         self.carry_with(id, htlcs, |_| {})
     }
 
     pub fn carry_with(
         &mut self,
-        id: ChannelId,
+        id: ChannelName,
         htlcs: &[Htlc],
         edit: impl FnOnce(&mut Step),
     ) -> Result<Commitment, Error> {
@@ -51,7 +51,7 @@ impl World {
         Ok(commitment)
     }
 
-    pub fn save_preimages(&mut self, id: ChannelId, payments: impl IntoIterator<Item = u32>) {
+    pub fn save_preimages(&mut self, id: ChannelName, payments: impl IntoIterator<Item = u32>) {
         self.save_facts(id, payments.into_iter().map(|payment| Fact::Preimage(preimage(payment))).collect());
     }
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustc_hash::FxHashMap;
 
 use crate::{Change, Gap, Place, RecordCopy, Time, replica::core::Core};
@@ -15,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 /// How many updates' history each stalled channel had come to, and since when.
 #[derive(Default)]
-pub(super) struct Stalls(FxHashMap<ChannelId, (u64, Time)>);
+pub(super) struct Stalls(FxHashMap<ChannelName, (u64, Time)>);
 
 impl Stalls {
     /// To be called with each copy just before it is taken.

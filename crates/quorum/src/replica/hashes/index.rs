@@ -2,25 +2,25 @@
 
 use std::collections::BTreeSet;
 
-use channel::{ChannelId, Direction, Htlc};
+use channel::{ChannelName, Direction, Htlc};
 use smallvec::SmallVec;
 
 use crate::outlook::{HashPrefix, prefix};
 
 #[derive(Default)]
-pub(super) struct HashIndex(BTreeSet<(HashPrefix, ChannelId)>);
+pub(super) struct HashIndex(BTreeSet<(HashPrefix, ChannelName)>);
 
 impl HashIndex {
-    pub fn channels(&self, hash: HashPrefix) -> impl Iterator<Item = ChannelId> {
-        self.0.range((hash, ChannelId(0))..=(hash, ChannelId(u64::MAX))).map(|(_, id)| *id)
+    pub fn channels(&self, hash: HashPrefix) -> impl Iterator<Item = ChannelName> {
+        self.0.range((hash, ChannelName::MIN)..=(hash, ChannelName::MAX)).map(|(_, id)| *id)
     }
 
-    pub fn has(&self, hash: HashPrefix, id: ChannelId) -> bool {
+    pub fn has(&self, hash: HashPrefix, id: ChannelName) -> bool {
         self.0.contains(&(hash, id))
     }
 
     /// `old` and `new` are the HTLCs of each of the channel's commitments.
-    pub fn replace(&mut self, id: ChannelId, direction: Direction, old: &[&[Htlc]], new: &[&[Htlc]]) {
+    pub fn replace(&mut self, id: ChannelName, direction: Direction, old: &[&[Htlc]], new: &[&[Htlc]]) {
         let (old, new) = (hashes(old, direction), hashes(new, direction));
         for gone in old.iter().filter(|hash| new.binary_search(hash).is_err()) {
             self.0.remove(&(*gone, id));

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use crate::{Channel, Gap, History, Place, Time};
 
@@ -22,7 +22,7 @@ pub(crate) struct RowCount {
 
 /// When each channel's last count began, and how it stands.
 #[derive(Default)]
-pub(super) struct Counts(BTreeMap<ChannelId, (Time, State)>);
+pub(super) struct Counts(BTreeMap<ChannelName, (Time, State)>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -62,7 +62,7 @@ impl Counts {
         Some(RowCount { era, rows, began: now, next: Some(Gap::FIRST_PLACE), expected, found: 0 })
     }
 
-    pub fn rows_came(&mut self, channel: ChannelId) {
+    pub fn rows_came(&mut self, channel: ChannelName) {
         self.0.remove(&channel);
     }
 

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use crate::{Event, Gap, Gaps, Time};
 
@@ -22,7 +22,7 @@ pub(super) enum Lack {
 }
 
 #[derive(Default)]
-pub(super) struct Losses(BTreeMap<ChannelId, Unfilled>);
+pub(super) struct Losses(BTreeMap<ChannelName, Unfilled>);
 
 struct Unfilled {
     since: Time,
@@ -31,7 +31,7 @@ struct Unfilled {
     is_alarmed: bool,
 }
 
-pub(super) fn lost_history_alarm(channel: ChannelId) -> String {
+pub(super) fn lost_history_alarm(channel: ChannelName) -> String {
     format!(
         "Part of the history of channel {channel} is whole on no replica that can be read, so a penalty may miss \
          old HTLC outputs. Unless a replica or a disk that is away can be brought back, close the channel."
@@ -69,7 +69,7 @@ impl Losses {
         !gaps.is_provisional && !gaps.list().is_empty() && gaps.list().iter().all(is_lost)
     }
 
-    pub fn alarmed(&self) -> impl Iterator<Item = ChannelId> {
+    pub fn alarmed(&self) -> impl Iterator<Item = ChannelName> {
         self.0.iter().filter(|(_, unfilled)| unfilled.is_alarmed).map(|(id, _)| *id)
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use channel::{ChannelId, PastHtlc};
+use channel::{ChannelName, PastHtlc};
 
 use crate::durable::HTLCS_BETWEEN_FULL_ROWS;
 use crate::replica::{Replica, core::Core};
@@ -19,9 +19,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Readings {
-    of: BTreeMap<ChannelId, Reading>,
+    of: BTreeMap<ChannelName, Reading>,
     /// By the id of the request.
-    awaited: BTreeMap<u64, ChannelId>,
+    awaited: BTreeMap<u64, ChannelName>,
 }
 
 #[derive(Default)]
@@ -37,7 +37,7 @@ struct Reading {
 impl Replica {
     /// The watcher cannot explain some output of the counterparty's commitment with this number. It may get
     /// [`Notice::MissedHtlcs`], and must ask again for as long as it lacks any.
-    pub fn read_missed_history(&mut self, now: Time, id: ChannelId, number: u64) {
+    pub fn read_missed_history(&mut self, now: Time, id: ChannelName, number: u64) {
         let core = &mut self.core;
         core.now = now;
         let live = Vec::from_iter(core.peers().filter(|peer| core.liveness.is_live(*peer, now)));
@@ -56,7 +56,7 @@ impl Replica {
     }
 }
 
-fn ask(core: &mut Core, peer: u8, id: ChannelId, reading: &mut Reading) {
+fn ask(core: &mut Core, peer: u8, id: ChannelName, reading: &mut Reading) {
     (reading.request, reading.given_up_at) = (core.next_id(), core.now + PATIENCE);
     core.missed.readings.awaited.insert(reading.request, id);
     let wanted = Gap { first: (id, reading.wanted.0), end: (id, reading.wanted.1) };

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use super::{Phase, Purpose};
 use crate::Channel;
@@ -17,14 +17,14 @@ const HTLC_BYTES: usize = 100;
 
 #[derive(Default)]
 pub(super) struct Window {
-    pub waiting: VecDeque<(ChannelId, Purpose, Phase)>,
+    pub waiting: VecDeque<(ChannelName, Purpose, Phase)>,
     rounds: usize,
     bytes: usize,
 }
 
 impl Window {
     /// The first in line, if there is room or it needs none.
-    pub fn next(&mut self, needs_no_room: impl Fn(&Phase) -> bool) -> Option<(ChannelId, Purpose, Phase)> {
+    pub fn next(&mut self, needs_no_room: impl Fn(&Phase) -> bool) -> Option<(ChannelName, Purpose, Phase)> {
         let has_room = self.rounds < MAX_ROUNDS && self.bytes < MAX_BYTES;
         self.waiting.pop_front_if(|(.., phase)| has_room || needs_no_room(phase))
     }

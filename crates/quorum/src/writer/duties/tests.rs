@@ -14,7 +14,7 @@ fn zones(needed_workers: u32) -> Link {
 }
 
 fn assign(link: &mut Link, times: &mut DutyTimes, count: u64) -> Vec<Duty> {
-    let mut duties: Vec<_> = (0..count).map(|id| Duty::new(ChannelId(id), 3)).collect();
+    let mut duties: Vec<_> = (0..count).map(|id| Duty::new(ChannelName::of_first_node(id), 3)).collect();
     duties.iter_mut().for_each(|duty| assert!(!duty.assign(link, times).is_empty()));
     duties
 }
@@ -22,7 +22,7 @@ fn assign(link: &mut Link, times: &mut DutyTimes, count: u64) -> Vec<Duty> {
 /// How many of 1,000 duties each replica gets from a writer that never has two at once.
 fn shares_of_a_small_writer(link: &mut Link) -> [usize; REPLICAS] {
     let (mut times, mut shares) = (DutyTimes::default(), [0; REPLICAS]);
-    for channel in (0..1000).map(ChannelId) {
+    for channel in (0..1000).map(ChannelName::of_first_node) {
         let mut duty = Duty::new(channel, 3);
         duty.assign(link, &mut times).iter().for_each(|holder| shares[usize::from(holder)] += 1);
         duty.release(link);
@@ -64,7 +64,7 @@ fn a_burst_is_shared_evenly_before_any_report_shows_it() {
 #[test]
 fn a_channel_returns_to_the_replica_that_has_its_keys_at_hand() {
     let (mut link, mut times) = (zones(20), DutyTimes::default());
-    for channel in (0..20).map(ChannelId) {
+    for channel in (0..20).map(ChannelName::of_first_node) {
         let [first, second] = [(); 2].map(|()| {
             let mut duty = Duty::new(channel, 1);
             let holders = duty.assign(&mut link, &mut times);
@@ -78,7 +78,8 @@ fn a_channel_returns_to_the_replica_that_has_its_keys_at_hand() {
 #[test]
 fn a_heavy_duty_goes_to_one_replica_and_leaves_the_near_ones_to_the_rest() {
     let (mut link, mut times) = (zones(1), DutyTimes::default());
-    let [check, sign] = [(); 2].map(|()| Duty::new(ChannelId(0), 967).assign(&mut link, &mut times));
+    let [check, sign] =
+        [(); 2].map(|()| Duty::new(ChannelName::of_first_node(0), 967).assign(&mut link, &mut times));
     assert_ne!(check, sign);
     assert!([check, sign].iter().all(|holders| holders.len() == 1 && holders.iter().all(|one| one % 2 == 0)));
 }

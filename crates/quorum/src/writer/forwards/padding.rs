@@ -1,6 +1,6 @@
 //! Channels with more than the usual slots, whose commitment small HTLCs can make too dear to confirm.
 
-use channel::{ChannelId, ChannelLimits, Commitment, Direction, Htlc, added};
+use channel::{ChannelLimits, ChannelName, Commitment, Direction, Htlc, added};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -13,13 +13,13 @@ const SMALL_SAT: u64 = 20_000;
 /// The holder's commitments that have more HTLCs one way than the usual slots.
 #[derive(Default)]
 pub(in crate::writer) struct Padding {
-    commitments: FxHashMap<ChannelId, Commitment>,
+    commitments: FxHashMap<ChannelName, Commitment>,
     /// A channel is listed once for each HTLC that it has received with the hash.
-    received: FxHashMap<HashPrefix, SmallVec<[ChannelId; 1]>>,
+    received: FxHashMap<HashPrefix, SmallVec<[ChannelName; 1]>>,
 }
 
 impl Padding {
-    pub fn note(&mut self, channel: ChannelId, ours: Option<&Commitment>) {
+    pub fn note(&mut self, channel: ChannelName, ours: Option<&Commitment>) {
         let new = ours.filter(|ours| ours.htlcs_one_way() > SLOTS);
         let old = match new {
             Some(new) => self.commitments.insert(channel, new.clone()),

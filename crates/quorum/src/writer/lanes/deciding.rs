@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use super::{Lane, Lanes, Task};
 use crate::{
@@ -64,7 +64,12 @@ impl Lane {
 }
 
 impl Lanes {
-    pub fn submit_read(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId) -> Result<(), Error> {
+    pub fn submit_read(
+        &mut self,
+        link: &mut Link,
+        ticket: Ticket,
+        channel: ChannelName,
+    ) -> Result<(), Error> {
         if !link.has_majority() {
             return Err(Refusal::NoMajority.into());
         }
@@ -77,7 +82,7 @@ impl Lanes {
     }
 
     /// Lets the reads go ahead that have nothing more to wait for.
-    pub(super) fn serve_reads(&mut self, link: &Link, channel: ChannelId) {
+    pub(super) fn serve_reads(&mut self, link: &Link, channel: ChannelName) {
         let Some(lane) = self.lanes.get(&channel).filter(|lane| !lane.readers.is_empty()) else { return };
         let tip = self.tips.position(channel).map(|tip| (tip.seq, tip.digest));
         let certainty = self.tips.certainty(channel);
@@ -100,7 +105,7 @@ impl Lanes {
     }
 
     /// Takes the next step towards a decision.
-    pub(super) fn decide(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelId) {
+    pub(super) fn decide(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelName) {
         match self.tips.certainty(channel) {
             Certainty::Unasked => self.begin_read(link, epoch, channel),
             Certainty::Doubtful => {
@@ -116,7 +121,7 @@ impl Lanes {
     }
 
     /// The node will take the step for one that can never be saved. Until that is so, it waits and is judged again.
-    pub(super) fn refuse_first(&mut self, link: &mut Link, channel: ChannelId, refusal: Refusal) {
+    pub(super) fn refuse_first(&mut self, link: &mut Link, channel: ChannelName, refusal: Refusal) {
         if self.tips.certainty(channel) == Certainty::Decided {
             self.answer_first(link, channel, Err(refusal.into()));
         } else if let Some(first) = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut()) {
@@ -126,7 +131,7 @@ impl Lanes {
 
     pub(super) fn clear_reads(
         &mut self,
-        channel: ChannelId,
+        channel: ChannelName,
         horizon: Horizon,
         is_due: impl Fn(&Reader) -> bool,
     ) {
@@ -135,21 +140,21 @@ impl Lanes {
         }
     }
 
-    pub(super) fn give_up_reads(&mut self, link: &mut Link, channel: ChannelId) {
+    pub(super) fn give_up_reads(&mut self, link: &mut Link, channel: ChannelName) {
         let is_hopeless = |reader: &Reader| !link.has_majority() || link.now >= reader.since + GIVE_UP;
         for reader in self.take_readers(channel, is_hopeless) {
             link.finish(reader.ticket, Err(Refusal::NoMajority.into()));
         }
     }
 
-    pub(super) fn fail_reads(&mut self, link: &mut Link, channel: ChannelId, error: &Error) {
+    pub(super) fn fail_reads(&mut self, link: &mut Link, channel: ChannelName, error: &Error) {
         for reader in self.take_readers(channel, |_| true) {
             link.finish(reader.ticket, Err(error.clone()));
         }
     }
 
     /// The oldest, for as long as they are wanted.
-    fn take_readers(&mut self, channel: ChannelId, is_wanted: impl Fn(&Reader) -> bool) -> Vec<Reader> {
+    fn take_readers(&mut self, channel: ChannelName, is_wanted: impl Fn(&Reader) -> bool) -> Vec<Reader> {
         let Some(Lane { readers, .. }) = self.lanes.get_mut(&channel) else { return Vec::new() };
         let count = readers.iter().take_while(|reader| is_wanted(reader)).count();
         self.readers.lanes -= usize::from(count > 0 && count == readers.len());

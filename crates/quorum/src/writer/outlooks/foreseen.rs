@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustc_hash::FxHashMap;
 
 use super::OUTLOOK_LASTS;
@@ -24,7 +24,7 @@ struct Closing {
 
 #[derive(Default)]
 pub(in crate::writer) struct Foreseen {
-    channels: FxHashMap<ChannelId, Closing>,
+    channels: FxHashMap<ChannelName, Closing>,
     counts: FxHashMap<HashPrefix, u32>,
     next_sweep: Time,
 }
@@ -34,7 +34,7 @@ impl Foreseen {
         self.counts.contains_key(&hash)
     }
 
-    pub fn add(&mut self, channel: ChannelId, hashes: impl Iterator<Item = HashPrefix>) {
+    pub fn add(&mut self, channel: ChannelName, hashes: impl Iterator<Item = HashPrefix>) {
         let known = &mut self.channels.entry(channel).or_default().hashes;
         for hash in hashes {
             if let Err(place) = known.binary_search(&hash) {
@@ -44,16 +44,16 @@ impl Foreseen {
         }
     }
 
-    pub fn ordered(&mut self, now: Time, channel: ChannelId) {
+    pub fn ordered(&mut self, now: Time, channel: ChannelName) {
         let closing = self.channels.entry(channel).or_default();
         (closing.orders, closing.orders_end) = (closing.orders + 1, now + ORDER_LASTS);
     }
 
-    pub fn may_be_closed(&mut self, now: Time, channel: ChannelId) {
+    pub fn may_be_closed(&mut self, now: Time, channel: ChannelName) {
         self.channels.entry(channel).or_default().until = now + OUTLOOK_LASTS;
     }
 
-    pub fn order_ended(&mut self, now: Time, channel: ChannelId, is_refused: bool) {
+    pub fn order_ended(&mut self, now: Time, channel: ChannelName, is_refused: bool) {
         if !is_refused {
             self.may_be_closed(now, channel);
         }
@@ -70,7 +70,7 @@ impl Foreseen {
         }
     }
 
-    fn drop_if_over(&mut self, now: Time, channel: ChannelId) {
+    fn drop_if_over(&mut self, now: Time, channel: ChannelName) {
         let is_over =
             |closing: &Closing| now >= closing.until && (closing.orders == 0 || now >= closing.orders_end);
         if !self.channels.get(&channel).is_some_and(is_over) {

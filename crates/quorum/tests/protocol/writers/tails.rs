@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use channel::{ChannelId, ChannelState, Invalid, Step};
+use channel::{ChannelName, ChannelState, Invalid, Step};
 use quorumwatch_quorum::*;
 
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
 const OUT_OF_ORDER: Error = Error::Refused(Refusal::Invalid(Invalid::OutOfOrder));
 
 /// The step reaches only replicas 0 and 1, and its writer dies. They are then cut off.
-fn strand(bench: &mut Bench, channel: ChannelId, step: Step) {
+fn strand(bench: &mut Bench, channel: ChannelName, step: Step) {
     bench.pass_only(|from, to, message| match (from, to) {
         (Address::Replica(from), Address::Replica(to)) => (from < 2) == (to < 2),
         (_, Address::Replica(2..)) => !is_request(message, |r| matches!(r, Request::Update(..))),
@@ -154,7 +154,7 @@ fn reads_beside_absent_replicas_change_no_seq_and_no_answer() {
 #[test]
 fn nor_the_answer_to_an_opening() {
     let mut bench = Bench::new();
-    let (id, opening) = (ChannelId(0xc), bench.opening(ChannelId(0xc)));
+    let (id, opening) = (ChannelName::of_first_node(0xc), bench.opening(ChannelName::of_first_node(0xc)));
     let answer = bench.save(0, id, opening.clone()).unwrap();
     bench.connect_only(&[2, 3, 4]);
     for _ in 0..2 {
@@ -283,7 +283,8 @@ fn the_order_of_a_commitments_htlcs_does_not_make_it_another() {
 #[test]
 fn an_opening_that_a_read_has_not_shown_never_appears() {
     let mut bench = Bench::new();
-    let (channel, opening) = (ChannelId(0xc), bench.opening(ChannelId(0xc)));
+    let (channel, opening) =
+        (ChannelName::of_first_node(0xc), bench.opening(ChannelName::of_first_node(0xc)));
     strand(&mut bench, channel, opening);
     let writer = bench.new_writer();
     let unknown = Error::from(Refusal::from(Invalid::UnknownChannel));

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use channel::ChannelId;
+use channel::{ChannelName, NodeId};
 use claims::{Node, Progress, Rescue};
 use replica::RpcNode;
 use tokio::runtime::Runtime;
@@ -23,7 +23,7 @@ use self::remains::Remains;
 use super::fee_wallet::{ensure_alike, is_confirmed};
 use crate::{
     backups::signer_of,
-    channel_names::{ChannelName, read_list},
+    channel_names::{ChannelRef, read_list},
     operator::Bundle,
     output::{self, say},
     text::count,
@@ -113,10 +113,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .context("the fee wallet was not emptied")
 }
 
-fn read_ids(path: &Path) -> anyhow::Result<Vec<ChannelId>> {
+fn read_ids(path: &Path) -> anyhow::Result<Vec<ChannelName>> {
     let id = |(line, name)| match name {
-        ChannelName::Id(id) => Ok(id),
-        ChannelName::Funding(_) => {
+        ChannelRef::Id(id) => Ok(NodeId::FIRST.channel(id)),
+        ChannelRef::Funding(_) => {
             bail!("{}: line {line}: only a channel's id gives its key", path.display())
         }
     };

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use channel::{ChannelId, ChannelParams, ChannelState, Digest, HistoryRow};
+use channel::{ChannelName, ChannelParams, ChannelState, Digest, HistoryRow, NodeId};
 use quorum::{Birth, Channel, History, Place};
 use signer::Signer;
 use store::Survivor;
@@ -22,8 +22,8 @@ use crate::{
 pub struct Remains {
     pub birth: Option<Birth>,
     pub signer: Signer,
-    pub records: BTreeMap<ChannelId, Channel>,
-    pub peers: BTreeMap<ChannelId, String>,
+    pub records: BTreeMap<ChannelName, Channel>,
+    pub peers: BTreeMap<ChannelName, String>,
     pub stores: Stores,
 }
 
@@ -61,11 +61,17 @@ impl Remains {
         let mut peers = BTreeMap::new();
         for backup in backups {
             backup.damage().inspect(|damage| output::note(format!("warning: {damage}. The rest is used.")));
-            let is_ours =
-                backup.contents.channels.iter().take(1).all(|(id, it)| signer.owns(*id, &it.holder.keys));
+            let node = NodeId::FIRST;
+            let is_ours = backup
+                .contents
+                .channels
+                .iter()
+                .take(1)
+                .all(|(id, it)| signer.owns(node.channel(*id), &it.holder.keys));
             ensure!(is_ours, "this seed and birth do not give the keys in {}", quoted(&backup.path));
-            peers.extend(backup.contents.peers);
+            peers.extend(backup.contents.peers.into_iter().map(|(id, peer)| (node.channel(id), peer)));
             for (id, params) in backup.contents.channels {
+                let id = node.channel(id);
                 let record = records.entry(id).or_insert_with(|| Channel::empty(id));
                 if !record.pruned && record.states().next().is_none() {
                     record.saved = Some(Arc::new(without_commitments(id, params)));
@@ -93,7 +99,7 @@ fn checked(signer: &Signer, record: &Channel) -> Channel {
     record
 }
 
-fn without_commitments(id: ChannelId, params: Arc<ChannelParams>) -> ChannelState {
+fn without_commitments(id: ChannelName, params: Arc<ChannelParams>) -> ChannelState {
     let (fees, holder, counterparty, revocations) = Default::default();
     ChannelState {
         id,
@@ -126,11 +132,11 @@ impl Stores {
 }
 
 impl History for Stores {
-    fn rows_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> Vec<HistoryRow> {
+    fn rows_from(&self, channel: ChannelName, from: Place, max_htlcs: usize) -> Vec<HistoryRow> {
         self.merged(|store| store.rows_from(channel, from, max_htlcs), |place| place)
     }
 
-    fn rows_back(&self, channel: ChannelId, through: Place, max_htlcs: usize) -> Vec<HistoryRow> {
+    fn rows_back(&self, channel: ChannelName, through: Place, max_htlcs: usize) -> Vec<HistoryRow> {
         self.merged(|store| store.rows_back(channel, through, max_htlcs), std::cmp::Reverse)
     }
 }

@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashSet;
 
@@ -34,7 +34,7 @@ use crate::{
 pub(super) const FOLDER: &str = "history/channels";
 
 /// A channel, and which of its files.
-pub(super) type FileId = (ChannelId, u32);
+pub(super) type FileId = (ChannelName, u32);
 
 pub(super) struct Archive {
     pub root: Arc<Root>,
@@ -42,19 +42,19 @@ pub(super) struct Archive {
     catalog: RwLock<Arc<Catalog>>,
     /// Held while the catalog is changed.
     editing: Mutex<()>,
-    pruned: RwLock<FxHashSet<ChannelId>>,
+    pruned: RwLock<FxHashSet<ChannelName>>,
     /// The pages of each file that have failed, and how many files have ever had some.
     pub bad_pages: Mutex<(BTreeMap<FileId, BTreeSet<u64>>, u64)>,
 }
 
-pub(super) fn file_name(channel: ChannelId, file: u32) -> PathBuf {
-    Path::new(FOLDER).join(format!("{:016x}-{file}", channel.0))
+pub(super) fn file_name(channel: ChannelName, file: u32) -> PathBuf {
+    Path::new(FOLDER).join(format!("{channel}-{file}"))
 }
 
 /// `None` for a name that the store would not have given.
-fn owner_of(name: &str) -> Option<ChannelId> {
+fn owner_of(name: &str) -> Option<ChannelName> {
     let (channel, file) = name.split_once('-')?;
-    let channel = ChannelId(u64::from_str_radix(channel, 16).ok()?);
+    let channel = ChannelName::from_shown(channel)?;
     file_name(channel, file.parse().ok()?).ends_with(name).then_some(channel)
 }
 
@@ -94,7 +94,7 @@ impl Archive {
         self.catalog.read().clone()
     }
 
-    pub fn shelf(&self, channel: ChannelId) -> Arc<Shelf> {
+    pub fn shelf(&self, channel: ChannelName) -> Arc<Shelf> {
         self.catalog.read().shelves.get(&channel).cloned().unwrap_or_default()
     }
 
@@ -170,12 +170,12 @@ impl Archive {
         }
     }
 
-    pub fn is_pruned(&self, channel: ChannelId) -> bool {
+    pub fn is_pruned(&self, channel: ChannelName) -> bool {
         self.pruned.read().contains(&channel)
     }
 
     /// Says whether any of them is news.
-    pub fn prune(&self, channels: &[ChannelId]) -> bool {
+    pub fn prune(&self, channels: &[ChannelName]) -> bool {
         let mut pruned = self.pruned.write();
         let before = pruned.len();
         pruned.extend(channels);

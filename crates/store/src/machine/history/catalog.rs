@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs::File, io::Write, ops::Range, path::Path, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Place;
 
 use crate::{
@@ -92,7 +92,7 @@ pub(super) struct Catalog {
     pub generation: u64,
     /// While an earlier release's table is being moved, the first key that has not been.
     pub unmoved: Option<Vec<u8>>,
-    pub shelves: BTreeMap<ChannelId, Arc<Shelf>>,
+    pub shelves: BTreeMap<ChannelName, Arc<Shelf>>,
 }
 
 impl Catalog {

@@ -3,7 +3,7 @@
 
 use std::{fs::File, ops::Range, sync::Arc};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustix::fs::{Advice, fadvise};
 
 use super::{
@@ -32,12 +32,12 @@ pub(super) struct Holes {
     examined: Vec<u64>,
 }
 
-fn keys_of(channel: ChannelId, hole: &Run) -> Keys {
+fn keys_of(channel: ChannelName, hole: &Run) -> Keys {
     rows::key(channel, hole.first)..=rows::key(channel, hole.last)
 }
 
 impl Holes {
-    pub fn salvage(&self, channel: ChannelId) -> Salvage {
+    pub fn salvage(&self, channel: ChannelName) -> Salvage {
         let mut salvage = Salvage::default();
         for (hole, failed) in &self.lost {
             let (pages, rows) = ((hole.pages.start, hole.pages.end), (hole.first, hole.last));
@@ -54,7 +54,7 @@ impl Holes {
     }
 }
 
-fn hole_of(part: &Part) -> Option<(ChannelId, Run)> {
+fn hole_of(part: &Part) -> Option<(ChannelName, Run)> {
     let &Part::Pages { channel, file, pages: (start, end), rows: (first, last) } = part else { return None };
     Some((channel, Run { file, pages: start..end, first, last }))
 }
@@ -120,7 +120,7 @@ impl Archive {
 
     fn hole_around(
         &self,
-        channel: ChannelId,
+        channel: ChannelName,
         run: &Run,
         page: u64,
     ) -> Result<Option<(Run, Vec<Range<u64>>)>> {
@@ -171,7 +171,7 @@ impl Archive {
     }
 
     /// Whether the catalog still knows of these pages. One that was lost or is old lets them be written over.
-    fn has_written(&self, channel: ChannelId, hole: &Run) -> bool {
+    fn has_written(&self, channel: ChannelName, hole: &Run) -> bool {
         self.shelf(channel).files.get(hole.file as usize).is_some_and(|pages| *pages >= hole.pages.end)
     }
 

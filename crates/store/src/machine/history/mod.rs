@@ -23,7 +23,7 @@ use std::{
     },
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use parking_lot::Mutex;
 
 pub(super) use self::earlier::ON_THE_WAY;
@@ -123,13 +123,17 @@ impl HistoryTable {
             parts_found_bad: AtomicU64::new(is_catalog_old.into()),
             holes: Mutex::default(),
             // Or a replica that restarts often would never reach the last channels.
-            scrub_from: Mutex::new(Address { channel: ChannelId(rand::random()), file: 0, page: 0 }),
+            scrub_from: Mutex::new(Address {
+                channel: ChannelName::of_first_node(rand::random()),
+                file: 0,
+                page: 0,
+            }),
             young,
             archive,
         };
         if named == 0 && table.archive.catalog().generation == 0 && table.earlier.is_there()? {
             tracing::info!("the history of an earlier release will be moved in the background");
-            table.archive.begin_with(rows::key(ChannelId(0), rows::FIRST));
+            table.archive.begin_with(rows::key(ChannelName::MIN, rows::FIRST));
         }
         Ok(table)
     }
@@ -219,7 +223,7 @@ impl HistoryTable {
         let keeps_earlier = unless_damaged(self.earlier.open().map(Some))?.is_some();
         self.archive.edit(|catalog| {
             catalog.generation = catalog.generation.max(named);
-            let from_the_start = || rows::key(ChannelId(0), rows::FIRST);
+            let from_the_start = || rows::key(ChannelName::MIN, rows::FIRST);
             catalog.unmoved = keeps_earlier.then(|| catalog.unmoved.take().unwrap_or_else(from_the_start));
         })?;
         self.has_lost_part.store(false, Relaxed);
@@ -354,7 +358,7 @@ impl Table for HistoryTable {
         self.young.bytes() + self.archive.bytes() + self.earlier_in_use().map_or(0, Table::bytes)
     }
 
-    fn prune(&self, channels: &[ChannelId]) {
+    fn prune(&self, channels: &[ChannelName]) {
         if self.archive.prune(channels) {
             self.moving.note_pruning();
         }

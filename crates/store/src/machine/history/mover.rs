@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Place;
 use rustix::fs::{Advice, fadvise};
 
@@ -41,7 +41,7 @@ pub(super) struct Mover<'a> {
     remainder: Remainder,
     filling: Option<Filling<'a>>,
     /// Not yet in the catalog.
-    added: Vec<(ChannelId, Run)>,
+    added: Vec<(ChannelName, Run)>,
     unflushed: Vec<File>,
     unflushed_bytes: usize,
     pub kept: Vec<Edit>,
@@ -50,7 +50,7 @@ pub(super) struct Mover<'a> {
 
 /// The channel whose rows are coming.
 struct Filling<'a> {
-    channel: ChannelId,
+    channel: ChannelName,
     /// The archive's rows. Replay, mending and a move that was cut short all bring some again.
     held: Peekable<Box<dyn Iterator<Item = Result<Row>> + 'a>>,
     /// The pages that have been sealed.
@@ -176,7 +176,7 @@ impl<'a> Mover<'a> {
 }
 
 impl<'a> Filling<'a> {
-    fn new(archive: &'a Archive, channel: ChannelId, from: Place) -> Self {
+    fn new(archive: &'a Archive, channel: ChannelName, from: Place) -> Self {
         let held: Box<dyn Iterator<Item = _>> =
             Box::new(merged(archive.readers(channel, from..=LAST, Order::Ascending), Order::Ascending));
         let (run, unwritten, draft, drafted) = Default::default();

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{
@@ -105,7 +105,7 @@ impl HistoryTable {
     fn empty_young_if_much_is_pruned(&self, bytes_left: &mut u64) -> Result<()> {
         let (mut all, mut pruned) = (0, 0);
         self.young.scan(
-            &rows::key(ChannelId(0), rows::FIRST),
+            &rows::key(ChannelName::MIN, rows::FIRST),
             every_key().end(),
             Order::Ascending,
             &mut |key, row| {
@@ -157,7 +157,7 @@ impl HistoryTable {
         // Later files may be read too, but stay.
         let (files, had_pruned_rows) =
             (self.young.file_ids(), self.moving.has_pruned_rows.swap(false, Relaxed));
-        let (mut from, mut kept_bytes) = (Some(rows::key(ChannelId(0), rows::FIRST)), 0);
+        let (mut from, mut kept_bytes) = (Some(rows::key(ChannelName::MIN, rows::FIRST)), 0);
         let mut copies = Vec::new();
         let emptied = self.with_mover(Remainder::Kept, |mover| {
             while let Some(first) = from.take() {

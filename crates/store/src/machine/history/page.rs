@@ -1,6 +1,6 @@
 //! One page of a channel's file: as many rows as fit in a disk block, under a checksum of their own.
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Place;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -28,7 +28,7 @@ const MOST_HTLCS_KEPT_TOGETHER: usize = 4;
 /// Where a page belongs. Anywhere else it fails its checksum.
 #[derive(Clone, Copy)]
 pub(super) struct Address {
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     pub file: u32,
     pub page: u64,
 }

@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Place;
 
 use super::{
@@ -19,7 +19,7 @@ pub(super) type Row = (Place, Vec<u8>);
 
 pub(super) struct RunReader<'a> {
     archive: &'a Archive,
-    channel: ChannelId,
+    channel: ChannelName,
     /// Its pages are those not yet read.
     run: Run,
     wanted: RangeInclusive<Place>,
@@ -36,7 +36,7 @@ impl Archive {
     /// A reader for each run that may hold any of these rows.
     pub fn readers(
         &self,
-        channel: ChannelId,
+        channel: ChannelName,
         wanted: RangeInclusive<Place>,
         order: Order,
     ) -> Vec<RunReader<'_>> {

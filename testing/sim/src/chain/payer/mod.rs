@@ -8,7 +8,7 @@ mod tricks;
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use channel::{ChannelId, Direction};
+use channel::{ChannelName, Direction};
 use counterparty::{Peer, Routed, State};
 use quorum::{Error, Fact, Operation, Refusal, Role};
 
@@ -59,8 +59,8 @@ impl World {
 impl Payer<'_> {
     fn open(&mut self, we_fund: bool) -> usize {
         let world = &mut *self.world;
-        let id = ChannelId(world.dice.bits());
-        let peer = Peer::new(world.dice.bits(), id, world.signer.basepoints(id), we_fund);
+        let id = ChannelName::of_first_node(world.dice.bits());
+        let peer = Peer::named(world.dice.bits(), id, world.signer.basepoints(id), we_fund);
         world.on_chain().chain.fund([(funding(&peer.state()), peer.funding_output())]);
         world.channels.push(peer.state());
         self.states.push(peer.state());
@@ -76,7 +76,7 @@ impl Payer<'_> {
 
     /// Returns whether the step is saved. A node sends it again for as long as the outcome is open.
     fn save(&mut self, channel: usize, state: State) -> bool {
-        let (node, id, mut step) = (self.node(), state.id(), self.world.step_to(&state));
+        let (node, id, mut step) = (self.node(), state.name(), self.world.step_to(&state));
         step.own_fees = state.own_fees(&state.commitment());
         self.world.oracle.introduce(&step, &state, true);
         while !self.world.record.has_failed() {
@@ -99,7 +99,7 @@ impl Payer<'_> {
 
     /// For what the peer has signed, which a node cannot decline.
     fn must_save(&mut self, channel: usize, state: State) {
-        let (id, number) = (state.id(), state.number());
+        let (id, number) = (state.name(), state.number());
         let is_saved = self.save(channel, state);
         require!(
             self.world.record,
@@ -132,7 +132,7 @@ impl Payer<'_> {
     }
 
     fn save_facts(&mut self, channel: usize, facts: Vec<Fact>) {
-        self.world.submit(self.node(), Operation::Facts { channel: self.states[channel].id(), facts });
+        self.world.submit(self.node(), Operation::Facts { channel: self.states[channel].name(), facts });
         self.world.wait_for("every request ends", |world| world.all_answered());
     }
 
@@ -170,7 +170,7 @@ impl Payer<'_> {
     fn collect(&mut self, owed: &[(usize, Routed)]) {
         let is_claimed = |payer: &Self, (channel, htlc): &(usize, Routed)| {
             let state = &payer.states[*channel];
-            let point = payer.world.signer.commitment_point(state.id(), state.number());
+            let point = payer.world.signer.commitment_point(state.name(), state.number());
             let ours = state.holders_target(point).expect("our points are good").built;
             let is_it = |listed: &channel::Htlc| {
                 listed.payment_hash == htlc.preimage().hash()
@@ -193,7 +193,7 @@ impl Payer<'_> {
     }
 
     fn require_open(&self, channel: usize) {
-        let id = self.states[channel].id();
+        let id = self.states[channel].name();
         require!(
             self.world.record,
             self.world.oracle.frozen(id).is_none(),

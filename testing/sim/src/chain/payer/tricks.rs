@@ -92,7 +92,7 @@ impl Payer<'_> {
 
     fn closed_unseen(&mut self) {
         let (closed, onward) = (self.open_any(), self.open_any());
-        let (first, signatures) = self.on_chain().signed[&self.states[closed].id()][0].clone();
+        let (first, signatures) = self.on_chain().signed[&self.states[closed].name()][0].clone();
         let theirs = first.publish(&signatures).expect("the oracle has checked our signatures");
         let world = &mut *self.world;
         for index in replicas() {
@@ -229,7 +229,7 @@ impl Payer<'_> {
         }
         self.hold(channel, &[]);
         let state = &self.states[channel];
-        let (id, closing) = (state.id(), Some(Arc::new(state.closing(self.world.signer.sweep_script()))));
+        let (id, closing) = (state.name(), Some(Arc::new(state.closing(self.world.signer.sweep_script()))));
         self.world.submit(self.node(), Operation::Close { channel: id, within_blocks: 6, closing });
         self.world.wait_for("every request ends", |world| world.all_answered());
         let is_signed = self.world.oracle.frozen(id).is_some();

@@ -14,7 +14,7 @@ mod stakes;
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use bitcoin::{FeeRate, Transaction, Txid};
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{ReplicaSet, Time, replicas};
 use simchain::{Chain, Node};
 
@@ -62,7 +62,7 @@ struct Siege<'w> {
     fronts: Vec<Front>,
     stakes: Vec<Stake>,
     /// The channels that the peer has tried to make us close, and that have to stay open.
-    bystanders: Vec<ChannelId>,
+    bystanders: Vec<ChannelName>,
     mined: BTreeSet<Txid>,
     attacker: Attacker,
     spending: Spending,

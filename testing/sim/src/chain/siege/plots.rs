@@ -1,7 +1,7 @@
 //! The channels that a siege is fought over, and what is at stake in each.
 
 use bitcoin::{OutPoint, Txid};
-use channel::{ChannelId, Direction, Step};
+use channel::{ChannelName, Direction, Step};
 use counterparty::{Peer, Published, Routed, State, Target};
 use quorum::{Fact, Operation};
 
@@ -43,7 +43,7 @@ weighted!(Plot {
 
 /// One channel, with the two commitments that can close it.
 pub struct Front {
-    pub id: ChannelId,
+    pub id: ChannelName,
     pub funding: OutPoint,
     pub before: State,
     pub ours: Target,
@@ -157,8 +157,8 @@ impl Siege<'_> {
     /// Opens a channel whose state 1 has `htlcs`. `None` if the run has failed.
     fn open(&mut self, htlcs: &[Routed], ending: Ending) -> Option<usize> {
         let world = &mut *self.world;
-        let id = ChannelId(world.dice.bits());
-        let peer = Peer::new(world.dice.bits(), id, world.signer.basepoints(id), world.dice.percent(50));
+        let id = ChannelName::of_first_node(world.dice.bits());
+        let peer = Peer::named(world.dice.bits(), id, world.signer.basepoints(id), world.dice.percent(50));
         let (before, outpoint) = (peer.state(), funding(&peer.state()));
         world.on_chain().chain.fund([(outpoint, peer.funding_output())]);
         world.channels.push(before.clone());
@@ -205,7 +205,7 @@ impl Siege<'_> {
         edit(&mut step);
         self.world.oracle.introduce(&step, state, true);
         let (node, place) = (self.node(), self.world.channels.len() - 1);
-        self.world.book(node, state.id()).planned.push_back((step, Some(state.clone())));
+        self.world.book(node, state.name()).planned.push_back((step, Some(state.clone())));
         self.world.update(node, place, Deed::Update);
         self.world.wait_for("every request ends", |world| world.all_answered());
     }
