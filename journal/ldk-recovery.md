@@ -37,6 +37,20 @@ So that store counts as current once every adopted channel has been resumed with
 
 **A prune that the store has missed.** A tombstone cannot show that a backup is old. Calling that `Behind` would close every channel of a sound node that was off at the moment of a prune. So that start goes on, and `earned.rs` still forbids the refund and the repeat.
 
+## Preimages on chain
+
+An old monitor [misses a claim](bugs/ldk-adopted-backup-misses-a-preimage.md) on a commitment that it does not know. All but the chosen options were judged by reading.
+
+| who finds the preimage | outcome |
+| --- | --- |
+| The replicas | They would need a new request and record, and the node would still have to hand over its `ChainMonitor`. |
+| A listener that the node feeds | It is easy to leave out of the catch-up at a start, and a filtered feed lacks the very transaction. Neither shows. |
+| The guard, from a saved position | The position has to be saved with what was found, and a new block source may not know a stale block. |
+| The guard, from the backup at each start | Chosen. Nothing is stored, so a crash or a reorg can skip no block. It reads again at each start, until the incoming HTLCs are resolved. |
+
+LDK has no call that gives a monitor a forward's preimage, so the guard encodes the update. The next id would make the manager's own next update panic.
+But LDK still takes the id that releases before 0.1 gave to every update of a closed channel, in any order. So `read_monitors` closes each adopted monitor with that id, and the manager then uses it too.
+
 ## What went with it
 
 - The mending of a running node's log after a restore, the gate that held its writes back, and the wait for a proof before a close. Restored stores now admit no writer. Whole images that nothing exposes are not covered, and only the peers' secrets stop those.

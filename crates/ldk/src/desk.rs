@@ -24,6 +24,7 @@ use crate::{
     announcing::Announcing,
     backup::BackupAlarm,
     bursts::Bursts,
+    chain_scan::ChainScan,
     cluster::Cluster,
     comparison::Findings,
     connections::Connections,
@@ -65,6 +66,7 @@ pub(crate) struct Desk {
     pub earned: Mutex<Earned>,
     pub unknown_payments: Mutex<UnknownPayments>,
     pub adopted: Mutex<Adopted>,
+    pub chain_scan: ChainScan,
     pub connections: Connections,
     /// A peer has connected through the guard's channel handler.
     pub has_handler: AtomicBool,
@@ -138,6 +140,7 @@ impl Desk {
             earned: Mutex::default(),
             unknown_payments: Mutex::default(),
             adopted,
+            chain_scan: ChainScan::default(),
             connections,
             has_handler: AtomicBool::new(false),
             announcing,

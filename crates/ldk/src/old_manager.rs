@@ -1,5 +1,6 @@
 //! Putting a manager where no start reads it.
 
+use bitcoin::BlockHash;
 use lightning::{
     io::{self, ErrorKind},
     util::persist::{
@@ -38,6 +39,10 @@ pub(crate) fn put_aside(Store(store): &Store, may_have_adopted: bool) -> io::Res
         store.remove(MONITORS, "", &name, false)?;
     }
     store.remove("", "", MANAGER, false)
+}
+
+pub(crate) fn height(manager: &[u8]) -> Option<u32> {
+    manager.get(..HEADER_BYTES - size_of::<BlockHash>())?.last_chunk().copied().map(u32::from_be_bytes)
 }
 
 pub(crate) fn read_all(store: &Store) -> Result<Vec<Vec<u8>>, String> {

@@ -88,6 +88,10 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>) -> Result<(),
         }
         desk.inbound.lock().follow(*id, ledger.outbox.holder.as_ref().map(|holder| &holder.commitment));
         preimages.extend(&ledger.outbox.preimages);
+        if ledger.outbox.is_written_off() {
+            let incoming = htlcs::hashes(ledger.outbox.htlcs(), Direction::Received);
+            incoming.into_iter().for_each(|hash| desk.chain_scan.await_preimage(hash, None));
+        }
     }
     // Every fact is on its way before the first step, which must wait for them all.
     desk.send_preimages(preimages);

@@ -39,6 +39,10 @@ impl UnknownPayments {
         !self.old_managers.is_empty()
     }
 
+    pub fn oldest_backup_height(&self) -> Option<u32> {
+        self.old_managers.iter().filter_map(|manager| old_manager::height(manager)).min()
+    }
+
     pub fn contains(&self, id: [u8; 32], hash: Option<[u8; 32]>) -> bool {
         // An id may be mostly zeros, as much of a manager is.
         let name = hash.unwrap_or(id);

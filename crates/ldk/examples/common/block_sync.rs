@@ -7,19 +7,16 @@ use bitcoin::Network;
 use lightning::chain::{BestBlock, Listen};
 use lightning_block_sync::{
     BlockSourceError, SpvClient, UnboundedCache,
-    http::HttpEndpoint,
     init::{synchronize_listeners, validate_best_block_header},
     poll::{ChainPoller, Poll, ValidatedBlockHeader},
     rpc::RpcClient,
 };
 
 use crate::{
-    node::{Host, Manager, Monitors, Signer},
+    chain,
+    node::{Host, Manager, Monitors, Node, Signer},
     storage::Saved,
 };
-
-/// The simulated chain takes any credentials. This is `node:` in base 64.
-const CREDENTIALS: &str = "bm9kZTo=";
 
 pub struct Chain {
     source: RpcClient,
@@ -33,10 +30,7 @@ fn failed(cause: BlockSourceError) -> anyhow::Error {
 
 impl Chain {
     pub fn at(url: &str, poll_every: Duration) -> Result<Self> {
-        let (host, port) =
-            url.trim_start_matches("http://").trim_end_matches('/').split_once(':').context("no port")?;
-        let endpoint = HttpEndpoint::for_host(host.to_owned()).with_port(port.parse()?);
-        Ok(Self { source: RpcClient::new(CREDENTIALS, endpoint), headers: UnboundedCache::new(), poll_every })
+        Ok(Self { source: chain::block_source(url)?, headers: UnboundedCache::new(), poll_every })
     }
 
     pub async fn best_block(&self) -> Result<BestBlock> {
@@ -80,17 +74,16 @@ impl Chain {
         }
     }
 
-    pub async fn follow<S: Signer>(
-        mut self,
-        tip: ValidatedBlockHeader,
-        manager: &Manager<S>,
-        monitors: &Monitors<S>,
-    ) {
+    pub async fn follow<S: Signer>(mut self, tip: ValidatedBlockHeader, node: &Node<S>) {
+        let (monitors, manager) = (&*node.monitors, &*node.manager);
         let (poller, listeners) = (ChainPoller::new(&self.source, Network::Regtest), (monitors, manager));
         let mut client = SpvClient::new(tip, poller, &mut self.headers, &listeners);
         loop {
             if let Err(cause) = client.poll_best_tip().await {
                 tracing::warn!("{}", failed(cause));
+            }
+            if let Some(guard) = &node.guard {
+                S::scan_chain(guard, &self.source, monitors).await;
             }
             tokio::time::sleep(self.poll_every).await;
         }

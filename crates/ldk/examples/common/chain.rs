@@ -6,9 +6,18 @@ use bitcoin::{
     hashes::Hash, opcodes::OP_TRUE, script::Builder, transaction::Version,
 };
 use lightning::chain::BestBlock;
+use lightning_block_sync::{http::HttpEndpoint, rpc::RpcClient};
 use simchain::Control;
 
 const FUNDING_FEE_SAT: u64 = 5_000;
+/// The simulated chain takes any credentials. This is `node:` in base 64.
+const CREDENTIALS: &str = "bm9kZTo=";
+
+pub fn block_source(url: &str) -> Result<RpcClient> {
+    let (host, port) =
+        url.trim_start_matches("http://").trim_end_matches('/').split_once(':').context("no port")?;
+    Ok(RpcClient::new(CREDENTIALS, HttpEndpoint::for_host(host.to_owned()).with_port(port.parse()?)))
+}
 
 pub fn tip(chain: &Control) -> Result<BestBlock> {
     let tip = chain.tip()?;

@@ -28,6 +28,7 @@ use lightning::{
         ser::ReadableArgs,
     },
 };
+use lightning_block_sync::rpc::RpcClient;
 use lightning_net_tokio::SocketDescriptor;
 use quorumwatch_ldk::Guard;
 use tokio::{net::TcpListener, time::sleep};
@@ -58,9 +59,19 @@ pub type Graph = NetworkGraph<Host>;
 type Gossip = P2PGossipSync<Arc<Graph>, Arc<dyn UtxoLookup + Send + Sync>, Host>;
 type Peers = PeerManager<SocketDescriptor, Handler, Arc<Gossip>, Ignore, Host, Ignore, Keys, Gate>;
 
-pub trait Signer: SignerProvider<EcdsaSigner: Send + Sync> + Send + Sync + 'static {}
+pub trait Signer: SignerProvider<EcdsaSigner: Send + Sync> + Send + Sync + Sized + 'static {
+    fn scan_chain(_: &Guard, _: &RpcClient, _: &Monitors<Self>) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+}
+
 impl Signer for KeysManager {}
-impl Signer for Guard {}
+
+impl Signer for Guard {
+    async fn scan_chain(guard: &Guard, source: &RpcClient, monitors: &Monitors<Self>) {
+        guard.scan_chain(source, monitors).await;
+    }
+}
 
 pub struct Node<S: Signer> {
     pub manager: Arc<Manager<S>>,
@@ -166,7 +177,7 @@ impl<S: Signer> Node<S> {
         };
         let peers = Arc::new(PeerManager::new(handlers, seconds, &rand::random(), h(), k()));
         let node = Arc::new(Self { manager, monitors, peers, host, guard, store, gossip });
-        Ok((node.clone(), async move { chain.follow(tip, &node.manager, &node.monitors).await }))
+        Ok((node.clone(), async move { chain.follow(tip, &node).await }))
     }
 
     pub async fn listen(self: Arc<Self>, listener: TcpListener) -> Result<()> {

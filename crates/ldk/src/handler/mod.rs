@@ -259,6 +259,7 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
 
     fn peer_connected(&self, peer: PublicKey, init: &msgs::Init, inbound: bool) -> Result<(), ()> {
         self.desk.has_handler.store(true, Ordering::Relaxed);
+        self.desk.require_block_source()?;
         if self.early.lock().gone.contains(&peer) {
             return Err(());
         }

@@ -14,7 +14,7 @@ mod pages;
 mod reading;
 mod repeated_claims;
 mod room;
-mod update_bytes;
+pub(crate) mod update_bytes;
 
 use std::{pin::Pin, sync::Arc, time::Duration};
 

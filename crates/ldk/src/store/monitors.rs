@@ -220,8 +220,8 @@ impl Persist<GuardedSigner> for MonitorPersister {
         monitor: &Monitor,
     ) -> ChannelMonitorUpdateStatus {
         self.pass_on_preimages(monitor);
-        // Before version 0.1, LDK gave this id to every update of a closed channel, and it replays none of those.
-        let replayable = update.filter(|update| update.update_id != u64::MAX);
+        // LDK replays no update with this id.
+        let replayable = update.filter(|update| update.update_id != update_bytes::CLOSED_ID);
         self.persist(name, monitor, replayable, update.map(|update| update.update_id));
         ChannelMonitorUpdateStatus::InProgress
     }

@@ -3,7 +3,7 @@
 use std::{ops::Deref, sync::OnceLock};
 
 use bitcoin::{BlockHash, ScriptBuf};
-use channel::Signature;
+use channel::{PaymentHash, Signature};
 use lightning::{
     chain::{
         chaininterface::{BroadcasterInterface, FeeEstimator},
@@ -50,6 +50,15 @@ impl ClusterStore {
             let (block, monitor) = reader.read_channel_monitor_with_updates(name)?;
             if let Some(&keys_id) = signers.keys_id.get().filter(|id| convert::channel_of(id).is_none()) {
                 self.desk.adopted.lock().insert(monitor.channel_id(), keys_id, name.clone());
+                if self.desk.unknown_payments.lock().has_had_recovery() {
+                    // From here on its updates have no order, so the guard can add some beside the manager's.
+                    if monitor.get_latest_update_id() != update_bytes::CLOSED_ID {
+                        let close = update_bytes::force_close(monitor.channel_id());
+                        let closed = monitor.update_monitor(&close, &broadcaster, &fees, &logger);
+                        closed.map_err(|()| keys::invalid(format!("LDK cannot close the monitor {name}")))?;
+                    }
+                    self.await_preimages(&monitor);
+                }
             }
             self.note_unknown_payments(&monitor);
             if monitor.get_latest_update_id() == 0 {
@@ -58,6 +67,14 @@ impl ClusterStore {
             Ok((block, monitor))
         };
         KVStoreSync::list(self, MONITORS, "")?.par_iter().map(read).collect()
+    }
+
+    fn await_preimages(&self, monitor: &ChannelMonitor<GuardedSigner>) {
+        for balance in monitor.get_claimable_balances() {
+            if let Balance::MaybePreimageClaimableHTLC { payment_hash, .. } = balance {
+                self.desk.chain_scan.await_preimage(PaymentHash(payment_hash.0), Some(monitor.channel_id()));
+            }
+        }
     }
 
     /// In a backup that was moved in to be recovered, a monitor may have payments that the manager lacked.

@@ -1,8 +1,14 @@
-//! What the guard reads from the bytes of LDK's monitor updates, whose steps are private.
+//! What the guard reads from and writes as the bytes of LDK's monitor updates, whose steps are private.
 
 use channel::{Preimage, Signature};
+use lightning::{chain::channelmonitor::ChannelMonitorUpdate, util::ser::Readable};
 use memchr::memmem;
 
+use crate::convert::LdkChannelId;
+
+/// Before version 0.1, LDK gave this id to every update of a closed channel. A monitor takes those in any order, and
+/// a manager that is read with such a monitor gives it to all of its own.
+pub(super) const CLOSED_ID: u64 = u64::MAX;
 /// After two versions, the update's id and the number of its steps.
 const FIRST_STEP: usize = 18;
 /// `LatestHolderCommitmentTXInfo` and `LatestHolderCommitment`, which come first in their updates.
@@ -21,6 +27,26 @@ pub(super) fn possible_preimages(update: &[u8]) -> impl Iterator<Item = Preimage
     let fields =
         update.windows(TYPE_AND_LENGTH.len() + 32).filter_map(|bytes| bytes.strip_prefix(&TYPE_AND_LENGTH));
     fields.filter_map(|value| value.try_into().ok().map(Preimage))
+}
+
+/// `ChannelForceClosed`, as a manager makes it for a monitor whose channel it lacks.
+pub(super) fn force_close(channel: LdkChannelId) -> ChannelMonitorUpdate {
+    after_close(channel, 4, &[true.into()])
+}
+
+/// `PaymentPreimage`, for a monitor that has had [`force_close`] before the manager was read.
+pub(crate) fn preimage(channel: LdkChannelId, preimage: Preimage) -> ChannelMonitorUpdate {
+    after_close(channel, 2, &preimage.0)
+}
+
+/// An update of one step, which has only its field of type 0.
+fn after_close(channel: LdkChannelId, step: u8, field: &[u8]) -> ChannelMonitorUpdate {
+    let (versions, steps, length, no_more_fields) = ([1, 1], 1u64.to_be_bytes(), field.len() as u8, [0]);
+    let step = [step, 2 + length, 0, length];
+    let bytes = [&versions[..], &CLOSED_ID.to_be_bytes(), &steps, &step, field, &no_more_fields].concat();
+    let mut update = ChannelMonitorUpdate::read(&mut &bytes[..]).expect("this is the pinned LDK's format");
+    update.channel_id = Some(channel);
+    update
 }
 
 #[cfg(test)]

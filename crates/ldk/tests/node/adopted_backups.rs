@@ -10,14 +10,19 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
 use lightning::{
+    chain::{BestBlock, Listen, channelmonitor::Balance},
     ln::channelmanager::PaymentId,
-    sign::{KeysManager, SpendableOutputDescriptor::StaticPaymentOutput},
+    sign::{
+        KeysManager,
+        SpendableOutputDescriptor::{StaticOutput, StaticPaymentOutput},
+    },
 };
 use quorumwatch_ldk::{Notice, StartError};
 
 use crate::{
-    by_hand, closes,
+    by_hand, chain, closes,
     disk::Image,
+    node::{Identity, Node},
     payments::{self, Hop, Path, Payment},
     refunds,
     scene::{self, Guarded},
@@ -154,8 +159,8 @@ pub fn an_earlier_releases_proof_stops_every_start_until_a_recovery(cluster: &Ar
     recover(&mut world, &bc, &payment)
 }
 
-/// A forward is pending in the backup. After the recovery both peers close, and C claims on chain.
-fn collects_a_forward(cluster: &Arc<Cluster>, has_paid_c_since: bool) -> Result<bool> {
+/// A forward is pending in the backup, and C holds it. B is off.
+fn move_a_forward_in(cluster: &Arc<Cluster>, has_paid_c_since: bool) -> Result<(Guarded, Path, Payment)> {
     let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
     let path = stock.open_path()?;
     let payment = payments::send(&stock, &path, SAT)?;
@@ -169,31 +174,117 @@ fn collects_a_forward(cluster: &Arc<Cluster>, has_paid_c_since: bool) -> Result<
     }
     stock.crash_b();
     stock.books.expects_closes = true;
-    let mut world = stock.move_image_in(backup)?;
-    world.recover_b(Image::new())?;
-    for hop in [path.ab, path.bc] {
-        mem::swap(&mut world.a, &mut world.c);
-        scene::publish_the_close_of_c(&mut world, &hop)?;
-    }
+    Ok((stock.move_image_in(backup)?, path, payment))
+}
+
+fn confirm_the_close_of_a(world: &mut Guarded, ab: &Hop) -> Result<()> {
+    mem::swap(&mut world.a, &mut world.c);
+    scene::publish_the_close_of_c(world, ab)?;
+    mem::swap(&mut world.a, &mut world.c);
+    world.mine(1)
+}
+
+fn confirm_the_claim_of_c(world: &mut Guarded, bc: &Hop, payment: &Payment) -> Result<()> {
+    scene::publish_the_close_of_c(world, bc)?;
     world.mine(2)?;
     world.c.claim(payment.preimage);
-    scene::publish_the_htlc_claim_of_c(&mut world)?;
+    scene::publish_the_htlc_claim_of_c(world)?;
+    world.mine(1)
+}
+
+/// A learns the preimage only from a claim of B's that has confirmed.
+fn expect_a_to_pay(world: &mut Guarded, payment: &Payment) -> Result<()> {
     for _ in 0..refunds::BURIED_BLOCKS {
         world.mine(1)?;
         world.save_b()?;
     }
-    Ok(world.books.sent.contains(&payment.hash))
+    ensure!(world.books.sent.contains(&payment.hash), "B has paid C, and not collected from A");
+    let is_the_htlc = |output: &_| matches!(output, StaticOutput { output, .. } if output.value.to_sat() > SAT - closes::FEES_SAT);
+    ensure!(
+        world.books.outputs_of_b.iter().any(|(_, it)| is_the_htlc(it)),
+        "B cannot spend what it has claimed"
+    );
+    Ok(())
 }
 
+fn collect_a_forward(cluster: &Arc<Cluster>, has_paid_c_since: bool) -> Result<()> {
+    let (mut world, path, payment) = move_a_forward_in(cluster, has_paid_c_since)?;
+    world.recover_b(Image::new())?;
+    confirm_the_close_of_a(&mut world, &path.ab)?;
+    confirm_the_claim_of_c(&mut world, &path.bc, &payment)?;
+    expect_a_to_pay(&mut world, &payment)
+}
+
+/// The manager and the guard each give the monitor the preimage.
 pub fn old_monitors_carry_a_preimage_from_one_close_to_another(cluster: &Arc<Cluster>) -> Result<()> {
-    ensure!(collects_a_forward(cluster, false)?, "B has paid C, and not collected from A");
-    Ok(())
+    collect_a_forward(cluster, false)
 }
 
 pub fn a_forward_is_collected_though_its_onward_channel_has_moved(cluster: &Arc<Cluster>) -> Result<()> {
-    let lost_sat = if collects_a_forward(cluster, true)? { 0 } else { SAT };
-    open_bug::expect_failure!("ldk-adopted-backup-misses-a-preimage", lost_sat, right: 0, today: SAT);
-    Ok(())
+    collect_a_forward(cluster, true)
+}
+
+/// The first B never scans, and saves a manager that is past the claim. The second saves nothing of what it finds.
+pub fn a_claim_from_before_the_recovery_is_found_by_a_later_start(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, payment) = move_a_forward_in(cluster, true)?;
+    confirm_the_claim_of_c(&mut world, &path.bc, &payment)?;
+    let identity = Identity { store: Store::ClusterBackup, ..world.b_identity };
+    world.b.insert(Node::start(identity, Image::new(), cluster)?).connect_blocks(cluster)?;
+    ensure!(by_hand::greet(world.b(), &world.a).is_err(), "B takes a peer, and would miss its claims");
+    world.run_until("the alarm", |world| world.has_alarm("scan_chain"))?;
+    world.save_b()?;
+    (0..2).try_for_each(|_| world.replace_b())?;
+    confirm_the_close_of_a(&mut world, &path.ab)?;
+    expect_a_to_pay(&mut world, &payment)
+}
+
+/// A reorg undoes both claims, and B restarts while no block has the preimage.
+pub fn a_forward_is_collected_across_a_reorg(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, payment) = move_a_forward_in(cluster, true)?;
+    world.recover_b(Image::new())?;
+    confirm_the_close_of_a(&mut world, &path.ab)?;
+    confirm_the_claim_of_c(&mut world, &path.bc, &payment)?;
+    world.mine(1)?;
+    let height = cluster.chain().tip()?.height - 2;
+    let fork = BestBlock::new(chain::block(cluster.chain(), height)?.block_hash(), height);
+    cluster.chain().reorg(2)?;
+    let (a, b, c) = (&world.a, world.b(), &world.c);
+    let listeners: [&dyn Listen; 6] =
+        [&*a.monitors, &*a.manager, &*b.monitors, &*b.manager, &*c.monitors, &*c.manager];
+    listeners.iter().for_each(|listener| listener.blocks_disconnected(fork));
+    world.mine(0)?;
+    world.save_b()?;
+    world.replace_b()?;
+    let balances = world.b().monitors.get_claimable_balances(&[]);
+    let is_known = balances.iter().any(|balance| matches!(balance, Balance::ContentiousClaimable { .. }));
+    ensure!(is_known, "B has lost the preimage with its block: {balances:?}");
+    expect_a_to_pay(&mut world, &payment)
+}
+
+/// B has run on the backup without C, and A has sent the same hash over a new channel.
+pub fn a_guarded_channel_gets_the_preimage_from_an_adopted_one_that_has_moved(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, path, payment) = move_a_forward_in(cluster, true)?;
+    world.start_b(Image::new())?;
+    world.connect_a()?;
+    world.run_until("A to reconnect", |world| world.a.manager.list_usable_channels().len() == 1)?;
+    world.a.manager.create_channel(world.b().id(), CHANNEL_SAT, 0, 0, None, None).map_err(scene::refused)?;
+    closes::mine_until(&mut world, "the channel", |world| {
+        Ok(world.a.manager.list_usable_channels().len() == 2)
+    })?;
+    let new = world.a.manager.list_channels().into_iter().find(|channel| channel.channel_id != path.ab.id);
+    let guarded = Hop::of(&new.context("A has no new channel")?)?;
+    let hops = [(world.b().id(), &guarded, 1_000), (world.c.id(), &path.bc, SAT * 1000)];
+    payments::send_again(&world.a, &hops, &world.c, &payment, payments::EXPIRY_BLOCKS)?;
+    world.run_until("the HTLC", |world| world.b().manager.needs_pending_htlc_processing())?;
+    world.save_b()?;
+    world.crash_b();
+    let swept_sat = || chain::confirmed_sat(cluster.chain(), cluster.layout().sweep_script());
+    let least_sat = swept_sat()? + SAT - closes::FEES_SAT;
+    world.recover_b(Image::new())?;
+    confirm_the_claim_of_c(&mut world, &path.bc, &payment)?;
+    closes::mine_until(&mut world, "the cluster to collect", |_| Ok(swept_sat()? > least_sat))
 }
 
 /// B is off, and its store lacks nothing.
