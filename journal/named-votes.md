@@ -21,12 +21,9 @@ The model treats every vote for a saved state as a name, which is the worst case
 ## What else stored the state
 
 The vote by itself would have gained nothing. A full replica also stored the state when it led a freeze, when it tried to finish one whose certificate it could not keep,
-and when its watcher looked at the closed channel. So while every majority has a replica with room, it takes no newer state from a look, and leaves such a freeze to those peers.
-It still leads if it alone follows the chain.
+and when its watcher looked at the closed channel. Exceptions for each of those have since given way to [one rule](reserve-room.md).
 
 ## Cost
 
 Only two replicas hold the certificate until the third returns or a disk has room. Until then the last step, if it is sent again, ends as unknown.
-A tail is still stored whole, but a writer sends no update without three replicas with room, so those are only the ones that were in flight. [Facts](bugs/facts-bring-grown-states.md) still bring states.
-
-On real processes, 60 channels that had grown to 400 HTLCs were closed with a zone full and a third replica stopped. All confirmed in 2 blocks, but each full replica still logged about 7.5 MB, which is what those states take twice. Whether facts or another path brought them has not been found.
+A tail is still stored whole, but a writer sends no update without three replicas with room, so those are only the ones that were in flight.

@@ -1,15 +1,15 @@
 # With a zone's disks full and a third replica away, preimages on hundreds of channels that have since been jammed use up the reserve
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: a developer, while fixing the same for votes
-- Test: `facts_take_no_more_from_a_needed_replica_than_it_had_reserved` in `crates/quorum/tests/protocol/disks.rs`
+- Test: `facts_take_no_more_from_a_needed_replica_than_it_had_reserved` in `crates/quorum/tests/protocol/reserve.rs`
 
 **How it showed.** A zone filled, ten channels then came to hold 100 HTLCs each, and a third replica stopped. A preimage on each had the full replicas log all ten states.
 Hundreds of states with 966 HTLCs would [take the reserve](grown-states-outgrow-reserve.md), and no channel could then be frozen. Room on one disk, or the third replica's return, ends it.
 
 **Cause.** A fact is saved by three replicas, and each checks it against a state that it has stored.
 
-**Tried.** Refusing the fact loses that HTLC for certain. A full replica could keep it on the word of one that has checked it, which takes a second round that the writer does not have.
+On real processes, 60 channels that had grown to 400 HTLCs cost each full replica 8 MB as they closed. The node's preimages brought each frozen record, which holds its state twice.
 
-**Also seen.** On real processes, 60 channels that had grown to 400 HTLCs were closed with a zone full and a third replica stopped. All confirmed in 2 blocks, but each full replica still logged about 7.5 MB, which is what those states take twice. Whether facts or another path brought them has not been found.
+**Fix.** A full replica [logs no more of a channel's states than it has reserved for](../reserve-room.md). It checks a fact against a copy in memory, and marks its preimages to be kept until it has caught up. The same closes take 0.2 MB.

@@ -318,11 +318,12 @@ pub(crate) fn tip(signer: &Signer, record: &Channel) -> Answer {
         tail: record.tail.as_ref().map(|tail| (tail.stamp, tail.update.clone())),
         ledger: ledger.map(Box::new),
         veto: record.veto,
-        earlier_excess_sat: if let Some(crate::Fact::Fee(mark)) = record.facts.last() {
-            mark.excess_sat
-        } else {
-            0
-        },
+        earlier_excess_sat: record
+            .facts
+            .iter()
+            .rev()
+            .find_map(crate::Fact::fee)
+            .map_or(0, |mark| mark.excess_sat),
     }
 }
 

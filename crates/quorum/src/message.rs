@@ -442,7 +442,7 @@ pub struct FactSet {
     /// Proves that the channel's newest update is saved.
     pub receipt: Option<Receipt>,
     pub facts: Vec<Fact>,
-    /// A replica with fewer saved updates must catch up before it answers.
+    /// A replica with fewer saved updates must catch up before it answers, or store a [`Fact::KeepUntil`].
     pub least_saved: u64,
     /// For its revocation. With none that fits, the replica does the curve arithmetic itself.
     pub voucher: Option<Voucher>,

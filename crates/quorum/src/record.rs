@@ -54,6 +54,8 @@ pub enum Fact {
     Preimage(Preimage),
     /// Only stores of disk formats 3 and 4 bring one.
     Fee(FeeMark),
+    /// No preimage is dropped until this many updates are saved. A full disk stores it in place of those updates.
+    KeepUntil(u64),
 }
 
 /// A sealed channel takes no update, ever again.
@@ -96,6 +98,10 @@ impl From<Option<Arc<ChannelState>>> for Chosen {
 }
 
 impl Fact {
+    pub(crate) fn fee(&self) -> Option<FeeMark> {
+        if let Self::Fee(mark) = self { Some(*mark) } else { None }
+    }
+
     pub fn preimage(&self) -> Option<Preimage> {
         if let Self::Preimage(preimage) = self { Some(*preimage) } else { None }
     }
@@ -296,20 +302,26 @@ impl Channel {
         self.facts.extend(facts);
         // This sort merges the two runs in one pass.
         self.facts.sort();
-        self.facts.dedup();
-        // Marks sort last, and the highest covers them all.
-        while let [.., Fact::Fee(_), Fact::Fee(_)] = self.facts[..] {
-            self.facts.swap_remove(self.facts.len() - 2);
-        }
+        self.facts.dedup_by(|later, kept| match (*later, *kept) {
+            // The highest mark of a kind covers them all.
+            (Fact::Fee(_), Fact::Fee(_)) | (Fact::KeepUntil(_), Fact::KeepUntil(_)) => {
+                *kept = *later;
+                true
+            }
+            (later, kept) => later == kept,
+        });
     }
 
     pub(crate) fn drop_spent_facts(&mut self) {
         let revoked = self.saved.as_ref().map_or(0, |state| state.revocations.count());
         let live = if self.preimages().next().is_some() { self.live_hashes() } else { FxHashSet::default() };
+        let is_behind =
+            matches!(self.facts.last(), Some(Fact::KeepUntil(count)) if self.saved_count() < *count);
         self.facts.retain(|fact| match fact {
             Fact::Revocation(revocation) => revocation.number >= revoked,
-            Fact::Preimage(preimage) => live.contains(&preimage.hash()),
+            Fact::Preimage(preimage) => is_behind || live.contains(&preimage.hash()),
             Fact::Fee(_) => true,
+            Fact::KeepUntil(_) => is_behind,
         });
     }
 

@@ -11,6 +11,7 @@ mod exclusion;
 mod freezing;
 mod lone_tails;
 mod looking;
+mod preimages;
 mod proofs;
 mod properties;
 mod pruning;
@@ -28,6 +29,7 @@ mod writing;
 
 pub use bounds::{Bounds, Focus};
 pub use lone_tails::{TailRule, explore_lone_tails};
+pub use preimages::{PreimageRule, explore_preimages};
 pub use proofs::{ProofRule, explore_proofs};
 pub use properties::Property;
 pub use restores::{RestoreRule, explore_restores};

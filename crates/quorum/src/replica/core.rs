@@ -9,9 +9,23 @@ use rustc_hash::FxHashMap;
 use signer::{Signer, Vote};
 
 use super::{
-    advice::Adviser, census::Census, change_log::ChangeLog, epochs::EpochAllowance, fetcher::Want, forks,
-    hashes::Hashes, height::Height, late_tails::LateTails, lone_tails::DoubtedTails, missed::Missed,
-    rejoin_quorum::Lack, suspicions::Suspicions, trusted::Trusted, turn::Turn, unsettled::Unsettled,
+    advice::Adviser,
+    census::Census,
+    change_log::ChangeLog,
+    epochs::EpochAllowance,
+    fetcher::Want,
+    forks,
+    hashes::Hashes,
+    height::Height,
+    late_tails::LateTails,
+    lone_tails::DoubtedTails,
+    missed::Missed,
+    rejoin_quorum::Lack,
+    reserve::{self, NoRoom, Reserve, Room},
+    suspicions::Suspicions,
+    trusted::Trusted,
+    turn::Turn,
+    unsettled::Unsettled,
 };
 use crate::{
     Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, MAJORITY,
@@ -62,6 +76,7 @@ pub(super) struct Core {
     pub late_tails: LateTails,
     pub doubted_tails: DoubtedTails,
     pub missed: Missed,
+    pub reserve: Reserve,
     /// Channels whose seal has changed, and whether each was frozen before.
     pub seal_changes: Vec<(ChannelName, bool)>,
     /// Channels to fetch at once, with the peer to ask if it matters.
@@ -109,6 +124,7 @@ impl Core {
             lack: None,
             suspicions: Suspicions::default(),
             missed: Missed::default(),
+            reserve: Reserve::default(),
             changes: ChangeLog::default(),
             seal_changes: Vec::new(),
             lacking: Vec::new(),
@@ -196,18 +212,6 @@ impl Core {
         self.disk.is_full && leaders.any(has_three)
     }
 
-    /// Whether the disk is full, and every majority has a replica with room that can lead a freeze. This one then need
-    /// only vote, for which it stores no saved state.
-    pub fn leaves_freezes_to_peers(&self) -> bool {
-        let serves = |peer: &u8| self.liveness.is_serving(*peer, self.now);
-        let can_lead = |leader: u8| {
-            let heard = replicas().filter(|one| !self.unheard_by[usize::from(leader)].contains(*one));
-            heard.filter(|one| *one == self.index || serves(one)).count() >= MAJORITY
-        };
-        let with_room = self.peers().filter(|peer| !self.full_replicas.contains(*peer));
-        self.disk.is_full && with_room.clone().count() >= MAJORITY && with_room.filter(serves).any(can_lead)
-    }
-
     pub fn record(&self, id: ChannelName) -> Arc<Channel> {
         self.image.channels.get(&id).cloned().unwrap_or_else(|| Arc::new(Channel::empty(id)))
     }
@@ -288,16 +292,19 @@ impl Core {
 
     /// Merges a copy that came with a round, which does not depend on it.
     pub fn take_copy(&mut self, copy: RecordCopy) -> Option<Want> {
-        // Each look would put another state into the reserve.
-        let is_spared = (self.spares_reserve() || self.leaves_freezes_to_peers())
-            && copy.record.saved_count() > self.record(copy.record.id).saved_count();
-        if is_spared { None } else { self.take_wanted_copy(copy) }
+        let is_spared =
+            self.spares_reserve() && copy.record.saved_count() > self.record(copy.record.id).saved_count();
+        if is_spared { None } else { self.take_wanted_copy(copy, Room::OfChannel).ok()? }
     }
 
     /// Merges a peer's record, which must answer a [`Have`](crate::Have) made from this replica's own
     /// history. Returns what is left to fetch.
-    pub fn take_wanted_copy(&mut self, mut copy: RecordCopy) -> Option<Want> {
-        super::fetcher::spare_reserve(self, &mut copy);
+    pub fn take_wanted_copy(&mut self, mut copy: RecordCopy, room: Room) -> Result<Option<Want>, NoRoom> {
+        reserve::admit(self, &mut copy, room)?;
+        Ok(self.merge_copy(copy))
+    }
+
+    fn merge_copy(&mut self, copy: RecordCopy) -> Option<Want> {
         let RecordCopy { mut record, history, more_from, .. } = copy;
         let summary = Summary::of(&record);
         if !self.lacks_of_channel(&summary) {

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, mem};
 
 use channel::{ChannelName, Invalid, Secret};
 
-use super::{acceptor, core::Core, fetcher::Want, suspicions};
+use super::{acceptor, core::Core, fetcher::Want, reserve, suspicions};
 use crate::{
     Answer, Change, Channel, Fact, FactSet, MAX_FACTS, Refusal, Standing,
     cadence::Cadence,
@@ -55,8 +55,11 @@ impl Incoming {
         }
         receipt.iter().for_each(|receipt| acceptor::settle(core, channel, receipt));
         if least_saved > 0 && Standing::of(&core.record(channel)).saved_count < least_saved {
-            core.lacking.push((None, Want::reaching(channel, least_saved)));
-            return core.answer_now(reply, Answer::Behind);
+            if !core.disk.is_full {
+                core.lacking.push((None, Want::reaching(channel, least_saved)));
+                return core.answer_now(reply, Answer::Behind);
+            }
+            keep(core, channel, vec![Fact::KeepUntil(least_saved.saturating_add(1))]);
         }
         self.is_urgent |= set.has_preimage();
         set.facts
@@ -121,8 +124,9 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
     let standing = set.has_preimage().then(|| Standing::of(&record));
     let FactSet { channel, mut facts, voucher, .. } = set;
     facts.retain(|fact| is_new(&record, fact));
+    let record = reserve::with_unstored(core, record);
     let passes_by_voucher = |fact: &Fact| match (fact, &record.saved, &voucher) {
-        (Fact::Preimage(_) | Fact::Fee(_), ..) => true,
+        (Fact::Preimage(_) | Fact::Fee(_) | Fact::KeepUntil(_), ..) => true,
         (Fact::Revocation(revocation), Some(saved), Some(voucher)) => {
             let is_its_point = |point: &_| core.signer.is_vouched_for(&revocation.secret, point, voucher);
             saved.check_revocation_by(revocation, is_its_point).is_ok()
@@ -145,7 +149,8 @@ fn conclude(core: &mut Core, Offered { reply, channel, trusted, facts, standing,
     }
     if facts.is_err() {
         // This replica may just be behind, which is why a writer needs three refusals.
-        core.lacking.push((None, Want::reaching(channel, core.record(channel).saved_count() + 1)));
+        let known = reserve::with_unstored(core, core.record(channel));
+        core.lacking.push((None, Want::reaching(channel, known.saved_count() + 1)));
     }
     match &facts {
         Ok(_) if trusted => core.answer(reply, Answer::FactsSaved(standing)),

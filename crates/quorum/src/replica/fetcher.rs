@@ -1,6 +1,5 @@
 //! Copying the records that peers have listed, in batches, each from one peer at a time.
 
-mod reserve;
 mod stalls;
 
 use std::{collections::VecDeque, mem, time::Duration};
@@ -8,11 +7,12 @@ use std::{collections::VecDeque, mem, time::Duration};
 use channel::ChannelName;
 use rustc_hash::FxHashSet;
 
-pub(super) use self::reserve::spare_reserve;
 use self::stalls::Stalls;
+pub(super) use self::stalls::take_state_with_gap;
 use super::{
     Replica,
     core::Core,
+    reserve::{self, NoRoom, Room},
     turn::{ASKING_WORK, MERGING_WORK, ROW_WORK},
     values,
 };
@@ -93,6 +93,8 @@ struct Source {
     late: VecDeque<u64>,
     timeouts: u8,
     rests_until: Time,
+    /// A copy did not fit the full disk, and is wanted again.
+    lacks_room: bool,
 }
 
 impl Source {
@@ -116,13 +118,25 @@ impl Source {
     }
 
     /// Returns whether all that has come is merged.
-    fn take_arrived(&mut self, core: &mut Core, stalls: &mut Stalls) -> bool {
+    fn take_arrived(&mut self, core: &mut Core, stalls: &mut Stalls, is_urgent: bool) -> bool {
+        let room = if is_urgent { Room::OfChannel } else { Room::AlsoShared };
         while let Some(arrival) = self.arrived.pop_front_if(|arrival| core.turn.spend(arrival.work())) {
             match arrival {
                 Arrival::Value(value) => values::take_copy(core, value),
                 Arrival::Channel { mut copy, is_late } => {
                     stalls.pass_lasting_gap(core, &mut copy);
-                    let Some(rest) = core.take_wanted_copy(copy) else { continue };
+                    let rest = match core.take_wanted_copy(copy, room) {
+                        Ok(Some(rest)) => rest,
+                        Ok(None) => continue,
+                        Err(unstored) if is_urgent => {
+                            reserve::keep_in_memory(core, unstored);
+                            continue;
+                        }
+                        Err(NoRoom(record)) => {
+                            self.lacks_room = true;
+                            RecordSummary::Channel(Summary::of(&record)).into()
+                        }
+                    };
                     // A late batch's records were queued again, from before the history that has just come.
                     if is_late {
                         self.regroup();
@@ -200,6 +214,10 @@ impl Fetcher {
             || late.contains(&id)
     }
 
+    pub fn lacks_room(&self) -> bool {
+        self.sources.iter().any(|source| source.lacks_room)
+    }
+
     /// About how many updates this replica would have to store. A value counts as one for each kilobyte.
     pub fn updates_lacking(&self, core: &Core) -> u64 {
         let lacking = |wanted: &RecordSummary| match wanted {
@@ -227,7 +245,7 @@ impl Fetcher {
     pub fn take_arrived(&mut self, core: &mut Core) {
         for peer in core.peers() {
             let source = &mut self.sources[usize::from(peer)];
-            if source.take_arrived(core, &mut self.stalls)
+            if source.take_arrived(core, &mut self.stalls, self.is_urgent)
                 && let Some(flight) = source.flight.take_if(|flight| flight.covered.is_some())
             {
                 self.land(peer, flight);

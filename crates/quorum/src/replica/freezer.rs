@@ -8,8 +8,9 @@ use signer::Certificate;
 
 use super::{
     core::Core,
-    forks, missed,
+    forks,
     orders::{Order, Stage},
+    reserve::{self, Room},
     rounds::{Agreed, Ended, Failure, Phase, Purpose, Rounds},
     voter,
 };
@@ -113,7 +114,7 @@ impl Freezer {
                 task.hasten_if_abandoned(core, id, away);
             }
         } else if let Some(task) = self.tasks.get_mut(&id) {
-            task.hasten_if_frozen(core, id);
+            task.hasten_if_frozen(core, &record);
         }
         self.conclude(core, id);
     }
@@ -166,11 +167,10 @@ impl Freezer {
         let Some(task) = self.tasks.get_mut(&id) else { return };
         let had_majority = result.is_ok();
         let patience = rounds.usual_time(core.now) * ROUNDS_OF_PATIENCE;
+        let view = result.as_ref().ok().map(|agreed| &agreed.view);
+        // A full disk may have no room for the frozen state, and then goes by what the round has shown.
+        let mut unstored = view.filter(|_| core.disk.is_full).cloned();
         let next = match (phase, result) {
-            (Phase::Look { .. }, Ok(agreed)) if task.is_for_a_peer_with_room(core, &agreed.view) => {
-                task.give_up(core, &agreed.view, Refusal::Overloaded);
-                return drop(self.tasks.remove(&id));
-            }
             (Phase::Look { .. }, Ok(agreed)) => {
                 let late: Vec<_> = task.orders.extract_if(.., |order| order.stage == Stage::New).collect();
                 let next = task.looked(core, agreed.view, patience);
@@ -207,12 +207,10 @@ impl Freezer {
                 if let [(a, Some(first)), (b, Some(second)), (c, Some(third))] = votes {
                     let motion = voter::motion(state.as_deref(), ballot, &vector);
                     let certificate = Certificate { motion, votes: [(a, first), (b, second), (c, third)] };
-                    spread(
-                        core,
-                        id,
-                        intent,
-                        Choice { ballot, state: state.into(), certificate: Some(certificate) },
-                    );
+                    let choice = Choice { ballot, state: state.into(), certificate: Some(certificate) };
+                    let seal = Seal { ballot, intent, choice: Some(choice) };
+                    unstored.iter_mut().for_each(|view| view.merge_seal(&seal));
+                    spread(core, id, seal);
                 }
                 None
             }
@@ -223,11 +221,15 @@ impl Freezer {
             None => {
                 task.tries = task.tries.saturating_add(1);
                 task.wait_turn(core, id);
+                let own = core.record(id);
+                let unstored =
+                    unstored.filter(|view| view.frozen().is_some() && own.frozen().is_none() && !own.pruned);
+                let record = unstored.map_or(own, Arc::new);
                 if had_majority {
-                    task.hasten_if_frozen(core, id);
+                    task.hasten_if_frozen(core, &record);
                     task.hasten_if_abandoned(core, id, self.away);
                 }
-                self.conclude(core, id);
+                self.conclude_by(core, record);
             }
         }
     }
@@ -261,10 +263,14 @@ impl Freezer {
         }
     }
 
-    /// Answers the orders that the record now meets, and drops a task with nothing left to do or queues its deadline.
     fn conclude(&mut self, core: &mut Core, id: ChannelName) {
+        self.conclude_by(core, core.record(id));
+    }
+
+    /// Answers the orders that the record now meets, and drops a task with nothing left to do or queues its deadline.
+    fn conclude_by(&mut self, core: &mut Core, record: Arc<Channel>) {
+        let id = record.id;
         let Some(task) = self.tasks.get_mut(&id) else { return };
-        let record = core.record(id);
         let is_frozen = record.frozen().is_some();
         let sealed_for = |intent| record.seal.as_ref().is_some_and(|seal| seal.intent.covers(intent));
         task.wanted.take_if(|wanted| record.pruned || (is_frozen && sealed_for(*wanted)));
@@ -285,13 +291,6 @@ impl Freezer {
 }
 
 impl Task {
-    /// A proposer stores the state. Those peers finish any seal that they copy, and their watchers find the same reasons.
-    fn is_for_a_peer_with_room(&self, core: &Core, view: &Channel) -> bool {
-        core.leaves_freezes_to_peers()
-            && view.saved_count() > core.record(view.id).saved_count()
-            && !missed::watches_alone(core)
-    }
-
     fn is_left_to_another(&self, core: &Core, patience: Duration) -> bool {
         !is_away(core, self.last_ballot.proposer(), patience / ROUNDS_OF_PATIENCE)
             && self.seal_changed.is_some_and(|changed| core.now < changed + patience)
@@ -313,8 +312,8 @@ impl Task {
     }
 
     /// There is nothing left to duel over, so a client need not wait for this replica's turn.
-    fn hasten_if_frozen(&mut self, core: &Core, id: ChannelName) {
-        if self.due.is_some() && !self.orders.is_empty() && core.record(id).frozen().is_some() {
+    fn hasten_if_frozen(&mut self, core: &Core, record: &Channel) {
+        if self.due.is_some() && !self.orders.is_empty() && record.frozen().is_some() {
             self.due = Some(core.now);
         }
     }
@@ -396,15 +395,17 @@ fn place(core: &Core, id: ChannelName) -> u32 {
     replicas().filter(before).count() as u32
 }
 
-fn spread(core: &mut Core, channel: ChannelName, intent: Intent, choice: Choice) {
+fn spread(core: &mut Core, channel: ChannelName, seal: Seal) {
+    let certified = Channel { seal: Some(seal.clone().into()), ..Channel::empty(channel) };
+    let Some((chosen, certificate)) = certified.frozen() else { return };
     // A store that has just returned may have brought a certificate of its own.
-    if core.record(channel).frozen().is_some_and(|(state, _)| Some(state) != choice.state.whole()) {
+    if core.record(channel).frozen().is_some_and(|(state, _)| state != chosen) {
         return forks::keep_explained(core, channel, Proven::FORKED);
     }
-    if let Some(certificate) = &choice.certificate {
-        for peer in core.peers() {
-            core.ask(peer, 0, Request::Certify { channel, certificate: certificate.clone() });
-        }
+    for peer in core.peers() {
+        core.ask(peer, 0, Request::Certify { channel, certificate: certificate.clone() });
     }
-    core.commit(Change::Seal { channel, seal: Seal { ballot: choice.ballot, intent, choice: Some(choice) } });
+    if reserve::book(core, &certified, Room::OfChannel) {
+        core.commit(Change::Seal { channel, seal });
+    }
 }

@@ -31,11 +31,6 @@ impl Height {
         }
     }
 
-    /// The last that this replica has stood by, unless it has withdrawn it.
-    pub fn of(&self, replica: u8) -> Option<u32> {
-        self.reports[usize::from(replica)].map(|(height, _)| height).filter(|height| *height > 0)
-    }
-
     /// `None` if the order has to wait, and 0 if it goes ahead with no deadline. One counted from an old height
     /// would come early, which hurries a forced close and undoes a cooperative one.
     pub fn for_deadline(&self, now: Time, cooperative: bool) -> Option<u32> {

@@ -173,7 +173,10 @@ impl Copying {
     /// A disk that used up its reserve could flush nothing, and so give no vote on a close and no page after a blackout.
     fn has_room(&mut self, core: &Core) -> bool {
         let fits = || self.fetcher.updates_lacking(core) <= UPDATES_INTO_RESERVE;
-        !core.disk.is_full || (!core.spares_reserve() && *self.fits_reserve.get_or_insert_with(fits))
+        !core.disk.is_full
+            || (!core.spares_reserve()
+                && !self.fetcher.lacks_room()
+                && *self.fits_reserve.get_or_insert_with(fits))
     }
 
     fn begin(core: &mut Core, poll: &mut Poll<Page>) -> Self {

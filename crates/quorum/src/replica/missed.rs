@@ -15,8 +15,6 @@ use crate::{Action, Channel, Notice};
 
 /// In each tick, and at a time. Few enough that neither penalties nor the peers' updates queue behind them.
 const MAX_LOOKS: usize = 8;
-/// A peer's node may get a block this much later.
-const BLOCKS_OF_SLACK: u32 = 1;
 
 #[derive(Default)]
 pub(super) struct Missed {
@@ -32,19 +30,6 @@ impl Missed {
     pub fn note(&mut self, id: ChannelName) {
         self.unseen.insert(id);
     }
-}
-
-/// Whether this replica sees blocks that no peer with room does.
-pub(super) fn watches_alone(core: &Core) -> bool {
-    let keeps_watch = |peer| {
-        core.liveness.is_serving(peer, core.now)
-            && !core.full_replicas.contains(peer)
-            && core
-                .height
-                .of(peer)
-                .is_some_and(|height| height.saturating_add(BLOCKS_OF_SLACK) >= core.height.own)
-    };
-    core.height.own > 0 && !core.peers().any(keeps_watch)
 }
 
 /// A full replica cannot rejoin. It catches up on one channel at a time instead, from three trusted peers.

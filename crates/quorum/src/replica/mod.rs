@@ -33,6 +33,7 @@ mod proof_wait;
 mod rejoin;
 mod rejoin_quorum;
 mod requests;
+mod reserve;
 mod rounds;
 mod saving;
 mod source;

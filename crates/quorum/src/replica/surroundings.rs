@@ -50,6 +50,9 @@ impl Replica {
             self.undelivered.fail(&mut self.core);
         }
         self.core.adviser.set_disk(&disk, &self.core.image);
+        if !disk.is_full {
+            self.core.reserve = Default::default();
+        }
         self.core.disk = disk;
         self.mender.take_up(&mut self.core, gaps).into_iter().for_each(|alarm| self.events.push(alarm));
     }

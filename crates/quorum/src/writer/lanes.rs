@@ -390,7 +390,10 @@ impl Lanes {
                     }
                 }
                 (None, Some(first), Some(epoch)) if !wants_decision => {
-                    if !self.tips.knows(channel) {
+                    // It would stay a tail, which a full disk must store whole to vote for it.
+                    if !first.sent && !link.has_majority_with_room() && link.has_majority() {
+                        self.refuse_unsent(link, channel, &Refusal::DisksFull);
+                    } else if !self.tips.knows(channel) {
                         self.points.fetch_ahead(channel, holder_number_of(&first.step));
                         self.begin_read(link, epoch, channel);
                     } else if let Some(again) = self.send_first(link, epoch, channel) {

@@ -27,7 +27,7 @@ fn doubt_rows(bench: &mut Bench, index: usize, seqs: Range<u64>) {
     bench.disks[index].gaps.lock().open([Gap { first: key(seqs.start), end: key(seqs.end) }]);
 }
 
-fn set_disk(bench: &mut Bench, index: usize, status: &DiskStatus) {
+pub fn set_disk(bench: &mut Bench, index: usize, status: &DiskStatus) {
     let gaps = bench.disks[index].gaps.lock().clone();
     bench.replicas[index].iter_mut().for_each(|replica| replica.set_disk(status.clone(), &gaps));
 }
@@ -417,7 +417,6 @@ fn look(bench: &mut Bench, index: usize) {
 
 #[test]
 fn a_close_logs_no_history_on_full_disks_which_mend_it_once_they_have_room() {
-    // With a third disk full they may have to lead a freeze, and so take the state.
     for is_third_full in [false, true] {
         let mut bench = two_full_and_behind();
         set_disk(&mut bench, 2, &DiskStatus { is_full: is_third_full, ..DiskStatus::default() });
@@ -426,9 +425,7 @@ fn a_close_logs_no_history_on_full_disks_which_mend_it_once_they_have_room() {
         (0..2).for_each(|index| look(&mut bench, index));
         assert_eq!(bench.close(0, A), Ok(20));
         bench.wait(500);
-        assert!(
-            bench.disks[..2].iter().all(|disk| disk.rows_written == 0 && has_gaps(disk) == is_third_full)
-        );
+        assert!(bench.disks[..2].iter().all(|disk| disk.rows_written == 0 && !has_gaps(disk)));
         mend_for_two_seconds(&mut bench);
         assert!(
             bench.disks[..2].iter().all(|disk| disk.history == bench.disks[2].history && !has_gaps(disk))
@@ -487,120 +484,6 @@ fn frees_that_give_a_full_replica_no_room_take_none_of_its_reserve() {
     put(&mut bench, 2, b"").unwrap();
     assert!(put(&mut bench, 5, b"").is_err());
     assert_eq!(holds(&bench, 5), None);
-}
-
-/// Replicas 0 and 1 fill, and miss that every channel comes to hold 100 HTLCs.
-fn with_states_that_outgrew_a_full_zone() -> (Bench, Vec<ChannelName>) {
-    let (mut bench, ids) = (Bench::new(), Vec::from_iter((100..110).map(ChannelName::of_first_node)));
-    ids.iter().for_each(|id| bench.open(*id));
-    bench.wait(200);
-    (0..2).for_each(|index| {
-        set_disk(&mut bench, index, &DiskStatus { is_full: true, ..DiskStatus::default() })
-    });
-    bench.wait(1000);
-    ids.iter().for_each(|id| bench.advance(0, *id, 100));
-    (bench, ids)
-}
-
-fn has_logged_a_grown_state(bench: &Bench, ids: &[ChannelName]) -> bool {
-    (0..2).any(|index| ids.iter().any(|id| bench.record(index, *id).states().any(|state| state.seq > 0)))
-}
-
-#[test]
-fn closes_take_no_reserve_from_full_replicas_that_are_not_needed() {
-    let (mut bench, ids) = with_states_that_outgrew_a_full_zone();
-    let (last, ids) = ids.split_last().unwrap();
-    ids.iter().for_each(|id| assert_eq!(bench.close(0, *id), Ok(1)));
-    bench.wait(5000);
-    assert!(!has_logged_a_grown_state(&bench, ids));
-    bench.kill(4);
-    assert_eq!(bench.close(0, *last), Ok(1));
-}
-
-#[test]
-fn a_full_replica_votes_if_the_others_cannot_reach_each_other() {
-    let mut bench = Bench::new();
-    set_disk(&mut bench, 4, &DiskStatus { is_full: true, ..DiskStatus::default() });
-    bench.wait(1000);
-    bench.advance(0, A, 2);
-    bench.pass_only(|from, to, _| {
-        !matches!((from, to), (Address::Replica(from @ ..4), Address::Replica(to @ ..4)) if from / 2 != to / 2)
-    });
-    bench.wait(1000);
-    assert_eq!(bench.close(0, A), Ok(1));
-}
-
-#[test]
-fn closes_take_no_more_from_a_needed_replica_than_it_had_reserved() {
-    let (mut bench, ids) = with_states_that_outgrew_a_full_zone();
-    bench.kill(4);
-    ids.iter().for_each(|id| assert_eq!(bench.close(0, *id), Ok(1)));
-    assert!(!has_logged_a_grown_state(&bench, &ids));
-    // Nor does a restart, or the look of a watcher that has seen the close.
-    bench.start(1, Condition::Witnessed);
-    set_disk(&mut bench, 1, &DiskStatus { is_full: true, ..DiskStatus::default() });
-    ids.iter().for_each(|id| bench.replicas[0].as_mut().unwrap().look(bench.now, *id, true, id.id.0));
-    bench.wait(10_000);
-    assert!(!has_logged_a_grown_state(&bench, &ids));
-    assert!((0..2).all(|index| bench.status(index).vitals.freezer_stalled_ms == 0));
-
-    (0..2).for_each(|index| set_disk(&mut bench, index, &DiskStatus::default()));
-    bench.wait(5000);
-    assert!(ids.iter().all(|id| bench.record(0, *id).frozen() == bench.record(2, *id).frozen()));
-}
-
-#[test]
-fn facts_take_no_more_from_a_needed_replica_than_it_had_reserved() {
-    let (mut bench, ids) = with_states_that_outgrew_a_full_zone();
-    bench.wait(200);
-    bench.kill(4);
-    bench.wait(1000);
-    for &channel in &ids {
-        let facts = Vec::from_iter(bench.peers[&channel].state().preimages().take(1).map(Fact::Preimage));
-        bench.run(0, Operation::Facts { channel, facts }).unwrap();
-    }
-    let logged = ids.iter().filter(|id| has_logged_a_grown_state(&bench, &[**id])).count();
-    open_bug::expect_failure!("facts-bring-grown-states", logged, right: 0, today: 10);
-}
-
-#[test]
-fn a_freeze_that_only_its_name_is_left_of_ends_at_the_same_state() {
-    let (mut bench, ids) = with_states_that_outgrew_a_full_zone();
-    let id = ids[0];
-    bench.wait(200);
-    // Only replica 4 gets the next update, which a freeze that saw no choice would take.
-    bench.pass_only(|from, to, message| match &message.body {
-        Body::Request(Request::Update(..)) => to == Address::Replica(4),
-        _ => from != Address::Replica(4),
-    });
-    let step = bench.next_step(id, 100);
-    bench.submit(0, Operation::Update { channel: id, step });
-    bench.wait(20);
-    assert!(bench.record(4, id).tail.is_some());
-    bench.kill(4);
-    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Update(..))));
-    assert_eq!(bench.close(0, id), Ok(1));
-    assert!(!has_logged_a_grown_state(&bench, &[id]));
-
-    (2..4).for_each(|index| bench.kill(index));
-    bench.start(4, Condition::Witnessed);
-    bench.wait(2000);
-    assert_eq!(bench.close(0, id), Ok(1));
-}
-
-#[test]
-fn a_full_replica_stores_a_chosen_state_that_may_be_on_no_majority() {
-    let (mut bench, ids) = with_states_that_outgrew_a_full_zone();
-    let id = ids[0];
-    bench.kill(4);
-    let step = bench.next_step(id, 100);
-    bench.submit(0, Operation::Update { channel: id, step });
-    bench.wait(20);
-    assert_eq!(bench.close(0, id), Ok(2));
-    (2..4).for_each(|index| bench.kill(index));
-    bench.start(4, Condition::Witnessed);
-    bench.wait(2000);
-    assert_eq!(bench.close(0, id), Ok(2));
 }
 
 #[test]

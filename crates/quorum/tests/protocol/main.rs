@@ -29,6 +29,7 @@ mod receipts;
 mod recording;
 mod rejoining;
 mod replacing;
+mod reserve;
 mod slowness;
 mod stalls;
 mod turns;

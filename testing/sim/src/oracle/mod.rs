@@ -326,6 +326,7 @@ fn is_of_use(fact: &Fact, state: &ChannelState) -> bool {
     match fact {
         Fact::Revocation(revocation) => revocation.number >= state.revocations.count(),
         Fact::Fee(_) => true,
+        Fact::KeepUntil(count) => state.seq + 1 < *count,
         Fact::Preimage(preimage) => {
             let hash = preimage.hash();
             state.live_htlcs().any(|htlc| htlc.payment_hash == hash)

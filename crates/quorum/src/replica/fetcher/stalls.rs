@@ -21,7 +21,8 @@ impl Stalls {
     /// To be called with each copy just before it is taken.
     pub fn pass_lasting_gap(&mut self, core: &mut Core, copy: &mut RecordCopy) {
         let id = copy.record.id;
-        let Some(stops_at) = copy.more_from else {
+        // A full disk leaves a gap anyway, if it takes the state at all.
+        let Some(stops_at) = copy.more_from.filter(|_| !core.disk.is_full) else {
             self.0.remove(&id);
             return;
         };
@@ -42,7 +43,7 @@ impl Stalls {
 }
 
 /// Logs a gap for the rows from this place on that the copy's state would need, so that it can be taken without them.
-pub(super) fn take_state_with_gap(core: &mut Core, copy: &mut RecordCopy, from: Place) {
+pub(in crate::replica) fn take_state_with_gap(core: &mut Core, copy: &mut RecordCopy, from: Place) {
     let (id, own) = (copy.record.id, core.record(copy.record.id));
     if !own.pruned && own.saved_count() < copy.record.saved_count() {
         let first = from.max(own.history_end());
