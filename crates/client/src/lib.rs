@@ -28,9 +28,11 @@ mod driver;
 mod error;
 mod events;
 mod inbox;
+mod insist;
 mod operator;
 mod pending;
 mod streams;
+mod tenure;
 mod thread;
 mod writer;
 
@@ -42,6 +44,7 @@ pub use channel::{
 pub use connecting::Connecting;
 pub use error::{ConnectError, Error};
 pub use events::Events;
+pub use insist::{insist, insist_but_for};
 pub use operator::{Frozen, Operator};
 pub use pending::Pending;
 pub use quorum::{
@@ -49,6 +52,7 @@ pub use quorum::{
     OnChain, Refusal, Saved, SignError, Stage, StageWaits, Status, Succession, UnclaimedHtlc,
     VALUE_RESERVE_BYTES, ValueId, Values, Verdict, View,
 };
+pub use tenure::Tenure;
 pub use wire::ClientConfig;
 pub use writer::{ChannelKeys, Writer};
 

@@ -11,7 +11,6 @@ mod metrics;
 mod replies;
 mod resending;
 mod service;
-mod tenure;
 mod threads;
 mod tickets;
 mod turns;
@@ -19,7 +18,8 @@ mod uncancellable;
 
 use std::time::Duration;
 
-use client::{ClientConfig, ConnectError, Connecting, Error, Writer};
+use anyhow::Context;
+use client::{ClientConfig, ConnectError, Connecting, Error, Tenure, Writer};
 use tokio::net::TcpListener;
 use tonic::service::Routes;
 use tracing::{error, info, warn};
@@ -27,7 +27,6 @@ use wire::Credentials;
 
 pub use convert::{BadField, Proto};
 pub use errors::{CAUSE_TRAILER, ERROR_TRAILER, TICKET_TRAILER};
-pub use tenure::Tenure;
 
 /// The generated messages, client and server.
 pub mod pb {
@@ -61,7 +60,9 @@ pub async fn serve(
     tenure: &Tenure,
 ) -> anyhow::Result<()> {
     let credentials = Credentials::load(&config.bundle)?;
-    let (succession, writer) = (tenure.begin()?, service::Seat::default());
+    let succession =
+        tenure.begin().context("the gateway needs a folder to write in (--state names another folder)")?;
+    let writer = service::Seat::default();
     let (mark, connecting) = (succession.mark, Connecting::start(config, Some(succession))?);
     let _metrics = metrics.map(|listener| metrics::serve(listener, writer.clone())).transpose()?;
     let (reporter, health) = tonic_health::server::health_reporter();

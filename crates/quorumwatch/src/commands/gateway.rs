@@ -50,7 +50,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let config = ClientConfig::load(&args.dir).context("cannot read the bundle that --dir names")?;
     let backup = args.backup.unwrap_or_else(|| args.state.as_ref().unwrap_or(&args.dir).join("backup"));
     let config = ClientConfig { cltv_expiry_delta: args.cltv_expiry_delta, backup, ..config };
-    let tenure = gateway::Tenure::new(args.state.as_ref().unwrap_or(&args.dir), args.listen);
+    let tenure = client::Tenure::new(args.state.as_ref().unwrap_or(&args.dir), args.listen);
     // It exits, or the option could be left in a unit and make every restart a takeover.
     if args.allow_takeover {
         let epoch = client::Operator::connect(&config)

@@ -1,18 +1,18 @@
-//! What a gateway remembers between starts, so that neither one which was replaced nor a copy takes over.
+//! What a writer's program remembers between starts, so that neither one which was replaced nor a copy takes over.
 
 use std::{
     fs::{self, File},
     io::{ErrorKind, Write},
-    net::SocketAddr,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
 use anyhow::Context;
-use client::Succession;
 use quorum::Epoch;
 use serde::{Deserialize, Serialize};
+
+use crate::Succession;
 
 const FILE: &str = "gateway-tenure.json";
 /// Replicas that have gone back in time may know only an earlier run than the last.
@@ -22,10 +22,10 @@ const MAX_RUNS: usize = 256;
 /// A failover may be called off, and its word must not then fence the node at some later boot.
 const WORD_LASTS: Duration = Duration::from_secs(3600);
 
-/// The place of one gateway, which is known by its folder and the address that it listens on.
+/// The place of one program, which is known by its folder and the address that it listens on.
 pub struct Tenure {
     folder: PathBuf,
-    address: SocketAddr,
+    address: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,7 +43,7 @@ struct Roll {
     runs: Vec<Run>,
     #[serde(default)]
     is_copy: bool,
-    /// It ends when a gateway of this folder serves.
+    /// It ends when a program of this folder serves.
     word: Option<Word>,
 }
 
@@ -65,18 +65,18 @@ impl Word {
 /// Each has a new mark, so even an image of the whole disk is stale once its original has restarted.
 #[derive(Serialize, Deserialize)]
 struct Run {
-    address: SocketAddr,
+    address: String,
     mark: u32,
     has_served: bool,
 }
 
 impl Tenure {
-    pub fn new(folder: &Path, address: SocketAddr) -> Self {
-        Self { folder: folder.to_owned(), address }
+    pub fn new(folder: &Path, address: impl ToString) -> Self {
+        Self { folder: folder.to_owned(), address: address.to_string() }
     }
 
-    /// Lets the next gateway that starts from this folder take over from the writer of that epoch. The runs stay on
-    /// the roll, so that the gateway which it replaces does not pass for a newcomer afterwards.
+    /// Lets the next program that starts from this folder take over from the writer of that epoch. The runs stay on
+    /// the roll, so that the one which it replaces does not pass for a newcomer afterwards.
     pub fn allow_takeover(&self, Epoch { counter, random }: Epoch) -> anyhow::Result<()> {
         let path = self.folder.join(FILE);
         if recall(&path).is_err_and(|error| error.is::<serde_json::Error>()) {
@@ -85,8 +85,8 @@ impl Tenure {
         self.edit(|roll| roll.word = Some(Word { counter, random, given_at: SystemTime::now() }))
     }
 
-    /// Whom this gateway may replace. The mark is flushed before any replica hears it.
-    pub(crate) fn begin(&self) -> anyhow::Result<Succession> {
+    /// Whom this program may replace. The mark is flushed before any replica hears it.
+    pub fn begin(&self) -> anyhow::Result<Succession> {
         self.edit(|Roll { runs, is_copy, word }| {
             let is_own = |run: &Run| run.address == self.address;
             // Starts that never get to serve share a mark, so that they push no other off the roll.
@@ -98,7 +98,7 @@ impl Tenure {
                 .take(earlier.saturating_sub(RUNS_OF_A_GATEWAY))
                 .for_each(drop);
             runs.drain(..runs.len().saturating_sub(MAX_RUNS));
-            runs.push(Run { address: self.address, mark, has_served: false });
+            runs.push(Run { address: self.address.clone(), mark, has_served: false });
             // A new address may be a standby beside the others, or one of them that has moved.
             let marks = runs.iter().filter(|run| earlier == 0 || is_own(run)).map(|run| run.mark);
             let is_first = !*is_copy && !runs.iter().any(|run| run.has_served);
@@ -111,11 +111,11 @@ impl Tenure {
     }
 
     /// Must succeed before the first call is served.
-    pub(crate) fn note_serving(&self, mark: u32) -> anyhow::Result<()> {
+    pub fn note_serving(&self, mark: u32) -> anyhow::Result<()> {
         self.edit(|Roll { runs, word, .. }| {
             *word = None;
             runs.retain(|run| run.mark != mark);
-            runs.push(Run { address: self.address, mark, has_served: true });
+            runs.push(Run { address: self.address.clone(), mark, has_served: true });
         })
     }
 
@@ -140,11 +140,7 @@ impl Tenure {
             folder.sync_all()?;
             anyhow::Ok(result)
         };
-        edit().with_context(|| {
-            format!(
-                "cannot keep {path:?}, which tells a restart from a takeover (--state names another folder)"
-            )
-        })
+        edit().with_context(|| format!("cannot keep {path:?}, which tells a restart from a takeover"))
     }
 }
 
@@ -170,7 +166,7 @@ mod tests {
     use super::*;
 
     fn at(folder: &Path, port: u16) -> Tenure {
-        Tenure::new(folder, ([127, 0, 0, 1], port).into())
+        Tenure::new(folder, format!("127.0.0.1:{port}"))
     }
 
     fn serve(tenure: &Tenure) -> Succession {
