@@ -7,8 +7,9 @@ use channel::{ChannelName, ChannelState, Digest, HistoryRow, Update};
 use signer::Certificate;
 
 use crate::{
-    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, FirstBids, Gap, Incarnation, Lives,
-    Record, Registers, ReplicaSet, Seal, Setback, Stamp, Tail, Tripwire, Value, Vector, invariants,
+    Birth, Breach, BrokenInvariant, Channel, Channels, Damage, Epoch, Extent, Fact, FirstBids, Gap,
+    Incarnation, Lives, Record, Registers, ReplicaSet, Seal, Setback, Stamp, Tail, Tripwire, Value, Vector,
+    invariants,
 };
 
 /// After this many new HTLCs a channel's history row lists the older pending ones again. A penalty reads back only
@@ -24,6 +25,7 @@ pub struct Meta {
     pub trusted: bool,
     /// The store was found empty, damaged or old, and has not been rebuilt yet.
     pub blank: bool,
+    pub extent: Extent,
     /// `None` until the store belongs to a cluster.
     pub birth: Option<Birth>,
     /// The newest incarnation in which each replica is known to have finished a rejoin.
@@ -45,7 +47,7 @@ impl Meta {
     /// A store with no birth also gives up its name, so that no copy of a founding store founds again.
     pub fn lost(self) -> Self {
         let rejoined = if self.birth.is_some() { self.rejoined } else { Vector::default() };
-        Self { trusted: false, blank: true, rejoined, ..self }
+        Self { trusted: false, blank: true, extent: Extent::EveryRecord, rejoined, ..self }
     }
 }
 
@@ -58,7 +60,7 @@ pub enum Condition {
     Unproven,
     /// No witness speaks for it or against it. An original disk on a new machine is like that, and so is a backup.
     Unwitnessed,
-    /// It was empty or damaged, or a witness shows that it is old.
+    /// It was empty, any record may be damaged, or a witness shows that it is old.
     Blank,
 }
 
@@ -139,6 +141,8 @@ pub struct Image {
     pub meta: Meta,
     pub channels: Channels,
     pub values: Registers,
+    /// Present while the store is lost only for some records.
+    pub damage: Option<Damage>,
 }
 
 impl Change {
@@ -275,6 +279,7 @@ impl Image {
     ) -> Result<(Write, Option<Arc<Channel>>), BrokenInvariant> {
         if let Change::Meta(meta) = change {
             self.meta = meta;
+            self.damage.take_if(|_| meta.extent == Extent::EveryRecord);
         }
         let value = match &change {
             Change::PutValue(value) | Change::CopyValue(value) => {

@@ -25,6 +25,7 @@ impl BorshSerialize for Meta {
             announced,
             trusted,
             blank,
+            extent,
             birth,
             rejoined,
             admitted,
@@ -35,7 +36,7 @@ impl BorshSerialize for Meta {
             setback,
         } = self;
         (vector, promised, announced, trusted, VERSION).serialize(writer)?;
-        (blank, birth, rejoined, admitted, proof_wait_s, excluded, origin, tripwire, setback)
+        (blank, extent, birth, rejoined, admitted, proof_wait_s, excluded, origin, tripwire, setback)
             .serialize(writer)
     }
 }
@@ -47,7 +48,7 @@ impl BorshDeserialize for Meta {
             let meta = Self { vector, promised, announced, trusted, ..Self::default() };
             return migration::meta::read(meta, version, reader);
         }
-        let (blank, birth, rejoined, admitted, proof_wait_s, excluded, origin, tripwire, setback) =
+        let (blank, extent, birth, rejoined, admitted, proof_wait_s, excluded, origin, tripwire, setback) =
             BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             vector,
@@ -55,6 +56,7 @@ impl BorshDeserialize for Meta {
             announced,
             trusted,
             blank,
+            extent,
             birth,
             rejoined,
             admitted,

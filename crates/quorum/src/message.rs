@@ -15,9 +15,9 @@ use signer::{
 };
 
 use crate::{
-    Ballot, Birth, Channel, ChannelBrief, CloseKind, Epoch, Event, Fact, Gap, Inquiry, Insight, Intent,
-    Lineage, Loss, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Stamp, Status, Summary, Value,
-    ValueId, ValueSummary, Vector, Verdict, extensible,
+    Ballot, Birth, Channel, ChannelBrief, CloseKind, Damage, Epoch, Event, Fact, Gap, Inquiry, Insight,
+    Intent, Lineage, Loss, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Stamp, Status, Summary,
+    Value, ValueId, ValueSummary, Vector, Verdict, extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -535,6 +535,8 @@ pub struct Page {
     pub is_rejoining: bool,
     pub excluded: ReplicaSet,
     pub blank: bool,
+    /// The sender's store is lost only for these records.
+    pub damage: Option<Damage>,
     pub rejoined: Box<Vector>,
     /// The operator has given `replace` for the sender's store.
     pub is_replaced: bool,

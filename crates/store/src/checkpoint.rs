@@ -8,7 +8,7 @@ use std::{iter, ops::RangeInclusive, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelName;
 use itertools::Itertools;
-use quorum::{Image, Meta, Record, RecordId, Registers, Value};
+use quorum::{Damage, Extent, Image, Meta, Record, RecordId, Registers, Value, ValueId};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -29,6 +29,8 @@ use crate::{
 const HEAD: u8 = 0;
 const CHANNEL: u8 = 1;
 const VALUE: u8 = 2;
+/// What it holds counts only while the head's [`Extent`] says so.
+const DAMAGE_KEY: [u8; 2] = [HEAD, 0];
 
 /// The records that have changed since a checkpoint. They are shared with the replica, not copied.
 pub(crate) type Dirty = FxHashMap<RecordId, Record>;
@@ -43,6 +45,8 @@ pub(crate) struct Checkpoint {
     pub position: Position,
     pub meta: Meta,
     pub anchor: Anchor,
+    /// Only a rescue writes it.
+    pub damage: Option<Damage>,
     pub dirty: Dirty,
     pub history: Arc<RecentRows>,
     pub has_every_record: bool,
@@ -69,6 +73,8 @@ pub(crate) struct Loaded {
 pub(crate) struct InDoubt {
     lost: Vec<RangeInclusive<Vec<u8>>>,
     known_newest: FxHashSet<ChannelName>,
+    /// The same ranges by their records, if they are all that is lost.
+    pub ranges: Option<Vec<(RecordId, RecordId)>>,
 }
 
 impl InDoubt {
@@ -77,10 +83,21 @@ impl InDoubt {
     }
 }
 
-fn channel_key(id: ChannelName) -> Vec<u8> {
+pub(crate) fn channel_key(id: ChannelName) -> Vec<u8> {
     let mut key = vec![CHANNEL];
     crate::rows::put_name(&mut key, id);
     key
+}
+
+/// The head's keys come before every record's.
+fn record_at(key: &[u8]) -> Option<RecordId> {
+    let (kind, mut name) = key.split_first()?;
+    match *kind {
+        HEAD => Some(RecordId::default()),
+        CHANNEL => rows::take_name(&mut name).map(RecordId::Channel),
+        VALUE => Some(RecordId::Value(ValueId(u32::from_be_bytes(name.try_into().ok()?)))),
+        _ => None,
+    }
 }
 
 fn decode_record(key: &[u8], value: &[u8]) -> Result<Record> {
@@ -91,7 +108,7 @@ fn decode_record(key: &[u8], value: &[u8]) -> Result<Record> {
     }
 }
 
-fn image_of(meta: Meta, records: impl Iterator<Item = Record>) -> Image {
+fn image_of(meta: Meta, damage: Option<Damage>, records: impl Iterator<Item = Record>) -> Image {
     let mut values = Registers::default();
     let channels = records.filter_map(|record| match record {
         Record::Channel(channel) => Some((channel.id, channel)),
@@ -100,7 +117,8 @@ fn image_of(meta: Meta, records: impl Iterator<Item = Record>) -> Image {
             None
         }
     });
-    Image { meta, channels: channels.collect(), values }
+    let damage = damage.filter(|_| meta.extent == Extent::DamagedRecords);
+    Image { meta, channels: channels.collect(), values, damage }
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
@@ -117,12 +135,16 @@ pub(crate) fn head(records: &dyn Table) -> Result<(Position, Meta, Anchor)> {
     if let Some(flaw) = records.flaws().first() {
         return damaged(format!("the records table fails its checksums: {flaw:?}"));
     }
-    let mut head = None;
-    records.scan(&[HEAD], &[HEAD], Order::Ascending, &mut |_, value| {
-        head = Some(decode_head(value)?);
+    get(records, &[HEAD], decode_head)?.map_or_else(|| damaged("the records table has no checkpoint"), Ok)
+}
+
+fn get<T>(records: &dyn Table, key: &[u8], decode: fn(&[u8]) -> Result<T>) -> Result<Option<T>> {
+    let mut found = None;
+    records.scan(key, key, Order::Ascending, &mut |_, value| {
+        found = Some(decode(value)?);
         Ok(false)
     })?;
-    head.map_or_else(|| damaged("the records table has no checkpoint"), Ok)
+    Ok(found)
 }
 
 /// The image in the records table. Ids are random, so each thread reads as many.
@@ -145,17 +167,19 @@ pub(crate) fn load(
         })?;
         Ok(found)
     })?;
-    let image = image_of(meta, shares.into_iter().flatten());
+    let image = image_of(meta, get(records, &DAMAGE_KEY, decode)?, shares.into_iter().flatten());
     Ok(Loaded { position, anchor, head_is_newest: true, image, in_doubt: InDoubt::default() })
 }
 
 /// The same for a damaged table. Each record is one that the store once held.
 pub(crate) fn salvage(records: &dyn Table) -> Result<Loaded> {
-    let Remains { mut entries, lost } = records.remains()?;
+    let Remains { mut entries, lost, is_unexplained } = records.remains()?;
     let Some((head, head_is_newest)) = entries.remove(&[HEAD][..]) else {
         return damaged("the records table has no readable checkpoint");
     };
     let (position, meta, anchor) = decode_head(&head)?;
+    let earlier = entries.remove(&DAMAGE_KEY[..]).filter(|(_, is_newest)| *is_newest);
+    let earlier = earlier.map(|(bytes, _)| decode(&bytes)).transpose()?;
     let (mut found, mut known_newest) = (Vec::new(), FxHashSet::default());
     for (key, (value, is_newest)) in entries {
         let record = decode_record(&key, &value)?;
@@ -164,7 +188,11 @@ pub(crate) fn salvage(records: &dyn Table) -> Result<Loaded> {
         }
         found.push(record);
     }
-    let (image, in_doubt) = (image_of(meta, found.into_iter()), InDoubt { lost, known_newest });
+    let ranges: Option<_> =
+        lost.iter().map(|keys| record_at(keys.start()).zip(record_at(keys.end()))).collect();
+    let ranges = ranges.filter(|_| head_is_newest && !is_unexplained);
+    let (image, in_doubt) =
+        (image_of(meta, earlier, found.into_iter()), InDoubt { lost, known_newest, ranges });
     Ok(Loaded { position, anchor, head_is_newest, image, in_doubt })
 }
 
@@ -176,12 +204,13 @@ pub(crate) fn create(disk: &dyn Disk) -> Result<()> {
 }
 
 fn commit_records(records: &dyn Table, checkpoint: &Checkpoint) -> Result<()> {
-    let Checkpoint { position, meta, anchor, dirty, has_every_record, .. } = checkpoint;
+    let Checkpoint { position, meta, anchor, damage, dirty, has_every_record, .. } = checkpoint;
     // Only the files that are older than these records can be done without.
     let replaced = if *has_every_record { records.flaws() } else { Vec::new() };
     let head = (vec![HEAD], Some(encode(&(position, meta, anchor))));
+    let damage = damage.as_ref().map(|damage| (DAMAGE_KEY.to_vec(), Some(encode(damage))));
     let edits = dirty.iter().sorted_unstable_by_key(|(id, _)| **id).map(|(_, record)| edit_for(record));
-    records.commit(&mut iter::once(head).chain(edits).map(Ok))?;
+    records.commit(&mut iter::once(head).chain(damage).chain(edits).map(Ok))?;
     records.discard(&replaced)
 }
 

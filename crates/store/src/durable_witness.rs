@@ -58,7 +58,7 @@ pub(crate) enum Verdict {
 }
 
 pub(crate) struct DurableWitness {
-    folder: Box<dyn WitnessFolder>,
+    folder: Arc<dyn WitnessFolder>,
     store: StoreName,
     /// `None` while there is no file that speaks for the store.
     held: Mutex<Option<Held>>,
@@ -104,7 +104,7 @@ impl Testimony {
 }
 
 impl DurableWitness {
-    pub fn new(folder: Box<dyn WitnessFolder>, store: StoreName) -> Self {
+    pub fn new(folder: Arc<dyn WitnessFolder>, store: StoreName) -> Self {
         let (held, last_file, flushing, has_unflushed) = Default::default();
         Self { folder, store, held, last_file, flushing, has_unflushed }
     }

@@ -195,6 +195,8 @@ pub struct Remains {
     /// The newest readable value of each key, and whether it is known that none newer was lost.
     pub entries: BTreeMap<Vec<u8>, (Vec<u8>, bool)>,
     pub lost: Vec<RangeInclusive<Vec<u8>>>,
+    /// A file fails its checksum though none of its blocks does, so `lost` may not be all.
+    pub is_unexplained: bool,
 }
 
 /// A sorted map on disk. A history table gives nothing up for a read that fails.

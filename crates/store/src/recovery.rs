@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use quorum::{Change, Condition, Image, Setback};
+use quorum::{Change, Condition, Damage, Extent, Image, Meta, RecordId, Setback};
 
 use crate::{
     Error, HistoryReader, Owner, Result, Sizes, Store, Upkeep,
@@ -44,6 +44,8 @@ struct Recovered {
     records: Arc<dyn Table>,
     history: Arc<StoredHistory>,
     damage: Option<String>,
+    /// The records that the damage may have reached, if it has spared the log and the checkpoint's head.
+    damaged_ranges: Option<Vec<(RecordId, RecordId)>>,
 }
 
 pub(crate) fn open(
@@ -54,7 +56,7 @@ pub(crate) fn open(
     random: [u8; 32],
 ) -> Result<Opened> {
     disk.hurry(true);
-    let mut memory = Witness::new(memory);
+    let (mut memory, folder) = (Witness::new(memory), Arc::from(folder));
     let testimony = memory.read()?;
     let existing = disk.read_identity()?.map(|bytes| {
         let salt = identity::check(&bytes, owner)?;
@@ -68,7 +70,9 @@ pub(crate) fn open(
         }
         let mut recovered = recover(&*disk, salt, testimony)?;
         if let Some(what) = recovered.damage.take() {
-            recovered = Recovered { damage: Some(what), ..rescue(&*disk, recovered, sizes, random)? };
+            let confined = confine(&recovered, &folder, testimony, owner);
+            recovered =
+                Recovered { damage: Some(what), ..rescue(&*disk, recovered, confined, sizes, random)? };
         }
         Ok(recovered)
     });
@@ -80,7 +84,7 @@ pub(crate) fn open(
         Some(Err(refusal)) => return Err(refusal),
         None => create(&*disk, owner, sizes, random)?,
     };
-    let Recovered { salt, mut image, checkpoint, anchor, trail, backlog, records, history, damage } =
+    let Recovered { salt, mut image, checkpoint, anchor, trail, backlog, records, history, damage, .. } =
         recovered;
 
     let (name, meta) = (name_of(&salt), image.meta);
@@ -100,7 +104,7 @@ pub(crate) fn open(
         {
             Condition::Witnessed
         }
-        _ if damage.is_some() || is_empty => Condition::Blank,
+        _ if (damage.is_some() && image.damage.is_none()) || is_empty => Condition::Blank,
         Verdict::Whole if may_outlast_reboot && durable.is_exact() => Condition::Witnessed,
         Verdict::Whole => Condition::Unproven,
         _ if meta.blank => Condition::Blank,
@@ -183,13 +187,44 @@ fn create(disk: &dyn Disk, owner: Owner, sizes: Sizes, random: [u8; 32]) -> Resu
     recover_whole(disk, salt)
 }
 
-/// Keeps all that a damaged store could read, as the checkpoint of a store that is lost and has a new log.
-fn rescue(disk: &dyn Disk, found: Recovered, sizes: Sizes, random: [u8; 32]) -> Result<Recovered> {
+/// All that a damaged store has lost, with the witness that shows it to be whole otherwise.
+fn confine(
+    found: &Recovered,
+    folder: &Arc<dyn WitnessFolder>,
+    testimony: Option<Testimony>,
+    owner: Owner,
+) -> Option<(Damage, Anchor)> {
+    let Recovered { salt, image: Image { meta, damage, .. }, anchor, trail, .. } = found;
+    let earlier = if meta.blank { damage.clone()? } else { Damage::default() };
+    let damage = earlier.with(found.damaged_ranges.clone()?)?;
+    if testimony.is_some_and(|memory| memory.shows_old(salt, meta.vector.of(owner.replica), trail.end.link)) {
+        return None;
+    }
+    let witness = DurableWitness::new(folder.clone(), name_of(salt));
+    let is_whole = witness.judge(&trail.chain, *anchor, meta.admitted) == Verdict::Whole;
+    Some((damage, witness.anchor().filter(|_| is_whole)?))
+}
+
+/// Keeps all that a damaged store could read, as the checkpoint of a store that is lost. If the damage is confined to
+/// some records, it keeps its log and its durable witness too.
+fn rescue(
+    disk: &dyn Disk,
+    found: Recovered,
+    confined: Option<(Damage, Anchor)>,
+    sizes: Sizes,
+    random: [u8; 32],
+) -> Result<Recovered> {
     let Recovered { salt, image, trail, backlog, records, history, .. } = found;
+    let new_log = Position { link: Link::far_beyond(trail.end.link, random), segment: 0, offset: 0 };
+    let (position, extent, anchor, damage) = match confined {
+        Some((damage, anchor)) => (trail.end, Extent::DamagedRecords, anchor, Some(damage)),
+        None => (new_log, Extent::EveryRecord, Anchor::default(), None),
+    };
     let checkpoint = Checkpoint {
-        position: Position { link: Link::far_beyond(trail.end.link, random), segment: 0, offset: 0 },
-        meta: image.meta.lost(),
-        anchor: Anchor::default(),
+        position,
+        meta: Meta { extent, ..image.meta.lost() },
+        anchor,
+        damage,
         dirty: image.records().map(|record| (record.id(), record)).collect(),
         history: backlog.history.freeze(),
         has_every_record: true,
@@ -198,6 +233,9 @@ fn rescue(disk: &dyn Disk, found: Recovered, sizes: Sizes, random: [u8; 32]) -> 
     Tables { records: &*records, history: &history }.commit(&checkpoint)?;
     drop((checkpoint, image, backlog, records, history));
 
+    if extent == Extent::DamagedRecords {
+        return recover_whole(disk, salt);
+    }
     // Only now, since the state of these files may be all that shows the damage.
     for segment in 0..disk.segment_count()?.max(1) {
         let header = disk.read_segment(segment, 0..HEADER_LEN, Patience::Brief)?;
@@ -233,24 +271,26 @@ fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<
                 || follow(head.0),
             )
         });
-        let Err(Error::Damaged(what)) = whole else { return whole };
+        let Err(Error::Damaged(what)) = whole else { return Ok((whole?, None)) };
         let loaded = checkpoint::salvage(&*records)?;
         let trail = if loaded.head_is_newest { follow(loaded.position)? } else { Trail::at(loaded.position) };
-        Ok((loaded, Trail { damage: Some(what), ..trail }))
+        Ok(((loaded, trail), Some(what)))
     };
-    let (table, (loaded, mut trail)) =
+    let (table, ((loaded, mut trail), in_records)) =
         parallel::join(disk.threads(), || disk.open_table(TableKind::History), read_checkpoint_and_log)?;
     let (history, history_is_ahead) = StoredHistory::open(table, &trail.chain)?;
     let other_signs = [
         (trail.may_go_on && !is_witnessed(&trail), "a sector at the end of the log is unreadable"),
         (history_is_ahead, "the log has lost frames that the history table reflects"),
     ];
-    let damage = trail
+    let in_log = trail
         .damage
         .take()
         .or(other_signs.iter().find(|(holds, _)| *holds).map(|(_, what)| (*what).to_owned()));
 
-    let Loaded { mut image, position, anchor, in_doubt, .. } = loaded;
+    let Loaded { mut image, position, anchor, mut in_doubt, .. } = loaded;
+    let damaged_ranges = in_doubt.ranges.take().filter(|_| in_log.is_none() && !trail.may_go_on);
+    let damage = in_records.or(in_log);
     let anchor = Anchor { id: trail.witness.unwrap_or(anchor.id), ..anchor };
     let pruned = image.channels.values().filter(|record| record.pruned);
     history.table.prune(&Vec::from_iter(pruned.map(|record| record.id)));
@@ -268,5 +308,16 @@ fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<
             backlog.add(image.replay(change).map_err(|cause| undecodable(number, &cause))?);
         }
     }
-    Ok(Recovered { salt, image, checkpoint: position, anchor, trail, backlog, records, history, damage })
+    Ok(Recovered {
+        salt,
+        image,
+        checkpoint: position,
+        anchor,
+        trail,
+        backlog,
+        records,
+        history,
+        damage,
+        damaged_ranges,
+    })
 }

@@ -34,7 +34,7 @@ pub(crate) fn put_name(key: &mut Vec<u8>, channel: ChannelName) {
     key.extend(channel.id.0.to_be_bytes());
 }
 
-fn take_name(key: &mut &[u8]) -> Option<ChannelName> {
+pub(crate) fn take_name(key: &mut &[u8]) -> Option<ChannelName> {
     let take_word = |key: &mut &[u8]| Some(u64::from_be_bytes(key.split_off(..8)?.try_into().ok()?));
     let Some(rest) = key.strip_prefix(&OTHER_NODE) else {
         return take_word(key).map(ChannelName::of_first_node);

@@ -234,6 +234,7 @@ impl Store {
                     position: log.end(),
                     meta: backlog.meta,
                     anchor,
+                    damage: None,
                     dirty,
                     history,
                     has_every_record,

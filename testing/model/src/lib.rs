@@ -6,6 +6,7 @@
 
 pub mod acceptor;
 mod bounds;
+mod damage;
 mod disks;
 mod exclusion;
 mod freezing;
@@ -28,6 +29,7 @@ mod witnesses;
 mod writing;
 
 pub use bounds::{Bounds, Focus};
+pub use damage::{DamageRule, explore_damage};
 pub use lone_tails::{TailRule, explore_lone_tails};
 pub use preimages::{PreimageRule, explore_preimages};
 pub use proofs::{ProofRule, explore_proofs};

@@ -57,6 +57,39 @@ impl World {
         }
     }
 
+    /// The first three to be damaged are the only holders of an update.
+    pub fn spoil_records_in_a_blackout(&mut self, first: u8) {
+        let in_turn = [0, 1, 2, 3, 4].map(|step| (first + step) % 5);
+        in_turn[3..].iter().for_each(|lagging| self.stop(*lagging, self.now + LAG + ms(1)));
+        self.after(Duration::ZERO, Event::Deed(Deed::Update, None));
+        let damaged = self.dice.pick(&[3, 3, 3, 4, 5]);
+        for (place, index) in in_turn.into_iter().enumerate() {
+            let fault = if place < damaged { Fault::BadRecord } else { Fault::PowerLoss };
+            self.after(LAG, Event::Fault(fault, index));
+            self.after(2 * LAG + self.plan.longest_fault, Event::Fault(Fault::GiveReplace, index));
+        }
+    }
+
+    pub fn spoil_record(&mut self, index: u8) {
+        self.cut_power(index, self.now);
+        if !self.channels.is_empty() && self.oracle.spoil_disk(index, false, true) {
+            // Mostly another on each disk.
+            let first = if self.dice.percent(70) { index.into() } else { self.dice.below(3) };
+            let mut in_turn = self.channels.iter().cycle().skip(first).take(self.channels.len());
+            let host = &mut self.hosts[usize::from(index)];
+            host.has_lost_a_disk = true;
+            let is_spoilt = in_turn.any(|channel| host.machine.spoil_record(channel.name()));
+            self.record.path(is_spoilt, "a bad block takes a record");
+        }
+    }
+
+    /// To be called when a rejoin has ended.
+    pub fn note_rejoin_beside_damage(&self) {
+        let processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
+        let damaged = processes.filter(|process| process.replica.image().damage.is_some()).count();
+        self.record.path(damaged >= 3, "a rejoin beside three damaged stores");
+    }
+
     /// The operator gives `replace` if `status` asks for it.
     pub fn replace_if_asked(&mut self, index: u8) {
         let Some(process) = &self.hosts[usize::from(index)].process else { return };

@@ -199,6 +199,11 @@ impl Plan {
             (self.fault_gap, self.aimed_faults) =
                 (self.storm / 2 / faults.0.iter().map(|(_, weight)| weight).sum(), 0);
             self.faults = faults;
+        } else if dice.percent(40) {
+            self.weather = Weather::CALM;
+            self.faults = Mix(vec![(Fault::BadBlocks, 1)]);
+            self.storm = self.storm.max(ms(3_000));
+            (self.fault_gap, self.aimed_faults, self.open_channels) = (self.storm, 0, 3);
         }
     }
 

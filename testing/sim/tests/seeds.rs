@@ -26,6 +26,7 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("path", "a silent third bad disk"),
         ("path", "a rejoin waits for `replace`"),
         ("path", "`replace` beside three bad disks"),
+        ("path", "a rejoin beside three damaged stores"),
         ("fault", "ZeroBlock"),
         ("path", "a second birth"),
         ("path", "two are excluded"),

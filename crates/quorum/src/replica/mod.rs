@@ -355,9 +355,9 @@ impl Replica {
         let rejoined = meta.rejoined.merged(theirs);
         if rejoined != meta.rejoined && !tripwire::disregards(&self.core, peer, theirs) {
             // In one record, or a crash could leave the store with no sign that it is old.
-            let is_exposed = rejoined.of(me) != meta.rejoined.of(me) && !meta.blank;
-            let (blank, trusted) = (meta.blank || is_exposed, meta.trusted && !is_exposed);
-            self.core.commit(Change::Meta(Meta { rejoined, blank, trusted, ..meta }));
+            let is_exposed = rejoined.of(me) != meta.rejoined.of(me) && meta != meta.lost();
+            let meta = if is_exposed { meta.lost() } else { meta };
+            self.core.commit(Change::Meta(Meta { rejoined, ..meta }));
             if is_exposed {
                 self.doubt(true);
             }

@@ -106,6 +106,7 @@ fn heading(core: &Core) -> Page {
         is_rejoining: !core.trusted.everything(),
         excluded,
         blank: core.is_lost(),
+        damage: core.image.damage.clone(),
         rejoined: Box::new(rejoined),
         is_replaced: core.is_replaced,
     }

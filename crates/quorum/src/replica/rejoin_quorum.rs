@@ -2,23 +2,25 @@
 //!
 //! The pages must all have been given under one vector.
 
-use crate::{MAJORITY, REPLICAS, ReplicaSet};
+use crate::{Damage, MAJORITY, REPLICAS, RecordId, ReplicaSet};
 
-/// The most disks that may be old, empty or damaged at one time.
+/// The most disks that may have lost a record at one time.
 const BAD_DISKS: usize = REPLICAS - MAJORITY;
 
 /// What one peer's page says of that peer.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Voucher {
     pub is_trusted: bool,
     pub store: Store,
     pub excluded: ReplicaSet,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Store {
     /// It was found empty, damaged or old.
     pub is_lost: bool,
+    /// It is whole but for these records.
+    pub damage: Option<Damage>,
     /// The operator has said that the disk which it stands in for is gone for good.
     pub is_replaced: bool,
 }
@@ -38,7 +40,7 @@ pub(super) enum Lack {
     Pages,
     /// The operator's word for a lost store.
     Replacement,
-    /// Three are lost, so a saved update may be on none.
+    /// Three are lost for one record, so a saved update may be on none.
     Stores,
 }
 
@@ -54,16 +56,25 @@ pub(super) fn quorum(
     // A peer that still excludes this replica is telling others that it has no vote.
     let pages = pages.filter(|page| !page.excluded.contains(me));
     let trusted = pages.clone().filter(|page| page.is_trusted);
-    let doubted = pages.clone().filter(|page| !page.is_trusted).map(|page| page.store).chain([mine]);
+    let doubted = pages.clone().filter(|page| !page.is_trusted).map(|page| page.store).chain([mine.clone()]);
     let lost = doubted.filter(|store| store.is_lost);
     let lack = match () {
         () if trusted.clone().count() >= MAJORITY => return Ok(Quorum::Full),
         () if pages.count() < REPLICAS - 1 => Lack::Pages,
-        () if lost.clone().count() > BAD_DISKS => Lack::Stores,
+        () if most_lost_for_one_record(lost.clone().collect()) > BAD_DISKS => Lack::Stores,
         () if lost.clone().any(|store| !store.is_replaced) => Lack::Replacement,
         () => return Ok(Quorum::Full),
     };
     let excluders = |absent: u8| trusted.clone().filter(|page| page.excluded.contains(absent)).count();
     let absent = ReplicaSet::ALL.iter().filter(|absent| excluders(*absent) >= MAJORITY - 1).last();
     absent.filter(|_| !mine.is_lost).map(Quorum::Without).ok_or(lack)
+}
+
+/// Wherever most ranges overlap, one of them starts.
+fn most_lost_for_one_record(lost: Vec<Store>) -> usize {
+    let lost_for = |id| {
+        lost.iter().filter(|store| store.damage.as_ref().is_none_or(|damage| damage.reaches(id))).count()
+    };
+    let starts = lost.iter().flat_map(|store| &store.damage).flat_map(Damage::starts);
+    starts.map(lost_for).fold(lost_for(RecordId::default()), usize::max)
 }

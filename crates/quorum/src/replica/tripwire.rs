@@ -7,7 +7,7 @@
 use channel::ChannelName;
 
 use super::{Replica, core::Core, forks};
-use crate::{Action, Change, Incarnation, Lives, Loss, Meta, Notice, Proven, Tripwire, Vector};
+use crate::{Action, Change, Extent, Incarnation, Lives, Loss, Meta, Notice, Proven, Tripwire, Vector};
 
 /// Whether this store has tripped, and no store with all that is proven has been seen since.
 pub(super) fn is_behind(core: &Core) -> bool {
@@ -86,6 +86,7 @@ impl Replica {
             tripwire: Tripwire::Tripped(loss),
             trusted: false,
             blank: true,
+            extent: Extent::EveryRecord,
             // Like an empty store, it exposes no other.
             rejoined: Vector::default(),
             // What the writer remembers of each channel is void, and a new epoch has it read them again.

@@ -487,25 +487,6 @@ fn frees_that_give_a_full_replica_no_room_take_none_of_its_reserve() {
 }
 
 #[test]
-fn three_stores_that_each_lost_another_record_to_a_bad_block_rejoin() {
-    let (mut bench, third) = (Bench::new(), ChannelName::of_first_node(0xc));
-    bench.open(third);
-    bench.wait(200);
-    replicas().for_each(|index| bench.kill(index));
-    for (disk, spoilt) in bench.disks.iter_mut().zip([A, B, third]) {
-        let kept = disk.image.channels.values().filter(|record| record.id != spoilt);
-        disk.image.channels = kept.map(|record| (record.id, record.clone())).collect();
-        (disk.image.meta.blank, disk.image.meta.trusted) = (true, false);
-    }
-    replicas()
-        .for_each(|index| bench.start(index, if index < 3 { Condition::Blank } else { Condition::Unproven }));
-    bench.wait(1000);
-    (0..3).for_each(|index| bench.replace(index));
-    bench.wait(10_000);
-    open_bug::expect_failure!("three-bad-blocks-stop-cluster", bench.trusted().len(), right: 5, today: 0);
-}
-
-#[test]
 fn a_peer_s_48_channels_cannot_take_most_of_the_free_disk() {
     const BYTES_AN_HTLC: u64 = 35;
     let (mut bench, mut free) = (Bench::new(), 1 << 40);

@@ -3,6 +3,7 @@
 mod accepted_losses;
 mod admission;
 mod backlog;
+mod bad_blocks;
 mod batching;
 mod bench;
 mod births;

@@ -494,9 +494,10 @@ impl Table for LsmTable {
     fn remains(&self) -> Result<Remains> {
         // Each range with the newest version that it may have held.
         let mut lost = Vec::from_iter(self.has_noted(Flaw::LostFiles).then(|| (every_key(), NEWEST)));
-        let mut newest = BTreeMap::<Slice, InternalValue>::new();
+        let (mut newest, mut is_unexplained) = (BTreeMap::<Slice, InternalValue>::new(), false);
         for file in self.tree.read_recursive().current_version().iter_tables() {
             let found = self.files.salvage(file, self.patience())?;
+            is_unexplained |= found.lost.is_empty() && self.has_noted(Flaw::File(file.id()));
             if !found.lost.is_empty() {
                 self.note(Flaw::File(file.id()));
             }
@@ -513,7 +514,8 @@ impl Table for LsmTable {
                 !lost.iter().any(|(keys, newest_lost)| *newest_lost > version && keys.contains(&key));
             Some((key, (value?, is_newest)))
         });
-        Ok(Remains { entries: entries.collect(), lost: lost.into_iter().map(|(keys, _)| keys).collect() })
+        let entries = entries.collect();
+        Ok(Remains { entries, lost: lost.into_iter().map(|(keys, _)| keys).collect(), is_unexplained })
     }
 
     fn discard(&self, flaws: &[Flaw]) -> Result<()> {

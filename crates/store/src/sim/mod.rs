@@ -21,7 +21,10 @@ use self::{
     state::{Files, SECTOR, State},
     witness_device::WitnessDevice,
 };
-use crate::{AfterReboot, Opened, Owner, Result, Sizes, medium::TableKind, recovery, rows, witness::Witness};
+use crate::{
+    AfterReboot, Opened, Owner, Result, Sizes, checkpoint::channel_key, medium::TableKind, recovery, rows,
+    witness::Witness,
+};
 
 /// How a write goes wrong. Any part of it may have happened, and what did may not be durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,8 +146,16 @@ impl Machine {
 
     /// Makes a row of the history table unreadable, under a running process too. Says whether it was there.
     pub fn rot(&self, channel: ChannelName, place: Place) -> bool {
-        let (key, table) =
-            (rows::key(channel, place), &mut self.state.lock().files.tables[TableKind::History as usize]);
+        self.spoil(TableKind::History, rows::key(channel, place))
+    }
+
+    /// Makes a channel's record in the checkpoint unreadable. Says whether it was there.
+    pub fn spoil_record(&self, channel: ChannelName) -> bool {
+        self.spoil(TableKind::Records, channel_key(channel))
+    }
+
+    fn spoil(&self, kind: TableKind, key: Vec<u8>) -> bool {
+        let table = &mut self.state.lock().files.tables[kind as usize];
         table.entries.contains_key(&key) && table.unreadable.insert(key)
     }
 

@@ -230,7 +230,8 @@ impl Table for TableHandle {
         self.note_flaws();
         let readable = entries.iter().filter(|(key, _)| !unreadable.contains(*key));
         let entries = readable.map(|(key, value)| (key.clone(), (value.clone(), true))).collect();
-        Ok(Remains { entries, lost: unreadable.into_iter().map(|key| key.clone()..=key).collect() })
+        let lost = unreadable.into_iter().map(|key| key.clone()..=key).collect();
+        Ok(Remains { entries, lost, is_unexplained: false })
     }
 
     fn discard(&self, flaws: &[Flaw]) -> Result<()> {

@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
+    bad_blocks::is_whole_elsewhere,
     model::{Model, lost, mend},
     traffic,
 };
@@ -102,7 +103,11 @@ impl World {
             opened.image.records().all(|record| was_once(&record)),
             "the store holds a record that it never had"
         );
-        assert!(self.past.iter().any(|model| lost(&model.image).meta == opened.image.meta));
+        let meta = Meta { extent: Default::default(), ..opened.image.meta };
+        assert!(self.past.iter().any(|model| lost(&model.image).meta == meta));
+        if opened.image.damage.is_some() {
+            assert!(self.past.iter().any(|model| is_whole_elsewhere(&opened.image, &model.image)));
+        }
         let rows_of = |record: &Arc<Channel>| {
             let model = self.past.iter().rfind(|model| model.image.channels.get(&record.id) == Some(record));
             (record.id, model.and_then(|model| model.rows.get(&record.id).cloned()).unwrap_or_default())

@@ -1,4 +1,5 @@
 mod ageing;
+mod bad_blocks;
 mod chores;
 mod crashes;
 mod durable_witness;

@@ -13,6 +13,7 @@ use rustix::io::Errno;
 
 use crate::{
     ageing::Aged,
+    bad_blocks::assert_whole_elsewhere,
     files::{Folders, config, files_in},
     model::{Model, mend},
     scrub::{largest_in, len, long_history},
@@ -239,9 +240,10 @@ fn a_bad_sector_costs_the_records_their_own_block_and_the_store_its_trust() {
     let (folders, model, file) = many_records();
     let middle = len(&file) as i64 / 2;
     let said = run_child(&folders.config, &within_data(&folders, &file), Errno::IO, middle, (0, FOR_EVER));
-    assert!(said.contains("Blank with damage in []"), "{said}");
+    assert!(said.contains("Unproven with damage in []"), "{said}");
 
     let opened = open(&folders.config).unwrap();
+    assert_whole_elsewhere(&opened.image, &model.image);
     assert!(opened.image.meta.blank && !folders.config.data.join("damaged-1").exists());
     assert!(opened.image.channels.values().all(|kept| *kept == model.image.channels[&kept.id]));
     assert!((800..1000).contains(&opened.image.channels.len()), "{}", opened.image.channels.len());
