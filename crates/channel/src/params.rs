@@ -38,7 +38,7 @@ pub struct Party {
     pub to_self_delay: u16,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Funding {
     /// In wire order, the reverse of how explorers show it.
     pub txid: [u8; 32],

@@ -1,8 +1,11 @@
 //! What the engine asks of its replica.
 
+use std::sync::Arc;
+
 use channel::{ChannelName, Preimage};
 use quorum::{
-    ChainStatus, Cover, Event, FirstBids, Intent, MAJORITY, Replica, Time, Trust, Unpaid, replicas,
+    ChainStatus, CloseStatus, Cover, Event, FirstBids, Intent, MAJORITY, Replica, Story, Time, Trust, Unpaid,
+    replicas,
 };
 
 use crate::Heartbeat;
@@ -29,6 +32,7 @@ pub enum Command {
     SetCover(Option<Cover>),
     ReportFinalClose(ChannelName, Unpaid),
     SetRead(ChannelName, bool),
+    SetClose(ChannelName, CloseStatus<Arc<Story>>),
     ForgetFindings(ChannelName),
     SetUnfunded(u64),
     Beat(Heartbeat),
@@ -56,6 +60,7 @@ impl Command {
             Self::FlagMisfunded(id) => replica.flag_misfunded(id),
             Self::ReportFinalClose(id, unpaid) => replica.report_final_close(now, id, unpaid),
             Self::SetRead(id, is_read) => replica.set_read(id, is_read),
+            Self::SetClose(id, status) => replica.set_close(id, status),
             Self::ForgetFindings(id) => replica.forget_findings(id),
             Self::FlagSpent(id) => replica.flag_spent(id),
             Self::SetCover(cover) => replica.set_cover(now, cover),

@@ -28,7 +28,7 @@ mod task;
 mod tracker;
 
 pub use broadcaster::peers::Heartbeat;
-pub use chronicle::{Confirmed, Milestone};
+pub use chronicle::Milestone;
 pub use command::Command;
 pub use engine::{Effects, Engine};
 pub use node::Node;

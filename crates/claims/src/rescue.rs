@@ -6,15 +6,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::Txid;
+use bitcoin::hashes::Hash;
 use channel::{ChannelName, PaymentHash, Preimage};
-use quorum::{Channel, Fact, MAJORITY, Notice, Time};
+use quorum::{Channel, Confirmed, Fact, MAJORITY, Notice, Time, TransactionKind};
 use signer::{PaymentKey, Signer};
 
 use crate::alarm::{self, Alarm};
 use crate::gossip::Gossip;
 use crate::resolver::case::Case;
 use crate::tracker::identify::{Kind, Role};
-use crate::{Command, Confirmed, Effects, Engine, Heartbeat, Milestone, Report};
+use crate::{Command, Effects, Engine, Heartbeat, Milestone, Report};
 
 /// The last claim is this deep before the work counts as done.
 const FINAL_DEPTH: u32 = 6;
@@ -90,8 +91,10 @@ impl Rescue {
         self.engine.effects.commands = commands;
         for (_, milestone) in &milestones {
             match milestone {
-                Milestone::Confirmed(claim) if claim.swept_sat > 0 && claim.kind != "cooperative_close" => {
-                    self.confirmed.insert(claim.txid, claim.clone());
+                Milestone::Confirmed(claim)
+                    if claim.swept_sat > 0 && claim.kind != TransactionKind::CooperativeClose =>
+                {
+                    self.confirmed.insert(Txid::from_byte_array(claim.txid), *claim);
                 }
                 Milestone::Undone(txid) => drop(self.confirmed.remove(txid)),
                 _ => {}

@@ -4,7 +4,10 @@ use std::collections::{BTreeSet, HashSet};
 
 use bitcoin::Address;
 use channel::{Basepoints, ChannelId, Limits, Point, Revocation};
-use quorum::{ChannelBrief, Event, FailedHtlc, OnChain, Saved, Spender, Status, Trust, UnclaimedHtlc, View};
+use quorum::{
+    ChannelBrief, CloseStatus, ConfirmedClose, Event, FailedHtlc, OnChain, Saved, Spender, Status, Trust,
+    UnclaimedHtlc, View,
+};
 
 use crate::{
     Proto, health,
@@ -77,8 +80,19 @@ pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Cha
         is_close_final: on_chain.is_close_final || record.pruned,
         is_chain_unknown: on_chain.is_unknown,
         is_undecided: record.is_undecided,
+        close: close(on_chain.close.clone().unless_pruned(record).in_brief()),
         ticket,
     }
+}
+
+fn close(status: CloseStatus<ConfirmedClose>) -> Option<pb::CloseStatus> {
+    let confirmed = status.confirmed().map(|close| pb::CloseStatus {
+        spent: Some(pb::FundingSpent { txid: close.txid.to_vec(), by: spender(close.by).into() }),
+        height: close.height,
+        swept_sat: close.swept_sat,
+        fees_sat: close.fees_sat,
+    });
+    (status != CloseStatus::Unknown).then(|| confirmed.unwrap_or_default())
 }
 
 fn failed(htlc: &FailedHtlc) -> pb::HtlcFailed {
@@ -100,6 +114,7 @@ pub(crate) fn brief(brief: &ChannelBrief<ChannelId>) -> pb::ChannelBrief {
         to_holder_sat: brief.to_holder_sat,
         htlcs: brief.htlcs,
         is_undecided: brief.is_undecided,
+        close: close(brief.close),
     }
 }
 

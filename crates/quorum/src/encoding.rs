@@ -85,6 +85,7 @@ impl BorshSerialize for Channel {
             displaced,
             expiry_deltas,
             first_bids,
+            story,
         } = self;
         (id, saved, tail, facts, seal, VERSION).serialize(writer)?;
         let is_plain =
@@ -97,7 +98,8 @@ impl BorshSerialize for Channel {
             veto,
             (!is_plain).then_some((expiry_deltas, first_bids, displaced)),
         )
-            .serialize(writer)
+            .serialize(writer)?;
+        if *pruned { story.serialize(writer) } else { Ok(()) }
     }
 }
 
@@ -127,6 +129,7 @@ impl BorshDeserialize for Channel {
             displaced,
             expiry_deltas,
             first_bids,
+            story: if pruned { BorshDeserialize::deserialize_reader(reader)? } else { Default::default() },
         })
     }
 }

@@ -12,8 +12,9 @@ use channel::{
 use signer::{Attempt, Signer};
 
 use crate::{
-    Address, Answer, Birth, Body, Channel, ChannelBrief, Epoch, Gap, Head, History, Message, Place, Position,
-    RecordCopy, Refusal, Rows, Stamp, Vector, offered::Offered, replica::RowCount,
+    Address, Answer, Birth, Body, Channel, ChannelBrief, CloseStatus, ConfirmedClose, Epoch, Gap, Head,
+    History, Message, Place, Position, RecordCopy, Refusal, Rows, Stamp, Vector, offered::Offered,
+    replica::RowCount,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -78,7 +79,7 @@ pub(crate) enum Work {
         gap: Gap,
     },
     /// A tail whose receipt was lost in a crash may be all that there is of a saved channel.
-    List(Vec<Arc<Channel>>),
+    List(Vec<(Arc<Channel>, CloseStatus<ConfirmedClose>)>),
     Copies {
         exports: Vec<(u32, Export)>,
         asked: u32,
@@ -147,8 +148,8 @@ impl Job {
             | Work::RecordAlone { record, .. }
             | Work::Record { export: Export { record, .. }, .. } => has_large_tail(record),
             Work::List(page) => {
-                page.iter().filter(|record| record.unchecked_tail().is_some()).count() > HEAVY_SIGNATURES
-                    || page.iter().any(|record| has_large_tail(record))
+                page.iter().filter(|(record, _)| record.unchecked_tail().is_some()).count() > HEAVY_SIGNATURES
+                    || page.iter().any(|(record, _)| has_large_tail(record))
             }
             Work::Recall { step, .. } => {
                 step.counterparty.as_ref().is_some_and(|theirs| is_large(&theirs.commitment))
@@ -361,10 +362,14 @@ impl Runner<'_> {
         record
     }
 
-    fn list(&mut self, page: Vec<Arc<Channel>>) -> Answer {
+    fn list(&mut self, page: Vec<(Arc<Channel>, CloseStatus<ConfirmedClose>)>) -> Answer {
         let is_end = page.is_empty();
-        let known = page.into_iter().map(|record| self.checked(record)).filter(|record| record.exists());
-        let briefs: Vec<_> = known.map(|record| ChannelBrief::of(&record)).collect();
+        let known = page
+            .into_iter()
+            .map(|(record, close)| (self.checked(record), close))
+            .filter(|(record, _)| record.exists());
+        let briefs: Vec<_> =
+            known.map(|(record, close)| ChannelBrief { close, ..ChannelBrief::of(&record) }).collect();
         // A page of invalid openings must not pass for the end. They are gone when the client asks again.
         if briefs.is_empty() && !is_end { Answer::Behind } else { Answer::List(briefs) }
     }

@@ -10,7 +10,9 @@ use channel::{
 use rustc_hash::FxHashSet;
 use signer::Certificate;
 
-use crate::{Ballot, Epoch, ExpiryDeltas, FirstBids, Intent, Proven, Stamp, migration::fee_mark::FeeMark};
+use crate::{
+    Ballot, Epoch, ExpiryDeltas, FirstBids, Intent, PackedStory, Proven, Stamp, migration::fee_mark::FeeMark,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Channel {
@@ -35,6 +37,8 @@ pub struct Channel {
     pub first_bids: FirstBids,
     /// How far any tail had come that was dropped, where that is beyond the saved state.
     pub displaced: Proven,
+    /// Only a tombstone has one.
+    pub story: PackedStory,
 }
 
 /// The update after the saved state, whose fate this replica may not know.
@@ -141,6 +145,7 @@ impl Channel {
             pruned: false,
             past_htlcs: 0,
             past_rows: None,
+            story: PackedStory::default(),
             proven,
             displaced,
             expiry_deltas,
@@ -341,7 +346,7 @@ impl Channel {
     pub fn merge(&mut self, other: &Self) {
         if self.pruned || other.pruned {
             let paid = [self.paid_facts(), other.paid_facts()].concat();
-            *self = Self::tombstone(self.id);
+            *self = Self { story: self.story.fuller(&other.story), ..Self::tombstone(self.id) };
             self.add_facts(&paid);
             return;
         }

@@ -1,10 +1,12 @@
 //! What the cluster tells nodes and operators.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, ChannelName, Funding, NodeId, PaymentHash, Preimage};
 use serde::{Deserialize, Serialize};
 
-use crate::{Birth, Channel};
+use crate::{Birth, Channel, CloseStatus, ConfirmedClose, Story};
 
 /// Something that a node should know. It may be told more than once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -111,15 +113,29 @@ pub struct OnChain {
     pub is_unknown: bool,
     /// It is unknown, but a replica is at work on it.
     pub is_being_read: bool,
+    pub close: CloseStatus<Arc<Story>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+/// It is stored, so the order of the variants is fixed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Spender {
     Holder,
     Counterparty,
     Revoked,
     Cooperative,
     Unknown,
+}
+
+impl Spender {
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::Holder => "our commitment",
+            Self::Counterparty => "the peer's commitment",
+            Self::Revoked => "a cheat: the peer's revoked commitment",
+            Self::Cooperative => "a cooperative close",
+            Self::Unknown => "an unknown transaction",
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -396,6 +412,7 @@ pub struct ChannelBrief<C = ChannelName> {
     pub seq: Option<u64>,
     /// That update is not known to be saved.
     pub is_undecided: bool,
+    pub close: CloseStatus<ConfirmedClose>,
 }
 
 impl ChannelBrief {
@@ -412,6 +429,7 @@ impl ChannelBrief {
             pruned,
             seq,
             is_undecided,
+            close,
         } = self;
         let id = id.id_at(node)?;
         Some(ChannelBrief {
@@ -425,6 +443,7 @@ impl ChannelBrief {
             pruned,
             seq,
             is_undecided,
+            close,
         })
     }
 
@@ -443,6 +462,7 @@ impl ChannelBrief {
             seq: state.map(|state| state.seq),
             is_undecided: record.frozen().is_none()
                 && state.is_some_and(|state| state.seq >= record.saved_count()),
+            close: CloseStatus::Unknown.unless_pruned(record).in_brief(),
         }
     }
 }

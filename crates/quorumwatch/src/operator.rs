@@ -46,6 +46,12 @@ impl Directory {
                 named.entry(name).or_default().push(brief.id);
             }
         }
+        // A pruned channel must not stand in the way of one that can still be closed.
+        for brief in channels {
+            if let Some(close) = brief.close.confirmed() {
+                named.entry(ChannelRef::Funding(outpoint(&close.funding))).or_insert_with(|| vec![brief.id]);
+            }
+        }
         Self(named)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Script, Txid};
 use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage, Side, tx};
-use quorum::{Channel, Spender, Time};
+use quorum::{Channel, Spender, Story, Time};
 use signer::onchain::{Basis, HtlcClaim, Lock, Swept};
 
 use crate::plan::ledger::RatesByOutput;
@@ -29,6 +29,9 @@ pub(crate) struct Case {
     pub spends: Spends,
     /// The fees of confirmed transactions that the node is asked for, and its answers.
     pub fees_asked: BTreeMap<Txid, Option<Amount>>,
+    /// The height at which the node was last asked for the fees that only the story lacks.
+    pub priced_at: BTreeMap<Txid, u32>,
+    pub story: Option<Arc<Story>>,
     /// The best view that was asked for after the spend was seen, and merged into the record.
     pub vetting: Vetting,
     /// The history of so many saved updates is known to be flushed, and so can be read.
@@ -50,6 +53,8 @@ pub(crate) struct Case {
     pub resolved: bool,
     /// Something of ours cannot be claimed yet.
     pub waiting: bool,
+    /// An output that may be ours has yet to be looked up.
+    pub is_partial: bool,
     /// Its claims have never been worked out.
     pub is_unread: bool,
 }
@@ -108,6 +113,8 @@ impl Case {
             fates: BTreeMap::new(),
             spends: Spends::default(),
             fees_asked: BTreeMap::new(),
+            priced_at: BTreeMap::new(),
+            story: None,
             vetting: Vetting::Own,
             readable: 0,
             missed_htlcs: Arc::default(),
@@ -119,6 +126,7 @@ impl Case {
             revealed: BTreeSet::new(),
             resolved: false,
             waiting: true,
+            is_partial: true,
             is_unread: true,
         }
     }

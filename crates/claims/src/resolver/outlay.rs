@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bitcoin::{Amount, OutPoint, Txid, Witness};
+use bitcoin::hashes::Hash;
+use bitcoin::opcodes::all::OP_DUP;
+use bitcoin::{Amount, OutPoint, Script, Txid};
 use channel::{ChannelName, ChannelParams};
 use quorum::{Channel, Spender, Time};
 
@@ -32,6 +34,8 @@ pub(crate) struct Unpriced {
 #[derive(Default)]
 pub(crate) struct Outlays {
     to_ask: VecDeque<Unpriced>,
+    /// No bid waits for these.
+    for_stories: VecDeque<Unpriced>,
     is_asking: bool,
     paused_until: Time,
 }
@@ -39,13 +43,6 @@ pub(crate) struct Outlays {
 /// A failure ends the task, and leaves the rest unanswered.
 pub(crate) fn read_fees(node: &dyn Node, asked: &[Unpriced]) -> Vec<Option<Amount>> {
     asked.iter().map_while(|one| node.mined_fee(one.txid, one.height).ok()).collect()
-}
-
-/// The transaction that has spent an output, if the witness shows it to be ours.
-fn our_spend(case: &Case, outpoint: OutPoint, is_ours: impl Fn(&Witness) -> bool) -> Option<&Spend> {
-    let Fate::Spent(spend) = case.fates.get(&outpoint)? else { return None };
-    let input = spend.transaction.input.iter().find(|input| input.previous_output == outpoint)?;
-    is_ours(&input.witness).then_some(spend)
 }
 
 impl Outlays {
@@ -75,20 +72,14 @@ impl Outlays {
             fee
         };
         if let Some(anchor) = case.our_anchor(params) {
-            // After 16 blocks anyone can spend an anchor, with no signature.
-            let child =
-                our_spend(case, anchor, |witness| witness.nth(0).is_some_and(|item| !item.is_empty()));
+            let child = case.our_spend(anchor, is_cheat);
             paid.by_anchor = match case.fates.get(&anchor) {
                 None | Some(Fate::Unknown) => Amount::MAX_MONEY,
                 Some(_) => child.map_or(Some(Amount::ZERO), &mut fee_of).unwrap_or(Amount::MAX_MONEY),
             };
         }
-        let is_ours = |witness: &Witness| match closure.kind {
-            Kind::Holder(_) => witness.len() == 5,
-            _ => needs_our_key_alone(witness, false),
-        };
         let mut claims = BTreeMap::new();
-        for (spend, value) in htlcs.filter_map(|(at, value)| Some((our_spend(case, at, is_ours)?, value))) {
+        for (spend, value) in htlcs.filter_map(|(at, value)| Some((case.our_spend(at, is_cheat)?, value))) {
             claims.entry(spend.txid).or_insert((spend, Amount::ZERO)).1 += value;
         }
         for (spend, won) in claims.into_values() {
@@ -102,9 +93,42 @@ impl Outlays {
         self.to_ask.extend(unpriced);
         paid
     }
+
+    /// Has the node asked, once a block, for each fee that a story lacks. Returns whether an answer is awaited.
+    pub fn price_story(&mut self, channel: ChannelName, case: &mut Case, tip: u32) -> bool {
+        let mut is_awaited = false;
+        for confirmed in case.story.iter().flat_map(|story| &story.transactions) {
+            let txid = Txid::from_byte_array(confirmed.txid);
+            if let Some(fee) = confirmed.fee_sat {
+                // The wallet forgets a coin whose spend is buried.
+                case.fees_asked.insert(txid, Some(Amount::from_sat(fee)));
+                continue;
+            }
+            if !case.fees_asked.contains_key(&txid) && case.priced_at.insert(txid, tip) != Some(tip) {
+                case.fees_asked.insert(txid, None);
+                self.for_stories.push_back(Unpriced { channel, txid, height: confirmed.height });
+            }
+            is_awaited |= case.fees_asked.contains_key(&txid);
+        }
+        is_awaited
+    }
 }
 
 impl Case {
+    /// The transaction that has spent a watched output, if the witness shows it to be ours.
+    pub fn our_spend(&self, outpoint: OutPoint, is_cheat: bool) -> Option<&Spend> {
+        let Fate::Spent(spend) = self.fates.get(&outpoint)? else { return None };
+        let witness =
+            &spend.transaction.input.iter().find(|input| input.previous_output == outpoint)?.witness;
+        let is_htlc = witness.witness_script().and_then(Script::first_opcode) == Some(OP_DUP);
+        let is_ours = match self.closure.as_ref()?.kind {
+            Kind::Holder(_) | Kind::Forgotten { .. } if is_htlc => witness.len() == 5,
+            // After 16 blocks anyone can spend an anchor, with no signature.
+            _ => needs_our_key_alone(witness, is_cheat) && !witness[0].is_empty(),
+        };
+        is_ours.then_some(spend)
+    }
+
     fn fee_of(&self, spend: &Spend, wallet: &Wallet) -> Option<Amount> {
         let value_of = |outpoint: OutPoint| {
             let of_close = self.spend.transaction.output.get(outpoint.vout as usize);
@@ -120,7 +144,8 @@ impl Case {
 
 impl Engine {
     pub(crate) fn start_reading_fees(&mut self) {
-        let Outlays { to_ask, is_asking, paused_until } = &mut self.outlays;
+        let Outlays { to_ask, for_stories, is_asking, paused_until } = &mut self.outlays;
+        let to_ask = if to_ask.is_empty() { for_stories } else { to_ask };
         if !*is_asking && !to_ask.is_empty() && self.now >= *paused_until {
             *is_asking = true;
             let asked = to_ask.drain(..to_ask.len().min(FEES_PER_TASK)).collect();

@@ -101,6 +101,7 @@ impl Engine {
         Claim::budget_for_haste(&mut assessment.claims, case, params, going_rate);
         index.set_wake(id, assessment.wake);
         (case.resolved, case.waiting) = (assessment.resolved, assessment.waiting);
+        case.is_partial = assessment.is_partial;
         case.is_unread &= case.closure.is_none() || assessment.is_partial;
         if case.is_incomplete() {
             incomplete.insert(id)
@@ -108,7 +109,10 @@ impl Engine {
             incomplete.remove(&id)
         };
 
-        for (outpoint, _) in case.fates.extract_if(.., |outpoint, _| !assessment.watched.contains(outpoint)) {
+        let anchor = case.our_anchor(params);
+        let is_needless =
+            |outpoint: &_, _: &mut _| !assessment.watched.contains(outpoint) && Some(*outpoint) != anchor;
+        for (outpoint, _) in case.fates.extract_if(.., is_needless) {
             watched.remove(outpoint, id);
         }
         for outpoint in assessment.watched {
@@ -122,6 +126,14 @@ impl Engine {
                 Fate::Unknown
             });
         }
+        // If only the story needs it, it comes after every look-up that a claim waits for.
+        if let Some(anchor) = anchor.filter(|_| !case.is_unread) {
+            case.fates.entry(anchor).or_insert_with(|| {
+                watched.insert(anchor, id);
+                self.tracker.ask_last(anchor, id);
+                Fate::Unknown
+            });
+        }
 
         let mut events = Vec::new();
         let spender = case.spender(record).filter(|_| !case.is_in_doubt(record));
@@ -132,7 +144,8 @@ impl Engine {
         }
         self.effects.commands.extend(events.into_iter().map(Command::Publish));
         assessment.preimages.into_iter().for_each(|preimage| self.reveal(id, preimage));
-        self.tell_of_case(record);
+        self.read_story(record, params);
+        self.tell_of_case(id);
         self.schedule_review(id);
         (!assessment.is_partial).then_some(assessment.claims)
     }

@@ -147,11 +147,6 @@ impl Engine {
             }
         }
         let is_ours = has_coin || is_concerned && self.is_our_spend(transaction, of_closes);
-        if (has_coin || is_concerned)
-            && transaction.input.iter().any(|input| self.wallet.value_of(input.previous_output).is_some())
-        {
-            self.note_anchor_child(&spend());
-        }
         for (vout, output) in (0..).zip(&transaction.output) {
             if output.script_pubkey == self.fee_script {
                 let add = if transaction.is_coinbase() { Wallet::add_reward } else { Wallet::add_confirmed };

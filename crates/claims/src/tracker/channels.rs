@@ -162,7 +162,6 @@ impl Engine {
             index.set_may_be_funded(id, true);
             openness.unchecked.remove(&id);
             if let Some(spend) = spend {
-                self.chronicle.note_close(id, spend.txid);
                 cases.entry(id).or_insert_with(|| Case::new(spend));
                 self.tracker.expiries.forget(id);
             }

@@ -154,20 +154,29 @@ fn paid_cooperatively(signer: &Signer, record: &Channel, spend: &Spend) -> Optio
     let transaction = &*spend.transaction;
     let was_agreed = record.seal.as_ref().is_some_and(|seal| seal.intent.was_cooperative());
     let outputs = transaction.output.iter().take(if was_agreed { 2 } else { 0 });
-    let mut scripts = [signer.sweep_script()].into_iter().chain(outputs.map(|output| &*output.script_pubkey));
-    scripts.find(|ours| could_be_cooperative(signer, record, transaction, ours)).map(Script::to_owned)
+    let scripts = [signer.sweep_script()].into_iter().chain(outputs.map(|output| &*output.script_pubkey));
+    // The signer would also take the peer's larger output, or none for a small balance. But only one side bears the fee.
+    let misfit = |ours: &&Script| {
+        let (to_us, to_them) = (paid(transaction, ours, true), paid(transaction, ours, false));
+        let commitments = record.states().filter_map(|state| Some(&state.holder.as_ref()?.commitment));
+        let gaps = commitments
+            .map(|it| to_us.abs_diff(it.to_holder_sat).min(to_them.abs_diff(it.to_counterparty_sat)));
+        (to_us == 0 || *ours != signer.sweep_script(), gaps.min())
+    };
+    let possible = scripts.filter(|ours| could_be_cooperative(signer, record, transaction, ours));
+    possible.min_by_key(misfit).map(Script::to_owned)
+}
+
+fn paid(transaction: &Transaction, ours: &Script, to_us: bool) -> u64 {
+    let outputs = transaction.output.iter().filter(|output| (*output.script_pubkey == *ours) == to_us);
+    outputs.map(|output| output.value.to_sat()).sum()
 }
 
 /// Whether the signer would agree to these amounts. Being frozen proves nothing: any spend freezes a channel.
 fn could_be_cooperative(signer: &Signer, record: &Channel, transaction: &Transaction, ours: &Script) -> bool {
-    let paid = |to_us: bool| {
-        let outputs = transaction.output.iter();
-        let chosen = outputs.filter(|output| (*output.script_pubkey == *ours) == to_us);
-        chosen.map(|output| output.value.to_sat()).sum()
-    };
     let terms = Closing {
-        to_holder_sat: paid(true),
-        to_counterparty_sat: paid(false),
+        to_holder_sat: paid(transaction, ours, true),
+        to_counterparty_sat: paid(transaction, ours, false),
         holder_script: signer.sweep_script().to_bytes(),
         counterparty_script: Vec::new(),
     };

@@ -23,6 +23,7 @@ mod refunds;
 mod replay;
 mod reviews;
 pub(crate) mod siblings;
+pub(crate) mod story;
 pub(crate) mod strays;
 mod unread;
 
@@ -114,6 +115,10 @@ impl Tracker {
     /// As [`Tracker::ask`], for an output that a penalty may be waiting for.
     pub fn ask_first(&mut self, outpoint: OutPoint, channel: ChannelName) {
         self.look_ups.ask(Lane::Suspect, (outpoint, Some(channel)));
+    }
+
+    pub fn ask_last(&mut self, outpoint: OutPoint, channel: ChannelName) {
+        self.look_ups.ask(Lane::Routine, (outpoint, Some(channel)));
     }
 
     /// Has the node asked what spent an output of a channel, or else of the fee wallet.

@@ -43,19 +43,21 @@ impl Engine {
             self.report_refunds_of(id, height);
             if self.channels.index.get(id).is_some() {
                 self.command(Command::SetRead(id, self.is_read(id)));
+                self.report_close(id, height);
             }
         }
     }
 
     /// Whether the chain can hold no final close or failure of this channel that has not been reported.
-    fn is_read(&self, id: ChannelName) -> bool {
+    pub(super) fn is_read(&self, id: ChannelName) -> bool {
         let Some(case) = self.channels.cases.get(&id) else {
             return self.channels.index.may_be_funded(id) || self.lacks_funding_output(id);
         };
         self.channels.index.get(id).is_some_and(|record| record.frozen().is_some())
             && case.closure.as_ref().is_some_and(Closure::is_complete)
             && !case.is_unread
-            && !case.fates.values().any(|fate| matches!(fate, Fate::Unknown))
+            && !case.is_partial
+            && !self.channels.stale.contains(&id)
     }
 
     pub(super) fn report_refunds_of(&mut self, id: ChannelName, height: u32) {

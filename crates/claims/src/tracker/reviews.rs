@@ -207,6 +207,7 @@ impl Engine {
             Concern::Resolved if trusted => {
                 // After a long outage, the channel's turn among the refunds may not have come yet.
                 self.report_refunds_of(id, height);
+                self.report_close(id, height);
                 self.command(Command::Prune(id));
             }
             _ => {}

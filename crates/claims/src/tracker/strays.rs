@@ -4,14 +4,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bitcoin::hashes::Hash;
 use bitcoin::{Amount, OutPoint, Script, ScriptBuf};
 use bitcoind::Coin;
 use channel::ChannelName;
+use quorum::{Confirmed, TransactionKind};
 use signer::onchain::{Basis, Lock, Swept};
 use signer::{PaymentKey, PaymentScripts};
 
 use crate::broadcaster::peers::fingerprint;
-use crate::chronicle::{Confirmed, Milestone, paid_to};
+use crate::chronicle::Milestone;
 use crate::engine::Engine;
 use crate::resolver::budget::Stake;
 use crate::resolver::claim::{Claim, Key, Keys, Recipe};
@@ -117,10 +119,10 @@ impl Engine {
         let Some(stray) = self.strays.outputs.get_mut(&outpoint) else { return };
         if std::mem::replace(&mut stray.state, State::Spent { height: spend.height }) == State::Claimed {
             let (claimed_sat, Spend { transaction, txid, height }) = (stray.value.to_sat(), spend.clone());
-            let swept_sat = paid_to(&transaction, &self.sweep_script);
-            let fee_sat =
-                claimed_sat.checked_sub(transaction.output.iter().map(|paid| paid.value.to_sat()).sum());
-            let confirmed = Confirmed { kind: "stray_sweep", txid, height, claimed_sat, swept_sat, fee_sat };
+            let swept_sat = transaction.output.iter().map(|paid| paid.value.to_sat()).sum();
+            let (kind, txid, fee_sat) =
+                (TransactionKind::StraySweep, txid.to_byte_array(), claimed_sat.checked_sub(swept_sat));
+            let confirmed = Confirmed { kind, txid, height, claimed_sat, swept_sat, fee_sat };
             self.effects.milestones.push((name(outpoint), Milestone::Confirmed(confirmed)));
         }
         self.strays.due.insert((0, outpoint));

@@ -284,9 +284,11 @@ impl Core {
         }
     }
 
-    pub fn prune(&mut self, id: ChannelName) {
+    pub fn prune(&mut self, id: ChannelName, story: Option<&crate::Story>) {
         if !self.record(id).pruned {
-            self.commit(Change::Merge { record: Arc::new(Channel::tombstone(id)), history: Vec::new() });
+            let story = story.map(crate::PackedStory::of).unwrap_or_default();
+            let record = Arc::new(Channel { story, ..Channel::tombstone(id) });
+            self.commit(Change::Merge { record, history: Vec::new() });
         }
     }
 

@@ -200,7 +200,7 @@ impl Freezer {
                 state.map(|state| (view, Phase::Choose { ballot, intent, state }))
             }
             (Phase::Choose { state: None, .. }, Ok(_)) => {
-                core.prune(id);
+                core.prune(id, None);
                 None
             }
             (Phase::Choose { ballot, intent, state }, Ok(Agreed { vector, votes, .. })) => {

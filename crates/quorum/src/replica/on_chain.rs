@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -9,7 +10,10 @@ use channel::ChannelName;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Replica, core::Core};
-use crate::{Answer, ChainStatus, Change, Cursor, Event, FirstBids, OnChain, Time, Unpaid, outlook::prefix};
+use crate::{
+    Answer, ChainStatus, Change, Channel, CloseStatus, Cursor, Event, FirstBids, OnChain, Story, Time,
+    Unpaid, outlook::prefix,
+};
 
 /// A replica that has not caught up for this long may have missed a whole close.
 const STALE_AFTER: Duration = Duration::from_secs(5);
@@ -20,6 +24,7 @@ pub(super) struct Findings {
     told: FxHashMap<ChannelName, OnChain>,
     /// The closing channels of which the watcher has looked up every output.
     read: FxHashSet<ChannelName>,
+    closes: FxHashMap<ChannelName, CloseStatus<Arc<Story>>>,
     /// Final closes, with when each was reported. One is told once this replica holds all that was saved by then,
     /// since it may have missed a preimage that any channel was given.
     held_back: BTreeMap<ChannelName, (Time, Unpaid)>,
@@ -43,7 +48,21 @@ impl Findings {
         // A replica that has just started gives its node a moment before it raises the alarm.
         let is_blind = !chain.reachable && !chain.alarms.is_empty();
         found.is_being_read = found.is_unknown && is_sealed && !is_blind;
+        found.close = self.close(chain, &core.record(id));
         found
+    }
+
+    pub fn close(&self, chain: &ChainStatus, record: &Channel) -> CloseStatus<Arc<Story>> {
+        let mut status = self.closes.get(&record.id).cloned().unwrap_or_default();
+        // The watcher reports only changes, so its word holds for as long as it follows the majority's chain.
+        match (&mut status, chain.height.filter(|_| chain.reachable && !chain.is_height_doubted)) {
+            (CloseStatus::Unconfirmed { as_of } | CloseStatus::Confirmed { as_of, .. }, Some(height)) => {
+                *as_of = height
+            }
+            (CloseStatus::Unconfirmed { .. }, None) => status = CloseStatus::Unknown,
+            _ => {}
+        }
+        status.unless_pruned(record)
     }
 
     fn is_final(&self, id: ChannelName) -> bool {
@@ -87,12 +106,17 @@ impl Replica {
         };
     }
 
+    pub fn set_close(&mut self, channel: ChannelName, status: CloseStatus<Arc<Story>>) {
+        self.findings.closes.insert(channel, status);
+    }
+
     /// For a channel that is pruned, or whose close a reorg has undone.
     pub fn forget_findings(&mut self, channel: ChannelName) {
         if self.findings.is_final(channel) && self.core.record(channel).pruned {
             self.events.note_told_and_pruned();
         }
         self.findings.told.remove(&channel);
+        self.findings.closes.remove(&channel);
         self.findings.read.remove(&channel);
         self.findings.held_back.remove(&channel);
     }
@@ -111,7 +135,7 @@ impl Replica {
         if !self.findings.is_final(id) && !self.core.record(id).pruned {
             self.events.note_told_and_pruned();
         }
-        self.core.prune(id);
+        self.core.prune(id, self.findings.closes.get(&id).and_then(CloseStatus::confirmed).map(Arc::as_ref));
     }
 
     pub(super) fn tell_final_closes(&mut self) {

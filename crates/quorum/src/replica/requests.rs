@@ -70,7 +70,9 @@ impl Replica {
             }
             Request::Keys { channel, first, count } => source::keys(core, reply, channel, first, count),
             Request::Look { have, trusted_only } => source::look(core, reply, have, trusted_only),
-            Request::List { from, limit } => source::list(core, reply, from, limit),
+            Request::List { from, limit } => {
+                source::list(core, &self.findings, &self.chain, reply, from, limit)
+            }
             Request::OnChain(channel) => {
                 core.answer_now(reply, Answer::OnChain(self.findings.of(core, &self.chain, channel)))
             }

@@ -2,9 +2,9 @@
 
 use channel::ChannelName;
 
-use super::{acceptor, core::Core};
+use super::{acceptor, core::Core, on_chain::Findings};
 use crate::{
-    Answer, Cursor, Have, Listing, MAX_POINTS, RecordCopy, RecordId, RecordSummary, Refusal,
+    Answer, ChainStatus, Cursor, Have, Listing, MAX_POINTS, RecordCopy, RecordId, RecordSummary, Refusal,
     job::{Export, ReplyTo, Work},
 };
 
@@ -66,7 +66,14 @@ pub(super) fn send_copies(core: &mut Core, reply: ReplyTo, mut answer: Answer) {
     core.answer_now(reply, answer);
 }
 
-pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelName, limit: u32) {
+pub(super) fn list(
+    core: &mut Core,
+    findings: &Findings,
+    chain: &ChainStatus,
+    reply: ReplyTo,
+    from: ChannelName,
+    limit: u32,
+) {
     if !core.trusted.every_channel() {
         return core.answer_now(reply, Answer::Doubted);
     }
@@ -77,7 +84,8 @@ pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelName, limit: u3
     }
     let records = core.image.channels.starting_at(from);
     let known = records.filter(|record| record.exists());
-    let page = known.take(limit).cloned().collect();
+    let page =
+        known.take(limit).map(|record| (record.clone(), findings.close(chain, record).in_brief())).collect();
     core.work(reply, Work::List(page));
 }
 

@@ -32,6 +32,7 @@ pub(super) fn merge(call: &Call) -> OnChain {
         unclaimed_htlcs,
         is_unknown,
         is_being_read,
+        close,
     } in answers(call)
     {
         all.is_misfunded |= is_misfunded;
@@ -41,6 +42,7 @@ pub(super) fn merge(call: &Call) -> OnChain {
         all.unclaimed_htlcs.extend(unclaimed_htlcs);
         all.is_unknown &= is_unknown;
         all.is_being_read |= is_being_read;
+        all.close = all.close.newer(close.clone());
     }
     all.is_being_read &= all.is_unknown;
     all.preimages.sort_unstable();

@@ -18,9 +18,11 @@ pub(super) fn merge(call: &Call, limit: u32) -> Vec<ChannelBrief> {
     for brief in pages().flatten().filter(|brief| Some(brief.id) <= covered) {
         let known = merged.entry(brief.id).or_insert(brief.clone());
         let sealed = known.sealed || brief.sealed;
+        let close = known.close.newer(brief.close);
         if progress(brief) > progress(known) {
             *known = brief.clone();
         }
+        known.close = close;
         known.sealed = sealed && !known.pruned;
     }
     merged.into_values().take(limit as usize).collect()

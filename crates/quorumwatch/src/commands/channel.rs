@@ -1,10 +1,13 @@
 //! Lists channels, and shows one.
 
+mod on_chain;
+
 use anyhow::Context;
 use channel::{Commitment, Direction};
-use quorum::{ChannelBrief, HistoryReport, View};
+use quorum::{ChannelBrief, HistoryReport, OnChain, Spender, View};
 use serde::Serialize;
 
+use self::on_chain::{Chain, Transaction};
 use crate::{
     channel_names::ChannelRef,
     commands::status::history,
@@ -81,6 +84,8 @@ struct Line {
     htlc_count: u32,
     /// The figures are from an update that is not known to be saved.
     undecided: bool,
+    /// `None` for an open channel.
+    chain: Option<Chain>,
 }
 
 /// A record holds secrets, so only these fields of it are ever printed.
@@ -95,7 +100,9 @@ struct Details {
     forked: bool,
     /// It is proven to be newer than the stores.
     lost: bool,
+    /// What the cluster is working for. `None` once a close has confirmed.
     close: Option<Close>,
+    transactions: Vec<Transaction>,
     commitments: Vec<CommitmentView>,
 }
 
@@ -145,10 +152,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                     Directory::of(&all_channels(&operator).await?).find(&operator, name).await?
                 }
             };
+            // In this order, a channel that is pruned in between still has its story.
+            let on_chain =
+                operator.on_chain(id).await.with_context(|| format!("cannot read channel {id}"))?;
             let record = operator.view(id).await.with_context(|| format!("cannot read channel {id}"))?;
             let statuses = operator.status().await;
             let limit = history::in_force(statuses.iter().flatten()).map(|report| report.max_past_htlcs);
-            let details = Details::new(&record, limit);
+            let details = Details::new(&record, on_chain, limit);
             vec![if args.json { serde_json::to_string(&details)? } else { details.render() }]
         }
     };
@@ -160,6 +170,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 fn list_table(lines: impl Iterator<Item = Line>) -> String {
     let rows = lines.map(|line| {
+        let [closed_by, swept, txid] = Chain::cells(line.chain.as_ref());
         [
             line.id,
             line.phase.name().to_owned(),
@@ -168,22 +179,42 @@ fn list_table(lines: impl Iterator<Item = Line>) -> String {
             grouped(line.capacity_sat),
             grouped(line.to_holder_sat),
             line.htlc_count.to_string(),
+            closed_by,
+            swept,
+            txid,
         ]
     });
-    table(["CHANNEL", "PHASE", "COMMITMENT", "CAPACITY_SAT", "OURS_SAT", "HTLCS"], &[2, 3, 4, 5], rows)
+    table(
+        [
+            "CHANNEL",
+            "PHASE",
+            "COMMITMENT",
+            "CAPACITY_SAT",
+            "OURS_SAT",
+            "HTLCS",
+            "CLOSE",
+            "SWEPT_SAT",
+            "CLOSE_TXID",
+        ],
+        &[2, 3, 4, 5, 7],
+        rows,
+    )
 }
 
 impl Line {
     fn new(brief: &ChannelBrief<impl ToString>) -> Self {
+        let spent = brief.close.confirmed().map(|close| close.funding);
+        let (phase, funding) = (Phase::of(brief), brief.funding.or(spent));
         Self {
             id: brief.id.to_string(),
-            phase: Phase::of(brief),
-            funding: brief.funding.as_ref().map(|funding| outpoint(funding).to_string()),
-            capacity_sat: brief.funding.map_or(0, |funding| funding.value_sat),
+            phase,
+            funding: funding.as_ref().map(|funding| outpoint(funding).to_string()),
+            capacity_sat: funding.map_or(0, |funding| funding.value_sat),
             holder_number: brief.holder_number,
             to_holder_sat: brief.to_holder_sat,
             htlc_count: brief.htlcs,
             undecided: brief.is_undecided,
+            chain: (phase != Phase::Open || spent.is_some()).then(|| Chain::new(brief.close)),
         }
     }
 }
@@ -202,7 +233,7 @@ impl CommitmentView {
 }
 
 impl Details {
-    fn new(record: &View, max_past_htlcs: Option<u64>) -> Self {
+    fn new(record: &View, on_chain: OnChain, max_past_htlcs: Option<u64>) -> Self {
         let state = record.current();
         let ours = state.and_then(|state| state.holder.as_ref());
         let ours = ours.map(|holder| CommitmentView::new("holder", &holder.commitment, record.is_outdated()));
@@ -210,9 +241,17 @@ impl Details {
             let revoked = record.revocation(theirs.commitment.number).is_some();
             CommitmentView::new("counterparty", &theirs.commitment, revoked)
         });
-        let intent = record.seal.as_ref().map(|seal| seal.intent);
+        let status = on_chain.close.unless_pruned(record);
+        let brief = ChannelBrief {
+            close: status.in_brief(),
+            is_undecided: record.is_undecided,
+            ..ChannelBrief::of(record)
+        };
+        // Any spend freezes a channel as if for a forced close, in case a reorg undoes it.
+        let intent = record.seal.as_ref().map(|seal| seal.intent).filter(|_| status.confirmed().is_none());
+        let transactions = status.confirmed().into_iter().flat_map(|story| &story.transactions);
         Self {
-            line: Line { undecided: record.is_undecided, ..Line::new(&ChannelBrief::of(record)) },
+            line: Line::new(&brief),
             holder_is_funder: state.map(|state| state.params.holder_is_funder),
             past_htlcs: record.past_htlcs,
             max_past_htlcs,
@@ -222,6 +261,7 @@ impl Details {
                 cooperative: intent.is_cooperative(),
                 deadline_height: intent.is_dated().then_some(intent.height()),
             }),
+            transactions: transactions.map(Transaction::new).collect(),
             commitments: ours.into_iter().chain(theirs).collect(),
         }
     }
@@ -244,14 +284,20 @@ impl Details {
         if let Some(Close { cooperative, deadline_height }) = self.close {
             let how = if cooperative { "cooperative" } else { "forced" };
             lines.push(match deadline_height {
+                _ if matches!(line.chain, Some(Chain::Unknown)) => {
+                    format!("Close     {how}, unless some close has confirmed already")
+                }
                 Some(height) => format!("Close     {how}, to confirm by height {height}"),
                 None => format!("Close     {how}, with a deadline once a replica knows the height"),
             });
         }
-        if let Some((funding, ours)) = line.funding.as_ref().zip(self.holder_is_funder) {
-            let funder = if ours { "us" } else { "them" };
+        lines.extend(line.chain.as_ref().map(Chain::describe));
+        if let Some(funding) = &line.funding {
+            let funder = self
+                .holder_is_funder
+                .map_or("", |ours| if ours { ", funded by us" } else { ", funded by them" });
             lines.push(format!("Funding   {funding}"));
-            lines.push(format!("Capacity  {} sat, funded by {funder}", grouped(line.capacity_sat)));
+            lines.push(format!("Capacity  {} sat{funder}", grouped(line.capacity_sat)));
         }
         if let Some(most) = self.max_past_htlcs.filter(|_| line.phase == Phase::Open) {
             lines.push(format!(
@@ -266,7 +312,18 @@ impl Details {
                 );
             }
         }
-        for view in &self.commitments {
+        if !self.transactions.is_empty() {
+            lines.push(format!("\n{}", Transaction::table(&self.transactions)));
+        }
+        let spend = line.chain.as_ref().and_then(Chain::spend);
+        let can_count = |view: &&CommitmentView| {
+            spend.is_none_or(|spend| {
+                spend.by == Spender::Unknown
+                    || spend.commitment == Some(view.number)
+                        && (spend.by == Spender::Holder) == (view.owner == "holder")
+            })
+        };
+        for view in self.commitments.iter().filter(can_count) {
             let [ours, theirs, fee] =
                 [view.to_holder_sat, view.to_counterparty_sat, view.fee_sat].map(grouped);
             let whose = if view.owner == "holder" { "Our" } else { "Their" };

@@ -15,7 +15,7 @@ impl World {
         blocks.flat_map(|block| block.txdata.clone()).map(|tx| (tx.compute_txid(), tx)).collect()
     }
 
-    fn held_by(&self, script: &Script) -> u64 {
+    pub fn held_by(&self, script: &Script) -> u64 {
         let coins = self.chain.coins().filter(|(_, coin)| *coin.script_pubkey == *script);
         coins.map(|(_, coin)| coin.value.to_sat()).sum()
     }
