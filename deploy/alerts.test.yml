@@ -258,44 +258,58 @@ tests:
         eval_time: 35m
         exp_samples: [{labels: '{}', value: 1}]
 
-  - name: disks that fill are a ticket days ahead, and then a page
-    interval: 1h
+  - name: a disk that is nearly full pages within two minutes
+    interval: 1m
     input_series:
-      - {series: 'quorumwatch_disk_size_bytes{instance="r2"}', values: 1000x100}
-      - {series: 'quorumwatch_disk_available_bytes{instance="r2"}', values: 1000-10x100}
-      - {series: 'quorumwatch_disk_size_bytes{instance="r3"}', values: 1000x100}
-      - {series: 'quorumwatch_disk_available_bytes{instance="r3"}', values: 500x100}
+      - {series: 'quorumwatch_disk_size_bytes{instance="r2"}', values: 1000x9}
+      - {series: 'quorumwatch_disk_available_bytes{instance="r2"}', values: 50x4 40x4}
     promql_expr_test:
-      - {expr: &disks 'count by (alertname, instance) (ALERTS{alertstate="firing",alertname=~".*Disk.*"})', eval_time: 20h, exp_samples: []}
-      - expr: *disks
-        eval_time: 40h
-        exp_samples: [&filling {labels: '{alertname="QuorumwatchDiskFilling",instance="r2"}', value: 1}]
-      - expr: *disks
-        eval_time: 97h2m
-        exp_samples: [*filling, {labels: '{alertname="QuorumwatchDiskNearlyFull",instance="r2"}', value: 1}]
+      - {expr: &full 'count(ALERTS{alertstate="firing",alertname="QuorumwatchDiskNearlyFull"})', eval_time: 4m, exp_samples: []}
+      - {expr: *full, eval_time: 7m, exp_samples: [{labels: '{}', value: 1}]}
 
-  - name: history that grows steadily is a ticket four weeks ahead
-    interval: 1h
+  - name: a healthy cluster hides neither a dead one nor one whose targets are gone
+    interval: 1m
     input_series:
-      - {series: 'quorumwatch_disk_size_bytes{instance="r2"}', values: 800x400}
-      - {series: 'quorumwatch_disk_available_bytes{instance="r2"}', values: 800-1x400}
+      - {series: 'quorumwatch_trusted{cluster="well",instance="well0"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{cluster="well",instance="well1"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{cluster="well",instance="well2"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{cluster="well",instance="well3"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{cluster="well",instance="well4"}', values: 1x9}
+      - {series: 'up{job="quorumwatch",cluster="dead",instance="dead0"}', values: 0x9}
+      - {series: 'up{job="quorumwatch",cluster="gone",instance="gone0"}', values: 1 stale}
     promql_expr_test:
-      - {expr: *disks, eval_time: 120h, exp_samples: []}
-      - {expr: *disks, eval_time: 140h, exp_samples: [*filling]}
+      - expr: &by_cluster 'count by (alertname, cluster) (ALERTS{alertstate="firing"})'
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="QuorumwatchNoMajority",cluster="dead"}', value: 1}
+          - {labels: '{alertname="QuorumwatchNoMajority",cluster="gone"}', value: 1}
 
-  - name: damage that each of two starts finds, over a day apart, is a ticket for a day after the second
-    interval: 1h
+  - name: each cluster has its own node, chain and majority
+    interval: 1m
     input_series:
-      - {series: 'quorumwatch_store_damage_found{instance="r1"}', values: 1x60}
-      - {series: 'quorumwatch_store_scrubs{instance="r1"}', values: 0+20x29 0+20x30}
-      - {series: 'quorumwatch_store_damage_found{instance="r2"}', values: 0x60}
-      - {series: 'quorumwatch_store_scrubs{instance="r2"}', values: 0+20x29 0+20x30}
+      - {series: 'quorumwatch_trusted{cluster="a",instance="a0"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{cluster="a",instance="a1"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{cluster="a",instance="a2"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{cluster="a",instance="a3"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{cluster="b",instance="b0"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{cluster="b",instance="b1"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{cluster="b",instance="b2"}', values: 1x20}
+      - {series: 'quorumwatch_node_connected{cluster="b",instance="b0"}', values: 1 0x19}
+      - {series: 'quorumwatch_chain_reachable{cluster="a",instance="a0"}', values: 1x20}
+      - {series: 'quorumwatch_chain_reachable{cluster="b",instance="b0"}', values: 0x20}
+      - {series: 'quorumwatch_chain_height{cluster="a",instance="a0"}', values: 100x20}
+      - {series: 'quorumwatch_chain_height{cluster="b",instance="b0"}', values: 900x20}
+      - {series: 'quorumwatch_channels_near_max_past_htlcs{cluster="a",instance="a0"}', values: 1x20}
+      - {series: 'quorumwatch_channels_near_max_past_htlcs{cluster="a",instance="a1"}', values: 1x20}
+      - {series: 'quorumwatch_channels_near_max_past_htlcs{cluster="b",instance="b0"}', values: 1x20}
     promql_expr_test:
-      - expr: &damaged 'count by (instance) (ALERTS{alertname="QuorumwatchStoreDamaged", alertstate="firing"})'
-        eval_time: 32h
-        exp_samples: [{labels: '{instance="r1"}', value: 1}]
-      - {expr: *damaged, eval_time: 28h, exp_samples: []}
-      - {expr: *damaged, eval_time: 56h, exp_samples: []}
+      - expr: *by_cluster
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="QuorumwatchNoSpareReplica",cluster="b"}', value: 1}
+          - {labels: '{alertname="QuorumwatchNodeCutOff",cluster="b"}', value: 1}
+          - {labels: '{alertname="QuorumwatchChainUnreachable",cluster="b"}', value: 1}
+          - {labels: '{alertname="QuorumwatchChainUnwatched",cluster="b"}', value: 1}
 
   - name: a trusted replica whose disk is damaged, hung or full is not counted
     interval: 1m

@@ -1,8 +1,14 @@
-# Prometheus alert rules for one cluster, scraped as job "quorumwatch".
+# Prometheus alert rules for replicas that are scraped as job "quorumwatch". The label `cluster` tells clusters apart.
 # docs/operations.md says what each metric means, and docs/runbook.md what to do.
 groups:
   - name: quorumwatch
     rules:
+      # Zero for each cluster. One whose targets have gone counts for another hour, and no targets at all count as one.
+      - record: quorumwatch:clusters
+        expr: >
+          0 * group by (cluster) (last_over_time(up{job="quorumwatch"}[1h]) or quorumwatch_trusted)
+          or on () vector(0)
+
       # A replica that cannot be scraped has no series, so it counts as not trusted. Nor does one that cannot write,
       # or that reaches too few others to freeze a channel or punish a cheat.
       - record: quorumwatch:saving
@@ -11,10 +17,10 @@ groups:
           unless quorumwatch_live_peers < 2
 
       - record: quorumwatch:trusted_replicas
-        expr: sum(quorumwatch:saving) or vector(0)
+        expr: sum by (cluster) (quorumwatch:saving) or quorumwatch:clusters
 
       - record: quorumwatch:replicas_saving_for_node
-        expr: sum(quorumwatch:saving unless quorumwatch_node_connected == 0) or vector(0)
+        expr: sum by (cluster) (quorumwatch:saving unless quorumwatch_node_connected == 0) or quorumwatch:clusters
 
       - alert: QuorumwatchNoMajority
         expr: quorumwatch:trusted_replicas < 3
@@ -28,7 +34,7 @@ groups:
       - alert: QuorumwatchNodeCutOff
         expr: >
           quorumwatch:replicas_saving_for_node < 3
-          and max(max_over_time(quorumwatch_node_connected[1h])) == 1
+          and max by (cluster) (max_over_time(quorumwatch_node_connected[1h])) == 1
           and quorumwatch:trusted_replicas >= 3
         for: 1m
         labels: {severity: page}
@@ -47,7 +53,7 @@ groups:
       - alert: QuorumwatchNoSpareReplica
         expr: >
           quorumwatch:trusted_replicas >= 3
-          and quorumwatch:trusted_replicas - (sum(quorumwatch_store_damaged) or vector(0)) <= 3
+          and quorumwatch:trusted_replicas - (sum by (cluster) (quorumwatch_store_damaged) or quorumwatch:clusters) <= 3
         for: 5m
         labels: {severity: page}
         annotations:
@@ -71,7 +77,7 @@ groups:
           action: Run `quorumwatch status` to see whom it waits for.
 
       - alert: QuorumwatchStoresLost
-        expr: max(quorumwatch_too_many_stores_lost) == 1
+        expr: max by (cluster) (quorumwatch_too_many_stores_lost) == 1
         labels: {severity: page}
         annotations:
           summary: Three stores are empty or damaged, so the cluster cannot rejoin.
@@ -85,14 +91,14 @@ groups:
           action: Mount its disk. Only if that is gone for good, do what `quorumwatch status` says.
 
       - alert: QuorumwatchClusterBehind
-        expr: max(quorumwatch_cluster_behind) == 1
+        expr: max by (cluster) (quorumwatch_cluster_behind) == 1
         labels: {severity: page}
         annotations:
           summary: The cluster is proven to have lost updates, and closes no channel.
           action: Start each replica on its real disk, one at a time. See the runbook.
 
       - alert: QuorumwatchTwin
-        expr: max(quorumwatch_twins) > 0
+        expr: max by (cluster) (quorumwatch_twins) > 0
         for: 1m
         labels: {severity: ticket}
         annotations:
@@ -172,7 +178,7 @@ groups:
           action: Check that node, and the RPC password in the bundle.
 
       - alert: QuorumwatchChainBehind
-        expr: scalar(max(quorumwatch_chain_height)) - quorumwatch_chain_height > 1
+        expr: max by (cluster) (quorumwatch_chain_height) - on (cluster) group_right quorumwatch_chain_height > 1
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -182,8 +188,8 @@ groups:
       # Mainnet goes two hours without a block about once in three years.
       - alert: QuorumwatchChainUnwatched
         expr: >
-          max(quorumwatch_chain_reachable unless quorumwatch_live_peers < 2) == 0
-          or (max(quorumwatch_chain_height) == max(quorumwatch_chain_height offset 2h))
+          max by (cluster) (quorumwatch_chain_reachable unless quorumwatch_live_peers < 2) == 0
+          or (max by (cluster) (quorumwatch_chain_height) == max by (cluster) (quorumwatch_chain_height offset 2h))
         for: 2m
         labels: {severity: page}
         annotations:
@@ -191,7 +197,7 @@ groups:
           action: Check the Bitcoin Core nodes, and the links between the replicas.
 
       - alert: QuorumwatchClaimNearDeadline
-        expr: max(quorumwatch_claims_near_deadline) > 0
+        expr: max by (cluster) (quorumwatch_claims_near_deadline) > 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -200,7 +206,7 @@ groups:
 
       # The covered rate has a margin of a half.
       - alert: QuorumwatchFeeReserveLow
-        expr: count(3 * quorumwatch_fee_reserve_covers_sat_per_vbyte < quorumwatch_feerate_sat_per_vbyte) >= 3
+        expr: count by (cluster) (3 * quorumwatch_fee_reserve_covers_sat_per_vbyte < quorumwatch_feerate_sat_per_vbyte) >= 3
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -208,7 +214,7 @@ groups:
           action: Send coins to the fee address that `quorumwatch status` shows.
 
       - alert: QuorumwatchFeeReserveNearlyShort
-        expr: count(quorumwatch_fee_reserve_sat < 1.5 * quorumwatch_fee_reserve_needed_sat) >= 3
+        expr: count by (cluster) (quorumwatch_fee_reserve_sat < 1.5 * quorumwatch_fee_reserve_needed_sat) >= 3
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -216,7 +222,7 @@ groups:
           action: Send coins to the fee address that `quorumwatch status` shows.
 
       - alert: QuorumwatchChannelHistoryNearLimit
-        expr: count(quorumwatch_channels_near_max_past_htlcs > 0) >= 3
+        expr: count by (cluster) (quorumwatch_channels_near_max_past_htlcs > 0) >= 3
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -225,7 +231,7 @@ groups:
 
       # Losing the chain is an alarm too, but on one replica it need not wake anyone.
       - alert: QuorumwatchAlarm
-        expr: max(quorumwatch_alarms and quorumwatch_chain_reachable == 1) > 0
+        expr: max by (cluster) (quorumwatch_alarms and quorumwatch_chain_reachable == 1) > 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -233,7 +239,7 @@ groups:
           action: Run `quorumwatch status` to read it.
 
       - alert: QuorumwatchValuesNearLimit
-        expr: max(quorumwatch_value_bytes) > 3 * 2^30
+        expr: max by (cluster) (quorumwatch_value_bytes) > 3 * 2^30
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -241,7 +247,7 @@ groups:
           action: Have the node remove what it no longer needs, such as old payments and closed channels.
 
       - alert: QuorumwatchWritersDuel
-        expr: max(changes(quorumwatch_writer_epoch[10m])) > 3
+        expr: max by (cluster) (changes(quorumwatch_writer_epoch[10m])) > 3
         labels: {severity: page}
         annotations:
           summary: Writers keep taking over from each other.

@@ -1,4 +1,5 @@
 # Scrapes the cluster that `quorumwatch init` lays out on one machine. For real hosts, change the targets.
+# Give each further cluster its own list of targets and its own name.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -9,3 +10,4 @@ scrape_configs:
   - job_name: quorumwatch
     static_configs:
       - targets: ["127.0.0.1:9760", "127.0.0.1:9761", "127.0.0.1:9762", "127.0.0.1:9763", "127.0.0.1:9764"]
+        labels: {cluster: main}
