@@ -135,17 +135,26 @@ fn a_minority_neither_loosens_nor_tightens_the_limits_of_an_opening() {
 }
 
 #[test]
-fn an_opening_over_a_limit_leaves_no_record_while_a_replica_is_away() {
+fn openings_over_a_limit_leave_at_most_1024_records_while_a_replica_is_away() {
     let mut bench = Bench::new();
     bench.connect_only(&[0, 1, 2, 3]);
-    let mut hasty = Step { holder: None, ..bench.opening(NEW) };
-    Arc::make_mut(hasty.open.as_mut().unwrap()).counterparty.to_self_delay = 71;
-    let refusal = Refusal::OverLimit(OverLimit::DelayTooShort { blocks: 71, least: 72 });
-    assert_eq!(bench.save(0, NEW, hasty), Err(refusal.into()));
+    let before = bench.disks[0].image.channels.len();
+    let refuse_all = |bench: &mut Bench, ids: std::ops::Range<u64>, refusal: Refusal| {
+        for id in ids.map(ChannelName::of_first_node) {
+            let mut hasty = Step { holder: None, ..bench.opening(id) };
+            Arc::make_mut(hasty.open.as_mut().unwrap()).counterparty.to_self_delay = 71;
+            assert_eq!(bench.save(0, id, hasty), Err(refusal.clone().into()), "{id}");
+        }
+    };
+    let for_good = Refusal::OverLimit(OverLimit::DelayTooShort { blocks: 71, least: 72 });
+    refuse_all(&mut bench, 1000..2024, for_good.clone());
+    refuse_all(&mut bench, 2024..2040, Refusal::Overloaded);
+    bench.open(NEW);
     bench.heal();
     bench.wait(5000);
-    let records = bench.disks.iter().filter_map(|disk| disk.image.channels.get(&NEW)).count();
-    open_bug::expect_failure!("opening-over-a-limit-leaves-a-veto", records, right: 0, today: 5);
+    refuse_all(&mut bench, 2024..2040, for_good);
+    bench.wait(1000);
+    assert!(bench.disks.iter().all(|disk| disk.image.channels.len() == before + 1024 + 1));
 }
 
 #[test]

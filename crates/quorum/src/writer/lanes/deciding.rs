@@ -21,6 +21,8 @@ use crate::{
 const PATIENCE: Duration = Duration::from_millis(250);
 /// After a wait in vain there is none for this long, or a hung replica would slow the read of every channel.
 const IMPATIENT_FOR: Duration = Duration::from_secs(2);
+/// The veto of an opening leaves a record for good, and any peer can have its openings refused.
+const MAX_VETOED_OPENINGS: usize = 1024;
 
 pub(super) struct Reader {
     ticket: Ticket,
@@ -33,6 +35,7 @@ pub(super) struct Readers {
     /// How many lanes have a reader.
     pub lanes: usize,
     impatient_until: Time,
+    vetoed_openings: usize,
 }
 
 impl Readers {
@@ -109,6 +112,13 @@ impl Lanes {
         match self.tips.certainty(channel) {
             Certainty::Unasked => self.begin_read(link, epoch, channel),
             Certainty::Doubtful => {
+                if self.tips.position(channel).is_none() && !self.lanes[&channel].has_reader_due() {
+                    self.readers.vetoed_openings += 1;
+                    if self.readers.vetoed_openings > MAX_VETOED_OPENINGS {
+                        // This refusal says nothing of an earlier try.
+                        return self.answer_first(link, channel, Err(Refusal::Overloaded.into()));
+                    }
+                }
                 let veto =
                     Request::Veto { channel, epoch, tip: self.tips.position(channel).cloned().map(Box::new) };
                 self.begin_task(link, channel, Task::Veto(Call::new(link, veto).into()));
