@@ -10,4 +10,8 @@
 **Cause.** It is no leak. A counting allocator with backtraces put the growth into four buffers of a fixed size, which fill as channels pass: recent changes (24 MiB), parsed basepoints (16), recent events (14) and next points (5).
 Only the tombstone stays, at about 350 bytes with its index and summary, and a restart keeps that too.
 
-**The bound.** Those buffers take about 60 MiB between them. A tombstone must stay, or an old disk would bring its channel back. Nothing was changed, and the test passed from the start.
+**The bound.** Those buffers have a fixed length. A tombstone must stay, or an old disk would bring its channel back.
+
+**What a review found.** More than a third was not needed. Each entry in the log of changes kept its seal's summary, and each event took the room of the largest kind.
+An entry now gives its seal up after a second, and events are kept encoded. Together that took the test's figure from 884 bytes to 561.
+A tombstone is also a whole record with a summary, of which its name, its preimages and its outcome are needed. A table of their own could save about 250 bytes more, and would change every reader of the records.

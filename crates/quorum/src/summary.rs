@@ -67,6 +67,10 @@ impl Summary {
         Self { id, saved_count, ..Self::default() }
     }
 
+    pub(crate) fn is_sealed(&self) -> bool {
+        self.seal.is_some()
+    }
+
     /// Saved or not.
     pub(crate) fn update_count(&self) -> u64 {
         self.saved_count.saturating_add(self.tail.is_some().into())

@@ -11,7 +11,8 @@ const PER_ANSWER: usize = 1024;
 
 pub(super) struct EventLog {
     run: u64,
-    events: VecDeque<Event>,
+    /// Encoded, which takes most of them half the memory.
+    events: VecDeque<Box<[u8]>>,
     dropped: u64,
     pruned_at_start: u64,
     /// Since the start. A tombstone that was only copied comes without its channel's events.
@@ -39,7 +40,7 @@ impl EventLog {
             self.events.pop_front();
             self.dropped += 1;
         }
-        self.events.push_back(event);
+        self.events.push_back(borsh::to_vec(&event).expect("encoding to memory cannot fail")[..].into());
     }
 
     pub fn end(&self) -> Cursor {
@@ -51,7 +52,11 @@ impl EventLog {
         let skipped = if cursor.run == self.run { cursor.index.saturating_sub(self.dropped) } else { 0 };
         let start = skipped.min(self.events.len() as u64) as usize;
         let end = self.events.len().min(start + PER_ANSWER);
-        let events = self.events.range(start..end).filter(|event| still_holds(event)).cloned().collect();
+        let kept = self.events.range(start..end);
+        let events = kept
+            .map(|bytes| borsh::from_slice(bytes).expect("`push` encoded it"))
+            .filter(still_holds)
+            .collect();
         Answer::Events { next: self.cursor(end), events }
     }
 

@@ -105,7 +105,7 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
             let scan_from = scan(core, from, LISTED_CHANNELS, &mut summaries);
             Listing { summaries, next: Cursor { scan_from, ..cursor }, complete: false }
         }
-        None => match core.changes.since(cursor.index, core.now) {
+        None => match core.changes.since(cursor.index, core.now, |id| core.summary(id)) {
             Some((summaries, index, complete)) => {
                 Listing { summaries, next: Cursor { index, ..cursor }, complete }
             }
