@@ -9,6 +9,15 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
+use ldk_rig::{
+    by_hand, chain, closes,
+    disk::Image,
+    node::{Identity, Node},
+    payments::{self, Hop, Path, Payment},
+    scene::{self, Guarded},
+    signing::Store,
+    world::{CHANNEL_SAT, PATIENCE, World},
+};
 use lightning::{
     chain::{BestBlock, Listen, channelmonitor::Balance},
     ln::channelmanager::PaymentId,
@@ -19,16 +28,7 @@ use lightning::{
 };
 use quorumwatch_ldk::{Notice, StartError};
 
-use crate::{
-    by_hand, chain, closes,
-    disk::Image,
-    node::{Identity, Node},
-    payments::{self, Hop, Path, Payment},
-    refunds,
-    scene::{self, Guarded},
-    signing::Store,
-    world::{CHANNEL_SAT, PATIENCE},
-};
+use crate::refunds;
 
 const SAT: u64 = 1_000_000;
 const SAVE: Duration = Duration::from_secs(1);
@@ -159,11 +159,15 @@ pub fn an_earlier_releases_proof_stops_every_start_until_a_recovery(cluster: &Ar
     recover(&mut world, &bc, &payment)
 }
 
-/// A forward is pending in the backup, and C holds it. B is off.
-fn move_a_forward_in(cluster: &Arc<Cluster>, has_paid_c_since: bool) -> Result<(Guarded, Path, Payment)> {
+/// What `send` sends is pending in the backup, and C holds it. B is off.
+fn move_an_htlc_in(
+    cluster: &Arc<Cluster>,
+    send: fn(&World<KeysManager>, &Path, u64) -> Result<Payment>,
+    has_paid_c_since: bool,
+) -> Result<(Guarded, Path, Payment)> {
     let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
     let path = stock.open_path()?;
-    let payment = payments::send(&stock, &path, SAT)?;
+    let payment = send(&stock, &path, SAT)?;
     stock.books.held.insert(payment.hash, false);
     stock.run_until("the payment to arrive", |world| world.books.held[&payment.hash])?;
     let backup = stock.b().disk.image();
@@ -208,7 +212,7 @@ fn expect_a_to_pay(world: &mut Guarded, payment: &Payment) -> Result<()> {
 }
 
 fn collect_a_forward(cluster: &Arc<Cluster>, has_paid_c_since: bool) -> Result<()> {
-    let (mut world, path, payment) = move_a_forward_in(cluster, has_paid_c_since)?;
+    let (mut world, path, payment) = move_an_htlc_in(cluster, payments::send, has_paid_c_since)?;
     world.recover_b(Image::new())?;
     confirm_the_close_of_a(&mut world, &path.ab)?;
     confirm_the_claim_of_c(&mut world, &path.bc, &payment)?;
@@ -226,7 +230,7 @@ pub fn a_forward_is_collected_though_its_onward_channel_has_moved(cluster: &Arc<
 
 /// The first B never scans, and saves a manager that is past the claim. The second saves nothing of what it finds.
 pub fn a_claim_from_before_the_recovery_is_found_by_a_later_start(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, path, payment) = move_a_forward_in(cluster, true)?;
+    let (mut world, path, payment) = move_an_htlc_in(cluster, payments::send, true)?;
     confirm_the_claim_of_c(&mut world, &path.bc, &payment)?;
     let identity = Identity { store: Store::ClusterBackup, ..world.b_identity };
     world.b.insert(Node::start(identity, Image::new(), cluster)?).connect_blocks(cluster)?;
@@ -240,7 +244,7 @@ pub fn a_claim_from_before_the_recovery_is_found_by_a_later_start(cluster: &Arc<
 
 /// A reorg undoes both claims, and B restarts while no block has the preimage.
 pub fn a_forward_is_collected_across_a_reorg(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, path, payment) = move_a_forward_in(cluster, true)?;
+    let (mut world, path, payment) = move_an_htlc_in(cluster, payments::send, true)?;
     world.recover_b(Image::new())?;
     confirm_the_close_of_a(&mut world, &path.ab)?;
     confirm_the_claim_of_c(&mut world, &path.bc, &payment)?;
@@ -261,11 +265,14 @@ pub fn a_forward_is_collected_across_a_reorg(cluster: &Arc<Cluster>) -> Result<(
     expect_a_to_pay(&mut world, &payment)
 }
 
-/// B has run on the backup without C, and A has sent the same hash over a new channel.
+/// B has run on the backup without C, and A has sent the same hash over a new channel, and no other.
 pub fn a_guarded_channel_gets_the_preimage_from_an_adopted_one_that_has_moved(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
-    let (mut world, path, payment) = move_a_forward_in(cluster, true)?;
+    let pay_c = |stock: &World<_>, path: &Path, sat| {
+        payments::send_over(stock.b(), &[(stock.c.id(), &path.bc, sat * 1000)], &stock.c, sat)
+    };
+    let (mut world, path, payment) = move_an_htlc_in(cluster, pay_c, true)?;
     world.start_b(Image::new())?;
     world.connect_a()?;
     world.run_until("A to reconnect", |world| world.a.manager.list_usable_channels().len() == 1)?;

@@ -9,6 +9,14 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use client::Closing;
 use lab::Cluster;
+use ldk_rig::{
+    by_hand, closes, faults,
+    payments::Hop,
+    scene::{self, Guarded, refused},
+    services,
+    signing::Store,
+    world::CHANNEL_SAT,
+};
 use lightning::{
     ln::{
         channel_state::ChannelShutdownState::{NotShuttingDown, ResolvingHTLCs, ShutdownInitiated},
@@ -17,15 +25,6 @@ use lightning::{
     sign::KeysManager,
 };
 use trace::{Op, Party};
-
-use crate::{
-    by_hand, closes, faults,
-    payments::Hop,
-    scene::{self, Guarded, refused},
-    services,
-    signing::Store,
-    world::CHANNEL_SAT,
-};
 
 fn expect_cooperative(world: &mut Guarded, bc: &Hop) -> Result<()> {
     world.run_until("the close", |world| {

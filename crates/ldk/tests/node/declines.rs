@@ -8,16 +8,15 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bitcoin::FeeRate;
 use lab::Cluster;
-use lightning::{ln::msgs::MessageSendEvent, sign::KeysManager, util::config::UserConfig};
-use trace::Op;
-
-use crate::{
+use ldk_rig::{
     closes,
     payments::{self, Hop, Path},
     scene::{self, Guarded},
     signing::Store,
     world::{CHANNEL_SAT, PATIENCE},
 };
+use lightning::{ln::msgs::MessageSendEvent, sign::KeysManager, util::config::UserConfig};
+use trace::Op;
 
 pub fn the_first_forward_after_a_start_is_declined(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;

@@ -5,17 +5,16 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use channel::ChannelLimits;
 use lab::Cluster;
-use lightning::{
-    ln::msgs::{BaseMessageHandler, MessageSendEvent},
-    util::config::{MaxDustHTLCExposure, UserConfig},
-};
-
-use crate::{
+use ldk_rig::{
     closes,
     payments::{self, Hop, Path},
     scene::{self, Guarded, refused},
     services,
     signing::Store,
+};
+use lightning::{
+    ln::msgs::{BaseMessageHandler, MessageSendEvent},
+    util::config::{MaxDustHTLCExposure, UserConfig},
 };
 
 const SLOTS: usize = 50;

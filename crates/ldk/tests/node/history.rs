@@ -4,14 +4,14 @@ use std::{sync::Arc, time::Instant};
 
 use anyhow::{Result, ensure};
 use lab::Cluster;
-
-use crate::{
+use ldk_rig::{
     payments,
-    recoveries::expect_swept,
     scene::{self, Guarded, refused},
     signing::Store,
     world::{CHANNEL_SAT, PATIENCE},
 };
+
+use crate::recoveries::expect_swept;
 
 /// LDK's words for an HTLC that follows its sender's `shutdown`.
 const LATE_HTLC: &str = "Got add HTLC message when channel was not";

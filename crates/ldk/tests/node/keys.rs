@@ -9,18 +9,17 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use lab::Cluster;
-use lightning::{
-    ln::msgs::{BaseMessageHandler, ChannelMessageHandler},
-    util::persist::KVStoreSync,
-};
-use trace::{Op, Party};
-
-use crate::{
+use ldk_rig::{
     by_hand, closes, faults,
     scene::{self, Guarded},
     signing::Store,
     world::PATIENCE,
 };
+use lightning::{
+    ln::msgs::{BaseMessageHandler, ChannelMessageHandler},
+    util::persist::KVStoreSync,
+};
+use trace::{Op, Party};
 
 /// The cluster is out of reach during the call.
 fn expect_no_block(cluster: &Cluster, call: impl FnOnce() + Send + 'static) -> Result<()> {

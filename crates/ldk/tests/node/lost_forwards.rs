@@ -6,21 +6,20 @@ use std::{fs, mem, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
-use lightning::sign::KeysManager;
-use trace::Op;
-use wire::Member;
-
-use crate::{
+use ldk_rig::{
     closes,
     disk::Image,
     node::{Identity, Node},
     payments::{self, Hop, Path, Payment},
-    recoveries::expect_swept,
-    refunds,
     scene::{self, Guarded},
     signing::Store,
     world::CHANNEL_SAT,
 };
+use lightning::sign::KeysManager;
+use trace::Op;
+use wire::Member;
+
+use crate::{recoveries::expect_swept, refunds};
 
 const SAT: u64 = 1_000_000;
 

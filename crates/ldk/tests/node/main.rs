@@ -1,9 +1,10 @@
-//! A guarded LDK node between two stock ones, on five replica processes. A pays C through B, as in `ldk_routing`,
-//! whose nodes these are. `LDK_LOG=1` prints their logs.
+//! A guarded LDK node between two stock ones, on five replica processes. A pays C through B.
+//! `LDK_LOG=1` prints their logs.
 
 mod adopted_backups;
 mod cooperation;
 mod declines;
+mod example;
 mod fees;
 mod history;
 mod keys;
@@ -15,43 +16,9 @@ mod proofs;
 mod recoveries;
 mod refunds;
 mod repeats;
-mod scene;
 mod store;
 mod unordered_closes;
 mod waiting_closes;
-
-#[allow(dead_code, reason = "the example uses more of it")]
-#[path = "../../examples"]
-mod rig {
-    #[path = "ldk_routing/by_hand.rs"]
-    pub mod by_hand;
-    #[path = "common/chain.rs"]
-    pub mod chain;
-    #[path = "ldk_routing/closes.rs"]
-    pub mod closes;
-    #[path = "ldk_routing/crashes.rs"]
-    pub mod crashes;
-    #[path = "ldk_routing/disk.rs"]
-    pub mod disk;
-    #[path = "ldk_routing/faults.rs"]
-    pub mod faults;
-    #[path = "ldk_routing/link.rs"]
-    pub mod link;
-    #[path = "common/local_cluster.rs"]
-    pub mod local_cluster;
-    #[path = "ldk_routing/node.rs"]
-    pub mod node;
-    #[path = "ldk_routing/old_cluster.rs"]
-    pub mod old_cluster;
-    #[path = "ldk_routing/payments.rs"]
-    pub mod payments;
-    #[path = "common/services.rs"]
-    pub mod services;
-    #[path = "ldk_routing/signing.rs"]
-    pub mod signing;
-    #[path = "ldk_routing/world.rs"]
-    pub mod world;
-}
 
 use std::{num::NonZero, sync::Arc, thread};
 
@@ -59,20 +26,17 @@ use anyhow::Result;
 use channel::Limits;
 use clap::Parser;
 use lab::Cluster;
+use ldk_rig::local_cluster;
 use libtest_mimic::{Arguments, Trial};
-
-use crate::rig::{
-    by_hand, chain, closes, crashes, disk, faults, link, local_cluster, node, old_cluster, payments,
-    services, signing, world,
-};
 
 /// Each test keeps about this many busy.
 const CORES_FOR_EACH: usize = 4;
 
 #[derive(Parser)]
-struct Process {
-    #[command(subcommand)]
-    role: local_cluster::Role,
+enum Role {
+    #[command(flatten)]
+    Cluster(local_cluster::Role),
+    Example(example::ldk_node::Options),
 }
 
 fn trial(name: &str, test: fn(&Arc<Cluster>) -> Result<()>, limits: Limits) -> Trial {
@@ -92,8 +56,10 @@ macro_rules! trials {
 }
 
 fn main() -> Result<()> {
-    if let Ok(process) = Process::try_parse() {
-        return process.role.play();
+    match Role::try_parse() {
+        Ok(Role::Cluster(role)) => return role.play(),
+        Ok(Role::Example(options)) => return example::ldk_node::run(options),
+        Err(_) => {}
     }
     let mut arguments = Arguments::from_args();
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
@@ -201,6 +167,7 @@ fn main() -> Result<()> {
         store::writes_that_wait_count_as_much_as_saved_ones,
         store::a_monitor_grows_by_at_most_169_bytes_for_a_lone_payment,
         declines::the_first_forward_after_a_start_is_declined,
+        example::forwards_is_replaced_and_closes,
     ];
     libtest_mimic::run(&arguments, trials).exit()
 }

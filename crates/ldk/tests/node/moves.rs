@@ -5,6 +5,12 @@ use std::{fs, sync::Arc};
 use anyhow::{Result, ensure};
 use bitcoin::{ScriptBuf, secp256k1::Secp256k1};
 use lab::Cluster;
+use ldk_rig::{
+    by_hand, closes,
+    scene::{self, refused},
+    services,
+    signing::Store,
+};
 use lightning::{
     ln::msgs::BaseMessageHandler,
     sign::{KeysManager, OutputSpender},
@@ -12,13 +18,6 @@ use lightning::{
 };
 use lightning_persister::fs_store::FilesystemStore;
 use quorumwatch_ldk::{Guard, Notice, StartError};
-
-use crate::{
-    by_hand, closes,
-    scene::{self, refused},
-    services,
-    signing::Store,
-};
 
 pub fn a_move_that_cannot_retire_the_old_store_leaves_it_as_it_was(cluster: &Arc<Cluster>) -> Result<()> {
     let folder = tempfile::tempdir()?;

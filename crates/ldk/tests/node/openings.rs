@@ -12,14 +12,13 @@ use std::{
 
 use anyhow::{Result, ensure};
 use lab::Cluster;
-use lightning::util::persist::KVStoreSync;
-
-use crate::{
+use ldk_rig::{
     payments::Hop,
     scene::{self, Guarded, refused},
     signing::Store,
     world::CHANNEL_SAT,
 };
+use lightning::util::persist::KVStoreSync;
 
 /// A reconnect has LDK say `channel_ready` early, and C sends a commitment on that.
 pub fn no_funding_goes_out_before_the_cluster_has_a_commitment(cluster: &Arc<Cluster>) -> Result<()> {

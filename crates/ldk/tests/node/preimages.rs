@@ -4,16 +4,15 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use lab::Cluster;
-use lightning::util::persist::KVStoreSync;
-use quorumwatch_ldk::PREIMAGE_NAMESPACE;
-use trace::Op;
-
-use crate::{
+use ldk_rig::{
     closes,
     payments::{self, EXPIRY_BLOCKS},
     scene::{self, Guarded},
     signing::Store,
 };
+use lightning::util::persist::KVStoreSync;
+use quorumwatch_ldk::PREIMAGE_NAMESPACE;
+use trace::Op;
 
 pub fn a_second_payment_with_a_saved_hash_is_collected_while_the_node_is_off(
     cluster: &Arc<Cluster>,

@@ -4,19 +4,19 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use lab::Cluster;
-use lightning::{ln::msgs::BaseMessageHandler, util::persist::KVStoreSync};
-use quorumwatch_ldk::Notice;
-use trace::Op;
-
-use crate::{
+use ldk_rig::{
     by_hand, closes,
     disk::Image,
     old_cluster::{self, is_proven_behind},
     payments::Path,
-    refunds,
     scene::{self, Guarded},
     signing::Store,
 };
+use lightning::{ln::msgs::BaseMessageHandler, util::persist::KVStoreSync};
+use quorumwatch_ldk::Notice;
+use trace::Op;
+
+use crate::refunds;
 
 fn roll_back(world: &mut Guarded) -> Result<()> {
     old_cluster::restore_images(world)?;

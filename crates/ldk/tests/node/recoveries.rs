@@ -4,19 +4,19 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
-use lightning::{ln::channelmanager::PaymentId, util::persist::KVStoreSync};
-use lightning_persister::fs_store::FilesystemStore;
-use quorumwatch_ldk::{Guard, NAMESPACE, StartError};
-
-use crate::{
+use ldk_rig::{
     chain, closes, crashes,
     disk::{Disk, Image},
     payments::{self, Path},
-    refunds,
     scene::{self, Guarded},
     signing::Store,
     world::CHANNEL_SAT,
 };
+use lightning::{ln::channelmanager::PaymentId, util::persist::KVStoreSync};
+use lightning_persister::fs_store::FilesystemStore;
+use quorumwatch_ldk::{Guard, NAMESPACE, StartError};
+
+use crate::refunds;
 
 const SAT: u64 = 1_000_000;
 /// Of four closes, and far less than any payment here.

@@ -4,15 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
-use trace::Op;
-
-use crate::{
+use ldk_rig::{
     closes,
     disk::Image,
     payments::{self, Hop, Path, Payment},
     scene::{self, Guarded},
     signing::Store,
 };
+use trace::Op;
 
 const SAT: u64 = 1_000_000;
 /// LDK gives a payment up once the commitment without it is six blocks deep.

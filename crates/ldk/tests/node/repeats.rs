@@ -7,14 +7,13 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
-use lightning::ln::msgs::{ChannelMessageHandler, MessageSendEvent, UpdateFulfillHTLC};
-
-use crate::{
+use ldk_rig::{
     by_hand, closes,
     scene::{self, Guarded},
     signing::Store,
     world::PATIENCE,
 };
+use lightning::ln::msgs::{ChannelMessageHandler, MessageSendEvent, UpdateFulfillHTLC};
 
 pub fn a_fulfil_that_is_repeated_late_is_claimed_once(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;

@@ -5,15 +5,14 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use futures_util::{FutureExt, future::join_all};
 use lab::Cluster;
-use lightning::util::{persist::KVStore, ser::Writeable};
-use trace::{Op, Party};
-
-use crate::{
+use ldk_rig::{
     closes, faults,
     payments::{self, Path},
     scene::{self, Guarded},
     signing::Store,
 };
+use lightning::util::{persist::KVStore, ser::Writeable};
+use trace::{Op, Party};
 
 fn route(world: &mut Guarded, path: &mut Path, count: u32) -> Result<()> {
     payments::route(world, path, (count, payments::WINDOW), |_, _| Ok(()))

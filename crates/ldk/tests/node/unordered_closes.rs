@@ -4,14 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
-use trace::Op;
-
-use crate::{
+use ldk_rig::{
     closes,
     payments::{Hop, Path},
     scene::{self, Guarded},
     signing::Store,
 };
+use trace::Op;
 
 fn is_unasked(world: &Guarded, hop: &Hop) -> Option<bool> {
     Some(world.record(hop).ok()?.seal.as_ref()?.intent.is_unasked())

@@ -4,19 +4,18 @@ use std::{mem, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use lab::Cluster;
-use lightning::{
-    ln::channel_state::ChannelShutdownState::{NegotiatingClosingFee, ResolvingHTLCs},
-    sign::KeysManager,
-};
-use trace::{Op, Party};
-
-use crate::{
+use ldk_rig::{
     closes, faults,
     payments::Hop,
     scene::{self, Guarded, refused},
     signing::Store,
     world::World,
 };
+use lightning::{
+    ln::channel_state::ChannelShutdownState::{NegotiatingClosingFee, ResolvingHTLCs},
+    sign::KeysManager,
+};
+use trace::{Op, Party};
 
 /// Longer than a close may wait with its peer connected.
 const STALL: Duration = Duration::from_secs(12);
