@@ -25,7 +25,7 @@ use lab::Cluster;
 use ldk_rig::{
     closes, crashes, faults,
     local_cluster::{self, Role},
-    payments,
+    payments::{self, Path},
     world::World,
 };
 use lightning::sign::KeysManager;
@@ -55,36 +55,49 @@ fn main() -> Result<()> {
     if let Some(role) = cli.role {
         return role.play();
     }
-    let with_cluster = |check: &dyn Fn(&Arc<Cluster>) -> Result<()>| {
-        local_cluster::run(
-            |options| (options.partitions, options.chain_cuts) = (true, true),
-            |cluster, _| check(cluster),
-        )
-    };
-    if cli.safety.is_none() {
-        with_cluster(&|cluster| run(cluster, cli.payments, cli.verbose))?;
-    }
     let checks = cli.safety.as_ref().map_or(safety::Check::value_variants(), slice::from_ref);
+    if cli.safety.is_some() {
+        check_beside(|| Ok(()), checks, cli.verbose)?;
+    } else {
+        with_cluster(|cluster| {
+            let (world, path) = compare_speed(cluster, cli.payments, cli.verbose)?;
+            check_beside(|| route_and_close(world, path, cli.payments), checks, cli.verbose)
+        })?;
+    }
+    println!("Every check passed.");
+    Ok(())
+}
+
+fn with_cluster(check: impl FnOnce(&Arc<Cluster>) -> Result<()>) -> Result<()> {
+    local_cluster::run(
+        |options| (options.partitions, options.chain_cuts) = (true, true),
+        |cluster, _| check(cluster),
+    )
+}
+
+/// This thread does `first`, and then its share of the checks.
+fn check_beside(first: impl FnOnce() -> Result<()>, checks: &[safety::Check], verbose: bool) -> Result<()> {
     let next = AtomicUsize::new(0);
     let take_turns = || {
         while let Some(&check) = checks.get(next.fetch_add(1, Ordering::Relaxed)) {
-            with_cluster(&|cluster| safety::run(cluster, check, cli.verbose))
+            with_cluster(|cluster| safety::run(cluster, check, verbose))
                 .with_context(|| format!("{check:?}"))?;
         }
         anyhow::Ok(())
     };
     // Logs of several nodes with one name would be of no use.
     let at_once =
-        if cli.verbose { 1 } else { thread::available_parallelism()?.get().div_ceil(CORES_FOR_A_CHECK) };
+        if verbose { 1 } else { thread::available_parallelism()?.get().div_ceil(CORES_FOR_A_CHECK) };
     thread::scope(|scope| {
-        let threads = Vec::from_iter((0..at_once).map(|_| scope.spawn(take_turns)));
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a check panicked"))
-    })?;
-    println!("Every check passed.");
-    Ok(())
+        let others = Vec::from_iter((1..at_once).map(|_| scope.spawn(take_turns)));
+        first()?;
+        take_turns()?;
+        others.into_iter().try_for_each(|thread| thread.join().expect("a check panicked"))
+    })
 }
 
-fn run(cluster: &Arc<Cluster>, count: u32, verbose: bool) -> Result<()> {
+/// Nothing runs beside it, since it prints times.
+fn compare_speed(cluster: &Arc<Cluster>, count: u32, verbose: bool) -> Result<(World<Guard>, Path)> {
     let mut stock = World::<KeysManager>::start(cluster, verbose)?;
     let mut path = stock.open_path()?;
     let own_speed = payments::time(&mut stock, &mut path, count)?;
@@ -96,7 +109,10 @@ fn run(cluster: &Arc<Cluster>, count: u32, verbose: bool) -> Result<()> {
     println!("Payments per second with no faults, {} at a time (one at a time):", payments::WINDOW);
     println!("  B with LDK's own signer  {own_speed}");
     println!("  B guarded                {guarded_speed}");
+    Ok((world, path))
+}
 
+fn route_and_close(mut world: World<Guard>, mut path: Path, count: u32) -> Result<()> {
     faults::route(&mut world, &mut path, count).context("routing under faults")?;
     crashes::at_every_message(&mut world, &mut path).context("crashing B at every message")?;
     mistakes::all(&mut world, &mut path)?;

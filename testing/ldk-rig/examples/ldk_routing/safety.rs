@@ -8,8 +8,15 @@ use ldk_rig::{old_cluster, signing::Store, world::World};
 
 use crate::{adopted, backups, cooperation, early_revocation, limits, races, retries};
 
+/// They start in this order, so those that mine hundreds of blocks come first.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Check {
+    /// The cluster prunes a channel while B is off
+    AdoptedBesidePruned,
+    /// B's store goes back to just before a forward
+    BackupOneWriteOld,
+    /// Only LDK's part of B's store goes back
+    BackupOfLdkAlone,
     /// A revokes before B has signed, to have a payment forwarded
     EarlyRevocation,
     /// The same messages, with LDK's own signer
@@ -24,8 +31,6 @@ pub enum Check {
     RetriedSignature,
     /// B closes an adopted channel just after an update, and is killed
     AdoptedClose,
-    /// The cluster prunes a channel while B is off
-    AdoptedBesidePruned,
     /// C repeats a fulfil as A reconnects, and a standby takes over
     RepeatedFulfil,
     /// The same fulfil, through the guard's handler
@@ -44,10 +49,6 @@ pub enum Check {
     OldCluster,
     /// The same, with B's store in the cluster
     OldClusterAndStore,
-    /// B's store goes back to just before a forward
-    BackupOneWriteOld,
-    /// Only LDK's part of B's store goes back
-    BackupOfLdkAlone,
     /// B restarts before a cooperative close has confirmed
     CooperativeRestart,
     /// Timers tick while a cooperative close has no majority
