@@ -7,6 +7,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 import quorumwatch
 
 from faults.rig import scenes
@@ -14,7 +15,7 @@ from faults.rig.bolt3 import OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, PROGRAM, Cluster
 from faults.rig.disks import swap_disk
-from faults.rig.restores import back_up_all
+from faults.rig.restores import back_up_all, peer_proves_the_loss
 from faults.rig.transaction import named
 from faults.rig.verdict import require
 from faults.rig.waiting import until, within
@@ -138,6 +139,40 @@ def test_original_disks_on_new_machines_serve_once_they_are_attested(cluster: Cl
     cluster.kill(*ALL, power_cut=True)
     cluster.start(*ALL)
     cluster.wait_until_ready()
+
+
+@pytest.mark.parametrize(("restored", "rebooted"), [(4, 5), (5, 2), (5, 4), (5, 5)])
+def test_witnesses_from_before_attest_make_backups_no_more_than_whole_images(
+    cluster: Cluster, restored: int, rebooted: int
+) -> None:
+    channel, witnesses = Channel(cluster), [cluster.durable_witness(replica) for replica in ALL]
+    cluster.end("gateway")
+    cluster.kill(*ALL, power_cut=True)
+    for replica, witness in enumerate(witnesses):
+        shutil.copytree(cluster.data(replica), cluster.data(replica).with_name("backup"))
+        witness.rename(witness.with_name("left-behind"))
+    cluster.start(*ALL)
+    cluster.attest(*ALL)
+    require_service(cluster, channel)
+
+    cluster.end("gateway")
+    cluster.kill(*ALL)
+    cluster.kill(*range(rebooted), power_cut=True)
+    restore(cluster, *range(restored))
+    for witness in witnesses[:restored]:
+        shutil.rmtree(witness)
+        witness.with_name("left-behind").rename(witness)
+    cluster.start(*ALL)
+    if restored == rebooted:
+        cluster.start_gateway()
+        peer_proves_the_loss(channel)
+    elif rebooted == 4:
+        until(lambda: cluster.status()["awaiting_replace"] == [4], "the request for `replace`")
+    else:
+        require_refusal(cluster, channel)
+    require(not within(3, lambda: cluster.status()["serving"]), "old stores serve")
+    cluster.command("close", f"{channel.id:016x}", "--timeout", "2")
+    require(not channel.revoked_and_sent(), "a revoked commitment was sent")
 
 
 def test_two_whole_images_rejoin_after_a_blackout(cluster: Cluster) -> None:
