@@ -35,7 +35,7 @@ The stop is now final, so a false proof costs every channel.
 
 - After a real loss no channel stays open, and the cluster answers no read or list.
 - A proof no longer ends the wait of a minute, so that runs after the way back too.
-- Three things need more care after whole images, and none after restored stores. The node must be restarted. With no proof, the real disks' last 250 ms are not protected, since brought tails are gone.
+- Three things need more care after whole images, and none after restored stores. The node must be restarted. With no proof, the real disks' last 250 ms were not protected, since brought tails are gone. [Kept shares](kept-shares.md) have since mended that.
   And if the images saved anything and all five are swapped at once, that is a second loss, and its proof [trips the real disks for good](bugs/hasty-way-back-trips-the-real-disks.md). `status` therefore says when to take the next.
 
 A real machine that returns among images with no proof [can drop its last update](bugs/rejoin-drops-real-disks-update.md). The commit "Keep the tails of a real machine that returns among images" kept the tails of any whole store whose peers had all rebooted since it ran.

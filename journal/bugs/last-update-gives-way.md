@@ -16,4 +16,4 @@ Marking every dropped tail would be wrong, since any writer that dies can leave 
 
 **What stays.** Those last 250 ms fall under [old disks with no proof](old-disks-with-no-proof-publish-a-revoked-state.md) until three of their holders are back, and have not restarted. They stay there for a store whose machine rebooted more often in the lost history than its stand-in's did, and for stand-ins that lose power in turn.
 
-**Since 0.5.0.** Restored stores save nothing, so brought tails are gone. After whole images, the last 250 ms are protected only once a proof has come. See [salvage](../salvage.md).
+**Since 0.5.0.** Restored stores save nothing, so brought tails are gone. After whole images, the last 250 ms are protected by [kept shares](../kept-shares.md).

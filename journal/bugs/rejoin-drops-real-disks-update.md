@@ -9,4 +9,4 @@
 
 **Cause.** Each rejoin [dropped the tail](../lone-tails.md), which three trusted images lacked. No release had that rule.
 
-**Fix.** A tail is dropped only if a later writer has taken over, since no other can have called it unsaved. If a node has taken over on the images and nobody has proved them behind, they are [past the faults covered](../../docs/promises.md), and its reads stand.
+**Fix.** A tail is dropped only if a later writer has taken over, since no other can have called it unsaved. A node that had taken over on the images needed [a second fix](node-on-images-drops-real-disks-update.md).

@@ -9,7 +9,7 @@ use signer::Certificate;
 use crate::{
     Birth, Breach, BrokenInvariant, Channel, Channels, Damage, Epoch, Extent, Fact, FirstBids, Gap,
     Incarnation, Lives, Record, Registers, ReplicaSet, Seal, Setback, Stamp, Tail, Tripwire, Value, Vector,
-    invariants,
+    invariants, shares::AttemptId,
 };
 
 /// After this many new HTLCs a channel's history row lists the older pending ones again. A penalty reads back only
@@ -113,6 +113,8 @@ pub enum Change {
     } = 11,
     /// A rejoin has found that the tail was never saved.
     DropTail(ChannelName) = 12,
+    /// The replica gives its share for a tail that it had copied, or had accepted under another vector.
+    AcceptAgain(ChannelName) = 14,
     /// The node's `cltv_expiry_delta`, from the update that is accepted next.
     ExpiryDelta {
         channel: ChannelName,
@@ -158,6 +160,7 @@ impl Change {
             Self::Merge { record, .. } => Some(record.id),
             Self::Settle(channel)
             | Self::DropTail(channel)
+            | Self::AcceptAgain(channel)
             | Self::Judge { channel, .. }
             | Self::Veto { channel, .. }
             | Self::Facts { channel, .. }
@@ -172,12 +175,14 @@ impl Change {
     fn applied_to(
         &self,
         mut record: Channel,
+        vector: &Vector,
         state: Option<Arc<ChannelState>>,
     ) -> Result<(Channel, Vec<HistoryRow>), Breach> {
         let mut rows = Vec::new();
         // An invalid tail never had a secret or a receipt.
         let may_displace = record.tail.is_some() && !matches!(self, Self::Judge { .. } | Self::Settle(_));
         let accepted = may_displace.then(|| record.held());
+        let tail_before = record.tail_digest();
         match self {
             Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) | Self::Gap(_) => {}
             Self::Merge { record: theirs, .. } if record.pruned => record.merge(theirs),
@@ -204,11 +209,13 @@ impl Change {
                     record.past_rows = past_rows.and_then(|count| count.checked_add(rows.len() as u32));
                     (record.saved, record.veto) = (Some(tail.state.clone()), None);
                     record.drop_spent_facts();
+                    record.shares.drop_reached(Some(&tail.state));
                     record.set_expiry_delta(record.expiry_deltas.current);
                 }
             }
             Self::Judge { valid, .. } => record.judge_tail(*valid),
             Self::DropTail(_) => record.tail = None,
+            Self::AcceptAgain(_) => {}
             Self::Veto { epoch, .. } => {
                 record.veto = record.veto.max(Some(*epoch));
                 record.apply_veto();
@@ -231,6 +238,12 @@ impl Change {
         }
         if let Some(accepted) = accepted.filter(|_| !record.pruned) {
             record.keep_accepted(accepted);
+        }
+        if record.tail_digest() != tail_before {
+            record.shares.forget_own();
+        }
+        if let (Self::Accept { .. } | Self::AcceptAgain(_), Some(tail)) = (self, &record.tail) {
+            record.shares.give(AttemptId::of(tail.stamp, vector));
         }
         Ok((record, rows))
     }
@@ -292,7 +305,8 @@ impl Image {
         };
         let broken = |what| BrokenInvariant { channel: id, what };
         let slot = self.channels.slot(id);
-        let (record, history) = change.applied_to(Channel::clone(slot), state).map_err(broken)?;
+        let (record, history) =
+            change.applied_to(Channel::clone(slot), &self.meta.vector, state).map_err(broken)?;
         invariants::check(slot, &record).map_err(broken)?;
         let before = mem::replace(slot, Arc::new(record));
         Ok((Write { change, channel: Some(slot.clone()), history, value }, Some(before)))

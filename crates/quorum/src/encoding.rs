@@ -85,18 +85,21 @@ impl BorshSerialize for Channel {
             displaced,
             expiry_deltas,
             first_bids,
+            shares,
             story,
         } = self;
         (id, saved, tail, facts, seal, VERSION).serialize(writer)?;
-        let is_plain =
-            *expiry_deltas == Default::default() && first_bids.is_empty() && *displaced == Default::default();
+        let is_plain = *expiry_deltas == Default::default()
+            && first_bids.is_empty()
+            && *displaced == Default::default()
+            && *shares == Default::default();
         (
             pruned,
             past_htlcs,
             past_rows,
             proven,
             veto,
-            (!is_plain).then_some((expiry_deltas, first_bids, displaced)),
+            (!is_plain).then_some((expiry_deltas, first_bids, displaced, shares)),
         )
             .serialize(writer)?;
         if *pruned { story.serialize(writer) } else { Ok(()) }
@@ -114,7 +117,8 @@ impl BorshDeserialize for Channel {
             );
         }
         let (pruned, past_htlcs, past_rows, proven, veto) = BorshDeserialize::deserialize_reader(reader)?;
-        let (expiry_deltas, first_bids, displaced) = Option::deserialize_reader(reader)?.unwrap_or_default();
+        let (expiry_deltas, first_bids, displaced, shares) =
+            Option::deserialize_reader(reader)?.unwrap_or_default();
         Ok(Self {
             id,
             saved,
@@ -129,6 +133,7 @@ impl BorshDeserialize for Channel {
             displaced,
             expiry_deltas,
             first_bids,
+            shares,
             story: if pruned { BorshDeserialize::deserialize_reader(reader)? } else { Default::default() },
         })
     }

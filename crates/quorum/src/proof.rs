@@ -36,8 +36,10 @@ pub enum Verdict {
     Behind,
 }
 
-/// How far a channel has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+/// How far a channel has come. Its order serves only for sorting.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Proven {
     pub saved_count: u64,
     /// Our commitments below this number are revoked.

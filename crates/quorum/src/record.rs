@@ -11,7 +11,8 @@ use rustc_hash::FxHashSet;
 use signer::Certificate;
 
 use crate::{
-    Ballot, Epoch, ExpiryDeltas, FirstBids, Intent, PackedStory, Proven, Stamp, migration::fee_mark::FeeMark,
+    Ballot, Epoch, ExpiryDeltas, FirstBids, Intent, PackedStory, Proven, Shares, Stamp,
+    migration::fee_mark::FeeMark,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -37,6 +38,7 @@ pub struct Channel {
     pub first_bids: FirstBids,
     /// How far any tail had come that was dropped, where that is beyond the saved state.
     pub displaced: Proven,
+    pub shares: Shares,
     /// Only a tombstone has one.
     pub story: PackedStory,
 }
@@ -150,6 +152,7 @@ impl Channel {
             displaced,
             expiry_deltas,
             first_bids,
+            shares: Shares::default(),
         }
     }
 
@@ -279,6 +282,10 @@ impl Channel {
         (number.unwrap_or(0), self.saved_count())
     }
 
+    pub(crate) fn tail_digest(&self) -> Option<Digest> {
+        self.tail.as_ref().map(|tail| tail.state.digest)
+    }
+
     pub(crate) fn unchecked_tail(&self) -> Option<&Tail> {
         self.tail.as_deref().filter(|tail| !tail.checked)
     }
@@ -351,6 +358,7 @@ impl Channel {
             return;
         }
         self.proven = self.proven.merged(other.proven);
+        self.proven = self.proven.merged(self.shares.merge(&other.shares));
         self.first_bids.merge(&other.first_bids);
         // The deltas go with the newest state. Where that is the same, either's are right for it.
         let progress = |record: &Self| (record.saved_count(), record.tail.as_ref().map(|tail| tail.stamp));
@@ -378,6 +386,7 @@ impl Channel {
             self.merge_seal(theirs);
         }
         self.keep_accepted(accepted);
+        self.shares.drop_reached(self.saved.as_deref());
         // Only a later saved state can make a fact useless, so those of the record that is ahead all stay.
         let mut ahead = other.facts.clone();
         if order != Ordering::Greater {

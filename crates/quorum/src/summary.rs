@@ -16,7 +16,7 @@ pub struct Summary {
     saved_digest: u32,
     /// The low bits of the highest commitment of ours ever accepted. A tail with a lower stamp may have it.
     accepted: u16,
-    /// A hash of the facts that `revoked` does not cover, of what is proven or displaced, the veto, the first bids and the story, or 0.
+    /// A hash of the facts that `revoked` does not cover, of what is proven or displaced, the veto, kept shares, the first bids and the story, or 0.
     other_facts: u32,
     seal: Option<Box<SealSummary>>,
     pruned: bool,
@@ -39,8 +39,13 @@ impl Summary {
             revoked = revoked.max(revocation.number.saturating_add(1));
             others = rest;
         }
-        let marks =
-            (record.proven, record.displaced, record.veto, Some(&record.story).filter(|it| !it.is_empty()));
+        let marks = (
+            record.proven,
+            record.displaced,
+            record.veto,
+            record.shares.kept(),
+            Some(&record.story).filter(|it| !it.is_empty()),
+        );
         let has_more = !others.is_empty() || marks != Default::default() || !record.first_bids.is_empty();
         let digest = has_more.then(|| Digest::of(&(others, marks, &record.first_bids)));
         let hash = |Digest([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);

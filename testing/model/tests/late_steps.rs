@@ -1,12 +1,15 @@
 //! A step that the node was told is not saved stays so, and does not as soon as any one rule is dropped.
 
 use quorumwatch_model::{
-    Outcome, Property::*, TailRule::*, TicketRule::*, explore_lone_tails, explore_tickets,
+    Outcome, Property::*, ShareRule::*, TailRule::*, TicketRule::*, explore_lone_tails, explore_shares,
+    explore_tickets,
 };
 
 #[test]
 fn no_late_copy_and_no_old_disk_makes_a_read_untrue() {
-    for Outcome { violation, complete, states, .. } in [explore_tickets(None), explore_lone_tails(None)] {
+    for Outcome { violation, complete, states, .. } in
+        [explore_tickets(None), explore_lone_tails(None), explore_shares(None)]
+    {
         if let Some(violation) = violation {
             panic!("{violation}");
         }
@@ -32,6 +35,22 @@ fn dropping_fewer_tails_makes_a_read_untrue_and_dropping_more_freezes_a_revoked_
         (DropOnlyWhatAllLack, NeverRevoked),
     ] {
         let broken = explore_lone_tails(Some(rule)).violation.map(|violation| violation.property);
+        assert_eq!(broken, Some(property), "without {rule:?}");
+    }
+}
+
+#[test]
+fn keeping_fewer_shares_signs_a_revoked_state_and_counting_more_makes_a_read_untrue() {
+    for (rule, property) in [
+        (KeepAtRejoin, NeverRevoked),
+        (KeepWhenOutranked, NeverRevoked),
+        (CountRepeats, NeverRevoked),
+        (KeepEarlierAttempts, NeverRevoked),
+        (CopyIsNoShare, ReadStaysTrue),
+        (OneAttempt, ReadStaysTrue),
+        (NeedThree, ReadStaysTrue),
+    ] {
+        let broken = explore_shares(Some(rule)).violation.map(|violation| violation.property);
         assert_eq!(broken, Some(property), "without {rule:?}");
     }
 }

@@ -113,6 +113,7 @@ fn the_first_restores_sign_nothing_revoked_and_end_by_the_runbook() {
     let paths = [
         "a channel has forked",
         "a second loss",
+        "real disks return with no proof",
         "a tripped store comes back",
         "a blackout on the way back",
         "three stores are exposed",

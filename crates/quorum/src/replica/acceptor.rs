@@ -5,11 +5,12 @@ use std::{cmp::Ordering, sync::Arc};
 use channel::{ChannelName, ChannelState, Digest, Invalid, Step, Update};
 use signer::{Attempt, Receipt};
 
-use super::{core::Core, fetcher::Want, late_tails, suspicions};
+use super::{core::Core, displaced_tails, fetcher::Want, late_tails, suspicions};
 use crate::{
     Answer, Change, Channel, Duties, Epoch, Fact, Meta, Position, Proposal, Refusal, Request, Stamp,
     durable::next_state,
     job::{self, ReplyTo, Unchecked, Verdict, Work},
+    shares::AttemptId,
 };
 
 /// False if the request names an epoch that is too far ahead for now.
@@ -205,7 +206,11 @@ fn hold(
             Err(Answer::Behind.into())
         }
         Ordering::Less => match &record.saved {
-            Some(saved) if saved.digest == digest => Ok((saved.clone(), true)),
+            Some(saved) if saved.digest == digest => {
+                // No record counts this share, so the disk must show the update as saved.
+                core.flush_receipts();
+                Ok((saved.clone(), true))
+            }
             _ => Err(core.superseded().into()),
         },
         // Not a refusal, which would let the writer offer a rival to a tail that other replicas hold.
@@ -213,6 +218,9 @@ fn hold(
         Ordering::Equal if Some(stamp.epoch) < record.veto => Err(core.superseded().into()),
         Ordering::Equal => match &record.tail {
             Some(tail) if tail.stamp == *stamp && tail.state.digest == digest => {
+                if !is_trial && !record.shares.is_last(AttemptId::of(*stamp, &core.vector())) {
+                    core.commit(Change::AcceptAgain(record.id));
+                }
                 Ok((tail.state.clone(), tail.checked))
             }
             Some(tail) if tail.stamp >= *stamp => Err(core.superseded().into()),
@@ -228,6 +236,9 @@ fn hold(
                     next_state(record, update, digest).map_err(|why| Answer::Refused(Refusal::from(why)))?;
                 if *is_trial {
                     return Ok((state, false));
+                }
+                if record.tail_digest().is_some_and(|rival| rival != digest) {
+                    displaced_tails::keep_shares(core, record.id);
                 }
                 if record.expiry_deltas.current != *expiry_delta {
                     core.commit(Change::ExpiryDelta { channel: record.id, blocks: *expiry_delta });

@@ -12,6 +12,7 @@ use super::{
     advice::Adviser,
     census::Census,
     change_log::ChangeLog,
+    displaced_tails,
     epochs::EpochAllowance,
     fetcher::Want,
     forks,
@@ -241,7 +242,17 @@ impl Core {
     }
 
     pub fn commit(&mut self, change: Change) {
+        displaced_tails::keep_shares_before(self, &change);
         self.commit_with(change, None);
+    }
+
+    /// On this thread, so only for what is rare.
+    pub fn check_tail_now(&mut self, channel: ChannelName) {
+        let record = self.record(channel);
+        if let Some(tail) = record.unchecked_tail() {
+            let valid = self.signer.check(record.saved.as_deref(), &tail.update, &tail.state).is_ok();
+            self.commit(Change::Judge { channel, valid });
+        }
     }
 
     pub fn commit_with(&mut self, change: Change, state: Option<Arc<ChannelState>>) {
@@ -278,8 +289,13 @@ impl Core {
 
     /// Until then a disk shows its last update as a mere tail, which another history could outrank unnoticed.
     pub fn flush_old_receipts(&mut self) {
-        let is_due = self.unflushed_receipt.is_some_and(|since| self.now >= since + RECEIPT_WAITS);
-        if is_due && !self.disk.is_full && !self.disk.is_hung {
+        if self.unflushed_receipt.is_some_and(|since| self.now >= since + RECEIPT_WAITS) {
+            self.flush_receipts();
+        }
+    }
+
+    pub fn flush_receipts(&mut self) {
+        if self.unflushed_receipt.is_some() && !self.disk.is_full && !self.disk.is_hung {
             self.commit(Change::Meta(self.image.meta));
         }
     }

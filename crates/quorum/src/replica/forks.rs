@@ -14,10 +14,7 @@ pub(super) fn note_progress(core: &mut Core, may_have_met_the_other: fn(&Channel
     let open = Vec::from_iter(core.image.channels.values().filter(|record| !record.pruned).cloned());
     for record in open {
         // It may be saved, and its secret released.
-        if let Some(tail) = record.unchecked_tail() {
-            let valid = core.signer.check(record.saved.as_deref(), &tail.update, &tail.state).is_ok();
-            core.commit(Change::Judge { channel: record.id, valid });
-        }
+        core.check_tail_now(record.id);
         let record = core.record(record.id);
         let proven = progress_of(&record, may_have_met_the_other(&record));
         mark(core, Channel { proven, displaced: record.accepted(), ..Channel::empty(record.id) });

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use channel::ChannelName;
 
-use super::{core::Core, merge::Merge};
+use super::{core::Core, displaced_tails, merge::Merge};
 use crate::{Change, Channel, Image, MAJORITY, Page, RecordCopy, RecordId, RecordSummary, Scope, Stamp};
 
 /// Those held when the rejoin began. A later copy may be of an update that is newer than the pages.
@@ -23,27 +23,40 @@ impl DoubtedTails {
 }
 
 /// To be called once the pages are a rejoin's quorum.
-pub(super) fn drop_those_that_three_lack(core: &mut Core, merge: &Merge) {
+pub(super) fn those_that_three_lack(core: &Core, merge: &Merge) -> Vec<ChannelName> {
     let pages: Vec<_> = merge.pages().map(|(_, page)| page).filter(|page| vouches(core, page)).collect();
     if pages.len() < MAJORITY {
-        return;
+        return Vec::new();
     }
     // Only a later writer can have told the node that a tail is not saved. Without one it stays, in case the three
     // are whole images and this is the real disk.
     let promised = pages.iter().map(|page| page.promised).max();
     let is_lone = |id: &ChannelName, stamp: &Stamp| {
         let record = core.record(*id);
-        !core.trusted.channel(*id)
-            && Some(stamp.epoch) < promised
-            && record.tail.as_ref().is_some_and(|tail| tail.stamp == *stamp)
+        Some(stamp.epoch) < promised
+            && is_still_doubted(core, &record)
             && pages.iter().all(|page| {
                 update_count(&merge.scope, page, *id).is_some_and(|count| count <= record.saved_count())
             })
-            && !Channel { tail: None, ..Channel::clone(&record) }.is_outdated()
     };
-    let lone: Vec<_> =
-        core.doubted_tails.0.iter().filter(|(id, stamp)| is_lone(id, stamp)).map(|(id, _)| *id).collect();
-    lone.into_iter().for_each(|id| core.commit(Change::DropTail(id)));
+    core.doubted_tails.0.iter().filter(|(id, stamp)| is_lone(id, stamp)).map(|(id, _)| *id).collect()
+}
+
+/// To be called once all before `end` is copied. This store's share may then be the third, which keeps the tail.
+pub(super) fn drop_unless_proven(core: &mut Core, lone: &[ChannelName], end: Option<RecordId>) {
+    for &id in lone.iter().filter(|id| end.is_none_or(|end| RecordId::Channel(**id) < end)) {
+        if is_still_doubted(core, &core.record(id)) {
+            displaced_tails::keep_shares(core, id);
+            if !(Channel { tail: None, ..Channel::clone(&core.record(id)) }).is_outdated() {
+                core.commit(Change::DropTail(id));
+            }
+        }
+    }
+}
+
+fn is_still_doubted(core: &Core, record: &Channel) -> bool {
+    !core.trusted.channel(record.id)
+        && record.tail.as_ref().is_some_and(|tail| core.doubted_tails.0.get(&record.id) == Some(&tail.stamp))
 }
 
 pub(super) fn vouches(core: &Core, page: &Page) -> bool {

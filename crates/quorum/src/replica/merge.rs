@@ -2,6 +2,8 @@
 
 use std::mem;
 
+use channel::ChannelName;
+
 use super::{
     core::Core,
     fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher},
@@ -18,6 +20,8 @@ pub(super) struct Merge {
     pub scope: Scope,
     /// The peers are asked to stop excluding this replica.
     pub asks_readmission: bool,
+    /// The channels whose doubted tails go once the page is merged.
+    pub lone_tails: Vec<ChannelName>,
     poll: Poll<Page>,
     copying: Option<Copying>,
 }
@@ -47,7 +51,8 @@ pub(super) enum Step {
 impl Merge {
     pub fn new(core: &mut Core, scope: Scope) -> Self {
         let (id, poll) = (core.next_id(), Poll::new(core.vector()));
-        let mut merge = Self { id, scope, asks_readmission: false, poll, copying: None };
+        let mut merge =
+            Self { id, scope, asks_readmission: false, lone_tails: Vec::new(), poll, copying: None };
         merge.ask(core);
         merge
     }

@@ -10,6 +10,7 @@ mod change_log;
 mod core;
 mod decisions;
 mod demand;
+mod displaced_tails;
 mod epochs;
 mod event_log;
 mod exclusion;

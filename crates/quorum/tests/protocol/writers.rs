@@ -1,3 +1,4 @@
+mod shares;
 mod tails;
 
 use quorumwatch_quorum::*;

@@ -45,10 +45,10 @@ fn version_1_still_reads() {
     let mut model = Model::default();
     // The first are in the checkpoint, and the rest in the log.
     changes(&mut model, 10);
-    // That release kept no count of HTLCs, so only those that the log replays are counted.
+    // That release kept no shares and no count of HTLCs, so only those that the log replays are counted.
     for id in (10..13).map(ChannelName::of_first_node) {
         let record = Arc::make_mut(model.image.channels.slot(id));
-        (record.past_htlcs, record.past_rows) = (0, None);
+        (record.past_htlcs, record.past_rows, record.shares) = Default::default();
     }
     changes(&mut model, 20);
     model.image.meta.birth = Some(Birth::FIRST_RELEASE);

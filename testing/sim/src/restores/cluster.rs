@@ -133,7 +133,11 @@ impl Cluster {
 
     /// Passes one tick.
     pub fn step(&mut self) {
-        let end = self.now + TICK;
+        self.step_by(TICK);
+    }
+
+    pub fn step_by(&mut self, time: Duration) {
+        let end = self.now + time;
         while let Some((at, event)) = self.agenda.next_until(end) {
             self.set_time(at);
             self.handle(event);

@@ -8,6 +8,7 @@ mod cluster;
 mod exposed;
 mod histories;
 mod node;
+mod unnoticed;
 mod way_back;
 
 use std::{rc::Rc, sync::Arc, time::Duration};
@@ -67,6 +68,9 @@ impl Restores {
             self.restore_images()
         }
         self.close_all();
+        if self.dice().percent(40) {
+            self.return_unnoticed();
+        }
     }
 
     fn restore_images(&mut self) {

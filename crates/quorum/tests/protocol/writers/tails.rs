@@ -13,7 +13,7 @@ use crate::{
 const OUT_OF_ORDER: Error = Error::Refused(Refusal::Invalid(Invalid::OutOfOrder));
 
 /// The step reaches only replicas 0 and 1, and its writer dies. They are then cut off.
-fn strand(bench: &mut Bench, channel: ChannelName, step: Step) {
+pub(super) fn strand(bench: &mut Bench, channel: ChannelName, step: Step) {
     bench.pass_only(|from, to, message| match (from, to) {
         (Address::Replica(from), Address::Replica(to)) => (from < 2) == (to < 2),
         (_, Address::Replica(2..)) => !is_request(message, |r| matches!(r, Request::Update(..))),
@@ -34,12 +34,12 @@ fn rivals(bench: &mut Bench) -> [Step; 2] {
     [first, bench.next_step(A, 2)]
 }
 
-fn restart(bench: &mut Bench) -> usize {
+pub(super) fn restart(bench: &mut Bench) -> usize {
     bench.silence_writers();
     bench.new_writer()
 }
 
-fn read(bench: &mut Bench, writer: usize) -> Arc<ChannelState> {
+pub(super) fn read(bench: &mut Bench, writer: usize) -> Arc<ChannelState> {
     match bench.run(writer, Operation::Read { channel: A }) {
         Ok(Reply::Channel(view)) => view.current().unwrap().clone(),
         other => panic!("{other:?}"),
@@ -54,7 +54,7 @@ fn save_after(bench: &mut Bench, writer: usize, follows: u64, step: &Step) -> Re
 }
 
 /// All five have had time to copy from each other, and a new writer has taken up whatever they hold.
-fn number_in_the_end(bench: &mut Bench) -> u64 {
+pub(super) fn number_in_the_end(bench: &mut Bench) -> u64 {
     bench.heal();
     bench.wait(1000);
     let writer = restart(bench);
@@ -481,8 +481,7 @@ fn real_disks_keep_their_last_update_beside_images_that_a_node_has_connected_to(
         bench.new_writer();
     });
     let writer = restart(&mut bench);
-    let signed = bench.close(writer, A);
-    open_bug::expect_failure!("node-on-images-drops-real-disks-update", signed, right: Ok(1), today: Ok(0));
+    assert_eq!(bench.close(writer, A), Ok(1));
 }
 
 #[test]

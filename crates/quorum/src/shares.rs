@@ -1,0 +1,106 @@
+//! Which replicas gave their shares for an update that is not known to be saved.
+//!
+//! Three shares of one attempt release a secret. Within the faults covered, such an update never gives way. Beside whole
+//! images it can, on one real disk after another, and the shares that each leaves behind then prove it.
+
+use std::{collections::BTreeMap, num::NonZeroU64};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::ChannelState;
+
+use crate::{MAJORITY, Proven, ReplicaSet, Stamp, Vector};
+
+/// Bounds a record whose writers keep failing. An update that is saved makes room again.
+const MOST_ATTEMPTS: usize = 64;
+
+/// A hash of a stamp and a vector. It is stored, and a log's replay must arrive at the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AttemptId(NonZeroU64);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Shares {
+    /// The last that this store gave for its tail. A copy of a tail is no share, so no merge passes this on.
+    last: Option<AttemptId>,
+    /// An ordinary update allocates nothing.
+    rare: Option<Box<Rare>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+struct Rare {
+    /// Before `last`, for the same update.
+    earlier: Vec<AttemptId>,
+    kept: Kept,
+}
+
+/// Any replica's, for valid tails that have given way. They merge by union.
+type Kept = BTreeMap<(Proven, AttemptId), ReplicaSet>;
+
+impl AttemptId {
+    pub fn of(stamp: Stamp, vector: &Vector) -> Self {
+        let lives = vector.0.iter().flat_map(|life| [life.counter.into(), life.random]);
+        let words = [stamp.epoch.counter.into(), stamp.epoch.random, stamp.attempt].into_iter().chain(lives);
+        let mix = |hash: u64, word: u64| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+        Self(NonZeroU64::MIN | words.fold(1, mix))
+    }
+}
+
+impl Shares {
+    pub(crate) fn is_last(&self, attempt: AttemptId) -> bool {
+        self.last == Some(attempt)
+    }
+
+    pub(crate) fn has_own(&self) -> bool {
+        self.last.is_some()
+    }
+
+    pub(crate) fn give(&mut self, attempt: AttemptId) {
+        if let Some(last) = self.last.replace(attempt) {
+            let earlier = &mut self.rare.get_or_insert_default().earlier;
+            earlier.insert(0, last);
+            earlier.truncate(MOST_ATTEMPTS - 1);
+        }
+    }
+
+    pub(crate) fn forget_own(&mut self) {
+        self.last = None;
+        self.shrink(|rare| rare.earlier.clear());
+    }
+
+    /// This store's own, in the form that outlasts the tail.
+    pub(crate) fn to_keep(&self, replica: u8, tail: &ChannelState) -> Self {
+        let own = self.last.iter().chain(self.rare.iter().flat_map(|rare| &rare.earlier));
+        let kept = own.map(|attempt| ((Proven::by(tail), *attempt), ReplicaSet::of(replica))).collect();
+        Self { last: None, rare: Some(Box::new(Rare { earlier: Vec::new(), kept })) }
+    }
+
+    pub(crate) fn kept(&self) -> Option<&Kept> {
+        self.rare.as_ref().map(|rare| &rare.kept).filter(|kept| !kept.is_empty())
+    }
+
+    /// Returns what three shares now prove.
+    pub(crate) fn merge(&mut self, other: &Self) -> Proven {
+        let Some(theirs) = other.kept() else { return Proven::default() };
+        let kept = &mut self.rare.get_or_insert_default().kept;
+        for (attempt, givers) in theirs {
+            let known = kept.entry(*attempt).or_default();
+            *known = givers.iter().chain(known.iter()).collect();
+        }
+        let saved = kept.iter().filter(|(_, givers)| givers.len() >= MAJORITY);
+        let proven = saved.map(|((reached, _), _)| *reached).fold(Proven::default(), Proven::merged);
+        while kept.len() > MOST_ATTEMPTS {
+            kept.pop_first();
+        }
+        proven
+    }
+
+    pub(crate) fn drop_reached(&mut self, saved: Option<&ChannelState>) {
+        self.shrink(|rare| rare.kept.retain(|(reached, _), _| !reached.is_reached_by(saved)));
+    }
+
+    fn shrink(&mut self, change: impl FnOnce(&mut Rare)) {
+        self.rare.take_if(|rare| {
+            change(rare);
+            **rare == Rare::default()
+        });
+    }
+}

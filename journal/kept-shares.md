@@ -1,0 +1,22 @@
+# A tail that gives way leaves its shares behind
+
+**The problem.** A saved update is a tail on disk for up to 250 ms. If power is cut then, and the real machines return one at a time beside whole images, each [gives its tail up](bugs/node-on-images-drops-real-disks-update.md), and a close signs a revoked state.
+A rejoin's drop does that, and so does a veto or a rival update. With one or two real disks back, the five hold what they would if [an unsaved step had returned](lone-tails.md), so the tail must go. With three they can know better.
+
+| option | result |
+| --- | --- |
+| Keep the tails of a whole store whose peers have all rebooted | [Taken out](salvage.md): one image among sound replicas sees the same. |
+| Count the replicas that held a dropped tail | Wrong within the faults covered. The third may have copied it after the read (`CopyIsNoShare`), or three may have held it in turn (`OneAttempt`). Either would make a read untrue, or leave a sound channel to its peer. |
+| Set the whole tail aside, to bring it back later | Not built. It stores a state for each, and the third disk brings the tail anyway. |
+| **Count the shares of one stamp and vector** | That is just what releases a secret, so it is never wrong. The model passes, and fails without any of its seven rules. |
+
+An ordinary update logs nothing more. Its attempt is a hash that a replay works out from the stamp and the store's vector, and a record grows by 16 bytes. Only a share for a tail that was copied, or accepted under another vector, takes an entry of its own.
+
+Three details were not in the first plan:
+
+- Five replicas may flush an invalid update, so a store checks its tail before it keeps the shares. Otherwise a peer's bad signature could stop a channel.
+- A rejoin drops tails after it has copied the page, and no longer before. Only then does the third disk know of the other two.
+- A replica also gives a share for an update that it knows to be saved. It now flushes that knowledge first.
+
+**What is left.** Release 0.4.0 dropped no tail in a rejoin, so one real disk was enough there if the node had only connected. Now three must return that gave their shares, and the replicas must have copied from each other.
+If the third gives way before it hears of both others, or the images saved a rival, the channel is left to its peer.

@@ -1,0 +1,54 @@
+//! Power is cut just after an update, five images serve, and the real machines return before any proof has come.
+
+use quorum::ReplicaSet;
+
+use super::{CHANNELS, Restores};
+use crate::dice::ms;
+
+impl Restores {
+    pub(super) fn return_unnoticed(&mut self) {
+        self.record.path(true, "real disks return with no proof");
+        let places = self.books.len()..self.books.len() + CHANNELS;
+        places.clone().for_each(|_| self.open());
+        self.trade(places.clone(), 6);
+        self.wait(ms(600));
+        let images = self.snapshots(ReplicaSet::ALL);
+
+        self.dice().replicas(0..3).iter().for_each(|index| self.cluster.stop(index, false));
+        self.trade(places.clone(), 2);
+        self.begin_steps(places.clone(), CHANNELS);
+        while self.asked.iter().any(|(_, ticket, _)| !self.cluster.results.contains_key(ticket)) {
+            self.cluster.step_by(ms(1));
+        }
+        self.finish_steps();
+        self.stop_node();
+        let mut real = self.restore(&images);
+
+        self.restart_node();
+        for place in places.clone() {
+            self.books[place].forget();
+            if self.dice().percent(70) {
+                self.trade(place..place + 1, 3);
+            }
+        }
+        self.idle(600);
+        self.stop_node();
+        while !real.is_empty() {
+            let (index, store) = real.swap_remove(self.cluster.dice.below(real.len()));
+            note!(self.record, "RETURN r{index}");
+            self.cluster.stop(index, true);
+            self.cluster.machines[usize::from(index)].restore_image(&store);
+            self.cluster.start(index);
+            self.await_trust();
+            if self.dice().percent(30) {
+                self.reboot_one();
+            }
+            self.await_catching_up();
+        }
+
+        self.restart_node();
+        places.for_each(|place| drop(self.close(place)));
+        self.check_nothing_revoked_can_be_signed();
+        self.close_all();
+    }
+}
