@@ -24,6 +24,9 @@ Steps run copies of the programs, since a later build replaces the files under `
 
 A cold run on 32 cores took 942 s, which misses the aim of 900. The builds take 325 s, `ldk_routing` 410 while the rest of its stage ends sooner, and the lone steps 207.
 
+Most of `ldk_routing` is waiting. Its closes mine one block at a time, and an idle replica polls every 200 ms. With its short checks beside the long run, a debug run of 200 payments still took 297 s, 265 of them in the closes.
+With two of the five pairs of channels closed on clusters of their own, it took 112 s. Each figure is from one run, at a load of 40 to 55. Those four closes no longer follow the faults of the long run.
+
 ## What failed
 
 - Once, as the second stage began, `ldk_routing` waited in vain for its first channels to be announced. 117 further openings did not show it. Delaying the announcement's signature by 7 s gives the same error and 3 s does not, but no such delay was seen. The cause is not known, and the error now says whether the channels were usable.
