@@ -75,4 +75,4 @@ The grace begins again after an outage. Merely pausing it would not do, since an
 | Only failed payments count | Commitments do not say which failed, and a peer can pay itself. |
 | **A sixteenth of the free disk** | Chosen. At the peak rate the busiest channel meets it when the disk is 98% full. A peer needs about 48 channels to leave 5% free. |
 
-The cluster does not know which channels share a peer, so the node must limit those.
+[Rations](rations.md) have since taken that job, and the limit is the whole disk.

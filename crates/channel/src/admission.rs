@@ -9,10 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ChannelLimits, ChannelParams, Side, commitment_weight};
 
 /// What one past HTLC takes of a store, with its share of the index.
-const BYTES_PER_PAST_HTLC: u64 = 49;
-/// By default one channel's history may be this part of the free disk. At the peak rate the busiest channel has an
-/// 800th of all history, so it meets the limit only once the disk is 98% full.
-const FREE_DISK_PER_HISTORY: u64 = 16;
+pub const BYTES_PER_PAST_HTLC: u64 = 49;
 
 /// The `[limits]` table of the cluster file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -103,12 +100,13 @@ impl Default for Limits {
 }
 
 impl Limits {
-    /// The limits in force on a disk with this much room. A fixed count would close every busy channel in the end.
-    pub fn on_disk(self, available_bytes: u64) -> Self {
+    /// The limits in force where history has this much room, used or free. A lower count would close busy channels
+    /// for their age, and those that a peer floods through the node. The writer rations failed payments instead.
+    pub fn on_disk(self, room_bytes: u64) -> Self {
         if self.max_past_htlcs != Self::default().max_past_htlcs {
             return self;
         }
-        let share = available_bytes / FREE_DISK_PER_HISTORY / BYTES_PER_PAST_HTLC;
+        let share = room_bytes / BYTES_PER_PAST_HTLC;
         Self { max_past_htlcs: self.max_past_htlcs.max(share), ..self }
     }
 

@@ -112,6 +112,11 @@ impl Ledger {
         new
     }
 
+    /// How many of the counterparty's HTLCs the step signs into its commitment, and so into the history.
+    pub fn received_by(&self, step: &Step) -> usize {
+        self.added_by(step).iter().filter(|htlc| htlc.direction == Direction::Received).count()
+    }
+
     fn added_by(&self, step: &Step) -> Vec<Htlc> {
         added(self.listed(Side::Counterparty), htlcs_of(step.commitment(Side::Counterparty)))
     }

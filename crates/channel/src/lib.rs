@@ -23,7 +23,7 @@ mod transition;
 pub mod tx;
 mod update;
 
-pub use admission::{Limits, Node, OverLimit, Undefended};
+pub use admission::{BYTES_PER_PAST_HTLC, Limits, Node, OverLimit, Undefended};
 pub use bytes::{Announcement, ChannelId, Digest, PaymentHash, Point, Preimage, Secret, Signature};
 pub use commitment::{
     ANCHOR_SAT, Closing, Commitment, CommitmentSignatures, CounterpartyCommitment, DUST_SAT, Direction,

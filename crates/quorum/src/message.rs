@@ -423,6 +423,8 @@ pub struct Advice {
     pub limits: Limits,
     pub unfunded_channels: u64,
     pub value_bytes: u64,
+    /// See [`DiskStatus::unpaid_htlcs_an_hour`](crate::DiskStatus::unpaid_htlcs_an_hour).
+    pub unpaid_htlcs_an_hour: Option<u64>,
     /// Some of the channels whose funding output has another script or value. That holds for as long as it runs.
     pub misfunded: Vec<ChannelName>,
 }

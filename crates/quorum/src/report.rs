@@ -351,9 +351,27 @@ pub struct DiskStatus {
     pub available_bytes: u64,
     /// The size of the file system. Zero until it is known.
     pub total_bytes: u64,
+    /// What the channels' past HTLCs take.
+    #[serde(default)]
+    pub history_bytes: u64,
 }
 
 impl DiskStatus {
+    /// The room that history has, used or free, once that is known. Other files do not count, since no limit stops those.
+    pub(crate) fn room_for_history(&self) -> Option<u64> {
+        (self.total_bytes > 0).then(|| self.history_bytes.saturating_add(self.available_bytes))
+    }
+
+    /// How many HTLCs that fail it can take from all peers together. `None` until history has half of its room.
+    ///
+    /// The last quarter is for payments that succeed. The rest lasts four weeks at the rate of the moment, and so for ever.
+    pub fn unpaid_htlcs_an_hour(&self) -> Option<u64> {
+        let room = self.room_for_history().filter(|_| self.history_bytes > self.available_bytes)?;
+        // A forward is stored on two channels.
+        let htlcs = self.available_bytes.saturating_sub(room / 4) / (2 * channel::BYTES_PER_PAST_HTLC);
+        Some(htlcs / (28 * 24))
+    }
+
     pub fn takes_updates(&self) -> bool {
         !self.is_hung && !self.is_full
     }

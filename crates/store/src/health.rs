@@ -29,6 +29,8 @@ pub enum Lag {
 pub(crate) struct Health {
     pub lag: Mutex<Lag>,
     pub space: Mutex<Space>,
+    /// As of the last merge, which follows each checkpoint.
+    pub history_bytes: AtomicU64,
     out_of_room: [AtomicBool; 3],
     pub lacks_witness: AtomicBool,
     pub witness_folder_is_full: AtomicBool,

@@ -179,7 +179,9 @@ impl Upkeep {
                 if of_records.as_ref().is_err_and(Error::is_fatal) {
                     return of_records;
                 }
-                history.compact()?;
+                let of_history = history.compact();
+                self.health.history_bytes.store(history.bytes(), Ordering::Relaxed);
+                of_history?;
                 self.compaction_due.fetch_or(history.has_more_to_compact(), Ordering::AcqRel);
                 of_records
             }
@@ -240,6 +242,7 @@ impl Upkeep {
             witness_folder_is_full: health.witness_folder_is_full.load(Ordering::Relaxed),
             available_bytes: space.available,
             total_bytes: space.total,
+            history_bytes: health.history_bytes.load(Ordering::Relaxed),
             ..DiskStatus::default()
         };
         (status, gaps)

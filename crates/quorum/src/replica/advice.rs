@@ -26,8 +26,8 @@ const USUALLY_BEHIND_BY: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Adviser {
     settings: Limits,
-    /// The room on the disk, once the store has said.
-    available_bytes: Option<u64>,
+    room_for_history: Option<u64>,
+    unpaid_htlcs_an_hour: Option<u64>,
     /// The open channels that had half of their limit of HTLCs when they last changed, and how many.
     nearly_full: BTreeMap<ChannelName, u64>,
     pub unfunded_channels: u64,
@@ -75,7 +75,7 @@ impl Adviser {
     }
 
     fn limits(&self) -> Limits {
-        self.settings.on_disk(self.available_bytes.unwrap_or(u64::MAX))
+        self.settings.on_disk(self.room_for_history.unwrap_or(u64::MAX))
     }
 
     pub fn set_limits(&mut self, settings: Limits, image: &Image) {
@@ -84,7 +84,10 @@ impl Adviser {
     }
 
     pub fn set_disk(&mut self, disk: &DiskStatus, image: &Image) {
-        if disk.total_bytes > 0 && self.available_bytes.replace(disk.available_bytes).is_none() {
+        self.unpaid_htlcs_an_hour = disk.unpaid_htlcs_an_hour();
+        if let Some(room) = disk.room_for_history()
+            && self.room_for_history.replace(room).is_none()
+        {
             self.set_limits(self.settings, image);
         }
     }
@@ -138,7 +141,13 @@ impl Adviser {
         let page = self.misfunded.range(from..).chain(self.misfunded.range(..from)).take(PAGE);
         let misfunded: Vec<_> = page.copied().collect();
         self.listed_up_to = misfunded.last().copied().unwrap_or_default();
-        Advice { limits: self.limits(), unfunded_channels: self.unfunded_channels, value_bytes, misfunded }
+        Advice {
+            limits: self.limits(),
+            unfunded_channels: self.unfunded_channels,
+            value_bytes,
+            unpaid_htlcs_an_hour: self.unpaid_htlcs_an_hour,
+            misfunded,
+        }
     }
 }
 

@@ -11,8 +11,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{
     call::Call,
     forwards::{Forwards, Verdict},
+    rations::Rations,
 };
-use crate::{Advice, Answer, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time, outlook::prefix};
+use crate::{
+    Advice, Answer, Fact, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time, outlook::prefix,
+};
 
 /// What one run of a replica has said.
 struct Heard {
@@ -20,6 +23,7 @@ struct Heard {
     limits: Limits,
     unfunded_channels: u64,
     value_bytes: u64,
+    unpaid_htlcs_an_hour: Option<u64>,
     misfunded: FxHashSet<ChannelName>,
 }
 
@@ -63,6 +67,7 @@ pub(super) struct Admission {
     heard: [Option<Heard>; REPLICAS],
     accounts: FxHashMap<ChannelName, Box<Account>>,
     pub forwards: Forwards,
+    rations: Rations,
     pub node: Node,
 }
 
@@ -138,6 +143,9 @@ impl Admission {
             Verdict::Wait => return Ok(Next::Wait),
             Verdict::Refused(cause) => return Err(self.forwards.refuse(now, cause)),
         };
+        if self.rations.are_in_force() && !self.rations.take(now, channel, ledger.received_by(step)) {
+            return Err(Refusal::DisksFull);
+        }
         self.forwards.begin(cost_sat);
         account.in_flight = Some((next, cost_sat));
         Ok(Next::Send)
@@ -231,12 +239,27 @@ impl Admission {
     }
 
     pub fn hear(&mut self, from: u8, run: u64, advice: Advice) {
-        let Advice { limits, unfunded_channels, value_bytes, misfunded: page } = advice;
+        let Advice { limits, unfunded_channels, value_bytes, unpaid_htlcs_an_hour, misfunded: page } = advice;
         let heard = &mut self.heard[usize::from(from)];
         let earlier = heard.take().filter(|last| last.run == run);
         let mut misfunded = earlier.map(|last| last.misfunded).unwrap_or_default();
         misfunded.extend(page);
-        *heard = Some(Heard { run, limits, unfunded_channels, value_bytes, misfunded });
+        *heard = Some(Heard { run, limits, unfunded_channels, value_bytes, unpaid_htlcs_an_hour, misfunded });
+        let rate = self.third_highest(|one| one.unpaid_htlcs_an_hour.unwrap_or(u64::MAX));
+        self.rations.set_rate(rate.filter(|rate| *rate < u64::MAX));
+    }
+
+    /// The node saves the preimage of each HTLC that it settles, on the channel that it came in on.
+    pub fn note_facts(&mut self, channel: ChannelName, facts: &[Fact]) {
+        if self.rations.are_in_force()
+            && let Some(ledger) = self.ledger(channel)
+        {
+            // A trimmed HTLC earns nothing, or a peer could buy credit for a millisatoshi.
+            let mut hashes: FxHashSet<_> =
+                facts.iter().filter_map(Fact::preimage).map(|one| one.hash()).collect();
+            let successes = ledger.received().filter(|htlc| hashes.remove(&htlc.payment_hash)).count();
+            self.rations.credit(channel, successes);
+        }
     }
 
     pub fn limits(&self) -> Limits {

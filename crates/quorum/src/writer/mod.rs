@@ -17,6 +17,7 @@ mod points;
 mod proofs;
 mod queries;
 mod quota;
+mod rations;
 mod reads;
 mod save;
 mod stages;
@@ -427,6 +428,7 @@ impl Writer {
                 return Ok(());
             }
             Operation::Facts { channel, facts } => {
+                self.lanes.admission.note_facts(channel, &facts);
                 let receipt = self.lanes.take_receipt(channel);
                 let set = FactSet { channel, receipt, facts, least_saved: 0, voucher: None };
                 return self.queries.save_facts(link, ticket, set, self.updates.is_brisk(link.now));

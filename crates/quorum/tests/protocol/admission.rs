@@ -20,7 +20,7 @@ fn lax() -> Limits {
 }
 
 impl Bench {
-    fn tell(&mut self, replicas: &[usize], tell: impl Fn(&mut Replica)) {
+    pub fn tell(&mut self, replicas: &[usize], tell: impl Fn(&mut Replica)) {
         replicas.iter().for_each(|index| tell(self.replicas[*index].as_mut().unwrap()));
         self.wait(100);
     }
@@ -264,18 +264,18 @@ fn the_default_history_limit_follows_the_free_disk_and_is_warned_of_at_half() {
     });
     replicas().for_each(|index| bench.start(index, Condition::Witnessed));
     let writer = bench.new_writer();
-    let offer = |bench: &mut Bench, free_gb: u64| {
+    let offer = |bench: &mut Bench, room_mib: u64| {
         let disk =
-            DiskStatus { available_bytes: free_gb << 30, total_bytes: 1 << 42, ..DiskStatus::default() };
+            DiskStatus { available_bytes: room_mib << 20, total_bytes: 1 << 42, ..DiskStatus::default() };
         bench.tell(&[0, 1, 2, 3, 4], |replica| replica.set_disk(disk.clone(), &Gaps::default()));
         let htlc = Routed { payment: 1, direction: Direction::Offered, amount_sat: 1_000, expiry: 1_000 };
         let step = bench.peers[&A].state().next_with(&[htlc]).step(bench.signer().commitment_point(A, 1));
         (bench.status(0).history.fullest, bench.save(writer, A, step).map(drop))
     };
     let warned = Some((A.id.0, 20_000_000));
-    assert_eq!(offer(&mut bench, 10), (warned, Err(Refusal::Forward(Undefended::ChannelFull).into())));
-    assert_eq!(offer(&mut bench, 20), (warned, Ok(())));
-    assert_eq!(offer(&mut bench, 1_000), (None, Ok(())));
+    assert_eq!(offer(&mut bench, 640), (warned, Err(Refusal::Forward(Undefended::ChannelFull).into())));
+    assert_eq!(offer(&mut bench, 1_280), (warned, Ok(())));
+    assert_eq!(offer(&mut bench, 64_000), (None, Ok(())));
 }
 
 #[test]

@@ -485,16 +485,3 @@ fn frees_that_give_a_full_replica_no_room_take_none_of_its_reserve() {
     assert!(put(&mut bench, 5, b"").is_err());
     assert_eq!(holds(&bench, 5), None);
 }
-
-#[test]
-fn a_peer_s_48_channels_cannot_take_most_of_the_free_disk() {
-    const BYTES_AN_HTLC: u64 = 35;
-    let (mut bench, mut free) = (Bench::new(), 1 << 40);
-    for _ in 0..48 {
-        let disk = DiskStatus { available_bytes: free, total_bytes: 1 << 40, ..DiskStatus::default() };
-        set_disk(&mut bench, 0, &disk);
-        free -= bench.status(0).history.max_past_htlcs * BYTES_AN_HTLC;
-    }
-    let percent_free = (100 * free) >> 40;
-    open_bug::expect_failure!("peer-fills-disks", percent_free, right: 20.., today: 11);
-}

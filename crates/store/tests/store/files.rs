@@ -111,10 +111,11 @@ fn history_takes_under_64_bytes_an_htlc_and_goes_with_its_channel() {
         store.append(writes).unwrap();
         store.flush().unwrap();
         Chore::ALL.into_iter().for_each(|chore| store.upkeep().run(chore).unwrap());
-        files_in(&folders.config.data.join("history"))
-            .iter()
-            .map(|file| file.metadata().unwrap().len())
-            .sum::<u64>()
+        let files = files_in(&folders.config.data.join("history"));
+        let bytes: u64 = files.iter().map(|file| file.metadata().unwrap().len()).sum();
+        let told = store.upkeep().status().0.history_bytes;
+        assert!(told.abs_diff(bytes) < bytes / 10 + 50_000, "{told} of {bytes} bytes");
+        bytes
     };
     let spread = |n: u64| n.wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let mut full = 0;

@@ -190,6 +190,7 @@ impl Assessment {
                 .chain(births::warnings(&answered))
                 .chain(recovery::proof_wait_warning(&answered))
                 .chain(super::history::warning(&answered))
+                .chain(super::history::rationing(&answered))
                 .collect(),
             replicas,
             channels,

@@ -25,3 +25,10 @@ pub fn warning(answered: &[&Status]) -> Option<String> {
         grouped(report.max_past_htlcs),
     ))
 }
+
+pub fn rationing(answered: &[&Status]) -> Option<String> {
+    let half_full = answered.iter().filter(|status| status.disk.unpaid_htlcs_an_hour().is_some()).count();
+    (half_full >= quorum::MAJORITY).then(|| {
+        "History takes more of the disks than is free, so channels whose payments fail are slowed. Add disk.".to_owned()
+    })
+}
