@@ -24,7 +24,7 @@ pub enum Command {
     ReadMissedHistory(ChannelName, u64),
     Freeze(ChannelName, Intent),
     FreezeForPeer(ChannelName, Intent),
-    LearnPreimage(ChannelName, Preimage),
+    LearnPreimages(Vec<(ChannelName, Preimage)>),
     KeepFirstBids(ChannelName, FirstBids),
     Prune(ChannelName),
     FlagMisfunded(ChannelName),
@@ -54,7 +54,7 @@ impl Command {
                 tell_peers(replica, now, &Gossip::Freeze(id, intent).encode());
             }
             Self::Freeze(id, intent) | Self::FreezeForPeer(id, intent) => replica.freeze(now, id, intent),
-            Self::LearnPreimage(id, preimage) => replica.learn_preimage(id, preimage),
+            Self::LearnPreimages(shown) => replica.learn_preimages(&shown),
             Self::KeepFirstBids(id, bids) => replica.keep_first_bids(id, bids),
             Self::Prune(id) => replica.prune(id),
             Self::FlagMisfunded(id) => replica.flag_misfunded(id),

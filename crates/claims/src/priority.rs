@@ -8,7 +8,7 @@ use crate::engine::Engine;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Priority {
     Penalty,
-    /// Near a deadline.
+    /// Due within the blocks that a prompt close gets. A rise in fees can take any of those, so none is to spare.
     Pressing,
     /// It gives way to updates, which on a full machine leave it little.
     Routine,

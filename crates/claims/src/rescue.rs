@@ -147,7 +147,9 @@ impl Rescue {
                 let view = Some(held.unwrap_or_else(|| Arc::new(Channel::empty(id))));
                 self.engine.notice(now, Notice::Looked { token, id, view, is_flushed: true });
             }
-            Command::LearnPreimage(_, preimage) => self.learn(preimage),
+            Command::LearnPreimages(shown) => {
+                shown.into_iter().for_each(|(_, preimage)| self.learn(preimage))
+            }
             // Heights and fee rates need a majority's word. Here one node has to give it, through peers that send nothing.
             Command::Beat(beat) => {
                 let echo = Heartbeat { able: false, has_wallet: false, ..beat };

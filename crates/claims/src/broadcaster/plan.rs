@@ -31,9 +31,6 @@ use crate::tracker::deadlines::PROMPT;
 /// Less than this of our claims overflows no mempool.
 const CROWD: Weight = Weight::from_wu(100_000);
 
-/// A claim with no more blocks to spare than this stops giving way to updates.
-const PRESSING: u32 = 2;
-
 /// What this replica is to do, until the next plan.
 #[derive(Default)]
 pub(crate) struct Plan {
@@ -181,7 +178,6 @@ impl Planner<'_> {
         // Each replica takes back its own share first, or they would all reach for the same coins.
         let mut yielding = [Vec::new(), Vec::new()];
         let mut due = Vec::new();
-        let pressing_until = self.pressing_until(&ranked);
         let least_rate = FeeRate::from_sat_per_kwu(self.exposure.rates().least.sat_per_kwu);
         let turns = Turns::new(self.peers, self.height, self.now);
         for entry in ranked {
@@ -242,7 +238,7 @@ impl Planner<'_> {
                 let urgency = (!entry.claim.is_penalty).then_some((bid.is_priced_out, deadline));
                 let priority = match urgency {
                     None => Priority::Penalty,
-                    Some((false, deadline)) if deadline <= pressing_until => Priority::Pressing,
+                    Some((false, deadline)) if deadline <= self.height + PROMPT => Priority::Pressing,
                     Some(_) => Priority::Routine,
                 };
                 // In their last block all replicas are due for every claim. Each begins with its own, or all would do the same.
@@ -269,13 +265,6 @@ impl Planner<'_> {
                 (costs[0] <= claim.limit(self.height, rate, rate)).then_some(costs)
             });
         costs.fold([Amount::ZERO; 2], |sum, each| [sum[0] + each[0], sum[1] + each[1]])
-    }
-
-    /// The last deadline that is pressing. Each block that our claims fill leaves them one fewer to spare.
-    fn pressing_until(&self, ranked: &[&mut Entry]) -> u32 {
-        let soon = ranked.iter().filter(|entry| entry.deadline(self.height) <= self.height + PROMPT);
-        let queued: Weight = soon.map(|entry| entry.claim.usual_weight()).sum();
-        self.height + PRESSING + (queued / Weight::MAX_BLOCK) as u32
     }
 
     /// Whether a claim gets no further until the wallet's only coin has been split. Either it has no coin, and blocks

@@ -29,6 +29,8 @@ use crate::{Command, Report, Task};
 
 /// With the records that they replace, these fit a core's cache.
 const RECORDS_READ_AHEAD: usize = 32;
+/// Saving one costs nearly as much as saving all of a channel's, but updates wait for the whole of a command.
+const PREIMAGES_PER_COMMAND: usize = 128;
 /// A replica answers every look, however long it takes. But one that this process slept through is void after this.
 const LOOK_KEEPS: Duration = Duration::from_secs(5);
 
@@ -220,6 +222,10 @@ impl Engine {
     }
 
     pub fn take_effects(&mut self) -> Effects {
+        // They go first, since no channel may be pruned, nor the node told, before they are kept.
+        let shown = std::mem::take(&mut self.channels.unsaved_preimages);
+        let learning = shown.chunks(PREIMAGES_PER_COMMAND).map(|some| Command::LearnPreimages(some.to_vec()));
+        self.effects.commands.splice(..0, learning);
         std::mem::take(&mut self.effects)
     }
 

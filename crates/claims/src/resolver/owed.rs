@@ -18,7 +18,7 @@ impl Engine {
         let (channels, hash) = (&mut self.channels, preimage.hash());
         if channels.cases.get_mut(&id).is_some_and(|case| case.revealed.insert(hash)) {
             channels.preimages.insert(hash, preimage);
-            self.command(Command::LearnPreimage(id, preimage));
+            channels.unsaved_preimages.push((id, preimage));
             self.command(Command::Publish(Event::Preimage { channel: id, preimage }));
         }
     }

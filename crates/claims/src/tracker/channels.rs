@@ -37,6 +37,8 @@ pub(crate) struct Channels {
     pub unread: Unread,
     /// Seen on the chain, and kept as long as the channel that showed them.
     pub preimages: BTreeMap<PaymentHash, Preimage>,
+    /// Those that go to the replica with the next effects.
+    pub unsaved_preimages: Vec<(ChannelName, Preimage)>,
     pub missed: missed::Missed,
     openness: openness::Openness,
 }
@@ -279,9 +281,8 @@ impl Engine {
 
     /// For HTLCs that come after the chain has shown their preimage.
     fn share_preimages(&mut self, record: &Channel) {
-        for preimage in self.lacked_preimages(record).collect::<BTreeSet<_>>() {
-            self.command(Command::LearnPreimage(record.id, preimage));
-        }
+        let lacked = BTreeSet::from_iter(self.lacked_preimages(record));
+        self.channels.unsaved_preimages.extend(lacked.into_iter().map(|preimage| (record.id, preimage)));
     }
 
     fn drop_case(&mut self, id: ChannelName) {

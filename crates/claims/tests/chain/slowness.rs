@@ -158,14 +158,16 @@ fn a_penalty_waits_for_no_place_that_a_mass_close_holds() {
 
 #[test]
 fn a_close_near_its_deadline_does_not_give_way_to_updates() {
-    let mut world = World::new();
-    let ids = world.open_many(5);
-    // Their funding outputs have yet to be looked up too.
-    starve_routine_tasks(&mut world);
-    world.close(&ids, 2);
-    world.wait(1000);
-    world.mine(1);
-    assert!(ids.iter().all(|id| world.is_closed(*id)));
+    for blocks in [2, 6] {
+        let mut world = World::new();
+        let ids = world.open_many(5);
+        // Their funding outputs have yet to be looked up too.
+        starve_routine_tasks(&mut world);
+        world.close(&ids, blocks);
+        world.wait(1000);
+        world.mine(1);
+        assert!(ids.iter().all(|id| world.is_closed(*id)), "due in {blocks}");
+    }
 }
 
 #[test]

@@ -224,13 +224,17 @@ impl Hashes {
 }
 
 impl Replica {
-    /// Keeps a preimage that the close of channel `id` has shown, on every channel with an HTLC for it.
-    pub fn learn_preimage(&mut self, id: ChannelName, preimage: Preimage) {
-        self.core.hashes.to_share.push((id, preimage));
-        self.core.hashes.share(id, preimage);
-        // It may have missed the HTLC for good, and its peers copy the preimage from here.
-        if self.core.disk.is_full {
-            facts::keep(&mut self.core, id, vec![Fact::Preimage(preimage)]);
+    /// Keeps the preimages that the closes of these channels have shown, on every channel with an HTLC for one.
+    /// A channel's whole record is gone through once for each call, so they should come together.
+    pub fn learn_preimages(&mut self, shown: &[(ChannelName, Preimage)]) {
+        for of_one in shown.chunk_by(|(one, _), (other, _)| one == other) {
+            self.core.hashes.to_share.extend(of_one);
+            of_one.iter().for_each(|&(id, preimage)| self.core.hashes.share(id, preimage));
+            // It may have missed the HTLC for good, and its peers copy the preimage from here.
+            if self.core.disk.is_full {
+                let facts = of_one.iter().map(|(_, preimage)| Fact::Preimage(*preimage));
+                facts::keep(&mut self.core, of_one[0].0, facts.collect());
+            }
         }
         self.share_preimages();
     }

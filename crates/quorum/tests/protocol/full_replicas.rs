@@ -37,7 +37,7 @@ fn a_preimage_that_only_a_full_replica_sees_on_chain_reaches_the_others() {
         fill(&mut bench, 4..5);
         let (preimage, _) = offer(&mut bench);
         let full = bench.replicas[4].as_mut().unwrap();
-        full.learn_preimage(B, preimage);
+        full.learn_preimages(&[(B, preimage)]);
         if is_pruned_at_once {
             full.prune(B);
         }
@@ -93,7 +93,7 @@ fn a_final_close_comes_with_a_preimage_that_no_peer_has_copied_yet() {
         to != Address::Replica(0) || !is_request(message, |request| matches!(request, Request::Fetch(_)))
     });
     let (now, first) = (bench.now, bench.replicas[0].as_mut().unwrap());
-    first.learn_preimage(B, preimage);
+    first.learn_preimages(&[(B, preimage)]);
     first.report_final_close(now, B, Unpaid::default());
     bench.wait(1000);
     let found = on_chain(&mut bench);
