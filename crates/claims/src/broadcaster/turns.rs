@@ -49,10 +49,12 @@ impl<'a> Turns<'a> {
         let is_our_turn = if place == 0 {
             true
         } else if entry.claim.is_penalty {
-            // A sender that is still at it gets one helper after a block, and all of them for the last.
+            // A sender that is still at it gets one helper after a block, and all of them for the last. For what it has
+            // only just sent they would sign the same again, when time is shortest.
+            let is_just_sent =
+                (entry.was_on_its_way || entry.rate_offered.is_some()) && !entry.progress.is_disturbed;
             self.now >= since.max(self.peers.last_punishing(first)) + PENALTY_PATIENCE * place
-                || blocks_waited >= place
-                || is_last_chance
+                || !is_just_sent && (blocks_waited >= place || is_last_chance)
         } else if entry.progress.is_disturbed {
             // The sender's node may not have seen the rival.
             self.now >= since + PENALTY_PATIENCE * place

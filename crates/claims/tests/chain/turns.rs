@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bitcoin::Transaction;
 use channel::Direction::Offered;
-use quorum::REPLICAS;
+use quorum::{REPLICAS, replicas};
+use simchain::{NodeSettings, Place};
 
 use crate::cheats::{in_turn, revoked};
 use crate::expiries::fill_disk;
@@ -51,6 +52,26 @@ fn only_the_first_in_turn_signs_and_only_once_for_each_input() {
     assert_eq!(signatures(&world), expected);
 }
 
+#[test]
+fn quick_blocks_make_nobody_else_sign_what_the_first_in_turn_has_just_sent() {
+    let mut world = World::new();
+    let node = NodeSettings { relay_ms: 300, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, node));
+    let id = revoked(&mut world, 6);
+    let (cheat, first) = (world.publish(id, 1).tx, in_turn(id)[0]);
+    world.chain.mine();
+    while world.sent.is_empty() {
+        world.step();
+    }
+    world.wait(20);
+    world.chain.mine();
+    world.wait(150);
+    assert!(world.sent.iter().all(|sent| sent.by == first), "{:?}", signatures(&world));
+    world.wait(1_000);
+    world.chain.mine();
+    assert!(world.is_punished(&cheat));
+}
+
 /// From a cheat's block until all of its penalties are out, if this has just befallen the first in turn.
 fn time_to_punish(failure: fn(&mut World, u8)) -> Duration {
     let mut world = World::new();
@@ -93,7 +114,7 @@ fn the_preimages_that_one_block_shows_are_saved_together() {
         world.wait(2_000);
         let before = world.machine(0).writes;
         let claim = rival::claim(&mut world, &targets, 100_000, 1);
-        world.chain.plant(simchain::Place::Miner, &[claim]).unwrap();
+        world.chain.plant(Place::Miner, &[claim]).unwrap();
         world.chain.mine();
         world.wait(2_000);
         assert!(is_saved_everywhere(&world, incoming, sats.len()));
