@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use bitcoin::consensus::{serialize, verify_script};
-use bitcoin::{OutPoint, Transaction, TxOut, Txid, Wtxid};
+use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Txid, Witness, Wtxid};
 use bitcoind::Rejection;
 use rayon::prelude::*;
 
@@ -51,8 +51,8 @@ impl Candidate {
     /// lock, because a waiting rayon thread picks up other work.
     pub fn check_scripts(&self, spent: &[TxOut], parallel: bool) -> Result<(), Rejection> {
         if self.scripts.get().is_none() {
-            let bytes = serialize(&self.tx);
             let fails = |&index: &usize| {
+                let bytes = serialize(&with_only_witness(&self.tx, index));
                 verify_script(&spent[index].script_pubkey, index, spent[index].value, &bytes).is_err()
             };
             let failed = if parallel && spent.len() >= PARALLEL_INPUTS {
@@ -65,4 +65,14 @@ impl Candidate {
         }
         self.scripts.wait().clone().map_err(|reason| self.reject(reason))
     }
+}
+
+/// The library parses and hashes all that it is given for each input, which a node does once. No script or signature
+/// can read another input's witness, and those are most of a large penalty.
+fn with_only_witness(tx: &Transaction, index: usize) -> Transaction {
+    let bare =
+        |input: &TxIn| TxIn { script_sig: input.script_sig.clone(), witness: Witness::new(), ..*input };
+    let mut input = Vec::from_iter(tx.input.iter().map(bare));
+    input[index].witness.clone_from(&tx.input[index].witness);
+    Transaction { input, output: tx.output.clone(), ..*tx }
 }
