@@ -55,19 +55,20 @@ fn only_the_first_in_turn_signs_and_only_once_for_each_input() {
 #[test]
 fn quick_blocks_make_nobody_else_sign_what_the_first_in_turn_has_just_sent() {
     let mut world = World::new();
-    let node = NodeSettings { relay_ms: 300, ..NodeSettings::default() };
+    let node = NodeSettings { relay_ms: 1_000, ..NodeSettings::default() };
     replicas().for_each(|replica| world.chain.set_node(replica, node));
     let id = revoked(&mut world, 6);
     let (cheat, first) = (world.publish(id, 1).tx, in_turn(id)[0]);
+    world.machine(first).broadcast_time = Duration::from_millis(600);
     world.chain.mine();
     while world.sent.is_empty() {
         world.step();
     }
-    world.wait(20);
+    world.wait(620);
     world.chain.mine();
     world.wait(150);
     assert!(world.sent.iter().all(|sent| sent.by == first), "{:?}", signatures(&world));
-    world.wait(1_000);
+    world.wait(1_100);
     world.chain.mine();
     assert!(world.is_punished(&cheat));
 }

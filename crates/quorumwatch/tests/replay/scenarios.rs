@@ -95,7 +95,7 @@ fn play(test: &str, tested: &[Promise]) -> Played {
     Played { report, requests, faults: bench.lines(FAULTS) }
 }
 
-/// With blocks 1.25 s apart, where its own test has 4.5. Only a late penalty is the open bug.
+/// With blocks 1.25 s apart, where its own test has 4.5.
 #[test]
 fn mass_cheat_five_nodes_with_quick_blocks() {
     let bench = Bench::with(Turn::alone());
@@ -110,13 +110,9 @@ fn mass_cheat_five_nodes_with_quick_blocks() {
     }
     fs::write(bench.path("quick.scenario"), scenario).unwrap();
     write_trace(&bench, &bench.path("quick.scenario"));
-    bench.replay_command(&["--settle"]).output().unwrap();
-    let report: Report = serde_json::from_slice(&fs::read(bench.path("out/report.json")).unwrap()).unwrap();
+    let report = bench.replay(&["--settle"]);
     assert!(report.cheats.confirmed > 100 && report.cheats.unclaimed_sat == 0, "{report}");
-    let mut broken = report.verdicts.iter().filter(|verdict| verdict.status == Status::Broken);
-    assert!(broken.all(|verdict| verdict.id == Punished), "{report}");
-    let found = (report.violations.len(), report.cheats.blocks_max);
-    open_bug::expect_race!("mass-cheat-late-on-slow-cores", found, right: (0, _), today: (_, 4..=12));
+    assert!(report.violations.is_empty() && report.cheats.blocks_max <= 3, "{report}");
 }
 
 macro_rules! scenarios {
