@@ -1,17 +1,21 @@
 //! Force-closes channels.
 
+mod cost;
+
 use std::{collections::BTreeSet, path::PathBuf, sync::Once, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use channel::ChannelId;
-use client::Operator;
+use client::{ChannelBrief, Operator};
 use futures_util::{FutureExt, StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use quorum::Refusal;
+use quorum::{Refusal, Status};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use self::cost::Cost;
 use crate::{
     channel_names::{ChannelRef, read_list},
+    commands::fee_wallet::is_confirmed,
     operator::{Bundle, Directory, all_channels},
     output::{self, say},
     text::{count, grouped},
@@ -34,9 +38,12 @@ pub struct Args {
     /// Raise fees so that the closes confirm within this many blocks
     #[arg(long, default_value_t = 6, value_name = "BLOCKS", value_parser = clap::value_parser!(u32).range(1..=2016))]
     within: u32,
-    /// Print the ids of the channels that would be closed, and close nothing
+    /// Print the ids of the channels that would be closed and the cost, and close nothing
     #[arg(long)]
     dry_run: bool,
+    /// Do not ask, even if the fee wallet cannot pay for the closes
+    #[arg(long)]
+    yes: bool,
     /// Stop retrying after this long
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u32,
@@ -54,7 +61,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let (_, operator) = args.bundle.connect().await?;
     let patience = Duration::from_secs(args.timeout.into());
-    let ids = resolve(&operator, &names, patience).await?;
+    let (ids, channels) = resolve(&operator, &names, patience).await?;
+    if ids.len() > 1 || args.dry_run {
+        weigh_cost(&operator, &ids, &channels, &args).await?;
+    }
     if args.dry_run {
         output::print(ids.iter().map(ChannelId::to_string).collect::<Vec<_>>().join("\n"))?;
         return Ok(());
@@ -78,12 +88,43 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+async fn weigh_cost(
+    operator: &Operator,
+    ids: &BTreeSet<ChannelId>,
+    channels: &[ChannelBrief],
+    args: &Args,
+) -> anyhow::Result<()> {
+    let statuses = Vec::from_iter(operator.status().await.into_iter().flatten());
+    // Such a cluster closes nothing, and says so itself.
+    if statuses.iter().any(Status::only_salvages) {
+        return Ok(());
+    }
+    let Some(cost) = Cost::of(ids, channels, &statuses) else {
+        output::note(
+            "The cost is not known, since no replica that answered has read the chain and the fee wallet.",
+        );
+        return Ok(());
+    };
+    output::note(cost.describe());
+    let Some(shortfall) = cost.shortfall(args.within) else { return Ok(()) };
+    output::note(format_args!(
+        "{shortfall} Channels would wait, frozen. `quorumwatch status` shows where to send coins."
+    ));
+    if args.yes || args.dry_run || cost.new.channels == 0 {
+        return Ok(());
+    }
+    // The links to the replicas have to be kept up meanwhile.
+    let is_wanted = tokio::task::spawn_blocking(|| is_confirmed("Type yes to close them even so.")).await??;
+    ensure!(is_wanted, "nothing was closed: top up the fee wallet, close fewer channels, or pass --yes");
+    Ok(())
+}
+
 /// A close cannot be undone, so every name must be a channel before any is closed.
 async fn resolve(
     operator: &Operator,
     names: &[(String, ChannelRef)],
     patience: Duration,
-) -> anyhow::Result<BTreeSet<ChannelId>> {
+) -> anyhow::Result<(BTreeSet<ChannelId>, Vec<ChannelBrief>)> {
     // Very slow disks count as hung for a part of each flush, and closes get through in between.
     let (give_up, told) = (Instant::now() + patience, Once::new());
     let is_passing = |error: &anyhow::Error| {
@@ -109,7 +150,7 @@ async fn resolve(
     if !unknown.is_empty() {
         bail!("nothing was closed:\n{}", first_few(&unknown));
     }
-    Ok(ids)
+    Ok((ids, channels))
 }
 
 /// A proven loss ends only with other disks, if at all.

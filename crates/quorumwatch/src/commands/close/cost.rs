@@ -1,0 +1,84 @@
+//! What forced closes will take from the fee wallet at today's rate, and whether it has that.
+
+use std::collections::BTreeSet;
+
+use bitcoin::FeeRate;
+use channel::ChannelId;
+use claims::closes_payable_by;
+use client::ChannelBrief;
+use quorum::{ChainStatus, Prices, Status};
+
+use crate::text::{count, grouped};
+
+pub struct Cost {
+    chain: ChainStatus,
+    /// The named channels that are not frozen yet.
+    pub new: Closes,
+    /// Those together with every frozen channel whose close has yet to confirm.
+    all: Closes,
+}
+
+pub struct Closes {
+    pub channels: u64,
+    sat: u64,
+}
+
+impl Cost {
+    /// `None` if no replica knows both the rate and the wallet.
+    pub fn of(ids: &BTreeSet<ChannelId>, channels: &[ChannelBrief], statuses: &[Status]) -> Option<Self> {
+        let informed =
+            statuses.iter().map(|status| &status.chain).filter(|it| it.reachable && !it.awaits_wallet);
+        let mut chain = informed.max_by_key(|chain| (chain.height, chain.fee_reserve_sat))?.clone();
+        chain.feerate_sat_vb = chain.feerate_sat_vb.max(1);
+        let unconfirmed = channels.iter().filter(|it| !it.pruned && it.close.confirmed().is_none());
+        let new = Closes::of(&chain, unconfirmed.clone().filter(|it| !it.frozen && ids.contains(&it.id)));
+        let all = Closes::of(&chain, unconfirmed.filter(|it| it.frozen || ids.contains(&it.id)));
+        Some(Self { chain, new, all })
+    }
+
+    pub fn describe(&self) -> String {
+        let earlier = match self.all.channels - self.new.channels {
+            0 => String::new(),
+            closes => format!(
+                ", beside {} sat for {} under way",
+                grouped(self.all.sat - self.new.sat),
+                count(closes, "close")
+            ),
+        };
+        format!(
+            "Closing {} takes about {} sat at {} sat/vB{earlier}. The fee wallet has {} sat in {}.",
+            count(self.new.channels, "channel"),
+            grouped(self.new.sat),
+            grouped(self.chain.feerate_sat_vb),
+            grouped(self.chain.fee_reserve_sat),
+            count(self.chain.fee_coins, "coin")
+        )
+    }
+
+    /// Why the wallet cannot get them all confirmed within so many blocks.
+    pub fn shortfall(&self, within: u32) -> Option<String> {
+        if self.all.sat > self.chain.fee_reserve_sat {
+            return Some(format!(
+                "The fee wallet is {} sat short.",
+                grouped(self.all.sat - self.chain.fee_reserve_sat)
+            ));
+        }
+        // A close holds its coin until it confirms, and the change then pays for the next.
+        let rate = FeeRate::from_sat_per_vb(self.chain.feerate_sat_vb).unwrap_or(FeeRate::MAX);
+        let at_once = closes_payable_by(&self.chain, rate);
+        (at_once * u64::from(within) < self.all.channels).then(|| {
+            let (closes, blocks) = (count(at_once, "close"), count(within.into(), "block"));
+            format!("The fee wallet's coins pay for {closes} in each block, which is too few for {blocks}.")
+        })
+    }
+}
+
+impl Closes {
+    fn of<'a>(chain: &ChainStatus, closing: impl Iterator<Item = &'a ChannelBrief>) -> Self {
+        let prices = Prices::at_sat_vb(chain.feerate_sat_vb);
+        let (channels, htlcs) = closing.fold((0, 0), |sum, it| (sum.0 + 1, sum.1 + u64::from(it.htlcs)));
+        // A list has no amounts, and a small HTLC is not claimed. But the replica has priced them all.
+        let for_htlcs = htlcs * (prices.output_sat() + prices.claim_sat(u64::MAX, true));
+        Self { channels, sat: channels * prices.close_sat(0) + for_htlcs.min(chain.fee_reserve_needed_sat) }
+    }
+}
