@@ -8,6 +8,7 @@ from pathlib import Path
 from faults.rig.cluster import Cluster
 
 HUNG_MS = 10**9
+FAILING = -1
 
 
 class SlowDisk:

@@ -1,6 +1,8 @@
-/* Preloaded into a replica. Each flush first waits for as many milliseconds as the file $FLUSH_DELAY holds. */
+/* Preloaded into a replica. Each flush first waits for as many milliseconds as the file $FLUSH_DELAY holds.
+   With a negative number, it fails. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>
@@ -18,6 +20,7 @@ static long delay_ms(void) {
 static int flush(const char *name, int fd) {
     /* The file is read again and again, so that a test can end a hang. */
     for (long waited = 0; waited < delay_ms(); waited += 10) usleep(10000);
+    if (delay_ms() < 0) return errno = EIO, -1;
     int (*real)(int) = dlsym(RTLD_NEXT, name);
     return real(fd);
 }

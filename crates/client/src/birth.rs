@@ -35,7 +35,7 @@ impl Operator {
     pub async fn bootstrap(&self) -> Result<Birth, BootstrapError> {
         let birth = self.found().await?;
         let path = path(&self.thread.bundle);
-        if fs::read_to_string(&path).is_ok_and(|text| text.trim() == NO_BIRTH_YET) {
+        if wire::read_text(&path).is_ok_and(|text| text.trim() == NO_BIRTH_YET) {
             remember(&path, birth);
         }
         Ok(birth)
@@ -79,11 +79,11 @@ pub(crate) fn path(bundle: &Path) -> PathBuf {
 
 pub(crate) fn recall(path: &Path) -> Result<Option<Birth>, ConnectError> {
     let unreadable = |cause: String| ConnectError::UnreadableBirth { path: path.to_owned(), cause };
-    match fs::read_to_string(path) {
+    match wire::read_text(path) {
         Ok(text) if text.trim() == NO_BIRTH_YET => Ok(None),
         Ok(text) => text.trim().parse().map(Some).map_err(|cause: &str| unreadable(cause.to_owned())),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(unreadable(error.to_string())),
+        Err(_) if matches!(path.try_exists(), Ok(false)) => Ok(None),
+        Err(error) => Err(unreadable(error.cause)),
     }
 }
 

@@ -317,6 +317,8 @@ pub struct SettingsReport {
     pub sweep_address: Option<String>,
     /// For each setting that differs, a sentence that names the replicas. They are among the alarms too.
     pub differences: Vec<String>,
+    /// Each replica's, as this one's file had them at its start.
+    pub zones: Vec<String>,
 }
 
 /// The store's part of [`Status`].

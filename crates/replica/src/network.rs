@@ -229,10 +229,12 @@ async fn tick(replica: Handle) {
     }
 }
 
-/// Logs when the replica becomes trusted or doubted, and whom a rejoin waits for.
+/// Logs when the replica becomes trusted or doubted, whom a rejoin waits for, and any loss of updates.
 async fn log_trust(replica: Handle) {
-    let mut logged = None;
+    let (mut logged, mut losses) = (None, Vec::new());
     while let Some(mut status) = replica.status() {
+        let known = std::mem::replace(&mut losses, status.recovery.alarms().collect());
+        losses.iter().filter(|loss| !known.contains(loss)).for_each(|loss| error!("{loss}"));
         if let Trust::Doubted { channels_trusted, .. } = &mut status.trust {
             // Progress alone is not worth a line.
             *channels_trusted = 0;

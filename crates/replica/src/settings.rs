@@ -12,6 +12,7 @@ pub(crate) struct Agreement {
     seed: Seed,
     network: Network,
     own_sweep: ScriptBuf,
+    zones: Vec<String>,
     /// A peer that is away keeps the vote that it last gave.
     named: [Option<Settings>; REPLICAS],
 }
@@ -21,7 +22,8 @@ impl Agreement {
         let mut named: [_; REPLICAS] = Default::default();
         named[usize::from(config.index)] = Some(config.cluster.settings());
         let (network, own_sweep) = (config.cluster.network, config.cluster.sweep_script());
-        Self { me: config.index, seed: Seed(config.seed.0), network, own_sweep, named }
+        let zones = config.cluster.replicas.iter().map(|entry| entry.zone.clone()).collect();
+        Self { me: config.index, seed: Seed(config.seed.0), network, own_sweep, zones, named }
     }
 
     pub fn hear(&mut self, peer: u8, settings: Settings) {
@@ -49,6 +51,7 @@ impl Agreement {
         SettingsReport {
             sweep_address: self.agreed(Settings::SWEEP_ADDRESS).map(str::to_owned),
             differences: keys.filter_map(|key| self.difference(key)).collect(),
+            zones: self.zones.clone(),
         }
     }
 

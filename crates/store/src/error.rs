@@ -107,6 +107,8 @@ impl<T, E: Into<io::Error>> Doing<T> for std::result::Result<T, E> {
 
 /// A path through an open folder, as an operator would know it.
 pub(crate) fn shown(path: &Path) -> PathBuf {
+    // With a slash at its end, a link is followed and cannot be read.
+    let path = path.components().as_path();
     let descriptor = path.ancestors().find(|folder| folder.parent() == Some(Path::new("/proc/self/fd")));
     let resolved =
         descriptor.and_then(|link| Some(link.read_link().ok()?.join(path.strip_prefix(link).ok()?)));

@@ -56,8 +56,10 @@ pub struct ReplicaEntry {
     pub address: HostPort,
     pub zone: String,
     /// What the replica binds. Defaults to `address`.
+    #[serde(default, deserialize_with = "to_bind")]
     pub listen: Option<SocketAddr>,
     /// Where it serves metrics and health, if anywhere.
+    #[serde(default, deserialize_with = "to_bind")]
     pub metrics: Option<SocketAddr>,
     /// Relative to the bundle. Defaults to `data`.
     pub data: Option<PathBuf>,
@@ -266,6 +268,12 @@ fn check_replica(replica: &ReplicaEntry, earlier: &[ReplicaEntry]) -> Result<(),
         ));
     }
     Ok(())
+}
+
+fn to_bind<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<SocketAddr>, D::Error> {
+    let cause =
+        "expected an IP address and a port, such as 127.0.0.1:9760, since a host name cannot be bound";
+    String::deserialize(deserializer)?.trim().parse().map(Some).map_err(|_| serde::de::Error::custom(cause))
 }
 
 fn http_url<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {

@@ -13,6 +13,7 @@ use crate::node::Node;
 use crate::plan::market::{Market, fee_at, median};
 use crate::resolver::reserve::Reserve;
 use crate::resolver::wallet::MIN_COIN;
+use crate::tracker::siblings::script_by_witness;
 
 const DEFAULT_TARGET: u32 = 6;
 
@@ -145,9 +146,13 @@ fn total(coins: &[FeeCoin]) -> Amount {
     coins.iter().map(|coin| coin.value).sum()
 }
 
-/// For a transaction that spends fee coins. Any other of those returns change to the wallet.
+/// It may pay an earlier sweep address. Any other spend of fee coins alone returns them to the wallet.
 fn is_withdrawal(signer: &Signer, transaction: &Transaction) -> bool {
-    matches!(&transaction.output[..], [only] if only.script_pubkey == *signer.sweep_script())
+    matches!(&transaction.output[..], [only] if only.script_pubkey != *signer.fee_script())
+        && transaction
+            .input
+            .iter()
+            .all(|input| script_by_witness(input).as_deref() == Some(signer.fee_script()))
 }
 
 /// Those of the fee coins that a withdrawal spends.

@@ -20,7 +20,7 @@ const WORTH_ASKING: Weight = Weight::from_wu(100_000);
 pub(crate) struct Siblings(Arc<FxHashSet<ScriptBuf>>);
 
 /// The script that an input spends, if it is as plain as it looks.
-pub(super) fn script_by_witness(input: &TxIn) -> Option<ScriptBuf> {
+pub(crate) fn script_by_witness(input: &TxIn) -> Option<ScriptBuf> {
     let key = input.witness.nth(1).filter(|_| input.witness.len() == 2)?;
     Some(ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(key)))
 }

@@ -134,3 +134,12 @@ fn a_withdrawal_is_not_fetched_once_for_each_of_its_coins() {
     let copies = world.machine(0).node.copies_read.get();
     assert!((1..50).contains(&copies), "{copies}");
 }
+
+#[test]
+fn a_withdrawal_to_an_earlier_sweep_address_is_still_one() {
+    let mut world = world_that_will_keep(101);
+    world.set_fees(50, 1);
+    withdraw_too_cheaply(&mut world, 101);
+    world.change_sweep_address();
+    assert_eq!(plan(&mut world, 101, 60).replacements, 1);
+}

@@ -145,9 +145,11 @@ fn ensure_real_cluster(statuses: &[Status], known: Option<Birth>, memory: &Path)
         None if !was_used => "the cluster has never had a channel".to_owned(),
         _ => return Ok(()),
     };
+    let running = births.first().context("no replica that answered has a birth")?;
     bail!(
         "{doubt}, so a bootstrap may have hidden the stores whose channels need this wallet. \
-         If it has not, write the birth that you keep with the backup into {memory:?}"
+         If those are lost, `quorumwatch recover` sweeps their channels and the wallet. \
+         Only if no such channel is left, write the running cluster's birth, {running}, into {memory:?}"
     )
 }
 

@@ -14,7 +14,7 @@ use anyhow::{Context, ensure};
 use bitcoin::{Address, Network, Script, ScriptBuf, opcodes::OP_TRUE};
 use claims::Reserve;
 use signer::{Seed, Signer};
-use wire::{ClusterFile, ClusterId, Member, SeedBytes};
+use wire::{ClusterFile, ClusterId, Member, ReplicaEntry, SeedBytes};
 
 use crate::{
     output::say,
@@ -108,17 +108,41 @@ struct Unit {
     text: String,
 }
 
-fn real_layout(path: &Path) -> anyhow::Result<(ClusterFile, Vec<Unit>)> {
-    let mut layout = ClusterFile::load(path)?;
+/// Not a rule for every copy of the file, since on its own host a replica's address may be the wildcard.
+fn check_addresses(entry: &ReplicaEntry) -> anyhow::Result<()> {
+    let dialled = entry.address.as_str().parse::<SocketAddr>().ok();
+    ensure!(
+        dialled.is_none_or(|address| !address.ip().is_unspecified()),
+        "other hosts cannot dial the address {}; name the host there, and put this in `listen`",
+        entry.address
+    );
+    let Some(metrics) = entry.metrics else { return Ok(()) };
+    let is_taken = match entry.listen.or(dialled) {
+        Some(own) => {
+            own == metrics
+                || own.port() == metrics.port()
+                    && (own.ip().is_unspecified() || metrics.ip().is_unspecified())
+        }
+        None => {
+            metrics.ip().is_unspecified() && entry.address.as_str().ends_with(&format!(":{}", metrics.port()))
+        }
+    };
+    ensure!(!is_taken, "metrics needs a port of its own, and {} is the replica's", metrics.port());
+    Ok(())
+}
+
+fn real_layout(file: &Path) -> anyhow::Result<(ClusterFile, Vec<Unit>)> {
+    let mut layout = ClusterFile::load(file)?;
     ensure!(
         layout.network == Network::Regtest || !is_open_to_all(&layout.sweep_script()),
         "{}: anyone can spend what is paid to the sweep_address {}; use an address of your own wallet",
-        path.display(),
+        file.display(),
         layout.sweep_address
     );
     let path = format!("{}/quorumwatch-gateway.service", Member::Node);
     let mut units = vec![Unit { path, text: systemd::gateway_unit() }];
     for (entry, member) in layout.replicas.iter_mut().zip(Member::all()) {
+        check_addresses(entry).with_context(|| format!("{}: {member}", file.display()))?;
         systemd::place_folders(entry, member);
         let path = format!("{member}/quorumwatch-{member}.service");
         units.push(Unit { path, text: systemd::replica_unit(entry, member)? });

@@ -188,6 +188,7 @@ impl Assessment {
                 .flat_map(|chain| chain.warnings(open))
                 .chain(answered.iter().flat_map(|status| disks::warnings(status)))
                 .chain(births::warnings(&answered))
+                .chain(super::zones::warnings(cluster, &answered))
                 .chain(recovery::proof_wait_warning(&answered))
                 .chain(super::history::warning(&answered))
                 .chain(super::history::rationing(&answered))

@@ -9,6 +9,7 @@ mod screen;
 #[cfg(test)]
 pub(super) mod tests;
 mod vitals;
+mod zones;
 
 use std::time::{Duration, SystemTime};
 
