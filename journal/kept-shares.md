@@ -10,6 +10,8 @@ A rejoin's drop does that, and so does a veto or a rival update. With one or two
 | Set the whole tail aside, to bring it back later | Not built. It stores a state for each, and the third disk brings the tail anyway. |
 | **Count the shares of one stamp and vector** | That is just what releases a secret, so it is never wrong. The model passes, and fails without any of its seven rules. |
 
+With the count switched off, 65 of the simulator's first 200 restores fail. With it, none of 6,000 does.
+
 An ordinary update logs nothing more. Its attempt is a hash that a replay works out from the stamp and the store's vector, and a record grows by 16 bytes. Only a share for a tail that was copied, or accepted under another vector, takes an entry of its own.
 
 Three details were not in the first plan:

@@ -141,10 +141,8 @@ def test_original_disks_on_new_machines_serve_once_they_are_attested(cluster: Cl
     cluster.wait_until_ready()
 
 
-@pytest.mark.parametrize(("restored", "rebooted"), [(4, 5), (5, 2), (5, 4), (5, 5)])
-def test_witnesses_from_before_attest_make_backups_no_more_than_whole_images(
-    cluster: Cluster, restored: int, rebooted: int
-) -> None:
+def back_to_before_attest(cluster: Cluster, restored: int, rebooted: int) -> Channel:
+    """Five attested stores save an update. Some then go back to backups, beside their old witnesses."""
     channel, witnesses = Channel(cluster), [cluster.durable_witness(replica) for replica in ALL]
     cluster.end("gateway")
     cluster.kill(*ALL, power_cut=True)
@@ -163,6 +161,22 @@ def test_witnesses_from_before_attest_make_backups_no_more_than_whole_images(
         shutil.rmtree(witness)
         witness.with_name("left-behind").rename(witness)
     cluster.start(*ALL)
+    return channel
+
+
+def test_two_witnesses_from_before_attest_lose_nothing(cluster: Cluster) -> None:
+    channel = back_to_before_attest(cluster, restored=2, rebooted=5)
+    until(lambda: cluster.status()["awaiting_replace"] == [0, 1], "the request for `replace`")
+    for replica in "01":
+        cluster.must("replace", replica, "--yes")
+    require_service(cluster, channel)
+
+
+@pytest.mark.parametrize(("restored", "rebooted"), [(4, 5), (5, 2), (5, 4), (5, 5)])
+def test_witnesses_from_before_attest_make_backups_no_more_than_whole_images(
+    cluster: Cluster, restored: int, rebooted: int
+) -> None:
+    channel = back_to_before_attest(cluster, restored, rebooted)
     if restored == rebooted:
         cluster.start_gateway()
         peer_proves_the_loss(channel)

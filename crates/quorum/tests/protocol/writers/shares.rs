@@ -228,3 +228,26 @@ fn a_writers_veto_or_rival_keeps_the_shares_until_a_saved_state_has_come_as_far(
         assert!(replicas().all(|index| bench.record(index, A).shares == Shares::default()));
     }
 }
+
+#[test]
+fn a_tail_that_outranks_the_images_writer_still_stops_their_freeze() {
+    let (mut bench, real) = on_images(OnImages::Closes, |bench, step| {
+        let [_, writer] = [restart(bench), restart(bench)];
+        bench.save(writer, A, step).unwrap();
+    });
+    replicas().zip(&real).for_each(|(index, disk)| put_back(&mut bench, index, disk));
+    assert_eq!(signed(&mut bench), [None; 5]);
+}
+
+#[test]
+fn a_share_for_a_saved_update_waits_for_its_receipt_to_be_flushed() {
+    let mut bench = Bench::new();
+    bench.wait(300);
+    let step = bench.next_step(A, 1);
+    save_on(SIDES[0])(&mut bench, step);
+    bench.wait_until(|bench| bench.record(0, A).tail.is_none());
+    let (from, _, again) = bench.held.iter().find(|(.., held)| is_update(held)).unwrap().clone();
+    let replica = bench.replicas[0].as_mut().unwrap();
+    replica.receive(bench.now, from, again);
+    assert!(replica.take_effects().writes.iter().any(|write| write.change.needs_flush()));
+}
