@@ -26,7 +26,7 @@ have: under steady traffic it would keep meeting tails that had just been settle
 
 Neither covered a node that takes over, dies within about a second and stays away until the HTLC is due. The replicas then close the
 channel, which is the safe side. So they do if the node has resent the step before a tail that only a minority held: that tail is
-never saved, and the node's HTLC is really there. The first gap has since been [narrowed to one round trip](bugs/restarts-at-a-takeover-close.md).
+never saved, and the node's HTLC is really there. The first gap has since been [closed](bugs/restarts-at-a-takeover-close.md).
 
 ## Results
 

@@ -11,4 +11,4 @@
 
 **Tried.** Counting every tail as accepted is unsafe, as that entry tells. Storing the mark was planned, but an acceptance counts only within one life, so it would not have outlasted a reboot.
 
-**Fix.** Just before its promise rises, a replica counts the tails of the old epoch as accepted, which covers a restart before the takeover. It then looks at those that hold up a deadline, and so settles them before any later restart. Both hold across reboots. [A restart in that very moment](restarts-at-a-takeover-close.md) is left.
+**Fix.** Just before its promise rises, a replica counts the tails of the old epoch as accepted, which covers a restart before the takeover. It then looks at those that hold up a deadline, and so settles them before any later restart. Both hold across reboots. [A restart in that very moment](restarts-at-a-takeover-close.md) took another fix.

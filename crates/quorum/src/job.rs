@@ -12,9 +12,9 @@ use channel::{
 use signer::{Attempt, Signer};
 
 use crate::{
-    Address, Answer, Birth, Body, Channel, ChannelBrief, CloseStatus, ConfirmedClose, Epoch, Gap, Head,
-    History, Message, Place, Position, RecordCopy, Refusal, Rows, Stamp, Vector, offered::Offered,
-    replica::RowCount,
+    Address, Answer, Birth, Body, Channel, ChannelBrief, CloseStatus, ConfirmedClose, Epoch, Gap,
+    GivenShares, Head, History, Message, Place, Position, RecordCopy, Refusal, Rows, Stamp, Vector,
+    offered::Offered, replica::RowCount,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -244,12 +244,15 @@ impl Job {
                 return (None, runner.outcome());
             }
             Work::Tip(record) => tip(signer, &runner.checked(record)),
-            Work::Record { export, accepts } => Answer::Record { copy: Some(runner.copy(export)), accepts },
+            Work::Record { export, accepts } => {
+                let gave = GivenShares::for_tail_of(&export.record);
+                Answer::Record { copy: Some(runner.copy(export)), accepts, gave }
+            }
             Work::RecordAlone { record, history_from } => {
                 let record = runner.checked(record);
                 let more_from = history_from.filter(|from| from.1 < record.saved_count());
                 let copy = RecordCopy { record, history: Vec::new(), more_from, is_doubted: true };
-                Answer::Record { copy: Some(copy), accepts: None }
+                Answer::Record { copy: Some(copy), accepts: None, gave: None }
             }
             Work::Rows { wanted, lacks_from } => {
                 let rows = Rows::read(history, wanted, lacks_from, HTLCS_PER_ANSWER);

@@ -15,9 +15,9 @@ use signer::{
 };
 
 use crate::{
-    Ballot, Birth, Channel, ChannelBrief, CloseKind, Damage, Epoch, Event, Fact, Gap, Inquiry, Insight,
-    Intent, Lineage, Loss, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Stamp, Status, Summary,
-    Value, ValueId, ValueSummary, Vector, Verdict, extensible,
+    Ballot, Birth, Channel, ChannelBrief, CloseKind, Damage, Epoch, Event, Fact, Gap, GivenShares, Inquiry,
+    Insight, Intent, Lineage, Loss, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Stamp, Status,
+    Summary, Value, ValueId, ValueSummary, Vector, Verdict, extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -266,6 +266,7 @@ pub enum Answer {
         copy: Option<RecordCopy>,
         /// The tail's stamp, if its writer would get a share for it now.
         accepts: Option<Stamp>,
+        gave: Option<Box<GivenShares>>,
     } = 8,
     List(Vec<ChannelBrief>) = 9,
     Events {

@@ -6,16 +6,16 @@
 use std::{collections::BTreeMap, num::NonZeroU64};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelState;
+use channel::{ChannelState, Digest};
 
-use crate::{MAJORITY, Proven, ReplicaSet, Stamp, Vector};
+use crate::{Channel, MAJORITY, Proven, ReplicaSet, Stamp, Vector};
 
 /// Bounds a record whose writers keep failing. An update that is saved makes room again.
 const MOST_ATTEMPTS: usize = 64;
 
 /// A hash of a stamp and a vector. It is stored, and a log's replay must arrive at the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub(crate) struct AttemptId(NonZeroU64);
+pub struct AttemptId(NonZeroU64);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Shares {
@@ -30,6 +30,28 @@ struct Rare {
     /// Before `last`, for the same update.
     earlier: Vec<AttemptId>,
     kept: Kept,
+}
+
+/// What a store tells a look of its own shares. They count like shares that were slow to arrive, whatever has been
+/// promised or restarted since.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GivenShares {
+    pub update: Digest,
+    pub attempts: Vec<AttemptId>,
+}
+
+impl GivenShares {
+    pub(crate) fn for_tail_of(record: &Channel) -> Option<Box<Self>> {
+        let update = record.tail_digest().filter(|_| record.shares.has_own())?;
+        Some(Box::new(Self { update, attempts: record.shares.own().copied().collect() }))
+    }
+
+    /// `all` has a place for each replica.
+    pub(crate) fn saved(all: &[Option<Box<Self>>], update: Digest) -> bool {
+        let given = || all.iter().flatten().filter(|given| given.update == update);
+        let givers = |attempt| given().filter(|given| given.attempts.contains(attempt)).count();
+        given().flat_map(|given| &given.attempts).any(|attempt| givers(attempt) >= MAJORITY)
+    }
 }
 
 /// Any replica's, for valid tails that have given way. They merge by union.
@@ -53,6 +75,10 @@ impl Shares {
         self.last.is_some()
     }
 
+    fn own(&self) -> impl Iterator<Item = &AttemptId> {
+        self.last.iter().chain(self.rare.iter().flat_map(|rare| &rare.earlier))
+    }
+
     pub(crate) fn give(&mut self, attempt: AttemptId) {
         if let Some(last) = self.last.replace(attempt) {
             let earlier = &mut self.rare.get_or_insert_default().earlier;
@@ -68,8 +94,8 @@ impl Shares {
 
     /// This store's own, in the form that outlasts the tail.
     pub(crate) fn to_keep(&self, replica: u8, tail: &ChannelState) -> Self {
-        let own = self.last.iter().chain(self.rare.iter().flat_map(|rare| &rare.earlier));
-        let kept = own.map(|attempt| ((Proven::by(tail), *attempt), ReplicaSet::of(replica))).collect();
+        let kept =
+            self.own().map(|attempt| ((Proven::by(tail), *attempt), ReplicaSet::of(replica))).collect();
         Self { last: None, rare: Some(Box::new(Rare { earlier: Vec::new(), kept })) }
     }
 

@@ -95,8 +95,10 @@ impl Replica {
             // Holding nothing is the oldest of old data, which such a look allows. So two replicas and an empty
             // one can punish a cheat.
             (Body::Request(Request::Look { trusted_only: false, .. }), _) if is_unborn => {
-                self.core
-                    .answer_now(ReplyTo { vector, ..reply }, Answer::Record { copy: None, accepts: None });
+                self.core.answer_now(
+                    ReplyTo { vector, ..reply },
+                    Answer::Record { copy: None, accepts: None, gave: None },
+                );
             }
             (Body::Request(_), _) => self.core.answer_now(reply, Answer::Doubted),
             (Body::Answer(Answer::Lineage(lineage)), Address::Replica(peer)) => {

@@ -18,8 +18,8 @@ use signer::Vote;
 use self::{tempo::Tempo, window::Window};
 use super::{core::Core, forks};
 use crate::{
-    Answer, Ballot, Change, Channel, Have, Intent, MAJORITY, RecordSummary, Refusal, ReplicaSet, Request,
-    Stamp, Summary, Time, Vector, poll::Poll, replicas,
+    Answer, Ballot, Change, Channel, GivenShares, Have, Intent, MAJORITY, REPLICAS, RecordSummary, Refusal,
+    ReplicaSet, Request, Stamp, Summary, Time, Vector, poll::Poll, replicas,
 };
 
 /// A replica that was paused for this long gives up its rounds, so that it acts on no answer from before.
@@ -78,6 +78,7 @@ struct Round {
     poll: Poll<Option<Vote>>,
     /// The tail that each replica accepts.
     tails: Poll<Option<Stamp>>,
+    shares: [Option<Box<GivenShares>>; REPLICAS],
     bytes: usize,
     /// When it began, or last had to wait for a majority.
     since: Time,
@@ -114,7 +115,18 @@ impl Rounds {
         // A message to itself crosses no line.
         let lacking_state =
             if bytes < LARGE_STATE_BYTES { ReplicaSet::ALL } else { ReplicaSet::of(core.index) };
-        let round = Round { purpose, phase, view, poll, tails, bytes, since, majority_seen, lacking_state };
+        let round = Round {
+            purpose,
+            phase,
+            view,
+            poll,
+            tails,
+            shares: Default::default(),
+            bytes,
+            since,
+            majority_seen,
+            lacking_state,
+        };
         let id = core.next_id();
         self.active.insert(id, round);
         self.drive(core, id);
@@ -155,7 +167,7 @@ impl Rounds {
         let Some(round) = self.active.get_mut(&id) else { return };
         round.poll.follow(&core.vector());
         match answer {
-            Answer::Record { copy, accepts } => {
+            Answer::Record { copy, accepts, gave } => {
                 if let Some(copy) = copy.filter(|copy| copy.record.id == round.view.id) {
                     let harmless = forks::made_harmless(&round.view, &copy.record);
                     round.view.merge(harmless.as_ref().unwrap_or(&copy.record));
@@ -167,6 +179,7 @@ impl Rounds {
                 round.poll.count(peer, vector, None);
                 round.tails.follow(&core.vector());
                 round.tails.count(peer, vector, accepts);
+                round.shares[usize::from(peer)] = gave;
                 round.settle_if_saved(core);
             }
             Answer::Vote(vote) => round.poll.count(peer, vector, Some(vote)),
@@ -257,10 +270,11 @@ impl Round {
 
     /// A valid tail that three accept is saved, even if its writer did not live to send the receipt.
     fn settle_if_saved(&mut self, core: &mut Core) {
-        let Some(valid) = self.view.tail.as_ref().map(|tail| tail.stamp) else { return };
-        let accepting = self.tails.answers().filter(|(_, stamp)| **stamp == Some(valid)).count();
+        let Some(valid) = &self.view.tail else { return };
+        let accepting = self.tails.answers().filter(|(_, stamp)| **stamp == Some(valid.stamp)).count();
         let id = self.view.id;
-        if accepting >= MAJORITY && core.record(id).tail.as_ref().is_some_and(|tail| tail.stamp == valid) {
+        let is_saved = accepting >= MAJORITY || GivenShares::saved(&self.shares, valid.state.digest);
+        if is_saved && core.record(id).tail.as_ref().is_some_and(|tail| tail.stamp == valid.stamp) {
             core.commit(Change::Settle(id));
             self.view.merge(&core.record(id));
         }

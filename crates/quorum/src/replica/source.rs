@@ -4,7 +4,8 @@ use channel::ChannelName;
 
 use super::{acceptor, core::Core, on_chain::Findings};
 use crate::{
-    Answer, ChainStatus, Cursor, Have, Listing, MAX_POINTS, RecordCopy, RecordId, RecordSummary, Refusal,
+    Answer, ChainStatus, Cursor, GivenShares, Have, Listing, MAX_POINTS, RecordCopy, RecordId, RecordSummary,
+    Refusal,
     job::{Export, ReplyTo, Work},
 };
 
@@ -37,7 +38,10 @@ pub(super) fn record(core: &mut Core, reply: ReplyTo, have: Have) {
     let accepts = acceptor::accept_tail_again(core, have.summary.id);
     match export(core, &have) {
         Some(export) => core.work(reply, Work::Record { export, accepts }),
-        None => core.answer(reply, Answer::Record { copy: None, accepts }),
+        None => {
+            let gave = GivenShares::for_tail_of(&core.record(have.summary.id));
+            core.answer(reply, Answer::Record { copy: None, accepts, gave })
+        }
     }
 }
 

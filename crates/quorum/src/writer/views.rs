@@ -40,7 +40,7 @@ impl Horizon {
     pub fn view(self, channel: ChannelName, look: &Call) -> Option<View> {
         let (mut record, mut accepted) = (Channel::empty(channel), Vec::new());
         for (_, answer) in look.poll.answers() {
-            if let Answer::Record { copy, accepts } = answer {
+            if let Answer::Record { copy, accepts, .. } = answer {
                 copy.iter().for_each(|copy| record.merge(&copy.record));
                 accepted.extend(*accepts);
             }

@@ -223,6 +223,40 @@ fn a_look_finds_that_update_saved_after_the_replicas_have_restarted() {
 
 #[test]
 fn also_if_they_restart_in_the_moment_of_the_takeover() {
-    let found = found_saved(&[Then::AWriterComesUnheard, Then::AllStart(Condition::Witnessed)]);
-    open_bug::expect_failure!("restarts-at-a-takeover-close", found, right: Some(2), today: Some(1));
+    for start in [Condition::Witnessed, Condition::Unproven].map(Then::AllStart) {
+        let writer = Then::AWriterComesUnheard;
+        for events in [&[writer, start][..], &[start, writer, start]] {
+            assert_eq!(found_saved(events), Some(2), "{events:?}");
+        }
+    }
+}
+
+#[test]
+fn three_shares_under_two_vectors_settle_nothing() {
+    let mut bench = Bench::new();
+    let step = removal(&mut bench, A);
+    let let_update_reach = |bench: &mut Bench, some: &'static [u8]| {
+        bench.pass_only(move |_, to, message| match message.body {
+            Body::Request(Request::Update(..)) => some.iter().any(|one| to == Address::Replica(*one)),
+            Body::Request(Request::Look { .. } | Request::Unsettled) => false,
+            _ => true,
+        });
+        bench.wait(2000);
+    };
+    leave_on_one(&mut bench, step);
+    let_update_reach(&mut bench, &[]);
+    bench.kill(4);
+    bench.start(4, Condition::Unproven);
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    let_update_reach(&mut bench, &[1, 2]);
+    assert!((0..3).all(|index| bench.record(index, A).shares != Shares::default()));
+    bench.silence_writers();
+    bench.new_writer();
+    bench.wait(100);
+    bench.silence_writers();
+    replicas().for_each(|index| bench.kill(index));
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.heal();
+    bench.wait(1000);
+    assert!(!a_look_settles(&mut bench, true));
 }

@@ -53,6 +53,8 @@ pub struct Oracle {
     attempts: FxHashMap<(Address, u64), (Digest, Stamp)>,
     /// Who has told each look that it accepts a tail.
     acceptances: FxHashMap<((Address, u64), Vector, Stamp), ReplicaSet>,
+    /// Who has told any look of its share in an attempt.
+    shares: FxHashMap<(Digest, quorum::AttemptId), ReplicaSet>,
     elections: FxHashMap<(Address, u64), Election>,
     nodes: BTreeMap<u64, Node>,
     looks: FxHashMap<(u8, u64), Look>,
@@ -127,6 +129,7 @@ impl Oracle {
             updates: FxHashMap::default(),
             attempts: FxHashMap::default(),
             acceptances: FxHashMap::default(),
+            shares: FxHashMap::default(),
             elections: FxHashMap::default(),
             nodes: BTreeMap::new(),
             looks: FxHashMap::default(),

@@ -170,9 +170,10 @@ impl Oracle {
             }
             Answer::Vetoed => self.record.path(true, "a veto is flushed"),
             Answer::Page(_) => self.check_vector_flushed(from, vector),
-            Answer::Record { copy, accepts } => {
+            Answer::Record { copy, accepts, gave } => {
                 copy.iter().for_each(|copy| self.check_shown(&copy.record));
                 accepts.iter().for_each(|stamp| self.accepted(from, key, vector, *stamp));
+                gave.iter().for_each(|given| self.gave(from, given));
             }
             Answer::ValuesSaved => self.values_flushed(from, key, vector),
             Answer::Copies { copies, .. } => copies.iter().for_each(|copy| self.check_shown(&copy.record)),
@@ -186,6 +187,23 @@ impl Oracle {
         accepting.insert(from);
         let attempt = self.attempts.values().find(|(_, sent)| *sent == stamp);
         let Some(&(digest, _)) = attempt.filter(|_| accepting.len() == MAJORITY) else { return };
+        self.found_saved(digest, stamp);
+    }
+
+    fn gave(&mut self, from: u8, given: &quorum::GivenShares) {
+        for attempt in &given.attempts {
+            let givers = self.shares.entry((given.update, *attempt)).or_default();
+            givers.insert(from);
+            let sent = self.attempts.values().filter(|(digest, _)| *digest == given.update);
+            if givers.len() == MAJORITY
+                && let Some(first) = sent.map(|(_, stamp)| *stamp).min()
+            {
+                self.found_saved(given.update, first);
+            }
+        }
+    }
+
+    fn found_saved(&mut self, digest: channel::Digest, stamp: Stamp) {
         let Answers { update, opened, .. } = &self.updates[&digest];
         if self.steps[&self.step_of[&digest]].valid {
             self.record.path(!opened, "only a look finds an update saved");
