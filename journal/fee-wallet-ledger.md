@@ -31,7 +31,7 @@ A siege with a short wallet checks that no transaction spends another obligation
 
 | find | outcome |
 | --- | --- |
-| A transaction holds up the change of its coins, so a pinned claim locked reservations that it never spent | [Fixed](bugs/stuck-claim-holds-reserved-coin.md), except with [a pin on every coin](bugs/pins-hold-every-coin.md), which 3 of 1,500 sieges met |
+| A transaction holds up the change of its coins, so a pinned claim locked reservations that it never spent | [Fixed](bugs/stuck-claim-holds-reserved-coin.md). [A pin on every coin](bugs/pins-hold-every-coin.md), which 3 of 1,500 sieges met, took [a rule of its own](held-change.md) |
 | A forward had no reservation once the onward peer had closed: 2 of 10 HTLCs were won | [Fixed](bugs/peers-close-frees-reservation.md) |
 | In a dip of fees, idle closes spent the cover that admission had relied on: 0 of 20 were won | They now leave what the HTLCs cost at 50 sat/vB |
 

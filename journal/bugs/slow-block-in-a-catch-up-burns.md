@@ -11,4 +11,4 @@
 
 **Tried.** [The fix for catch-ups](replay-without-headers-burns-an-htlc.md) leaves this gap, and did not bring it in. It stays, since it mends an even catch-up. Going by dates alone was not tried: a false date or a fast clock would then [help a pin](set-aside-misses-help-a-pin.md) at any pace of blocks.
 
-**Fix.** Under the [price rule](../price.md) no misses are saved up. The slow block still passes for a new one, but it is the claim's first miss. A claim that had missed a block before the catch-up, and was raised during it, can still climb there.
+**Fix.** Under the [price rule](../price.md) no misses are saved up. The slow block still passes for a new one, but it is the claim's first miss. A claim that had missed a block before the catch-up, and was raised during it, climbs there, which is [a limit](slow-old-block-looks-like-a-pin.md).

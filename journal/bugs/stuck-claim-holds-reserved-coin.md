@@ -9,4 +9,4 @@
 
 **Cause.** The plan counted coins by their worth, whoever held them. A transaction holds up its coins' change too.
 
-**Fix.** Such a claim gives its coins up to one that can confirm, and a climb takes no further coin that holds a reservation. [A rest](pins-hold-every-coin.md) is open.
+**Fix.** Such a claim gives its coins up to one that can confirm, and [holds no coin that another has reserved](pins-hold-every-coin.md).

@@ -1,12 +1,11 @@
 //! How often the sieges may meet each limit or open bug. No seed fails by one, but a run does if they grow common.
 
 /// The name of its file in `journal/bugs/`, and the most of 10,000 sieges that meet it.
-const CEILINGS: [(&str, u32); 5] = [
+const CEILINGS: [(&str, u32); 4] = [
     ("cheaters-pin-raises-penalty-fee", 280),
     ("unseen-rival-delays-claim", 95),
     ("dear-pin-delays-penalty", 1),
     ("claim-too-dear-to-announce-again", 1),
-    ("pins-hold-every-coin", 1),
 ];
 
 /// The most of so many sieges that may meet a limit, with four standard deviations for chance.

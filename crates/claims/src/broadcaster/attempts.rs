@@ -206,9 +206,7 @@ impl Engine {
 
     fn make_plan(&mut self, market: &Market) {
         if std::mem::take(&mut self.attempts.wallet_changed) {
-            let wanted = if self.keeps_reserve { self.coins_wanted() } else { 0 };
-            let split = self.wallet.plan_split(wanted, self.tracker.height());
-            self.pending.set(None, split.into_iter().collect());
+            self.split_for_reserve();
             self.outdate_ledger();
         }
         self.update_ledger(market);
@@ -217,6 +215,7 @@ impl Engine {
         let planner =
             Planner { wallet, peers, market, exposure: &self.forecast.exposure, height, now: self.now };
         self.attempts.plan = planner.plan(&mut self.pending, grants);
+        self.split_for_claims();
         self.gauge.note_own_bids(self.attempts.plan.crowd_rate);
     }
 
@@ -317,7 +316,8 @@ impl Engine {
             draft.standing.conflicts >= entry.most_from_wallet(self.attempts.plan.surplus);
         entry.is_outbid =
             has_rival && entry.paid.is_none() && (is_past_the_wallet || !draft.would_pay(entry, market));
-        if yields {
+        // Replicas that chose different coins to split would replace each other's transactions in turn.
+        if yields || claim.key.channel.is_none() && entry.was_evicted && !sighting.inputs.is_empty() {
             // Blocks that pass over their close say nothing of our bid.
             entry.paid.take_if(|paid| *paid == Amount::ZERO);
             entry.rest(State::Blocked(draft.watch));
@@ -372,7 +372,7 @@ impl Engine {
 
     /// Brings the claim's entry up to date with the mempool.
     fn take_sighting(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Draft> {
-        let split = self.pending.split().map(|split| (split.outpoints[0], split.weight));
+        let split = self.pending.split().map(|split| (split.outpoints.clone(), split.weight));
         let entry = self.pending.current(claim)?;
         let rate_before = entry.rate_paid();
         // A replica that lost a race with another has not been outbid.
@@ -418,10 +418,10 @@ impl Engine {
         entry.coins_seen = inputs.clone().count().saturating_sub(claimed);
         entry.coins = inputs.filter_map(|input| self.wallet.coin(*input)).collect();
         // Miners may hold a split of its coin that our node never had. That pays less than blocks take.
-        if let Some(((coin, weight), took)) = split.zip(market.block_took)
+        if let Some(((coins, weight), took)) = split.zip(market.block_took)
             && draft.standing.needs_announcing
             && waited >= SKIPS_BEFORE_OUTBIDDING_SPLIT
-            && entry.coins.iter().any(|held| held.outpoint == coin)
+            && entry.coins.iter().any(|held| coins.contains(&held.outpoint))
             && fee_at(took, weight) * 2 <= draft.bid.limit
         {
             // After a reorg, what was paid from the split's pieces hangs on it too.
@@ -433,7 +433,7 @@ impl Engine {
         if entry.paid.is_some() && paid.is_none() {
             (entry.was_evicted, entry.rate_offered) = (true, entry.rate_offered.max(rate_before));
         }
-        entry.rival_fee = sighting.standing.has_rival.then_some(sighting.standing.conflicts);
+        entry.rival_fee = sighting.is_contested().then_some(sighting.standing.conflicts);
         entry.is_coming_back = entry.was_evicted && sighting.spends.is_empty();
         (entry.paid, entry.trouble, entry.rival_price) = (paid, None, None);
         entry.spends_nothing &= sighting.spends.is_empty();

@@ -1,19 +1,27 @@
 //! What a pending claim has drawn from the fee wallet, and when it gives its coins up to another.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use bitcoin::{Amount, FeeRate};
 use signer::onchain::FeeCoin;
 
-use crate::broadcaster::pending::Entry;
+use crate::broadcaster::pending::{Entry, Pending};
+use crate::plan::bidding::Bid;
+use crate::plan::grants::Grants;
+use crate::plan::holdings::{Holder, Kind};
 use crate::plan::market::fee_at;
 use crate::plan::price::Cause;
 use crate::resolver::budget::less;
 use crate::resolver::claim::Claim;
+use crate::resolver::wallet::{MIN_CHANGE, worth, worth_of};
 use crate::tracker::deadlines::RECEIVED_LEAD;
 
 /// One miner may leave anything out. After so many blocks, they are taken to hold a rival.
 const PINNED_AFTER: u32 = 3;
+
+/// One for a split, and one for the claim that waits for it.
+const BLOCKS_WITH_SPLIT: u32 = 2;
 
 /// The order in which claims get coins. Within each, they go by deadline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +38,16 @@ pub(super) enum Need {
 /// What the coins after the first pay for their own inputs. The ledger counts each coin without that.
 pub(super) fn for_further_coins(coins: usize, rate: FeeRate) -> Amount {
     fee_at(rate, FeeCoin::INPUT_WEIGHT * coins.saturating_sub(1) as u64)
+}
+
+impl Pending {
+    pub fn pinned_coins(&self) -> BTreeSet<FeeCoin> {
+        self.of_channels()
+            .filter(|entry| entry.seems_pinned)
+            .flat_map(|entry| &entry.coins)
+            .copied()
+            .collect()
+    }
 }
 
 impl Need {
@@ -64,6 +82,43 @@ impl Entry {
         } else {
             Need::AtRisk
         }
+    }
+
+    /// The least of `fee` that could get it mined.
+    pub(super) fn least_fee(&self, bid: Bid, fee: Amount, least_rate: FeeRate) -> Amount {
+        let least = fee_at(bid.going_rate.min(least_rate), self.claim.usual_weight());
+        if self.is_outbid { fee } else { less(least, self.claim.parent.fee) }
+    }
+
+    pub(super) fn as_holder(
+        &self,
+        grants: &mut Grants,
+        height: u32,
+        [rate, least_rate]: [FeeRate; 2],
+    ) -> Holder {
+        let fees = self.bid.and_then(|bid| {
+            let fee = self.fee_from_coins(bid)?;
+            let least = self.least_fee(bid, fee, least_rate);
+            // Its budget may yet grow past a pin that keeps it out.
+            let is_kept_out =
+                self.paid <= Some(Amount::ZERO) && !self.is_outbid && self.grant.reserved > Amount::ZERO;
+            let fee = fee.max(self.rival_fee.filter(|_| is_kept_out).unwrap_or_default());
+            let fee = grants.within(&self.claim, self.grant, fee, least)?;
+            grants.extend(&mut { self.grant }, fee);
+            Some([fee, least.min(fee)].map(|fee| worth(fee, rate).max(MIN_CHANGE)))
+        });
+        let [wanted, least] = fees.unwrap_or_default();
+        let is_due = self.claim.stake.contested.iter().any(|htlc| htlc.due <= height + BLOCKS_WITH_SPLIT);
+        let kind = match self.need(height) {
+            _ if self.claim.is_unpinnable(height) => Kind::Unpinnable,
+            Need::AtRisk if is_due => Kind::Pressed,
+            Need::Outbid => Kind::Hopeless,
+            Need::PricedOut if self.grant.reserved == Amount::ZERO => Kind::Hopeless,
+            _ if self.seems_pinned => Kind::Pinned,
+            _ => Kind::CanWait,
+        };
+        let reserved = self.grant.reserved + self.grant.for_later;
+        Holder { reserved, held: worth_of(&self.coins, rate), wanted, least, kind }
     }
 
     /// Whether a funded claim with this need may take its coins. One that is about to confirm gives its change back

@@ -21,6 +21,7 @@ pub(crate) mod send;
 pub(crate) mod shared;
 mod shares;
 mod spends;
+mod splits;
 mod state;
 pub(crate) mod survey;
 mod turns;

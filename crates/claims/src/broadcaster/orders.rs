@@ -11,7 +11,7 @@ use super::attempts::{BATCH_CLAIMS, BATCH_WEIGHT, Cleared};
 use crate::broadcaster::draft::Draft;
 use crate::broadcaster::draws::for_further_coins;
 use crate::broadcaster::mempool_watch::Probe;
-use crate::broadcaster::pending::Trouble;
+use crate::broadcaster::pending::{Entry, Trouble};
 use crate::broadcaster::send::Order;
 use crate::broadcaster::state::State;
 use crate::engine::Engine;
@@ -20,7 +20,7 @@ use crate::plan::grants::Grant;
 use crate::plan::market::{Market, fee_at};
 use crate::resolver::budget::less;
 use crate::resolver::claim::Claim;
-use crate::resolver::wallet::MIN_CHANGE;
+use crate::resolver::wallet::{MIN_CHANGE, worth, worth_of};
 use crate::task::{MAX_SENDS, Work};
 
 /// A claim that has waited this long since its majority round needs a new one.
@@ -128,7 +128,7 @@ impl Engine {
         let fair_price =
             if claim.deadline <= height + 2 { Amount::MAX_MONEY } else { draft.bid.fee(claim, 1) * 2 };
         let may_grow = coins.is_empty() || !entry.cannot_grow;
-        let mut new_coins = Vec::new();
+        let (mut new_coins, mut replaced) = (Vec::new(), Vec::new());
         let (needs_coins, mut is_short) = (may_grow && draft.needs_coins(market, refusals), false);
         while needs_coins
             && let Offer::Pay(fee) = draft.offer(market, (coins.len().max(1), Amount::MAX_MONEY), refusals)
@@ -142,15 +142,19 @@ impl Engine {
             let plan = &mut self.attempts.plan;
             let opening_fee = fee_at(draft.bid.opening_rate, draft.priced.weight_with(coins.len()));
             let is_climb = !coins.is_empty() && means(claim, &coins) + draft.priced.parent.fee >= opening_fee;
-            if plan.free_coins.last().is_some_and(|coin| is_climb && plan.climbers_may_hold < coin.value) {
+            let room = less(grant.holding.most, worth_of(&coins, rate)).min(grant.holding.more);
+            let fitting = plan.free_coins.iter().rposition(|coin| worth(coin.value, rate) <= room);
+            let gives_way = |other: &Entry| {
+                grant.holding.may_take_from(other.grant.reserved)
+                    && other.gives_way_to(need, fair_price, height)
+            };
+            if is_climb && fitting.is_none() && !plan.free_coins.is_empty() {
                 break;
             }
             is_short = true;
             if !funded || coins.len() >= MAX_COINS {
                 break;
-            } else if let Some(coin) = plan.free_coins.pop() {
-                let its_own = if coins.is_empty() { grant.reserved + grant.for_later } else { Amount::ZERO };
-                plan.climbers_may_hold = less(plan.climbers_may_hold + its_own, coin.value);
+            } else if let Some(coin) = fitting.map(|place| plan.free_coins.remove(place)) {
                 // The claim may have been told of it since the plan was made.
                 if coins.contains(&coin) {
                     continue;
@@ -164,10 +168,11 @@ impl Engine {
                     draft.standing.top_rate = draft.standing.top_rate.max(Some(idle.rate));
                 }
                 new_coins.push(Probe { outpoint: coin.outpoint, spender });
+                grant.holding.more -= worth(coin.value, rate);
                 coins.push(coin);
-            } else if let Some(other) = self.attempts.plan.take_yielding(&mut self.pending, need, fair_price)
-            {
+            } else if let Some(other) = self.attempts.plan.take_yielding(&mut self.pending, gives_way) {
                 // Taking a less urgent claim's coins replaces its transaction.
+                replaced.push((other.claim.clone(), other.coins.clone(), other.paid));
                 grant.most += other.frees_for(claim, height, rate);
                 draft.standing.coins = None;
                 draft.standing.top_rate = draft.standing.top_rate.max(other.rate_paid());
@@ -228,6 +233,11 @@ impl Engine {
             }
             _ if is_short && funded => entry.retry_later(self.now),
             _ => entry.rest(draft.into_rest()),
+        }
+        // Their transactions stay, so their coins must not pass for free.
+        for (other, coins, paid) in replaced {
+            let other = self.pending.current(&other)?;
+            (other.coins, other.paid) = (coins, paid);
         }
         None
     }

@@ -6,14 +6,13 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use bitcoin::{Amount, FeeRate, Weight};
+use bitcoin::{Amount, FeeRate, SignedAmount, Weight};
 use channel::ChannelName;
 use quorum::{REPLICAS, Time};
 use signer::onchain::FeeCoin;
 
 use crate::alarm::Tally;
 use crate::broadcaster::attempts::SKIPS_BEFORE_OUTBIDDING_SPLIT;
-use crate::broadcaster::draws::Need;
 use crate::broadcaster::peers::Peers;
 use crate::broadcaster::pending::{Entry, Pending};
 use crate::broadcaster::shares::{Funding, Shares};
@@ -21,10 +20,12 @@ use crate::broadcaster::turns::{PATIENCE, Turns};
 use crate::plan::bids::{Bidder, bids};
 use crate::plan::exposure::{Exposure, RESERVED_PERCENT};
 use crate::plan::grants::Grants;
+use crate::plan::holdings::{Funds, Holder, holdings};
+use crate::plan::ledger::Ledger;
 use crate::plan::market::{Market, fee_at};
 use crate::priority::Priority;
 use crate::resolver::budget::less;
-use crate::resolver::claim::Key;
+use crate::resolver::claim::{Key, Split};
 use crate::resolver::wallet::{ONE_MORE_COIN, Wallet, worth};
 use crate::tracker::deadlines::PROMPT;
 
@@ -46,8 +47,10 @@ pub(crate) struct Plan {
     yielding: Vec<Key>,
     /// What no HTLC has reserved, and no claim has been granted.
     pub surplus: Amount,
-    /// The free coins' value beyond the reservations that have no coin yet. A pin could hold up whatever a climb takes.
-    pub climbers_may_hold: Amount,
+    /// Some claim has found no coin that it may hold.
+    pub is_any_left_out: bool,
+    /// What would make such coins.
+    pub split: Option<Split>,
     /// What the closes with no HTLC of ours will take from the wallet, at the going rate.
     pub idle_cost: Amount,
     /// Claims that the wallet is known to have too few coins for, and the fees that they need.
@@ -92,17 +95,13 @@ fn crowd_rate(entries: &[&mut Entry]) -> Option<FeeRate> {
 }
 
 impl Plan {
-    /// The least urgent claim that gives its coins up to one with this need.
+    /// The least urgent claim that gives its coins up.
     pub(super) fn take_yielding<'a>(
         &mut self,
         pending: &'a mut Pending,
-        need: Need,
-        fair_price: Amount,
+        gives_way: impl Fn(&Entry) -> bool,
     ) -> Option<&'a mut Entry> {
-        let gives_way = |key: &Key| {
-            pending.entries.get(key).is_some_and(|entry| entry.gives_way_to(need, fair_price, self.height))
-        };
-        let place = self.yielding.iter().rposition(gives_way)?;
+        let place = self.yielding.iter().rposition(|key| pending.entries.get(key).is_some_and(&gives_way))?;
         pending.entries.get_mut(&self.yielding.remove(place))
     }
 
@@ -169,16 +168,14 @@ impl Planner<'_> {
             .iter_mut()
             .for_each(|entry| entry.grant = grants.open(&entry.claim, entry.fee_out(going_rate)));
 
-        let with_coins = ranked
-            .iter()
-            .filter(|entry| !entry.coins.is_empty())
-            .map(|entry| entry.grant.reserved + entry.grant.for_later);
-        plan.climbers_may_hold = less(shares.free_value(), less(grants.reserved(), with_coins.sum()));
+        let least_rate = FeeRate::from_sat_per_kwu(self.exposure.rates().least.sat_per_kwu);
+        if grants.ledger.reserved_sat > 0 {
+            self.limit_holdings(&mut plan, &mut ranked, &shares, grants.clone(), least_rate);
+        }
 
         // Each replica takes back its own share first, or they would all reach for the same coins.
         let mut yielding = [Vec::new(), Vec::new()];
         let mut due = Vec::new();
-        let least_rate = FeeRate::from_sat_per_kwu(self.exposure.rates().least.sat_per_kwu);
         let turns = Turns::new(self.peers, self.height, self.now);
         for entry in ranked {
             let (claim, Some(bid)) = (&entry.claim, entry.bid) else { continue };
@@ -191,13 +188,12 @@ impl Planner<'_> {
             let competes = entry.paid.is_some_and(|paid| paid + claim.parent.fee > going_fee);
             let mut payer = None;
             if let Some(fee) = entry.fee_from_coins(bid) {
-                let least = fee_at(bid.going_rate.min(least_rate), claim.usual_weight());
-                let least = if entry.is_outbid { fee } else { less(least, claim.parent.fee) };
+                let least = entry.least_fee(bid, fee, least_rate);
                 let funding = grants.within(claim, entry.grant, fee, least).and_then(|fee| {
                     let turns = spenders.in_turn(claim.key.channel.unwrap_or(ChannelName::MIN));
                     // The fee includes one coin's input, which a coin's worth has already paid for.
                     shares
-                        .take(turns, worth(fee, going_rate))
+                        .take(turns, worth(fee, going_rate), entry.grant)
                         .inspect(|_| grants.extend(&mut entry.grant, fee))
                 });
                 payer = funding.map(|funding| funding.payer);
@@ -254,6 +250,36 @@ impl Planner<'_> {
         plan
     }
 
+    fn limit_holdings(
+        &self,
+        plan: &mut Plan,
+        ranked: &mut [&mut Entry],
+        shares: &Shares,
+        mut grants: Grants,
+        least_rate: FeeRate,
+    ) {
+        let rate = self.market.planning_rate();
+        let is_live =
+            |entry: &Entry| entry.coins.iter().all(|coin| self.wallet.coin(coin.outpoint).is_some());
+        let entries = Vec::from_iter(ranked.iter_mut().filter(|entry| entry.claim.takes_coins()));
+        let holders = Vec::from_iter(entries.iter().map(|entry| {
+            let holder = entry.as_holder(&mut grants, self.height, [rate, least_rate]);
+            // A block has spent its coin, and has most likely ended it too.
+            let none = Amount::ZERO;
+            if is_live(entry) { holder } else { Holder { held: none, wanted: none, least: none, ..holder } }
+        }));
+        let &Ledger { reserved_sat, surplus_sat, is_short, .. } = grants.ledger;
+        let (reserved, surplus) =
+            (Amount::from_sat(reserved_sat), SignedAmount::from_sat(surplus_sat as i64));
+        let free = BTreeSet::from_iter(shares.free());
+        let splitting =
+            BTreeSet::from_iter(self.wallet.splitting.iter().filter_map(|coin| self.wallet.coin(*coin)));
+        let splittable = free.union(&splitting).map(|coin| worth(coin.value, rate)).sum();
+        let holdings = holdings(&holders, Funds { free, splittable, reserved, surplus, is_short, rate });
+        entries.into_iter().zip(holdings.each).for_each(|(entry, holding)| entry.grant.holding = holding);
+        (plan.is_any_left_out, plan.split) = (holdings.left_out.is_some(), holdings.split);
+    }
+
     /// At the going rate, and at twice that. A close that is not worth the first takes nothing.
     fn idle_costs(&self, entries: &[&mut Entry]) -> [Amount; 2] {
         let rate = self.market.planning_rate();
@@ -281,8 +307,9 @@ impl Planner<'_> {
             let is_pressed = split.since.is_some() || entry.deadline(self.height) <= self.height + 2;
             if entry.coins.is_empty() { entry.lacks_coins() && is_pressed } else { is_skipped(entry) }
         };
-        self.wallet.usable(false).next().is_none()
-            && ranked.iter().any(|entry| entry.claim.takes_coins() && waits(entry))
+        split.claim.is_rushed
+            || self.wallet.usable(false).next().is_none()
+                && ranked.iter().any(|entry| entry.claim.takes_coins() && waits(entry))
     }
 
     fn set_bids(&self, ranked: &mut [&mut Entry], headroom: u64) {

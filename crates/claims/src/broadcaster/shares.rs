@@ -6,6 +6,8 @@ use rustc_hash::FxHashSet;
 use signer::onchain::FeeCoin;
 
 use crate::broadcaster::peers::Rotation;
+use crate::plan::grants::Grant;
+use crate::plan::holdings::Provision;
 use crate::resolver::wallet::{Wallet, worth};
 
 /// Every replica's coins, as every replica counts them.
@@ -16,8 +18,6 @@ pub(crate) struct Shares([Share; REPLICAS]);
 struct Share {
     /// The worth of each coin that no claim has been dealt, largest last, which is how a sender takes them.
     left: Vec<Amount>,
-    /// Their sum.
-    worth: Amount,
     /// The coins that nothing is known to spend.
     free: Vec<FeeCoin>,
     /// The replicas whose last coins this one has been dealt.
@@ -31,16 +31,23 @@ pub(crate) struct Funding {
 }
 
 impl Share {
-    /// Returns what is still missing.
-    fn take(&mut self, mut fee: Amount) -> Amount {
-        while let Some(coin) = self.left.pop() {
-            self.worth -= coin;
-            fee = fee.checked_sub(coin).unwrap_or(Amount::ZERO);
-            if fee == Amount::ZERO {
-                break;
-            }
+    /// The places of the coins that a sender would take, last first, and their worth. That stays within `most`.
+    fn choose(&self, fee: Amount, most: Amount) -> (Vec<usize>, Amount) {
+        let (mut places, mut got) = (Vec::new(), Amount::ZERO);
+        while places.is_empty() || got < fee {
+            let rest = &self.left[..places.last().copied().unwrap_or(self.left.len())];
+            let Some(place) = rest.partition_point(|coin| got + *coin <= most).checked_sub(1) else { break };
+            places.push(place);
+            got += rest[place];
         }
-        fee
+        (places, got)
+    }
+
+    /// Returns their worth.
+    fn take(&mut self, fee: Amount, most: Amount) -> Amount {
+        let (places, got) = self.choose(fee, most);
+        places.into_iter().for_each(|place| _ = self.left.remove(place));
+        got
     }
 }
 
@@ -61,7 +68,6 @@ impl Shares {
             };
             let share = &mut shares.0[usize::from(user)];
             share.left.push(worth);
-            share.worth += worth;
             if !held.contains(&coin.outpoint) && !wallet.is_taken(coin.outpoint) {
                 share.free.push(coin);
             }
@@ -71,28 +77,37 @@ impl Shares {
     }
 
     pub fn worth(&self) -> Amount {
-        self.0.iter().map(|share| share.worth).sum()
+        self.0.iter().flat_map(|share| &share.left).copied().sum()
     }
 
-    pub fn free_value(&self) -> Amount {
-        self.0.iter().flat_map(|share| &share.free).map(|coin| coin.value).sum()
+    pub fn free(&self) -> impl Iterator<Item = FeeCoin> {
+        self.0.iter().flat_map(|share| &share.free).copied()
     }
 
     /// Deals coins to a claim. The first in `turns` that has enough pays, so the most urgent claims get the last
     /// coins. If none has, the first that has any pays, with those of the others too.
-    pub fn take(&mut self, turns: impl Iterator<Item = u8>, fee: Amount) -> Option<Funding> {
+    pub fn take(&mut self, turns: impl Iterator<Item = u8>, fee: Amount, grant: Grant) -> Option<Funding> {
         let turns: Vec<_> =
             turns.map(usize::from).filter(|replica| !self.0[*replica].left.is_empty()).collect();
-        let alone = turns.iter().find(|replica| self.0[**replica].worth >= fee);
-        let payer = *alone.or(turns.first())?;
-        let mut missing = self.0[payer].take(fee);
+        let most = if grant.holding.provision == Provision::TooLittle {
+            Amount::MAX_MONEY
+        } else {
+            grant.holding.most
+        };
+        let has = |replica: usize| self.0[replica].choose(fee, most).1;
+        // A claim on HTLCs keeps the large coin that it may hold, since it may have a pin to outbid.
+        let ample = if grant.reserved > Amount::ZERO { fee.max(most / 2) } else { fee };
+        let with = |least: Amount| turns.iter().find(|replica| has(**replica) >= least.max(Amount::ONE_SAT));
+        let payer = *[ample, fee.min(most), Amount::ZERO].into_iter().find_map(with)?;
+        let mut got = self.0[payer].take(fee, most);
         for lender in turns.into_iter().filter(|replica| *replica != payer) {
-            if missing > Amount::ZERO {
-                missing = self.0[lender].take(missing);
-                self.0[payer].lenders[lender] = true;
+            if got < fee.min(most) {
+                let lent = self.0[lender].take(fee - got, most - got);
+                self.0[payer].lenders[lender] |= lent > Amount::ZERO;
+                got += lent;
             }
         }
-        Some(Funding { payer: payer as u8, is_enough: missing == Amount::ZERO })
+        Some(Funding { payer: payer as u8, is_enough: got >= fee })
     }
 
     /// To be taken from the end: the replica's own, and then what it may borrow.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bitcoin::hashes::{Hash, hash160};
 use bitcoin::opcodes::all::{OP_DUP, OP_IF};
-use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, Txid, Weight, Witness};
+use bitcoin::secp256k1::constants::PUBLIC_KEY_SIZE;
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxIn, Txid, Weight, Witness};
 use bitcoind::{Error, MempoolEntry, Tip};
 use channel::{ChannelState, Preimage, Side, tx};
 use signer::Signer;
@@ -231,8 +232,10 @@ fn is_ours(claim: &Claim, spender: &Transaction, spent: OutPoint, scripts: [&Scr
         // On our commitment only we can complete the five-item witness of an HTLC transaction. Theirs has three.
         spender.input.iter().any(|input| input.previous_output == spent && input.witness.len() == 5)
     } else if matches!(claim.recipe, Recipe::Split { .. }) {
-        // A claim that has taken the coin has other inputs too.
-        spender.input.len() == 1 && spender.output.iter().all(|output| *output.script_pubkey == *scripts[1])
+        // A claim that has taken the coin has an input with a script too.
+        let is_coin = |input: &TxIn| input.witness.last().is_some_and(|key| key.len() == PUBLIC_KEY_SIZE);
+        spender.input.iter().all(is_coin)
+            && spender.output.iter().all(|output| *output.script_pubkey == *scripts[1])
     } else {
         // One output would prove nothing, as the counterparty can add it to a claim that is meant to stall.
         spender.output.iter().all(|output| scripts.contains(&output.script_pubkey.as_script()))

@@ -6,6 +6,7 @@ use bitcoin::Amount;
 use channel::ChannelName;
 use quorum::Prices;
 
+use crate::plan::holdings::Holding;
 use crate::plan::ledger::Ledger;
 use crate::resolver::budget::less;
 use crate::resolver::claim::{Claim, Slot};
@@ -18,11 +19,13 @@ pub(crate) struct Grant {
     pub for_later: Amount,
     /// The most that it may pay: its reservation, and its part of the surplus.
     pub most: Amount,
+    pub holding: Holding,
 }
 
 /// What a ledger has left, as the claims are gone through.
+#[derive(Clone)]
 pub(crate) struct Grants<'a> {
-    ledger: &'a Ledger,
+    pub ledger: &'a Ledger,
     for_split: Amount,
     /// What each channel's earlier batches have been given. A divided batch has more overheads than were reserved for.
     given_sat: BTreeMap<ChannelName, u64>,
@@ -42,10 +45,6 @@ impl<'a> Grants<'a> {
         Self { ledger, for_split, given_sat: BTreeMap::new(), surplus }
     }
 
-    pub fn reserved(&self) -> Amount {
-        Amount::from_sat(self.ledger.reserved_sat)
-    }
-
     /// Gives a claim its reservation. What it has `out` in a mempool may confirm whatever is planned now, so every
     /// claim is opened before any asks for more.
     pub fn open(&mut self, claim: &Claim, out: Amount) -> Grant {
@@ -54,7 +53,7 @@ impl<'a> Grants<'a> {
         let closed = claim.key.channel.filter(|_| claim.is_commitment());
         let later = closed.and_then(|id| self.ledger.reservations.get(&id));
         let for_later = Amount::from_sat(later.map_or(0, |reservation| reservation.claims_sat));
-        Grant { reserved, for_later, most: reserved.max(out) }
+        Grant { reserved, for_later, most: reserved.max(out), holding: Holding::ANY }
     }
 
     fn take_reservation(&mut self, claim: &Claim) -> Amount {

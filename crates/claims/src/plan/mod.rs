@@ -5,6 +5,7 @@ pub(crate) mod bids;
 pub(crate) mod block_rates;
 pub(crate) mod exposure;
 pub(crate) mod grants;
+pub(crate) mod holdings;
 pub(crate) mod ledger;
 pub(crate) mod market;
 pub(crate) mod obligations;

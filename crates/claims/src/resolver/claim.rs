@@ -14,7 +14,6 @@ use signer::{Certificate, PaymentKey, Signer};
 use crate::plan::market::fee_at;
 use crate::resolver::batches::size_class;
 use crate::resolver::budget::{Stage, Stake, WHOLE, just_above};
-use crate::resolver::reserve::Reserve;
 
 /// An output of the fee wallet.
 pub(crate) const CHANGE_WEIGHT: Weight = Weight::from_wu(124);
@@ -60,7 +59,20 @@ pub(crate) enum Recipe {
     Commitment { state: Arc<ChannelState>, certificate: Box<Certificate> },
     Htlcs { state: Arc<ChannelState>, claims: Vec<HtlcClaim> },
     Sweep { keys: Keys, basis: Basis, inputs: Vec<Swept> },
-    Split { coin: FeeCoin, pieces: usize },
+    Split { coins: Vec<FeeCoin>, pieces: Vec<Amount> },
+}
+
+/// The coins to be made of others. The change pays the fee.
+pub(crate) struct Split {
+    pub coins: Vec<FeeCoin>,
+    pub pieces: Vec<Amount>,
+    pub budget: Amount,
+}
+
+impl Split {
+    pub fn weight(coins: usize, pieces: usize) -> Weight {
+        BARE_WEIGHT + FeeCoin::INPUT_WEIGHT * coins as u64 + CHANGE_WEIGHT * (pieces as u64 + 1)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -198,12 +210,12 @@ impl Claim {
         .unless_dust()
     }
 
-    pub fn split(coin: FeeCoin, pieces: usize, budget: Amount, deadline: u32) -> Self {
+    pub fn split(Split { coins, pieces, budget }: Split, deadline: u32) -> Self {
         Self {
             key: Key { channel: None, slot: Slot::Split },
-            recipe: Recipe::Split { coin, pieces },
-            outpoints: vec![coin.outpoint],
-            weight: BARE_WEIGHT + FeeCoin::INPUT_WEIGHT + CHANGE_WEIGHT * (pieces as u64 + 1),
+            outpoints: coins.iter().map(|coin| coin.outpoint).collect(),
+            weight: Split::weight(coins.len(), pieces.len()),
+            recipe: Recipe::Split { coins, pieces },
             parent: Parent::NONE,
             stake: Stake::NONE,
             has_anchor: false,
@@ -257,6 +269,12 @@ impl Claim {
         self.is_penalty && inputs.iter().any(|input| matches!(input.lock, Lock::Htlc(..)))
     }
 
+    /// Whether it claims only received HTLCs, which the peer cannot spend before they expire.
+    pub fn is_unpinnable(&self, height: u32) -> bool {
+        matches!(&self.recipe, Recipe::Htlcs { claims, .. } if claims.iter().all(|claim| claim.preimage.is_some()))
+            && self.stake.contested.iter().all(|htlc| htlc.due > height)
+    }
+
     /// Whether the fee wallet pays its fee.
     pub fn takes_coins(&self) -> bool {
         self.has_anchor || matches!(self.recipe, Recipe::Htlcs { .. })
@@ -288,9 +306,9 @@ impl Claim {
             Recipe::Sweep { keys: Keys::Channel(channel, params), basis, inputs } => {
                 vec![signer.sign_sweep((*channel, params), *basis, inputs, payment.fee)?]
             }
-            Recipe::Split { coin, pieces } => {
-                let payment = Payment { fee: payment.fee, coins: vec![*coin] };
-                vec![signer.sign_split(&payment, *pieces, Amount::from_sat(Reserve::COIN_SAT))?]
+            Recipe::Split { coins, pieces } => {
+                let payment = Payment { fee: payment.fee, coins: coins.clone() };
+                vec![signer.sign_split(&payment, pieces)?]
             }
         })
     }

@@ -44,7 +44,9 @@ impl Engine {
         let (going, stress) = (exposure.rates().going, exposure.rates().stress());
         let rate = bitcoin::FeeRate::from_sat_per_kwu(going.sat_per_kwu);
         let htlcs_sat = exposure.sums().stress_sat + exposure.upstream_sat(stress);
-        let held_sat: u64 = self.wallet.staying().map(|coin| worth(backing(coin.value), rate).to_sat()).sum();
+        let pinned = self.pending.pinned_coins();
+        let usable = self.wallet.staying().filter(|coin| !pinned.contains(coin));
+        let held_sat: u64 = usable.map(|coin| worth(backing(coin.value), rate).to_sat()).sum();
         let counted =
             exposure.sums().closes + exposure.upstream_closes().map(|(_, closes)| closes).sum::<u64>();
         let (mass_close, idle) = (self.forecast.mass_close, self.unclosed_channels().saturating_sub(counted));

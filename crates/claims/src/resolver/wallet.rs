@@ -2,7 +2,7 @@
 
 mod leaving;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::constants::COINBASE_MATURITY;
 use bitcoin::{Amount, FeeRate, OutPoint, Txid};
@@ -10,7 +10,7 @@ use signer::onchain::FeeCoin;
 
 use self::leaving::Leaving;
 use crate::plan::market::fee_at;
-use crate::resolver::claim::Claim;
+use crate::resolver::claim::{Claim, Split};
 use crate::resolver::reserve::Reserve;
 use crate::tracker::deadlines::{BURIED, PROMPT};
 
@@ -19,7 +19,7 @@ pub(crate) const MIN_COIN: Amount = Amount::from_sat(1_000);
 /// Change stays large enough to relay.
 pub(crate) const MIN_CHANGE: Amount = Amount::from_sat(330);
 /// Keeps a split under two thirds of the largest standard transaction.
-const MAX_PIECES: u64 = 2_000;
+pub(crate) const MAX_PIECES: usize = 2_000;
 /// A split may spend a tenth of what it splits off on its fee.
 const SPLIT_BUDGET_PER_PIECE: u64 = Reserve::COIN_SAT / 10;
 /// What a split takes for each piece.
@@ -32,7 +32,11 @@ pub(crate) fn worth(value: Amount, rate: FeeRate) -> Amount {
     value.checked_sub(fee_at(rate, FeeCoin::INPUT_WEIGHT)).unwrap_or(Amount::ZERO)
 }
 
-/// What a coin counts for towards forwards. One that is never split pays for only one transaction a block.
+pub(crate) fn worth_of(coins: &[FeeCoin], rate: FeeRate) -> Amount {
+    coins.iter().map(|coin| worth(coin.value, rate)).sum()
+}
+
+/// What a coin counts for towards forwards. One that is not split ahead of need pays for only one transaction a block.
 pub(crate) fn backing(value: Amount) -> Amount {
     if value < SPLITTABLE { value.min(Amount::from_sat(Reserve::COIN_SAT)) } else { value }
 }
@@ -85,8 +89,8 @@ pub(crate) struct Wallet {
     /// What the mempool was last seen doing with the coins that it spends.
     in_mempool: BTreeMap<OutPoint, CoinUse>,
     pub leaving: Leaving,
-    /// The coin being split, which claims leave alone unless the split is stuck.
-    splitting: Option<OutPoint>,
+    /// The coins being split, which claims leave alone unless the split is stuck.
+    pub splitting: BTreeSet<OutPoint>,
 }
 
 impl Wallet {
@@ -256,8 +260,7 @@ impl Wallet {
     }
 
     pub fn usable(&self, is_split_stuck: bool) -> impl Iterator<Item = FeeCoin> {
-        let splitting = self.splitting.filter(|_| !is_split_stuck);
-        self.staying().filter(move |coin| Some(coin.outpoint) != splitting)
+        self.staying().filter(move |coin| is_split_stuck || !self.splitting.contains(&coin.outpoint))
     }
 
     /// The number and the sum of the coins in each power of two.
@@ -271,19 +274,18 @@ impl Wallet {
     }
 
     /// Splits the largest coin while the wallet has fewer than `wanted`. A worn coin counts for what is left of it.
-    pub fn plan_split(&mut self, wanted: usize, height: u32) -> Option<Claim> {
-        self.splitting = None;
+    pub fn plan_split(&self, wanted: usize, height: u32) -> Option<Claim> {
         let held: u64 = self.staying().map(|coin| coin.value.to_sat().min(Reserve::COIN_SAT)).sum();
         let missing =
             wanted.checked_sub((held / Reserve::COIN_SAT) as usize).filter(|missing| *missing > 0)?;
         let largest = self.staying().max().filter(|coin| coin.value >= SPLITTABLE && self.is_ready())?;
         // The change is a coin too, and pays the fee.
         let affordable = (largest.value.to_sat() - Reserve::COIN_SAT) / ONE_MORE_COIN.to_sat();
-        let pieces = affordable.min(MAX_PIECES).min(missing.next_power_of_two() as u64);
-        self.splitting = Some(largest.outpoint);
+        let pieces = affordable.min(missing.next_power_of_two().min(MAX_PIECES) as u64);
         let budget = Amount::from_sat(pieces * SPLIT_BUDGET_PER_PIECE);
         // The coin may be months old when more are wanted. Its deadline moves on, alike on every replica.
         let age = height.saturating_sub(self.coins[&largest.outpoint].height);
-        Some(Claim::split(largest, pieces as usize, budget, height + PROMPT - age % PROMPT))
+        let pieces = vec![Amount::from_sat(Reserve::COIN_SAT); pieces as usize];
+        Some(Claim::split(Split { coins: vec![largest], pieces, budget }, height + PROMPT - age % PROMPT))
     }
 }

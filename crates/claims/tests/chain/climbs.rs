@@ -221,7 +221,12 @@ fn fee_after_catching_up(blocks: u32, has_headers: bool) -> u64 {
 }
 
 fn fee_after(catch_up: impl FnOnce(&mut World)) -> u64 {
+    fee_at_delta_after(36, catch_up)
+}
+
+fn fee_at_delta_after(delta: u16, catch_up: impl FnOnce(&mut World)) -> u64 {
     let mut world = rival::world();
+    world.state_delta(delta);
     world.set_fees(10, 1);
     let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
     world.leap(closed.expiry - 1 - world.height());
@@ -254,6 +259,25 @@ fn old_blocks_that_come_without_headers_until_a_claim_is_overdue_raise_no_fee() 
 fn old_blocks_of_which_one_is_slow_to_come_raise_no_fee() {
     let fee = fee_after(|world| catch_up_with_stall(world, 18, false, Some(16)));
     assert!(fee < 20_000, "{fee}");
+}
+
+/// The claim misses a block, and is raised during the catch-up. The slow block then looks just like a pin.
+#[test]
+fn a_slow_block_in_a_catch_up_costs_at_most_the_money_at_risk() {
+    for (delta, blocks) in [(36, 6), (36, 9), (36, 12), (36, 15), (36, 16), (72, 16), (72, 45), (72, 52)] {
+        let fee = fee_at_delta_after(delta, |world| {
+            world.mine(1);
+            world.set_fees(20, 1);
+            world.chain.mine();
+            world.wait(70_000);
+            world.set_fees(40, 1);
+            catch_up_with_stall(world, blocks, false, Some(blocks - 1));
+        });
+        let to_spare = u32::from(delta) - 20 - blocks;
+        // Four times the going rate, for about 550 units.
+        let most = u64::max(4_275_000 >> to_spare, 4 * 40 * 550 / 4);
+        assert!(fee <= most * 11 / 10, "{fee} with {to_spare} blocks to spare");
+    }
 }
 
 /// What it costs to beat a pin of 150,000 sat, if blocks come 2 s apart and seem so many seconds old.

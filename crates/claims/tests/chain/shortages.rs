@@ -3,7 +3,7 @@
 use bitcoin::{OutPoint, Transaction};
 use channel::Direction::{Offered, Received};
 use channel::{ChannelName, Commitment};
-use quorum::Fact;
+use quorum::{Fact, Operation, Reply};
 use quorumwatch_claims::Reserve;
 use simchain::{Chain, NodeSettings, Place};
 
@@ -318,8 +318,79 @@ fn a_climb_against_a_hidden_pin_leaves_free_the_coins_that_others_have_reserved(
 
 #[test]
 fn an_htlc_is_won_although_a_pinned_claim_holds_each_coin() {
-    let is_won = wins_behind_hidden_pins(2, &[5_000_000, 4_000_000]);
-    open_bug::expect_failure!("pins-hold-every-coin", u8::from(is_won), right: 1, today: 0);
+    assert!(wins_behind_hidden_pins(2, &[5_000_000, 4_000_000]));
+}
+
+#[test]
+fn a_coin_that_a_pin_holds_up_backs_no_forward() {
+    let mut world = with_two_coins(30);
+    quorum::replicas().for_each(|replica| world.chain.set_node(replica, NodeSettings::default()));
+    let pinned = closed(&mut world, Close::Ours, Offered, &[5_000_000]);
+    let pin = rival::claim(&mut world, &pinned.targets, 2_000_000, 2_000);
+    world.chain.plant(Place::Miner, &[pin]).unwrap();
+    assert_eq!(won(&mut world, pinned.id, 5_000_000, pinned.expiry + 4), 0);
+    world.wait(2_000);
+    let Ok(Reply::Covered(cover)) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
+    assert!((1..Reserve::COIN_SAT).contains(&cover.held_sat), "{cover:?}");
+}
+
+/// So many peers are silent on an HTLC that we offered, and one owes us another. Returns their channels.
+fn silent_peers(world: &mut World, count: usize, expiry: u32) -> (Vec<ChannelName>, ChannelName) {
+    quorum::replicas().for_each(|replica| world.chain.set_node(replica, NodeSettings::default()));
+    world.set_fees(30, 1);
+    world.mine(3);
+    let ids = world.open_many(count as _);
+    for (n, id) in ids.iter().enumerate() {
+        world.update_with(*id, 0, 0, holding(1_000_000, &[htlc(Offered, n, 3_000_000, expiry - 60)]));
+    }
+    (ids, owing(world, 1, 150_000, expiry))
+}
+
+/// The HTLC of such a peer, once the channel has closed.
+fn offered_output(world: &World, id: ChannelName) -> Option<OutPoint> {
+    let close = world.chain.spender(world.funding(id)).filter(|_| world.is_closed(id))?.transaction;
+    let vout = close.output.iter().position(|output| output.value.to_sat() == 3_000_000)?;
+    Some(OutPoint::new(close.compute_txid(), vout as u32))
+}
+
+#[test]
+fn an_htlc_is_won_behind_more_pins_than_the_wallet_has_coins() {
+    for (coins, pins) in [(1, 1), (1, 3), (2, 6), (3, 8)] {
+        let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; coins]);
+        let expiry = world.height() + 80;
+        let (ids, later) = silent_peers(&mut world, pins, expiry);
+        let mut unpinned = Vec::from_iter(ids.into_iter().enumerate());
+        while world.height() < expiry - 40 {
+            world.wait(8_000);
+            world.chain.mine();
+            unpinned.retain(|(n, id)| {
+                let Some(outpoint) = offered_output(&world, *id) else { return true };
+                let target = rival::Target { outpoint, sat: 3_000_000, preimage: Some(preimage(*n)) };
+                let pin = rival::claim(&mut world, &[target], 2_000_000, 2_000);
+                world.chain.plant(Place::Miner, &[pin]).unwrap();
+                false
+            });
+        }
+        assert!(unpinned.is_empty());
+        assert_eq!(won(&mut world, later, 150_000, expiry), 1, "{pins} pins on {coins} coins");
+    }
+}
+
+#[test]
+fn splitting_one_coin_for_six_channels_adds_under_a_quarter_to_their_fees() {
+    let [one, many] = [1, 20].map(|coins| {
+        let mut world = World::on(Chain::without_script_checks(), &vec![2 * Reserve::COIN_SAT; coins]);
+        let expiry = world.height() + 80;
+        let (ids, _) = silent_peers(&mut world, 6, expiry);
+        while world.height() < expiry - 52 {
+            world.wait(8_000);
+            world.mine(1);
+        }
+        assert!(ids.iter().all(|id| offered_output(&world, *id).is_some_and(|at| is_taken(&world, at))));
+        world.fees_and_anchors().0
+    });
+    println!("{one} against {many}");
+    assert!(one < many * 5 / 4, "{one} against {many}");
 }
 
 #[test]

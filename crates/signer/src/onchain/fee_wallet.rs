@@ -1,7 +1,5 @@
 //! The coins that pay for transactions whose own fee is fixed.
 
-use std::iter;
-
 use bitcoin::{
     Amount, CompressedPublicKey, OutPoint, Script, ScriptBuf, Sequence, Transaction, TxOut, Weight, Witness,
     secp256k1::{PublicKey, SecretKey},
@@ -60,15 +58,10 @@ impl Signer {
         &self.fee_key.script
     }
 
-    /// Splits off `pieces` coins of value `each`.
-    pub fn sign_split(
-        &self,
-        payment: &Payment,
-        pieces: usize,
-        each: Amount,
-    ) -> Result<Transaction, ClaimError> {
-        let piece = remainder(each, Amount::ZERO, self.fee_script())?;
-        let output: Vec<TxOut> = iter::repeat_n(piece, pieces).collect();
+    /// Splits off coins of these values.
+    pub fn sign_split(&self, payment: &Payment, pieces: &[Amount]) -> Result<Transaction, ClaimError> {
+        let pieces = pieces.iter().map(|piece| remainder(*piece, Amount::ZERO, self.fee_script()));
+        let output = pieces.collect::<Result<Vec<TxOut>, _>>()?;
         let mut transaction = Transaction { output, ..empty_transaction() };
         self.pay(&mut transaction, Amount::ZERO, payment)?;
         Ok(transaction)

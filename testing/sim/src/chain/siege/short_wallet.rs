@@ -96,16 +96,6 @@ impl Siege<'_> {
             }
             self.mine();
         }
-        let is_held_by_a_pinned_claim = |coin: FeeCoin| {
-            let mut spenders = self.our_nodes().filter_map(|node| node.mempool_spender(coin.outpoint));
-            spenders.any(|txid| self.chain().mempool_entry(txid).is_none())
-        };
-        if left(self) > 0 && self.wallet().any(is_held_by_a_pinned_claim) {
-            return self
-                .world
-                .record
-                .open_bug("pins-hold-every-coin", format_args!("{} are left", left(self)));
-        }
         require!(self.world.record, left(self) == 0, "reserved HTLCs are won", "{} are left", left(self));
     }
 }

@@ -1,0 +1,24 @@
+# A slow block at the end of a catch-up looks like a pin, so a claim that is nearly due overpays
+
+- State: limit
+- Harm: money
+- Found by: a developer, on reading the fix for a slow block in a catch-up
+- Test: `a_slow_block_in_a_catch_up_costs_at_most_the_money_at_risk` in `crates/claims/tests/chain/climbs.rs`
+
+**How it showed.** A timeout on 5,000,000 sat missed a block as fees rose. The nodes then caught up on old blocks with no headers ahead, and the last took 65 s. There was no pin.
+
+| `cltv_expiry_delta` | old blocks | blocks to spare | fee in sat |
+| --- | --- | --- | --- |
+| 36 | 6 | 10 | 23,740 |
+| 36 | 9 | 7 | 35,155 |
+| 36 | 12 | 4 | 281,250 |
+| 36 | 15 | 1 | 2,250,000 |
+| 36 | 16 | 0 | 4,275,000 |
+| 72 | 16 | 36 | 23,740 |
+| 72 | 52 | 0 | 4,275,000 |
+
+**Cause.** The claim has been out for over a minute at a rate above the block's, and the block leaves it out. A pin that only miners hold shows in just the same way.
+
+**Tried.** Nothing was built. Only the block's date could tell the two apart, and its miner chooses that within hours. Going by dates [helped a pin](set-aside-misses-help-a-pin.md). Waiting for one more block would save this fee, but with none to spare it would lose the whole HTLC to any cheap pin.
+
+**Bound.** The claim pays four times the going rate, or the money at risk. That is 85% of the HTLC with no block to spare, about halves for each that it has, and is under 1% with 7.
