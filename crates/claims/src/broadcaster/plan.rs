@@ -295,7 +295,7 @@ impl Planner<'_> {
 
     /// Whether a claim gets no further until the wallet's only coin has been split. Either it has no coin, and blocks
     /// pass the split over or it has none to spare, or it has taken that coin, and cannot afford to outbid a split of
-    /// ours that only miners have.
+    /// ours that only miners have. A rushed split is always made for a claim that waits.
     fn is_split_awaited(&self, ranked: &[&mut Entry]) -> bool {
         let Some(split) = ranked.iter().find(|entry| entry.claim.key.channel.is_none()) else { return false };
         let is_skipped = |entry: &Entry| {

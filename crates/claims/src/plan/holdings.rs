@@ -240,11 +240,8 @@ impl Funds {
         let (cost, count) = (self.split_cost(coins.len(), pieces.len()), pieces.len() as u64);
         let extra = less(for_climbs.min(total - needed - cost), self.trifle()) / (count + 1);
         pieces.iter_mut().for_each(|piece| *piece += extra);
-        (count > 0).then(|| Split {
-            coins,
-            pieces,
-            budget: (total - needed - extra * count).min(cost * REACH),
-        })
+        let most = fee_at(self.rate, Split::weight(coins.len(), pieces.len())) * REACH;
+        (count > 0).then(|| Split { coins, pieces, budget: (total - needed - extra * count).min(most) })
     }
 
     fn input_fee(&self) -> Amount {
