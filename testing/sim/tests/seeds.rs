@@ -76,13 +76,17 @@ fn the_first_sieges_lose_and_burn_nothing_and_meet_every_move() {
 
 #[test]
 fn the_first_sieges_of_a_short_wallet_spend_its_surplus_and_no_reservation() {
-    let mut met = Coverage::new();
-    for seed in 0..60 {
+    // Under one in a hundred spends it, and any change to the replicas changes which. So they go on until one has.
+    let mut is_spent = false;
+    for seed in 0..2_000 {
         let outcome = besiege_short_wallet(seed, false);
         assert_eq!(outcome.violation, None, "siege {seed}");
-        met.extend(outcome.coverage);
+        is_spent |= outcome.coverage.contains_key(&("path", "the surplus is spent"));
+        if is_spent && seed >= 60 {
+            return;
+        }
     }
-    assert!(met.contains_key(&("path", "the surplus is spent")));
+    panic!("no siege spent the surplus");
 }
 
 #[test]
