@@ -19,7 +19,7 @@ The split has one sender, as any claim has. A replica keeps its choice of coins 
 | measure | before | after |
 | --- | --- | --- |
 | What a short wallet keeps of the optimum, with no pin | 96.5% | 95.7% |
-| Sieges of a short wallet that lose a reserved HTLC | 2 of 1,500 | 0 of 3,000 |
+| Sieges of a short wallet that lose a reserved HTLC | 12 of 3,000 | 0 of 3,000 |
 
 Six silent peers cost a wallet of one coin 168,393 sat, and one of twenty coins 152,766. A pinned claim also no longer climbs with the coins of another pinned claim. So where the surplus lies in a few coins, it may not reach all of it.
 
@@ -32,3 +32,5 @@ Six silent peers cost a wallet of one coin 168,393 sat, and one of twenty coins 
 | Letting one pinned claim take another's coins | The loser turned to the reserved coins. 3 of 1,500 sieges lost their HTLCs. |
 | Splitting in a short wallet whenever that frees more than it costs | It kept 94.9% of the optimum. There a split must now free twice its cost. |
 | A budget of five times the going rate for a split | One siege of 3,000 paid 4.6 times that rate. The budget is now four times. |
+
+The test of the first 60 short sieges no longer had one that spent its surplus. That path came in 2 of 150 sieges before, and in 1 of 450 after. The test now goes on until one has met it.
