@@ -5,6 +5,7 @@ Each table in this folder's TOML files is one mutant:
 
     fault     what goes wrong
     crate     whose src/ is edited
+    also      a second crate, if the edits span two
     edits     pairs of old and new text. The old must occur exactly once in the crate, white space aside.
     harmless  why no check can notice, for a rule that another backs up
 
@@ -44,6 +45,7 @@ class Mutant:
     crate: str
     edits: list[list[str]]
     harmless: str = ""
+    also: str = ""
 
     @property
     def package(self) -> str:
@@ -51,7 +53,8 @@ class Mutant:
 
     def mutated(self, root: Path) -> dict[Path, str]:
         """The new contents of each file that it changes."""
-        sources = {path: path.read_text() for path in (root / "crates" / self.crate / "src").rglob("*.rs")}
+        folders = [root / "crates" / crate / "src" for crate in (self.crate, self.also) if crate]
+        sources = {path: path.read_text() for folder in folders for path in folder.rglob("*.rs")}
         changed = {}
         for old, new in self.edits:
             # Formatting may move line breaks, and add a comma before a closing bracket.

@@ -2,8 +2,8 @@
 
 use std::{fs, path::Path};
 
+use quorum::Change;
 use quorumwatch_fuzz::recording::{Heard, RECORDINGS};
-use quorumwatch_quorum::Change;
 use wire::{MAX_FRAME_BYTES, encode_frame};
 
 fn save(target: &str, bytes: &[u8]) {

@@ -4,7 +4,7 @@
 #![no_main]
 
 use borsh::BorshDeserialize;
-use quorumwatch_quorum::{Change, Condition, Image, Meta};
+use quorum::{Change, Condition, Image, Meta};
 use store::{Chore, sim::Machine};
 
 /// Segment, offset, and what to put there: literal bytes, or with none a piece from elsewhere in the log.

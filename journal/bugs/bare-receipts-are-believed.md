@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer
-- Test: `a_receipt_proves_nothing_of_another_channel_or_place_though_no_writer_has_spoken` in `crates/quorum/tests/protocol/false_proofs.rs`
+- Test: `a_receipt_proves_nothing_of_another_channel_or_place_though_no_writer_has_spoken` in `crates/consensus/tests/protocol/false_proofs.rs`
 
 **How it showed.** Only in a test, which names one channel's true receipt as update 1,000 of another. No release's writer sends that.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for restores
-- Test: `it_keeps_a_good_fact_and_refuses_none_for_good` in `crates/quorum/tests/protocol/proofs.rs`
+- Test: `it_keeps_a_good_fact_and_refuses_none_for_good` in `crates/consensus/tests/protocol/proofs.rs`
 
 **How it showed.** A call held a good preimage, a true revocation and a trimmed HTLC's preimage. Every repeat was refused as `ClusterBehind`, and the peer took back an HTLC of 1,000,000 sat. No release had this.
 

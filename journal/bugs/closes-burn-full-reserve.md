@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the core
-- Test: `a_close_logs_no_history_on_full_disks_which_mend_it_once_they_have_room` in `crates/quorum/tests/protocol/disks.rs`, `a_look_logs_no_newer_state_on_a_full_disk_while_three_others_have_room` in `crates/quorum/tests/protocol/disks.rs`
+- Test: `a_close_logs_no_history_on_full_disks_which_mend_it_once_they_have_room` in `crates/consensus/tests/protocol/disks.rs`, `a_look_logs_no_newer_state_on_a_full_disk_while_three_others_have_room` in `crates/consensus/tests/protocol/disks.rs`
 
 **How it showed.** Two disks were full while the others saved 1,450,000 HTLCs. A third replica stopped, and 60 channels were closed. Both reserves were gone within 8 s, ten closes never went out, and an HTLC of 3,000,000 sat was lost.
 

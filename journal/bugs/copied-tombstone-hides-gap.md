@@ -7,7 +7,7 @@
 
 **How it showed.** While the node was cut off, a channel was pruned and the replicas restarted. The first to answer had only copied the tombstone. The stream stayed open, with no `HtlcFailed`.
 
-**Cause.** That replica counts as having told the channel's events (`quorum/src/writer/subscription.rs`).
+**Cause.** That replica counts as having told the channel's events (`writer/src/subscription.rs`).
 
 **Fix.** A replica counts a tombstone as told only if it had told the channel's final close, or pruned the channel itself. The stream then ends, and the node reads again.
 An independent tester of that fix got round it with a replica that the gateway had never heard, and that had restarted on the copy. Its count is now taken only if all that it started with has been told.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: the simulator
-- Test: `slow_rounds_do_not_make_the_others_wait_long_for_a_proposer_that_is_away` in `crates/quorum/tests/protocol/freezing.rs`
+- Test: `slow_rounds_do_not_make_the_others_wait_long_for_a_proposer_that_is_away` in `crates/consensus/tests/protocol/freezing.rs`
 
 **How it showed.** After a round of 2 s, a sealed channel whose proposer had died stayed unfrozen for 8 s.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a developer
-- Test: `five_backups_serve_at_no_command_and_the_real_disks_resume_in_any_order` in `crates/quorum/tests/protocol/lost_stores.rs`
+- Test: `five_backups_serve_at_no_command_and_the_real_disks_resume_in_any_order` in `crates/consensus/tests/protocol/lost_stores.rs`
 
 **How it showed.** Only in a test. Three or more stores are restored, and a peer goes on from the old state before any proof comes. When the newer stores return, the history that is ahead in every number is kept. Its commitment is not revoked, but the other's payments are gone, and a penalty lacks the other's HTLCs.
 

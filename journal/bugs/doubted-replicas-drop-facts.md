@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the core protocol
-- Test: `doubted_replicas_keep_every_true_fact_of_a_set_that_has_false_ones` in `crates/quorum/tests/protocol/preimages.rs`
+- Test: `doubted_replicas_keep_every_true_fact_of_a_set_that_has_false_ones` in `crates/consensus/tests/protocol/preimages.rs`
 
 **How it showed.** Three replicas were back from a blackout, connected and doubted. `SaveFacts` held a revocation and the preimage of a trimmed HTLC, and ended as unknown. Nothing was kept, and a cheat with 5,998,778 sat went unpunished.
 

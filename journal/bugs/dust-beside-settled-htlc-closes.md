@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes for the fee limit, by reading
-- Test: `a_payers_dust_that_comes_beside_a_settled_htlc_of_ours_is_not_the_funders` in `crates/quorum/tests/protocol/fee_limit.rs`
+- Test: `a_payers_dust_that_comes_beside_a_settled_htlc_of_ours_is_not_the_funders` in `crates/consensus/tests/protocol/fee_limit.rs`
 
 **How it showed.** We paid 150,000 sat under a limit of 240,500. One commitment settled an HTLC that we had offered and added 110,000 sat of the peer's dust, and was refused. A pending HTLC whose preimage is saved masks such dust too.
 

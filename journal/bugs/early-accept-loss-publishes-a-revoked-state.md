@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: the developers
-- Test: `no_word_of_the_operator_s_frees_a_channel_whose_peer_has_shown_no_secret` in `crates/quorum/tests/protocol/proofs.rs`
+- Test: `no_word_of_the_operator_s_frees_a_channel_whose_peer_has_shown_no_secret` in `crates/consensus/tests/protocol/proofs.rs`
 
 **How it showed.** Two channels lose an update, and one peer proves it. The operator accepts the loss, and a close of the other channel freezes its revoked state.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the operator's tools
-- Test: `a_store_that_was_upgraded_a_round_of_reboots_before_the_rest_stays_kin` in `crates/quorum/tests/protocol/first_release.rs`
+- Test: `a_store_that_was_upgraded_a_round_of_reboots_before_the_rest_stays_kin` in `crates/consensus/tests/protocol/first_release.rs`
 
 **How it showed.** Replica 0 got 0.3.0 a round of reboots before the other four. Much later it was excluded for a repair, and the others rebooted meanwhile. It came back on its own disk, and `status` said that it had a store of another cluster.
 

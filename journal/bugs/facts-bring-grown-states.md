@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a developer, while fixing the same for votes
-- Test: `facts_take_no_more_from_a_needed_replica_than_it_had_reserved` in `crates/quorum/tests/protocol/reserve.rs`
+- Test: `facts_take_no_more_from_a_needed_replica_than_it_had_reserved` in `crates/consensus/tests/protocol/reserve.rs`
 
 **How it showed.** A zone filled, ten channels then came to hold 100 HTLCs each, and a third replica stopped. A preimage on each had the full replicas log all ten states.
 Hundreds of states with 966 HTLCs would [take the reserve](grown-states-outgrow-reserve.md), and no channel could then be frozen. Room on one disk, or the third replica's return, ends it.

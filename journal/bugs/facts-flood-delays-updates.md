@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the guards and limits
-- Test: `a_fact_that_a_call_repeats_is_sent_once` in `crates/quorum/tests/protocol/preimages.rs`
+- Test: `a_fact_that_a_call_repeats_is_sent_once` in `crates/consensus/tests/protocol/preimages.rs`
 
 **How it showed.** 1,000 calls with 1,023 copies of a revocation each made updates wait up to 14 s. Calls of 484 preimages held them for 1 s.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: continuous integration
-- Test: `a_final_close_comes_with_a_preimage_that_no_peer_has_copied_yet` in `crates/quorum/tests/protocol/full_replicas.rs`
+- Test: `a_final_close_comes_with_a_preimage_that_no_peer_has_copied_yet` in `crates/consensus/tests/protocol/full_replicas.rs`
 
 **How it showed.** `test_a_read_that_shows_a_final_close_has_its_preimages` failed in two of three runs on a busy machine.
 

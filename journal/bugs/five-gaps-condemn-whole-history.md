@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the operator's tools
-- Test: `no_channel_is_condemned_while_each_of_its_rows_is_left_on_four` in `crates/quorum/tests/protocol/disks.rs`
+- Test: `no_channel_is_condemned_while_each_of_its_rows_is_left_on_four` in `crates/consensus/tests/protocol/disks.rs`
 
 **How it showed.** Five stopped replicas each had one bit flipped, in a different file of the young table. With the bit in an index, all 150 channels got the alarm for lost history, for good. With it in a data block, 68 did. Each replica kept asking for those rows, at a fifth of a core. Penalties took every HTLC. Five lost manifests do the same.
 

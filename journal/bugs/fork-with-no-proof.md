@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: an independent tester of the fixes for restores
-- Test: `two_histories_of_one_length_meet_though_no_proof_ever_comes` in `crates/quorum/tests/protocol/forks.rs`
+- Test: `two_histories_of_one_length_meet_though_no_proof_ever_comes` in `crates/consensus/tests/protocol/forks.rs`
 
 **How it showed.** Five backups lacked one commitment of the peer's, which no secret proves. One step was saved on them, and released a secret. The operator put the newer stores back one at a time, and a close had the revoked commitment mined.
 

@@ -9,6 +9,6 @@
 
 **Cause.** [The check of the onward commitment](own-forwards-pad-commitment.md) declines only a forward that is the HTLC at stake, or pads it.
 
-**Fix.** Every forward onto a commitment in which an HTLC is priced out is declined (`quorum/src/writer/forwards/padding.rs`).
+**Fix.** Every forward onto a commitment in which an HTLC is priced out is declined (`writer/src/forwards/padding.rs`).
 
 **Cost.** Such a channel takes no forward until some of its HTLCs resolve.

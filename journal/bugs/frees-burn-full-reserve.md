@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the core
-- Test: `frees_that_give_a_full_replica_no_room_take_none_of_its_reserve` in `crates/quorum/tests/protocol/disks.rs`
+- Test: `frees_that_give_a_full_replica_no_room_take_none_of_its_reserve` in `crates/consensus/tests/protocol/disks.rs`
 
 **How it showed.** One zone's disks were full, and the node put and freed the same 1,000 values. After 1,389,000 frees both replicas counted as hung. A third then stopped, and an HTLC of 3,000,000 sat was lost.
 

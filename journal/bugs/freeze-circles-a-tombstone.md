@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: the simulator
-- Test: `a_tombstone_that_only_the_last_replica_holds_ends_the_others_freeze` in `crates/quorum/tests/protocol/freezing.rs`
+- Test: `a_tombstone_that_only_the_last_replica_holds_ends_the_others_freeze` in `crates/consensus/tests/protocol/freezing.rs`
 
 **How it showed.** No replica was catching up from the one with the tombstone. Its copy came fourth in every look, and its refusal ended every seal.
 

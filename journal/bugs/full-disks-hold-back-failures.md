@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of clients' requests
-- Test: `five_full_replicas_tell_of_a_failed_htlc_unless_they_have_missed_something` in `crates/quorum/tests/protocol/full_replicas.rs`
+- Test: `five_full_replicas_tell_of_a_failed_htlc_unless_they_have_missed_something` in `crates/consensus/tests/protocol/full_replicas.rs`
 
 **How it showed.** The cluster took an expired HTLC back. 31 blocks later there was no `HtlcFailed`, and a read said that the chain was unknown.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the values
-- Test: `values_are_read_though_three_disks_filled_under_a_put` in `crates/quorum/tests/protocol/disks.rs`
+- Test: `values_are_read_though_three_disks_filled_under_a_put` in `crates/consensus/tests/protocol/disks.rs`
 
 **How it showed.** Each `read_values` took 10 s and ended as `NoMajority`, so a restarted node could not learn what to free. Room on one disk ends it.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of clients' requests
-- Test: `a_preimage_that_only_a_full_replica_sees_on_chain_reaches_the_others` in `crates/quorum/tests/protocol/full_replicas.rs`
+- Test: `a_preimage_that_only_a_full_replica_sees_on_chain_reaches_the_others` in `crates/consensus/tests/protocol/full_replicas.rs`
 
 **How it showed.** One replica's disk was full, so it missed a forward. Its Bitcoin node was the first back from a long outage, in which the next peer had claimed the HTLC. It pruned the channel, which then read as closed with no preimage. The incoming 3,000,100 sat were never claimed.
 

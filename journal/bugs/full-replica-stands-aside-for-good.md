@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the core
-- Test: `a_full_replica_votes_if_the_others_cannot_reach_each_other` in `crates/quorum/tests/protocol/reserve.rs`
+- Test: `a_full_replica_votes_if_the_others_cannot_reach_each_other` in `crates/consensus/tests/protocol/reserve.rs`
 
 **How it showed.** One zone's disk was full, and the line between the other two was cut. A channel with an HTLC of 3,000,000 sat was sealed and never frozen. No release had this bug.
 

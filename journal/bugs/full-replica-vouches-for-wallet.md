@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of clients' requests
-- Test: `a_replica_that_has_missed_updates_vouches_for_no_fee_wallet` in `crates/quorum/tests/protocol/full_replicas.rs`
+- Test: `a_replica_that_has_missed_updates_vouches_for_no_fee_wallet` in `crates/consensus/tests/protocol/full_replicas.rs`
 
 **How it showed.** One zone's disks were full, and another's Bitcoin nodes were down. A wallet that could defend three channels of forwards admitted eight, and about 2,700 paid HTLCs were lost.
 

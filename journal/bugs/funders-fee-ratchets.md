@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes for the fee limit
-- Test: `what_outputs_cost_a_funder_does_not_add_up_beside_the_peers_dust` in `crates/quorum/tests/protocol/fee_limit.rs`
+- Test: `what_outputs_cost_a_funder_does_not_add_up_beside_the_peers_dust` in `crates/consensus/tests/protocol/fee_limit.rs`
 
 **How it showed.** We paid 42,150 sat under a limit of 66,666, and a payer parked 30,000 sat of dust. Its fourth failed payment was refused. After a restart of the gateway, the first was.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the core
-- Test: `closes_take_no_more_from_a_needed_replica_than_it_had_reserved` in `crates/quorum/tests/protocol/reserve.rs`
+- Test: `closes_take_no_more_from_a_needed_replica_than_it_had_reserved` in `crates/consensus/tests/protocol/reserve.rs`
 
 **How it showed.** A zone filled, 500 channels then came to hold 966 HTLCs each, and a third replica stopped. Their closes took both reserves, and another channel's HTLC of 3,000,000 sat was never closed for. Room on one disk, or the third replica's return, ends it.
 

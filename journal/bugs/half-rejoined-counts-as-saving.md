@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer, following a lead from reading
-- Test: `a_rejoin_that_has_stalled_after_its_first_page_counts_as_an_outage` in `crates/quorum/tests/protocol/rejoining.rs`
+- Test: `a_rejoin_that_has_stalled_after_its_first_page_counts_as_an_outage` in `crates/consensus/tests/protocol/rejoining.rs`
 
 **How it showed.** Two replicas failed while a third had rejoined for only the first 8,192 channels. The others could save nothing, yet each watcher was told that updates were saved. An HTLC that fell due meanwhile would have closed its channel as soon as the rejoin went on.
 

@@ -3,7 +3,7 @@
 - State: open
 - Harm: stops
 - Found by: a developer
-- Test: `all_five_at_once_lack_what_the_images_saved_and_resume_once_they_have_copied_it` in `crates/quorum/tests/protocol/way_back.rs`
+- Test: `all_five_at_once_lack_what_the_images_saved_and_resume_once_they_have_copied_it` in `crates/consensus/tests/protocol/way_back.rs`
 
 **How it showed.** Only in a test, after a fault that is not covered. The images save an update before the proof comes. Against the advice of `status`, all five real disks then start together. They lack that update, so its proof trips them too. Nothing revoked is signed, but no order of disks makes the cluster serve again.
 

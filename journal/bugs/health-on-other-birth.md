@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the clients and gateway
-- Test: `a_node_does_not_take_another_births_replicas_for_trusted_ones` in `crates/quorum/tests/protocol/births.rs`
+- Test: `a_node_does_not_take_another_births_replicas_for_trusted_ones` in `crates/consensus/tests/protocol/births.rs`
 
 **How it showed.** After a mistaken bootstrap every update was refused as `OtherBirth`, while health and `GetStatus` said that all five took updates.
 

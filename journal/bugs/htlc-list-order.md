@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of other projects' bug reports
-- Test: `the_order_of_a_commitments_htlcs_does_not_make_it_another` in `crates/quorum/tests/protocol/writers/tails.rs`
+- Test: `the_order_of_a_commitments_htlcs_does_not_make_it_another` in `crates/consensus/tests/protocol/writers/tails.rs`
 
 **How it showed.** A node that kept its HTLCs in a map got `TooManyVersions` after eight resends, and `Closing` for a step that the frozen state included.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: an independent tester of the core protocol
-- Test: `a_replica_that_lacks_the_channel_does_not_name_the_cause_of_a_refusal` in `crates/quorum/tests/protocol/preimages.rs`
+- Test: `a_replica_that_lacks_the_channel_does_not_name_the_cause_of_a_refusal` in `crates/consensus/tests/protocol/preimages.rs`
 
 **How it showed.** 21 to 31 of 100 calls with a good preimage, a good revocation and a trimmed HTLC's preimage got `UnknownChannel`, and nothing was saved.
 

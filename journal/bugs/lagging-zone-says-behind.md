@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: an independent tester of the core protocol
-- Test: `two_replicas_that_lag_do_not_say_that_the_cluster_is_behind` in `crates/quorum/tests/protocol/preimages.rs`
+- Test: `two_replicas_that_lag_do_not_say_that_the_cluster_is_behind` in `crates/consensus/tests/protocol/preimages.rs`
 
 **How it showed.** One zone's two replicas missed three updates, and returned with their links to the others cut. About 40 of 100 calls with a trimmed HTLC's preimage were refused as `ClusterBehind`. No release had this bug.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: the simulator, in one of 4,000 restores
-- Test: `a_late_proof_stops_only_its_channel_unless_that_was_opened_since_the_upgrade` in `crates/quorum/tests/protocol/accepted_losses.rs`
+- Test: `a_late_proof_stops_only_its_channel_unless_that_was_opened_since_the_upgrade` in `crates/consensus/tests/protocol/accepted_losses.rs`
 
 **How it showed.** In seed 703000893 a loss was accepted with no proof for one channel that had lost an update. The backups were restored again, and that update was then proven. Four newer stores returned, and the cluster stayed behind. Nothing revoked was signed.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a developer
-- Test: `lists_and_an_operators_reads_show_nothing_undecided_as_saved` in `crates/quorum/tests/protocol/writers/tails.rs`
+- Test: `lists_and_an_operators_reads_show_nothing_undecided_as_saved` in `crates/consensus/tests/protocol/writers/tails.rs`
 
 **How it showed.** Only in a test. The documents say so, and send a node to its own read.
 

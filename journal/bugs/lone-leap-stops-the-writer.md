@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: independent testers of the core and of the operator's tools, and the simulator
-- Test: `one_old_store_that_its_peers_cannot_reach_stops_no_update` in `crates/quorum/tests/protocol/forks.rs`
+- Test: `one_old_store_that_its_peers_cannot_reach_stops_no_update` in `crates/consensus/tests/protocol/forks.rs`
 
 **How it showed.** A replica rejoined on a backup from before a round of reboots. No step was saved until the gateway restarted, while `status` said SERVING. Seed 510009124 did the same with no partition. No release had this bug.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the store
-- Test: `lost_history_stays_an_alarm_through_restarts_and_new_disks_until_a_whole_copy_returns` in `crates/quorum/tests/protocol/disks.rs`, `a_gap_that_came_with_a_copy_is_kept_by_the_log_and_then_by_the_checkpoint` in `crates/store/tests/store/scrub.rs`
+- Test: `lost_history_stays_an_alarm_through_restarts_and_new_disks_until_a_whole_copy_returns` in `crates/consensus/tests/protocol/disks.rs`, `a_gap_that_came_with_a_copy_is_kept_by_the_log_and_then_by_the_checkpoint` in `crates/store/tests/store/scrub.rs`
 
 **How it showed.** One channel's file was deleted on all five while the node was away. After a rolling restart nobody was told.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent reader of the manual
-- Test: `a_look_finds_that_update_saved_after_the_replicas_have_restarted` in `crates/quorum/tests/protocol/receipts.rs`
+- Test: `a_look_finds_that_update_saved_after_the_replicas_have_restarted` in `crates/consensus/tests/protocol/receipts.rs`
 
 **How it showed.** Only in a test. The replicas cannot tell that the update which removed the last HTLC was saved, so that HTLC's expiry closes the channel. It ends as soon as a node runs again.
 

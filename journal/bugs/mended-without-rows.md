@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the store
-- Test: `peers_that_cannot_read_just_now_close_no_gap_and_raise_no_alarm` in `crates/quorum/tests/protocol/disks.rs`, `a_gap_that_waits_for_an_absent_replica_holds_up_no_other_and_is_an_alarm_after_ten_minutes` in `crates/quorum/tests/protocol/disks.rs`
+- Test: `peers_that_cannot_read_just_now_close_no_gap_and_raise_no_alarm` in `crates/consensus/tests/protocol/disks.rs`, `a_gap_that_waits_for_an_absent_replica_holds_up_no_other_and_is_an_alarm_after_ten_minutes` in `crates/consensus/tests/protocol/disks.rs`
 
 **How it showed.** A replica restarted without its history while the four others' reads failed for 2 s, or while they were still opening the history of 0.2.0. It logged that it was mended, and two new disks copied from it. Cheats then kept 60 and 225 million sat.
 

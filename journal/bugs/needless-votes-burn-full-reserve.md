@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the core
-- Test: `closes_take_no_reserve_from_full_replicas_that_are_not_needed` in `crates/quorum/tests/protocol/reserve.rs`
+- Test: `closes_take_no_reserve_from_full_replicas_that_are_not_needed` in `crates/consensus/tests/protocol/reserve.rs`
 
 **How it showed.** A zone filled, and 500 channels then came to hold 966 HTLCs each. Closing them took both reserves within 8 s. A third replica stopped, and another channel's HTLC of 3,000,000 sat was lost.
 

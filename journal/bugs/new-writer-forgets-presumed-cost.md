@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer, who followed a lead
-- Test: `what_outputs_may_have_cost_a_funder_does_not_add_up_over_new_writers` in `crates/quorum/tests/protocol/fee_limit.rs`
+- Test: `what_outputs_may_have_cost_a_funder_does_not_add_up_over_new_writers` in `crates/consensus/tests/protocol/fee_limit.rs`
 
 **How it showed.** Our part of the fee was over half the limit, a third of it dust, and the peer's dust took the whole fee over the limit. The writer restarted each time that an HTLC was pending. An honest step was refused in the eighth round.
 

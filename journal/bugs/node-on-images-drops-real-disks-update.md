@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: a review
-- Test: `real_disks_keep_their_last_update_beside_images_that_a_node_has_connected_to` in `crates/quorum/tests/protocol/writers/tails.rs`
+- Test: `real_disks_keep_their_last_update_beside_images_that_a_node_has_connected_to` in `crates/consensus/tests/protocol/writers/tails.rs`
 
 **How it showed.** In a test, after a fault that is not covered. Power is cut while a saved update is a tail on all five. Five whole images start, and a node connects to them with no proof. The real machines return one at a time, and a close then signs the state that the update revoked.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: an independent tester of the fixes
-- Test: `it_lasts_for_a_minute_in_which_a_majority_serves_whatever_restarts_meanwhile` in `crates/quorum/tests/protocol/proof_wait.rs`
+- Test: `it_lasts_for_a_minute_in_which_a_majority_serves_whatever_restarts_meanwhile` in `crates/consensus/tests/protocol/proof_wait.rs`
 
 **How it showed.** All five were restored with an HTLC overdue, four from after a setback and one from during it. The commitment went out 2 s after the start, and the node's proof came at 20 s. No release had this bug.
 

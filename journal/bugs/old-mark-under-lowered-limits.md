@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for the fee limit, by reading
-- Test: `an_old_mark_allows_no_more_once_the_limits_are_lowered` in `crates/quorum/tests/protocol/fee_limit.rs`
+- Test: `an_old_mark_allows_no_more_once_the_limits_are_lowered` in `crates/consensus/tests/protocol/fee_limit.rs`
 
 **How it showed.** Under 0.3.0 a peer's fee was once over the limit, and later 200,000 sat of ours were trimmed. The limit was lowered to 190,000 before the channel's first step on this release, and 180,000 sat more were admitted.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes for the fee limit
-- Test: `a_funders_outputs_are_not_priced_at_a_rate_that_it_has_lowered` in `crates/quorum/tests/protocol/fee_limit.rs`
+- Test: `a_funders_outputs_are_not_priced_at_a_rate_that_it_has_lowered` in `crates/consensus/tests/protocol/fee_limit.rs`
 
 **How it showed.** A payer had 30,000 sat of dust pending while our fee went from 100 to 50 sat/vB. The peer's 11th HTLC was refused as 67,700 sat under a limit of 66,666, when 37,700 were ours. It came with the fix of `settled-dust-hides-outputs`.
 

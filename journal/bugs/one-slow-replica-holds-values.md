@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes, by reading
-- Test: `a_read_does_not_wait_for_good_for_one_replica_that_sends_slowly` in `crates/quorum/tests/protocol/values.rs`
+- Test: `a_read_does_not_wait_for_good_for_one_replica_that_sends_slowly` in `crates/consensus/tests/protocol/values.rs`
 
 **How it showed.** Only in a test. The read ended as `NoMajority` after 10 s, though four replicas could have served it.
 

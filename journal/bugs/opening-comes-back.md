@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a developer
-- Test: `an_opening_that_a_read_has_not_shown_never_appears` in `crates/quorum/tests/protocol/writers/tails.rs`
+- Test: `an_opening_that_a_read_has_not_shown_never_appears` in `crates/consensus/tests/protocol/writers/tails.rs`
 
 **How it showed.** Only in a test. An opening reached two replicas before its writer died. The next writer's read found no channel, and a later one did. Nobody got its signatures.
 

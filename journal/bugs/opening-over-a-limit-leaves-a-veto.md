@@ -3,7 +3,7 @@
 - State: limit
 - Harm: minor
 - Found by: a developer
-- Test: `openings_over_a_limit_leave_at_most_1024_records_while_a_replica_is_away` in `crates/quorum/tests/protocol/admission.rs`
+- Test: `openings_over_a_limit_leave_at_most_1024_records_while_a_replica_is_away` in `crates/consensus/tests/protocol/admission.rs`
 
 **How it showed.** One replica is cut off, and an opening is refused for too short a delay. Once that replica is back, all five hold a record of the channel. Each such refusal takes a little memory and disk.
 

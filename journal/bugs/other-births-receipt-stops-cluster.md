@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a review
-- Test: `nor_does_one_of_another_birth` in `crates/quorum/tests/protocol/false_proofs.rs`
+- Test: `nor_does_one_of_another_birth` in `crates/consensus/tests/protocol/false_proofs.rs`
 
 **How it showed.** A receipt from a second cluster with the same seed passed for proof of an update that this one lacked.
 

@@ -9,6 +9,6 @@
 
 **Cause.** An [onward commitment](own-forwards-pad-commitment.md) is judged at 50 sat/vB or more, but an incoming one only at the going rate.
 
-**Fix.** An incoming commitment with more than 50 small HTLCs is judged in the same way (`quorum/src/writer/forwards/padding.rs`).
+**Fix.** An incoming commitment with more than 50 small HTLCs is judged in the same way (`writer/src/forwards/padding.rs`).
 
 **Cost.** Such a forward is no longer admitted once fees fall.

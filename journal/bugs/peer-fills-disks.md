@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer, by calculation
-- Test: `a_flood_on_48_channels_leaves_a_fifth_of_the_disk_and_holds_up_no_other_channel` in `crates/quorum/tests/protocol/rations.rs`
+- Test: `a_flood_on_48_channels_leaves_a_fifth_of_the_disk_and_holds_up_no_other_channel` in `crates/consensus/tests/protocol/rations.rs`
 
 **How it showed.** Each channel may use a sixteenth of the free disk. Forty-eight that do so in turn leave a tenth of it or less, and the falling limit closes the oldest honest channels. Full disks stop updates, but no close or penalty.
 

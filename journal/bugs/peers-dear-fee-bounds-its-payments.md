@@ -3,7 +3,7 @@
 - State: limit
 - Harm: stops
 - Found by: a review
-- Test: `a_peer_must_keep_only_what_its_fee_was_over_the_channels_limit` in `crates/quorum/tests/protocol/fee_limit.rs`
+- Test: `a_peer_must_keep_only_what_its_fee_was_over_the_channels_limit` in `crates/consensus/tests/protocol/fee_limit.rs`
 
 **How it showed.** A stock LDK peer funded 1,000,000 sat at 60 sat/vB. Fifty HTLCs of 400 sat came each way, and failed. A later payment that nearly emptied its side was refused.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: lost data
 - Found by: a developer, reading for the same mistake as with updates
-- Test: `a_value_of_the_lost_stores_is_not_overwritten_while_they_are_away` in `crates/quorum/tests/protocol/forks.rs`
+- Test: `a_value_of_the_lost_stores_is_not_overwritten_while_they_are_away` in `crates/consensus/tests/protocol/forks.rs`
 
 **How it showed.** A value was put after the backup. On the restored stores, with the loss proven, the node put another under the same id. That one was left once the newer stores were back.
 

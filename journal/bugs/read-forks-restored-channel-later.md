@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: the fixes to reads and restores
-- Test: `reads_and_refusals_start_no_second_history_on_restored_stores` in `crates/quorum/tests/protocol/writers/tails.rs`
+- Test: `reads_and_refusals_start_no_second_history_on_restored_stores` in `crates/consensus/tests/protocol/writers/tails.rs`
 
 **How it showed.** Three replica processes restarted during the wait for a proof, and a read saved a filler on the backups. With the newer stores back, 7 of 8 channels could not be closed, and one met [the loss of its last update](last-update-gives-way.md). By reading, a first read after that wait does the same. Release 0.3.0 saves nothing for a read.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the clients and gateway
-- Test: `a_step_that_a_read_has_shown_outlasts_the_replicas_that_held_it` in `crates/quorum/tests/protocol/writers/tails.rs`
+- Test: `a_step_that_a_read_has_shown_outlasts_the_replicas_that_held_it` in `crates/consensus/tests/protocol/writers/tails.rs`
 
 **How it showed.** After a partition, `Read` showed a revocation that two replicas held. The next step, which followed that `seq`, was saved in its place. The peer published the commitment, unpunished, and kept 7,998,692 sat. With one replica and the node cut off, 11 or 12 of 60 channels lost a revocation that way.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: the simulator
-- Test: `one_full_disk_beside_two_absent_replicas_lets_no_read_show_an_unsaved_step` in `crates/quorum/tests/protocol/writers/tails.rs`
+- Test: `one_full_disk_beside_two_absent_replicas_lets_no_read_show_an_unsaved_step` in `crates/consensus/tests/protocol/writers/tails.rs`
 
 **How it showed.** In seed 510023124, a node's read showed an opening that two replicas held.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: the developers
-- Test: `received_dust_that_is_settled_hides_no_dust_of_ours` in `crates/quorum/tests/protocol/fee_limit.rs`
+- Test: `received_dust_that_is_settled_hides_no_dust_of_ours` in `crates/consensus/tests/protocol/fee_limit.rs`
 
 **How it showed.** Twice, 170,000 sat come in HTLCs that both sides trim, and the node settles them in the commitment that offers as much in trimmed ones. 340,000 sat of ours are then in a fee whose limit is 240,500. Failing such dust can hide ours too, beside HTLCs that share a hash or an offered one that fails.
 

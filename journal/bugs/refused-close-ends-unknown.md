@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a developer
-- Test: `a_close_is_called_refused_though_one_refusal_is_slow` in `crates/quorum/tests/protocol/closing.rs`
+- Test: `a_close_is_called_refused_though_one_refusal_is_slow` in `crates/consensus/tests/protocol/closing.rs`
 
 **How it showed.** With no majority, a close ended as unknown after 10 s, though nothing had changed.
 

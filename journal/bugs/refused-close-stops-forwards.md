@@ -9,4 +9,4 @@
 
 **Cause.** The writer marked the channel's hashes when the close was ordered, under one timer for all channels, and a refusal did not take that back.
 
-**Fix.** Each channel's hashes are kept apart, and dropped when its last order is refused (`quorum/src/writer/outlooks/foreseen.rs`).
+**Fix.** Each channel's hashes are kept apart, and dropped when its last order is refused (`writer/src/outlooks/foreseen.rs`).

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a developer, following a lead from reading
-- Test: `an_invalid_opening_leaves_no_record` in `crates/quorum/tests/protocol/listing.rs`
+- Test: `an_invalid_opening_leaves_no_record` in `crates/consensus/tests/protocol/listing.rs`
 
 **How it showed.** After the refusal the replicas still held a record with no state. A peer can repeat that against a node which leaves the check of `funding_created` to the cluster. Memory and disk then grow slowly, and no answer changes.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: an independent tester of clients' records under load
-- Test: `a_step_that_a_read_has_not_shown_never_appears` in `crates/quorum/tests/protocol/writers/tails.rs`
+- Test: `a_step_that_a_read_has_not_shown_never_appears` in `crates/consensus/tests/protocol/writers/tails.rs`
 
 **How it showed.** A forward reached two replicas, whose zone then failed with the gateway. Sent again, it was refused, and a read did not show it. When the two returned their tail spread, and its HTLC force-closed the idle channel.
 

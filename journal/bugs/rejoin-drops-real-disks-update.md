@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: a review
-- Test: `real_disks_keep_their_last_update_beside_images_that_no_node_has_read` in `crates/quorum/tests/protocol/writers/tails.rs`
+- Test: `real_disks_keep_their_last_update_beside_images_that_no_node_has_read` in `crates/consensus/tests/protocol/writers/tails.rs`
 
 **How it showed.** Power was cut just after an update. Five images were started with no node, and the real machines then returned one at a time. A close signed the state before that update.
 

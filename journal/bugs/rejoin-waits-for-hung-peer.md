@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the core protocol
-- Test: `a_rejoin_does_not_wait_for_a_peer_whose_disk_hangs_after_its_page` in `crates/quorum/tests/protocol/rejoining.rs`
+- Test: `a_rejoin_does_not_wait_for_a_peer_whose_disk_hangs_after_its_page` in `crates/consensus/tests/protocol/rejoining.rs`
 
 **How it showed.** A replica was still doubted after 60 s beside three trusted peers, because a fourth had given it a page and then hung.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of slow lines
-- Test: `a_rejoin_asks_for_no_page_twice_while_another_is_on_its_way` in `crates/quorum/tests/protocol/rejoining.rs`
+- Test: `a_rejoin_asks_for_no_page_twice_while_another_is_on_its_way` in `crates/consensus/tests/protocol/rejoining.rs`
 
 **How it showed.** With 40,000 channels and 10 Mbit/s, five rejoins had sent 366 MB after 60 s and not ended. With no limit they send about 100 MB.
 

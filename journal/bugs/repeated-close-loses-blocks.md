@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the core protocol
-- Test: `a_second_order_while_no_height_is_known_gets_its_own_blocks_and_no_fewer` in `crates/quorum/tests/protocol/closing.rs`
+- Test: `a_second_order_while_no_height_is_known_gets_its_own_blocks_and_no_fewer` in `crates/consensus/tests/protocol/closing.rs`
 
 **How it showed.** Five closes with over 140 blocks left paid 1,685,770 sat at once, where 139,445 were bid without the repeat.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: the model check's `reads` search at its large bounds, run by a second reader of the checks
-- Test: `a_slow_read_does_not_let_a_replaced_writer_build_on_its_successors_update` in `crates/quorum/tests/protocol/writers/tails.rs`, and the model's rule `confirm-tip`
+- Test: `a_slow_read_does_not_let_a_replaced_writer_build_on_its_successors_update` in `crates/consensus/tests/protocol/writers/tails.rs`, and the model's rule `confirm-tip`
 
 **How it showed.** Two replicas answered a writer's first read of a channel. A second writer took over, saved an update and read the channel. A third replica copied that update, restarted, and only then answered the first read. The replaced writer put its step after that update, on a minority. A freeze or a third writer then adopted it. No revoked state was involved. It was not shown on real processes.
 

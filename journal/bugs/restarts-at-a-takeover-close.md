@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer, by reading
-- Test: `also_if_they_restart_in_the_moment_of_the_takeover` in `crates/quorum/tests/protocol/receipts.rs`
+- Test: `also_if_they_restart_in_the_moment_of_the_takeover` in `crates/consensus/tests/protocol/receipts.rs`
 
 **How it showed.** Only in a test. A node dies within 5 ms of removing a channel's last HTLC. Its successor dies within a second of taking over, and three replicas restart within one round trip of that takeover, or are still rejoining. If no node runs until the HTLC's expiry, the channel is closed at its newest state.
 

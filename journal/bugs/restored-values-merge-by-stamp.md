@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: lost data
 - Found by: a developer
-- Test: `five_backups_serve_at_no_command_and_the_real_disks_resume_in_any_order` in `crates/quorum/tests/protocol/lost_stores.rs`
+- Test: `five_backups_serve_at_no_command_and_the_real_disks_resume_in_any_order` in `crates/consensus/tests/protocol/lost_stores.rs`
 
 **How it showed.** Only in a test. Three or more stores are restored, and the node puts a value before any proof comes. If the lost stores had seen more writers than the backups, their earlier put wins when they return. Otherwise the later one does, though it was made without knowing the earlier.
 

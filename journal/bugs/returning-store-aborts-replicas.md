@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the core protocol
-- Test: `a_channel_that_both_histories_froze_stops_no_replica` in `crates/quorum/tests/protocol/forks.rs`
+- Test: `a_channel_that_both_histories_froze_stops_no_replica` in `crates/consensus/tests/protocol/forks.rs`
 
 **How it showed.** Peers had closed six channels since the backup. The restored stores saw the spends, and froze those channels at older states. Once the first newer store was back, every replica stopped with "a change to channel ... would change the state at which it is frozen".
 

@@ -9,7 +9,7 @@
 
 **Cause.** Our part of a fee grew only by the net fall of our balance, which the settled HTLC cancels.
 
-**Fix.** A received HTLC that leaves the peer's commitment counts as settled if its preimage is saved, and what it does not bring to our balance is charged (`channel/src/ledger/sheet.rs`). Where we fund, any rise of the fee is ours unless it was seen to leave the peer's balance.
+**Fix.** A received HTLC that leaves the peer's commitment counts as settled if its preimage is saved, and what it does not bring to our balance is charged (`policy/src/ledger/sheet.rs`). Where we fund, any rise of the fee is ours unless it was seen to leave the peer's balance.
 The gap between the two fees was tried as the only evidence. It is not enough, since at a high rate the outputs that go free as much fee as the dust adds.
 `crates/channel/tests/ledger.rs` plays random BOLT 2 histories, with crossing signatures, twins, fee changes and new writers, against a model that knows whose money is where. None of 60,000 passed the limit.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes for the fee limit
-- Test: `an_incoming_htlc_that_the_peer_trims_is_saved_after_dust_that_is_long_settled` in `crates/quorum/tests/protocol/fee_limit.rs`
+- Test: `an_incoming_htlc_that_the_peer_trims_is_saved_after_dust_that_is_long_settled` in `crates/consensus/tests/protocol/fee_limit.rs`
 
 **How it showed.** The peer paid 600,000 sat in fees, and 180,000 sat of our dust had been settled. Then 100,000 sat came in that only its commitment trims, and the step was refused under a limit of 240,500.
 An incoming HTLC that both commitments list is saved, as `an_incoming_htlc_is_saved_after_dust_that_is_long_settled` shows. Of 27,000 random histories with a limit of 30,000 sat, two closed in this way.

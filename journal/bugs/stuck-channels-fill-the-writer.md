@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer, under load
-- Test: `channels_that_have_no_majority_leave_room_for_one_that_has` in `crates/quorum/tests/protocol/backlog.rs`
+- Test: `channels_that_have_no_majority_leave_room_for_one_that_has` in `crates/consensus/tests/protocol/backlog.rs`
 
 **How it showed.** A rejoin that two failures interrupt leaves a replica trusted for only some channels. Updates of the others wait in the writer, and then those of sound channels are refused as overloaded.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the core
-- Test: `three_backups_in_turn_do_not_take_a_step_that_lost_to_a_close_for_saved` in `crates/quorum/tests/protocol/forks.rs`
+- Test: `three_backups_in_turn_do_not_take_a_step_that_lost_to_a_close_for_saved` in `crates/consensus/tests/protocol/forks.rs`
 
 **How it showed.** A step lost a race with a close, and stayed on all five as a tail. After a round of reboots, three replicas were restored in turn. The close, with an HTLC of 3,000,000 sat, was then never raised. No release had this bug.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer, by reading
-- Test: `three_stores_that_each_lost_another_record_to_a_bad_block_rejoin` in `crates/quorum/tests/protocol/bad_blocks.rs`
+- Test: `three_stores_that_each_lost_another_record_to_a_bad_block_rejoin` in `crates/consensus/tests/protocol/bad_blocks.rs`
 
 **How it showed.** All five stop, and three starts each find a bad block in their records that no scrub had found. No replica is trusted again, even after `replace`. A block that only fails to read for over 3 s during the start counts the same.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a developer
-- Test: `a_step_that_a_read_has_not_shown_just_after_a_blackout_never_appears` in `crates/quorum/tests/protocol/writers/tails.rs`
+- Test: `a_step_that_a_read_has_not_shown_just_after_a_blackout_never_appears` in `crates/consensus/tests/protocol/writers/tails.rs`
 
 **How it showed.** Only in a test. A gateway dies with a step on replicas that then go away. Its successor's read lacks the step, and a later writer adopts it.
 

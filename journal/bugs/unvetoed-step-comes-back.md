@@ -3,7 +3,7 @@
 - State: limit
 - Harm: wrong answer
 - Found by: a developer
-- Test: `a_step_that_a_read_has_not_shown_does_not_come_back_with_an_old_disk`, `in_a_blackout_it_can_but_only_until_the_channels_next_step` and `a_read_for_which_full_disks_can_flush_no_veto_says_so` in `crates/quorum/tests/protocol/writers/tails.rs`
+- Test: `a_step_that_a_read_has_not_shown_does_not_come_back_with_an_old_disk`, `in_a_blackout_it_can_but_only_until_the_channels_next_step` and `a_read_for_which_full_disks_can_flush_no_veto_says_so` in `crates/consensus/tests/protocol/writers/tails.rs`
 
 **How it showed.** Only in a test. A writer dies with a step on two replicas, which then get new disks. The next writer's read lacks the step. One of the old disks is put back, and a later writer adopts it.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the core
-- Test: `a_read_waits_for_values_that_take_seconds_to_arrive_and_asks_for_each_once` in `crates/quorum/tests/protocol/values.rs`
+- Test: `a_read_waits_for_values_that_take_seconds_to_arrive_and_asks_for_each_once` in `crates/consensus/tests/protocol/values.rs`
 
 **How it showed.** With 10 MiB of values and five sound replicas, 12 of 12 reads at 20 Mbit/s ended as `NoMajority`. An LDK node with its store in the cluster begins with that read.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a review
-- Test: `a_client_that_has_a_saved_tail_dropped_stops_only_that_channel` in `crates/quorum/tests/protocol/false_proofs.rs`
+- Test: `a_client_that_has_a_saved_tail_dropped_stops_only_that_channel` in `crates/consensus/tests/protocol/false_proofs.rs`
 
 **How it showed.** A raw client saved an update, sent no receipt, vetoed the tail and showed the secret. The cluster took itself to be behind.
 

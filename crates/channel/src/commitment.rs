@@ -131,7 +131,7 @@ impl Commitment {
     }
 
     /// Checks that these outputs make a transaction that spends `funding_sat` and would relay.
-    pub(crate) fn validate(&self, funding_sat: u64) -> Result<(), Invalid> {
+    pub fn validate(&self, funding_sat: u64) -> Result<(), Invalid> {
         if self.htlcs_one_way() > MAX_HTLCS / 2 {
             return Err(Invalid::TooManyHtlcs);
         }

@@ -25,11 +25,11 @@ pub struct OwnFees {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Fees {
     /// Of each side's newest commitment.
-    pub(crate) own: OwnFees,
+    pub own: OwnFees,
     /// The highest fee with the counterparty's money in it that the counterparty can mine, revoked or not.
-    pub(crate) dearest_sat: u64,
+    pub dearest_sat: u64,
     /// The HTLCs of that commitment.
-    pub(crate) dearest_htlcs: u16,
+    pub dearest_htlcs: u16,
 }
 
 impl ChannelLimits {
@@ -62,7 +62,7 @@ impl ChannelLimits {
 
 impl OwnFees {
     /// The holder's money in the fee of `commitment`, which is `owner`'s.
-    pub(crate) fn sat_in(&self, owner: Side, commitment: &Commitment) -> u64 {
+    pub fn sat_in(&self, owner: Side, commitment: &Commitment) -> u64 {
         let declared = match owner {
             Side::Holder => self.holder,
             Side::Counterparty => self.counterparty,
@@ -73,7 +73,7 @@ impl OwnFees {
 
 impl Fees {
     /// Stored updates are replayed through this, so it must never change.
-    pub(crate) fn after(mut self, step: &Step) -> Self {
+    pub fn after(mut self, step: &Step) -> Self {
         if step.holder.is_some() {
             self.own.holder = step.own_fees.holder;
         }

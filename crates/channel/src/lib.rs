@@ -3,7 +3,6 @@
 //! The *holder* is the node that the cluster guards, and the *counterparty* is its peer.
 //! Commitment numbers count up from 0.
 
-mod admission;
 mod bytes;
 mod commitment;
 mod cores;
@@ -11,8 +10,6 @@ pub mod curve;
 mod encoding;
 mod fees;
 mod invalid;
-mod ledger;
-mod mass_close;
 mod name;
 mod params;
 mod revocations;
@@ -23,7 +20,6 @@ mod transition;
 pub mod tx;
 mod update;
 
-pub use admission::{BYTES_PER_PAST_HTLC, Limits, Node, OverLimit, Undefended};
 pub use bytes::{Announcement, ChannelId, Digest, PaymentHash, Point, Preimage, Secret, Signature};
 pub use commitment::{
     ANCHOR_SAT, Closing, Commitment, CommitmentSignatures, CounterpartyCommitment, DUST_SAT, Direction,
@@ -32,12 +28,10 @@ pub use commitment::{
 pub use cores::{Cores, MAX_HTLCS_ON_ONE_THREAD};
 pub use fees::{ChannelLimits, Fees, OwnFees};
 pub use invalid::Invalid;
-pub use ledger::Ledger;
-pub use mass_close::MassClose;
 pub use name::{ChannelName, NodeId};
 pub use params::{Basepoints, ChannelParams, Funding, Party, Side};
 pub use revocations::{Revocation, Revocations};
-pub use rules::MAX_VERSIONS;
+pub use rules::{MAX_VERSIONS, check_params};
 pub use secrets::{SecretRun, SideSecrets};
 pub use state::{ChannelState, HistoryRow, PastHtlc};
 pub use update::{Step, Update};

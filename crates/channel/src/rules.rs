@@ -97,7 +97,7 @@ impl ChannelState {
     }
 }
 
-pub(crate) fn check_params(params: &ChannelParams) -> Result<(), Invalid> {
+pub fn check_params(params: &ChannelParams) -> Result<(), Invalid> {
     if params.funding.value_sat > Amount::MAX_MONEY.to_sat() {
         return Err(Invalid::FundingTooLarge);
     }

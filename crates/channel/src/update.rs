@@ -33,14 +33,14 @@ pub struct Update {
 }
 
 impl Step {
-    pub(crate) fn commitment(&self, owner: Side) -> Option<&Commitment> {
+    pub fn commitment(&self, owner: Side) -> Option<&Commitment> {
         match owner {
             Side::Holder => self.holder.as_ref().map(|ours| &ours.commitment),
             Side::Counterparty => self.counterparty.as_ref().map(|theirs| &theirs.commitment),
         }
     }
 
-    pub(crate) fn commitments(&self) -> impl Iterator<Item = (Side, &Commitment)> {
+    pub fn commitments(&self) -> impl Iterator<Item = (Side, &Commitment)> {
         Side::BOTH.into_iter().filter_map(|side| Some((side, self.commitment(side)?)))
     }
 }

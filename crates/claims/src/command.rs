@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use channel::{ChannelName, Preimage};
+use consensus::Replica;
 use quorum::{
-    ChainStatus, CloseStatus, Cover, Event, FirstBids, Intent, MAJORITY, Replica, Story, Time, Trust, Unpaid,
-    replicas,
+    ChainStatus, CloseStatus, Cover, Event, FirstBids, Intent, MAJORITY, Story, Time, Trust, Unpaid, replicas,
 };
 
 use crate::Heartbeat;

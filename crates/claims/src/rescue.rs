@@ -8,7 +8,8 @@ use std::sync::Arc;
 use bitcoin::Txid;
 use bitcoin::hashes::Hash;
 use channel::{ChannelName, PaymentHash, Preimage};
-use quorum::{Channel, Confirmed, Fact, MAJORITY, Notice, Time, TransactionKind};
+use consensus::Notice;
+use quorum::{Channel, Confirmed, Fact, MAJORITY, Time, TransactionKind};
 use signer::{PaymentKey, Signer};
 
 use crate::alarm::{self, Alarm};

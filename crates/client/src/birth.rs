@@ -6,8 +6,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use quorum::{Birth, Bootstrap, Lineage, NotEmpty, Operation, REPLICAS, Reply, replicas};
+use quorum::{Birth, Bootstrap, Lineage, NotEmpty, REPLICAS, replicas};
 use wire::{BIRTH_FILE, NO_BIRTH_YET};
+use writer::{Operation, Reply};
 
 use crate::{ConnectError, Operator, Pending};
 

@@ -3,8 +3,9 @@
 use std::{path::PathBuf, sync::Arc};
 
 use channel::Preimage;
-use quorum::{Role, Succession};
+use quorum::Role;
 use wire::{ClusterId, Member};
+use writer::Succession;
 
 use crate::{
     ChannelId, ClientConfig, ConnectError, Error, Fact, Operator, Origin, Pending, Writer, backup::Keeper,

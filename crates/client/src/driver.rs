@@ -7,13 +7,11 @@ use std::{mem, sync::Arc, thread, time::Instant};
 
 use futures_channel::oneshot;
 use parking_lot::{Mutex, MutexGuard};
-use quorum::{
-    Answer, Birth, Body, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Role, StageWaits, Succession,
-    Ticket, Time,
-};
+use quorum::{Answer, Birth, Body, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Role, Time};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
 use wire::{Batch, Deframer, FrameError, Item, Link, MAX_REQUEST_BYTES};
+use writer::{StageWaits, Succession, Ticket};
 
 use crate::{
     inbox::{Command, Inbox},
@@ -40,7 +38,7 @@ struct Sender {
 }
 
 struct State {
-    machine: quorum::Writer,
+    machine: writer::Writer,
     streams: [Streams<Link>; REPLICAS],
     callers: FxHashMap<Ticket, oneshot::Sender<Outcome>>,
     subscribers: Vec<mpsc::Sender<quorum::Event>>,
@@ -63,7 +61,7 @@ impl Driver {
         succession: Option<Succession>,
         fenced: watch::Sender<bool>,
     ) -> Self {
-        let machine = quorum::Writer::in_succession(succession, birth, role, rand::random(), Time::ZERO);
+        let machine = writer::Writer::in_succession(succession, birth, role, rand::random(), Time::ZERO);
         let (streams, callers, subscribers, inbox) = Default::default();
         let state =
             State { machine, streams, callers, subscribers, busy_since: None, sender_wakes_at: Time::ZERO };

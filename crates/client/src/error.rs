@@ -6,16 +6,16 @@ use quorum::Refusal;
 pub enum Error {
     /// Nothing changed. [`Refusal::NoMajority`], [`Refusal::Overloaded`], [`Refusal::DisksFull`],
     /// [`Refusal::OtherBirth`] and [`Refusal::ClusterBehind`] can pass, and the rest do not.
-    #[error("{}", quorum::Error::Refused(.0.clone()))]
+    #[error("{}", writer::Error::Refused(.0.clone()))]
     Refused(Refusal),
     /// It may or may not have taken effect. Send the same request again, and no other step before it.
-    #[error("{}", quorum::Error::Unknown)]
+    #[error("{}", writer::Error::Unknown)]
     Unknown,
     /// The channel is sealed for a close, and will never take another update.
-    #[error("{}", quorum::Error::Closing)]
+    #[error("{}", writer::Error::Closing)]
     Closing,
     /// Another writer has connected. This one is finished, and its node's state may be stale.
-    #[error("{}", quorum::Error::Fenced)]
+    #[error("{}", writer::Error::Fenced)]
     Fenced,
     /// The client was shut down. As with [`Unknown`](Self::Unknown), the request may have taken effect.
     #[error("the client was shut down")]
@@ -42,13 +42,13 @@ impl Error {
     }
 }
 
-impl From<quorum::Error> for Error {
-    fn from(error: quorum::Error) -> Self {
+impl From<writer::Error> for Error {
+    fn from(error: writer::Error) -> Self {
         match error {
-            quorum::Error::Refused(refusal) => Self::Refused(refusal),
-            quorum::Error::Unknown => Self::Unknown,
-            quorum::Error::Closing => Self::Closing,
-            quorum::Error::Fenced => Self::Fenced,
+            writer::Error::Refused(refusal) => Self::Refused(refusal),
+            writer::Error::Unknown => Self::Unknown,
+            writer::Error::Closing => Self::Closing,
+            writer::Error::Fenced => Self::Fenced,
         }
     }
 }

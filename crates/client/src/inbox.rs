@@ -4,9 +4,10 @@ use std::{collections::VecDeque, mem, time::Instant};
 
 use futures_channel::oneshot;
 use parking_lot::{Condvar, Mutex};
-use quorum::{Operation, Refusal};
+use quorum::Refusal;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
+use writer::Operation;
 
 use crate::{ChannelName, pending::Outcome};
 

@@ -36,21 +36,20 @@ mod tenure;
 mod thread;
 mod writer;
 
+pub use ::writer::{Saved, Stage, StageWaits, Succession, Values, View};
 pub use backup::{Backup, BackupError, BackupState, FILE_PREFIX as BACKUP_PREFIX, MAX_PEER_BYTES, Origin};
 pub use birth::BootstrapError;
-pub use channel::{
-    ChannelId, ChannelName, Closing, Invalid, Limits, NodeId, OverLimit, Revocation, Step, Undefended,
-};
+pub use channel::{ChannelId, ChannelName, Closing, Invalid, NodeId, Revocation, Step};
 pub use connecting::Connecting;
 pub use error::{ConnectError, Error};
 pub use events::Events;
 pub use insist::{insist, insist_but_for};
 pub use operator::{Frozen, Operator};
 pub use pending::Pending;
+pub use policy::{Limits, OverLimit, Undefended};
 pub use quorum::{
     Birth, Channel, Cover, Decision, Fact, FailedHtlc, MAX_TOTAL_VALUE_BYTES, MAX_VALUE_BYTES, MAX_VALUES,
-    OnChain, Refusal, Saved, SignError, Stage, StageWaits, Status, Succession, UnclaimedHtlc,
-    VALUE_RESERVE_BYTES, ValueId, Values, Verdict, View,
+    OnChain, Refusal, SignError, Status, UnclaimedHtlc, VALUE_RESERVE_BYTES, ValueId, Verdict,
 };
 pub use tenure::Tenure;
 pub use wire::ClientConfig;

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use quorum::{Operation, REPLICAS, Reply, Role};
+use quorum::{REPLICAS, Role};
+use writer::{Operation, Reply};
 
 use crate::{
     Channel, ChannelBrief, ChannelId, ClientConfig, ConnectError, Decision, Error, Events, NodeId, OnChain,

@@ -6,7 +6,8 @@ use std::{
 };
 
 use futures_channel::oneshot;
-use quorum::{Refusal, Reply};
+use quorum::Refusal;
+use writer::Reply;
 
 use crate::Error;
 

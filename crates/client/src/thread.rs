@@ -8,9 +8,10 @@ use std::{
 };
 
 use futures_channel::oneshot;
-use quorum::{Birth, MAJORITY, Operation, REPLICAS, Refusal, Reply, Role, StageWaits, Succession};
+use quorum::{Birth, MAJORITY, REPLICAS, Refusal, Role};
 use tokio::{sync::watch, task::JoinSet};
 use wire::{Credentials, Dialer};
+use writer::{Operation, Reply, StageWaits, Succession};
 
 use crate::{
     ClientConfig, ConnectError, Error, Events, NodeId, Pending,

@@ -2,8 +2,9 @@
 
 use std::{collections::HashSet, ops::Deref, sync::Arc};
 
-use channel::{Announcement, Basepoints, Htlc, Invalid, Limits, Point, Preimage, Secret, Signature};
-use quorum::{Operation, Reply, StageWaits, Succession};
+use channel::{Announcement, Basepoints, Htlc, Invalid, Point, Preimage, Secret, Signature};
+use policy::Limits;
+use writer::{Operation, Reply, StageWaits, Succession};
 
 use crate::{
     BackupState, ChannelId, ClientConfig, Closing, ConnectError, Connecting, Error, Fact, Frozen, Operator,

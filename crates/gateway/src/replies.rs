@@ -3,10 +3,12 @@
 use std::collections::{BTreeSet, HashSet};
 
 use bitcoin::Address;
-use channel::{Basepoints, ChannelId, Limits, Point, Revocation};
+use channel::{Basepoints, ChannelId, Point, Revocation};
+use client::{Saved, View};
+use policy::Limits;
 use quorum::{
-    ChannelBrief, CloseStatus, ConfirmedClose, Event, FailedHtlc, OnChain, Saved, Spender, Status, Trust,
-    UnclaimedHtlc, View,
+    ChannelBrief, CloseStatus, ConfirmedClose, Event, FailedHtlc, OnChain, Spender, Status, Trust,
+    UnclaimedHtlc,
 };
 
 use crate::{
@@ -43,7 +45,7 @@ pub(crate) fn settings(
         sweep_address.parse::<Address<_>>().ok()?.assume_checked().script_pubkey().into_bytes();
     // For a node that can take a step back, it makes no difference who funds.
     let channel_limits = funding_sat
-        .and_then(|sat| limits.for_channel(sat, channel::Side::Holder, channel::Node::TakesBack))
+        .and_then(|sat| limits.for_channel(sat, channel::Side::Holder, policy::Node::TakesBack))
         .to_proto();
     let limits = pb::Limits {
         min_counterparty_delay: limits.min_counterparty_delay.into(),

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bitcoin::FeeRate;
-use channel::{ChannelLimits, ChannelParams, Commitment, Limits, Node, OwnFees, Side, Step};
+use channel::{ChannelLimits, ChannelParams, Commitment, OwnFees, Side, Step};
 use lightning::{
     chain::chaininterface::{ConfirmationTarget, FeeEstimator},
     ln::{
@@ -23,6 +23,7 @@ use lightning::{
     },
 };
 use parking_lot::Mutex;
+use policy::{Limits, Node};
 
 use crate::{bursts::Link, ledger::Ledger};
 

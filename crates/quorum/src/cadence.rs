@@ -29,7 +29,7 @@ impl Cadence {
     }
 
     /// Whether updates come so fast that facts should go with the next one.
-    pub(crate) fn is_brisk(&self, now: Time) -> bool {
+    pub fn is_brisk(&self, now: Time) -> bool {
         self.is_faster_than(BRISK_GAP, now)
     }
 }

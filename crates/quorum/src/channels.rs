@@ -45,11 +45,11 @@ impl Channels {
     }
 
     /// Where [`Channels::unordered`] has the channel. That never changes, and a new channel comes last.
-    pub(crate) fn place(&self, id: ChannelName) -> Option<usize> {
+    pub fn place(&self, id: ChannelName) -> Option<usize> {
         self.by_hash[shard_of(id)].get(&id).map(|place| *place as usize)
     }
 
-    pub(crate) fn places_from(&self, first: ChannelName) -> impl Iterator<Item = usize> {
+    pub fn places_from(&self, first: ChannelName) -> impl Iterator<Item = usize> {
         self.in_order.range(first..).map(|(_, place)| *place as usize)
     }
 

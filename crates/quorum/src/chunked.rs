@@ -5,9 +5,13 @@ use std::ops::{Index, IndexMut};
 const CHUNK: usize = 4096;
 
 #[derive(Clone, Debug)]
-pub(crate) struct Chunked<T>(Vec<Vec<T>>);
+pub struct Chunked<T>(Vec<Vec<T>>);
 
 impl<T> Chunked<T> {
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
     pub fn len(&self) -> usize {
         self.0.last().map_or(0, |last| (self.0.len() - 1) * CHUNK + last.len())
     }

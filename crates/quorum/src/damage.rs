@@ -35,7 +35,7 @@ impl Damage {
         self.0.iter().any(|(first, last)| (*first..=*last).contains(&id))
     }
 
-    pub(crate) fn starts(&self) -> impl Iterator<Item = RecordId> {
+    pub fn starts(&self) -> impl Iterator<Item = RecordId> {
         self.0.iter().map(|(first, _)| *first)
     }
 }

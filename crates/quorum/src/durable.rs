@@ -14,7 +14,7 @@ use crate::{
 
 /// After this many new HTLCs a channel's history row lists the older pending ones again. A penalty reads back only
 /// as far as such a row, which takes about 0.1 s, and history grows by 1.5% at most.
-pub(crate) const HTLCS_BETWEEN_FULL_ROWS: u64 = 1 << 16;
+pub const HTLCS_BETWEEN_FULL_ROWS: u64 = 1 << 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Meta {
@@ -249,7 +249,7 @@ impl Change {
     }
 }
 
-pub(crate) fn next_state(
+pub fn next_state(
     record: &Channel,
     update: &Update,
     digest: Digest,
@@ -277,7 +277,7 @@ impl Image {
     }
 
     /// Also returns the record that was replaced.
-    pub(crate) fn apply_with(
+    pub fn apply_with(
         &mut self,
         change: Change,
         state: Option<Arc<ChannelState>>,

@@ -15,7 +15,7 @@ pub const DEFAULT_CLTV_EXPIRY_DELTA: u16 = 36;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ExpiryDeltas {
     /// What came with the newest update.
-    pub(crate) current: u16,
+    pub current: u16,
     /// The HTLCs that were saved under another, by hash and expiry, in order.
     earlier: Box<[((PaymentHash, u32), u16)]>,
 }

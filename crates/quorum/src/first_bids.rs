@@ -16,7 +16,7 @@ impl FirstBids {
         self.0.is_empty()
     }
 
-    pub(crate) fn merge(&mut self, other: &Self) {
+    pub fn merge(&mut self, other: &Self) {
         if !other.is_empty() && self != other {
             *self = self.0.iter().chain(&other.0).copied().collect();
         }

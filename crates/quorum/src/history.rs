@@ -143,7 +143,7 @@ pub struct Rows {
 impl Rows {
     /// Reads the rows of `wanted`, which lies in one channel, up to where they stop being all whole or all in
     /// doubt. `lacks_from` is the place from which this replica is behind the asker.
-    pub(crate) fn read(history: &dyn History, wanted: Gap, lacks_from: Place, max_htlcs: usize) -> Self {
+    pub fn read(history: &dyn History, wanted: Gap, lacks_from: Place, max_htlcs: usize) -> Self {
         let (channel, from) = wanted.first;
         let ((mut rows, gap), is_unread) = history.page_for_mending(channel, from, max_htlcs);
         let (is_whole, changes_at) = match gap {

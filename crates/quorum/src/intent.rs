@@ -50,12 +50,12 @@ pub enum CloseKind {
 }
 
 impl CloseKind {
-    pub(crate) fn closing(&self) -> Option<&Arc<Closing>> {
+    pub fn closing(&self) -> Option<&Arc<Closing>> {
         if let Self::Cooperative(closing) = self { Some(closing) } else { None }
     }
 
     /// Undated.
-    pub(crate) fn within(&self, blocks: u32) -> Intent {
+    pub fn within(&self, blocks: u32) -> Intent {
         let manner = match self {
             Self::Ordered => Manner::Ordered,
             Self::Cooperative(_) => Manner::Cooperative,
@@ -66,7 +66,7 @@ impl CloseKind {
 }
 
 impl Deadline {
-    pub(crate) fn at(height: u32) -> Self {
+    pub fn at(height: u32) -> Self {
         Self::Height(height.min(LAST_HEIGHT))
     }
 }

@@ -24,7 +24,7 @@ pub enum Breach {
     CertifiedStateChanges,
 }
 
-pub(crate) fn check(before: &Channel, after: &Channel) -> Result<(), Breach> {
+pub fn check(before: &Channel, after: &Channel) -> Result<(), Breach> {
     // A tombstone is sealed for ever, and signs nothing.
     if after.pruned {
         return Ok(());

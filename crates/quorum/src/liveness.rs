@@ -6,10 +6,10 @@ use crate::{MAJORITY, REPLICAS, ReplicaSet, Time, replicas};
 
 const PING_EVERY: Duration = Duration::from_millis(50);
 /// A replica that has missed two pings is not waited for.
-pub(crate) const QUIET: Duration = Duration::from_millis(120);
+pub const QUIET: Duration = Duration::from_millis(120);
 const SILENT_AFTER: Duration = Duration::from_millis(500);
 
-pub(crate) struct Liveness {
+pub struct Liveness {
     /// Only answers count: hearing a replica's requests does not show that it hears ours.
     answered: [Time; REPLICAS],
     serving: [bool; REPLICAS],

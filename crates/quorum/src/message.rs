@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    Announcement, Basepoints, ChannelName, ChannelState, Digest, HistoryRow, Invalid, Ledger, Limits,
-    OverLimit, Point, Secret, Signature, Step, Undefended, Update,
+    Announcement, Basepoints, ChannelName, ChannelState, Digest, HistoryRow, Invalid, Point, Secret,
+    Signature, Step, Update,
 };
+use policy::{Ledger, Limits, OverLimit, Undefended};
 use signer::{
     Certificate, LockedRelease, LockedSignatures, Recalled, Receipt, Share, SignError, Vote, Voucher,
 };
@@ -20,6 +21,8 @@ use crate::{
     Summary, Value, ValueId, ValueSummary, Vector, Verdict, extensible,
 };
 
+/// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
+pub const HEAVY_SIGNATURES: usize = channel::MAX_HTLCS_ON_ONE_THREAD;
 /// A preimage for each HTLC, and the revocations, with room to spare.
 pub const MAX_FACTS: usize = 1024;
 /// Keeps one request for points to about 10 ms of a worker's time.
@@ -345,10 +348,10 @@ pub struct Tombstones {
 }
 
 /// Several events for each channel of a node whose channels all close at once.
-pub(crate) const EVENTS_KEPT: usize = 1 << 18;
+pub const EVENTS_KEPT: usize = 1 << 18;
 
 impl Answer {
-    pub(crate) fn copies(&self) -> &[RecordCopy] {
+    pub fn copies(&self) -> &[RecordCopy] {
         match self {
             Self::Record { copy, .. } => copy.as_slice(),
             Self::Copies { copies, .. } => copies,
@@ -356,7 +359,7 @@ impl Answer {
         }
     }
 
-    pub(crate) fn copies_mut(&mut self) -> &mut [RecordCopy] {
+    pub fn copies_mut(&mut self) -> &mut [RecordCopy] {
         match self {
             Self::Record { copy, .. } => copy.as_mut_slice(),
             Self::Copies { copies, .. } => copies,
@@ -470,6 +473,12 @@ pub struct Duties {
     pub sign: bool,
 }
 
+impl Duties {
+    pub fn among(self, wanted: Self) -> Self {
+        Self { check: self.check && wanted.check, sign: self.sign && wanted.sign }
+    }
+}
+
 /// A saved update.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Position {
@@ -553,13 +562,13 @@ impl Message {
 }
 
 impl FactSet {
-    pub(crate) fn has_preimage(&self) -> bool {
+    pub fn has_preimage(&self) -> bool {
         self.facts.iter().any(|fact| matches!(fact, Fact::Preimage(_)))
     }
 }
 
 impl Standing {
-    pub(crate) fn of(record: &Channel) -> Self {
+    pub fn of(record: &Channel) -> Self {
         // Only the frozen state matters then, and its preimages are never dropped.
         let is_final = record.pruned || record.frozen().is_some();
         Self {
@@ -570,7 +579,7 @@ impl Standing {
 }
 
 impl Have {
-    pub(crate) fn of(record: &Channel) -> Self {
+    pub fn of(record: &Channel) -> Self {
         Self { summary: Summary::of(record), history_from: Some(record.history_end()) }
     }
 }

@@ -41,23 +41,23 @@ unique_number!(
 
 impl Ballot {
     /// The next ballot, with its proposer in the random half.
-    pub(crate) fn next_by(self, proposer: u8, random: u64) -> Self {
+    pub fn next_by(self, proposer: u8, random: u64) -> Self {
         self.next((random >> 8) * REPLICAS as u64 + u64::from(proposer))
     }
 
     /// Only a hint of whom to wait for: the ballots of 0.3.0 and earlier name anyone.
-    pub(crate) fn proposer(self) -> u8 {
+    pub fn proposer(self) -> u8 {
         (self.random % REPLICAS as u64) as u8
     }
 }
 
 impl Epoch {
     /// A later epoch that is no writer's. A replica that promises it makes the writer take a new one.
-    pub(crate) fn leap(self) -> Self {
+    pub fn leap(self) -> Self {
         Self { counter: self.counter.saturating_add(1), random: 0 }
     }
 
-    pub(crate) fn is_leap(self) -> bool {
+    pub fn is_leap(self) -> bool {
         self.counter > 0 && self.random == 0
     }
 
@@ -138,7 +138,7 @@ impl Lives {
         if life.is_retired() { 0 } else { life.random as u32 }
     }
 
-    pub(crate) fn includes(self, replica: u8, life: Incarnation) -> bool {
+    pub fn includes(self, replica: u8, life: Incarnation) -> bool {
         let own = self.0[usize::from(replica)];
         own != 0 && own == Self::cut_down(life)
     }

@@ -4,14 +4,13 @@ use std::{cmp::Reverse, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelName, DUST_SAT, Direction, Htlc, PaymentHash};
+use policy::{HtlcBatch, Prices};
 use smallvec::SmallVec;
-
-use crate::{HtlcBatch, Prices};
 
 /// The start of a payment hash. A payer who makes two collide gains no more than by using one hash twice.
 pub type HashPrefix = u64;
 
-pub(crate) fn prefix(hash: &PaymentHash) -> HashPrefix {
+pub fn prefix(hash: &PaymentHash) -> HashPrefix {
     u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
 }
 
@@ -72,7 +71,7 @@ impl Cover {
     }
 
     /// Of forwards with the expiries and amounts of these.
-    pub(crate) fn cost_of_offers<'a>(&self, htlcs: impl IntoIterator<Item = &'a Htlc>) -> u64 {
+    pub fn cost_of_offers<'a>(&self, htlcs: impl IntoIterator<Item = &'a Htlc>) -> u64 {
         self.cost_of(htlcs.into_iter().map(|htlc| (htlc.cltv_expiry, htlc.amount_sat())))
     }
 
@@ -96,7 +95,7 @@ impl Cover {
         cost_sat.saturating_mul(3) / 2
     }
 
-    pub(crate) fn age(&self) -> Duration {
+    pub fn age(&self) -> Duration {
         Duration::from_millis(self.age_ms)
     }
 }

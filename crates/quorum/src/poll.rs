@@ -12,7 +12,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(64);
 
 /// The answers to one request that were given under one incarnation vector, and whom to ask when.
-pub(crate) struct Poll<T> {
+pub struct Poll<T> {
     vector: Vector,
     answers: [Option<T>; REPLICAS],
     ask_at: [Time; REPLICAS],

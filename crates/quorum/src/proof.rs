@@ -6,8 +6,10 @@ use signer::{Receipt, Signer};
 
 use crate::{Channel, Lives};
 
+/// Time for a node to connect, and for its peers to. A block takes ten times as long.
+pub const PROOF_WAIT: std::time::Duration = std::time::Duration::from_secs(60);
 /// Checking this many secrets keeps the replica's thread for about 150 µs.
-pub(crate) const MAX_PROOFS: usize = 32;
+pub const MAX_PROOFS: usize = 32;
 
 /// Something that exists only once three replicas have accepted an update, and that any replica can check from the seed.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -67,7 +69,7 @@ pub enum Tripwire {
 }
 
 impl Proof {
-    pub(crate) fn claim(&self) -> (ChannelName, Proven) {
+    pub fn claim(&self) -> (ChannelName, Proven) {
         match *self {
             Self::Receipt { channel, seq, .. } => {
                 (channel, Proven { saved_count: seq.saturating_add(1), revoked_count: 0 })
@@ -78,7 +80,7 @@ impl Proof {
         }
     }
 
-    pub(crate) fn is_genuine(&self, signer: &Signer) -> bool {
+    pub fn is_genuine(&self, signer: &Signer) -> bool {
         match self {
             Self::Receipt { channel, seq, digest, receipt } => {
                 signer.receipt_for(*channel, *seq, digest) == *receipt
@@ -90,9 +92,9 @@ impl Proof {
 
 impl Proven {
     /// The mark of a channel that has two histories. No state reaches it.
-    pub(crate) const FORKED: Self = Self { saved_count: u64::MAX, revoked_count: 0 };
+    pub const FORKED: Self = Self { saved_count: u64::MAX, revoked_count: 0 };
 
-    pub(crate) fn by(state: &ChannelState) -> Self {
+    pub fn by(state: &ChannelState) -> Self {
         Self { saved_count: state.seq.saturating_add(1), revoked_count: state.holder_number().unwrap_or(0) }
     }
 
@@ -103,7 +105,7 @@ impl Proven {
         }
     }
 
-    pub(crate) fn covers(self, other: Self) -> bool {
+    pub fn covers(self, other: Self) -> bool {
         self.merged(other) == self
     }
 
@@ -117,7 +119,7 @@ impl Tripwire {
         if let Self::Tripped(loss) = self { Some(loss) } else { None }
     }
 
-    pub(crate) fn loss(self) -> Option<Loss> {
+    pub fn loss(self) -> Option<Loss> {
         if let Self::Tripped(loss) | Self::Heard(loss) = self { Some(loss) } else { None }
     }
 }
@@ -129,12 +131,12 @@ impl Channel {
     }
 
     /// How far the states that it holds have come, saved or not.
-    pub(crate) fn held(&self) -> Proven {
+    pub fn held(&self) -> Proven {
         self.states().map(|state| Proven::by(state)).fold(Proven::default(), Proven::merged)
     }
 
     /// The highest `seq` and commitment of ours that it has ever accepted.
-    pub(crate) fn accepted(&self) -> Proven {
+    pub fn accepted(&self) -> Proven {
         self.held().merged(self.displaced)
     }
 
@@ -153,7 +155,7 @@ impl Channel {
 
     /// Whether the proof can exist though no store has lost anything. A node may get a secret, withhold the receipt and
     /// have the tail dropped. That must cost only its own channel.
-    pub(crate) fn explains(&self, proven: Proven) -> bool {
+    pub fn explains(&self, proven: Proven) -> bool {
         proven == Proven::default() || self.pruned || self.accepted().covers(proven)
     }
 }

@@ -104,7 +104,7 @@ impl From<Option<Arc<ChannelState>>> for Chosen {
 }
 
 impl Fact {
-    pub(crate) fn fee(&self) -> Option<FeeMark> {
+    pub fn fee(&self) -> Option<FeeMark> {
         if let Self::Fee(mark) = self { Some(*mark) } else { None }
     }
 
@@ -206,7 +206,7 @@ impl Channel {
         self.frozen().map(|(state, _)| state).or(self.newest())
     }
 
-    pub(crate) fn reaches(&self, proven: Proven) -> bool {
+    pub fn reaches(&self, proven: Proven) -> bool {
         self.pruned || proven.is_reached_by(self.current().map(Arc::as_ref))
     }
 
@@ -228,7 +228,7 @@ impl Channel {
     }
 
     /// Whether there is anything to show, if the tail passes its check.
-    pub(crate) fn exists(&self) -> bool {
+    pub fn exists(&self) -> bool {
         self.saved.is_some() || self.tail.is_some() || self.is_closing() || self.is_wholly_lost()
     }
 
@@ -261,41 +261,41 @@ impl Channel {
     }
 
     /// The HTLCs that we offered and that an unrevoked commitment lists. One may come many times.
-    pub(crate) fn pending_offers(&self) -> impl Iterator<Item = &Htlc> {
+    pub fn pending_offers(&self) -> impl Iterator<Item = &Htlc> {
         let commitments = self.states().flat_map(|state| self.unrevoked_commitments(state));
         let htlcs = commitments.flat_map(|commitment| commitment.htlcs.iter());
         htlcs.filter(|htlc| htlc.direction == Direction::Offered)
     }
 
-    pub(crate) fn has_htlc_for(&self, preimage: &Preimage) -> bool {
+    pub fn has_htlc_for(&self, preimage: &Preimage) -> bool {
         let hash = preimage.hash();
         self.states().flat_map(|state| state.live_htlcs()).any(|htlc| htlc.payment_hash == hash)
     }
 
-    pub(crate) fn live_hashes(&self) -> FxHashSet<PaymentHash> {
+    pub fn live_hashes(&self) -> FxHashSet<PaymentHash> {
         self.states().flat_map(|state| state.live_htlcs()).map(|htlc| htlc.payment_hash).collect()
     }
 
     /// Where the history rows of updates not yet saved here begin.
-    pub(crate) fn history_end(&self) -> (u64, u64) {
+    pub fn history_end(&self) -> (u64, u64) {
         let number = self.saved.as_ref().and_then(|state| state.counterparty_number());
         (number.unwrap_or(0), self.saved_count())
     }
 
-    pub(crate) fn tail_digest(&self) -> Option<Digest> {
+    pub fn tail_digest(&self) -> Option<Digest> {
         self.tail.as_ref().map(|tail| tail.state.digest)
     }
 
-    pub(crate) fn unchecked_tail(&self) -> Option<&Tail> {
+    pub fn unchecked_tail(&self) -> Option<&Tail> {
         self.tail.as_deref().filter(|tail| !tail.checked)
     }
 
-    pub(crate) fn without_unchecked_tail(&self) -> Self {
+    pub fn without_unchecked_tail(&self) -> Self {
         Self { tail: self.tail.clone().filter(|tail| tail.checked), ..self.clone() }
     }
 
     /// Validity depends on the update and the state before it alone, so an invalid tail equals no tail.
-    pub(crate) fn judge_tail(&mut self, valid: bool) {
+    pub fn judge_tail(&mut self, valid: bool) {
         self.tail = self.tail.take().filter(|_| valid);
         if let Some(tail) = &mut self.tail {
             Arc::make_mut(tail).checked = true;
@@ -309,7 +309,7 @@ impl Channel {
         self.tail.take_if(|tail| Some(tail.stamp.epoch) < self.veto);
     }
 
-    pub(crate) fn add_facts(&mut self, facts: &[Fact]) {
+    pub fn add_facts(&mut self, facts: &[Fact]) {
         self.facts.reserve_exact(facts.len());
         self.facts.extend(facts);
         // This sort merges the two runs in one pass.
@@ -398,7 +398,7 @@ impl Channel {
         self.add_facts(&ahead);
     }
 
-    pub(crate) fn is_changed_by(&self, other: &Self) -> bool {
+    pub fn is_changed_by(&self, other: &Self) -> bool {
         other.saved_count() > self.saved_count() || {
             let mut merged = self.clone();
             merged.merge(other);
@@ -406,7 +406,7 @@ impl Channel {
         }
     }
 
-    pub(crate) fn merge_seal(&mut self, theirs: &Seal) {
+    pub fn merge_seal(&mut self, theirs: &Seal) {
         self.seal =
             Some(Arc::new(self.seal.as_ref().map_or_else(|| theirs.clone(), |mine| mine.merged(theirs))));
     }

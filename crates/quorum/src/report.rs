@@ -360,7 +360,7 @@ pub struct DiskStatus {
 
 impl DiskStatus {
     /// The room that history has, used or free, once that is known. Other files do not count, since no limit stops those.
-    pub(crate) fn room_for_history(&self) -> Option<u64> {
+    pub fn room_for_history(&self) -> Option<u64> {
         (self.total_bytes > 0).then(|| self.history_bytes.saturating_add(self.available_bytes))
     }
 
@@ -370,7 +370,7 @@ impl DiskStatus {
     pub fn unpaid_htlcs_an_hour(&self) -> Option<u64> {
         let room = self.room_for_history().filter(|_| self.history_bytes > self.available_bytes)?;
         // A forward is stored on two channels.
-        let htlcs = self.available_bytes.saturating_sub(room / 4) / (2 * channel::BYTES_PER_PAST_HTLC);
+        let htlcs = self.available_bytes.saturating_sub(room / 4) / (2 * policy::BYTES_PER_PAST_HTLC);
         Some(htlcs / (28 * 24))
     }
 
@@ -402,7 +402,7 @@ pub struct ChainStatus {
     pub pending_htlcs: u64,
     /// What the fee wallet should hold for them.
     pub htlc_cover_sat: u64,
-    pub mass_close: channel::MassClose,
+    pub mass_close: policy::MassClose,
     /// The unpruned channels whose close has confirmed.
     pub confirmed_closes: u64,
     /// Those of them that are buried, and wait only for fees low enough to claim something small.

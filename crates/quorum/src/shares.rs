@@ -41,13 +41,13 @@ pub struct GivenShares {
 }
 
 impl GivenShares {
-    pub(crate) fn for_tail_of(record: &Channel) -> Option<Box<Self>> {
+    pub fn for_tail_of(record: &Channel) -> Option<Box<Self>> {
         let update = record.tail_digest().filter(|_| record.shares.has_own())?;
         Some(Box::new(Self { update, attempts: record.shares.own().copied().collect() }))
     }
 
     /// `all` has a place for each replica.
-    pub(crate) fn saved(all: &[Option<Box<Self>>], update: Digest) -> bool {
+    pub fn saved(all: &[Option<Box<Self>>], update: Digest) -> bool {
         let given = || all.iter().flatten().filter(|given| given.update == update);
         let givers = |attempt| given().filter(|given| given.attempts.contains(attempt)).count();
         given().flat_map(|given| &given.attempts).any(|attempt| givers(attempt) >= MAJORITY)
@@ -67,11 +67,11 @@ impl AttemptId {
 }
 
 impl Shares {
-    pub(crate) fn is_last(&self, attempt: AttemptId) -> bool {
+    pub fn is_last(&self, attempt: AttemptId) -> bool {
         self.last == Some(attempt)
     }
 
-    pub(crate) fn has_own(&self) -> bool {
+    pub fn has_own(&self) -> bool {
         self.last.is_some()
     }
 
@@ -79,7 +79,7 @@ impl Shares {
         self.last.iter().chain(self.rare.iter().flat_map(|rare| &rare.earlier))
     }
 
-    pub(crate) fn give(&mut self, attempt: AttemptId) {
+    pub fn give(&mut self, attempt: AttemptId) {
         if let Some(last) = self.last.replace(attempt) {
             let earlier = &mut self.rare.get_or_insert_default().earlier;
             earlier.insert(0, last);
@@ -93,18 +93,18 @@ impl Shares {
     }
 
     /// This store's own, in the form that outlasts the tail.
-    pub(crate) fn to_keep(&self, replica: u8, tail: &ChannelState) -> Self {
+    pub fn to_keep(&self, replica: u8, tail: &ChannelState) -> Self {
         let kept =
             self.own().map(|attempt| ((Proven::by(tail), *attempt), ReplicaSet::of(replica))).collect();
         Self { last: None, rare: Some(Box::new(Rare { earlier: Vec::new(), kept })) }
     }
 
-    pub(crate) fn kept(&self) -> Option<&Kept> {
+    pub fn kept(&self) -> Option<&Kept> {
         self.rare.as_ref().map(|rare| &rare.kept).filter(|kept| !kept.is_empty())
     }
 
     /// Returns what three shares now prove.
-    pub(crate) fn merge(&mut self, other: &Self) -> Proven {
+    pub fn merge(&mut self, other: &Self) -> Proven {
         let Some(theirs) = other.kept() else { return Proven::default() };
         let kept = &mut self.rare.get_or_insert_default().kept;
         for (attempt, givers) in theirs {

@@ -103,7 +103,7 @@ impl<T> CloseStatus<T> {
     }
 
     /// Of two replicas' words, the one from further along the chain.
-    pub(crate) fn newer(self, other: Self) -> Self
+    pub fn newer(self, other: Self) -> Self
     where
         T: Ord,
     {

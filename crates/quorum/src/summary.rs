@@ -68,16 +68,16 @@ impl Summary {
     }
 
     /// Stands for any record with this many saved updates.
-    pub(crate) fn reaching(id: ChannelName, saved_count: u64) -> Self {
+    pub fn reaching(id: ChannelName, saved_count: u64) -> Self {
         Self { id, saved_count, ..Self::default() }
     }
 
-    pub(crate) fn is_sealed(&self) -> bool {
+    pub fn is_sealed(&self) -> bool {
         self.seal.is_some()
     }
 
     /// Saved or not.
-    pub(crate) fn update_count(&self) -> u64 {
+    pub fn update_count(&self) -> u64 {
         self.saved_count.saturating_add(self.tail.is_some().into())
     }
 

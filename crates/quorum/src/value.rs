@@ -7,6 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{Refusal, Stamp};
 
 pub const MAX_VALUE_BYTES: usize = 256 << 10;
+/// An answer ends with the value that reaches this, so that it does not block its stream for long.
+pub const VALUE_BYTES_PER_ANSWER: usize = 512 << 10;
 /// Ids are below this. A freed value keeps its stamp for ever, so their number needs a bound.
 pub const MAX_VALUES: u32 = 1 << 20;
 /// Once all values add up to this, a writer lets none grow. Replicas hold them in memory.
@@ -56,7 +58,7 @@ impl Value {
     }
 }
 
-pub(crate) fn check_size(id: ValueId, len: usize) -> Result<(), Refusal> {
+pub fn check_value_size(id: ValueId, len: usize) -> Result<(), Refusal> {
     let why = if len > MAX_VALUE_BYTES {
         format!("a value of {len} bytes, and the limit is {MAX_VALUE_BYTES}")
     } else if id.0 >= MAX_VALUES {

@@ -5,8 +5,7 @@ use std::{collections::HashMap, path::PathBuf};
 use anyhow::{Context, bail};
 use bitcoin::{OutPoint, Txid, hashes::Hash};
 use channel::{ChannelId, Funding};
-use client::ChannelBrief;
-use client::Operator;
+use client::{ChannelBrief, Operator};
 use wire::ClientConfig;
 
 use crate::channel_names::ChannelRef;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use quorum::{Replica, TrustState};
+use consensus::{Replica, TrustState};
 use store::{Lag, Upkeep};
 use tracing::{error, info, warn};
 

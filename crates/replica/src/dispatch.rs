@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use quorum::{Action, Address, Message};
+use consensus::Action;
+use quorum::{Address, Message};
 use tokio::sync::mpsc;
 
 use crate::{lanes::Lanes, routes::Routes, watcher::Inbox};

@@ -2,8 +2,9 @@
 
 use std::{sync::Arc, time::Instant};
 
+use consensus::{Action, Effects, Job, Outcome, Replica};
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use quorum::{Action, Address, Effects, Job, Message, Outcome, Replica, Snapshot, Status, Time};
+use quorum::{Address, Message, Snapshot, Status, Time};
 use signer::Signer;
 use store::{Flusher, HistoryReader};
 

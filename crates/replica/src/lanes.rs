@@ -6,8 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use consensus::{Action, Job};
 use parking_lot::{Mutex, MutexGuard};
-use quorum::{Action, Address, Cadence, Job, Message};
+use quorum::{Address, Cadence, Message};
 use wire::Purpose;
 
 /// Room to check the tail of every channel in a mass close.
@@ -204,7 +205,8 @@ impl Lane {
 mod tests {
     use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
     use channel::ChannelName;
-    use quorum::{Body, Channel, Condition, Have, Image, Refusal, Replica, Request, Summary, Time};
+    use consensus::Replica;
+    use quorum::{Body, Channel, Condition, Have, Image, Refusal, Request, Summary, Time};
     use signer::{Seed, Signer};
 
     use super::*;

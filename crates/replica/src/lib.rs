@@ -1,4 +1,4 @@
-//! The quorumwatch server: sockets, threads and a disk around one [`quorum::Replica`].
+//! The quorumwatch server: sockets, threads and a disk around one [`consensus::Replica`].
 //!
 //! An update wakes two threads in a row. The I/O thread reads a batch of frames and feeds them to the machine,
 //! and the store's flusher writes the answer to the socket itself. Signature work runs beside the flush, on

@@ -5,8 +5,9 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use consensus::Action;
 use parking_lot::Mutex;
-use quorum::{Action, Address, Body, CloseKind, Head, Message, Refusal, Request, Role, Trust};
+use quorum::{Address, Body, CloseKind, Head, Message, Refusal, Request, Role, Trust};
 use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
 use tracing::{debug, error, info, warn};
 use wire::{Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig};

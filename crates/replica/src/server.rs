@@ -9,7 +9,8 @@ use std::{
     time::Duration,
 };
 
-use quorum::{Replica, Time};
+use consensus::Replica;
+use quorum::Time;
 use store::{AfterReboot, Flusher, Opened, Owner};
 use tokio::{
     net::TcpListener,
@@ -122,7 +123,7 @@ impl Server {
         let mut machine =
             Replica::new(config.index, signer.clone(), image, condition, rand::random(), Time::ZERO);
         machine.set_limits(config.cluster.limits);
-        machine.set_exclusion_delay(config.cluster.exclude_after.unwrap_or(quorum::EXCLUDE_AFTER));
+        machine.set_exclusion_delay(config.cluster.exclude_after.unwrap_or(consensus::EXCLUDE_AFTER));
         let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
         let replica = Handle::new(machine, flusher, dispatcher, signer, history.clone(), timings);
         let workers = Workers::start(lanes, &replica, config.entry().workers)?;

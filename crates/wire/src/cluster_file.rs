@@ -10,7 +10,7 @@ use std::{
 };
 
 use bitcoin::{Address, Network, ScriptBuf, address::NetworkUnchecked};
-use channel::{Limits, MassClose};
+use policy::{Limits, MassClose};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 

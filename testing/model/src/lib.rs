@@ -1,6 +1,6 @@
 //! An exhaustive model check of one channel on five replicas: updates, rival writers, freezing and rejoin.
 //!
-//! The model mirrors the rules of `quorumwatch-quorum` on values of a byte each. It keeps no messages.
+//! The model mirrors the rules of `quorumwatch-consensus` on values of a byte each. It keeps no messages.
 //! Instead any request ever made may reach any replica at any time, any number of times, and an asker
 //! may act on any three answers however old. That covers loss, delay, repeats, pauses and partitions.
 

@@ -9,9 +9,9 @@ use store::AfterReboot;
 /// Each runs on a thread of its own.
 const SETTINGS: [(&str, Duration, AfterReboot); 4] = [
     ("no exclusion", Duration::MAX, AfterReboot::Rejoin),
-    ("the default", quorum::EXCLUDE_AFTER, AfterReboot::Rejoin),
+    ("the default", consensus::EXCLUDE_AFTER, AfterReboot::Rejoin),
     ("25 s", Duration::from_secs(25), AfterReboot::Rejoin),
-    ("trust_after_reboot", quorum::EXCLUDE_AFTER, AfterReboot::Trust),
+    ("trust_after_reboot", consensus::EXCLUDE_AFTER, AfterReboot::Trust),
 ];
 
 #[derive(Parser)]

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use quorum::{Address, Error, Operation, Reply, Role, Ticket, Time, Writer, replicas};
+use quorum::{Address, Role, Time, replicas};
+use writer::{Error, Operation, Reply, Ticket, Writer};
 
 use crate::{
     oracle::Asked,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorum::{EXCLUDE_AFTER, SCAN_CHANNELS};
+use consensus::{EXCLUDE_AFTER, SCAN_CHANNELS};
 
 use crate::{
     chain::ChainPlan,

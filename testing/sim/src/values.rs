@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use quorum::{Address, MAX_VALUE_BYTES, Operation, ValueId};
+use quorum::{Address, MAX_VALUE_BYTES, ValueId};
+use writer::Operation;
 
 use crate::{client::OPERATOR, dice::Dice, settle::Pending, world::World};
 

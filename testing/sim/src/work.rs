@@ -7,7 +7,8 @@ use std::{
 
 use channel::{ChannelName, Point, Preimage, Revocation, Secret, Step};
 use counterparty::{Peer, State};
-use quorum::{Address, Error, Fact, Intent, Operation, Refusal, Reply, Saved};
+use quorum::{Address, Fact, Intent, Refusal};
+use writer::{Error, Operation, Reply, Saved};
 
 use crate::{
     chain,

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use bitcoin::ScriptBuf;
 use channel::ChannelName;
-use quorum::{Channel, Notice, Time};
+use consensus::Notice;
+use quorum::{Channel, Time};
 use signer::Signer;
 
 use self::status::Reporter;

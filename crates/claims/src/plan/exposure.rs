@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use channel::ChannelName;
-use quorum::{Cover, Prices};
+use policy::Prices;
+use quorum::Cover;
 
 use crate::plan::obligations::{Close, Obligations, Title};
 use crate::resolver::rush::Crowd;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::Amount;
 use channel::ChannelName;
-use quorum::Prices;
+use policy::Prices;
 
 use crate::plan::holdings::Holding;
 use crate::plan::ledger::Ledger;

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use channel::ChannelName;
-use quorum::{HtlcBatch, Prices};
+use policy::{HtlcBatch, Prices};
 
 use crate::plan::exposure::{Exposure, RESERVED_PERCENT, Rates};
 use crate::plan::obligations::{Obligation, Obligations, value_sat};

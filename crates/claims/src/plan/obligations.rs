@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 
 use bitcoin::OutPoint;
 use channel::{Direction, Htlc, PaymentHash, added};
-use quorum::{Channel, HtlcBatch, Prices};
+use policy::{HtlcBatch, Prices};
+use quorum::Channel;
 use rustc_hash::FxHashSet;
 
 use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE};

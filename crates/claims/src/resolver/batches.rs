@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Txid, Weight};
-use quorum::HtlcBatch;
+use policy::HtlcBatch;
 use signer::onchain::Swept;
 
 use crate::plan::ledger::RatesByOutput;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use quorum::{Cover, Prices, Time};
+use policy::Prices;
+use quorum::{Cover, Time};
 
 use crate::Command;
 use crate::engine::Engine;

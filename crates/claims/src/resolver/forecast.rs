@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bitcoin::Amount;
-use channel::{ChannelName, MassClose};
+use channel::ChannelName;
+use policy::MassClose;
 use quorum::{Cover, Time};
 
 use crate::engine::Engine;

@@ -1,8 +1,9 @@
 //! How much the fee wallet should hold.
 
 use bitcoin::{Amount, FeeRate};
-use channel::MassClose;
-use quorum::{ChainStatus, Cover, Prices, Status};
+use policy::MassClose;
+use policy::Prices;
+use quorum::{ChainStatus, Cover, Status};
 use signer::onchain::FeeCoin;
 
 use crate::plan::market::{HIGHEST_BELIEVED, fee_at};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::Weight;
 use channel::{Direction, Htlc, commitment_weight};
-use quorum::Prices;
+use policy::Prices;
 use signer::onchain::HtlcClaim;
 
 use crate::plan::obligations::{Close, Obligations, Title};

@@ -1,7 +1,8 @@
 //! A cluster that is proven to have lost updates publishes no commitment, and claims all else.
 
 use channel::{ChannelName, Revocation};
-use quorum::{Answer, Body, Condition, Operation, PROOF_WAIT, Reply, Verdict, replicas};
+use quorum::{Answer, Body, Condition, PROOF_WAIT, Verdict, replicas};
+use writer::{Operation, Reply};
 
 use crate::cheats::revoked;
 use crate::world::{Disk, World};

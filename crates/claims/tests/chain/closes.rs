@@ -5,8 +5,9 @@ use std::sync::Arc;
 use bitcoin::hashes::Hash;
 use channel::{ChannelName, Direction, Side, tx};
 use counterparty::Peer;
-use quorum::{Condition, Error, Event, Operation, Reply, Spender, replicas};
+use quorum::{Condition, Event, Spender, replicas};
 use quorumwatch_claims::{Reserve, Withdrawal};
+use writer::{Error, Operation, Reply};
 
 use crate::cheats::{in_turn, revoked};
 use crate::world::{World, without_anchors};
@@ -469,7 +470,7 @@ fn a_writer_that_wakes_after_its_successor_closed_gets_no_secret() {
     let ours = world.ours(channel, &[]);
     let step = world.next_step(channel, 0, 0);
     let asleep =
-        std::mem::replace(&mut world.writers[0], quorum::Writer::new(quorum::Role::Node, 0, world.now));
+        std::mem::replace(&mut world.writers[0], writer::Writer::new(quorum::Role::Node, 0, world.now));
     world.new_writer();
     world.close(&[channel], 6);
     world.writers[0] = asleep;

@@ -4,10 +4,12 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bitcoind::Unfit;
 use channel::Direction::{Offered, Received};
-use channel::{ChannelLimits, ChannelName, ChannelState, Commitment, Direction, Htlc, OverLimit, Undefended};
+use channel::{ChannelLimits, ChannelName, ChannelState, Commitment, Direction, Htlc};
 use counterparty::Peer;
-use quorum::{Channel, Condition, Error, Operation, Refusal, Reply, replicas};
+use policy::{OverLimit, Undefended};
+use quorum::{Channel, Condition, Refusal, replicas};
 use quorumwatch_claims::Reserve;
+use writer::{Error, Operation, Reply};
 
 use crate::world::World;
 

@@ -3,7 +3,8 @@
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
 use channel::{ChannelName, Commitment, CounterpartyCommitment};
 use counterparty::Peer;
-use quorum::{Error, Operation, replicas};
+use quorum::replicas;
+use writer::{Error, Operation};
 
 use crate::rival;
 use crate::world::{Remote, World};
@@ -165,7 +166,7 @@ fn a_funding_that_a_deep_reorg_undoes_raises_an_alarm() {
 fn channels_that_were_never_funded_count_towards_the_limit_after_they_are_closed() {
     let mut world = World::new();
     for machine in &mut world.machines {
-        let limits = channel::Limits { max_unfunded_channels: 2, ..Default::default() };
+        let limits = policy::Limits { max_unfunded_channels: 2, ..Default::default() };
         machine.running.as_mut().unwrap().0.set_limits(limits);
     }
     let ids = [(); 2].map(|()| world.open_unfunded(peer(&world)));

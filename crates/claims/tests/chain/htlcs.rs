@@ -4,7 +4,8 @@ use bitcoin::absolute::LockTime;
 use bitcoin::{Amount, OutPoint, Script, Sequence, Transaction, TxIn, TxOut, Witness};
 use channel::Direction::{Offered, Received};
 use channel::{ChannelName, Commitment, Direction, Htlc, Step};
-use quorum::{Event, Fact, Operation, Role, Writer};
+use quorum::{Event, Fact, Role};
+use writer::{Operation, Writer};
 
 use crate::world::{Machine, World, without_anchors};
 

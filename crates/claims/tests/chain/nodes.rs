@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use bitcoind::Unfit;
 use channel::ChannelName;
-use quorum::{Condition, DiskStatus, Operation, replicas};
+use quorum::{Condition, DiskStatus, replicas};
 use simchain::{Chain, NodeSettings};
+use writer::Operation;
 
 use crate::cheats::{in_turn, revoked};
 use crate::rival;

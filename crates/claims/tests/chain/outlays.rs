@@ -5,8 +5,9 @@ use std::sync::Arc;
 use bitcoin::OutPoint;
 use channel::Direction::Received;
 use channel::{ANCHOR_SAT, ChannelName, Closing};
-use quorum::{Condition, Fact, Operation, replicas};
+use quorum::{Condition, Fact, replicas};
 use simchain::NodeSettings;
+use writer::Operation;
 
 use crate::budgets::{holding, htlc, preimage};
 use crate::rival;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use channel::Direction::{Offered, Received};
 use channel::{ChannelName, Htlc, Invalid};
-use quorum::{Answer, Body, Condition, Fact, Operation, Refusal, Request, replicas};
+use quorum::{Answer, Body, Condition, Fact, Refusal, Request, replicas};
+use writer::Operation;
 
 use crate::world::{World, payments::preimage};
 

@@ -2,7 +2,8 @@
 
 use channel::Direction::{Offered, Received};
 use channel::{ChannelName, Htlc, Preimage};
-use quorum::{Answer, Body, Condition, Event, FailedHtlc, OnChain, Operation, Reply, Request, replicas};
+use quorum::{Answer, Body, Condition, Event, FailedHtlc, OnChain, Request, replicas};
+use writer::{Operation, Reply};
 
 use crate::world::{World, payments::preimage};
 

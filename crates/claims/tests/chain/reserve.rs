@@ -2,8 +2,9 @@
 
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxIn, TxOut, Txid};
 use bitcoin::{absolute::LockTime, hashes::Hash, transaction::Version};
+use channel::ChannelName;
 use channel::Direction::{Offered, Received};
-use channel::{ChannelName, MassClose};
+use policy::MassClose;
 use quorum::{DiskStatus, Fact};
 use quorumwatch_claims::{Reserve, Withdrawal, closes_payable_by, mass_close_covered_by};
 use simchain::Chain;

@@ -3,9 +3,10 @@
 use bitcoin::{OutPoint, Transaction};
 use channel::Direction::{Offered, Received};
 use channel::{ChannelName, Commitment};
-use quorum::{Fact, Operation, Reply};
+use quorum::Fact;
 use quorumwatch_claims::Reserve;
 use simchain::{Chain, NodeSettings, Place};
+use writer::{Operation, Reply};
 
 use crate::budgets::{holding, htlc, preimage};
 use crate::mempool::{Close, alike, closed, is_taken};

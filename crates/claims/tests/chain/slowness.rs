@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use bitcoin::Transaction;
 use channel::ChannelName;
-use quorum::{Body, Operation, Request, replicas};
+use quorum::{Body, Request, replicas};
 use quorumwatch_claims::Reserve;
 use simchain::{Chain, NodeSettings};
+use writer::Operation;
 
 use crate::cheats::{in_turn, revoked};
 use crate::world::{Sent, World};

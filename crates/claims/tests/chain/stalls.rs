@@ -27,7 +27,7 @@ fn a_revocation_that_doubted_replicas_take_is_used_in_the_next_block() {
         }
         // It is not called saved while fewer than three are trusted, so the answer is not waited for.
         let facts = vec![quorum::Fact::Revocation(world.state(id).revocation_of(1))];
-        world.submit(quorum::Operation::Facts { channel: id, facts });
+        world.submit(writer::Operation::Facts { channel: id, facts });
         world.wait(1000);
         world.mine(if cheat_comes_first { 1 } else { 2 });
         assert!(world.is_punished(&cheat), "{rebooted} rebooted, cheat first: {cheat_comes_first}");

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use channel::{ChannelName, Closing, Direction::Offered};
-use quorum::{CloseStatus, Condition, Confirmed, Operation, Reply, Spender, TransactionKind};
+use quorum::{CloseStatus, Condition, Confirmed, Spender, TransactionKind};
 use quorumwatch_claims::Milestone;
+use writer::{Operation, Reply};
 
 use crate::budgets::holding;
 use crate::cheats::revoked;

@@ -64,8 +64,8 @@ fn a_channel_with_its_own_payment_key_keeps_it() {
     let (mut world, id) = (World::new(), ChannelName::of_first_node(1));
     let keys = world.signer().original_basepoints(id);
     world.open_with(Peer::named(1, id, keys, true));
-    let told = world.run(quorum::Operation::Keys { channel: id, first: 0, count: 0 });
-    assert!(matches!(told, Ok(quorum::Reply::Keys { basepoints, .. }) if *basepoints == keys));
+    let told = world.run(writer::Operation::Keys { channel: id, first: 0, count: 0 });
+    assert!(matches!(told, Ok(writer::Reply::Keys { basepoints, .. }) if *basepoints == keys));
     world.publish(id, 0);
     world.assert_coins_add_up(world.balances(&[id]));
 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use channel::ChannelName;
-use quorum::{Event, Operation, ValueId, replicas};
+use quorum::{Event, ValueId, replicas};
+use writer::Operation;
 
 use crate::world::World;
 

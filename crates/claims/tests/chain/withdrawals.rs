@@ -2,8 +2,8 @@
 
 use bitcoin::{Amount, FeeRate};
 use channel::Direction::Offered;
-use quorum::Operation;
 use quorumwatch_claims::{Node, Reserve, SimulatedNode, Withdrawal};
+use writer::Operation;
 
 use crate::world::World;
 

@@ -10,7 +10,8 @@ use std::{
 
 use channel::{ChannelId, Invalid};
 use parking_lot::Mutex;
-use quorum::{Birth, Operation, Refusal, Reply};
+use quorum::{Birth, Refusal};
+use writer::{Operation, Reply};
 
 use super::{BackupError, Origin, file::BackupFile, format::Line};
 use crate::{Error, Operator, Pending, operator::LIST_PAGE, thread::Handle};

@@ -23,11 +23,11 @@ mod waiting_closes;
 use std::{num::NonZero, sync::Arc, thread};
 
 use anyhow::Result;
-use channel::Limits;
 use clap::Parser;
 use lab::Cluster;
 use ldk_rig::local_cluster;
 use libtest_mimic::{Arguments, Trial};
+use policy::Limits;
 
 /// Each test keeps about this many busy.
 const CORES_FOR_EACH: usize = 4;

@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 use crate::Channel;
 
 /// Reads what follows the version. `record` has the fields that come before it.
-pub(crate) fn read(mut record: Channel, version: u8, reader: &mut impl io::Read) -> io::Result<Channel> {
+pub fn read(mut record: Channel, version: u8, reader: &mut impl io::Read) -> io::Result<Channel> {
     // Version 1 ended here, in a bool.
     if version < 2 {
         return Ok(Channel { pruned: version == 1, ..record });

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FeeMark {
     /// The most by which a commitment that the counterparty holds, revoked or not, was over the fee limit.
-    pub(crate) excess_sat: u64,
+    pub excess_sat: u64,
 }
 
 /// Facts have no version, so a mark keeps the room of its second figure, which estimated the holder's part.

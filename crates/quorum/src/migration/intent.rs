@@ -10,7 +10,7 @@ const UNDATED: u32 = 1 << 31;
 const UNASKED: u32 = 1 << 30;
 
 /// A forced one does not say whether it was once cooperative, and is read as if it never was.
-pub(crate) fn read(cooperative: bool, reader: &mut impl io::Read) -> io::Result<Intent> {
+pub fn read(cooperative: bool, reader: &mut impl io::Read) -> io::Result<Intent> {
     Ok(match u32::deserialize_reader(reader)? {
         height if cooperative => Intent::cooperative(height),
         marked @ UNDATED.. => CloseKind::Ordered.within(marked - UNDATED),

@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 use crate::{Birth, Meta, Vector};
 
 /// Reads what follows the version. `meta` has the fields that come before it.
-pub(crate) fn read(mut meta: Meta, version: u8, reader: &mut impl io::Read) -> io::Result<Meta> {
+pub fn read(mut meta: Meta, version: u8, reader: &mut impl io::Read) -> io::Result<Meta> {
     // Version 1 ended here, in a bool.
     if version < 2 {
         // The first release took an incarnation at its first start, so only a store that never ran has none.

@@ -23,7 +23,7 @@ pub enum Setback {
 
 impl Setback {
     /// Whether the accepted loss may have taken the whole channel, which then has no record to mark.
-    pub(crate) fn may_have_lost(self, view: &Channel) -> bool {
+    pub fn may_have_lost(self, view: &Channel) -> bool {
         self == Self::Marked && view.states().next().is_none()
     }
 }
@@ -44,7 +44,7 @@ pub(super) fn read(version: u8, reader: &mut impl io::Read) -> io::Result<Setbac
 }
 
 /// Any channel that was open at the upgrade may have accepted any number of updates before the loss.
-pub(crate) fn marks(image: &Image) -> Vec<Change> {
+pub fn marks_for_setback(image: &Image) -> Vec<Change> {
     if image.meta.setback != Setback::Accepted {
         return Vec::new();
     }

@@ -4,7 +4,8 @@ mod on_chain;
 
 use anyhow::Context;
 use channel::{Commitment, Direction};
-use quorum::{ChannelBrief, HistoryReport, OnChain, Spender, View};
+use client::View;
+use quorum::{ChannelBrief, HistoryReport, OnChain, Spender};
 use serde::Serialize;
 
 use self::on_chain::{Chain, Transaction};

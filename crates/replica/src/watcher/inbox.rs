@@ -4,8 +4,9 @@ use std::{mem, sync::Arc, time::Duration};
 
 use channel::ChannelName;
 use claims::Report;
+use consensus::Notice;
 use parking_lot::{Condvar, Mutex};
-use quorum::{Channel, Notice, Write};
+use quorum::{Channel, Write};
 use rustc_hash::FxHashMap;
 
 /// Heartbeats beyond this are dropped. The engine itself limits its looks and tasks.

@@ -47,7 +47,7 @@ pub struct ClusterOptions {
     pub chain_cuts: bool,
     /// For the cluster file.
     pub exclude_after: Option<Duration>,
-    pub limits: channel::Limits,
+    pub limits: policy::Limits,
     /// Leaves `cluster/` behind.
     pub keep: bool,
 }
@@ -62,7 +62,7 @@ impl ClusterOptions {
             partitions: false,
             chain_cuts: false,
             exclude_after: None,
-            limits: channel::Limits::default(),
+            limits: policy::Limits::default(),
             keep: false,
         }
     }

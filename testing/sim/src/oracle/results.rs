@@ -3,7 +3,8 @@
 use std::{fmt, sync::Arc};
 
 use channel::{ChannelName, ChannelState, Closing, Digest, Signature, Step};
-use quorum::{Channel, Epoch, Error, Fact, Operation, Refusal, Registers, Reply, Saved};
+use quorum::{Channel, Epoch, Fact, Refusal, Registers};
+use writer::{Error, Operation, Reply, Saved};
 
 use super::{Oracle, holds_fact, holds_state, is_of_use};
 use crate::traffic::describe_record;

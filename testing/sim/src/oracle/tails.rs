@@ -1,7 +1,8 @@
 //! A node acts on its reads and refusals, so each is a promise about the updates that only a minority holds.
 
 use channel::{ChannelName, Digest};
-use quorum::{Channel, Error, Operation, Refusal, Reply};
+use quorum::{Channel, Refusal};
+use writer::{Error, Operation, Reply};
 
 use super::{Asked, Oracle};
 use crate::traffic::describe_record;

@@ -4,10 +4,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use quorum::{
-    Address, Body, Epoch, Error, MAJORITY, Message, Registers, ReplicaSet, Reply, Request, Stamp, Value,
-    ValueId, Values, Vector,
+    Address, Body, Epoch, MAJORITY, Message, Registers, ReplicaSet, Request, Stamp, Value, ValueId, Vector,
 };
 use rustc_hash::FxHashMap;
+use writer::{Error, Reply, Values};
 
 use super::Oracle;
 use crate::client::OPERATOR;

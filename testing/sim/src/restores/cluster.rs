@@ -2,12 +2,11 @@
 
 use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
-use quorum::{
-    Action, Address, Body, Effects, Error, Head, Incarnation, Job, Message, Operation, REPLICAS, Replica,
-    Reply, Request, Role, Status, Ticket, Time, Writer, replicas,
-};
+use consensus::{Action, Effects, Job, Replica};
+use quorum::{Address, Body, Head, Incarnation, Message, REPLICAS, Request, Role, Status, Time, replicas};
 use signer::Signer;
 use store::{Chore, Store, sim::Machine};
+use writer::{Error, Operation, Reply, Ticket, Writer};
 
 use super::histories::Histories;
 use crate::{

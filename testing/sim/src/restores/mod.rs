@@ -15,11 +15,11 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 
 use channel::ChannelName;
 use quorum::{
-    Bootstrap, Channel, Error, FOUNDER, MAJORITY, Operation, REPLICAS, Refusal, ReplicaSet, Reply, Request,
-    Ticket, Trust, Verdict, replicas,
+    Bootstrap, Channel, FOUNDER, MAJORITY, REPLICAS, Refusal, ReplicaSet, Request, Trust, Verdict, replicas,
 };
 use signer::Signer;
 use store::sim::Snapshot;
+use writer::{Error, Operation, Reply, Ticket};
 
 use self::{cluster::Cluster, node::Book};
 use crate::{

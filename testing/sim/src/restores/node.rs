@@ -2,8 +2,8 @@
 
 use channel::{ChannelName, Revocation, Step};
 use counterparty::{Peer, State};
-use quorum::{Error, Operation, Reply};
 use signer::Signer;
+use writer::{Error, Operation, Reply};
 
 use crate::dice::Dice;
 

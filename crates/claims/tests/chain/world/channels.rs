@@ -8,7 +8,8 @@ use channel::{
     ANCHOR_SAT, ChannelName, Commitment, CommitmentSignatures, CounterpartyCommitment, Direction, Side, Step,
 };
 use counterparty::{Peer, Published, State};
-use quorum::{Error, Fact, Operation, Reply, Saved};
+use quorum::Fact;
+use writer::{Error, Operation, Reply, Saved};
 
 use super::World;
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use channel::{ChannelName, HistoryRow};
-use quorum::{Action, Address, Condition, History, Image, Message, Replica, Time};
+use consensus::{Action, Replica};
+use quorum::{Address, Condition, History, Image, Message, Time};
 use quorumwatch_claims::{Engine, Report, Task};
 use signer::Signer;
 use simchain::Chain;

@@ -13,14 +13,13 @@ use std::time::Duration;
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid, WPubkeyHash};
 use bitcoind::Rejection;
-use channel::{ChannelName, MassClose};
-use quorum::{
-    Address, ChainStatus, Condition, Error, Event, Message, Operation, Reply, Role, Ticket, Time, Writer,
-    replicas,
-};
+use channel::ChannelName;
+use policy::MassClose;
+use quorum::{Address, ChainStatus, Condition, Event, Message, Role, Time, replicas};
 use quorumwatch_claims::Reserve;
 use signer::{Seed, Signer};
 use simchain::Chain;
+use writer::{Error, Operation, Reply, Ticket, Writer};
 
 pub use self::channels::{Remote, without_anchors};
 pub use self::machine::{Disk, Machine};

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use channel::{ChannelName, Commitment, CounterpartyCommitment, Direction, Htlc, Preimage, Step};
-use quorum::{Error, Fact};
+use quorum::Fact;
+use writer::Error;
 
 use super::World;
 

@@ -6,7 +6,8 @@ use bitcoin::FeeRate;
 use channel::ChannelId;
 use claims::closes_payable_by;
 use client::ChannelBrief;
-use quorum::{ChainStatus, Prices, Status};
+use policy::Prices;
+use quorum::{ChainStatus, Status};
 
 use crate::text::{count, grouped};
 

@@ -10,7 +10,8 @@ use std::time::Duration;
 use bitcoin::OutPoint;
 use channel::{ChannelName, Direction};
 use counterparty::{Peer, Routed, State};
-use quorum::{Error, Fact, Operation, Refusal, Role};
+use quorum::{Fact, Refusal, Role};
+use writer::{Error, Operation};
 
 use self::tricks::Trick;
 use super::{ChainPlan, OnChain, funding};

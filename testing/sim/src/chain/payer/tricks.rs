@@ -2,9 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use channel::{Direction, Limits};
+use channel::Direction;
 use counterparty::{FUNDING_SAT, Routed};
-use quorum::{Operation, ReplicaSet, Time, replicas};
+use policy::Limits;
+use quorum::{ReplicaSet, Time, replicas};
+use writer::Operation;
 
 use super::{Payer, SETTLING};
 use crate::{dice::ms, faults::weighted};

@@ -8,8 +8,9 @@ use bitcoin::{
     hashes::Hash, opcodes::OP_TRUE, script::PushBytesBuf, transaction::Version,
 };
 use channel::{Direction, Revocation, Secret, Step};
-use quorum::{Fact, Operation, Role, Time, replicas};
+use quorum::{Fact, Role, Time, replicas};
 use simchain::Place;
+use writer::Operation;
 
 use super::{SMALL_MEMPOOL_VB, Siege, vsize};
 use crate::{

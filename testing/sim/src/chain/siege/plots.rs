@@ -3,7 +3,8 @@
 use bitcoin::{OutPoint, Txid};
 use channel::{ChannelName, Direction, Step};
 use counterparty::{Peer, Published, Routed, State, Target};
-use quorum::{Fact, Operation};
+use quorum::Fact;
+use writer::Operation;
 
 use super::{
     Siege,

@@ -1,0 +1,188 @@
+//! What a replica tells the writer, from which the writer decides which steps and forwards to admit.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use channel::ChannelName;
+use policy::Limits;
+use quorum::{
+    Advice, Answer, Channel, Cover, DiskStatus, HistoryReport, Image, Inquiry, Insight, Outlook, Time,
+};
+
+use super::{core::Core, hashes::received_by};
+use crate::job::ReplyTo;
+
+/// In each answer to a ping, so a new writer learns of 5,000 a second.
+const PAGE: usize = 256;
+/// The closed channels in one outlook, and their hashes. Either takes about 100 µs.
+const CLOSED_PER_PAGE: usize = 256;
+const HASHES_PER_PAGE: usize = 4096;
+/// The watcher reports several times a second, so after this long it is stuck, and may have missed a close.
+const COVER_LASTS: Duration = Duration::from_secs(3);
+/// How long ago a replica that has missed nothing last made sure of that. The writer allows for as much.
+const USUALLY_BEHIND_BY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Adviser {
+    settings: Limits,
+    room_for_history: Option<u64>,
+    unpaid_htlcs_an_hour: Option<u64>,
+    /// The open channels that had half of their limit of HTLCs when they last changed, and how many.
+    nearly_full: BTreeMap<ChannelName, u64>,
+    pub unfunded_channels: u64,
+    /// The watcher's last report, and when it came.
+    cover: Option<(Time, Cover)>,
+    misfunded: BTreeSet<ChannelName>,
+    /// Pages go round.
+    listed_up_to: ChannelName,
+    closed: ClosedList,
+}
+
+/// The unpruned channels that are not known to be open, in the order in which that was learned.
+#[derive(Default)]
+struct ClosedList {
+    by_place: BTreeMap<u64, ChannelName>,
+    /// With the count of updates that each had then.
+    places: BTreeMap<ChannelName, (u64, u64)>,
+    end: u64,
+}
+
+impl ClosedList {
+    /// A channel that takes another update before it is frozen moves to the end, to be read again.
+    fn list(&mut self, record: &Channel) {
+        let updates = record.states().map(|state| state.seq + 1).max().unwrap_or(0);
+        if self.places.get(&record.id).is_none_or(|(_, listed)| *listed != updates) {
+            self.remove(record.id);
+            self.end += 1;
+            self.places.insert(record.id, (self.end, updates));
+            self.by_place.insert(self.end, record.id);
+        }
+    }
+
+    fn remove(&mut self, id: ChannelName) {
+        if let Some((place, _)) = self.places.remove(&id) {
+            self.by_place.remove(&place);
+        }
+    }
+}
+
+impl Adviser {
+    pub fn of<'a>(records: impl Iterator<Item = &'a Channel>) -> Self {
+        let mut adviser = Self::default();
+        records.filter(|record| record.is_closing()).for_each(|record| adviser.note_closed(record));
+        adviser
+    }
+
+    fn limits(&self) -> Limits {
+        self.settings.on_disk(self.room_for_history.unwrap_or(u64::MAX))
+    }
+
+    pub fn set_limits(&mut self, settings: Limits, image: &Image) {
+        self.settings = settings;
+        image.channels.unordered().for_each(|record| self.note(record));
+    }
+
+    pub fn set_disk(&mut self, disk: &DiskStatus, image: &Image) {
+        self.unpaid_htlcs_an_hour = disk.unpaid_htlcs_an_hour();
+        if let Some(room) = disk.room_for_history()
+            && self.room_for_history.replace(room).is_none()
+        {
+            self.set_limits(self.settings, image);
+        }
+    }
+
+    /// The watcher counts the HTLCs in this replica's records, so its report is no newer than those.
+    pub fn set_cover(&mut self, now: Time, cover: Option<Cover>, behind_by: Option<Duration>) {
+        let lag = behind_by.filter(|lag| *lag < COVER_LASTS).map(|lag| lag.saturating_sub(USUALLY_BEHIND_BY));
+        let aged = |(cover, lag): (Cover, Duration)| Cover {
+            age_ms: cover.age_ms + lag.as_millis() as u64,
+            ..cover
+        };
+        self.cover = cover.zip(lag).map(|both| (now, aged(both)));
+    }
+
+    pub fn history_report(&self) -> HistoryReport {
+        let max_past_htlcs = self.limits().max_past_htlcs;
+        let near =
+            self.nearly_full.iter().filter(|(_, count)| HistoryReport::is_near(**count, max_past_htlcs));
+        let fullest = near.clone().max_by_key(|(_, count)| **count).map(|(id, count)| (id.id.0, *count));
+        HistoryReport { max_past_htlcs, channels_near_limit: near.count() as u64, fullest }
+    }
+
+    pub fn note(&mut self, record: &Channel) {
+        let most = self.limits().max_past_htlcs;
+        if !record.is_closing() && HistoryReport::is_near(record.past_htlcs, most) {
+            self.nearly_full.insert(record.id, record.past_htlcs);
+        } else {
+            self.nearly_full.remove(&record.id);
+        }
+        if record.is_closing() {
+            self.misfunded.remove(&record.id);
+        }
+        if record.is_closing() || self.closed.places.contains_key(&record.id) {
+            self.note_closed(record);
+        }
+    }
+
+    pub fn note_misfunded(&mut self, record: &Channel) {
+        if !record.is_closing() {
+            self.misfunded.insert(record.id);
+        }
+        self.note_closed(record);
+    }
+
+    pub fn note_closed(&mut self, record: &Channel) {
+        if record.pruned { self.closed.remove(record.id) } else { self.closed.list(record) }
+    }
+
+    pub fn next_advice(&mut self, value_bytes: u64) -> Advice {
+        let from = self.listed_up_to;
+        let page = self.misfunded.range(from..).chain(self.misfunded.range(..from)).take(PAGE);
+        let misfunded: Vec<_> = page.copied().collect();
+        self.listed_up_to = misfunded.last().copied().unwrap_or_default();
+        Advice {
+            limits: self.limits(),
+            unfunded_channels: self.unfunded_channels,
+            value_bytes,
+            unpaid_htlcs_an_hour: self.unpaid_htlcs_an_hour,
+            misfunded,
+        }
+    }
+}
+
+pub(super) fn answer(core: &mut Core, reply: ReplyTo, inquiry: Inquiry) {
+    let answer = match inquiry {
+        Inquiry::Outlook { run, read } => {
+            Answer::Insight(Insight::Outlook(outlook(core, if run == core.run { read } else { 0 }).into()))
+        }
+        // A saved HTLC is on a majority, but only of disks that are current.
+        Inquiry::Incoming(_) if !core.trusted.every_channel() => Answer::Doubted,
+        Inquiry::Incoming(hashes) => Answer::Insight(Insight::Incoming(
+            hashes.iter().map(|hash| core.hashes.is_received(*hash)).collect(),
+        )),
+    };
+    core.answer_now(reply, answer);
+}
+
+fn outlook(core: &Core, after: u64) -> Outlook {
+    let Adviser { cover, closed: list, .. } = &core.adviser;
+    let (mut closed, mut hashes, mut read) = (Vec::new(), 0, list.end);
+    for (place, id) in list.by_place.range(after.saturating_add(1)..) {
+        if closed.len() == CLOSED_PER_PAGE || hashes >= HASHES_PER_PAGE {
+            read = place - 1;
+            break;
+        }
+        let received = received_by(&core.record(*id));
+        hashes += received.len();
+        closed.push((*id, received));
+    }
+    let cover = cover.filter(|(at, _)| core.now < *at + COVER_LASTS && core.trusted.every_channel());
+    let aged = |(at, cover): (Time, Cover)| Cover {
+        age_ms: cover.age_ms + core.now.saturating_sub(at).as_millis() as u64,
+        ..cover
+    };
+    let closed_channels = list.places.len() as u64;
+    Outlook { run: core.run, cover: cover.map(aged), closed, after, read, end: list.end, closed_channels }
+}

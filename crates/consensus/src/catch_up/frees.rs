@@ -1,0 +1,93 @@
+//! The one thing that a full replica still copies: the frees that it has missed, which give it room.
+//!
+//! It keeps places of its own in the peers' changes, since the catch-up must see everything else later. They also show
+//! whether it has missed anything of a channel.
+
+use std::time::Duration;
+
+use quorum::{Cursor, Listing, REPLICAS, RecordSummary, Request, Time};
+
+use crate::{
+    change_log::HELD_BACK,
+    core::Core,
+    fetcher::{Fetched, Fetcher},
+};
+
+const LIST_EVERY: Duration = Duration::from_millis(250);
+const TIMEOUT: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+struct Peer {
+    cursor: Cursor,
+    /// The listing asked for, and when.
+    asked: Option<(u64, Time)>,
+    list_at: Time,
+    /// The first channel before the cursor of which the peer had more.
+    missed: Option<RecordSummary>,
+    current_as_of: Option<Time>,
+}
+
+#[derive(Default)]
+pub(super) struct Frees {
+    peers: [Peer; REPLICAS],
+    fetcher: Fetcher,
+}
+
+impl Frees {
+    pub fn follow(&mut self, core: &mut Core) {
+        self.fetcher.pump(core);
+        for replica in core.peers() {
+            let peer = &mut self.peers[usize::from(replica)];
+            // There may have been others, so all are listed again.
+            if peer.missed.take_if(|missed| !core.lacks(missed)).is_some() {
+                (peer.cursor, peer.asked, peer.list_at) =
+                    (Cursor::default(), None, peer.list_at.min(core.now + LIST_EVERY));
+            }
+            if peer.list_at <= core.now
+                && core.liveness.is_live(replica, core.now)
+                && self.fetcher.is_done(replica)
+            {
+                let id = core.next_id();
+                (peer.asked, peer.list_at) = (Some((id, core.now)), core.now + TIMEOUT);
+                core.ask(replica, id, Request::Changes(peer.cursor));
+            }
+        }
+    }
+
+    pub fn awaits(&self, from: u8, id: u64) -> bool {
+        self.peers[usize::from(from)].asked.is_some_and(|(asked, _)| asked == id)
+            || self.fetcher.awaits(from, id)
+    }
+
+    /// When this replica last held all that the peer had of every channel.
+    pub fn current_as_of(&self, peer: usize) -> Option<Time> {
+        self.peers[peer].current_as_of
+    }
+
+    pub fn listed(&mut self, core: &mut Core, from: u8, Listing { mut summaries, next, complete }: Listing) {
+        let peer = &mut self.peers[usize::from(from)];
+        (peer.cursor, peer.list_at) = (next, if complete { core.now + LIST_EVERY } else { core.now });
+        for listed in &summaries {
+            if let RecordSummary::Channel(summary) = listed
+                && core.lacks(listed)
+            {
+                core.missed.note(summary.id);
+                peer.missed.get_or_insert_with(|| listed.clone());
+            }
+        }
+        if let Some((_, asked_at)) = peer.asked.take().filter(|_| complete && peer.missed.is_none()) {
+            peer.current_as_of = Some(asked_at.saturating_sub(HELD_BACK));
+        }
+        let is_held = |id| core.image.values.get(id).is_some_and(|held| !held.bytes.is_empty());
+        summaries.retain(
+            |listed| matches!(listed, RecordSummary::Value(value) if value.len == 0 && is_held(value.id)),
+        );
+        self.fetcher.add_listing(from, summaries);
+    }
+
+    pub fn copied(&mut self, core: &mut Core, from: u8, id: u64, mut fetched: Fetched) {
+        // One may have been put again since it was listed.
+        fetched.values.retain(|value| value.bytes.is_empty());
+        self.fetcher.copied(core, from, id, fetched);
+    }
+}

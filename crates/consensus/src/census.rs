@@ -1,0 +1,63 @@
+//! Running counts of a replica's channels, so that a status costs the same at any size.
+
+use std::collections::BTreeSet;
+
+use channel::ChannelName;
+use quorum::Channel;
+
+#[derive(Default)]
+pub(super) struct Census {
+    pub open: u64,
+    pub sealed: u64,
+    pub frozen: u64,
+    pub pruned: u64,
+    pub updates_saved: u64,
+    pub outdated: u64,
+    pub wholly_lost: u64,
+    pub forked: BTreeSet<ChannelName>,
+    /// Those with a proof of more than they have ever accepted.
+    pub unexplained: BTreeSet<ChannelName>,
+}
+
+impl Census {
+    pub fn replace(&mut self, before: &Channel, after: &Channel) {
+        self.count(before, u64::wrapping_sub);
+        if before.is_forked() {
+            self.forked.remove(&before.id);
+        }
+        self.unexplained.remove(&before.id);
+        self.add(after);
+    }
+
+    fn add(&mut self, record: &Channel) {
+        self.count(record, u64::wrapping_add);
+        self.forked.extend(record.is_forked().then_some(record.id));
+        self.unexplained.extend((!record.explains(record.proven)).then_some(record.id));
+    }
+
+    pub fn channels(&self) -> u64 {
+        self.open + self.sealed + self.frozen + self.pruned
+    }
+
+    fn count(&mut self, record: &Channel, change: fn(u64, u64) -> u64) {
+        self.updates_saved = change(self.updates_saved, record.saved_count());
+        self.outdated = change(self.outdated, record.is_outdated().into());
+        self.wholly_lost = change(self.wholly_lost, record.is_wholly_lost().into());
+        let kind = match record {
+            Channel { pruned: true, .. } => &mut self.pruned,
+            _ if record.frozen().is_some() => &mut self.frozen,
+            Channel { seal: Some(_), .. } => &mut self.sealed,
+            Channel { saved: None, tail: None, .. } => return,
+            _ => &mut self.open,
+        };
+        *kind = change(*kind, 1);
+    }
+}
+
+impl<'a> FromIterator<&'a Channel> for Census {
+    fn from_iter<I: IntoIterator<Item = &'a Channel>>(records: I) -> Self {
+        let mut census = Self::default();
+        records.into_iter().for_each(|record| census.add(record));
+        census
+    }
+}

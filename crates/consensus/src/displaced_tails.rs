@@ -1,0 +1,47 @@
+//! A tail that gives way leaves this store's [shares](quorum::Shares) behind.
+
+use channel::ChannelName;
+use quorum::{Change, Channel, Proven};
+
+use super::core::Core;
+
+/// To be called before each change. One that accepts a rival update calls [`keep_shares`] itself.
+pub(super) fn keep_shares_before(core: &mut Core, change: &Change) {
+    match change {
+        Change::Merge { record, .. } if gives_way(core, record) => keep_shares(core, record.id),
+        Change::Veto { channel, epoch }
+            if core.record(*channel).tail.as_ref().is_some_and(|tail| tail.stamp.epoch < *epoch) =>
+        {
+            keep_shares(core, *channel)
+        }
+        _ => {}
+    }
+}
+
+fn gives_way(core: &Core, theirs: &Channel) -> bool {
+    let mine = core.image.channels.get(&theirs.id).filter(|mine| mine.shares.has_own() && !theirs.pruned);
+    let Some((mine, tail)) = mine.and_then(|mine| Some((mine, mine.tail.as_ref()?))) else { return false };
+    let reached = Proven::by(&tail.state);
+    !reached.is_reached_by(theirs.saved.as_deref()) && {
+        let mut merged = Channel::clone(mine);
+        merged.merge(theirs);
+        let is_frozen_short = merged.frozen().is_some() && !merged.reaches(reached);
+        merged.tail_digest() != mine.tail_digest() || is_frozen_short
+    }
+}
+
+pub(super) fn keep_shares(core: &mut Core, id: ChannelName) {
+    // Any number of replicas may have flushed an invalid update.
+    if core.record(id).shares.has_own() {
+        core.check_tail_now(id);
+    }
+    let record = core.record(id);
+    if let Some(tail) = record.tail.as_ref().filter(|_| record.shares.has_own()) {
+        let shares = record.shares.to_keep(core.index, &tail.state);
+        let kept = Channel { shares, ..Channel::empty(id) };
+        if record.is_changed_by(&kept) {
+            // `commit` would call this again.
+            core.commit_with(Change::Merge { record: kept.into(), history: Vec::new() }, None);
+        }
+    }
+}

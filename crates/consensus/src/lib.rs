@@ -1,0 +1,433 @@
+//! One replica: it accepts updates, freezes channels, catches up and rejoins, with a file for each of its roles.
+//!
+//! Nothing here does I/O or reads a clock. Events go in and effects come out, so the same code runs in the server
+//! and in the seeded simulator.
+
+mod acceptor;
+mod advice;
+mod answers;
+mod birth;
+mod catch_up;
+mod census;
+mod change_log;
+mod core;
+mod decisions;
+mod demand;
+mod displaced_tails;
+mod effects;
+mod epochs;
+mod event_log;
+mod exclusion;
+mod facts;
+mod fetcher;
+mod forks;
+mod freezer;
+mod hashes;
+mod height;
+mod hung;
+mod job;
+mod kinship;
+mod late_tails;
+mod lone_tails;
+mod mender;
+mod merge;
+mod missed;
+mod offered;
+mod on_chain;
+mod orders;
+mod pages;
+mod proof_wait;
+mod rejoin;
+mod rejoin_quorum;
+mod requests;
+mod reserve;
+mod rounds;
+mod saving;
+mod source;
+mod surroundings;
+mod suspicions;
+mod tripwire;
+mod trust_log;
+mod trusted;
+mod turn;
+mod twins;
+mod unsettled;
+mod values;
+mod vitals;
+mod voter;
+
+use std::{mem, sync::Arc};
+
+use channel::ChannelName;
+use quorum::{
+    Address, Body, ChainStatus, Change, Condition, Event, Image, Intent, Message, Meta, ReplicaSet, Request,
+    SettingsReport, Time, Vector, marks_for_setback, replicas,
+};
+use signer::Signer;
+
+pub(crate) use self::mender::RowCount;
+use self::{
+    birth::Unborn,
+    catch_up::CatchUp,
+    core::Core,
+    event_log::EventLog,
+    exclusion::Exclusion,
+    freezer::Freezer,
+    mender::Mender,
+    pages::Pages,
+    proof_wait::ProofWait,
+    rejoin::{Herald, Rejoin},
+    rounds::{Phase, Purpose, Rounds},
+    twins::Twins,
+};
+pub use self::{
+    effects::{Action, Effects, Notice},
+    exclusion::EXCLUDE_AFTER,
+    job::{Job, Outcome},
+    pages::SCAN_CHANNELS,
+    trust_log::TrustState,
+    turn::TURN_WORK,
+};
+use crate::job::{Finding, Work};
+
+/// Feed it events, then carry out [`Replica::take_effects`].
+pub struct Replica {
+    core: Core,
+    rounds: Rounds,
+    freezer: Freezer,
+    mender: Mender,
+    undelivered: hung::Undelivered,
+    catch_up: CatchUp,
+    pages: Pages,
+    rejoin: Option<Rejoin>,
+    herald: Herald,
+    origins: kinship::Origins,
+    exclusion: Exclusion,
+    proof_wait: ProofWait,
+    twins: Twins,
+    trust_log: trust_log::TrustLog,
+    /// The peers of this birth that are of another cluster all the same.
+    strangers: ReplicaSet,
+    unborn: Option<Unborn>,
+    facts: facts::Incoming,
+    demand: demand::Demand,
+    saving: saving::Saving,
+    events: EventLog,
+    findings: on_chain::Findings,
+    chain: ChainStatus,
+    settings: SettingsReport,
+    pulses: vitals::Pulses,
+}
+
+impl Replica {
+    /// `random_seed` must be new at every start: it keeps incarnations and ballots unique.
+    pub fn new(
+        index: u8,
+        signer: Arc<Signer>,
+        image: Image,
+        condition: Condition,
+        random_seed: u64,
+        now: Time,
+    ) -> Self {
+        // Release 0.3.0 could leave a store trusted in a life that its peers exclude.
+        let is_retired = image.meta.vector.of(index).is_retired();
+        let proven = condition == Condition::Witnessed && image.meta.trusted && !is_retired;
+        let closing: Vec<_> =
+            image.channels.unordered().filter(|record| record.seal.is_some()).cloned().collect();
+        let mut core = Core::new(index, signer, image, random_seed, now);
+        marks_for_setback(&core.image).into_iter().for_each(|mark| core.commit(mark));
+        core.is_unwitnessed = condition == Condition::Unwitnessed;
+        let mut replica = Self {
+            rounds: Rounds::default(),
+            freezer: Freezer::default(),
+            catch_up: CatchUp::default(),
+            mender: Mender::default(),
+            undelivered: hung::Undelivered::default(),
+            pages: Pages::default(),
+            rejoin: None,
+            herald: Herald::default(),
+            origins: kinship::Origins::default(),
+            exclusion: Exclusion::new(now),
+            proof_wait: ProofWait::new(&core, proven),
+            twins: Twins::default(),
+            trust_log: trust_log::TrustLog::default(),
+            strangers: ReplicaSet::default(),
+            unborn: None,
+            facts: facts::Incoming::default(),
+            demand: demand::Demand::default(),
+            saving: saving::Saving::default(),
+            events: EventLog::new(core.run, core.census.pruned),
+            findings: on_chain::Findings::default(),
+            chain: ChainStatus::default(),
+            settings: SettingsReport::default(),
+            pulses: vitals::Pulses::default(),
+            core,
+        };
+        tripwire::tell_watcher(&mut replica.core);
+        if replica.core.image.meta.birth.is_some() {
+            birth::take_up_birth(&mut replica.core);
+            if !proven {
+                replica.doubt(condition == Condition::Blank);
+            }
+        } else {
+            replica.unborn = Some(Unborn::begin(&mut replica.core, condition));
+        }
+        replica.core.seal_changes.extend(closing.into_iter().map(|record| (record.id, false)));
+        replica.tick(now);
+        replica
+    }
+
+    /// The shell must have checked [`Request::allowed_for`] the sender's role.
+    pub fn receive(&mut self, now: Time, from: Address, message: Message) {
+        self.core.now = now;
+        if !self.shares_birth(from, &message.head) {
+            self.receive_from_stranger(from, message);
+            return self.follow_up();
+        }
+        let mut writer = message.head.writer;
+        if let Address::Replica(peer) = from {
+            self.strangers.remove(peer);
+            if !self.twins.admit(&mut self.core, peer, &message) {
+                return;
+            }
+            self.merge_vector(&message.head.vector);
+            self.core.announced_to_peers =
+                self.core.announced_to_peers.max(writer.take().unwrap_or_default());
+        }
+        match (message.body, from) {
+            (Body::Request(request), _) => self.serve(self.core.reply_to(from, message.id), writer, request),
+            // As if it were lost. Once in the log, such a tail would stop this replica when it settled.
+            (Body::Answer(answer), _) if answer.copies().iter().any(|copy| copy.record.has_stray_tail()) => {}
+            (Body::Answer(answer), Address::Replica(peer)) => {
+                self.hear(peer, message.id, &message.head.vector, answer)
+            }
+            (Body::Answer(_), Address::Client(_)) => {}
+        }
+        self.follow_up();
+    }
+
+    /// Takes the messages of one packet, which costs less than taking each alone.
+    pub fn receive_all(&mut self, now: Time, from: Address, messages: &mut Vec<Message>) {
+        if messages.len() > 1 {
+            let named = messages.iter().filter_map(|message| match &message.body {
+                Body::Request(Request::Update(proposal, _)) => Some(proposal.update.channel),
+                Body::Request(Request::Facts(set)) => Some(set.channel),
+                _ => None,
+            });
+            quorum::read_ahead(named.filter_map(|id| self.core.image.channels.get(&id)).map(Arc::as_ref));
+        }
+        messages.drain(..).for_each(|message| self.receive(now, from, message));
+    }
+
+    /// To be called every few milliseconds.
+    pub fn tick(&mut self, now: Time) {
+        let core = &mut self.core;
+        core.now = now;
+        if core.liveness.take_ping(now) {
+            replicas().for_each(|peer| core.ask(peer, core.run, Request::Ping));
+            if self.unborn.is_some() {
+                core.peers().for_each(|peer| core.ask(peer, 0, Request::Lineage));
+            }
+        }
+        if self.unborn.is_some() {
+            return;
+        }
+        self.demand.tick(now);
+        self.facts.write(core);
+        core.flush_old_receipts();
+        self.saving.tick(core);
+        self.proof_wait.tick(core);
+        self.rounds.tick(core);
+        if core.disk.is_hung {
+            return self.follow_up();
+        }
+        self.mender.tick(core);
+        self.freezer.tick(core, &mut self.rounds);
+        self.pages.go_on(core);
+        if let Some(rejoin) = &mut self.rejoin {
+            rejoin.tick(core);
+        }
+        self.exclusion.tick(core);
+        self.herald.tick(core);
+        self.origins.tick(core);
+        suspicions::start_looks(core, &mut self.rounds);
+        missed::start_looks(core, &mut self.rounds);
+        self.catch_up();
+        self.follow_up();
+    }
+
+    fn catch_up(&mut self) {
+        // A rejoin that is getting on copies everything anyway.
+        let follow_peers = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.is_stuck(self.core.now));
+        self.catch_up.tick(&mut self.core, follow_peers);
+    }
+
+    /// Goes on with what did not fit in the last turn.
+    fn next_turn(&mut self) {
+        self.core.turn.hear_job();
+        if !self.core.disk.is_hung {
+            self.pages.go_on(&mut self.core);
+            self.catch_up();
+            self.turn_pages();
+        }
+    }
+
+    pub fn finished(&mut self, now: Time, outcome: Outcome) {
+        self.core.now = now;
+        match outcome.0 {
+            Finding::Verdicts(verdicts) => verdicts.iter().for_each(|v| acceptor::judge(&mut self.core, v)),
+            Finding::Copied(reply, answer, verdicts) => {
+                verdicts.iter().for_each(|verdict| acceptor::judge(&mut self.core, verdict));
+                source::send_copies(&mut self.core, reply, *answer);
+            }
+            Finding::Facts(offered) => self.facts.checked.extend(offered),
+            Finding::Rows(reply, channel, rows) => mender::send(&mut self.core, reply, channel, rows),
+            Finding::Counted(count) => self.mender.counted(&mut self.core, *count),
+            Finding::NextTurn => self.next_turn(),
+        }
+        self.follow_up();
+    }
+
+    pub fn take_effects(&mut self) -> Effects {
+        mem::take(self.effects())
+    }
+
+    /// The same in place, for a shell that empties the lists and so lets their memory be used again.
+    pub fn effects(&mut self) -> &mut Effects {
+        self.facts.send_on(&mut self.core);
+        self.follow_hashes();
+        self.tell_final_closes();
+        if self.core.turn.end(self.core.now, !self.core.trusted.every_channel()) {
+            self.core.work_now(self.core.reply_to(Address::Replica(self.core.index), 0), Work::NextTurn);
+        }
+        &mut self.core.effects
+    }
+
+    /// Starts a majority round that ends in [`Notice::Looked`]. Without `trusted_only`, doubted replicas
+    /// count too, which is enough to claim the outputs of a confirmed commitment and for nothing else.
+    pub fn look(&mut self, now: Time, id: ChannelName, trusted_only: bool, token: u64) {
+        self.core.now = now;
+        // A doubted replica makes only the round that doubted ones may join.
+        if trusted_only && !self.core.trusted.channel(id) && !self.relies_on_peers() {
+            let refused = Notice::Looked { token, id, view: None, is_flushed: false };
+            return self.core.effects.now.push(Action::Notify(refused));
+        }
+        self.rounds.queue(id, Purpose::Watch { token }, Phase::Look { trusted_only });
+        self.follow_up();
+    }
+
+    /// It is full and doubted. Its looks count only its trusted peers, and they have to freeze for it.
+    pub fn relies_on_peers(&self) -> bool {
+        missed::relies_on_peers(&self.core)
+    }
+
+    /// Freezes the channel, when it is this replica's turn. The caller must have found its reason in a
+    /// trusted look. With no majority nothing happens, and the caller must try again.
+    pub fn freeze(&mut self, now: Time, id: ChannelName, intent: Intent) {
+        self.core.now = now;
+        self.freezer.want(&mut self.core, &mut self.rounds, id, intent);
+        self.follow_up();
+    }
+
+    /// What this replica holds now, some of which may not be flushed yet.
+    pub fn image(&self) -> &Image {
+        &self.core.image
+    }
+
+    /// Whether its store was found empty, damaged, old or unwitnessed, and has not been rebuilt yet.
+    pub fn is_lost(&self) -> bool {
+        self.core.is_lost()
+    }
+
+    pub fn live_peers(&self, now: Time) -> Vec<u8> {
+        self.core.peers().filter(|peer| self.core.liveness.is_live(*peer, now)).collect()
+    }
+
+    /// Every answer waits for the flush, so none is given under a vector that a crash could take back.
+    fn merge_vector(&mut self, theirs: &Vector) {
+        let (mine, me) = (self.core.vector(), self.core.index);
+        let vector = mine.merged(theirs);
+        if vector != mine {
+            // In one record, or a crash could leave the store trusted in a life that is not its own.
+            let is_outlived = vector.of(me) != mine.of(me);
+            let trusted = self.core.image.meta.trusted && !is_outlived;
+            self.core.commit(Change::Meta(Meta { vector, trusted, ..self.core.image.meta }));
+            if is_outlived {
+                self.doubt(false);
+            }
+        }
+    }
+
+    /// A store that knows nothing of its replica's last rejoin is an old one, and counts as lost.
+    fn merge_rejoined(&mut self, peer: u8, theirs: &Vector) {
+        let (meta, me) = (self.core.image.meta, self.core.index);
+        let rejoined = meta.rejoined.merged(theirs);
+        if rejoined != meta.rejoined && !tripwire::disregards(&self.core, peer, theirs) {
+            // In one record, or a crash could leave the store with no sign that it is old.
+            let is_exposed = rejoined.of(me) != meta.rejoined.of(me) && meta != meta.lost();
+            let meta = if is_exposed { meta.lost() } else { meta };
+            self.core.commit(Change::Meta(Meta { rejoined, ..meta }));
+            if is_exposed {
+                self.doubt(true);
+            }
+        }
+    }
+
+    fn doubt(&mut self, blank: bool) {
+        self.rejoin = Some(Rejoin::begin(&mut self.core, blank));
+    }
+
+    fn turn_pages(&mut self) {
+        match &mut self.rejoin {
+            Some(rejoin) => rejoin.tick(&mut self.core),
+            None => self.exclusion.copy(&mut self.core),
+        }
+    }
+
+    /// Passes on what one role has left for another.
+    fn follow_up(&mut self) {
+        late_tails::look_after_takeover(&mut self.core, &mut self.rounds);
+        while let Some(ended) = self.rounds.next_ended(&mut self.core) {
+            let core = &mut self.core;
+            match ended.purpose {
+                Purpose::Watch { token } => {
+                    let view = ended.result.ok().map(|agreed| Arc::new(agreed.view));
+                    let notice = Action::Notify(Notice::Looked {
+                        token,
+                        id: ended.id,
+                        view,
+                        is_flushed: !core.disk.is_hung,
+                    });
+                    if core.disk.is_hung {
+                        core.effects.now.push(notice);
+                    } else {
+                        self.undelivered.note(token, ended.id);
+                        core.effects.after_flush.push(notice);
+                    }
+                }
+                Purpose::Suspicion => {
+                    self.settle_suspicion(ended.id, ended.result.ok().map(|agreed| agreed.view))
+                }
+                Purpose::Missed => {
+                    missed::looked(core, ended.id, ended.result.ok().map(|agreed| agreed.view))
+                }
+                Purpose::Settling => {}
+                Purpose::Freeze => self.freezer.advance(core, &mut self.rounds, ended),
+            }
+        }
+        let core = &mut self.core;
+        for (id, was_frozen) in mem::take(&mut core.seal_changes) {
+            if let Some((state, _)) = core.record(id).frozen().filter(|_| !was_frozen) {
+                self.events.push(Event::Frozen { channel: id, holder_number: state.holder_number() });
+            }
+            self.freezer.seal_changed(core, id);
+        }
+        self.catch_up.fetch_urgent(core);
+        self.proof_wait.follow(core);
+        self.trust_log.follow(core);
+        if core.trusted.everything() && self.rejoin.take().is_some() {
+            // Until its next ping, a peer would go on refusing closes for want of a majority.
+            self.pong_to_peers();
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The tails that a doubted store brings along.
+//!
+//! A read that all five answer leaves no veto, so an old disk may hold a tail that the node was told is not saved.
+//! Three trusted replicas hold every saved update between them, so a tail that they all lack can go. Any wider rule
+//! would freeze a revoked state, since a saved update may be only a tail wherever it is held.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use channel::ChannelName;
+use quorum::{Change, Channel, Image, MAJORITY, Page, RecordCopy, RecordId, RecordSummary, Scope, Stamp};
+
+use super::{core::Core, displaced_tails, merge::Merge};
+
+/// Those held when the rejoin began. A later copy may be of an update that is newer than the pages.
+#[derive(Default)]
+pub(super) struct DoubtedTails(BTreeMap<ChannelName, Stamp>);
+
+impl DoubtedTails {
+    pub fn all_in(image: &Image) -> Self {
+        let stamp = |record: &Arc<Channel>| Some((record.id, record.tail.as_ref()?.stamp));
+        Self(image.channels.unordered().filter_map(stamp).collect())
+    }
+}
+
+/// To be called once the pages are a rejoin's quorum.
+pub(super) fn those_that_three_lack(core: &Core, merge: &Merge) -> Vec<ChannelName> {
+    let pages: Vec<_> = merge.pages().map(|(_, page)| page).filter(|page| vouches(core, page)).collect();
+    if pages.len() < MAJORITY {
+        return Vec::new();
+    }
+    // Only a later writer can have told the node that a tail is not saved. Without one it stays, in case the three
+    // are whole images and this is the real disk.
+    let promised = pages.iter().map(|page| page.promised).max();
+    let is_lone = |id: &ChannelName, stamp: &Stamp| {
+        let record = core.record(*id);
+        Some(stamp.epoch) < promised
+            && is_still_doubted(core, &record)
+            && pages.iter().all(|page| {
+                update_count(&merge.scope, page, *id).is_some_and(|count| count <= record.saved_count())
+            })
+    };
+    core.doubted_tails.0.iter().filter(|(id, stamp)| is_lone(id, stamp)).map(|(id, _)| *id).collect()
+}
+
+/// To be called once all before `end` is copied. This store's share may then be the third, which keeps the tail.
+pub(super) fn drop_unless_proven(core: &mut Core, lone: &[ChannelName], end: Option<RecordId>) {
+    for &id in lone.iter().filter(|id| end.is_none_or(|end| RecordId::Channel(**id) < end)) {
+        if is_still_doubted(core, &core.record(id)) {
+            displaced_tails::keep_shares(core, id);
+            if !(Channel { tail: None, ..Channel::clone(&core.record(id)) }).is_outdated() {
+                core.commit(Change::DropTail(id));
+            }
+        }
+    }
+}
+
+fn is_still_doubted(core: &Core, record: &Channel) -> bool {
+    !core.trusted.channel(record.id)
+        && record.tail.as_ref().is_some_and(|tail| core.doubted_tails.0.get(&record.id) == Some(&tail.stamp))
+}
+
+pub(super) fn vouches(core: &Core, page: &Page) -> bool {
+    !page.doubted && !page.excluded.contains(core.index)
+}
+
+/// `None` if the page does not cover the channel.
+fn update_count(scope: &Scope, page: &Page, channel: ChannelName) -> Option<u64> {
+    let id = RecordId::Channel(channel);
+    let listed = page.summaries.binary_search_by_key(&id, RecordSummary::id).map(|at| &page.summaries[at]);
+    match (listed, scope) {
+        (Ok(RecordSummary::Channel(summary)), _) => Some(summary.update_count()),
+        (_, Scope::From(from)) if *from <= id && page.end.is_none_or(|end| id < end) => Some(0),
+        _ => None,
+    }
+}
+
+/// For a replica that can do without them, since three are trusted. Else a tail would spread before it is dropped.
+pub(super) fn leave_out_if_doubted(copy: &mut RecordCopy) {
+    if copy.is_doubted && copy.record.tail.is_some() {
+        Arc::make_mut(&mut copy.record).tail = None;
+    }
+}
+
+/// Peers may have left out the tails that have outlasted the rejoin.
+pub(super) fn list_the_rest(core: &mut Core) {
+    for id in mem::take(&mut core.doubted_tails).0.into_keys() {
+        core.changes.push(core.now, RecordSummary::Channel(core.summary(id)));
+    }
+}

@@ -1,0 +1,79 @@
+//! Facts on their way in, and the checks that they must pass.
+
+use std::sync::Arc;
+
+use channel::{ChannelName, ChannelState, Invalid};
+use quorum::{Channel, Fact, Standing};
+
+use crate::job::ReplyTo;
+
+/// One channel's facts.
+pub(crate) struct Offered {
+    pub reply: ReplyTo,
+    pub channel: ChannelName,
+    /// Whether the replica was trusted for the channel when it took them. If not, a refusal is void.
+    pub trusted: bool,
+    /// The record to check them against, until they are checked.
+    pub against: Option<Arc<Channel>>,
+    /// Whether every revocation has passed already, by a voucher.
+    pub is_vouched_for: bool,
+    pub facts: Result<Vec<Fact>, Invalid>,
+    /// For a set with a preimage.
+    pub standing: Option<Standing>,
+}
+
+impl Offered {
+    fn unchecked(&self) -> &[Fact] {
+        self.facts.as_deref().ok().filter(|_| self.against.is_some()).unwrap_or_default()
+    }
+
+    pub fn has_revocation(&self) -> bool {
+        self.unchecked().iter().any(|fact| matches!(fact, Fact::Revocation(_)))
+    }
+
+    pub fn needs_curve(&self) -> bool {
+        self.has_revocation() && !self.is_vouched_for
+    }
+
+    /// The most HTLCs that checking its preimages will go through.
+    pub fn htlcs_to_search(&self) -> usize {
+        let preimages = self.unchecked().iter().filter(|fact| matches!(fact, Fact::Preimage(_))).count();
+        let states = self.against.iter().flat_map(|record| record.states());
+        preimages * states.map(|state| state.live_htlc_count()).sum::<usize>()
+    }
+
+    pub fn check(&mut self) {
+        if let (Some(record), Ok(facts)) = (self.against.take(), &self.facts)
+            && let Err(invalid) = facts.iter().try_for_each(|fact| self.check_fact(&record, fact))
+        {
+            self.facts = Err(invalid);
+        }
+    }
+
+    fn check_fact(&self, record: &Channel, fact: &Fact) -> Result<(), Invalid> {
+        match fact {
+            Fact::Preimage(preimage) if record.has_htlc_for(preimage) => Ok(()),
+            Fact::Preimage(_) => Err(Invalid::UnknownPaymentHash),
+            // It can only make the limits stricter.
+            Fact::Fee(_) => Ok(()),
+            // It only puts off dropping preimages.
+            Fact::KeepUntil(_) => Ok(()),
+            Fact::Revocation(_) if self.is_vouched_for => Ok(()),
+            // A tail may be junk, with any point in it. A freeze's choice is valid and follows a saved state, and the
+            // node may have been told that it is saved.
+            Fact::Revocation(revocation) => {
+                let by = |state: Option<&Arc<ChannelState>>| {
+                    state.ok_or(Invalid::UnknownCommitment)?.check_revocation(revocation)
+                };
+                // Until it is certified, a rival with another point for its newest commitment can take its place.
+                let has_final_point = |state: &&Arc<ChannelState>| {
+                    record.frozen().is_some() || Some(revocation.number) < state.counterparty_number()
+                };
+                by(record.saved.as_ref()).or_else(|invalid| {
+                    by(record.choice().and_then(|choice| choice.state.whole()).filter(has_final_point))
+                        .or(Err(invalid))
+                })
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! What the chain watcher has found out about channels, for clients to read. It finds that again after a restart.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use channel::ChannelName;
+use quorum::{
+    Answer, ChainStatus, Change, Channel, CloseStatus, Cursor, Event, FirstBids, OnChain, Story, Time,
+    Unpaid, prefix,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Replica, core::Core};
+
+/// A replica that has not caught up for this long may have missed a whole close.
+const STALE_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Findings {
+    /// Only unpruned channels that are misfunded or closed have an entry.
+    told: FxHashMap<ChannelName, OnChain>,
+    /// The closing channels of which the watcher has looked up every output.
+    read: FxHashSet<ChannelName>,
+    closes: FxHashMap<ChannelName, CloseStatus<Arc<Story>>>,
+    /// Final closes, with when each was reported. One is told once this replica holds all that was saved by then,
+    /// since it may have missed a preimage that any channel was given.
+    held_back: BTreeMap<ChannelName, (Time, Unpaid)>,
+    /// How far it had caught up when those were last gone through.
+    current_as_of: Option<Time>,
+}
+
+impl Findings {
+    pub fn of(&self, core: &Core, chain: &ChainStatus, id: ChannelName) -> OnChain {
+        let mut found = self.told.get(&id).cloned().unwrap_or_default();
+        found.failed_htlcs.retain(|htlc| !core.hashes.has_preimage(&htlc.payment_hash));
+        found.unclaimed_htlcs.retain(|htlc| !core.hashes.has_preimage(&htlc.payment_hash));
+        if found.is_close_final {
+            found.preimages.extend(core.record(id).preimages());
+        }
+        let is_sealed = core.record(id).seal.is_some();
+        let is_unread = is_sealed && (!self.read.contains(&id) || self.held_back.contains_key(&id));
+        let is_stale = self.current_as_of.is_none_or(|current| core.now > current + STALE_AFTER);
+        let may_be_sealed_elsewhere = is_stale && !core.record(id).is_closing();
+        found.is_unknown = core.height.own == 0 || is_unread || may_be_sealed_elsewhere;
+        // A replica that has just started gives its node a moment before it raises the alarm.
+        let is_blind = !chain.reachable && !chain.alarms.is_empty();
+        found.is_being_read = found.is_unknown && is_sealed && !is_blind;
+        found.close = self.close(chain, &core.record(id));
+        found
+    }
+
+    pub fn close(&self, chain: &ChainStatus, record: &Channel) -> CloseStatus<Arc<Story>> {
+        let mut status = self.closes.get(&record.id).cloned().unwrap_or_default();
+        // The watcher reports only changes, so its word holds for as long as it follows the majority's chain.
+        match (&mut status, chain.height.filter(|_| chain.reachable && !chain.is_height_doubted)) {
+            (CloseStatus::Unconfirmed { as_of } | CloseStatus::Confirmed { as_of, .. }, Some(height)) => {
+                *as_of = height
+            }
+            (CloseStatus::Unconfirmed { .. }, None) => status = CloseStatus::Unknown,
+            _ => {}
+        }
+        status.unless_pruned(record)
+    }
+
+    fn is_final(&self, id: ChannelName) -> bool {
+        self.told.get(&id).is_some_and(|found| found.is_close_final)
+    }
+
+    pub fn note_misfunded(&mut self, id: ChannelName) {
+        self.told.entry(id).or_default().is_misfunded = true;
+    }
+}
+
+impl Replica {
+    pub fn report_final_close(&mut self, now: Time, channel: ChannelName, unpaid: Unpaid) {
+        let is_told = |found: &OnChain| {
+            found.is_close_final
+                && found.failed_htlcs == unpaid.failed
+                && found.unclaimed_htlcs == unpaid.unclaimed
+        };
+        let is_known = match self.findings.held_back.get(&channel) {
+            Some((_, held)) => *held == unpaid,
+            None => self.findings.told.get(&channel).is_some_and(is_told),
+        };
+        if !is_known {
+            self.findings.held_back.insert(channel, (now, unpaid));
+        }
+    }
+
+    /// A full disk keeps its reserve for freezes.
+    pub fn keep_first_bids(&mut self, channel: ChannelName, bids: FirstBids) {
+        if !self.core.disk.is_full && self.core.record(channel).exists() {
+            self.core.commit(Change::FirstBids { channel, bids });
+        }
+    }
+
+    /// Whether the watcher has reported all that the chain shows of a closing channel.
+    pub fn set_read(&mut self, channel: ChannelName, is_read: bool) {
+        if is_read {
+            self.findings.read.insert(channel)
+        } else {
+            self.findings.read.remove(&channel)
+        };
+    }
+
+    pub fn set_close(&mut self, channel: ChannelName, status: CloseStatus<Arc<Story>>) {
+        self.findings.closes.insert(channel, status);
+    }
+
+    /// For a channel that is pruned, or whose close a reorg has undone.
+    pub fn forget_findings(&mut self, channel: ChannelName) {
+        if self.findings.is_final(channel) && self.core.record(channel).pruned {
+            self.events.note_told_and_pruned();
+        }
+        self.findings.told.remove(&channel);
+        self.findings.closes.remove(&channel);
+        self.findings.read.remove(&channel);
+        self.findings.held_back.remove(&channel);
+    }
+
+    /// Leaves only a tombstone, here and in time on every replica. The caller must have made a trusted look.
+    pub fn prune(&mut self, id: ChannelName) {
+        // A store that returns may hold the revocation that makes the close a cheat.
+        if self.core.image.meta.tripwire.tripped().is_some() {
+            return;
+        }
+        // It cannot wait any longer: a full disk does not catch up until pruning has made room.
+        if let Some((_, unpaid)) = self.findings.held_back.remove(&id) {
+            self.tell_final_close(id, unpaid);
+        }
+        // One that never closed on chain has nothing to tell.
+        if !self.findings.is_final(id) && !self.core.record(id).pruned {
+            self.events.note_told_and_pruned();
+        }
+        self.core.prune(id, self.findings.closes.get(&id).and_then(CloseStatus::confirmed).map(Arc::as_ref));
+    }
+
+    pub(super) fn tell_final_closes(&mut self) {
+        let current = self.catch_up.current_as_of();
+        if current == self.findings.current_as_of || !self.core.trusted.every_channel() {
+            return;
+        }
+        self.findings.current_as_of = current;
+        let due = Vec::from_iter(self.findings.held_back.extract_if(.., |_, (at, _)| Some(*at) <= current));
+        due.into_iter().for_each(|(id, (_, unpaid))| self.tell_final_close(id, unpaid));
+    }
+
+    fn tell_final_close(&mut self, channel: ChannelName, unpaid: Unpaid) {
+        let Unpaid { failed, unclaimed } = surely_unpaid(&self.core, channel, unpaid);
+        let found = self.findings.told.entry(channel).or_default();
+        for htlc in failed.iter().filter(|htlc| found.failed_htlcs.binary_search(htlc).is_err()) {
+            self.events.push(Event::HtlcFailed { channel, htlc: *htlc });
+        }
+        for htlc in unclaimed.iter().filter(|htlc| found.unclaimed_htlcs.binary_search(htlc).is_err()) {
+            self.events.push(Event::HtlcUnclaimed { channel, htlc: *htlc });
+        }
+        (found.is_close_final, found.failed_htlcs, found.unclaimed_htlcs) = (true, failed, unclaimed);
+    }
+
+    /// What a client that has come this far is sent next. It leaves out the failures that a preimage has overtaken.
+    pub fn events_after(&self, cursor: Cursor) -> Answer {
+        self.events.after(cursor, |event| match event {
+            Event::HtlcFailed { htlc, .. } => !self.core.hashes.has_preimage(&htlc.payment_hash),
+            Event::HtlcUnclaimed { htlc, .. } => !self.core.hashes.has_preimage(&htlc.payment_hash),
+            _ => true,
+        })
+    }
+}
+
+/// An HTLC that only a revoked commitment lists ended off chain, and may have been paid. A forward was not, or the
+/// node would have saved its preimage. Of a payment of the node's own, nothing can be said.
+fn surely_unpaid(core: &Core, channel: ChannelName, mut unpaid: Unpaid) -> Unpaid {
+    let record = core.record(channel);
+    let unrevoked = record.current().into_iter().flat_map(|state| record.unrevoked_commitments(state));
+    let htlcs = unrevoked.flat_map(|commitment| commitment.htlcs.iter());
+    let pending: BTreeSet<_> = htlcs.map(|htlc| (htlc.payment_hash, htlc.cltv_expiry)).collect();
+    let is_sure = |payment_hash, cltv_expiry| {
+        !core.hashes.has_preimage(&payment_hash)
+            && (pending.contains(&(payment_hash, cltv_expiry))
+                || core.hashes.is_received(prefix(&payment_hash)))
+    };
+    unpaid.failed.retain(|htlc| is_sure(htlc.payment_hash, htlc.cltv_expiry));
+    unpaid.unclaimed.retain(|htlc| is_sure(htlc.payment_hash, htlc.cltv_expiry));
+    unpaid
+}

@@ -1,0 +1,80 @@
+//! Whose pages are enough for a rejoin. This is the safety rule, and no timer has a say in it.
+//!
+//! The pages must all have been given under one vector.
+
+use quorum::{Damage, MAJORITY, REPLICAS, RecordId, ReplicaSet};
+
+/// The most disks that may have lost a record at one time.
+const BAD_DISKS: usize = REPLICAS - MAJORITY;
+
+/// What one peer's page says of that peer.
+#[derive(Clone)]
+pub(super) struct Voucher {
+    pub is_trusted: bool,
+    pub store: Store,
+    pub excluded: ReplicaSet,
+}
+
+#[derive(Clone)]
+pub(super) struct Store {
+    /// It was found empty, damaged or old.
+    pub is_lost: bool,
+    /// It is whole but for these records.
+    pub damage: Option<Damage>,
+    /// The operator has said that the disk which it stands in for is gone for good.
+    pub is_replaced: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Quorum {
+    /// Three trusted peers, or all four.
+    Full,
+    /// Two trusted peers that both exclude this replica. They meet every majority that lacks it, and hold all that
+    /// any other majority saved.
+    Without(u8),
+}
+
+/// Why the pages are not enough.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lack {
+    Pages,
+    /// The operator's word for a lost store.
+    Replacement,
+    /// Three are lost for one record, so a saved update may be on none.
+    Stores,
+}
+
+/// Comparing all five takes the whole stores at their word, though one may be silently old. That is harmless only
+/// while it is not the last holder of an update, so a lost store, which may just be unmounted, needs the operator's word.
+///
+/// A lost store always needs a full quorum, so that three peers can expose the disk that it replaces.
+pub(super) fn quorum(
+    me: u8,
+    mine: Store,
+    pages: impl Iterator<Item = Voucher> + Clone,
+) -> Result<Quorum, Lack> {
+    // A peer that still excludes this replica is telling others that it has no vote.
+    let pages = pages.filter(|page| !page.excluded.contains(me));
+    let trusted = pages.clone().filter(|page| page.is_trusted);
+    let doubted = pages.clone().filter(|page| !page.is_trusted).map(|page| page.store).chain([mine.clone()]);
+    let lost = doubted.filter(|store| store.is_lost);
+    let lack = match () {
+        () if trusted.clone().count() >= MAJORITY => return Ok(Quorum::Full),
+        () if pages.count() < REPLICAS - 1 => Lack::Pages,
+        () if most_lost_for_one_record(lost.clone().collect()) > BAD_DISKS => Lack::Stores,
+        () if lost.clone().any(|store| !store.is_replaced) => Lack::Replacement,
+        () => return Ok(Quorum::Full),
+    };
+    let excluders = |absent: u8| trusted.clone().filter(|page| page.excluded.contains(absent)).count();
+    let absent = ReplicaSet::ALL.iter().filter(|absent| excluders(*absent) >= MAJORITY - 1).last();
+    absent.filter(|_| !mine.is_lost).map(Quorum::Without).ok_or(lack)
+}
+
+/// Wherever most ranges overlap, one of them starts.
+fn most_lost_for_one_record(lost: Vec<Store>) -> usize {
+    let lost_for = |id| {
+        lost.iter().filter(|store| store.damage.as_ref().is_none_or(|damage| damage.reaches(id))).count()
+    };
+    let starts = lost.iter().flat_map(|store| &store.damage).flat_map(Damage::starts);
+    starts.map(lost_for).fold(lost_for(RecordId::default()), usize::max)
+}

@@ -1,0 +1,173 @@
+//! Hands each request to the role that answers it.
+
+use quorum::{Address, Answer, Epoch, Refusal, Request, Setback};
+
+use super::{
+    Replica, acceptor, advice, exclusion, facts, hung, kinship, mender, orders::Order, source, suspicions,
+    values, voter,
+};
+use crate::{Action, Notice, job::ReplyTo};
+
+impl Replica {
+    /// `writer` is the epoch of a node that asks.
+    pub(super) fn serve(&mut self, reply: ReplyTo, writer: Option<Epoch>, request: Request) {
+        let core = &mut self.core;
+        match request {
+            Request::Echo => core.answer_now(reply, Answer::Echo),
+            Request::Prove(proofs) if !core.disk.is_hung => {
+                suspicions::prove(core, reply, &proofs);
+                suspicions::start_looks(core, &mut self.rounds);
+            }
+            // A fact is true whoever brings it.
+            _ if core.is_fenced(writer) && !matches!(request, Request::Facts(_)) => {
+                core.answer_now(reply, core.superseded())
+            }
+            _ if !acceptor::may_raise_promise(core, &request) => {
+                core.answer_now(reply, Answer::Refused(Refusal::Overloaded))
+            }
+            Request::Relay(relayed) => {
+                let (vector, endorsement) = *relayed;
+                // A doubted replica needs its peers anyway, and would only outbid them through the client.
+                let is_wanted = core.trusted.anything() && kinship::is_familiar(core, &vector);
+                if is_wanted && core.endorse(&vector) == endorsement {
+                    self.merge_vector(&vector);
+                }
+            }
+            _ if core.disk.is_hung && !hung::needs_no_disk(&request) => {
+                core.answer_now(reply, Answer::Refused(Refusal::Overloaded))
+            }
+            Request::Look { have, .. } if core.disk.is_hung => hung::look(core, reply, have),
+            Request::Ping => self.pong(reply),
+            Request::Decide(decision) => self.decide(reply, decision),
+            Request::Prove(_) => core.answer_now(reply, Answer::Behind),
+            Request::Rejoined(theirs) => {
+                if let Address::Replica(peer) = reply.to {
+                    self.merge_rejoined(peer, &theirs);
+                }
+            }
+            Request::Status => {
+                let status = Box::new(self.status(self.core.now));
+                self.core.answer_now(reply, Answer::Status(status));
+            }
+            Request::Events { after } => {
+                let events = self.events_after(after);
+                self.core.answer(reply, events)
+            }
+            Request::Close { channel, .. } if suspicions::is_behind_on(core, channel) => {
+                core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind))
+            }
+            Request::Close { channel, .. } if voter::stands_aside(core, channel, reply.to) => {
+                core.answer_now(reply, Answer::Refused(Refusal::Overloaded))
+            }
+            Request::Close { channel, within_blocks, kind } => {
+                self.freezer.order(
+                    core,
+                    &mut self.rounds,
+                    channel,
+                    Order::new(reply, writer, within_blocks, kind),
+                );
+            }
+            Request::SignAnnouncement { channel, announcement } => {
+                core.work_now(reply, crate::job::Work::SignAnnouncement { channel, announcement });
+            }
+            Request::Keys { channel, first, count } => source::keys(core, reply, channel, first, count),
+            Request::Look { have, trusted_only } => source::look(core, reply, have, trusted_only),
+            Request::List { from, limit } => {
+                source::list(core, &self.findings, &self.chain, reply, from, limit)
+            }
+            Request::OnChain(channel) => {
+                core.answer_now(reply, Answer::OnChain(self.findings.of(core, &self.chain, channel)))
+            }
+            Request::Recall { channel, step } => acceptor::recall(core, reply, channel, step),
+            Request::Changes(cursor) => source::changes(core, reply, cursor),
+            // The asker may be after what an earlier store listed in this incarnation.
+            Request::Fetch(haves) => {
+                source::copies(core, ReplyTo { vector: core.vector_with_own_life(), ..reply }, haves)
+            }
+            Request::Rows { wanted, least_saved, receipt } => {
+                mender::serve(core, reply, wanted, least_saved, receipt)
+            }
+            Request::Page { scope, rejoined, readmit } => {
+                let Address::Replica(peer) = reply.to else { return };
+                if readmit {
+                    exclusion::readmit(core, peer);
+                }
+                self.merge_rejoined(peer, &rejoined);
+                self.pages.begin(&mut self.core, reply, scope);
+            }
+            Request::Lineage => self.tell_lineage(reply),
+            Request::Found(founders) => self.found(reply, *founders),
+            Request::Promise(epoch) => acceptor::promise(core, reply, epoch, false),
+            Request::Announce(epoch) => acceptor::promise(core, reply, epoch, true),
+            Request::Read { channel, epoch } => acceptor::read(core, reply, channel, epoch),
+            Request::Veto { channel, epoch, tip } => {
+                acceptor::veto(core, reply, channel, epoch, tip.as_deref())
+            }
+            Request::Update(proposal, duties) => {
+                self.facts.updates.beat(core.now);
+                self.demand.note(&proposal.update.step);
+                acceptor::accept(core, reply, proposal, duties);
+            }
+            Request::Settle(saved) => {
+                saved.iter().for_each(|(id, receipt)| acceptor::settle(core, *id, receipt))
+            }
+            Request::Unsettled => source::unsettled(core, reply),
+            Request::Withdraw(channel) => acceptor::withdraw(core, reply, channel),
+            Request::PutValues { epoch, values } => values::put(core, reply, epoch, values),
+            Request::ListValues { epoch, from } => values::list(core, reply, epoch, from),
+            Request::FetchValues(ids) => values::copies(core, reply, &ids),
+            Request::Facts(set) => self.facts.take(core, reply, set),
+            Request::Inquire(inquiry) => advice::answer(core, reply, inquiry),
+            Request::Vouch(secrets) => facts::vouch(core, reply, secrets),
+            Request::Seal { have, ballot, intent } => voter::seal(core, reply, have, ballot, intent),
+            Request::Choose { channel, state, is_saved, ballot, intent } => {
+                voter::choose(core, reply, channel, state, is_saved, ballot, intent)
+            }
+            Request::ChooseHeld { channel, state, ballot, intent } => {
+                voter::choose_held(core, reply, channel, state, ballot, intent)
+            }
+            Request::Certify { channel, certificate } => voter::certify(core, channel, certificate),
+            Request::Gossip(bytes) => {
+                if let Address::Replica(from) = reply.to {
+                    core.effects.now.push(Action::Notify(Notice::Gossip { from, bytes }));
+                }
+            }
+        }
+    }
+
+    /// For news that should not wait for their next pings.
+    pub(super) fn pong_to_peers(&mut self) {
+        quorum::replicas().for_each(|peer| self.pong(self.core.reply_to(Address::Replica(peer), 0)));
+    }
+
+    fn pong(&mut self, reply: ReplyTo) {
+        let holds_back = !self.core.trusted.every_channel()
+            && self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_head_start(self.core.now));
+        let serving = self.core.trusted.anything() && !holds_back && !self.core.disk.is_hung;
+        let (has_room, height) = (!self.core.disk.is_full, self.core.height.own);
+        let advice = matches!(reply.to, Address::Client(_))
+            .then(|| self.core.adviser.next_advice(self.core.image.values.bytes()).into());
+        let (events, promised) = (self.events.end(), self.core.image.meta.promised);
+        let unheard = self.exclusion.unheard(&self.core);
+        let endorsement = self.core.endorse(&reply.vector);
+        self.core.answer_now(
+            reply,
+            Answer::Pong {
+                serving,
+                has_room,
+                height,
+                events,
+                promised,
+                endorsement,
+                unheard,
+                advice,
+                load: self.demand.load,
+                tombstones: self.events.tombstones(self.core.census.pruned),
+                doubts_channels: !self.core.trusted.every_channel(),
+                loss: self.core.image.meta.tripwire.tripped().map(Box::new),
+                has_accepted_a_loss: self.core.image.meta.setback == Setback::Marked,
+                proof_wait_ms: self.proof_wait.left().map_or(0, |left| left.as_millis() as u32),
+            },
+        );
+    }
+}

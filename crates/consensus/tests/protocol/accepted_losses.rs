@@ -1,0 +1,36 @@
+//! Stores on which an earlier release accepted a loss.
+
+use channel::ChannelName;
+
+use crate::bench::prelude::*;
+use crate::{bench::*, proofs::*};
+
+const LOST: ChannelName = ChannelName::of_first_node(0xc);
+const NEW: ChannelName = ChannelName::of_first_node(0xd);
+
+#[test]
+fn a_late_proof_stops_only_its_channel_unless_that_was_opened_since_the_upgrade() {
+    let mut bench = Bench::new();
+    let mut backups = bench.disks.clone();
+    bench.open(LOST);
+    let secrets = [A, LOST].map(|id| (id, revoke(&mut bench, id)));
+    bench.silence_writers();
+    // The other two were away when the loss was accepted.
+    backups[..3].iter_mut().for_each(|disk| disk.image.meta.setback = Setback::Accepted);
+    roll_back(&mut bench, &backups);
+    for index in replicas() {
+        bench.restore(index, Disk::default());
+        bench.wait_until(|bench| bench.trusted().len() == 5);
+    }
+    let writer = bench.new_writer();
+    secrets.into_iter().for_each(|(id, it)| assert_eq!(check(&mut bench, writer, id, it), Verdict::Behind));
+    bench.wait(1000);
+    assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(0)]);
+
+    let opening = bench.opening(NEW);
+    bench.save(writer, NEW, opening).unwrap();
+    let backups = bench.disks.clone();
+    bench.advance(writer, NEW, 1);
+    replicas().for_each(|index| bench.restore(index, backups[usize::from(index)].clone()));
+    bench.wait_until(|bench| behind(bench).len() == 5);
+}

@@ -1,0 +1,103 @@
+//! A replica with a full disk misses updates, and still follows the chain.
+
+use std::ops::Range;
+
+use channel::{Direction, Preimage};
+use counterparty::Routed;
+use policy::Undefended;
+
+use crate::bench::prelude::*;
+use crate::bench::*;
+
+fn fill(bench: &mut Bench, full: Range<usize>) {
+    let disk = DiskStatus { is_full: true, ..DiskStatus::default() };
+    bench.replicas[full].iter_mut().flatten().for_each(|one| one.set_disk(disk.clone(), &Gaps::default()));
+    bench.wait(500);
+}
+
+fn offer(bench: &mut Bench) -> (Preimage, FailedHtlc) {
+    let onward = Routed { payment: 1, direction: Direction::Offered, amount_sat: 10_000, expiry: 1_000 };
+    let state = bench.peers[&B].state().next_with(&[onward]);
+    bench.save(0, B, state.step(bench.signer().commitment_point(B, 1))).unwrap();
+    bench.wait(500);
+    let preimage = state.preimages().next().unwrap();
+    (preimage, FailedHtlc { payment_hash: preimage.hash(), cltv_expiry: 1_000, is_absent: false })
+}
+
+fn on_chain(bench: &mut Bench) -> OnChain {
+    match bench.run(0, Operation::OnChain { channel: B }) {
+        Ok(Reply::OnChain(found)) => found,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_preimage_that_only_a_full_replica_sees_on_chain_reaches_the_others() {
+    for is_pruned_at_once in [false, true] {
+        let mut bench = Bench::new();
+        fill(&mut bench, 4..5);
+        let (preimage, _) = offer(&mut bench);
+        let full = bench.replicas[4].as_mut().unwrap();
+        full.learn_preimages(&[(B, preimage)]);
+        if is_pruned_at_once {
+            full.prune(B);
+        }
+        bench.wait(1000);
+        for index in replicas() {
+            assert!(bench.record(index, B).preimages().eq([preimage]), "{index} {is_pruned_at_once}");
+        }
+    }
+}
+
+#[test]
+fn a_replica_that_has_missed_updates_vouches_for_no_fee_wallet() {
+    let mut bench = Bench::new();
+    fill(&mut bench, 0..2);
+    // As if the Bitcoin nodes of the other three were down.
+    bench.pass_only(|_, to, message| {
+        let asks =
+            is_request(message, |request| matches!(request, Request::Inquire(Inquiry::Outlook { .. })));
+        !asks || matches!(to, Address::Replica(0 | 1))
+    });
+    bench.wait(4000);
+    assert!(bench.run(0, Operation::MayForward(Vec::new())).is_ok());
+    offer(&mut bench);
+    bench.wait(7000);
+    let declined = Refusal::Forward(Undefended::ChainUnknown).into();
+    assert_eq!(bench.run(0, Operation::MayForward(Vec::new())).err(), Some(declined));
+}
+
+#[test]
+fn five_full_replicas_tell_of_a_failed_htlc_unless_they_have_missed_something() {
+    for reporting in [0..2, 2..5] {
+        let mut bench = Bench::new();
+        fill(&mut bench, 0..2);
+        let (_, failed) = offer(&mut bench);
+        fill(&mut bench, 2..5);
+        let now = bench.now;
+        let reporters = bench.replicas[reporting.clone()].iter_mut().flatten();
+        reporters.for_each(|replica| {
+            replica.report_final_close(now, B, Unpaid { failed: vec![failed], ..Unpaid::default() })
+        });
+        bench.wait(1000);
+        let found = on_chain(&mut bench);
+        let is_current = reporting.start == 2;
+        assert_eq!((found.is_close_final, found.failed_htlcs == [failed]), (is_current, is_current));
+    }
+}
+
+#[test]
+fn a_final_close_comes_with_a_preimage_that_no_peer_has_copied_yet() {
+    let mut bench = Bench::new();
+    let (preimage, _) = offer(&mut bench);
+    bench.pass_only(|_, to, message| {
+        to != Address::Replica(0) || !is_request(message, |request| matches!(request, Request::Fetch(_)))
+    });
+    let (now, first) = (bench.now, bench.replicas[0].as_mut().unwrap());
+    first.learn_preimages(&[(B, preimage)]);
+    first.report_final_close(now, B, Unpaid::default());
+    bench.wait(1000);
+    let found = on_chain(&mut bench);
+    assert!((1..5).all(|index| bench.record(index, B).preimages().next().is_none()));
+    assert_eq!((found.is_close_final, found.preimages), (true, vec![preimage]));
+}

@@ -1,0 +1,296 @@
+//! The node's values: fencing, write-back, catching up and rejoining.
+
+use std::sync::Arc;
+
+use crate::bench::prelude::*;
+use crate::bench::*;
+
+fn put_of(id: u32, bytes: &[u8]) -> Operation {
+    Operation::PutValue { id: ValueId(id), bytes: bytes.into() }
+}
+
+fn put(bench: &mut Bench, writer: usize, id: u32, bytes: &[u8]) -> Result<(), Error> {
+    bench.run(writer, put_of(id, bytes)).map(drop)
+}
+
+fn read(bench: &mut Bench, writer: usize) -> Vec<(u32, Vec<u8>)> {
+    let Ok(Reply::Values(read)) = bench.run(writer, Operation::ReadValues) else { panic!("not read") };
+    read.values.iter().map(|(id, bytes)| (id.0, bytes.to_vec())).collect()
+}
+
+fn held(bench: &Bench, replica: u8, id: u32) -> Option<&[u8]> {
+    bench.disks[usize::from(replica)].image.values.get(ValueId(id)).map(|value| &*value.bytes)
+}
+
+fn is_put(message: &Message) -> bool {
+    is_request(message, |request| matches!(request, Request::PutValues { .. }))
+}
+
+fn is_value_fetch(message: &Message) -> bool {
+    is_request(message, |request| matches!(request, Request::FetchValues(_)))
+}
+
+fn copies_values_between_replicas(from: Address, message: &Message) -> bool {
+    matches!(from, Address::Replica(_)) && is_value_fetch(message)
+}
+
+/// Leaves the put on replica 0 alone, and the others unable to copy it.
+fn put_on_one(bench: &mut Bench, id: u32, bytes: &[u8]) {
+    bench.pass_only(|from, to, message| {
+        !copies_values_between_replicas(from, message) && (!is_put(message) || to == Address::Replica(0))
+    });
+    bench.submit(0, put_of(id, bytes));
+    bench.deliver();
+}
+
+/// More than a page by bytes, and more than a page by count.
+fn fill(bench: &mut Bench) -> Vec<(u32, Vec<u8>)> {
+    let len = |id| if id < 40 { MAX_VALUE_BYTES } else { 3 };
+    let all: Vec<_> = (0..9000).map(|id| (id, vec![id as u8; len(id)])).collect();
+    all.iter().for_each(|(id, bytes)| put(bench, 0, *id, bytes).unwrap());
+    all
+}
+
+#[test]
+fn the_next_writer_reads_the_last_put_of_each_value_and_none_is_a_channel() {
+    let mut bench = Bench::new();
+    for (id, bytes) in [(0xa, &b"old"[..]), (1, b"freed"), (0xa, b"new"), (1, b""), (7, b"x")] {
+        put(&mut bench, 0, id, bytes).unwrap();
+    }
+    let Ok(Reply::Values(first)) = bench.run(0, Operation::ReadValues) else { panic!() };
+    let next = bench.new_writer();
+    let Ok(Reply::Values(second)) = bench.run(next, Operation::ReadValues) else { panic!() };
+    assert_eq!(second.values, [(ValueId(7), Arc::from(&b"x"[..])), (ValueId(0xa), Arc::from(&b"new"[..]))]);
+    assert!(second.epoch > first.epoch);
+    assert_eq!(put(&mut bench, 0, 7, b"late"), Err(Error::Fenced));
+
+    let status = bench.status(2);
+    assert_eq!((status.open, status.values, status.value_bytes), (2, 2, 4));
+    // A damaged table is written again from these, the freed value among them.
+    assert_eq!(bench.disks[2].image.records().filter(|record| record.id().is_value()).count(), 3);
+    let listed = bench.run(next, Operation::List { from: Default::default(), limit: 10 });
+    assert!(matches!(listed, Ok(Reply::List(channels)) if channels.len() == 2));
+}
+
+#[test]
+fn an_operator_can_neither_read_nor_write_a_value() {
+    let epoch = Epoch::default();
+    let requests = [
+        Request::PutValues { epoch, values: Vec::new() },
+        Request::ListValues { epoch, from: ValueId(0) },
+        Request::FetchValues(Vec::new()),
+    ];
+    assert!(
+        requests
+            .iter()
+            .all(|request| request.allowed_for(Role::Node) && !request.allowed_for(Role::Operator))
+    );
+}
+
+#[test]
+fn a_put_that_was_on_its_way_during_a_takeover_is_never_acknowledged() {
+    let mut bench = Bench::new();
+    // The old writer hears of no rival, and its replicas have only promised.
+    bench.pass_only(|_, _, message| !is_put(message));
+    let late = bench.submit(0, put_of(1, b"late"));
+    bench.deliver();
+    let epoch = Epoch { counter: 9, random: 9 };
+    for replica in bench.replicas.iter_mut().flatten() {
+        let body = Body::Request(Request::ListValues { epoch, from: ValueId(0) });
+        replica.receive(bench.now, Address::Client(u64::MAX), Message { id: 0, head: HEAD, body });
+    }
+    bench.heal();
+    bench.deliver_held();
+    bench.deliver();
+    assert!(!bench.has_ended(late) && replicas().all(|replica| held(&bench, replica, 1).is_none()));
+    // That rival never announced itself, so the writer takes a new epoch and goes on.
+    bench.result(late).unwrap();
+    assert!(bench.disks[0].image.values.get(ValueId(1)).unwrap().stamp.epoch > epoch);
+}
+
+#[test]
+fn what_a_read_finds_on_one_replica_it_leaves_on_three() {
+    for bytes in [&b"new"[..], b""] {
+        let mut bench = Bench::new();
+        put(&mut bench, 0, 1, b"old").unwrap();
+        put_on_one(&mut bench, 1, bytes);
+        bench.pass_only(|from, _, message| {
+            !copies_values_between_replicas(from, message) && from != Address::Client(0)
+        });
+        let next = bench.new_writer();
+        let found = read(&mut bench, next);
+        assert_eq!(found.first().map_or(&[][..], |(_, bytes)| bytes), bytes);
+        assert!(replicas().filter(|replica| held(&bench, *replica, 1) == Some(bytes)).count() >= MAJORITY);
+    }
+}
+
+#[test]
+fn an_old_put_that_comes_late_replaces_nothing() {
+    let mut bench = Bench::new();
+    put_on_one(&mut bench, 1, b"first");
+    bench.heal();
+    put(&mut bench, 0, 1, b"second").unwrap();
+    bench.deliver_held();
+    bench.wait(500);
+    assert!(replicas().all(|replica| held(&bench, replica, 1) == Some(b"second")));
+}
+
+#[test]
+fn many_pages_are_read_with_two_replicas_dead_and_a_fetch_lost() {
+    let mut bench = Bench::new();
+    let all = fill(&mut bench);
+    [3, 4].into_iter().for_each(|replica| bench.kill(replica));
+    let next = bench.new_writer();
+    bench.pass_only(|_, to, message| to != Address::Replica(1) || !is_value_fetch(message));
+    assert!(read(&mut bench, next) == all);
+    assert!(!bench.held.is_empty());
+}
+
+#[test]
+fn no_value_falls_between_pages_that_end_at_different_ids() {
+    let mut bench = Bench::new();
+    for (holder, ids) in [(0, 0..40), (1, 100..140)] {
+        bench.pass_only(move |from, to, message| {
+            let is_holder = [holder, 3, 4].map(Address::Replica).contains(&to);
+            !copies_values_between_replicas(from, message) && (is_holder || !is_put(message))
+        });
+        ids.for_each(|id| put(&mut bench, 0, id, &vec![1; MAX_VALUE_BYTES]).unwrap());
+    }
+    [3, 4].into_iter().for_each(|replica| bench.kill(replica));
+    bench.pass_only(|from, _, message| !copies_values_between_replicas(from, message));
+    assert_eq!(read(&mut bench, 0).len(), 80);
+}
+
+#[test]
+fn a_replica_that_was_away_or_lost_its_disk_copies_every_value() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[0, 1, 2, 3]);
+    fill(&mut bench);
+    bench.heal();
+    bench.wait_until(|bench| bench.status(4).values == 9000);
+    bench.restore(3, Disk::default());
+    bench.wait_until(|bench| bench.status(3).trust == Trust::Trusted);
+    assert!(bench.disks.iter().all(|disk| disk.image.values == bench.disks[0].image.values));
+}
+
+#[test]
+fn a_replica_that_still_copies_values_takes_updates_and_puts_but_lists_no_value() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[0, 1, 2]);
+    put(&mut bench, 0, 1, b"kept").unwrap();
+    bench.pass_only(|from, _, message| !copies_values_between_replicas(from, message));
+    bench.restore(2, Disk::default());
+    bench.wait(400);
+    assert!(bench.status(2).trust != Trust::Trusted);
+    [0, 1].into_iter().for_each(|replica| bench.kill(replica));
+    bench.advance(0, A, 1);
+    put(&mut bench, 0, 2, b"new").unwrap();
+    // These three have never seen the first value.
+    assert_eq!(bench.run(0, Operation::ReadValues).unwrap_err(), Refusal::NoMajority.into());
+}
+
+#[test]
+fn a_replica_that_may_have_forgotten_a_promise_takes_no_put() {
+    let mut bench = Bench::new();
+    let old = bench.disks[2].clone();
+    bench.connect_only(&[0, 1, 2]);
+    bench.restore(2, old);
+    let ticket = bench.submit(0, put_of(1, b"x"));
+    assert_eq!(bench.result(ticket).unwrap_err(), Error::Unknown);
+}
+
+#[test]
+fn limits_are_refused_at_once_and_a_value_can_always_be_freed() {
+    let mut bench = Bench::new();
+    let is_bad = |result| matches!(result, Err(Error::Refused(Refusal::BadRequest(_))));
+    assert!(is_bad(put(&mut bench, 0, 0, &vec![0; MAX_VALUE_BYTES + 1])));
+    assert!(is_bad(put(&mut bench, 0, MAX_VALUES, b"x")));
+
+    // They share their bytes.
+    let bytes: Arc<[u8]> = vec![1; MAX_VALUE_BYTES].into();
+    let fitting = (MAX_TOTAL_VALUE_BYTES / MAX_VALUE_BYTES as u64) as u32;
+    for id in (0..fitting).map(ValueId) {
+        bench.run(0, Operation::PutValue { id, bytes: bytes.clone() }).unwrap();
+    }
+    bench.wait(100);
+    assert_eq!(put(&mut bench, 0, fitting, b"x"), Err(Refusal::ValuesFull.into()));
+    let in_reserve = |id| Operation::PutValueInReserve { id: ValueId(id), bytes: bytes.clone() };
+    let reserve = fitting..fitting + (quorum::VALUE_RESERVE_BYTES / MAX_VALUE_BYTES as u64) as u32;
+    reserve.clone().for_each(|id| drop(bench.run(0, in_reserve(id)).unwrap()));
+    bench.wait(100);
+    assert_eq!(bench.run(0, in_reserve(reserve.end)).err(), Some(Refusal::ValuesFull.into()));
+    reserve.for_each(|id| put(&mut bench, 0, id, b"").unwrap());
+    put(&mut bench, 0, 0, b"smaller").unwrap();
+    bench.wait(100);
+    put(&mut bench, 0, fitting, b"x").unwrap();
+
+    for replica in bench.replicas.iter_mut().flatten() {
+        replica.set_disk(DiskStatus { is_full: true, ..DiskStatus::default() }, &Gaps::default());
+    }
+    bench.wait(100);
+    assert_eq!(put(&mut bench, 0, 0, b"x"), Err(Refusal::DisksFull.into()));
+    put(&mut bench, 0, 0, b"").unwrap();
+}
+
+#[test]
+fn a_put_does_not_wait_for_the_puts_that_follow_it_to_the_same_id() {
+    let mut bench = Bench::new();
+    let put = |byte| Operation::PutValue { id: ValueId(1), bytes: [byte].into() };
+    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::ValuesSaved)));
+    let first = bench.submit(0, put(1));
+    bench.deliver();
+    let answers = std::mem::take(&mut bench.held);
+    let second = bench.submit(0, put(2));
+    bench.deliver();
+    bench.pass_only(|_, _, _| true);
+    let later_answers = std::mem::replace(&mut bench.held, answers);
+    bench.deliver_held();
+    bench.deliver();
+    assert!(bench.has_ended(first) && !bench.has_ended(second));
+    bench.held = later_answers;
+    bench.deliver_held();
+    assert!(bench.result(first).is_ok() && bench.result(second).is_ok());
+}
+
+#[test]
+fn a_read_waits_for_values_that_take_seconds_to_arrive_and_asks_for_each_once() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 1, b"one").unwrap();
+    bench.pass_only(|_, _, message| !is_value_fetch(message));
+    let ticket = bench.submit(0, Operation::ReadValues);
+    bench.wait(5);
+    // The pongs wait behind the values.
+    bench.pass_only(|_, to, message| match &message.body {
+        Body::Answer(Answer::Pong { .. }) => matches!(to, Address::Replica(_)),
+        _ => !is_value_fetch(message),
+    });
+    for _ in 0..30 {
+        replicas().for_each(|replica| bench.writers[0].hear_part_of_answer(bench.now, replica));
+        bench.wait(100);
+    }
+    let fetches = bench
+        .held
+        .iter()
+        .filter(|(from, _, sent)| matches!(from, Address::Client(_)) && is_value_fetch(sent));
+    assert_eq!(fetches.count(), 1);
+    bench.heal();
+    bench.deliver_held();
+    assert!(matches!(bench.result(ticket), Ok(Reply::Values(read)) if read.values.len() == 1));
+}
+
+#[test]
+fn a_read_does_not_wait_for_good_for_one_replica_that_sends_slowly() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 1, b"one").unwrap();
+    bench.pass_only(|_, _, message| !is_value_fetch(message));
+    let ticket = bench.submit(0, Operation::ReadValues);
+    bench.wait(5);
+    let asked = bench.held.iter().find(|(_, _, sent)| is_value_fetch(sent)).map(|(_, to, _)| *to);
+    let Some(Address::Replica(slow)) = asked else { panic!("{asked:?}") };
+    bench.pass_only(move |_, to, message| to != Address::Replica(slow) || !is_value_fetch(message));
+    for _ in 0..110 {
+        bench.writers[0].hear_part_of_answer(bench.now, slow);
+        bench.wait(100);
+    }
+    assert!(matches!(bench.result(ticket), Ok(Reply::Values(read)) if read.values.len() == 1));
+}

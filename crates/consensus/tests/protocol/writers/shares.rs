@@ -1,0 +1,253 @@
+//! Three shares of one attempt prove an update that has given way, and no others stop a channel.
+
+use channel::Step;
+
+use super::tails::{number_in_the_end, read, restart, strand};
+use crate::bench::prelude::*;
+use crate::bench::*;
+
+const SIDES: [&[u8]; 3] = [&[0, 1, 2], &[0, 1, 2, 3], &[0, 1, 2, 3, 4]];
+
+#[derive(Clone, Copy, Debug)]
+enum OnImages {
+    Connects,
+    Vetoes,
+    Forks,
+    Closes,
+}
+
+fn await_trust(bench: &mut Bench) {
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+}
+
+fn put_back(bench: &mut Bench, index: u8, disk: &Disk) {
+    bench.restore(index, disk.clone());
+    await_trust(bench);
+    bench.idle(Time::from_millis(600));
+}
+
+/// `save` revokes commitment 0, and power is cut. Returns the real disks, with the images in service.
+fn on_images(node: OnImages, save: impl FnOnce(&mut Bench, Step)) -> (Bench, [Disk; 5]) {
+    let mut bench = Bench::new();
+    bench.wait(300);
+    let (images, step) = (bench.disks.clone(), bench.next_step(A, 1));
+    save(&mut bench, step.clone());
+    bench.silence_writers();
+    bench.heal();
+    let real = bench.disks.clone();
+    assert!(real.iter().all(|disk| disk.image.channels[&A].saved_count() == 1));
+    replicas().zip(images).for_each(|(index, image)| bench.restore(index, image));
+    await_trust(&mut bench);
+    let writer = bench.new_writer();
+    match node {
+        OnImages::Connects => {}
+        OnImages::Vetoes => {
+            bench.connect_only(SIDES[1]);
+            assert_eq!(read(&mut bench, writer).seq, 0);
+            assert!(bench.record(0, A).veto.is_some());
+            bench.heal();
+        }
+        OnImages::Forks => drop(bench.save(writer, A, Step { holder: None, ..step }).unwrap()),
+        OnImages::Closes => assert_eq!(bench.close(writer, A), Ok(0)),
+    }
+    bench.wait(600);
+    bench.silence_writers();
+    (bench, real)
+}
+
+fn save_on(side: &'static [u8]) -> impl FnOnce(&mut Bench, Step) {
+    move |bench, step| {
+        bench.connect_only(side);
+        assert!(bench.save(0, A, step).unwrap().secret.is_some());
+    }
+}
+
+/// The commitment that each replica would sign after a close.
+fn signed(bench: &mut Bench) -> [Option<u64>; 5] {
+    let writer = restart(bench);
+    _ = bench.close(writer, A);
+    bench.idle(Time::from_millis(600));
+    [0, 1, 2, 3, 4].map(|index| {
+        let record = bench.record(index, A);
+        record.frozen().filter(|_| !record.is_outdated())?.0.holder_number()
+    })
+}
+
+fn return_in_every_order(node: OnImages, expected: Option<u64>) {
+    for side in SIDES {
+        let (mut bench, real) = on_images(node, save_on(side));
+        let images = bench.disks.clone();
+        for number in 0..120 {
+            bench.disks = images.clone();
+            replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+            let (mut away, mut digits) = (Vec::from_iter(replicas()), number);
+            for left in (1..=5).rev() {
+                let index = away.remove(digits % left);
+                digits /= left;
+                put_back(&mut bench, index, &real[usize::from(index)]);
+                if number % 7 == left {
+                    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+                    await_trust(&mut bench);
+                }
+            }
+            assert_eq!(signed(&mut bench), [expected; 5], "saved on {side:?}, order {number}");
+            bench.silence_writers();
+        }
+    }
+}
+
+#[test]
+fn the_last_update_outlasts_a_node_that_connected_to_images() {
+    return_in_every_order(OnImages::Connects, Some(1));
+}
+
+#[test]
+fn the_last_update_outlasts_a_veto_on_images() {
+    return_in_every_order(OnImages::Vetoes, Some(1));
+}
+
+#[test]
+fn a_fork_on_images_is_not_signed_below_the_last_update() {
+    return_in_every_order(OnImages::Forks, None);
+}
+
+#[test]
+fn nor_is_a_state_that_images_froze() {
+    return_in_every_order(OnImages::Closes, None);
+}
+
+fn assert_outlasts_images(save: impl FnOnce(&mut Bench, Step)) {
+    let (mut bench, real) = on_images(OnImages::Connects, save);
+    (0..3).zip(&real).for_each(|(index, disk)| put_back(&mut bench, index, disk));
+    assert_eq!(signed(&mut bench), [Some(1); 5]);
+}
+
+fn is_update(message: &Message) -> bool {
+    is_request(message, |request| matches!(request, Request::Update(..)))
+}
+
+#[test]
+fn a_share_for_a_tail_that_was_first_copied_counts() {
+    assert_outlasts_images(|bench, step| {
+        bench.pass_only(|_, to, message| to == Address::Replica(0) || !is_update(message));
+        let ticket = bench.submit(0, Operation::Update { channel: A, step });
+        bench.wait_until(|bench| bench.record(2, A).tail.is_some());
+        bench.heal();
+        bench.deliver_held();
+        bench.result(ticket).unwrap();
+    });
+}
+
+#[test]
+fn a_share_still_counts_once_its_replica_has_given_a_later_one() {
+    assert_outlasts_images(|bench, step| {
+        save_on(SIDES[0])(bench, step);
+        bench.silence_writers();
+        let (from, _, mut again) = bench.held.iter().find(|(.., held)| is_update(held)).unwrap().clone();
+        let Body::Request(Request::Update(proposal, _)) = &mut again.body else { unreachable!() };
+        proposal.stamp.attempt += 1;
+        let stamp = proposal.stamp;
+        bench.replicas[0].as_mut().unwrap().receive(bench.now, from, again);
+        bench.deliver();
+        assert_eq!(bench.record(0, A).tail.as_ref().unwrap().stamp, stamp);
+    });
+}
+
+#[test]
+fn three_old_disks_that_never_held_a_step_together_do_not_bring_it_back() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    bench.submit(0, Operation::Update { channel: A, step });
+    let old = [0, 1, 2].map(|index| {
+        bench.pass_only(move |_, to, message| to == Address::Replica(index) || !is_update(message));
+        bench.wait_until(|bench| bench.record(index, A).tail.is_some());
+        let old = bench.disks[usize::from(index)].clone();
+        bench.pass_only(|_, _, message| !is_update(message));
+        put_back(&mut bench, index, &Disk::default());
+        old
+    });
+    let writer = restart(&mut bench);
+    bench.heal();
+    assert_eq!(read(&mut bench, writer).seq, 0);
+    (0..).zip(&old).for_each(|(index, disk)| put_back(&mut bench, index, disk));
+    assert_eq!(number_in_the_end(&mut bench), 0);
+}
+
+#[test]
+fn nor_does_a_third_replica_that_only_copied_it() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    strand(&mut bench, A, step);
+    let mut old = bench.disks.clone();
+    old[2].image.apply(Change::Merge { record: bench.record(0, A).clone().into(), history: Vec::new() });
+    let writer = bench.new_writer();
+    assert_eq!(read(&mut bench, writer).seq, 0);
+    bench.heal();
+    (0..3).zip(&old).for_each(|(index, disk)| put_back(&mut bench, index, disk));
+    assert_eq!(number_in_the_end(&mut bench), 0);
+}
+
+#[test]
+fn five_shares_of_an_invalid_update_stop_nothing() {
+    let (mut bench, real) = on_images(OnImages::Connects, |bench, step| {
+        bench.sheds = |_| true;
+        bench.submit(0, Operation::Update { channel: A, step: with_bad_signature(step) });
+        bench.wait_until(|bench| replicas().all(|index| bench.record(index, A).tail.is_some()));
+        bench.sheds = |_| false;
+    });
+    for (index, disk) in replicas().zip(&real) {
+        // A peer's fetch would have the tail checked.
+        bench.pass_only(move |_, to, message| {
+            to != Address::Replica(index) || !is_request(message, |r| matches!(r, Request::Fetch(_)))
+        });
+        put_back(&mut bench, index, disk);
+    }
+    assert_eq!(number_in_the_end(&mut bench), 0);
+}
+
+#[test]
+fn a_writers_veto_or_rival_keeps_the_shares_until_a_saved_state_has_come_as_far() {
+    for is_veto in [true, false] {
+        let mut bench = Bench::new();
+        let step = bench.next_step(A, 1);
+        strand(&mut bench, A, step.clone());
+        // Replica 0 hears the writer, and nobody hears it.
+        bench.pass_only(|from, _, _| !matches!(from, Address::Replica(0 | 1)));
+        let writer = bench.new_writer();
+        if is_veto {
+            assert_eq!(read(&mut bench, writer).seq, 0);
+            assert!(bench.record(0, A).veto.is_some());
+        }
+        bench.save(writer, A, Step { holder: None, ..step.clone() }).unwrap();
+        bench.connect_only(&[0, 2, 3, 4]);
+        bench.wait(2000);
+        assert_ne!(bench.record(2, A).shares, Shares::default());
+        bench.save(writer, A, Step { holder: step.holder, ..Step::default() }).unwrap();
+        bench.heal();
+        bench.wait(2000);
+        assert!(replicas().all(|index| bench.record(index, A).shares == Shares::default()));
+    }
+}
+
+#[test]
+fn a_tail_that_outranks_the_images_writer_still_stops_their_freeze() {
+    let (mut bench, real) = on_images(OnImages::Closes, |bench, step| {
+        let [_, writer] = [restart(bench), restart(bench)];
+        bench.save(writer, A, step).unwrap();
+    });
+    replicas().zip(&real).for_each(|(index, disk)| put_back(&mut bench, index, disk));
+    assert_eq!(signed(&mut bench), [None; 5]);
+}
+
+#[test]
+fn a_share_for_a_saved_update_waits_for_its_receipt_to_be_flushed() {
+    let mut bench = Bench::new();
+    bench.wait(300);
+    let step = bench.next_step(A, 1);
+    save_on(SIDES[0])(&mut bench, step);
+    bench.wait_until(|bench| bench.record(0, A).tail.is_none());
+    let (from, _, again) = bench.held.iter().find(|(.., held)| is_update(held)).unwrap().clone();
+    let replica = bench.replicas[0].as_mut().unwrap();
+    replica.receive(bench.now, from, again);
+    assert!(replica.take_effects().writes.iter().any(|write| write.change.needs_flush()));
+}

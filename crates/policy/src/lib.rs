@@ -1,0 +1,14 @@
+//! What the cluster declines although it is valid, and what defending the rest will cost. Nothing here does I/O or
+//! knows of replicas.
+
+mod admission;
+mod ledger;
+mod mass_close;
+mod prices;
+mod rations;
+
+pub use admission::{BYTES_PER_PAST_HTLC, Limits, Node, OverLimit, Undefended};
+pub use ledger::Ledger;
+pub use mass_close::MassClose;
+pub use prices::{HtlcBatch, Prices};
+pub use rations::Rations;

@@ -1,0 +1,293 @@
+//! Which new steps the writer sends, and which it refuses.
+//!
+//! If each replica judged by its own limits, some could store an update that the rest refuse, and a freeze
+//! could then choose it. So the writer settles the limits and judges, before it sends anything.
+
+use std::cmp::Reverse;
+
+use channel::{ChannelName, Htlc, Invalid, Step, Update};
+use policy::{Ledger, Limits, Node, OverLimit, Undefended};
+use quorum::{Advice, Answer, Fact, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time, prefix};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{
+    call::Call,
+    forwards::{Forwards, Verdict},
+};
+use policy::Rations;
+
+/// What one run of a replica has said.
+struct Heard {
+    run: u64,
+    limits: Limits,
+    unfunded_channels: u64,
+    value_bytes: u64,
+    unpaid_htlcs_an_hour: Option<u64>,
+    misfunded: FxHashSet<ChannelName>,
+}
+
+/// What the writer knows of a channel that it has read or opened under its epoch.
+struct Account {
+    ledger: Ledger,
+    /// The ledger once the step in flight is saved, and what its forwards cost.
+    in_flight: Option<(Ledger, u64)>,
+}
+
+/// How far one step has come.
+#[derive(Default)]
+pub(super) struct Case {
+    /// It may have been held up on its way, and must not undo a step that has overtaken it.
+    may_be_late: bool,
+    since: Option<Time>,
+    /// Those of its new HTLCs that pay an incoming one onward, once the replicas have been asked.
+    forwards: Option<Vec<Htlc>>,
+    /// It is judged only once, or a later attempt could refuse what an earlier one has stored.
+    is_admitted: bool,
+}
+
+impl Case {
+    pub fn new(may_be_late: bool) -> Self {
+        Self { may_be_late, ..Self::default() }
+    }
+}
+
+pub(super) enum Next {
+    Send,
+    Refuse(Refusal),
+    /// A majority must answer this first.
+    Ask(Request),
+    Wait,
+}
+
+/// The limits allow what three replicas allow, so no minority can loosen them. Until three have been heard, the
+/// defaults hold.
+#[derive(Default)]
+pub(super) struct Admission {
+    heard: [Option<Heard>; REPLICAS],
+    accounts: FxHashMap<ChannelName, Box<Account>>,
+    pub forwards: Forwards,
+    rations: Rations,
+    pub node: Node,
+}
+
+impl Admission {
+    pub fn align(&self, channel: ChannelName, step: &mut Step) {
+        if let Some(ledger) = self.ledger(channel) {
+            ledger.align(step);
+        }
+    }
+
+    fn ledger(&self, channel: ChannelName) -> Option<&Ledger> {
+        self.accounts.get(&channel).map(|account| &account.ledger)
+    }
+
+    /// Judges a step that is not saved yet. It is asked again after each [`Next::Ask`] and [`Next::Wait`].
+    pub fn review(&mut self, now: Time, update: &Update, case: &mut Case) -> Next {
+        if case.is_admitted {
+            return Next::Send;
+        }
+        let judged =
+            if update.seq == 0 { self.judge_opening(&update.step) } else { self.judge(now, update, case) };
+        let next = judged.unwrap_or_else(Next::Refuse);
+        case.is_admitted = matches!(next, Next::Send);
+        next
+    }
+
+    /// Here and below, a step that is not valid goes out, and the replicas say what is wrong with it.
+    fn judge_opening(&self, step: &Step) -> Result<Next, Refusal> {
+        let ledger = Ledger::opened_by(step).filter(|ledger| ledger.can_judge(step));
+        if let Some((ledger, params)) = ledger.zip(step.open.as_ref()) {
+            let (limits, unfunded) = (self.limits(), self.third_lowest(|one| one.unfunded_channels));
+            limits.admit_opening(params, unfunded.unwrap_or(0), self.node)?;
+            ledger.admit(step, &limits, self.node)?;
+        }
+        Ok(Next::Send)
+    }
+
+    fn judge(&mut self, now: Time, update: &Update, case: &mut Case) -> Result<Next, Refusal> {
+        let (channel, step, limits) = (update.channel, &update.step, self.limits());
+        let is_misfunded = self.third_lowest(|one| one.misfunded.contains(&channel)) == Some(true);
+        let account = self.accounts.get_mut(&channel);
+        let Some(account) = account.filter(|account| step.open.is_none() && account.ledger.can_judge(step))
+        else {
+            return Ok(Next::Send);
+        };
+        let ledger = &account.ledger;
+        if case.may_be_late && ledger.is_replaced_by(step) {
+            return Err(Invalid::OutOfOrder.into());
+        }
+        if is_misfunded {
+            return Err(OverLimit::Misfunded.into());
+        }
+        let offered = if self.node == Node::AsksFirst { Vec::new() } else { ledger.offered_by(step) };
+        if !offered.is_empty() && ledger.is_full(&limits) {
+            return Err(Refusal::Forward(Undefended::ChannelFull));
+        }
+        let next = ledger.admit(step, &limits, self.node)?;
+
+        let (htlcs, since) = (case.forwards.as_ref().unwrap_or(&offered), *case.since.get_or_insert(now));
+        let onward = step.counterparty.as_ref().map(|theirs| &theirs.commitment);
+        let verdict = if htlcs.is_empty() {
+            Verdict::Defended(0)
+        } else {
+            self.forwards.judge(now, since, htlcs, onward)
+        };
+        let cost_sat = match verdict {
+            Verdict::Defended(cost_sat) => cost_sat,
+            // The node's own payments go on. Telling them apart takes a round, so it is done only now.
+            _ if case.forwards.is_none() => {
+                let hashes = offered.iter().map(|htlc| prefix(&htlc.payment_hash)).collect();
+                return Ok(Next::Ask(Request::Inquire(Inquiry::Incoming(hashes))));
+            }
+            Verdict::Wait => return Ok(Next::Wait),
+            Verdict::Refused(cause) => return Err(self.forwards.refuse(now, cause)),
+        };
+        if self.rations.are_in_force() && !self.rations.take(now, channel, ledger.received_by(step)) {
+            return Err(Refusal::DisksFull);
+        }
+        self.forwards.begin(cost_sat);
+        account.in_flight = Some((next, cost_sat));
+        Ok(Next::Send)
+    }
+
+    /// A majority has answered a [`Next::Ask`]. `waiting` is the step that it was for, unless its caller gave up.
+    pub fn answered(&self, channel: ChannelName, call: &Call, waiting: Option<(&Step, &mut Case)>) {
+        let (Some(ledger), Request::Inquire(Inquiry::Incoming(asked)), Some((step, case))) =
+            (self.ledger(channel), &call.request, waiting)
+        else {
+            return;
+        };
+        let offered = ledger.offered_by(step);
+        let is_incoming = |place: usize| {
+            call.poll.answers().any(|(_, answer)| {
+                matches!(answer, Answer::Insight(Insight::Incoming(found)) if found.get(place) == Some(&true))
+            })
+        };
+        if offered.iter().map(|htlc| prefix(&htlc.payment_hash)).eq(asked.iter().copied()) {
+            let forwards = offered.into_iter().enumerate().filter(|(place, _)| is_incoming(*place));
+            case.forwards = Some(forwards.map(|(_, htlc)| htlc).collect());
+        }
+    }
+
+    /// Takes up a channel from a majority's tips. `seq` is that of the newest saved update among them.
+    pub fn read(&mut self, channel: ChannelName, call: &Call, seq: Option<u64>) {
+        let (mut newest, mut excess_sat) = (None, 0);
+        for (_, answer) in call.poll.answers() {
+            if let Answer::Tip { saved, ledger, earlier_excess_sat, .. } = answer {
+                excess_sat = excess_sat.max(*earlier_excess_sat);
+                if saved.as_ref().map(|saved| saved.seq) == seq {
+                    newest = ledger.as_deref();
+                }
+            }
+        }
+        self.forwards.padding.note(channel, newest.and_then(Ledger::holder_commitment));
+        match newest.map(|ledger| ledger.clone().with_earlier_excess(excess_sat)) {
+            Some(ledger) => self.accounts.insert(channel, Box::new(Account { ledger, in_flight: None })),
+            None => self.accounts.remove(&channel),
+        };
+    }
+
+    /// A step is saved for the first time under this epoch.
+    pub fn saved(&mut self, now: Time, channel: ChannelName, step: &Step) {
+        if let Some(ledger) = Ledger::opened_by(step) {
+            self.accounts.insert(channel, Box::new(Account { ledger, in_flight: None }));
+        }
+        let Some(account) = self.accounts.get_mut(&channel) else { return };
+        let (next, cost_sat) = account.in_flight.take().unzip();
+        account.ledger = next.unwrap_or_else(|| account.ledger.after(step));
+        if step.holder.is_some() {
+            self.forwards.padding.note(channel, account.ledger.holder_commitment());
+        }
+        self.forwards.end(now, cost_sat.unwrap_or(0));
+    }
+
+    /// The step in flight has ended in another way.
+    pub fn not_saved(&mut self, now: Time, channel: ChannelName) {
+        let in_flight = self.accounts.get_mut(&channel).and_then(|account| account.in_flight.take());
+        self.forwards.end(now, in_flight.map_or(0, |(_, cost_sat)| cost_sat));
+    }
+
+    /// The writer need not wait for a replica to tell of its own order.
+    pub fn close_ordered(&mut self, now: Time, channel: ChannelName) {
+        self.foresee_closed(channel);
+        self.forwards.outlooks.foreseen.ordered(now, channel);
+    }
+
+    pub fn found_sealed(&mut self, now: Time, channel: ChannelName) {
+        self.foresee_closed(channel);
+        self.forwards.outlooks.foreseen.may_be_closed(now, channel);
+    }
+
+    fn foresee_closed(&mut self, channel: ChannelName) {
+        let ledger = self.accounts.get(&channel).map(|account| &account.ledger);
+        let hashes = ledger.into_iter().flat_map(Ledger::received).map(|htlc| prefix(&htlc.payment_hash));
+        self.forwards.outlooks.foreseen.add(channel, hashes);
+    }
+
+    pub fn forget(&mut self, now: Time, channel: ChannelName) {
+        self.not_saved(now, channel);
+        self.forwards.padding.note(channel, None);
+        self.accounts.remove(&channel);
+    }
+
+    pub fn change_epoch(&mut self, now: Time) {
+        self.forwards.took_over_at = now;
+        let in_flight =
+            std::mem::take(&mut self.accounts).into_values().filter_map(|account| account.in_flight);
+        self.forwards.end(now, in_flight.map(|(_, cost_sat)| cost_sat).sum());
+    }
+
+    pub fn hear(&mut self, from: u8, run: u64, advice: Advice) {
+        let Advice { limits, unfunded_channels, value_bytes, unpaid_htlcs_an_hour, misfunded: page } = advice;
+        let heard = &mut self.heard[usize::from(from)];
+        let earlier = heard.take().filter(|last| last.run == run);
+        let mut misfunded = earlier.map(|last| last.misfunded).unwrap_or_default();
+        misfunded.extend(page);
+        *heard = Some(Heard { run, limits, unfunded_channels, value_bytes, unpaid_htlcs_an_hour, misfunded });
+        let rate = self.third_highest(|one| one.unpaid_htlcs_an_hour.unwrap_or(u64::MAX));
+        self.rations.set_rate(rate.filter(|rate| *rate < u64::MAX));
+    }
+
+    /// The node saves the preimage of each HTLC that it settles, on the channel that it came in on.
+    pub fn note_facts(&mut self, channel: ChannelName, facts: &[Fact]) {
+        if self.rations.are_in_force()
+            && let Some(ledger) = self.ledger(channel)
+        {
+            // A trimmed HTLC earns nothing, or a peer could buy credit for a millisatoshi.
+            let mut hashes: FxHashSet<_> =
+                facts.iter().filter_map(Fact::preimage).map(|one| one.hash()).collect();
+            let successes = ledger.received().filter(|htlc| hashes.remove(&htlc.payment_hash)).count();
+            self.rations.credit(channel, successes);
+        }
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.agreed().unwrap_or_default()
+    }
+
+    pub fn value_bytes(&self) -> u64 {
+        self.third_lowest(|one| one.value_bytes).unwrap_or(0)
+    }
+
+    fn agreed(&self) -> Option<Limits> {
+        Some(Limits {
+            min_counterparty_delay: self.third_lowest(|one| one.limits.min_counterparty_delay)?,
+            max_holder_delay: self.third_highest(|one| one.limits.max_holder_delay)?,
+            max_feerate_sat_vb: self.third_highest(|one| one.limits.max_feerate_sat_vb)?,
+            max_dust_sat: self.third_highest(|one| one.limits.max_dust_sat)?,
+            max_fee_percent: self.third_highest(|one| one.limits.max_fee_percent)?,
+            max_past_htlcs: self.third_highest(|one| one.limits.max_past_htlcs)?,
+            max_unfunded_channels: self.third_highest(|one| one.limits.max_unfunded_channels)?,
+        })
+    }
+
+    fn third_lowest<T: Copy + Ord>(&self, value: impl Fn(&Heard) -> T) -> Option<T> {
+        let mut values = self.heard.each_ref().map(|heard| heard.as_ref().map(&value));
+        values.sort_unstable();
+        values.into_iter().flatten().nth(MAJORITY - 1)
+    }
+
+    fn third_highest<T: Copy + Ord>(&self, value: impl Fn(&Heard) -> T) -> Option<T> {
+        Some(self.third_lowest(|one| Reverse(value(one)))?.0)
+    }
+}

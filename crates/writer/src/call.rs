@@ -1,0 +1,157 @@
+//! One request to all five replicas, until a majority agrees or it is clear that none will.
+
+use std::time::Duration;
+
+use channel::Invalid;
+use quorum::{Answer, MAJORITY, Poll, Refusal, ReplicaSet, Request, Time, Vector, replicas};
+
+use super::{GIVE_UP, link::Link};
+
+pub(super) struct Call {
+    pub request: Request,
+    pub poll: Poll<Answer>,
+    refusals: Vec<(u8, Refusal)>,
+    sealed_at: ReplicaSet,
+    /// Those whose last answer was that they cannot take this channel yet.
+    not_ready: ReplicaSet,
+    started: Time,
+}
+
+pub(super) enum Ending {
+    Agreed,
+    Refused(Refusal),
+    Sealed,
+}
+
+impl Call {
+    pub fn new(link: &Link, request: Request) -> Self {
+        let (refusals, sealed_at, not_ready) = Default::default();
+        Self { request, poll: Poll::new(link.vector), refusals, sealed_at, not_ready, started: link.now }
+    }
+
+    /// For a later part of an operation, which has only the time that is left.
+    pub fn since(self, started: Time) -> Self {
+        Self { started, ..self }
+    }
+
+    pub fn has_asked(&self) -> bool {
+        replicas().any(|replica| self.poll.was_asked(replica))
+    }
+
+    /// For one that waits in a line that is moving.
+    pub fn start_no_sooner_than(&mut self, time: Time) {
+        self.started = self.started.max(time);
+    }
+
+    /// Returns whether the answer was a yes.
+    pub fn hear(&mut self, link: &Link, from: u8, vector: &Vector, answer: Answer) -> bool {
+        self.poll.follow(&link.vector);
+        self.refusals.retain(|(by, _)| *by != from);
+        self.not_ready.remove(from);
+        match answer {
+            Answer::Sealed => self.sealed_at.insert(from),
+            Answer::Behind | Answer::Doubted => self.not_ready.insert(from),
+            Answer::Refused(Refusal::Overloaded) | Answer::Superseded { .. } => {}
+            Answer::Refused(refusal) => self.refusals.push((from, refusal)),
+            // A verdict is no vote, and lost stores give one too.
+            Answer::Verdict(_) => {
+                self.poll.count(from, &link.vector, answer);
+                return true;
+            }
+            // The replica has yet to hear of the newer vector, from a peer or by a relay.
+            _ if *vector != link.vector => {
+                self.poll.ask_later(from, link.now);
+                return true;
+            }
+            answer => {
+                self.poll.count(from, vector, answer);
+                return true;
+            }
+        }
+        self.poll.ask_later(from, link.now);
+        false
+    }
+
+    pub fn ending(&mut self, link: &Link) -> Option<Ending> {
+        self.poll.follow(&link.vector);
+        if self.poll.has_majority() {
+            return Some(Ending::Agreed);
+        }
+        if self.refusals.len() >= MAJORITY {
+            let causes = self.refusals.iter().map(|(_, refusal)| refusal);
+            // One replica that lags says this until it has asked its peers.
+            let is_lone = causes.clone().filter(|refusal| **refusal == Refusal::ClusterBehind).count() == 1;
+            let causes = causes.filter(|refusal| !is_lone || **refusal != Refusal::ClusterBehind);
+            return causes.max_by_key(|refusal| knowledge(refusal)).cloned().map(Ending::Refused);
+        }
+        self.is_sealed(link).then_some(Ending::Sealed)
+    }
+
+    pub fn is_sealed(&self, link: &Link) -> bool {
+        leaves_no_majority(link, self.sealed_at)
+    }
+
+    /// Whether it must wait for replicas to catch up, to rejoin or to finish a freeze.
+    pub fn is_stuck(&self, link: &Link) -> bool {
+        leaves_no_majority(link, self.not_ready)
+    }
+
+    /// When someone is next to be asked.
+    pub fn next_due(&self, link: &Link) -> Time {
+        let live = replicas().filter(|replica| link.peers.is_live(*replica, link.now));
+        live.filter_map(|replica| self.poll.next_due(replica)).min().unwrap_or(Time::MAX)
+    }
+
+    pub fn age(&self, link: &Link) -> Duration {
+        link.now.saturating_sub(self.started)
+    }
+
+    pub fn give_up_at(&self) -> Time {
+        self.started + GIVE_UP
+    }
+
+    pub fn is_hopeless(&self, link: &Link) -> bool {
+        !link.has_majority_for(&self.request) || link.now >= self.give_up_at()
+    }
+
+    /// The replicas to send the request to now. A silent one gets nothing, so it wakes to little backlog.
+    pub fn take_due(&mut self, link: &Link) -> ReplicaSet {
+        let now = link.now;
+        replicas()
+            .filter(|replica| link.peers.is_live(*replica, now) && self.poll.take_due(*replica, now))
+            .collect()
+    }
+
+    pub fn ask(&mut self, link: &mut Link, id: u64) {
+        let due = self.take_due(link);
+        if !due.is_empty() {
+            link.send(due, id, self.request.clone());
+        }
+    }
+
+    /// Forgets the answers so far, and asks everyone again after a pause.
+    pub fn start_over(&mut self, link: &Link) {
+        self.poll.ask_again_where(Time::MAX, |_, _| true);
+        replicas().for_each(|replica| self.poll.ask_later(replica, link.now));
+    }
+
+    pub fn ask_again(&mut self, replica: u8) {
+        self.poll.ask_again(replica);
+    }
+}
+
+/// Of three that refuse, one is current. The others may only lack the channel, or its newest commitments.
+fn knowledge(refusal: &Refusal) -> u8 {
+    match refusal {
+        Refusal::Invalid(Invalid::UnknownChannel) => 0,
+        Refusal::Invalid(Invalid::UnknownCommitment) => 1,
+        Refusal::Invalid(Invalid::UnknownPaymentHash) => 2,
+        _ => 3,
+    }
+}
+
+fn leaves_no_majority(link: &Link, unwilling: ReplicaSet) -> bool {
+    let is_willing =
+        |replica: &u8| !unwilling.contains(*replica) && link.peers.is_serving(*replica, link.now);
+    !unwilling.is_empty() && replicas().filter(is_willing).count() < MAJORITY
+}

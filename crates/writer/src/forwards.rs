@@ -1,0 +1,185 @@
+//! Whether the cluster could defend more forwards on chain.
+//!
+//! The replicas measure the fee wallet's need about twice a second, and a flood is quicker than that. So the
+//! writer adds what it has admitted since. That may count a forward twice, so it only ever makes one wait.
+
+mod padding;
+
+use std::{collections::VecDeque, time::Duration};
+
+use channel::{Commitment, Direction, Htlc};
+use policy::Undefended;
+use quorum::{Cover, Refusal, Time, prefix};
+
+use self::padding::Padding;
+use super::{
+    Error, Reply, Ticket,
+    link::{self, Link},
+    outlooks::{OLDEST_MEASURE, Outlooks, View},
+};
+
+/// Time for two measures, however many channels there are. The channel's later steps wait too.
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
+/// After a refusal, the next forwards do not wait for another measure.
+const REFUSE_AT_ONCE_FOR: Duration = Duration::from_secs(1);
+/// Time for a node that asked beforehand to save the forward, and for a replica to count it.
+const PROMISE_LASTS: Duration = Duration::from_secs(2);
+
+/// As many as steps may wait.
+const MAX_QUESTIONS: usize = 16_384;
+
+pub(super) enum Verdict {
+    /// With their cost to the fee wallet.
+    Defended(u64),
+    Wait,
+    Refused(Undefended),
+}
+
+/// Costs, each until the time from which a measure counts it.
+#[derive(Default)]
+struct Bookings {
+    /// In order, each with the sum of all before it.
+    entries: VecDeque<(Time, u64)>,
+    total_sat: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Forwards {
+    pub outlooks: Outlooks,
+    pub padding: Padding,
+    in_flight_sat: u64,
+    saved: Bookings,
+    promised: Bookings,
+    refusing_until: Time,
+    /// When this writer's epoch began. What an earlier one admitted shows only in a later measure.
+    pub took_over_at: Time,
+    /// The callers that have asked beforehand, and when.
+    questions: VecDeque<(Ticket, Vec<Htlc>, Time)>,
+}
+
+impl Bookings {
+    fn add(&mut self, at: Time, cost_sat: u64) {
+        while self.entries.pop_front_if(|(old, _)| *old + OLDEST_MEASURE + PROMISE_LASTS < at).is_some() {}
+        self.entries.push_back((at, self.total_sat));
+        self.total_sat = self.total_sat.wrapping_add(cost_sat);
+    }
+
+    fn since(&self, then: Time) -> u64 {
+        let first = self.entries.get(self.entries.partition_point(|(at, _)| *at < then));
+        first.map_or(0, |(_, before)| self.total_sat.wrapping_sub(*before))
+    }
+}
+
+impl Forwards {
+    /// Judges HTLCs that were first put to it at `since`. Only a step has the `onward` commitment that lists them.
+    ///
+    /// None stand for any one forward, and book nothing. That question is asked again and again while forwards go on,
+    /// so it does not wait for a newer measure to bear the last one out.
+    pub fn judge(&self, now: Time, since: Time, htlcs: &[Htlc], onward: Option<&Commitment>) -> Verdict {
+        if htlcs.iter().any(|htlc| self.outlooks.is_closed(prefix(&htlc.payment_hash))) {
+            return Verdict::Refused(Undefended::IncomingClosed);
+        }
+        let may_wait = now < since + LONGEST_WAIT;
+        let (cover, as_of) = match self.outlooks.view(now) {
+            View::Known { cover, as_of } if as_of >= self.took_over_at || htlcs.is_empty() => (cover, as_of),
+            View::Known { .. } if may_wait => return Verdict::Wait,
+            // After a start or a burst of blocks, the replicas are soon current again.
+            View::Unknown { since } if may_wait && now < since + LONGEST_WAIT => return Verdict::Wait,
+            View::Known { .. } | View::Unknown { .. } => return Verdict::Refused(Undefended::ChainUnknown),
+        };
+        let output_sat = cover.prices.output_sat();
+        if htlcs.iter().any(|htlc| self.padding.prices_out(htlc, output_sat)) {
+            return Verdict::Refused(Undefended::IncomingPadded);
+        }
+        if onward.is_some_and(|onward| padding::offers_too_many_small(onward, output_sat)) {
+            return Verdict::Refused(Undefended::OnwardPadded);
+        }
+        let booked_sat = cover.cost_of_offers(htlcs);
+        let cost_sat =
+            if htlcs.is_empty() { cover.cost_of_forwards([u64::MAX].into_iter()) } else { booked_sat };
+        let uncounted_sat = self.in_flight_sat + self.saved.since(as_of) + self.promised.since(as_of);
+        let needed_sat = self.wanted_sat(&cover, htlcs, uncounted_sat + cost_sat);
+        if needed_sat <= cover.held_sat {
+            return Verdict::Defended(booked_sat);
+        }
+        // An older measure may count HTLCs that are resolved by now.
+        let is_sure = self.wanted_sat(&cover, htlcs, cost_sat) > cover.held_sat
+            && (as_of >= since || htlcs.is_empty())
+            || now < self.refusing_until;
+        if is_sure || !may_wait {
+            Verdict::Refused(Undefended::FeeWallet { needed_sat, held_sat: cover.held_sat })
+        } else {
+            Verdict::Wait
+        }
+    }
+
+    /// What the wallet must hold to take on so much more. A channel with more than the usual slots has to leave a
+    /// quarter as much free as its forwards take, so that no one payer stops the others'.
+    fn wanted_sat(&self, cover: &Cover, forwards: &[Htlc], more_sat: u64) -> u64 {
+        let of_all_sat = cover.htlcs_sat + more_sat;
+        let leaving_room = |share_sat: u64| cover.wanted_sat(more_sat + share_sat.min(of_all_sat) / 4);
+        if leaving_room(of_all_sat) <= cover.held_sat {
+            return leaving_room(0);
+        }
+        let shares = self.padding.sources_of(forwards).map(|ours| {
+            cover.cost_of_offers(ours.htlcs.iter().filter(|htlc| htlc.direction == Direction::Received))
+        });
+        leaving_room(shares.max().unwrap_or(0))
+    }
+
+    pub fn refuse(&mut self, now: Time, cause: Undefended) -> Refusal {
+        if matches!(cause, Undefended::FeeWallet { .. }) {
+            self.refusing_until = now + REFUSE_AT_ONCE_FOR;
+        }
+        Refusal::Forward(cause)
+    }
+
+    pub fn begin(&mut self, cost_sat: u64) {
+        self.in_flight_sat += cost_sat;
+    }
+
+    /// The step is saved, or may be.
+    pub fn end(&mut self, now: Time, cost_sat: u64) {
+        if cost_sat > 0 {
+            self.in_flight_sat -= cost_sat;
+            self.saved.add(now, cost_sat);
+        }
+    }
+
+    pub fn ask_beforehand(&mut self, link: &mut Link, ticket: Ticket, htlcs: Vec<Htlc>) -> Result<(), Error> {
+        link::admit(link.has_majority(), self.questions.len(), MAX_QUESTIONS)?;
+        if !self.try_answer(link, ticket, &htlcs, link.now) {
+            self.questions.push_back((ticket, htlcs, link.now));
+        }
+        Ok(())
+    }
+
+    pub fn tick(&mut self, link: &mut Link) {
+        let mut questions = std::mem::take(&mut self.questions);
+        questions.retain(|(ticket, htlcs, since)| !self.try_answer(link, *ticket, htlcs, *since));
+        self.questions = questions;
+    }
+
+    pub fn fence(&mut self, link: &mut Link) {
+        self.questions.drain(..).for_each(|(ticket, ..)| link.finish(ticket, Err(Error::Fenced)));
+    }
+
+    fn try_answer(&mut self, link: &mut Link, ticket: Ticket, htlcs: &[Htlc], since: Time) -> bool {
+        let result = match self.judge(link.now, since, htlcs, None) {
+            Verdict::Wait => return false,
+            Verdict::Defended(cost_sat) => {
+                self.promised.add(link.now + PROMISE_LASTS, cost_sat);
+                let View::Known { cover, as_of } = self.outlooks.view(link.now) else {
+                    unreachable!("nothing is defended without a cover")
+                };
+                Ok(Reply::Covered(Cover {
+                    age_ms: link.now.saturating_sub(as_of).as_millis() as u64,
+                    ..cover
+                }))
+            }
+            Verdict::Refused(cause) => Err(self.refuse(link.now, cause).into()),
+        };
+        link.finish(ticket, result);
+        true
+    }
+}

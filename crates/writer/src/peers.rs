@@ -1,0 +1,225 @@
+//! What the writer knows of each replica, and which of them should get the next piece of work.
+//!
+//! This steers work and speeds refusals. Safety never rests on it.
+
+use std::{
+    ops::{Deref, DerefMut},
+    time::Duration,
+};
+
+use channel::ChannelName;
+use quorum::{Answer, Liveness, Load, MAJORITY, REPLICAS, ReplicaSet, Time, replicas, turn};
+
+/// A slow pong may only have met a queue, so it takes about a second of them to move a replica away.
+const RISE_SHARE: u32 = 16;
+/// What each duty that a replica already has adds to the next one's wait, shared among its workers.
+const DELAY_PER_DUTY: Duration = Duration::from_micros(100);
+/// A replica with this many has no worker to spare. More would slow its shares too, however near it is.
+const BUSY_DUTIES: usize = 8;
+/// The writer also counts the duties that are on their way, and it can end one about this often.
+const DUTY_GAP: Duration = Duration::from_micros(250);
+/// A replica is near if its round trip is within this of the shortest.
+const NEAR: Duration = Duration::from_micros(500);
+
+/// Above this share of all workers, a duty that is only late waits, since doing it twice would make others late.
+const BUSY_SHARE: f32 = 0.2;
+/// Near replicas get the duties that fill this share of their workers. The rest of their cores go to shares.
+const NEAR_SHARE: f32 = 0.4;
+
+/// A replica is taken to be catching up for this long after the last sign of it. Pongs come twice as often.
+const CATCHING_UP_FOR: Duration = Duration::from_millis(100);
+/// A pong that is this much slower than usual has stood behind a backlog.
+const BACKLOG_DELAY: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct Peer {
+    /// Until then it would probably decline a duty, or come to it late.
+    catching_up_until: Time,
+    round_trip: Option<Duration>,
+    /// This writer's duties that it has, by their weight.
+    pub duties: usize,
+    /// What it last reported.
+    pub load: Load,
+    /// Its disk has no room for new updates.
+    pub is_full: bool,
+    /// Its store is proven to have lost updates.
+    pub is_behind: bool,
+}
+
+pub(super) struct Peers {
+    liveness: Liveness,
+    peers: [Peer; REPLICAS],
+    /// Who was live, serving, quiet and stopped when last asked.
+    standing: [ReplicaSet; 4],
+}
+
+impl Peers {
+    pub fn new(now: Time) -> Self {
+        let (peers, standing) = Default::default();
+        Self { liveness: Liveness::new(now), peers, standing }
+    }
+
+    pub fn of(&mut self, replica: u8) -> &mut Peer {
+        &mut self.peers[usize::from(replica)]
+    }
+
+    /// The time itself, so that the answer says how long it took however many pings have followed.
+    pub fn ping_id(now: Time) -> u64 {
+        now.as_micros() as u64
+    }
+
+    /// One that wakes from a pause answers at once, but has yet to read all that was sent to it meanwhile.
+    pub fn hear(&mut self, replica: u8, answer: &Answer, now: Time) {
+        let has_woken = self.is_quiet(replica, now) && self.has_stopped(replica);
+        if has_woken || matches!(answer, Answer::Behind | Answer::Doubted) {
+            self.of(replica).catching_up_until = now + CATCHING_UP_FOR;
+        }
+        self.heard(replica, now);
+    }
+
+    /// Those that are catching up, if a majority can do their share of the duties. Two replicas could not.
+    pub fn spared(&self, available: ReplicaSet, now: Time) -> ReplicaSet {
+        let is_catching_up = |replica: &u8| now < self.peers[usize::from(*replica)].catching_up_until;
+        let spared: ReplicaSet = available.iter().filter(is_catching_up).collect();
+        if available.len() - spared.len() >= MAJORITY { spared } else { ReplicaSet::default() }
+    }
+
+    pub fn hear_pong(&mut self, replica: u8, id: u64, now: Time) {
+        let took = now.saturating_sub(Duration::from_micros(id));
+        let Peer { round_trip, catching_up_until, .. } = self.of(replica);
+        let round_trip = round_trip.get_or_insert(took);
+        // Alone this is no sign, because overload slows every replica's pongs.
+        if now < *catching_up_until && took > *round_trip + BACKLOG_DELAY {
+            *catching_up_until = now + CATCHING_UP_FOR;
+        }
+        *round_trip = took.min(*round_trip + took.saturating_sub(*round_trip) / RISE_SHARE);
+    }
+
+    /// Whether a replica has come or gone since the last call.
+    pub fn take_change(&mut self, now: Time) -> bool {
+        let standing =
+            [Liveness::is_live, Liveness::is_serving, Liveness::is_quiet, |all: &Liveness, one, _| {
+                all.has_stopped(one)
+            }]
+            .map(|is| replicas().filter(|replica| is(&self.liveness, *replica, now)).collect());
+        std::mem::replace(&mut self.standing, standing) != standing
+    }
+
+    pub fn takes_updates(&self, replica: u8, now: Time) -> bool {
+        self.is_serving(replica, now) && !self.peers[usize::from(replica)].is_full
+    }
+
+    /// By their last word. No replica's return can then let an update be saved.
+    pub fn are_most_full(&self) -> bool {
+        self.median(|peer| peer.is_full)
+    }
+
+    pub fn is_any_behind(&self, now: Time) -> bool {
+        replicas().any(|replica| self.peers[usize::from(replica)].is_behind && self.is_live(replica, now))
+    }
+
+    /// No update is saved sooner than this.
+    pub fn round_trip_to_majority(&self) -> Duration {
+        self.median(|peer| peer.round_trip.unwrap_or_default())
+    }
+
+    /// What a new duty should wait behind those that a usual replica has.
+    pub fn queueing(&self) -> Duration {
+        DELAY_PER_DUTY * self.median(|peer| peer.duties) as u32
+    }
+
+    /// False for replicas that do not report their load.
+    pub fn are_busy(&self, available: ReplicaSet) -> bool {
+        let workers = self.workers(available);
+        workers > 0.0 && self.needed_workers() > BUSY_SHARE * workers
+    }
+
+    /// The candidate that should answer first. Where it makes little difference, a channel returns to the replica that
+    /// has its keys at hand.
+    pub fn choose(
+        &self,
+        candidates: ReplicaSet,
+        silent: ReplicaSet,
+        channel: ChannelName,
+        is_heavy: bool,
+    ) -> Option<u8> {
+        let peer = |replica: u8| &self.peers[usize::from(replica)];
+        let heard: ReplicaSet = candidates.iter().filter(|replica| !silent.contains(*replica)).collect();
+        let candidates = if heard.is_empty() { candidates } else { heard };
+        let round_trip = |replica: u8| peer(replica).round_trip.unwrap_or_default();
+        let nearest = candidates.iter().map(round_trip).min()?;
+        let near: ReplicaSet = candidates.iter().filter(|one| round_trip(*one) <= nearest + NEAR).collect();
+        let stays_near = place_of(channel) < self.share_for(near, candidates);
+        // A slow host, or a burst that no report shows yet, is seen in the duties that pile up.
+        let least = candidates.iter().map(|replica| peer(replica).duties).min()?;
+        let crowded = (least + least / 8 + 2).max(busy_duties(nearest));
+        candidates.iter().min_by_key(|replica| {
+            let (duties, is_near) = (peer(*replica).duties, near.contains(*replica));
+            // A heavy duty hardly notices the way, and leaves the near replicas to those that do.
+            let is_misplaced = if is_heavy { is_near } else { stays_near && !is_near };
+            (if is_heavy || duties >= crowded { duties } else { 0 }, is_misplaced, turn(channel, *replica))
+        })
+    }
+
+    /// The share of channels that can keep to the near replicas, if the rest are spread over all.
+    fn share_for(&self, near: ReplicaSet, all: ReplicaSet) -> f32 {
+        let (near, all, needed) = (self.workers(near), self.workers(all), self.needed_workers());
+        let room = NEAR_SHARE * all - needed;
+        if room > 0.0 { room * near / (needed * (all - near)).max(f32::MIN_POSITIVE) } else { 0.0 }
+    }
+
+    fn needed_workers(&self) -> f32 {
+        self.median(|peer| peer.load.needed_milliworkers) as f32 / 1000.0
+    }
+
+    fn workers(&self, of: ReplicaSet) -> f32 {
+        of.iter().map(|replica| f32::from(self.peers[usize::from(replica)].load.workers)).sum()
+    }
+
+    fn median<T: Copy + Ord>(&self, value: impl Fn(&Peer) -> T) -> T {
+        let mut values = self.peers.each_ref().map(value);
+        values.sort_unstable();
+        values[MAJORITY - 1]
+    }
+}
+
+fn busy_duties(round_trip: Duration) -> usize {
+    BUSY_DUTIES + round_trip.div_duration_f32(DUTY_GAP) as usize
+}
+
+/// From 0 to 1, and unrelated to the channel's [`turn`].
+fn place_of(channel: ChannelName) -> f32 {
+    f32::from((channel.folded().wrapping_mul(0xd6e8_feb8_6659_fd93) >> 48) as u16) / 65_536.0
+}
+
+impl Deref for Peers {
+    type Target = Liveness;
+
+    fn deref(&self) -> &Liveness {
+        &self.liveness
+    }
+}
+
+impl DerefMut for Peers {
+    fn deref_mut(&mut self) -> &mut Liveness {
+        &mut self.liveness
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_trip_falls_at_once_and_rises_only_if_answers_stay_slow() {
+        let (mut peers, mut now) = (Peers::new(Time::ZERO), Time::ZERO);
+        let mut after = |pongs, took_ms| {
+            for _ in 0..pongs {
+                now += Duration::from_millis(50);
+                peers.hear_pong(0, Peers::ping_id(now), now + Duration::from_millis(took_ms));
+            }
+            peers.of(0).round_trip.unwrap().as_millis()
+        };
+        assert_eq!([after(1, 80), after(1, 2), after(1, 18), after(100, 18), after(1, 2)], [80, 2, 3, 17, 2]);
+    }
+}

@@ -1,0 +1,176 @@
+//! The node's values. A put is blind: its stamp alone puts it after every earlier one.
+
+mod read;
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+use quorum::{
+    Answer, Epoch, MAX_TOTAL_VALUE_BYTES, Refusal, Request, Stamp, Time, Value, ValueId, Vector,
+    check_value_size,
+};
+use rustc_hash::FxHashMap;
+
+use self::read::Read;
+use super::{
+    Error, GIVE_UP, Reply, Ticket,
+    call::{Call, Ending},
+    link::{Link, admit},
+};
+
+const MAX_PUTS: usize = 4096;
+/// What the queue of one link holds. More would be dropped there, and wait to be sent again.
+const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
+const MAX_READS: usize = 4;
+const LOOK_AT_READS_EVERY: Duration = Duration::from_millis(2);
+
+struct Put {
+    id: ValueId,
+    bytes: Arc<[u8]>,
+    ticket: Ticket,
+    since: Time,
+    /// `None` while the writer has no epoch, and for a put that only waits for a later one.
+    call: Option<Call>,
+}
+
+#[derive(Default)]
+pub(super) struct ValueCalls {
+    epoch: Option<Epoch>,
+    /// By request id, which is also the attempt in the stamp. A writer's request ids only rise.
+    puts: BTreeMap<u64, Put>,
+    bytes_in_flight: usize,
+    /// The lengths that this writer has read or put.
+    lengths: FxHashMap<ValueId, usize>,
+    reads: Vec<(Ticket, Read)>,
+}
+
+impl ValueCalls {
+    /// `bytes_held` is what three replicas say that all values add up to.
+    pub fn put(
+        &mut self,
+        link: &mut Link,
+        ticket: Ticket,
+        id: ValueId,
+        bytes: Arc<[u8]>,
+        bytes_held: u64,
+    ) -> Result<(), Error> {
+        check_value_size(id, bytes.len())?;
+        admit(link.has_majority(), self.puts.len(), MAX_PUTS)?;
+        if self.bytes_in_flight + bytes.len() > MAX_BYTES_IN_FLIGHT {
+            return Err(Refusal::Overloaded.into());
+        }
+        if !bytes.is_empty() && !link.has_majority_with_room() {
+            return Err(Refusal::DisksFull.into());
+        }
+        if bytes_held >= MAX_TOTAL_VALUE_BYTES && bytes.len() > self.lengths.get(&id).copied().unwrap_or(0) {
+            return Err(Refusal::ValuesFull.into());
+        }
+        self.lengths.insert(id, bytes.len());
+        self.begin(link, Put { id, bytes, ticket, since: link.now, call: None });
+        Ok(())
+    }
+
+    pub fn read(&mut self, link: &mut Link, ticket: Ticket) -> Result<(), Error> {
+        admit(link.has_majority(), self.reads.len(), MAX_READS)?;
+        self.reads.push((ticket, Read::new(link)));
+        self.drive_reads(link);
+        Ok(())
+    }
+
+    pub fn awaits(&self, request: u64) -> bool {
+        self.puts.contains_key(&request) || self.reads.iter().any(|(_, read)| read.awaits(request))
+    }
+
+    pub fn hear(&mut self, link: &mut Link, from: u8, request: u64, vector: &Vector, answer: Answer) {
+        if let Some(call) = self.puts.get_mut(&request).and_then(|put| put.call.as_mut()) {
+            call.hear(link, from, vector, answer);
+            self.drive_put(link, request);
+        } else if let Some((_, read)) = self.reads.iter_mut().find(|(_, read)| read.awaits(request)) {
+            read.hear(link, from, request, vector, answer);
+            self.drive_reads(link);
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.puts.is_empty() || !self.reads.is_empty()
+    }
+
+    pub fn next_due(&self, link: &Link) -> Time {
+        let read = if self.reads.is_empty() { Time::MAX } else { link.now + LOOK_AT_READS_EVERY };
+        self.puts.values().flat_map(|put| &put.call).map(|call| call.next_due(link)).fold(read, Time::min)
+    }
+
+    pub fn tick(&mut self, link: &mut Link) {
+        for request in self.puts.keys().copied().collect::<Vec<_>>() {
+            self.drive_put(link, request);
+        }
+        self.drive_reads(link);
+    }
+
+    pub fn ask_again(&mut self, replica: u8) {
+        self.puts.values_mut().flat_map(|put| &mut put.call).for_each(|call| call.ask_again(replica));
+        self.reads.iter_mut().for_each(|(_, read)| read.ask_again(replica));
+    }
+
+    /// Whatever is under way starts again, and puts keep their order.
+    pub fn change_epoch(&mut self, link: &mut Link, epoch: Option<Epoch>) {
+        (self.epoch, self.bytes_in_flight) = (epoch, 0);
+        let newest: FxHashMap<_, _> = self.puts.iter().map(|(request, put)| (put.id, *request)).collect();
+        for (request, put) in mem::take(&mut self.puts) {
+            if newest[&put.id] == request {
+                self.begin(link, put);
+            } else {
+                // A new stamp would rank it above the later put that has gone out already. It ends with that one.
+                self.bytes_in_flight += put.bytes.len();
+                self.puts.insert(request, Put { call: None, ..put });
+            }
+        }
+        self.reads.iter_mut().for_each(|(_, read)| *read = Read::new(link));
+    }
+
+    pub fn fence(&mut self, link: &mut Link) {
+        let Self { puts, reads, .. } = mem::take(self);
+        let tickets = puts.into_values().map(|put| put.ticket).chain(reads.iter().map(|read| read.0));
+        tickets.for_each(|ticket| link.finish(ticket, Err(Error::Fenced)));
+    }
+
+    fn begin(&mut self, link: &mut Link, mut put: Put) {
+        let request = link.next_id();
+        put.call = self.epoch.map(|epoch| {
+            let value =
+                Value { id: put.id, stamp: Stamp { epoch, attempt: request }, bytes: put.bytes.clone() };
+            Call::new(link, Request::PutValues { epoch, values: vec![value] })
+        });
+        self.bytes_in_flight += put.bytes.len();
+        self.puts.insert(request, put);
+        self.drive_put(link, request);
+    }
+
+    fn drive_put(&mut self, link: &mut Link, request: u64) {
+        let Some(put) = self.puts.get_mut(&request) else { return };
+        let result = match put.call.as_mut().and_then(|call| call.ending(link)) {
+            Some(Ending::Agreed) => Ok(Reply::ValueSaved),
+            None if link.has_majority() && link.now < put.since + GIVE_UP => {
+                return put.call.iter_mut().for_each(|call| call.ask(link, request));
+            }
+            // Even if three have refused it, the others may hold it.
+            _ => Err(Error::Unknown),
+        };
+        // The id's earlier puts end with it, or a new epoch could stamp one of them above it.
+        let id = put.id;
+        for (_, put) in self.puts.extract_if(..=request, |_, put| put.id == id) {
+            self.bytes_in_flight -= put.bytes.len();
+            link.finish(put.ticket, result.clone());
+        }
+    }
+
+    fn drive_reads(&mut self, link: &mut Link) {
+        self.reads.retain_mut(|(ticket, read)| {
+            let Some(result) = read.drive(link, self.epoch) else { return true };
+            for (id, bytes) in result.iter().flat_map(|read| &read.values) {
+                self.lengths.entry(*id).or_insert(bytes.len());
+            }
+            link.finish(*ticket, result.map(Reply::Values));
+            false
+        });
+    }
+}

@@ -1,0 +1,251 @@
+//! Reading every value, a page at a time: stamps from a majority, and each value's bytes from one replica.
+//!
+//! Whatever goes wrong with a page, it is listed again. The bytes that have come are kept.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use quorum::{
+    Answer, Epoch, MAJORITY, REPLICAS, Refusal, Registers, ReplicaSet, Request, Time, VALUE_BYTES_PER_ANSWER,
+    Value, ValueId, ValueSummary, Vector, doubled, replicas,
+};
+
+use crate::{
+    Error, GIVE_UP, Values,
+    call::{Call, Ending},
+    link::Link,
+};
+
+/// If the first three differ, the others get this long to show that nothing needs writing back.
+const WAIT_FOR_ALL: Duration = Duration::from_millis(20);
+/// A page is listed again when no bytes have come for this long.
+const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// What a value's id, stamp and length take in a message.
+const OVERHEAD_BYTES: usize = 28;
+
+pub(super) struct Read {
+    /// Where the page begins. Every value before it is in `held`, and on a majority.
+    from: ValueId,
+    held: Registers,
+    stage: Stage,
+    /// All fetches share it, so that a late answer still counts.
+    fetch_id: u64,
+    progress_at: Time,
+    /// How often this page has been listed again.
+    tries: u8,
+}
+
+enum Stage {
+    Idle,
+    Listing { id: u64, call: Box<Call>, agreed_at: Option<Time> },
+    Fetching { page: Page, since: Time },
+    WritingBack { calls: BTreeMap<u64, Call>, end: Option<ValueId> },
+}
+
+struct Page {
+    /// The highest stamp for each id, and who listed it.
+    newest: BTreeMap<ValueId, (ValueSummary, ReplicaSet)>,
+    end: Option<ValueId>,
+}
+
+impl Read {
+    pub fn new(link: &mut Link) -> Self {
+        let (from, held) = Default::default();
+        Self { from, held, stage: Stage::Idle, fetch_id: link.next_id(), progress_at: link.now, tries: 0 }
+    }
+
+    pub fn awaits(&self, request: u64) -> bool {
+        match &self.stage {
+            Stage::Listing { id, .. } => request == *id || request == self.fetch_id,
+            Stage::WritingBack { calls, .. } => calls.contains_key(&request),
+            Stage::Idle | Stage::Fetching { .. } => request == self.fetch_id,
+        }
+    }
+
+    pub fn hear(&mut self, link: &Link, from: u8, request: u64, vector: &Vector, answer: Answer) {
+        match (&mut self.stage, answer) {
+            (_, Answer::Copies { values, .. }) => {
+                // An earlier page is final: a later value there would be on no majority.
+                for value in values.into_iter().filter(|value| value.id >= self.from) {
+                    if self.held.lacks(&value.summary()) {
+                        self.held.merge(value);
+                        self.progress_at = link.now;
+                    }
+                }
+            }
+            (Stage::Listing { id, call, .. }, answer) if request == *id => {
+                call.hear(link, from, vector, answer);
+            }
+            (Stage::WritingBack { calls, .. }, answer) => {
+                calls.get_mut(&request).map(|call| call.hear(link, from, vector, answer));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn ask_again(&mut self, replica: u8) {
+        match &mut self.stage {
+            Stage::Listing { call, .. } => call.ask_again(replica),
+            Stage::WritingBack { calls, .. } => calls.values_mut().for_each(|call| call.ask_again(replica)),
+            Stage::Idle | Stage::Fetching { .. } => {}
+        }
+    }
+
+    /// Takes the read as far as it can go now, and gives its result if that is the end.
+    pub fn drive(&mut self, link: &mut Link, epoch: Option<Epoch>) -> Option<Result<Values, Error>> {
+        if !link.has_majority() || link.now >= self.progress_at + GIVE_UP {
+            return Some(Err(Refusal::NoMajority.into()));
+        }
+        let epoch = epoch?;
+        loop {
+            self.stage = match &mut self.stage {
+                Stage::Idle => {
+                    let call = Call::new(link, Request::ListValues { epoch, from: self.from }).into();
+                    Stage::Listing { id: link.next_id(), call, agreed_at: None }
+                }
+                Stage::Listing { id, call, agreed_at } => {
+                    let page = listed(link, *id, call, agreed_at)?;
+                    self.fetch(link, &page);
+                    Stage::Fetching { page, since: link.now }
+                }
+                Stage::Fetching { page, .. } if page.missing_from(&self.held).next().is_none() => {
+                    Stage::WritingBack {
+                        calls: write_backs(link, epoch, self.from, page, &self.held),
+                        end: page.end,
+                    }
+                }
+                Stage::Fetching { since, .. } => {
+                    // On a thin line, asking again would only queue second copies behind the first.
+                    // But if few are sending, their own lines may be the thin ones.
+                    let timeout = match replicas().filter(|at| link.peers.is_sending(*at, link.now)).count() {
+                        0 => doubled(FIRST_TIMEOUT, self.tries, LONGEST_TIMEOUT),
+                        1..MAJORITY => LONGEST_TIMEOUT,
+                        _ => return None,
+                    };
+                    if link.now < self.progress_at.max(*since) + timeout {
+                        return None;
+                    }
+                    self.tries = self.tries.saturating_add(1);
+                    Stage::Idle
+                }
+                Stage::WritingBack { calls, end } => {
+                    if calls.extract_if(.., |_, call| has_agreed(link, call)).count() > 0 {
+                        self.progress_at = link.now;
+                    }
+                    if !calls.is_empty() {
+                        calls.iter_mut().for_each(|(id, call)| call.ask(link, *id));
+                        return None;
+                    }
+                    let Some(end) = *end else { return Some(Ok(self.result(epoch))) };
+                    (self.from, self.progress_at, self.tries) = (end, link.now, 0);
+                    Stage::Idle
+                }
+            };
+        }
+    }
+
+    /// Shares the missing values among those that hold them.
+    fn fetch(&self, link: &mut Link, page: &Page) {
+        let mut shares: [Vec<&ValueSummary>; REPLICAS] = Default::default();
+        for (summary, holders) in page.missing_from(&self.held) {
+            let turn = (summary.id.0 as usize + usize::from(self.tries)) % holders.len();
+            holders.iter().nth(turn).into_iter().for_each(|holder| shares[usize::from(holder)].push(summary));
+        }
+        for (holder, share) in replicas().zip(shares) {
+            for batch in in_batches(share, |summary| summary.len as usize) {
+                let ids = batch.iter().map(|summary| summary.id).collect();
+                link.send(ReplicaSet::of(holder), self.fetch_id, Request::FetchValues(ids));
+            }
+        }
+    }
+
+    fn result(&self, epoch: Epoch) -> Values {
+        let in_use = self.held.iter().filter(|value| !value.bytes.is_empty());
+        Values {
+            epoch: u64::from(epoch.counter) << 32 | epoch.random >> 32,
+            values: in_use.map(|value| (value.id, value.bytes.clone())).collect(),
+        }
+    }
+}
+
+impl Page {
+    fn of(call: &Call) -> Self {
+        let answers = || {
+            call.poll.answers().filter_map(|(replica, answer)| match answer {
+                Answer::ValuePage { summaries, end } => Some((replica, summaries, *end)),
+                _ => None,
+            })
+        };
+        let end = answers().filter_map(|(.., end)| end).min();
+        let mut newest = BTreeMap::new();
+        for (replica, summaries, _) in answers() {
+            for summary in summaries.iter().filter(|summary| end.is_none_or(|end| summary.id < end)) {
+                let (highest, holders) =
+                    newest.entry(summary.id).or_insert((*summary, ReplicaSet::default()));
+                if summary.stamp > highest.stamp {
+                    (*highest, *holders) = (*summary, ReplicaSet::default());
+                }
+                if summary.stamp == highest.stamp {
+                    holders.insert(replica);
+                }
+            }
+        }
+        Self { newest, end }
+    }
+
+    fn missing_from(&self, held: &Registers) -> impl Iterator<Item = &(ValueSummary, ReplicaSet)> {
+        self.newest.values().filter(|(summary, _)| held.lacks(summary))
+    }
+
+    fn shows_on_majority(&self, value: &Value) -> bool {
+        let listed = self.newest.get(&value.id);
+        listed.is_some_and(|(summary, holders)| summary.stamp == value.stamp && holders.len() >= MAJORITY)
+    }
+}
+
+fn has_agreed(link: &Link, call: &mut Call) -> bool {
+    matches!(call.ending(link), Some(Ending::Agreed))
+}
+
+/// The page, once enough replicas have answered. Until then it asks them.
+fn listed(link: &mut Link, id: u64, call: &mut Call, agreed_at: &mut Option<Time>) -> Option<Page> {
+    if !has_agreed(link, call) {
+        call.ask(link, id);
+        return None;
+    }
+    let page = Page::of(call);
+    let serving = replicas().filter(|replica| link.peers.is_serving(*replica, link.now)).count();
+    let has_heard_enough = page.newest.values().all(|(_, holders)| holders.len() >= MAJORITY)
+        || call.poll.answers().count() >= serving
+        || link.now >= *agreed_at.get_or_insert(link.now) + WAIT_FOR_ALL;
+    has_heard_enough.then_some(page)
+}
+
+/// A value keeps its stamp, so that it cannot replace one that this writer puts meanwhile.
+fn write_backs(
+    link: &mut Link,
+    epoch: Epoch,
+    from: ValueId,
+    page: &Page,
+    held: &Registers,
+) -> BTreeMap<u64, Call> {
+    let on_page = held.starting_at(from).take_while(|value| page.end.is_none_or(|end| value.id < end));
+    let on_too_few = on_page.filter(|value| !page.shows_on_majority(value)).cloned();
+    let batches = in_batches(on_too_few, |value| value.bytes.len()).into_iter();
+    batches.map(|values| (link.next_id(), Call::new(link, Request::PutValues { epoch, values }))).collect()
+}
+
+/// Each batch fits one answer, and one request.
+fn in_batches<T>(items: impl IntoIterator<Item = T>, len: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut batches, mut batch, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for item in items {
+        bytes += len(&item) + OVERHEAD_BYTES;
+        batch.push(item);
+        if bytes >= VALUE_BYTES_PER_ANSWER {
+            batches.push(mem::take(&mut batch));
+            bytes = 0;
+        }
+    }
+    batches.extend((!batch.is_empty()).then_some(batch));
+    batches
+}
