@@ -31,6 +31,20 @@ These are core-seconds from the cheats' block to the third after it, by `perf` a
    The wait of 0.2 s for each place is unchanged, so a sender that fails costs what it did.
 3. **The simulated chain checks an input without the others' witnesses.** libbitcoinconsensus parses and hashes the whole transaction for each input, which a node does once. The verdict is the same.
 
+## On few cores
+
+The replicas, the player and the chain shared the cores, by `taskset`, in debug builds. The machine was busy, so `nice -n -15` stood for free cores.
+
+| scenario | cores | before | after |
+| --- | --- | --- | --- |
+| the quick mass cheat | 2, free | not run | late in 0 of 8 |
+| the same | 2, shared at a load of 40 to 74 | late in 2 of 7 | late in 4 of 10, each time only for the largest cheat |
+| `cheats-in-mass-close` | 2, free | late in 1 of 12 | late in 0 of 12 |
+| the same, four runs | 1 | 83 to 162 closes and 5 to 49 cheats late | at most 1 close and 68 to 101 cheats late |
+
+So the changes leave no room for other work on two cores. One core is too few either way, and there [closes that no longer give way](bugs/due-close-gives-way-to-updates.md) moved the lateness to the penalties.
+All 300 closes then confirm with the cheats, and must be read beside them. The starved chain also mined that block up to 2 s late, and later ones as little as 0.1 s apart. Those two effects were not told apart.
+
 ## Left alone
 
 - With more than 0.2 s of relay delay, the next in turn signs a copy of a penalty that its node still lacks. That is up to 2,400 more inputs here, or 0.16 core-seconds, and it covers a node that relays nothing.
