@@ -1,6 +1,6 @@
 //! What the store keeps in memory between two checkpoints.
 
-use quorum::{Change, Image, Meta, Record, RecordId, Write};
+use quorum::{Change, Damage, Image, Meta, Record, RecordId, Write};
 
 use crate::{HistoryReader, checkpoint::Dirty, holdings::Holdings, reclaim::Freed};
 
@@ -11,6 +11,8 @@ const DIRTY_CHANNEL_BYTES: u64 = 256;
 /// What the log holds beyond the newest checkpoint begun.
 pub(crate) struct Backlog {
     pub meta: Meta,
+    /// As the start found it. It counts only while `meta` says so.
+    pub damage: Option<Damage>,
     pub dirty: Dirty,
     pub has_every_record: bool,
     pub log_bytes: u64,
@@ -24,7 +26,8 @@ impl Backlog {
     /// `image` is the checkpoint's.
     pub fn new(image: &Image, log_bytes: u64, history: HistoryReader) -> Self {
         let (holdings, dirty, freed) = (Holdings::of(image), Dirty::default(), Freed::default());
-        Self { meta: image.meta, dirty, has_every_record: false, log_bytes, history, holdings, freed }
+        let (meta, damage) = (image.meta, image.damage.clone());
+        Self { meta, damage, dirty, has_every_record: false, log_bytes, history, holdings, freed }
     }
 
     pub fn add(&mut self, write: Write) {

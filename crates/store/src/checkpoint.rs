@@ -45,7 +45,7 @@ pub(crate) struct Checkpoint {
     pub position: Position,
     pub meta: Meta,
     pub anchor: Anchor,
-    /// Only a rescue writes it.
+    /// It goes with every record, since the file that held it may be replaced.
     pub damage: Option<Damage>,
     pub dirty: Dirty,
     pub history: Arc<RecentRows>,

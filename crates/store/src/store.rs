@@ -234,7 +234,7 @@ impl Store {
                     position: log.end(),
                     meta: backlog.meta,
                     anchor,
-                    damage: None,
+                    damage: backlog.damage.clone().filter(|_| has_every_record),
                     dirty,
                     history,
                     has_every_record,

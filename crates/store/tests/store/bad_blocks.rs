@@ -12,6 +12,7 @@ use quorumwatch_store::{
 use crate::{
     files::{Folders, copy_folder, files_in},
     model::Model,
+    scrub::largest_in,
     traffic,
     witness::{save, trusted_replica},
 };
@@ -147,6 +148,34 @@ fn so_is_one_whose_log_is_damaged_too() {
     machine.edit_segments(|segments| segments[segment][at] ^= 1);
     let opened = start_without(&machine, 5);
     assert_eq!((lost_by(&opened), opened.image.channels.len()), (None, 28));
+}
+
+#[test]
+fn a_scrub_that_writes_the_records_again_keeps_the_damage() {
+    let (folders, mut store, mut model) = Folders::filled(1);
+    checkpoint(&mut store, &mut model, 1000..1300);
+    drop(store);
+    let spoil = || {
+        let file = largest_in(&folders.config.data.join("records/tables"));
+        let mut bytes = fs::read(&file).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        fs::write(file, bytes).unwrap();
+    };
+    spoil();
+    let Opened { mut store, image, .. } = open(&folders.config).unwrap();
+    assert!(image.damage.is_some());
+
+    spoil();
+    store.upkeep().scrub(&mut |_| Ok(())).unwrap();
+    assert!(store.upkeep().wants_every_record());
+    store.rewrite(image.records());
+    store.tend().unwrap();
+    store.flush().unwrap();
+    store.upkeep().run(Chore::Checkpoint).unwrap();
+    assert!(!store.upkeep().wants_every_record());
+    drop(store);
+    assert_eq!(open(&folders.config).unwrap().image.damage, image.damage);
 }
 
 #[test]
