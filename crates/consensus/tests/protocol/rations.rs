@@ -97,6 +97,22 @@ fn a_channel_waits_only_while_three_disks_are_half_full_and_only_for_its_share()
     assert!((0..25).all(|_| disks.receive(A, 50)));
 }
 
+/// Three full commitments of payments that fail, as any payer can send through an honest peer.
+#[test]
+fn a_burst_holds_a_channel_up_for_less_than_an_htlc_may_have_to_live() {
+    let mut disks = Disks::new(100 << 30, &[]);
+    disks.measure(ALL, 75 << 30);
+    assert!((0..3).all(|_| disks.receive(A, 483)));
+    let waits = |_: &u32| {
+        disks.bench.step(Duration::from_secs(595));
+        disks.bench.idle(Duration::from_secs(5));
+        !disks.receive(A, 1)
+    };
+    // A forward may come with 36 blocks to live, and once it is paid it calls for a close 18 before its expiry.
+    let blocks = (0..100).take_while(waits).count();
+    open_bug::expect_failure!("rations-outlast-an-htlc", blocks, right: 0..=17, today: 48);
+}
+
 #[test]
 fn years_at_the_full_ration_leave_the_last_quarter_of_the_disk() {
     let total_bytes = 1 << 40;
