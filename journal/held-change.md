@@ -10,7 +10,7 @@ The change of a close or of a timeout counts as if it were spent. A claim that f
 
 We had planned to split ahead of time for every HTLC that is near, and did not build that. A payer could set it off for free, by holding an HTLC and then settling it. A split now needs a claim that is going on chain anyway, and costs that claim a block.
 
-A claim passes the limit in two cases: its HTLC is due within two blocks, or a split would cost the others about as much as it freed.
+A claim passes the limit in two cases: its HTLC is due within two blocks and [no other such claim needs that coin split](bugs/late-closes-take-whole-coins.md), or a split would cost the others about as much as it freed.
 
 The split has one sender, as any claim has. A replica keeps its choice of coins for a block, and gives way once another's split has replaced its own.
 

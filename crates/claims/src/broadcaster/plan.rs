@@ -143,14 +143,7 @@ impl Planner<'_> {
         let mut shares = Shares::default();
         if ranked.iter().any(|entry| entry.claim.takes_coins()) {
             let held = ranked.iter().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect();
-            // A split that blocks pass over, or that cannot get in, is of no use to the claims that wait for its coins.
-            // But taking its coin serves only one of them, so for several it first gets a block at a higher bid.
-            let patience = u32::from(ranked.iter().filter(|entry| entry.lacks_coins()).nth(1).is_some());
-            let is_split_stuck = ranked.iter().any(|entry| {
-                entry.claim.key.channel.is_none()
-                    && (entry.waited(self.height) > patience || entry.was_blocked)
-            });
-            shares = Shares::deal(self.wallet, is_split_stuck, &held, spenders, going_rate);
+            shares = Shares::deal(self.wallet, self.is_split_stuck(&ranked), &held, spenders, going_rate);
         }
         // Before its scan a replica pays nothing, and must not take the others' full premiums for a climb.
         let is_unscanned = !self.wallet.is_ready() && shares.worth() == Amount::ZERO;
@@ -250,6 +243,15 @@ impl Planner<'_> {
         plan
     }
 
+    /// A split that blocks pass over, or that cannot get in, is of no use to the claims that wait for its coins.
+    /// But taking its coin serves only one of them, so for several it first gets a block at a higher bid.
+    fn is_split_stuck(&self, ranked: &[&mut Entry]) -> bool {
+        let patience = u32::from(ranked.iter().filter(|entry| entry.lacks_coins()).nth(1).is_some());
+        ranked.iter().any(|entry| {
+            entry.claim.key.channel.is_none() && (entry.waited(self.height) > patience || entry.was_blocked)
+        })
+    }
+
     fn limit_holdings(
         &self,
         plan: &mut Plan,
@@ -258,7 +260,7 @@ impl Planner<'_> {
         mut grants: Grants,
         least_rate: FeeRate,
     ) {
-        let rate = self.market.planning_rate();
+        let (rate, is_split_stuck) = (self.market.planning_rate(), self.is_split_stuck(ranked));
         let is_live =
             |entry: &Entry| entry.coins.iter().all(|coin| self.wallet.coin(coin.outpoint).is_some());
         let entries = Vec::from_iter(ranked.iter_mut().filter(|entry| entry.claim.takes_coins()));
@@ -275,7 +277,8 @@ impl Planner<'_> {
         let splitting =
             BTreeSet::from_iter(self.wallet.splitting.iter().filter_map(|coin| self.wallet.coin(*coin)));
         let splittable = free.union(&splitting).map(|coin| worth(coin.value, rate)).sum();
-        let holdings = holdings(&holders, Funds { free, splittable, reserved, surplus, is_short, rate });
+        let holdings =
+            holdings(&holders, Funds { free, splittable, reserved, surplus, is_short, is_split_stuck, rate });
         entries.into_iter().zip(holdings.each).for_each(|(entry, holding)| entry.grant.holding = holding);
         (plan.is_any_left_out, plan.split) = (holdings.left_out.is_some(), holdings.split);
     }

@@ -97,6 +97,7 @@ pub(crate) struct Funds {
     /// Negative while pinnable claims hold more than their due.
     pub surplus: SignedAmount,
     pub is_short: bool,
+    pub is_split_stuck: bool,
     pub rate: FeeRate,
 }
 
@@ -124,9 +125,15 @@ impl Funds {
             more => more + per_piece,
         };
         let mut wanted_later: Amount = holders.iter().take(MAX_PIECES).map(from_surplus).sum();
+        let pressed_piece = |holder: &Holder| match holder.kind {
+            Kind::Pressed if holder.held < holder.least => holder.wanted.max(holder.reserved) + per_piece,
+            _ => Amount::ZERO,
+        };
+        let mut pressed_later: Amount = holders.iter().take(MAX_PIECES).map(pressed_piece).sum();
         let (mut each, mut pieces, mut left_out) = (Vec::with_capacity(holders.len()), Vec::new(), None);
         for (place, holder @ &Holder { reserved, held, wanted, least, kind }) in holders.iter().enumerate() {
             wanted_later = less(wanted_later, from_surplus(holder));
+            pressed_later = less(pressed_later, pressed_piece(holder));
             let provision = |got: Amount| match got {
                 _ if got < least => Provision::TooLittle,
                 _ if got + trifle < wanted => Provision::GoingRate,
@@ -150,7 +157,10 @@ impl Funds {
             let enough = less(wanted, if held == Amount::ZERO { trifle } else { Amount::ZERO }).max(least);
             let mut got = self.take(held, [enough, least], most);
             if kind == Kind::Pressed {
-                got = self.take(got, [least, Amount::ZERO], Amount::MAX_MONEY);
+                // A whole coin serves one claim a block, and a split serves all that are as pressed in the next.
+                let fair = got + less(self.splittable, pressed_later);
+                let most = if self.is_split_stuck { Amount::MAX_MONEY } else { fair };
+                got = self.take(got, [least, Amount::ZERO], most);
             } else if holder.class() == Class::Reserved && kind != Kind::Pinned {
                 got = self.take(got, [least.min(reserved); 2], room.max(reserved + self.not_worth_a_split()));
             }

@@ -377,6 +377,27 @@ fn an_htlc_is_won_behind_more_pins_than_the_wallet_has_coins() {
     }
 }
 
+/// The split, the closes and the claims each take a block.
+#[test]
+fn closes_that_start_late_and_outnumber_the_coins_win_every_htlc() {
+    let wallets: [(&[u64], usize); 3] = [(&[700_000], 8), (&[Reserve::COIN_SAT; 2], 8), (&[5_000_000], 40)];
+    for ((coins, count), blocks_left) in wallets.into_iter().flat_map(|wallet| [(wallet, 8), (wallet, 3)]) {
+        let mut world = World::on(Chain::without_script_checks(), coins);
+        world.set_fees(20, 1);
+        world.mine(3);
+        let expiry = world.height() + 30;
+        let ids = Vec::from_iter((0..count).map(|_| owing(&mut world, 1, 900_000, expiry)));
+        world.wait(6_000);
+        world.leap(30 - blocks_left);
+        for _ in 0..blocks_left {
+            world.wait(8_000);
+            world.mine(1);
+        }
+        let won: usize = ids.into_iter().map(|id| won(&mut world, id, 900_000, expiry)).sum();
+        assert_eq!(won, count, "with {coins:?} and {blocks_left} blocks");
+    }
+}
+
 #[test]
 fn splitting_one_coin_for_six_channels_adds_under_a_quarter_to_their_fees() {
     let [one, many] = [1, 20].map(|coins| {
