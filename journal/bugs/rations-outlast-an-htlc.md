@@ -3,7 +3,7 @@
 - State: open
 - Harm: stops
 - Found by: a review
-- Test: `a_burst_holds_a_channel_up_for_less_than_an_htlc_may_have_to_live` in `crates/quorum/tests/protocol/rations.rs`
+- Test: `a_burst_holds_a_channel_up_for_less_than_an_htlc_may_have_to_live` in `crates/consensus/tests/protocol/rations.rs`
 
 **How it showed.** History took three quarters of the disks. Three commitments of 483 payments that failed came in on one channel, and its next step with a new HTLC was refused for 48 blocks' time.
 A node cannot leave that HTLC out, so by reading it settles nothing else on the channel meanwhile, and a pending HTLC that falls due closes it. Preimages are still saved, so that HTLC is claimed on chain.
