@@ -1,6 +1,6 @@
 //! How the product names a node, and a channel among those of all nodes.
 
-use std::{fmt, io};
+use std::{fmt, io, ops::RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -31,6 +31,11 @@ impl NodeId {
     /// This node's channel of that id.
     pub const fn channel(self, id: ChannelId) -> ChannelName {
         ChannelName { node: self, id }
+    }
+
+    /// Every name that a channel of this node can have.
+    pub const fn channels(self) -> RangeInclusive<ChannelName> {
+        self.channel(ChannelId(0))..=self.channel(ChannelId(u64::MAX))
     }
 }
 

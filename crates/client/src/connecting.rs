@@ -4,7 +4,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use channel::Preimage;
 use quorum::Role;
-use wire::{ClusterId, Member};
+use wire::ClusterId;
 use writer::Succession;
 
 use crate::{
@@ -26,14 +26,13 @@ pub struct Connecting {
 impl Connecting {
     /// Begins to take over, as [`Writer::connect`] or [`Writer::connect_in_succession`] does, and returns at once.
     pub fn start(config: &ClientConfig, succession: Option<Succession>) -> Result<Self, ConnectError> {
-        if config.identity.member != Member::Node {
-            return Err(ConnectError::NotNode(config.identity.member));
-        }
+        let member = config.identity.member;
+        let node = member.node().ok_or(ConnectError::NotNode(member))?;
         let memory = birth::path(&config.bundle);
         let known = birth::recall(&memory)?;
-        let thread = Arc::new(Handle::start(config, Role::Node, known, succession)?);
+        let thread = Arc::new(Handle::start(config, Role::Node(node), known, succession)?);
         Ok(Self {
-            writer: Writer(Operator { thread, node: channel::NodeId::FIRST }),
+            writer: Writer(Operator::on(thread)),
             memory: known.is_none().then_some(memory),
             cluster: config.identity.cluster,
             backup_folder: config.backup.clone(),

@@ -33,7 +33,22 @@ pub struct Frozen {
 impl Operator {
     /// Starts connecting, with the operator's bundle or the node's, and returns at once.
     pub fn start(config: &ClientConfig) -> Result<Self, ConnectError> {
-        Ok(Self { thread: Arc::new(Handle::start(config, Role::Operator, None, None)?), node: NodeId::FIRST })
+        Ok(Self::on(Arc::new(Handle::start(config, Role::Operator, None, None)?)))
+    }
+
+    pub(crate) fn on(thread: Arc<Handle>) -> Self {
+        Self { node: thread.node, thread }
+    }
+
+    /// A clone whose channel ids are that node's. Without this they are the bundle's own node's, or for the operator
+    /// the first node's. Only the operator's bundle may name another node.
+    pub fn of_node(&self, node: NodeId) -> Self {
+        Self { thread: self.thread.clone(), node }
+    }
+
+    /// Whose channels the ids name.
+    pub fn node(&self) -> NodeId {
+        self.node
     }
 
     /// Like [`start`](Self::start), but waits until a majority is connected or every replica has been tried.
@@ -153,8 +168,9 @@ impl Operator {
     }
 
     /// Subscribes to events, from the oldest that the replicas still keep. Other open streams get those again.
+    /// They are those of the bundle's own node, or for the operator the first node's.
     pub fn events(&self) -> Events {
-        self.thread.subscribe(self.node)
+        self.thread.subscribe()
     }
 
     /// Closes the connections of every clone. Whatever is in flight fails with [`Error::Stopped`].

@@ -37,6 +37,8 @@ enum LinkState {
 /// The callers' side of the threads, which end when this is dropped.
 pub(crate) struct Handle {
     pub bundle: PathBuf,
+    /// The bundle's own node, or for the operator the first.
+    pub node: NodeId,
     /// Set once a node has taken over.
     pub backup: OnceLock<Keeper>,
     /// It ends with the threads, and so does every call that still waits.
@@ -71,7 +73,7 @@ impl Handle {
         let (inbox, for_sender) = (closing(), closing());
 
         let (streams, readers) = match role {
-            Role::Node => (STREAMS, (thread::available_parallelism()?.get() / 4).clamp(1, MAX_READERS)),
+            Role::Node(_) => (STREAMS, (thread::available_parallelism()?.get() / 4).clamp(1, MAX_READERS)),
             _ => (1, 1),
         };
         let mut sending = Vec::new();
@@ -81,7 +83,7 @@ impl Handle {
             for (replica, entry) in (0..).zip(&config.cluster.replicas).skip(reader).step_by(readers) {
                 for stream in 0..streams {
                     let dialer = Dialer::new(credentials.clone(), replica, entry.address.clone());
-                    let dialer = dialer.to_write(role == Role::Node);
+                    let dialer = dialer.to_write(role.is_node());
                     let task = keep_linked(driver.clone(), replica, stream, dialer, states.clone());
                     tasks.spawn_on(task, runtime.handle());
                 }
@@ -102,6 +104,7 @@ impl Handle {
         })?;
         Ok(Self {
             bundle: config.bundle.clone(),
+            node: config.identity.member.node().unwrap_or(NodeId::FIRST),
             backup: OnceLock::new(),
             driver: weak,
             inbox,
@@ -127,8 +130,8 @@ impl Handle {
         self.driver.upgrade().map_or(Ok(()), |driver| driver.submit(command))
     }
 
-    pub fn subscribe(&self, node: NodeId) -> Events {
-        let (sender, events) = Events::new(node);
+    pub fn subscribe(&self) -> Events {
+        let (sender, events) = Events::new(self.node);
         // On failure the stream ends at once, which tells the caller.
         let _ = self.queue(Command::Subscribe(sender));
         events

@@ -2,9 +2,9 @@
 
 use std::{cmp::Ordering, sync::Arc};
 
-use channel::{ChannelName, ChannelState, Digest, Invalid, Step, Update};
+use channel::{ChannelName, ChannelState, Digest, Invalid, NodeId, Step, Update};
 use quorum::{
-    Answer, AttemptId, Change, Channel, Duties, Epoch, Fact, Meta, Position, Proposal, Refusal, Request,
+    Answer, AttemptId, Change, Channel, Duties, Epoch, Fact, Position, Promises, Proposal, Refusal, Request,
     Stamp, next_state,
 };
 use signer::{Attempt, Receipt};
@@ -13,7 +13,7 @@ use super::{core::Core, displaced_tails, fetcher::Want, late_tails, suspicions};
 use crate::job::{self, ReplyTo, Unchecked, Verdict, Work};
 
 /// False if the request names an epoch that is too far ahead for now.
-pub(super) fn may_raise_promise(core: &mut Core, request: &Request) -> bool {
+pub(super) fn may_raise_promise(core: &mut Core, node: NodeId, request: &Request) -> bool {
     let epoch = match request {
         Request::Promise(epoch) | Request::Announce(epoch) | Request::Read { epoch, .. } => *epoch,
         Request::PutValues { epoch, .. } | Request::ListValues { epoch, .. } => *epoch,
@@ -21,17 +21,17 @@ pub(super) fn may_raise_promise(core: &mut Core, request: &Request) -> bool {
         Request::Update(proposal, _) => proposal.stamp.epoch,
         _ => return true,
     };
-    core.epochs.take(core.image.meta.promised, epoch, core.now)
+    core.epochs.entry(node).or_default().take(core.image.promises(node).promised, epoch, core.now)
 }
 
 pub(super) fn promise(core: &mut Core, reply: ReplyTo, epoch: Epoch, announce: bool) {
     if !vouches_for_promise(core, reply) {
         return;
     }
-    if raise_promise(core, epoch) && announce && core.image.meta.announced != epoch {
-        core.commit(Change::Meta(Meta { announced: epoch, ..core.image.meta }));
+    if raise_promise(core, reply.node, epoch) && announce {
+        core.raise_promises(reply.node, Promises { promised: epoch, announced: epoch });
     }
-    let Meta { promised, announced, .. } = core.image.meta;
+    let Promises { promised, announced } = core.promises(reply.node);
     core.answer(reply, Answer::Epochs { promised, announced });
 }
 
@@ -123,7 +123,7 @@ pub(super) fn accept_tail_again(core: &mut Core, id: ChannelName) -> Option<Stam
     let record =
         core.image.channels.get(&id).filter(|record| core.trusted.channel(id) && !record.is_closing());
     Some(record?.tail.as_ref()?.stamp)
-        .filter(|stamp| raise_promise(core, stamp.epoch) || !core.late_tails.contains(id))
+        .filter(|stamp| raise_promise(core, id.node, stamp.epoch) || !core.late_tails.contains(id))
 }
 
 /// The writer's word is only a hint: the tail is dropped if it fails its check here too.
@@ -149,12 +149,13 @@ fn left_to_check(record: &Channel, mut update: Arc<Update>) -> Unchecked {
 }
 
 /// Whether the epoch is now the one promised.
-fn raise_promise(core: &mut Core, epoch: Epoch) -> bool {
-    if epoch > core.image.meta.promised {
-        late_tails::accept_those_still_promised(core);
-        core.commit(Change::Meta(Meta { promised: epoch, ..core.image.meta }));
+fn raise_promise(core: &mut Core, node: NodeId, epoch: Epoch) -> bool {
+    let held = core.promises(node);
+    if epoch > held.promised {
+        late_tails::accept_those_still_promised(core, node);
+        core.raise_promises(node, Promises { promised: epoch, ..held });
     }
-    epoch == core.image.meta.promised
+    epoch >= held.promised
 }
 
 /// Answers `Doubted` if this replica may have forgotten a promise.
@@ -168,8 +169,8 @@ pub(super) fn vouches_for_promise(core: &mut Core, reply: ReplyTo) -> bool {
 
 /// Promises the epoch, or tells the writer that a higher one is promised.
 pub(super) fn follows_writer(core: &mut Core, reply: ReplyTo, epoch: Epoch) -> bool {
-    if !raise_promise(core, epoch) {
-        core.answer(reply, core.superseded());
+    if !raise_promise(core, reply.node, epoch) {
+        core.answer(reply, core.superseded(reply.node));
         return false;
     }
     true
@@ -210,11 +211,11 @@ fn hold(
                 core.flush_receipts();
                 Ok((saved.clone(), true))
             }
-            _ => Err(core.superseded().into()),
+            _ => Err(core.superseded(record.id.node).into()),
         },
         // Not a refusal, which would let the writer offer a rival to a tail that other replicas hold.
         Ordering::Equal if suspicions::holds_updates(core, record.id) => Err(Answer::Behind.into()),
-        Ordering::Equal if Some(stamp.epoch) < record.veto => Err(core.superseded().into()),
+        Ordering::Equal if Some(stamp.epoch) < record.veto => Err(core.superseded(record.id.node).into()),
         Ordering::Equal => match &record.tail {
             Some(tail) if tail.stamp == *stamp && tail.state.digest == digest => {
                 if !is_trial && !record.shares.is_last(AttemptId::of(*stamp, &core.vector())) {
@@ -222,7 +223,7 @@ fn hold(
                 }
                 Ok((tail.state.clone(), tail.checked))
             }
-            Some(tail) if tail.stamp >= *stamp => Err(core.superseded().into()),
+            Some(tail) if tail.stamp >= *stamp => Err(core.superseded(record.id.node).into()),
             // Not a refusal that ends the update: replicas with room may hold it. A tail that is here
             // already may have been saved, and a later writer must be able to save it again.
             tail if (core.disk.is_full || core.disk.is_far_behind)

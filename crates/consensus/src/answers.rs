@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use quorum::{Answer, Change, Meta, Setback, Vector};
+use quorum::{Answer, Change, Head, Meta, Setback};
 
 use super::{Replica, exclusion::Exclusion, fetcher::Fetched, merge::Merge, missed, rejoin::Rejoin};
 
 impl Replica {
-    pub(super) fn hear(&mut self, peer: u8, id: u64, vector: &Vector, answer: Answer) {
-        let core = &mut self.core;
+    pub(super) fn hear(&mut self, peer: u8, id: u64, head: &Head, answer: Answer) {
+        let (core, vector) = (&mut self.core, &head.vector);
         core.liveness.heard(peer, core.now);
         match answer {
             Answer::Pong {
@@ -29,7 +29,7 @@ impl Replica {
                 }
                 core.unheard_by[usize::from(peer)] = unheard;
                 self.exclusion.hear_pong(core, peer, serving);
-                core.epochs.hear_peer(promised);
+                core.epochs.entry(head.node.unwrap_or_default()).or_default().hear_peer(promised);
                 core.liveness.set_serving(peer, serving);
                 if has_room {
                     core.full_replicas.remove(peer)

@@ -71,8 +71,11 @@ impl Replica {
 
     /// Takes a message between different births, or to or from an empty store. It changes no store that has a birth.
     pub(super) fn receive_from_stranger(&mut self, from: Address, message: Message) {
-        let Message { id, head: Head { birth, vector, .. }, body } = message;
-        let (reply, is_unborn) = (self.core.reply_to(from, id), self.unborn.is_some());
+        let Message { id, head: head @ Head { birth, vector, .. }, body } = message;
+        let asker =
+            Head { node: head.node.filter(|_| matches!(from, Address::Client(_))), writer: None, ..head };
+        let (reply, is_unborn) =
+            (self.core.reply_about(asker.node.unwrap_or_default(), from, id), self.unborn.is_some());
         match (body, from) {
             (
                 Body::Request(
@@ -91,9 +94,11 @@ impl Replica {
                 {
                     self.core.ask(peer, 0, Request::Lineage);
                 }
-                self.serve(reply, None, request);
+                self.serve(reply, &asker, request);
             }
-            (Body::Request(request @ Request::Decide(_)), _) if is_unborn => self.serve(reply, None, request),
+            (Body::Request(request @ Request::Decide(_)), _) if is_unborn => {
+                self.serve(reply, &asker, request)
+            }
             // Holding nothing is the oldest of old data, which such a look allows. So two replicas and an empty
             // one can punish a cheat.
             (Body::Request(Request::Look { trusted_only: false, .. }), _) if is_unborn => {
@@ -109,7 +114,7 @@ impl Replica {
             (Body::Answer(answer), Address::Replica(peer))
                 if birth.is_none() || (is_unborn && matches!(answer, Answer::Pong { .. })) =>
             {
-                self.hear(peer, id, &vector, answer);
+                self.hear(peer, id, &head, answer);
             }
             (Body::Answer(_), _) => {}
         }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use channel::{ChannelName, ChannelState, Digest};
+use channel::{ChannelName, ChannelState, Digest, NodeId};
 use quorum::{
     Address, Answer, Body, Change, Channel, Chunked, DiskStatus, Epoch, Head, Image, Liveness, MAJORITY,
     Message, REPLICAS, RecordCopy, RecordSummary, ReplicaSet, Request, Summary, Time, Vector, replicas,
@@ -51,8 +51,9 @@ pub(super) struct Core {
     pub image: Image,
     pub effects: Effects,
     pub trusted: Trusted,
-    pub announced_to_peers: Epoch,
-    pub epochs: EpochAllowance,
+    pub announced_to_peers: FxHashMap<NodeId, Epoch>,
+    pub epochs: FxHashMap<NodeId, EpochAllowance>,
+    pub node_in_pings: NodeId,
     pub liveness: Liveness,
     /// Until then, more of the writer's requests are taken to be waiting in the socket.
     pub backlog_until: Time,
@@ -113,8 +114,9 @@ impl Core {
             image,
             effects: Effects::default(),
             trusted: Trusted::all(),
-            announced_to_peers: Epoch::default(),
-            epochs: EpochAllowance::default(),
+            announced_to_peers: FxHashMap::default(),
+            epochs: FxHashMap::default(),
+            node_in_pings: NodeId::FIRST,
             liveness: Liveness::new(now),
             backlog_until: Time::ZERO,
             full_replicas: ReplicaSet::default(),
@@ -166,25 +168,18 @@ impl Core {
     }
 
     pub fn reply_to(&self, to: Address, id: u64) -> ReplyTo {
-        ReplyTo { to, id, birth: self.image.meta.birth, writer: self.writer_to_tell(), vector: self.vector() }
+        self.reply_about(NodeId::FIRST, to, id)
     }
 
-    /// A doubted store may be back from a history that was lost, and its epochs would fence the only writer.
-    fn writer_to_tell(&self) -> Epoch {
-        if self.trusted.anything() { self.newest_writer() } else { self.announced_to_peers }
-    }
-
-    pub fn newest_writer(&self) -> Epoch {
-        self.image.meta.announced.max(self.announced_to_peers)
-    }
-
-    /// Whether another node has announced itself since this one did.
-    pub fn is_fenced(&self, writer: Option<Epoch>) -> bool {
-        writer.is_some_and(|writer| writer.is_fenced_by(self.newest_writer()))
-    }
-
-    pub fn superseded(&self) -> Answer {
-        Answer::Superseded { promised: self.image.meta.promised, announced: self.writer_to_tell() }
+    pub fn reply_about(&self, node: NodeId, to: Address, id: u64) -> ReplyTo {
+        ReplyTo {
+            to,
+            id,
+            birth: self.image.meta.birth,
+            node,
+            writer: self.writer_to_tell(node),
+            vector: self.vector(),
+        }
     }
 
     /// Lets a client carry this vector to a peer.
@@ -261,11 +256,13 @@ impl Core {
         } else if matches!(change, Change::Settle(_)) {
             self.unflushed_receipt.get_or_insert(self.now);
         }
+        self.late_tails.note_promise(&change, &self.image);
         let (write, before) = self.image.apply_with(change, state);
         if let (Some(before), Some(after)) = (before, &write.channel) {
             self.census.replace(&before, after);
             self.unsettled.note(after);
-            let promised = self.trusted.channel(after.id).then_some(self.image.meta.promised);
+            let promised =
+                || self.trusted.channel(after.id).then(|| self.image.promises(after.id.node).promised);
             self.late_tails.note(&write.change, &before, after, promised);
             self.adviser.note(after);
             self.hashes.note(self.now, &write.change, &before, after, self.trusted.every_channel());
@@ -393,7 +390,17 @@ impl Core {
         // Two processes that ping in one life have it retired.
         let vector =
             if matches!(request, Request::Ping) { self.vector_with_own_life() } else { self.vector() };
-        let head = Head { birth: self.image.meta.birth, writer: Some(self.writer_to_tell()), vector };
+        // The answers to a look tell of the newest writer of the channel's node, by which an order to close is judged.
+        let node = match &request {
+            Request::Look { have, .. } | Request::Seal { have, .. } => have.summary.id.node,
+            _ => self.node_in_pings,
+        };
+        let head = Head {
+            birth: self.image.meta.birth,
+            node: Some(node),
+            writer: Some(self.writer_to_tell(node)),
+            vector,
+        };
         Action::Send(Address::Replica(replica), Message { id, head, body: Body::Request(request) })
     }
 }

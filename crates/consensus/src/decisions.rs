@@ -1,6 +1,7 @@
 //! What the operator may decide, and what a replica shows the operator to decide by.
 
-use quorum::{Answer, Decision, RecoveryStatus, Time};
+use channel::NodeId;
+use quorum::{Answer, Decision, Promises, RecoveryStatus, Time};
 
 use super::{Replica, rejoin_quorum::Lack};
 use crate::job::ReplyTo;
@@ -15,6 +16,8 @@ impl Replica {
             Decision::Replace { run } => core.is_replaced |= run == core.run && core.is_lost(),
             Decision::Attest { run } => core.is_unwitnessed &= run != core.run,
             Decision::Exclude(absent) => self.exclusion.order(absent, core.now),
+            Decision::RemoveNode(node) if node == NodeId::FIRST || self.unborn.is_some() => {}
+            Decision::RemoveNode(node) => core.raise_promises(node, Promises::REMOVED),
         }
         let status = Box::new(self.status(self.core.now));
         self.core.answer(reply, Answer::Status(status));

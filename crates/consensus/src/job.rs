@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use channel::{
-    Announcement, Basepoints, ChannelName, ChannelState, Closing, Commitment, Digest, Invalid, Secret, Step,
-    Update,
+    Announcement, Basepoints, ChannelName, ChannelState, Closing, Commitment, Digest, Invalid, NodeId,
+    Secret, Step, Update,
 };
 use quorum::{
     Address, Answer, Birth, Body, Channel, ChannelBrief, CloseStatus, ConfirmedClose, Epoch, Gap,
@@ -28,13 +28,16 @@ pub(crate) struct ReplyTo {
     pub to: Address,
     pub id: u64,
     pub birth: Option<Birth>,
+    /// The asker's own node, or the one that a peer has named. For an operator it is the first.
+    pub node: NodeId,
     pub writer: Epoch,
     pub vector: Vector,
 }
 
 impl ReplyTo {
     pub fn with(self, answer: Answer) -> (Address, Message) {
-        let head = Head { birth: self.birth, writer: Some(self.writer), vector: self.vector };
+        let head =
+            Head { birth: self.birth, node: Some(self.node), writer: Some(self.writer), vector: self.vector };
         (self.to, Message { id: self.id, head, body: Body::Answer(answer) })
     }
 }
@@ -138,6 +141,11 @@ pub(crate) struct Verdict {
 }
 
 impl Job {
+    /// The node that asked for it, if one did, and otherwise any.
+    pub fn node(&self) -> NodeId {
+        self.reply.node
+    }
+
     /// Heavy jobs belong in a lane of their own.
     pub fn is_heavy(&self) -> bool {
         match &self.work {

@@ -41,6 +41,7 @@ mod rejoin;
 mod rejoin_quorum;
 mod requests;
 mod reserve;
+mod rota;
 mod rounds;
 mod saving;
 mod source;
@@ -177,29 +178,33 @@ impl Replica {
         replica
     }
 
-    /// The shell must have checked [`Request::allowed_for`] the sender's role.
+    /// The shell must have checked [`Request::allowed_for`] the sender's role, and put a client's node in its head.
     pub fn receive(&mut self, now: Time, from: Address, message: Message) {
         self.core.now = now;
         if !self.shares_birth(from, &message.head) {
             self.receive_from_stranger(from, message);
             return self.follow_up();
         }
-        let mut writer = message.head.writer;
+        let mut asker = message.head;
+        let node = asker.node.unwrap_or_default();
         if let Address::Replica(peer) = from {
             self.strangers.remove(peer);
             if !self.twins.admit(&mut self.core, peer, &message) {
                 return;
             }
             self.merge_vector(&message.head.vector);
-            self.core.announced_to_peers =
-                self.core.announced_to_peers.max(writer.take().unwrap_or_default());
+            self.core.hear_of_writer(node, asker.writer.unwrap_or_default());
+            // A peer speaks of that node, and not for it.
+            (asker.node, asker.writer) = (None, None);
         }
         match (message.body, from) {
-            (Body::Request(request), _) => self.serve(self.core.reply_to(from, message.id), writer, request),
+            (Body::Request(request), _) => {
+                self.serve(self.core.reply_about(node, from, message.id), &asker, request)
+            }
             // As if it were lost. Once in the log, such a tail would stop this replica when it settled.
             (Body::Answer(answer), _) if answer.copies().iter().any(|copy| copy.record.has_stray_tail()) => {}
             (Body::Answer(answer), Address::Replica(peer)) => {
-                self.hear(peer, message.id, &message.head.vector, answer)
+                self.hear(peer, message.id, &message.head, answer)
             }
             (Body::Answer(_), Address::Client(_)) => {}
         }
@@ -224,6 +229,7 @@ impl Replica {
         let core = &mut self.core;
         core.now = now;
         if core.liveness.take_ping(now) {
+            core.turn_to_next_node();
             replicas().for_each(|peer| core.ask(peer, core.run, Request::Ping));
             if self.unborn.is_some() {
                 core.peers().for_each(|peer| core.ask(peer, 0, Request::Lineage));

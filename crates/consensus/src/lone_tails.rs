@@ -30,10 +30,10 @@ pub(super) fn those_that_three_lack(core: &Core, merge: &Merge) -> Vec<ChannelNa
     }
     // Only a later writer can have told the node that a tail is not saved. Without one it stays, in case the three
     // are whole images and this is the real disk.
-    let promised = pages.iter().map(|page| page.promised).max();
+    let promised = |node| pages.iter().filter_map(|page| Some(page.promises.get(&node)?.promised)).max();
     let is_lone = |id: &ChannelName, stamp: &Stamp| {
         let record = core.record(*id);
-        Some(stamp.epoch) < promised
+        Some(stamp.epoch) < promised(id.node)
             && is_still_doubted(core, &record)
             && pages.iter().all(|page| {
                 update_count(&merge.scope, page, *id).is_some_and(|count| count <= record.saved_count())

@@ -3,7 +3,7 @@
 use std::mem;
 
 use channel::ChannelName;
-use quorum::{Change, MAJORITY, Page, Poll, RecordId, ReplicaSet, Request, Scope, Time, Vector};
+use quorum::{MAJORITY, Page, Poll, RecordId, ReplicaSet, Request, Scope, Time, Vector};
 
 use super::{
     core::Core,
@@ -197,19 +197,15 @@ impl Copying {
             on_other_stores: ReplicaSet::default(),
             fits_reserve: None,
         };
-        let mut meta = core.image.meta;
+
         for (peer, page) in poll.answers_mut() {
-            meta.promised = meta.promised.max(page.promised);
-            meta.announced = meta.announced.max(page.announced);
+            page.promises.iter().for_each(|(node, promises)| core.raise_promises(*node, *promises));
             // A page that has an end is in order, and holds only channels or only values.
             let mut covered = mem::take(&mut page.summaries);
             covered.truncate(covered.partition_point(|summary| end.is_none_or(|end| summary.id() < end)));
             let channels = covered.partition_point(|summary| !summary.id().is_value());
             copying.channels = copying.channels.max(channels as u64);
             copying.fetcher.add_listing(peer, covered);
-        }
-        if meta != core.image.meta {
-            core.commit(Change::Meta(meta));
         }
         copying
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use channel::ChannelState;
-use quorum::{Answer, Channel, CloseKind, Epoch, Intent, Refusal};
+use quorum::{Answer, Channel, CloseKind, Head, Intent, Refusal};
 
 use super::core::Core;
 use crate::job::{ReplyTo, Work};
@@ -22,15 +22,14 @@ pub(super) enum Stage {
 pub(super) struct Order {
     pub reply: ReplyTo,
     pub stage: Stage,
-    /// `None` for an operator's.
-    writer: Option<Epoch>,
+    asker: Head,
     within_blocks: u32,
     kind: CloseKind,
 }
 
 impl Order {
-    pub fn new(reply: ReplyTo, writer: Option<Epoch>, within_blocks: u32, kind: CloseKind) -> Self {
-        Self { reply, stage: Stage::New, writer, within_blocks, kind }
+    pub fn new(reply: ReplyTo, asker: Head, within_blocks: u32, kind: CloseKind) -> Self {
+        Self { reply, stage: Stage::New, asker, within_blocks, kind }
     }
 
     pub fn reach(&mut self, stage: Stage) {
@@ -44,9 +43,13 @@ impl Order {
             self.refuse(core, Refusal::NoMajority);
             return None;
         }
-        // One of the majority that was just read has heard of any node that had taken over by then.
-        if core.is_fenced(self.writer) {
-            core.answer_now(self.reply, core.superseded());
+        // One of the majority that was just read has heard of any removal or takeover that had ended by then.
+        if let Some(refusal) = core.refusal_if_removed(self.asker.node) {
+            self.refuse(core, refusal);
+            return None;
+        }
+        if core.is_fenced(self.reply.node, self.asker.writer) {
+            core.answer_now(self.reply, core.superseded(self.reply.node));
             return None;
         }
         let terms = state.zip(self.kind.closing());

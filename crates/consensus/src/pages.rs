@@ -97,12 +97,11 @@ impl Draft {
 }
 
 fn heading(core: &Core) -> Page {
-    let Meta { promised, announced, rejoined, excluded, .. } = core.image.meta;
+    let Meta { rejoined, excluded, .. } = core.image.meta;
     Page {
         summaries: Vec::new(),
         end: None,
-        promised,
-        announced,
+        promises: core.image.nodes().collect(),
         doubted: true,
         is_heading: false,
         is_rejoining: !core.trusted.everything(),

@@ -1,6 +1,6 @@
 //! Hands each request to the role that answers it.
 
-use quorum::{Address, Answer, Epoch, Refusal, Request, Setback};
+use quorum::{Address, Answer, Head, Refusal, Request, Setback};
 
 use super::{
     Replica, acceptor, advice, exclusion, facts, hung, kinship, mender, orders::Order, source, suspicions,
@@ -9,20 +9,23 @@ use super::{
 use crate::{Action, Notice, job::ReplyTo};
 
 impl Replica {
-    /// `writer` is the epoch of a node that asks.
-    pub(super) fn serve(&mut self, reply: ReplyTo, writer: Option<Epoch>, request: Request) {
+    /// `asker` names a node and an epoch only if a node asks.
+    pub(super) fn serve(&mut self, reply: ReplyTo, asker: &Head, request: Request) {
         let core = &mut self.core;
         match request {
             Request::Echo => core.answer_now(reply, Answer::Echo),
+            _ if let Some(refusal) = core.refusal_if_removed(asker.node) => {
+                core.answer_now(reply, Answer::Refused(refusal))
+            }
             Request::Prove(proofs) if !core.disk.is_hung => {
                 suspicions::prove(core, reply, &proofs);
                 suspicions::start_looks(core, &mut self.rounds);
             }
             // A fact is true whoever brings it.
-            _ if core.is_fenced(writer) && !matches!(request, Request::Facts(_)) => {
-                core.answer_now(reply, core.superseded())
+            _ if core.is_fenced(reply.node, asker.writer) && !matches!(request, Request::Facts(_)) => {
+                core.answer_now(reply, core.superseded(reply.node))
             }
-            _ if !acceptor::may_raise_promise(core, &request) => {
+            _ if !acceptor::may_raise_promise(core, reply.node, &request) => {
                 core.answer_now(reply, Answer::Refused(Refusal::Overloaded))
             }
             Request::Relay(relayed) => {
@@ -64,7 +67,7 @@ impl Replica {
                     core,
                     &mut self.rounds,
                     channel,
-                    Order::new(reply, writer, within_blocks, kind),
+                    Order::new(reply, *asker, within_blocks, kind),
                 );
             }
             Request::SignAnnouncement { channel, announcement } => {
@@ -147,7 +150,7 @@ impl Replica {
         let (has_room, height) = (!self.core.disk.is_full, self.core.height.own);
         let advice = matches!(reply.to, Address::Client(_))
             .then(|| self.core.adviser.next_advice(self.core.image.values.bytes()).into());
-        let (events, promised) = (self.events.end(), self.core.image.meta.promised);
+        let (events, promised) = (self.events.end(), self.core.promises(reply.node).promised);
         let unheard = self.exclusion.unheard(&self.core);
         let endorsement = self.core.endorse(&reply.vector);
         self.core.answer_now(

@@ -86,7 +86,7 @@ pub(super) fn list(
     if !core.turn.spend(limit) {
         return core.answer_now(reply, Answer::Refused(Refusal::Overloaded));
     }
-    let records = core.image.channels.starting_at(from);
+    let records = core.image.channels.starting_at(from).take_while(|record| record.id.node == from.node);
     let known = records.filter(|record| record.exists());
     let page =
         known.take(limit).map(|record| (record.clone(), findings.close(chain, record).in_brief())).collect();
@@ -94,7 +94,7 @@ pub(super) fn list(
 }
 
 pub(super) fn unsettled(core: &mut Core, reply: ReplyTo) {
-    let channels = core.unsettled.next_page();
+    let channels = core.unsettled.next_page(reply.node);
     if !channels.is_empty() {
         core.answer_now(reply, Answer::Unsettled(channels));
     }

@@ -5,7 +5,7 @@
 //! of the rejoin are the only way back.
 
 use channel::ChannelName;
-use quorum::{Change, Extent, Incarnation, Lives, Loss, Meta, Proven, Tripwire, Vector};
+use quorum::{Change, Extent, Incarnation, Lives, Loss, Meta, Promises, Proven, Tripwire, Vector};
 
 use super::{Replica, core::Core, forks};
 use crate::{Action, Notice};
@@ -83,6 +83,10 @@ impl Replica {
         forks::keep_proven(core, loss.channel, loss.proven);
         // Real disks may have returned before the proof.
         forks::note_progress(core, |_| true);
+        // What a writer remembers of each channel is void, and a new epoch has it read them again.
+        for (node, held) in Vec::from_iter(core.image.nodes()) {
+            core.raise_promises(node, Promises { promised: held.promised.leap(), ..held });
+        }
         core.commit(Change::Meta(Meta {
             tripwire: Tripwire::Tripped(loss),
             trusted: false,
@@ -90,8 +94,7 @@ impl Replica {
             extent: Extent::EveryRecord,
             // Like an empty store, it exposes no other.
             rejoined: Vector::default(),
-            // What the writer remembers of each channel is void, and a new epoch has it read them again.
-            promised: core.image.meta.promised.leap(),
+
             ..core.image.meta
         }));
         tell_watcher(core);

@@ -17,7 +17,7 @@ pub(crate) fn of(refusal: &Refusal) -> Cause {
         Refusal::Forward(Undefended::ChannelFull) => Cause::ForwardChannelFull,
         Refusal::NoMajority => Cause::NoMajority,
         Refusal::Overloaded => Cause::Overloaded,
-        Refusal::Forbidden => Cause::Forbidden,
+        Refusal::Forbidden | Refusal::NodeRemoved => Cause::Forbidden,
         Refusal::BadRequest(_) => Cause::BadRequest,
         Refusal::OtherBirth => Cause::OtherBirth,
         Refusal::DisksFull => Cause::DisksFull,

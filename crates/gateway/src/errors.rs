@@ -25,7 +25,7 @@ pub(crate) fn status(error: Error) -> Status {
         Error::Refused(
             Refusal::Overloaded | Refusal::DisksFull | Refusal::ValuesFull | Refusal::Forward(_),
         ) => ("refused", Code::ResourceExhausted),
-        Error::Refused(Refusal::Forbidden) => ("refused", Code::PermissionDenied),
+        Error::Refused(Refusal::Forbidden | Refusal::NodeRemoved) => ("refused", Code::PermissionDenied),
         Error::Unknown => ("unknown", Code::DeadlineExceeded),
         Error::Stopped => ("unknown", Code::Unavailable),
         Error::WrongSecret => ("unknown", Code::Internal),

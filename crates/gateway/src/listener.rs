@@ -18,7 +18,7 @@ use tokio::{
 use tokio_rustls::server::TlsStream;
 use tonic::{body::Body, service::Routes};
 use tracing::{debug, warn};
-use wire::{Credentials, LinkError, Member, Newcomer};
+use wire::{Credentials, LinkError, Newcomer};
 
 use crate::{
     calls::{Caller, Pool},
@@ -69,8 +69,8 @@ impl Door {
         let handshake = timeout(HANDSHAKE_LIMIT, self.credentials.accept_tls(socket, b"h2", &newcomer));
         let stream = handshake.await.map_err(|_| LinkError::Silent)??;
         let (peer, certificate) = self.credentials.peer_of(stream.get_ref().1)?;
-        if peer.member != Member::Node {
-            warn!(%from, member = %peer.member, "refused a caller: the gateway serves only the node");
+        if peer.member != self.credentials.member() {
+            warn!(%from, member = %peer.member, "refused a caller: the gateway serves only its own node");
             let _ = timeout(HANDSHAKE_LIMIT, forbid_calls(stream)).await;
             return Ok(());
         }

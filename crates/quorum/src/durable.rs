@@ -3,13 +3,13 @@
 use std::{mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelName, ChannelState, Digest, HistoryRow, Update};
+use channel::{ChannelName, ChannelState, Digest, HistoryRow, NodeId, Update};
 use signer::Certificate;
 
 use crate::{
     Birth, Breach, BrokenInvariant, Channel, Channels, Damage, Epoch, Extent, Fact, FirstBids, Gap,
-    Incarnation, Lives, Record, Registers, ReplicaSet, Seal, Setback, Stamp, Tail, Tripwire, Value, Vector,
-    invariants, shares::AttemptId,
+    Incarnation, Lives, Promises, PromisesByNode, Record, Registers, ReplicaSet, Seal, Setback, Stamp, Tail,
+    Tripwire, Value, Vector, invariants, shares::AttemptId,
 };
 
 /// After this many new HTLCs a channel's history row lists the older pending ones again. A penalty reads back only
@@ -19,6 +19,7 @@ pub const HTLCS_BETWEEN_FULL_ROWS: u64 = 1 << 16;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Meta {
     pub vector: Vector,
+    /// This and the next are the first node's.
     pub promised: Epoch,
     pub announced: Epoch,
     /// Trusted for every channel. The store keeps a witness only while this holds.
@@ -124,6 +125,8 @@ pub enum Change {
         channel: ChannelName,
         bids: FirstBids,
     } = 21,
+    /// Of any node but the first.
+    Promises(NodeId, Promises) = 40,
 }
 
 /// A change, with what it did to the image.
@@ -141,6 +144,8 @@ pub struct Write {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Image {
     pub meta: Meta,
+    /// No entry ever leaves.
+    pub added_nodes: PromisesByNode,
     pub channels: Channels,
     pub values: Registers,
     /// Present while the store is lost only for some records.
@@ -155,7 +160,9 @@ impl Change {
 
     pub fn channel(&self) -> Option<ChannelName> {
         match self {
-            Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) | Self::Gap(_) => None,
+            Self::Meta(_) | Self::Promises(..) | Self::PutValue(_) | Self::CopyValue(_) | Self::Gap(_) => {
+                None
+            }
             Self::Accept { update, .. } => Some(update.channel),
             Self::Merge { record, .. } => Some(record.id),
             Self::Settle(channel)
@@ -184,7 +191,7 @@ impl Change {
         let accepted = may_displace.then(|| record.held());
         let tail_before = record.tail_digest();
         match self {
-            Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) | Self::Gap(_) => {}
+            Self::Meta(_) | Self::Promises(..) | Self::PutValue(_) | Self::CopyValue(_) | Self::Gap(_) => {}
             Self::Merge { record: theirs, .. } if record.pruned => record.merge(theirs),
             _ if record.pruned => {}
             Self::Accept { update, stamp } => {
@@ -290,6 +297,9 @@ impl Image {
         change: Change,
         state: Option<Arc<ChannelState>>,
     ) -> Result<(Write, Option<Arc<Channel>>), BrokenInvariant> {
+        if let Change::Promises(node, promises) = change {
+            self.added_nodes.insert(node, promises);
+        }
         if let Change::Meta(meta) = change {
             self.meta = meta;
             self.damage.take_if(|_| meta.extent == Extent::EveryRecord);

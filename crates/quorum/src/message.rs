@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    Announcement, Basepoints, ChannelName, ChannelState, Digest, HistoryRow, Invalid, Point, Secret,
+    Announcement, Basepoints, ChannelName, ChannelState, Digest, HistoryRow, Invalid, NodeId, Point, Secret,
     Signature, Step, Update,
 };
 use policy::{Ledger, Limits, OverLimit, Undefended};
@@ -17,8 +17,8 @@ use signer::{
 
 use crate::{
     Ballot, Birth, Channel, ChannelBrief, CloseKind, Damage, Epoch, Event, Fact, Gap, GivenShares, Inquiry,
-    Insight, Intent, Lineage, Loss, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Stamp, Status,
-    Summary, Value, ValueId, ValueSummary, Vector, Verdict, extensible,
+    Insight, Intent, Lineage, Loss, OnChain, PromisesByNode, Proof, RecordId, RecordSummary, ReplicaSet,
+    Rows, Stamp, Status, Summary, Value, ValueId, ValueSummary, Vector, Verdict, extensible,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -35,13 +35,6 @@ pub enum Address {
     Client(u64),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Role {
-    Node,
-    Operator,
-    Replica,
-}
-
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Message {
     /// Chosen by the asker, and repeated in each answer. A request may get several answers, or none.
@@ -55,6 +48,8 @@ pub struct Message {
 pub struct Head {
     /// `None` from an empty store, or from a client that has yet to learn the birth.
     pub birth: Option<Birth>,
+    /// The node whose epoch `writer` is. For a client the shell takes it from the certificate, and an operator has none.
+    pub node: Option<NodeId>,
     /// From a node, its epoch. From a replica, the newest that it knows to have been announced.
     pub writer: Option<Epoch>,
     /// A replica ignores a client's.
@@ -395,6 +390,8 @@ pub enum Refusal {
     ClusterBehind,
     #[error("a forward is declined, which closes nothing: {0}")]
     Forward(Undefended),
+    #[error("the operator has removed this node from the cluster")]
+    NodeRemoved,
 }
 
 /// What only the operator can know. Each names what it is about, so a late copy decides nothing else.
@@ -406,6 +403,8 @@ pub enum Decision {
     Attest { run: u64 },
     /// This other replica will be away for long.
     Exclude(u8),
+    /// This added node is shut out for good.
+    RemoveNode(NodeId),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -537,8 +536,8 @@ pub struct Page {
     pub summaries: Vec<RecordSummary>,
     /// The first record that did not fit.
     pub end: Option<RecordId>,
-    pub promised: Epoch,
-    pub announced: Epoch,
+    /// Of every node, so that a rejoin's first page restores them all.
+    pub promises: PromisesByNode,
     /// The sender is not trusted for all of the page.
     pub doubted: bool,
     /// It lists nothing, and counts towards no rejoin.
@@ -581,53 +580,5 @@ impl Standing {
 impl Have {
     pub fn of(record: &Channel) -> Self {
         Self { summary: Summary::of(record), history_from: Some(record.history_end()) }
-    }
-}
-
-impl Request {
-    pub fn allowed_for(&self, role: Role) -> bool {
-        match self {
-            Self::Ping
-            | Self::Echo
-            | Self::Status
-            | Self::Lineage
-            | Self::Look { trusted_only: true, .. } => true,
-            Self::FetchValues(_) => role != Role::Operator,
-            Self::Found(_) | Self::Decide(_) => role == Role::Operator,
-            Self::Close { kind: CloseKind::Ordered, .. }
-            | Self::List { .. }
-            | Self::OnChain(_)
-            | Self::Events { .. }
-            | Self::Relay(_) => role != Role::Replica,
-            Self::Close { .. }
-            | Self::Keys { .. }
-            | Self::SignAnnouncement { .. }
-            | Self::Promise(_)
-            | Self::Announce(_)
-            | Self::Read { .. }
-            | Self::Veto { .. }
-            | Self::Recall { .. }
-            | Self::Update(..)
-            | Self::Facts(_)
-            | Self::Vouch(_)
-            | Self::Inquire(_)
-            | Self::Prove(_)
-            | Self::Settle(_)
-            | Self::Unsettled
-            | Self::PutValues { .. }
-            | Self::ListValues { .. }
-            | Self::Withdraw(_) => role == Role::Node,
-            Self::Look { .. }
-            | Self::Seal { .. }
-            | Self::Choose { .. }
-            | Self::ChooseHeld { .. }
-            | Self::Certify { .. }
-            | Self::Changes(_)
-            | Self::Fetch(_)
-            | Self::Rows { .. }
-            | Self::Page { .. }
-            | Self::Rejoined(_)
-            | Self::Gossip(_) => role == Role::Replica,
-        }
     }
 }

@@ -27,7 +27,7 @@ macro_rules! unique_number {
 }
 
 unique_number!(
-    /// One writer's turn at all channels.
+    /// One writer's turn at all of its node's channels.
     Epoch
 );
 unique_number!(
@@ -52,6 +52,9 @@ impl Ballot {
 }
 
 impl Epoch {
+    /// No writer can take or follow it. It marks a node that the operator has removed.
+    pub const LAST: Self = Self { counter: u32::MAX, random: u64::MAX };
+
     /// A later epoch that is no writer's. A replica that promises it makes the writer take a new one.
     pub fn leap(self) -> Self {
         Self { counter: self.counter.saturating_add(1), random: 0 }

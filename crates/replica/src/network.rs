@@ -89,7 +89,8 @@ async fn converse(
     let (peer, link) = (connection.peer(), connection.link());
     let (from, role) = match peer {
         Member::Replica(index) => (Address::Replica(index), Role::Replica),
-        Member::Node => (client, Role::Node),
+        Member::Node => (client, Role::FIRST_NODE),
+        Member::AddedNode(name) => (client, Role::Node(name.id())),
         Member::Operator => (client, Role::Operator),
     };
     let routes = &replica.dispatcher().routes;
@@ -109,7 +110,7 @@ async fn converse(
     };
     let cause = connection.run_paced(pace, take).await;
     routes.remove(route(from), &link);
-    if role == Role::Node {
+    if role.is_node() {
         replica.dispatcher().perform(replica.dispatcher().lanes.forget(from));
     }
     if role == Role::Operator {
@@ -175,7 +176,10 @@ fn screen(
     role: Role,
     load: Load,
 ) -> Result<Option<(Head, Body)>, Refusal> {
-    let frame = frame.map_err(|cause| Refusal::BadRequest(cause.to_string()))?;
+    let mut frame = frame.map_err(|cause| Refusal::BadRequest(cause.to_string()))?;
+    if role != Role::Replica {
+        frame.0.node = role.node();
+    }
     match (&frame.1, load) {
         (Body::Answer(_), _) if role != Role::Replica => Err(Refusal::Forbidden),
         (Body::Request(request), _) if !request.allowed_for(role) => Err(Refusal::Forbidden),
@@ -281,7 +285,7 @@ mod tests {
         let close = Request::Close { channel, within_blocks: 6, kind: CloseKind::Ordered };
         let (passed, dropped, refused) = (Ok(true), Ok(false), Err(Refusal::Overloaded));
         for (body, role, expected) in [
-            (Body::Request(update), Role::Node, [&passed, &refused, &refused]),
+            (Body::Request(update), Role::FIRST_NODE, [&passed, &refused, &refused]),
             (Body::Request(close), Role::Operator, [&passed, &passed, &refused]),
             (Body::Answer(Answer::Behind), Role::Replica, [&passed, &passed, &dropped]),
         ] {

@@ -1,6 +1,6 @@
 //! What the store keeps in memory between two checkpoints.
 
-use quorum::{Change, Damage, Image, Meta, Record, RecordId, Write};
+use quorum::{Change, Damage, Image, Meta, PromisesByNode, Record, RecordId, Write};
 
 use crate::{HistoryReader, checkpoint::Dirty, holdings::Holdings, reclaim::Freed};
 
@@ -11,6 +11,7 @@ const DIRTY_CHANNEL_BYTES: u64 = 256;
 /// What the log holds beyond the newest checkpoint begun.
 pub(crate) struct Backlog {
     pub meta: Meta,
+    pub added_nodes: PromisesByNode,
     /// As the start found it. It counts only while `meta` says so.
     pub damage: Option<Damage>,
     pub dirty: Dirty,
@@ -27,12 +28,23 @@ impl Backlog {
     pub fn new(image: &Image, log_bytes: u64, history: HistoryReader) -> Self {
         let (holdings, dirty, freed) = (Holdings::of(image), Dirty::default(), Freed::default());
         let (meta, damage) = (image.meta, image.damage.clone());
-        Self { meta, damage, dirty, has_every_record: false, log_bytes, history, holdings, freed }
+        Self {
+            meta,
+            added_nodes: image.added_nodes.clone(),
+            damage,
+            dirty,
+            has_every_record: false,
+            log_bytes,
+            history,
+            holdings,
+            freed,
+        }
     }
 
     pub fn add(&mut self, write: Write) {
         match write.change {
             Change::Meta(meta) => self.meta = meta,
+            Change::Promises(node, promises) => _ = self.added_nodes.insert(node, promises),
             Change::Gap(gap) => self.history.open_gap(gap),
             _ => {}
         }

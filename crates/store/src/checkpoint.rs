@@ -8,7 +8,7 @@ use std::{iter, ops::RangeInclusive, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelName;
 use itertools::Itertools;
-use quorum::{Damage, Extent, Image, Meta, Record, RecordId, Registers, Value, ValueId};
+use quorum::{Damage, Extent, Image, Meta, PromisesByNode, Record, RecordId, Registers, Value, ValueId};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -44,6 +44,7 @@ pub(crate) fn with_room_of<K, V>(last: &FxHashMap<K, V>) -> FxHashMap<K, V> {
 pub(crate) struct Checkpoint {
     pub position: Position,
     pub meta: Meta,
+    pub added_nodes: PromisesByNode,
     pub anchor: Anchor,
     /// It goes with every record, since the file that held it may be replaced.
     pub damage: Option<Damage>,
@@ -108,7 +109,12 @@ fn decode_record(key: &[u8], value: &[u8]) -> Result<Record> {
     }
 }
 
-fn image_of(meta: Meta, damage: Option<Damage>, records: impl Iterator<Item = Record>) -> Image {
+fn image_of(
+    meta: Meta,
+    added_nodes: PromisesByNode,
+    damage: Option<Damage>,
+    records: impl Iterator<Item = Record>,
+) -> Image {
     let mut values = Registers::default();
     let channels = records.filter_map(|record| match record {
         Record::Channel(channel) => Some((channel.id, channel)),
@@ -118,20 +124,25 @@ fn image_of(meta: Meta, damage: Option<Damage>, records: impl Iterator<Item = Re
         }
     });
     let damage = damage.filter(|_| meta.extent == Extent::DamagedRecords);
-    Image { meta, channels: channels.collect(), values, damage }
+    Image { meta, added_nodes, channels: channels.collect(), values, damage }
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
     T::try_from_slice(bytes).map_err(|cause| Error::Unreadable(format!("a checkpoint record: {cause}")))
 }
 
-/// Before format 5 a head ended with no anchor.
-fn decode_head(bytes: &[u8]) -> Result<(Position, Meta, Anchor)> {
-    decode(bytes).or_else(|_| decode(bytes).map(|(position, meta)| (position, meta, Anchor::default())))
+/// The promises are part of it, so that no damaged range of records can hide the loss of one.
+type Head = (Position, Meta, Anchor, PromisesByNode);
+
+/// Before format 5 a head ended after its second part.
+fn decode_head(bytes: &[u8]) -> Result<Head> {
+    decode(bytes).or_else(|_| {
+        decode(bytes).map(|(position, meta)| (position, meta, Anchor::default(), PromisesByNode::new()))
+    })
 }
 
 /// The log position that the records table reflects.
-pub(crate) fn head(records: &dyn Table) -> Result<(Position, Meta, Anchor)> {
+pub(crate) fn head(records: &dyn Table) -> Result<Head> {
     if let Some(flaw) = records.flaws().first() {
         return damaged(format!("the records table fails its checksums: {flaw:?}"));
     }
@@ -150,7 +161,7 @@ fn get<T>(records: &dyn Table, key: &[u8], decode: fn(&[u8]) -> Result<T>) -> Re
 /// The image in the records table. Ids are random, so each thread reads as many.
 pub(crate) fn load(
     records: &dyn Table,
-    (position, meta, anchor): (Position, Meta, Anchor),
+    (position, meta, anchor, added_nodes): Head,
     threads: usize,
 ) -> Result<Loaded> {
     // No key is as short as a border between two shares.
@@ -167,7 +178,7 @@ pub(crate) fn load(
         })?;
         Ok(found)
     })?;
-    let image = image_of(meta, get(records, &DAMAGE_KEY, decode)?, shares.into_iter().flatten());
+    let image = image_of(meta, added_nodes, get(records, &DAMAGE_KEY, decode)?, shares.into_iter().flatten());
     Ok(Loaded { position, anchor, head_is_newest: true, image, in_doubt: InDoubt::default() })
 }
 
@@ -177,7 +188,7 @@ pub(crate) fn salvage(records: &dyn Table) -> Result<Loaded> {
     let Some((head, head_is_newest)) = entries.remove(&[HEAD][..]) else {
         return damaged("the records table has no readable checkpoint");
     };
-    let (position, meta, anchor) = decode_head(&head)?;
+    let (position, meta, anchor, added_nodes) = decode_head(&head)?;
     let earlier = entries.remove(&DAMAGE_KEY[..]).filter(|(_, is_newest)| *is_newest);
     let earlier = earlier.map(|(bytes, _)| decode(&bytes)).transpose()?;
     let (mut found, mut known_newest) = (Vec::new(), FxHashSet::default());
@@ -192,7 +203,7 @@ pub(crate) fn salvage(records: &dyn Table) -> Result<Loaded> {
         lost.iter().map(|keys| record_at(keys.start()).zip(record_at(keys.end()))).collect();
     let ranges = ranges.filter(|_| head_is_newest && !is_unexplained);
     let (image, in_doubt) =
-        (image_of(meta, earlier, found.into_iter()), InDoubt { lost, known_newest, ranges });
+        (image_of(meta, added_nodes, earlier, found.into_iter()), InDoubt { lost, known_newest, ranges });
     Ok(Loaded { position, anchor, head_is_newest, image, in_doubt })
 }
 
@@ -204,10 +215,10 @@ pub(crate) fn create(disk: &dyn Disk) -> Result<()> {
 }
 
 fn commit_records(records: &dyn Table, checkpoint: &Checkpoint) -> Result<()> {
-    let Checkpoint { position, meta, anchor, damage, dirty, has_every_record, .. } = checkpoint;
+    let Checkpoint { position, meta, anchor, added_nodes, damage, dirty, has_every_record, .. } = checkpoint;
     // Only the files that are older than these records can be done without.
     let replaced = if *has_every_record { records.flaws() } else { Vec::new() };
-    let head = (vec![HEAD], Some(encode(&(position, meta, anchor))));
+    let head = (vec![HEAD], Some(encode(&(position, meta, anchor, added_nodes))));
     let damage = damage.as_ref().map(|damage| (DAMAGE_KEY.to_vec(), Some(encode(damage))));
     let edits = dirty.iter().sorted_unstable_by_key(|(id, _)| **id).map(|(_, record)| edit_for(record));
     records.commit(&mut iter::once(head).chain(damage).chain(edits).map(Ok))?;

@@ -162,7 +162,7 @@ pub(crate) fn open(
 
 /// Only the release that opened it can end it, so this writes nothing.
 fn refuse_an_open_setback(disk: &dyn Disk, salt: &Salt) -> Result<()> {
-    let (position, meta, _) =
+    let (position, meta, ..) =
         match disk.open_table(TableKind::Records).and_then(|table| checkpoint::head(&*table)) {
             // Such a store is lost, whatever it holds.
             Err(Error::Damaged(_)) => return Ok(()),
@@ -223,6 +223,7 @@ fn rescue(
     let checkpoint = Checkpoint {
         position,
         meta: Meta { extent, ..image.meta.lost() },
+        added_nodes: image.added_nodes.clone(),
         anchor,
         damage,
         dirty: image.records().map(|record| (record.id(), record)).collect(),
@@ -267,7 +268,7 @@ fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<
         let whole = checkpoint::head(&*records).and_then(|head| {
             parallel::join(
                 disk.threads(),
-                || checkpoint::load(&*records, head, disk.threads()),
+                || checkpoint::load(&*records, head.clone(), disk.threads()),
                 || follow(head.0),
             )
         });

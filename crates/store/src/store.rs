@@ -233,6 +233,7 @@ impl Store {
                 Checkpoint {
                     position: log.end(),
                     meta: backlog.meta,
+                    added_nodes: backlog.added_nodes.clone(),
                     anchor,
                     damage: backlog.damage.clone().filter(|_| has_every_record),
                     dirty,

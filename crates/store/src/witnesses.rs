@@ -90,6 +90,7 @@ impl Witnesses {
                 self.pace.next_answer_waits |= (meta.promised, meta.announced, meta.admitted)
                     != (before.promised, before.announced, before.admitted);
             }
+            Change::Promises(..) => self.pace.next_answer_waits = true,
             // A commitment may be broadcast within a millisecond of the vote.
             Change::Seal { .. } => self.pace.next_answer_waits = true,
             Change::Merge { record, .. } => self.pace.next_answer_waits |= record.seal.is_some(),

@@ -15,7 +15,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use time::{Duration, OffsetDateTime};
 
 use crate::{
-    ClusterId, IDENTITY_FILE, Member, TRUSTED_FILE,
+    ClusterId, IDENTITY_FILE, Member, TRUSTED_FILE, added_nodes,
     files::{ConfigError, InFile, create_private_folder, write_private},
     identity::read_subject,
 };
@@ -57,6 +57,14 @@ pub fn rotate_authority<E: From<ConfigError>>(
     authority.issue_all()?;
     report(step)?;
     Ok(fs::remove_file(&mark).in_file(&mark)?)
+}
+
+pub(crate) fn require(dir: &Path) -> Result<(), ConfigError> {
+    Signing::load(&Authority::under(dir).current).map(drop)
+}
+
+pub(crate) fn issue(dir: &Path, member: Member) -> Result<(), ConfigError> {
+    Authority::under(dir).issue([member])
 }
 
 pub(crate) fn create(dir: &Path, cluster: ClusterId) -> Result<(), ConfigError> {
@@ -111,13 +119,17 @@ impl<'a> Authority<'a> {
     }
 
     fn issue_all(&self) -> Result<(), ConfigError> {
+        self.issue(Member::all().chain(added_nodes(self.dir)?.into_iter().map(Member::AddedNode)))
+    }
+
+    fn issue(&self, members: impl IntoIterator<Item = Member>) -> Result<(), ConfigError> {
         let signing = Signing::load(&self.current)?;
         let mut trusted = String::new();
         for path in [&self.previous, &self.current, &self.next].into_iter().filter(|path| path.exists()) {
             let certificate = CertificateDer::from_pem_file(path).in_file(path)?;
             trusted += &pem::encode(&pem::Pem::new("CERTIFICATE", certificate.to_vec()));
         }
-        for member in Member::all() {
+        for member in members {
             let bundle = self.dir.join(member.to_string());
             create_private_folder(&bundle)?;
             write_private(&bundle.join(TRUSTED_FILE), &trusted)?;
@@ -142,9 +154,10 @@ impl Signing {
     }
 
     fn issue(&self, member: Member) -> Result<String, rcgen::Error> {
-        let mut params = parameters(self.cluster.dns_name(member), member.to_string(), MEMBER_LIFETIME)?;
+        let label = member.label();
+        let mut params = parameters(self.cluster.dns_name(&label), label.clone(), MEMBER_LIFETIME)?;
         // For gRPC clients, which must name the gateway before they have seen its certificate.
-        params.subject_alt_names.push(SanType::DnsName(format!("{member}.quorumwatch").try_into()?));
+        params.subject_alt_names.push(SanType::DnsName(format!("{label}.quorumwatch").try_into()?));
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];

@@ -44,7 +44,7 @@ pub enum LinkError {
     Silent,
     #[error("the connection was closed")]
     Closed,
-    #[error("{MAX_OBSERVERS} operator commands are connected, which is the limit")]
+    #[error("{MAX_OBSERVERS} operator commands are connected, or 8 of an added node, which is the limit")]
     Full,
     #[error(transparent)]
     Io(io::Error),

@@ -169,7 +169,7 @@ impl Door {
         let mut stream = self.credentials.accept_tls(socket, ALPN, &newcomer).await?;
         let (peer, _) = self.credentials.peer_of(stream.get_ref().1)?;
         let purpose = Purpose::of(peer.member, stream.read_u8().await? == TO_WRITE);
-        let seat = match (purpose == Purpose::Observer).then(|| self.seats.seat_observer()) {
+        let seat = match (purpose == Purpose::Observer).then(|| self.seats.seat_observer(peer.member)) {
             Some(None) => {
                 stream.write_u8(FULL).await?;
                 stream.shutdown().await?;
@@ -183,7 +183,7 @@ impl Door {
         stream.flush().await?;
         let (socket, tls) = stream.into_inner();
         let connection = Connection::new(socket, tls.into(), self.credentials.clone(), purpose)?;
-        self.seats.seat(purpose, connection.link());
+        self.seats.seat(peer.member, purpose, connection.link());
         Ok((connection, seat))
     }
 }

@@ -6,11 +6,12 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use channel::NodeId;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use x509_parser::extensions::GeneralName;
 
 use crate::{
-    REPLICAS,
+    NodeName, REPLICAS,
     authority::MEMBER_LIFETIME,
     files::{ConfigError, InFile},
 };
@@ -46,13 +47,38 @@ impl fmt::Display for ClusterId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Member {
     Replica(u8),
-    /// The routing node, which alone may update channels.
+    /// The routing node that `init` makes. A node alone may update its channels.
     Node,
+    AddedNode(NodeName),
     /// May look at the cluster and close channels.
     Operator,
 }
 
+/// Keeps a node's name apart from every role, also those of a later release.
+const ADDED_NODE: &str = "node-";
+
 impl Member {
+    pub fn node(self) -> Option<NodeId> {
+        match self {
+            Self::Node => Some(NodeId::FIRST),
+            Self::AddedNode(name) => Some(name.id()),
+            Self::Replica(_) | Self::Operator => None,
+        }
+    }
+
+    /// What stands for the member in its certificate.
+    pub fn label(self) -> String {
+        if let Self::AddedNode(name) = self { format!("{ADDED_NODE}{name}") } else { self.to_string() }
+    }
+
+    fn from_label(label: &str) -> Option<Self> {
+        match label.strip_prefix(ADDED_NODE) {
+            Some(name) => name.parse().ok().map(Self::AddedNode),
+            None => Self::all().find(|member| member.to_string() == label),
+        }
+    }
+
+    /// Those that `init` makes.
     pub fn all() -> impl Iterator<Item = Self> {
         (0..REPLICAS as u8).map(Self::Replica).chain([Self::Node, Self::Operator])
     }
@@ -63,6 +89,7 @@ impl fmt::Display for Member {
         match self {
             Self::Replica(index) => write!(f, "replica{index}"),
             Self::Node => f.write_str("node"),
+            Self::AddedNode(name) => name.fmt(f),
             Self::Operator => f.write_str("operator"),
         }
     }
@@ -90,13 +117,13 @@ impl Identity {
 
     /// The DNS name in the certificate, which a TLS client must ask for.
     pub fn dns_name(&self) -> String {
-        self.cluster.dns_name(self.member)
+        self.cluster.dns_name(self.member.label())
     }
 
     /// Reads a certificate without verifying it.
     pub fn of(certificate: &[u8]) -> Result<Self, &'static str> {
         let (label, cluster, expires) = read_subject(certificate)?;
-        let member = Member::all().find(|member| member.to_string() == label);
+        let member = Member::from_label(&label);
         Ok(Self { cluster, member: member.ok_or("the certificate names no known role")?, expires })
     }
 }

@@ -6,6 +6,7 @@
 //! A [`Dialer`] and [`accept`] make [`Connection`]s. A connection's task reads frames, and any thread can
 //! send on its [`Link`].
 
+mod added_nodes;
 mod addresses;
 mod authority;
 mod batch;
@@ -19,6 +20,7 @@ mod identity;
 mod link;
 mod lobby;
 pub mod monitoring;
+mod node_name;
 mod outbox;
 mod pace;
 mod seats;
@@ -26,6 +28,7 @@ mod settings;
 mod siblings;
 mod tls;
 
+pub use added_nodes::{MAX_NODES, add_node, added_nodes, note_removal, removed_nodes};
 pub use addresses::bind;
 pub use authority::{RotationStep, renew_certificates, rotate_authority};
 pub use batch::{Batch, Item};
@@ -41,6 +44,7 @@ pub use handshake::{Dialer, accept};
 pub use identity::{ClusterId, IDENTITY_FILE, Identity, Member, TRUSTED_FILE};
 pub use link::{Dropped, Link};
 pub use lobby::{Newcomer, listen};
+pub use node_name::{BadNodeName, NodeName};
 pub use pace::Pace;
 pub use seats::{MAX_OBSERVERS, Purpose};
 pub use settings::Settings;

@@ -1,14 +1,19 @@
 //! How many callers of each kind a replica serves at once. No kind can take another's seats.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::{Link, Member, REPLICAS};
+use crate::{Link, Member};
 
 pub const MAX_OBSERVERS: usize = 256;
-/// Of the writer, and of each peer. One is in use, and the others are left from earlier runs or dials.
+/// For the commands that are given one added node's bundle, which so cannot keep out the operator's.
+const MAX_OBSERVERS_OF_ADDED_NODE: usize = 8;
+/// Of each node's writer, and of each peer. One is in use, and the others are left from earlier runs or dials.
 const MAX_LINKS: usize = 16;
 
 /// What a connection is for.
@@ -24,35 +29,41 @@ impl Purpose {
     pub(crate) fn of(member: Member, asks_to_write: bool) -> Self {
         match member {
             Member::Replica(index) => Self::Peer(index),
-            Member::Node if asks_to_write => Self::Writer,
-            Member::Node | Member::Operator => Self::Observer,
+            Member::Node | Member::AddedNode(_) if asks_to_write => Self::Writer,
+            Member::Node | Member::AddedNode(_) | Member::Operator => Self::Observer,
         }
     }
 }
 
 pub(crate) struct Seats {
-    observers: Arc<Semaphore>,
-    /// Oldest first: each peer's, and then the writer's.
-    links: Mutex<[VecDeque<Link>; REPLICAS + 1]>,
+    /// Under `None` are those of the operator and the first node.
+    observers: Mutex<HashMap<Option<Member>, Arc<Semaphore>>>,
+    /// Oldest first.
+    links: Mutex<HashMap<Member, VecDeque<Link>>>,
 }
 
 impl Seats {
     pub fn new() -> Self {
-        Self { observers: Arc::new(Semaphore::new(MAX_OBSERVERS)), links: Mutex::default() }
+        Self { observers: Mutex::default(), links: Mutex::default() }
     }
 
-    pub fn seat_observer(&self) -> Option<OwnedSemaphorePermit> {
-        self.observers.clone().try_acquire_owned().ok()
+    pub fn seat_observer(&self, member: Member) -> Option<OwnedSemaphorePermit> {
+        let (owner, count) = match member {
+            Member::AddedNode(_) => (Some(member), MAX_OBSERVERS_OF_ADDED_NODE),
+            _ => (None, MAX_OBSERVERS),
+        };
+        let seats =
+            self.observers.lock().entry(owner).or_insert_with(|| Semaphore::new(count).into()).clone();
+        seats.try_acquire_owned().ok()
     }
 
     /// The newest connection of a peer or a writer always gets in, at the cost of its oldest.
-    pub fn seat(&self, purpose: Purpose, link: Link) {
-        let row = match purpose {
-            Purpose::Peer(index) => usize::from(index),
-            Purpose::Writer => REPLICAS,
-            Purpose::Observer => return,
-        };
-        let links = &mut self.links.lock()[row];
+    pub fn seat(&self, member: Member, purpose: Purpose, link: Link) {
+        if purpose == Purpose::Observer {
+            return;
+        }
+        let mut all = self.links.lock();
+        let links = all.entry(member).or_default();
         links.retain(|link| !link.is_closed());
         if links.len() == MAX_LINKS {
             links.pop_front().inspect(Link::close);

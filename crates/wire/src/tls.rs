@@ -50,6 +50,10 @@ impl Credentials {
         self.cluster
     }
 
+    pub fn member(&self) -> Member {
+        self.member
+    }
+
     pub(crate) fn bundle(&self) -> &Path {
         &self.bundle
     }

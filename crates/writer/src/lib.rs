@@ -105,8 +105,9 @@ impl Writer {
         now: Time,
     ) -> Self {
         let mut link = Link::new(birth, random_seed, now);
+        link.node = role.node();
         let mut writer = Self {
-            takeover: Takeover::new(&mut link, role == Role::Node, succession),
+            takeover: Takeover::new(&mut link, role.is_node(), succession),
             link,
             role,
             lanes: Lanes::default(),
@@ -150,7 +151,8 @@ impl Writer {
     }
 
     pub fn receive(&mut self, now: Time, from: u8, message: Message) {
-        let Message { id, head: Head { birth, writer, vector }, body: Body::Answer(answer) } = message else {
+        let Message { id, head: Head { birth, writer, vector, .. }, body: Body::Answer(answer) } = message
+        else {
             return;
         };
         self.link.now = now;
@@ -164,7 +166,7 @@ impl Writer {
         let answer = match answer {
             // It takes nothing from this node, whatever it is to its own.
             Answer::Status(mut status)
-                if is_stranger && self.role == Role::Node && status.trust == Trust::Trusted =>
+                if is_stranger && self.role.is_node() && status.trust == Trust::Trusted =>
             {
                 status.trust = Trust::Doubted {
                     blank: false,
@@ -375,8 +377,8 @@ impl Writer {
     fn begin(&mut self, ticket: Ticket, operation: Operation) -> Result<(), Error> {
         let link = &mut self.link;
         // A fenced node may be running on old data, so it may not even order a close.
-        if self.takeover.is_fenced() {
-            return Err(Error::Fenced);
+        if let Some(error) = self.takeover.ending() {
+            return Err(error);
         }
         let request = match operation {
             Operation::Connect => {
@@ -394,13 +396,13 @@ impl Writer {
             | Operation::PutValue { .. }
             | Operation::PutValueInReserve { .. }
             | Operation::ReadValues
-                if self.role != Role::Node =>
+                if !self.role.is_node() =>
             {
                 return Err(Refusal::Forbidden.into());
             }
             // With no epoch in it, the replicas would take a node's order for an operator's.
             Operation::Close { .. } | Operation::CloseUnordered { .. }
-                if self.role == Role::Node && link.epoch.is_none() =>
+                if self.role.is_node() && link.epoch.is_none() =>
             {
                 return Err(Refusal::NoMajority.into());
             }
@@ -444,7 +446,7 @@ impl Writer {
                 return self.queries.check_secret(link, ticket, channel, revocation);
             }
             Operation::ReadValues => return self.values.read(link, ticket),
-            Operation::Read { channel } if self.role == Role::Node => {
+            Operation::Read { channel } if self.role.is_node() => {
                 return self.lanes.submit_read(link, ticket, channel);
             }
             Operation::Read { channel } | Operation::Look { channel } => {
@@ -558,7 +560,8 @@ impl Writer {
                 self.lanes.fence(link);
                 self.queries.fence(link);
                 self.errands.fence(link);
-                self.connecting.drain(..).for_each(|(ticket, _)| link.finish(ticket, Err(Error::Fenced)));
+                let error = self.takeover.ending().unwrap_or(Error::Fenced);
+                self.connecting.drain(..).for_each(|(ticket, _)| link.finish(ticket, Err(error.clone())));
             }
             None => {}
         }
@@ -566,8 +569,7 @@ impl Writer {
             return;
         }
         let link = &mut self.link;
-        let ready =
-            if self.role == Role::Node { self.lanes.has_epoch() } else { self.greeted.len() >= MAJORITY };
+        let ready = if self.role.is_node() { self.lanes.has_epoch() } else { self.greeted.len() >= MAJORITY };
         let (now, connected) = (link.now, link.birth.filter(|_| ready));
         for (ticket, _) in
             self.connecting.extract_if(.., |(_, give_up)| connected.is_some() || *give_up <= now)

@@ -1,5 +1,6 @@
 //! What the writer's parts share: the time, the peers, the requests in flight, and the way out for messages and results.
 
+use channel::NodeId;
 use quorum::{
     Birth, Body, Epoch, Head, MAJORITY, Message, REPLICAS, Refusal, ReplicaSet, Request, Time, Vector,
     replicas,
@@ -15,6 +16,8 @@ pub(super) struct Link {
     pub birth: Option<Birth>,
     /// What each replica showed last.
     births: [Option<Birth>; REPLICAS],
+    /// `None` for an operator.
+    pub node: Option<NodeId>,
     /// The newest epoch of this writer that a majority has heard announced.
     pub epoch: Option<Epoch>,
     pub expiry_delta: u16,
@@ -38,6 +41,7 @@ impl Link {
             now,
             birth,
             births,
+            node: None,
             epoch: None,
             expiry_delta: quorum::DEFAULT_CLTV_EXPIRY_DELTA,
             vector,
@@ -65,7 +69,7 @@ impl Link {
     }
 
     pub fn send(&mut self, to: ReplicaSet, id: u64, request: Request) {
-        let head = Head { birth: self.birth, writer: self.epoch, vector: self.vector };
+        let head = Head { birth: self.birth, node: self.node, writer: self.epoch, vector: self.vector };
         self.sends.push((to, Message { id, head, body: Body::Request(request) }));
     }
 

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use quorum::{Answer, Epoch, Request, Time, Vector};
+use quorum::{Answer, Epoch, Refusal, Request, Time, Vector};
 use rand::Rng;
 
 use super::{
+    Error,
     call::{Call, Ending},
     link::Link,
 };
@@ -48,7 +49,8 @@ enum Stage {
     /// The next round starts at this time.
     Pausing(Time),
     Asking(u64, Box<Call>),
-    Fenced,
+    /// With the error for every later call.
+    Fenced(Error),
 }
 
 pub(super) struct Takeover {
@@ -71,7 +73,11 @@ impl Takeover {
     }
 
     pub fn is_fenced(&self) -> bool {
-        matches!(self.stage, Stage::Fenced)
+        matches!(self.stage, Stage::Fenced(_))
+    }
+
+    pub fn ending(&self) -> Option<Error> {
+        if let Stage::Fenced(error) = &self.stage { Some(error.clone()) } else { None }
     }
 
     pub fn awaits(&self, id: u64) -> bool {
@@ -82,7 +88,7 @@ impl Takeover {
         match &self.stage {
             Stage::Pausing(until) => *until,
             Stage::Asking(_, call) => call.next_due(link),
-            Stage::Idle | Stage::Fenced => Time::MAX,
+            Stage::Idle | Stage::Fenced(_) => Time::MAX,
         }
     }
 
@@ -97,13 +103,16 @@ impl Takeover {
     }
 
     pub fn hear_of_writer(&mut self, link: &Link, announced: Epoch) {
-        if !self.is_fenced() && link.epoch.is_some_and(|mine| mine.is_fenced_by(announced)) {
-            self.fence();
+        match link.epoch {
+            _ if self.is_fenced() => {}
+            Some(mine) if mine.is_fenced_by(announced) => self.fence(Error::Fenced),
+            None if announced == Epoch::LAST => self.fence(Refusal::NodeRemoved.into()),
+            _ => {}
         }
     }
 
-    fn fence(&mut self) {
-        (self.stage, self.turn) = (Stage::Fenced, Some(Turn::Fenced));
+    fn fence(&mut self, error: Error) {
+        (self.stage, self.turn) = (Stage::Fenced(error), Some(Turn::Fenced));
     }
 
     pub fn superseded(&mut self, link: &mut Link, promised: Epoch, announced: Epoch) {
@@ -144,7 +153,7 @@ impl Takeover {
             Stage::Pausing(until) if *until <= link.now => self.outbid(link),
             Stage::Asking(id, call) => match call.ending(link) {
                 Some(Ending::Agreed) if !may_follow(self.succession.as_ref(), self.epoch, call) => {
-                    self.fence()
+                    self.fence(Error::Fenced)
                 }
                 Some(Ending::Agreed) if self.epoch.counter == 0 => self.outbid(link),
                 Some(Ending::Agreed) => {

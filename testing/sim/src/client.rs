@@ -38,7 +38,7 @@ impl World {
             Client { role, books, fenced: false, waiting: BTreeMap::new(), writer, clock, tick_at: self.now },
         );
         self.after(Duration::ZERO, Event::ClientTick(number));
-        if role == Role::Node {
+        if role == Role::FIRST_NODE {
             self.oracle.node_started(number);
             self.submit(number, Operation::Connect);
         }

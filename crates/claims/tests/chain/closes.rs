@@ -470,7 +470,7 @@ fn a_writer_that_wakes_after_its_successor_closed_gets_no_secret() {
     let ours = world.ours(channel, &[]);
     let step = world.next_step(channel, 0, 0);
     let asleep =
-        std::mem::replace(&mut world.writers[0], writer::Writer::new(quorum::Role::Node, 0, world.now));
+        std::mem::replace(&mut world.writers[0], writer::Writer::new(quorum::Role::FIRST_NODE, 0, world.now));
     world.new_writer();
     world.close(&[channel], 6);
     world.writers[0] = asleep;

@@ -25,10 +25,7 @@ pub(super) struct Source(pub Weak<Handle>);
 
 impl Source {
     fn ask<T>(&self, question: impl FnOnce(&Operator) -> Pending<T>) -> Result<Pending<T>, Error> {
-        Ok(question(&Operator {
-            thread: self.0.upgrade().ok_or(Error::Stopped)?,
-            node: channel::NodeId::FIRST,
-        }))
+        Ok(question(&Operator::on(self.0.upgrade().ok_or(Error::Stopped)?)))
     }
 
     pub fn refresh(&self, file: &Mutex<BackupFile>) -> Result<(), BackupError> {

@@ -25,6 +25,7 @@ pub const B: ChannelName = ChannelName::of_first_node(0xb);
 pub const HEIGHT: u32 = 500;
 /// For a message that a test makes up, to a cluster from [`Bench::new`].
 pub const HEAD: Head = Head {
+    node: None,
     birth: Some(Birth::FIRST_RELEASE),
     writer: None,
     vector: Vector([Incarnation { counter: 0, random: 0 }; 5]),
@@ -243,7 +244,7 @@ impl Bench {
 
     pub fn new_writer(&mut self) -> usize {
         self.starts += 1;
-        self.writers.push(Writer::new(Role::Node, self.starts, self.now));
+        self.writers.push(Writer::new(Role::FIRST_NODE, self.starts, self.now));
         self.run(self.writers.len() - 1, Operation::Connect).unwrap();
         self.writers.len() - 1
     }

@@ -56,7 +56,7 @@ fn a_second_bootstrap_revives_nothing_and_the_node_notices() {
     bench.keys = keys;
     bench.wait(100);
     assert_eq!(bench.run(0, Operation::Read { channel: A }).unwrap_err(), Refusal::OtherBirth.into());
-    let mut restarted = Writer::for_birth(first, Role::Node, 99, bench.now);
+    let mut restarted = Writer::for_birth(first, Role::FIRST_NODE, 99, bench.now);
     let connect = restarted.submit(bench.now, Operation::Connect);
     bench.writers.push(restarted);
     assert_eq!(bench.result(connect).unwrap_err(), Refusal::OtherBirth.into());

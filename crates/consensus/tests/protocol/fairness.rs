@@ -82,7 +82,7 @@ fn flooded_channels_are_refused_and_no_other_is() {
         |channel| Operation::Keys { channel, first: 0, count: 1 },
     ];
     for flood in floods {
-        let mut writer = Writer::new(Role::Node, 0, Time::ZERO);
+        let mut writer = Writer::new(Role::FIRST_NODE, 0, Time::ZERO);
         let mut is_refused = |id| {
             writer.submit(Time::ZERO, flood(ChannelName::of_first_node(id)));
             writer.take_sends();

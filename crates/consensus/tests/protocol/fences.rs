@@ -138,7 +138,7 @@ fn a_restart_takes_over_only_from_its_own_earlier_life() {
         bench.writers.push(Writer::in_succession(
             succession,
             None,
-            Role::Node,
+            Role::FIRST_NODE,
             100 + number as u64,
             bench.now,
         ));

@@ -94,7 +94,7 @@ impl Recording {
         for Heard { from, milliseconds, message } in heard {
             let (from, role) = match replicas().contains(&from) {
                 true => (Address::Replica(from), Role::Replica),
-                false => (Address::Client(0), Role::Node),
+                false => (Address::Client(0), Role::FIRST_NODE),
             };
             if !matches!(&message.body, Body::Request(request) if !request.allowed_for(role)) {
                 replica.receive(now, from, message);

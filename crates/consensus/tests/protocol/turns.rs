@@ -99,7 +99,13 @@ fn a_page_claims_nothing_that_became_true_while_it_was_listed() {
         Message { id: 0, head: HEAD, body: Body::Request(Request::Promise(later)) },
     );
     let [page] = &pages_in(turns(&mut bench, 0))[..] else { panic!("not one page") };
-    assert_eq!((page.promised, bench.replicas[0].as_ref().unwrap().image().meta.promised), (promised, later));
+    assert_eq!(
+        (
+            page.promises[&channel::NodeId::FIRST].promised,
+            bench.replicas[0].as_ref().unwrap().image().meta.promised
+        ),
+        (promised, later)
+    );
 }
 
 #[test]

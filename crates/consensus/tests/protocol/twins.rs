@@ -146,7 +146,12 @@ fn a_client_that_does_carry_its_lives_back_costs_one_for_each_delay() {
 #[test]
 fn pings_in_its_own_name_do_not_make_a_replica_retire_its_life() {
     let mut bench = Bench::new();
-    let head = Head { birth: bench.status(0).birth, writer: None, vector: bench.disks[0].image.meta.vector };
+    let head = Head {
+        birth: bench.status(0).birth,
+        node: None,
+        writer: None,
+        vector: bench.disks[0].image.meta.vector,
+    };
     for _ in 0..60 {
         let ping = Message { id: 4444, head, body: Body::Request(Request::Ping) };
         bench.replicas[0].as_mut().unwrap().receive(bench.now, Address::Replica(0), ping);

@@ -83,7 +83,7 @@ fn an_operator_can_neither_read_nor_write_a_value() {
     assert!(
         requests
             .iter()
-            .all(|request| request.allowed_for(Role::Node) && !request.allowed_for(Role::Operator))
+            .all(|request| request.allowed_for(Role::FIRST_NODE) && !request.allowed_for(Role::Operator))
     );
 }
 

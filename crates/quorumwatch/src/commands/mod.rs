@@ -12,6 +12,7 @@ mod demo;
 mod fee_wallet;
 mod gateway;
 mod init;
+mod node;
 mod recover;
 mod replay;
 mod siblings;
@@ -40,6 +41,9 @@ pub enum Command {
     Gateway(gateway::Args),
     /// Show each replica, the fee reserve, and what the cluster is waiting for
     Status(status::Args),
+    /// Add, list or remove the nodes that the cluster guards
+    #[command(hide = true)]
+    Node(node::Args),
     /// List channels, or show one
     Channel(channel::Args),
     /// Force-close channels
@@ -90,6 +94,7 @@ impl Command {
             Self::Bootstrap(args) => block_on(bootstrap::run(args)),
             Self::Gateway(args) => gateway::run(args),
             Self::Status(args) => block_on(status::run(args)),
+            Self::Node(args) => block_on(node::run(args)),
             Self::Channel(args) => block_on(channel::run(args)),
             Self::Close(args) => block_on(close::run(args)),
             Self::Replace(args) => block_on(decisions::replace(args)),

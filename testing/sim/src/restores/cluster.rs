@@ -108,7 +108,7 @@ impl Cluster {
 
     pub fn start_node(&mut self) {
         self.runs += 1;
-        self.node = Some((self.runs, Writer::new(Role::Node, self.dice.bits(), self.now)));
+        self.node = Some((self.runs, Writer::new(Role::FIRST_NODE, self.dice.bits(), self.now)));
     }
 
     pub fn is_node_fenced(&self) -> bool {

@@ -143,7 +143,7 @@ impl World {
 
     pub fn new_writer(&mut self) -> usize {
         self.starts += 1;
-        let mut writer = Writer::new(Role::Node, self.starts, self.now);
+        let mut writer = Writer::new(Role::FIRST_NODE, self.starts, self.now);
         writer.subscribe();
         self.writers.push(writer);
         self.run(Operation::Connect).unwrap();

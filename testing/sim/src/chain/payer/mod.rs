@@ -156,7 +156,7 @@ impl Payer<'_> {
 
     fn restart_node(&mut self) {
         let old = self.world.clients.remove(&self.node()).expect("the node is running");
-        self.world.start_client(Role::Node, old.books);
+        self.world.start_client(Role::FIRST_NODE, old.books);
         self.world.wait_for("every request ends", |world| world.all_answered());
     }
 

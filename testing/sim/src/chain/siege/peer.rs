@@ -265,7 +265,7 @@ impl Siege<'_> {
     fn lie(&mut self, front: usize) -> Option<()> {
         let (channel, old_node) = (self.fronts[front].id, self.node());
         let books = self.world.clients.remove(&old_node)?.books;
-        self.world.start_client(Role::Node, books);
+        self.world.start_client(Role::FIRST_NODE, books);
         let (node, other) = (self.node(), self.fronts[front].before.next(0, 0));
         let step = Step { holder: None, ..self.world.step_to(&other) };
         self.world.oracle.introduce(&step, &other, true);

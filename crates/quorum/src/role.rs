@@ -1,0 +1,77 @@
+//! Who may make which request.
+
+use channel::{ChannelName, NodeId};
+
+use crate::{CloseKind, Request};
+
+/// What a certificate makes its holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Role {
+    Node(NodeId),
+    Operator,
+    Replica,
+}
+
+impl Role {
+    pub const FIRST_NODE: Self = Self::Node(NodeId::FIRST);
+
+    pub fn node(self) -> Option<NodeId> {
+        if let Self::Node(node) = self { Some(node) } else { None }
+    }
+
+    pub fn is_node(self) -> bool {
+        self.node().is_some()
+    }
+}
+
+impl Request {
+    /// A node may name only its own channels. What names none is answered for the asker's node alone.
+    pub fn allowed_for(&self, role: Role) -> bool {
+        let owns = |channel: &ChannelName| role == Role::Node(channel.node);
+        match self {
+            // Anyone's.
+            Self::Ping | Self::Echo | Self::Status | Self::Lineage => true,
+            Self::Look { have, trusted_only: true } => !role.is_node() || owns(&have.summary.id),
+
+            // A client's.
+            Self::Close { channel, kind: CloseKind::Ordered, .. }
+            | Self::List { from: channel, .. }
+            | Self::OnChain(channel) => role == Role::Operator || owns(channel),
+            Self::Events { .. } | Self::Relay(_) => role != Role::Replica,
+
+            // The operator's.
+            Self::Found(_) | Self::Decide(_) => role == Role::Operator,
+
+            // A node's.
+            Self::Close { channel, .. }
+            | Self::Keys { channel, .. }
+            | Self::SignAnnouncement { channel, .. }
+            | Self::Read { channel, .. }
+            | Self::Veto { channel, .. }
+            | Self::Recall { channel, .. }
+            | Self::Withdraw(channel) => owns(channel),
+            Self::Update(proposal, _) => owns(&proposal.update.channel),
+            Self::Facts(set) => owns(&set.channel),
+            Self::Settle(saved) => role.is_node() && saved.iter().all(|(channel, _)| owns(channel)),
+            Self::Prove(proofs) => role.is_node() && proofs.iter().all(|proof| owns(&proof.claim().0)),
+            Self::Promise(_) | Self::Announce(_) | Self::Vouch(_) | Self::Inquire(_) | Self::Unsettled => {
+                role.is_node()
+            }
+            Self::PutValues { .. } | Self::ListValues { .. } => role == Role::FIRST_NODE,
+            Self::FetchValues(_) => role == Role::FIRST_NODE || role == Role::Replica,
+
+            // A replica's.
+            Self::Look { .. }
+            | Self::Seal { .. }
+            | Self::Choose { .. }
+            | Self::ChooseHeld { .. }
+            | Self::Certify { .. }
+            | Self::Changes(_)
+            | Self::Fetch(_)
+            | Self::Rows { .. }
+            | Self::Page { .. }
+            | Self::Rejoined(_)
+            | Self::Gossip(_) => role == Role::Replica,
+        }
+    }
+}

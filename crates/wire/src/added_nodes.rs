@@ -1,0 +1,87 @@
+//! The nodes that were added after `init`. The authority's folder lists them, since a bundle may have moved to its host.
+
+use std::{
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
+
+use crate::{
+    BIRTH_FILE, CLUSTER_FILE, Member, NO_BIRTH_YET, NodeName, authority,
+    files::{ConfigError, InFile, create_private_folder, read_text, write_private},
+};
+
+/// With the first.
+pub const MAX_NODES: usize = 1000;
+
+/// The TLS name that only this node's gateway has, for a gRPC client to ask for.
+const GATEWAY_NAME_FILE: &str = "gateway-name";
+const CURRENT: &str = "authority/nodes";
+const REMOVED: &str = "authority/removed-nodes";
+
+/// Writes the bundle of a new node under `dir`, and returns its folder. The replicas need not be told.
+///
+/// It gets the birth that the operator's bundle names. Without one, the node learns it when it first connects.
+pub fn add_node(dir: &Path, name: NodeName) -> Result<PathBuf, ConfigError> {
+    authority::require(dir)?;
+    let operator = dir.join(Member::Operator.to_string());
+    let (layout, birth) = (read_text(&operator.join(CLUSTER_FILE))?, operator.join(BIRTH_FILE));
+    let birth = birth.exists().then(|| read_text(&birth)).transpose()?;
+    let (bundle, nodes) = (dir.join(name.as_str()), added_nodes(dir)?);
+    if nodes.contains(&name) || bundle.exists() {
+        return Err(ConfigError::new(&bundle, "that name is taken"));
+    }
+    if removed_nodes(dir)?.contains(&name) {
+        return Err(ConfigError::new(
+            &bundle,
+            "a node of that name was removed, and a name is never used again",
+        ));
+    }
+    if nodes.len() + 1 >= MAX_NODES {
+        return Err(ConfigError::new(dir, format!("a cluster guards at most {MAX_NODES} nodes")));
+    }
+    create_private_folder(&bundle)?;
+    if let Some(birth) = birth.filter(|birth| birth.trim() != NO_BIRTH_YET) {
+        write_private(&bundle.join(BIRTH_FILE), &birth)?;
+    }
+    write_private(&bundle.join(CLUSTER_FILE), &layout)?;
+    write_private(
+        &bundle.join(GATEWAY_NAME_FILE),
+        &format!("{}.quorumwatch\n", Member::AddedNode(name).label()),
+    )?;
+    // No certificate exists for a name that is not noted. After a crash here, `certificates renew` issues it.
+    note(&dir.join(CURRENT), name)?;
+    authority::issue(dir, Member::AddedNode(name))?;
+    Ok(bundle)
+}
+
+/// The node gets no further certificate. Only the replicas can shut out the one that it has.
+pub fn note_removal(dir: &Path, name: NodeName) -> Result<(), ConfigError> {
+    note(&dir.join(REMOVED), name)
+}
+
+/// In order, and without those that were removed.
+pub fn added_nodes(dir: &Path) -> Result<Vec<NodeName>, ConfigError> {
+    let removed = removed_nodes(dir)?;
+    Ok(names_in(&dir.join(CURRENT))?.into_iter().filter(|name| !removed.contains(name)).collect())
+}
+
+pub fn removed_nodes(dir: &Path) -> Result<Vec<NodeName>, ConfigError> {
+    names_in(&dir.join(REMOVED))
+}
+
+fn note(folder: &Path, name: NodeName) -> Result<(), ConfigError> {
+    create_private_folder(folder)?;
+    write_private(&folder.join(name.as_str()), "")
+}
+
+fn names_in(folder: &Path) -> Result<Vec<NodeName>, ConfigError> {
+    let entries = match fs::read_dir(folder) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries.and_then(Iterator::collect::<Result<Vec<_>, _>>).in_file(folder)?,
+    };
+    let mut names: Vec<_> =
+        entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
+    names.sort_unstable();
+    Ok(names)
+}
