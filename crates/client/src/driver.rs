@@ -3,7 +3,7 @@
 //! One thread takes calls and sends, and others read and hand out results. They hold the machine's lock only
 //! to feed it, so encoding, encryption, system calls and waking callers all run side by side.
 
-use std::{mem, sync::Arc, thread, time::Instant};
+use std::{mem, sync::Arc, time::Instant};
 
 use futures_channel::oneshot;
 use parking_lot::{Mutex, MutexGuard};
@@ -26,6 +26,8 @@ pub(crate) struct Driver {
     pub inbox: Arc<Inbox>,
     started: Instant,
     fenced: watch::Sender<bool>,
+    /// See [`writer::Writer::is_quiet`].
+    pub quiet: watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -60,12 +62,21 @@ impl Driver {
         birth: Option<Birth>,
         succession: Option<Succession>,
         fenced: watch::Sender<bool>,
+        inbox: Inbox,
     ) -> Self {
         let machine = writer::Writer::in_succession(succession, birth, role, rand::random(), Time::ZERO);
-        let (streams, callers, subscribers, inbox) = Default::default();
+        let quiet = watch::Sender::new(machine.is_quiet());
+        let (streams, callers, subscribers) = Default::default();
         let state =
             State { machine, streams, callers, subscribers, busy_since: None, sender_wakes_at: Time::ZERO };
-        Self { state: Mutex::new(state), sender: Mutex::default(), inbox, started: Instant::now(), fenced }
+        Self {
+            state: Mutex::new(state),
+            sender: Mutex::default(),
+            inbox: inbox.into(),
+            started: Instant::now(),
+            fenced,
+            quiet,
+        }
     }
 
     pub fn set_link(&self, replica: u8, stream: usize, link: Option<Link>) {
@@ -113,14 +124,10 @@ impl Driver {
         Ok(())
     }
 
-    /// The sending thread. It ends when the inbox closes.
-    pub fn send_until_closed(&self) {
-        let mut wake_at = Time::ZERO;
-        while self.inbox.wait(self.started + wake_at) {
-            let turn = self.take_turn(&mut self.sender.lock());
-            thread::sleep(turn.rests_until.saturating_sub(self.started.elapsed()));
-            wake_at = turn.wake_at;
-        }
+    /// A turn on the sending thread. Returns the earliest and the latest time for the next.
+    pub fn send_unless_closed(&self) -> Option<(Instant, Instant)> {
+        let turn = self.inbox.begin_turn().then(|| self.take_turn(&mut self.sender.lock()))?;
+        Some((self.started + turn.rests_until, self.started + turn.wake_at))
     }
 
     /// Takes the calls that wait, does what is due, and sends.
@@ -134,6 +141,7 @@ impl Driver {
         let (sends, probes) = (state.machine.take_sends(), state.take_probes(now));
         let links = state.streams.each_ref().map(|streams| streams.active().cloned());
         let pause = state.machine.pause_after_send();
+        self.quiet.send_if_modified(|quiet| mem::replace(quiet, state.machine.is_quiet()) != *quiet);
         let next_probes = state
             .streams
             .iter()

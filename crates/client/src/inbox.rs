@@ -1,15 +1,15 @@
-//! Where calls wait for the client's sending thread, and where that thread sleeps.
+//! Where calls wait for the client's turn on the sending thread.
 
-use std::{collections::VecDeque, mem, time::Instant};
+use std::{collections::VecDeque, mem};
 
 use futures_channel::oneshot;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use quorum::Refusal;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use writer::Operation;
 
-use crate::{ChannelName, pending::Outcome};
+use crate::{ChannelName, crew::Bell, pending::Outcome};
 
 /// Enough to open every channel of a large node at once.
 const MAX_QUEUED: usize = 1 << 18;
@@ -23,10 +23,9 @@ pub(crate) enum Command {
     Subscribe(mpsc::Sender<quorum::Event>),
 }
 
-#[derive(Default)]
 pub(crate) struct Inbox {
     state: Mutex<State>,
-    changed: Condvar,
+    pub bell: Bell,
 }
 
 #[derive(Default)]
@@ -38,6 +37,10 @@ struct State {
 }
 
 impl Inbox {
+    pub fn new(bell: Bell) -> Self {
+        Self { state: Mutex::default(), bell }
+    }
+
     /// Returns whether no other command waits. Wakes nobody. A closed inbox drops the command, which its caller
     /// reads as `Error::Stopped`.
     pub fn push(&self, command: Command) -> Result<bool, Refusal> {
@@ -64,21 +67,26 @@ impl Inbox {
     }
 
     pub fn wake(&self) {
-        self.state.lock().is_woken = true;
-        self.changed.notify_one();
+        let was_woken = mem::replace(&mut self.state.lock().is_woken, true);
+        if !was_woken {
+            self.bell.ring();
+        }
     }
 
     pub fn close(&self) {
         let dropped = mem::replace(&mut *self.state.lock(), State { is_closed: true, ..State::default() });
-        self.changed.notify_one();
+        self.bell.ring();
         drop(dropped);
     }
 
-    /// Waits for calls, a wake or the deadline. False once closed.
-    pub fn wait(&self, deadline: Instant) -> bool {
+    pub fn needs_turn(&self) -> bool {
+        let state = self.state.lock();
+        !state.commands.is_empty() || state.is_woken || state.is_closed
+    }
+
+    /// Takes the wake that brought a turn about. False once closed.
+    pub fn begin_turn(&self) -> bool {
         let mut state = self.state.lock();
-        let is_idle = |state: &mut State| state.commands.is_empty() && !state.is_woken && !state.is_closed;
-        self.changed.wait_while_until(&mut state, is_idle, deadline);
         state.is_woken = false;
         !state.is_closed
     }
@@ -98,7 +106,7 @@ mod tests {
 
     #[test]
     fn one_channels_flood_leaves_room_for_the_others() {
-        let inbox = Inbox::default();
+        let inbox = Inbox::new(crate::crew::Crew::least_busy().unwrap().new_bell());
         let push = |id| {
             inbox.push(Command::Submit(
                 Operation::Read { channel: ChannelName::of_first_node(id) },

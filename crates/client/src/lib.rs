@@ -1,7 +1,7 @@
 //! The library through which a Lightning node or an operator uses a quorumwatch cluster.
 //!
-//! A node connects a [`Writer`], and an operator's tool an [`Operator`]. Each runs its I/O on threads of its
-//! own, and needs no particular async runtime, or any. A call queues its request at once and returns a
+//! A node connects a [`Writer`], and an operator's tool an [`Operator`]. Its I/O runs on the
+//! library's threads, and needs no particular async runtime, or any. A call queues its request at once and returns a
 //! [`Pending`] result, to be awaited, [waited for](Pending::wait) or [polled](Pending::try_take).
 //!
 //! ```no_run
@@ -24,6 +24,7 @@
 mod backup;
 mod birth;
 mod connecting;
+mod crew;
 mod driver;
 mod error;
 mod events;

@@ -1,9 +1,8 @@
-//! The client's threads, and the callers' handle to them.
+//! A client's connections, and the callers' handle to it.
 
 use std::{
     path::PathBuf,
     sync::{Arc, OnceLock, Weak},
-    thread,
     time::Duration,
 };
 
@@ -16,13 +15,12 @@ use writer::{Operation, Reply, StageWaits, Succession};
 use crate::{
     ClientConfig, ConnectError, Error, Events, NodeId, Pending,
     backup::Keeper,
+    crew::Crew,
     driver::Driver,
     inbox::{Command, Inbox},
     streams::STREAMS,
 };
 
-/// One for every four cores, up to this many.
-const MAX_READERS: usize = 2;
 /// The spare streams' handshakes stay out of a takeover's way.
 const DIAL_SPARES_AFTER: Duration = Duration::from_millis(300);
 
@@ -34,21 +32,22 @@ enum LinkState {
     Down(String),
 }
 
-/// The callers' side of the threads, which end when this is dropped.
+/// The callers' side of a client, which ends when this is dropped.
 pub(crate) struct Handle {
     pub bundle: PathBuf,
     /// The bundle's own node, or for the operator the first.
     pub node: NodeId,
     /// Set once a node has taken over.
     pub backup: OnceLock<Keeper>,
-    /// It ends with the threads, and so does every call that still waits.
+    /// It ends once the inbox is closed, and so does every call that still waits.
     driver: Weak<Driver>,
     inbox: Closing,
     links: watch::Receiver<[LinkState; REPLICAS]>,
     fenced: watch::Receiver<bool>,
+    _crew: Arc<Crew>,
 }
 
-/// Closes the inbox when dropped, which ends the sending thread and so the reading ones.
+/// Closes the inbox when dropped, which ends the driver and its connections.
 struct Closing(Arc<Inbox>);
 
 impl Drop for Closing {
@@ -67,41 +66,21 @@ impl Handle {
         let credentials = Credentials::load(&config.bundle)?;
         let (states, links) = watch::channel(Default::default());
         let (fence, fenced) = watch::channel(false);
-        let driver = Arc::new(Driver::new(role, birth, succession, fence));
+        let crew = Crew::least_busy()?;
+        let driver = Arc::new(Driver::new(role, birth, succession, fence, Inbox::new(crew.new_bell())));
         config.cltv_expiry_delta.into_iter().for_each(|blocks| driver.set_cltv_expiry_delta(blocks));
-        let closing = || Closing(driver.inbox.clone());
-        let (inbox, for_sender) = (closing(), closing());
-
-        let (streams, readers) = match role {
-            Role::Node(_) => (STREAMS, (thread::available_parallelism()?.get() / 4).clamp(1, MAX_READERS)),
-            _ => (1, 1),
-        };
-        let mut sending = Vec::new();
-        for reader in 0..readers {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let mut tasks = JoinSet::new();
-            for (replica, entry) in (0..).zip(&config.cluster.replicas).skip(reader).step_by(readers) {
-                for stream in 0..streams {
-                    let dialer = Dialer::new(credentials.clone(), replica, entry.address.clone());
-                    let dialer = dialer.to_write(role.is_node());
-                    let task = keep_linked(driver.clone(), replica, stream, dialer, states.clone());
-                    tasks.spawn_on(task, runtime.handle());
-                }
+        let mut tasks = JoinSet::new();
+        for (replica, entry) in (0..).zip(&config.cluster.replicas) {
+            let (credentials, address) = (credentials.clone(), entry.address.clone());
+            let dialer =
+                move || Dialer::new(credentials.clone(), replica, address.clone()).to_write(role.is_node());
+            for stream in 0..if role.is_node() { STREAMS } else { 1 } {
+                let task = keep_stream(driver.clone(), replica, stream, dialer.clone(), states.clone());
+                tasks.spawn_on(task, crew.reader_of(replica));
             }
-            let ((is_sending, sender_ended), closing) = (oneshot::channel::<()>(), closing());
-            sending.push(is_sending);
-            thread::Builder::new().name("quorum-reader".to_owned()).spawn(move || {
-                let _until_it_ends = closing;
-                runtime.block_on(async {
-                    tokio::select! { _ = sender_ended => {}, _ = tasks.join_next() => {} }
-                });
-            })?;
         }
-        let weak = Arc::downgrade(&driver);
-        thread::Builder::new().name("quorum-sender".to_owned()).spawn(move || {
-            let _until_it_ends = (for_sender, sending);
-            driver.send_until_closed();
-        })?;
+        let (weak, inbox) = (Arc::downgrade(&driver), Closing(driver.inbox.clone()));
+        crew.take_on(driver, tasks);
         Ok(Self {
             bundle: config.bundle.clone(),
             node: config.identity.member.node().unwrap_or(NodeId::FIRST),
@@ -110,6 +89,7 @@ impl Handle {
             inbox,
             links,
             fenced,
+            _crew: crew,
         })
     }
 
@@ -151,7 +131,7 @@ impl Handle {
         let _ = self.links.clone().wait_for(|links| !links.contains(&LinkState::Untried)).await;
     }
 
-    /// Waits until another node has taken over, or the thread has ended.
+    /// Waits until another node has taken over, or the client has ended.
     pub async fn finished(&self) -> Error {
         self.fenced.clone().wait_for(|fenced| *fenced).await.map_or(Error::Stopped, |_| Error::Fenced)
     }
@@ -177,12 +157,32 @@ impl Handle {
     }
 }
 
-async fn keep_linked(
+/// A cluster may have a thousand nodes, and the quiet ones are not worth three connections each.
+async fn keep_stream(
     driver: Arc<Driver>,
     replica: u8,
     stream: usize,
-    mut dialer: Dialer,
+    dialer: impl Fn() -> Dialer,
     states: watch::Sender<[LinkState; REPLICAS]>,
+) {
+    let (_until_it_ends, mut quiet) = (Closing(driver.inbox.clone()), driver.quiet.subscribe());
+    let is_wanted = |is_quiet: &bool| stream == 0 || !is_quiet;
+    loop {
+        _ = quiet.wait_for(is_wanted).await;
+        tokio::select! {
+            () = keep_linked(&driver, replica, stream, dialer(), &states) => {}
+            _ = quiet.wait_for(|is_quiet| !is_wanted(is_quiet)), if stream > 0 => {}
+        }
+        driver.set_link(replica, stream, None);
+    }
+}
+
+async fn keep_linked(
+    driver: &Driver,
+    replica: u8,
+    stream: usize,
+    mut dialer: Dialer,
+    states: &watch::Sender<[LinkState; REPLICAS]>,
 ) {
     let (index, is_spare) = (usize::from(replica), stream > 0);
     let report = |state| {
@@ -201,6 +201,7 @@ async fn keep_linked(
             report(LinkState::Down(Error::Fenced.to_string()));
             return std::future::pending().await;
         }
+        dialer.set_patient(*driver.quiet.borrow());
         let cause = match dialer.dial().await {
             Ok(connection) => {
                 driver.set_link(replica, stream, Some(connection.link()));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::{MAJORITY, REPLICAS, ReplicaSet, Time, replicas};
 
-const PING_EVERY: Duration = Duration::from_millis(50);
+pub const PING_EVERY: Duration = Duration::from_millis(50);
 /// A replica that has missed two pings is not waited for.
 pub const QUIET: Duration = Duration::from_millis(120);
 const SILENT_AFTER: Duration = Duration::from_millis(500);

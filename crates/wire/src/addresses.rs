@@ -23,6 +23,8 @@ use crate::{HostPort, ReplicaConfig, files::write_private};
 
 /// Between attempts that run side by side. One whose packets vanished would be retried only after a second.
 const ATTEMPT_EVERY: Duration = Duration::from_millis(15);
+/// The same for a patient dialer. At the pace above, a thousand would hold 67,000 sockets to a machine that is off.
+const PATIENT_ROUND_EVERY: Duration = Duration::from_millis(500);
 /// When the kernel would send its second SYN. Fresh attempts have replaced this one by then.
 const CONNECT_LIMIT: Duration = Duration::from_secs(1);
 /// A resolver that is up answers within this. One that is down takes many seconds to say so.
@@ -47,7 +49,8 @@ struct Memory {
 
 impl Memory {
     fn new(folder: &Path, replica: u8, name: &str) -> Self {
-        let folder = File::open(Path::new(".").join(folder)).ok().map(Arc::new);
+        let is_needed = name.parse::<SocketAddr>().is_err();
+        let folder = is_needed.then(|| File::open(Path::new(".").join(folder)).ok().map(Arc::new)).flatten();
         Self { folder, replica, name: name.to_owned() }
     }
 
@@ -62,8 +65,7 @@ impl Memory {
     }
 
     fn write(&self, address: SocketAddr) {
-        if self.name.parse::<SocketAddr>().is_err()
-            && self.read() != Some(address)
+        if self.read() != Some(address)
             && let Some(file) = self.file()
             && let Err(cause) = write_private(&file, &format!("{} {address}\n", self.name))
         {
@@ -95,6 +97,7 @@ pub(crate) struct Addresses {
     passed_over: Vec<SocketAddr>,
     look_up: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
     next_look_up: Instant,
+    pub is_patient: bool,
 }
 
 impl Addresses {
@@ -102,7 +105,16 @@ impl Addresses {
         let memory = Memory::new(folder, replica, name.as_str());
         let (resolved, passed_over, look_up) = Default::default();
         let (last_good, next_look_up) = (memory.read(), Instant::now());
-        Self { memory, resolver: resolve, resolved, last_good, passed_over, look_up, next_look_up }
+        Self {
+            memory,
+            resolver: resolve,
+            resolved,
+            last_good,
+            passed_over,
+            look_up,
+            next_look_up,
+            is_patient: false,
+        }
     }
 
     pub async fn connect(&mut self) -> io::Result<TcpStream> {
@@ -112,7 +124,8 @@ impl Addresses {
         } else {
             self.passed_over.clear();
         }
-        let connected = timeout(CONNECT_LIMIT, connect_to_any(&candidates)).await;
+        let round_gap = if self.is_patient { PATIENT_ROUND_EVERY } else { ATTEMPT_EVERY };
+        let connected = timeout(CONNECT_LIMIT, connect_to_any(&candidates, round_gap)).await;
         connected
             .unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
             .inspect_err(|_| self.passed_over.clear())
@@ -165,12 +178,13 @@ impl Addresses {
     }
 }
 
-/// Starts attempts side by side, on each address in turn. Fails once every address has.
-async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+/// Starts attempts side by side, on each address in turn, with `round_gap` after the last. Fails once every address has.
+async fn connect_to_any(addresses: &[SocketAddr], round_gap: Duration) -> io::Result<TcpStream> {
     let (mut attempts, mut unrefused) = (JoinSet::new(), addresses.to_vec());
     for &address in addresses.iter().cycle() {
         attempts.spawn(async move { (address, TcpStream::connect(address).await) });
-        let next_at = Instant::now() + ATTEMPT_EVERY;
+        let next_at =
+            Instant::now() + if addresses.last() == Some(&address) { round_gap } else { ATTEMPT_EVERY };
         while let Ok(Some(finished)) = timeout_at(next_at, attempts.join_next()).await {
             let (address, outcome) = finished?;
             unrefused.retain(|other| *other != address);

@@ -27,6 +27,8 @@ use crate::{
 const REDIAL_AFTER: Duration = Duration::from_millis(15);
 /// A refused certificate is not mended in milliseconds, and each try costs both sides a handshake.
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_millis(500);
+/// About what a replica needs for the handshakes of a thousand nodes. Any sooner, they push each other out of its lobby.
+const LONGEST_PATIENT_REDIAL: Duration = Duration::from_secs(1);
 /// Callers that have not yet shown a certificate.
 const MAX_HANDSHAKES: usize = 256;
 /// A caller's first byte, if it is the node's writer. Any other sends 0.
@@ -74,6 +76,11 @@ impl Dialer {
         Self { to_write, ..self }
     }
 
+    /// A patient dialer tries an absent replica about twice a second, and so finds it back up to a second later.
+    pub fn set_patient(&mut self, is_patient: bool) {
+        self.addresses.is_patient = is_patient;
+    }
+
     /// What the replica named in the last handshake.
     pub fn settings(&self) -> &Settings {
         &self.settings
@@ -82,7 +89,9 @@ impl Dialer {
     /// Tries once. Meant to be called in a loop: it paces itself, and logs each kind of failure once in an outage.
     pub async fn dial(&mut self) -> Result<Connection, LinkError> {
         if !self.pause.is_zero() {
-            sleep(self.pause).await;
+            // A thousand that lost a replica together must not all come back to it together.
+            let spread = if self.addresses.is_patient { rand::random() } else { 1.0 };
+            sleep(self.pause.mul_f64(spread)).await;
         }
         let result = self.connect().await;
         let (replica, address) = (self.replica, &self.address);
@@ -94,7 +103,13 @@ impl Dialer {
             Ok(_) if mem::take(&mut self.logged).is_empty() => {}
             Ok(_) => info!(replica, %address, "reached a replica"),
         }
-        self.pause = if refused { REDIAL_AFTER_REFUSAL } else { REDIAL_AFTER };
+        self.pause = match result {
+            _ if refused => REDIAL_AFTER_REFUSAL,
+            Err(_) if self.addresses.is_patient => {
+                (self.pause.max(REDIAL_AFTER) * 8).min(LONGEST_PATIENT_REDIAL)
+            }
+            _ => REDIAL_AFTER,
+        };
         result
     }
 

@@ -154,6 +154,10 @@ impl Forwards {
         Ok(())
     }
 
+    pub fn has_questions(&self) -> bool {
+        !self.questions.is_empty()
+    }
+
     pub fn tick(&mut self, link: &mut Link) {
         let mut questions = std::mem::take(&mut self.questions);
         questions.retain(|(ticket, htlcs, since)| !self.try_answer(link, *ticket, htlcs, *since));

@@ -225,6 +225,10 @@ impl Lanes {
     pub fn tick(&mut self, link: &mut Link) {
         self.tips.settle(link);
         self.admission.forwards.tick(link);
+    }
+
+    /// Asks what a writer has to keep asking, if that is due.
+    pub fn inquire(&mut self, link: &mut Link) {
         if self.epoch.is_some() {
             self.admission.forwards.outlooks.ask(link);
         }

@@ -1,5 +1,6 @@
 //! The client's side of the protocol: a node's writer, or an operator's read-and-close subset of it.
 
+mod activity;
 mod admission;
 mod api;
 mod call;
@@ -44,6 +45,7 @@ pub use takeover::Succession;
 pub use views::View;
 
 use self::{
+    activity::Activity,
     errands::{Asker, Errands},
     lanes::{Lanes, Order},
     link::Link,
@@ -73,6 +75,7 @@ pub struct Writer {
     takeover: Takeover,
     lanes: Lanes,
     updates: Cadence,
+    activity: Activity,
     /// Facts alone wait until then for an update's packet and flush.
     facts_held_until: Option<Time>,
     queries: Queries,
@@ -112,6 +115,7 @@ impl Writer {
             role,
             lanes: Lanes::default(),
             updates: Cadence::default(),
+            activity: Activity::default(),
             facts_held_until: None,
             queries: Queries::default(),
             values: ValueCalls::default(),
@@ -121,6 +125,9 @@ impl Writer {
             connecting: Vec::new(),
             greeted: ReplicaSet::default(),
         };
+        if role.is_node() && role != Role::FIRST_NODE {
+            writer.be_one_of_many();
+        }
         writer.tick(now);
         writer
     }
@@ -141,7 +148,11 @@ impl Writer {
     }
 
     pub fn submit(&mut self, now: Time, operation: Operation) -> Ticket {
-        self.link.now = now;
+        self.set_time(now);
+        // A node may ask this all day long, and it is answered from memory.
+        if !matches!(operation, Operation::MayForward(_)) {
+            self.activity.note_call();
+        }
         let ticket = self.link.next_id();
         if let Err(error) = self.begin(ticket, operation) {
             self.link.finish(ticket, Err(error));
@@ -155,7 +166,8 @@ impl Writer {
         else {
             return;
         };
-        self.link.now = now;
+        self.set_time(now);
+        self.activity.heard.insert(from);
         self.link.peers.hear(from, &answer, now);
         // A shell that turns a request away does not know the birth.
         if !matches!(answer, Answer::Refused(_)) && self.link.hear_birth(from, birth) {
@@ -258,15 +270,13 @@ impl Writer {
         let link = &self.link;
         let parts = [self.takeover.next_due(link), self.values.next_due(link), self.lanes.next_due()];
         let requests = link.tracker.next_deadline().into_iter().chain(self.facts_held_until);
-        requests.chain(parts).fold(link.peers.next_ping(), Time::min)
+        requests.chain(parts).fold(self.next_ping(), Time::min)
     }
 
     /// Does whatever is due. Calling it early is harmless.
     pub fn tick(&mut self, now: Time) {
-        self.link.now = now;
-        if self.link.peers.take_ping(now) && !self.takeover.is_fenced() {
-            self.link.ping(ReplicaSet::ALL);
-        }
+        self.set_time(now);
+        self.ping_if_due();
         self.notice_changes();
         let link = &mut self.link;
         self.takeover.tick(link);
@@ -298,7 +308,7 @@ impl Writer {
 
     /// A new stream to this replica is up, so whatever went on the old one may be lost.
     pub fn connected(&mut self, now: Time, replica: u8) {
-        self.link.now = now;
+        self.set_time(now);
         self.link.peers.heard(replica, now);
         self.link.ping(ReplicaSet::of(replica));
         self.ask_again(replica);

@@ -1,38 +1,52 @@
-//! The two threads that keep a writer's backup current. No call ever waits for them.
+//! Keeping a writer's backup current. No call ever waits for it.
 //!
-//! One writes each opening as it is saved. The other asks the cluster for whatever that may have missed.
+//! Each opening is written as it is saved, and a check asks the cluster for whatever that may have missed.
 
 use std::{
     mem,
     path::Path,
     sync::{Arc, Weak},
-    thread,
     time::{Duration, Instant},
 };
 
 use channel::{ChannelId, ChannelParams};
 use parking_lot::{Condvar, Mutex};
 use quorum::Refusal;
+use tokio::{sync::Notify, time::sleep};
 
-use super::{BackupError, BackupState, Origin, file::BackupFile, format::Line, refresh::Source};
+use super::{
+    BackupError, BackupState, Origin,
+    file::BackupFile,
+    format::Line,
+    refresh::Source,
+    threads::{self, CHECK_EVERY},
+};
 use crate::{Error, thread::Handle};
 
 const REFRESH_EVERY: Duration = Duration::from_secs(3600);
-/// Also the pause before anything that failed is tried again.
-const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// Openings that come in a burst share a flush.
 const BETWEEN_FLUSHES: Duration = Duration::from_millis(50);
 const LINES_PER_FLUSH: usize = 1 << 15;
 /// Room to name each of a million channels at once, while the disk is away.
 const MAX_UNWRITTEN: usize = 1 << 21;
 
-/// Dropping it ends the threads.
+/// Dropping it ends the writing and the checks.
 pub(crate) struct Keeper(Arc<Shared>);
 
-struct Shared {
+pub(super) struct Shared {
     file: Mutex<BackupFile>,
     work: Mutex<Work>,
-    changed: Condvar,
+    queued: Notify,
+    written: Condvar,
+    /// `None` during a check, and once the writer is fenced or stopped.
+    checker: Mutex<Option<Checker>>,
+}
+
+struct Checker {
+    cluster: Source,
+    refresh_at: Instant,
+    /// They have had a round, in case they were still on their way.
+    doubtful: Vec<ChannelId>,
 }
 
 struct Work {
@@ -60,12 +74,11 @@ impl Keeper {
             is_stopping: false,
         };
         let file = Mutex::new(BackupFile::new(folder, origin));
-        let keeper = Self(Arc::new(Shared { file, work: Mutex::new(work), changed: Condvar::new() }));
-        let (writing, checking) = (keeper.0.clone(), keeper.0.clone());
-        let named = || thread::Builder::new().name("quorum-backup".to_owned());
-        named().spawn(move || writing.write())?;
-        named().spawn(move || checking.check(&Source(client)))?;
-        Ok(keeper)
+        let checker = Checker { cluster: Source(client), refresh_at: Instant::now(), doubtful: Vec::new() };
+        let (work, checker) = (Mutex::new(work), Mutex::new(Some(checker)));
+        let shared = Arc::new(Shared { file, work, queued: Notify::new(), written: Condvar::new(), checker });
+        threads::keep(Arc::downgrade(&shared), shared.clone().write())?;
+        Ok(Self(shared))
     }
 
     pub fn state(&self) -> BackupState {
@@ -87,9 +100,9 @@ impl Drop for Keeper {
         let mut work = self.0.work.lock();
         let is_writing =
             |work: &mut Work| !work.unwritten.is_empty() && !matches!(work.state, BackupState::Failing(_));
-        self.0.changed.wait_while_for(&mut work, is_writing, CHECK_EVERY);
+        self.0.written.wait_while_for(&mut work, is_writing, CHECK_EVERY);
         work.is_stopping = true;
-        self.0.changed.notify_all();
+        self.0.queued.notify_one();
     }
 }
 
@@ -119,63 +132,74 @@ impl Shared {
         }
         work.unwritten.push(line);
         if work.unwritten.len() == 1 {
-            self.changed.notify_all();
+            self.queued.notify_one();
         }
         Ok(())
     }
 
-    /// Returns false once the keeper is gone.
-    fn pause(&self, span: Duration) -> bool {
+    async fn write(self: Arc<Self>) {
+        while let Some(lines) = self.next_lines() {
+            if lines.is_empty() {
+                self.queued.notified().await;
+            } else {
+                let shared = self.clone();
+                sleep(threads::blocking(move || shared.flush(&lines)).await).await;
+            }
+        }
+    }
+
+    /// `None` once the keeper is gone.
+    fn next_lines(&self) -> Option<Vec<Line>> {
+        let work = self.work.lock();
+        (!work.is_stopping).then(|| work.unwritten[..work.unwritten.len().min(LINES_PER_FLUSH)].to_vec())
+    }
+
+    /// Returns the pause before the next flush.
+    fn flush(&self, lines: &[Line]) -> Duration {
+        let added = self.file.lock().add(lines);
+        if let Err(error) = added {
+            self.enter(BackupState::Failing(error.to_string()));
+            return CHECK_EVERY;
+        }
         let mut work = self.work.lock();
-        self.changed.wait_while_for(&mut work, |work| !work.is_stopping, span);
-        !work.is_stopping
+        work.unwritten = work.unwritten.split_off(lines.len());
+        self.written.notify_all();
+        BETWEEN_FLUSHES
     }
 
-    fn write(&self) {
-        loop {
-            let mut work = self.work.lock();
-            self.changed.wait_while(&mut work, |work| work.unwritten.is_empty() && !work.is_stopping);
-            if work.is_stopping {
-                return;
-            }
-            let lines = work.unwritten[..work.unwritten.len().min(LINES_PER_FLUSH)].to_vec();
-            drop(work);
-            let added = self.file.lock().add(&lines);
-            if let Err(error) = added {
-                self.enter(BackupState::Failing(error.to_string()));
-                self.pause(CHECK_EVERY);
-                continue;
-            }
-            let mut work = self.work.lock();
-            work.unwritten = work.unwritten.split_off(lines.len());
-            drop(work);
-            self.changed.notify_all();
-            self.pause(BETWEEN_FLUSHES);
-        }
+    /// The check to run in this round, if there is a reason for one.
+    pub fn due_check(self: Arc<Self>) -> Option<impl FnOnce()> {
+        let has_lost_lines = self.file.try_lock().is_some_and(|file| file.may_have_lost_lines());
+        let work = self.work.lock();
+        let is_due = |checker: &Checker| {
+            has_lost_lines || work.state != BackupState::Current || Instant::now() >= checker.refresh_at
+        };
+        let checker = self.checker.lock().take_if(|checker| {
+            !work.is_stopping
+                && (is_due(checker) || !checker.doubtful.is_empty() || !work.doubtful.is_empty())
+        })?;
+        let is_due = is_due(&checker);
+        drop(work);
+        Some(move || self.check(checker, is_due))
     }
 
-    fn check(&self, cluster: &Source) {
-        let (mut refresh_at, mut doubtful) = (Instant::now(), Vec::new());
-        while self.pause(CHECK_EVERY) {
-            let is_current = self.work.lock().state == BackupState::Current;
-            let is_due =
-                !is_current || Instant::now() >= refresh_at || self.file.lock().may_have_lost_lines();
-            let refreshed = if is_due { cluster.refresh(&self.file) } else { Ok(()) };
-            match refreshed.and_then(|()| cluster.copy(&self.file, &doubtful)) {
-                Ok(()) => {
-                    // They get until the next round, in case they are still on their way.
-                    doubtful = mem::take(&mut self.work.lock().doubtful);
-                    if is_due {
-                        refresh_at = Instant::now() + REFRESH_EVERY;
-                        self.enter(BackupState::Current);
-                    }
+    fn check(&self, mut checker: Checker, is_due: bool) {
+        let Checker { cluster, refresh_at, doubtful } = &mut checker;
+        let refreshed = if is_due { cluster.refresh(&self.file) } else { Ok(()) };
+        match refreshed.and_then(|()| cluster.copy(&self.file, doubtful)) {
+            Ok(()) => {
+                *doubtful = mem::take(&mut self.work.lock().doubtful);
+                if is_due {
+                    *refresh_at = Instant::now() + REFRESH_EVERY;
+                    self.enter(BackupState::Current);
                 }
-                Err(BackupError::Cluster(Error::Fenced | Error::Stopped)) => return,
-                Err(BackupError::Cluster(_)) if is_due => self.enter(BackupState::Unchecked),
-                Err(BackupError::Cluster(_)) => {}
-                Err(error) => self.enter(BackupState::Failing(error.to_string())),
             }
+            Err(BackupError::Cluster(Error::Fenced | Error::Stopped)) => return,
+            Err(BackupError::Cluster(_)) if is_due => self.enter(BackupState::Unchecked),
+            Err(BackupError::Cluster(_)) => {}
+            Err(error) => self.enter(BackupState::Failing(error.to_string())),
         }
+        *self.checker.lock() = Some(checker);
     }
 
     fn enter(&self, state: BackupState) {

@@ -6,6 +6,7 @@ mod file;
 mod format;
 mod keeper;
 mod refresh;
+mod threads;
 
 use std::{
     collections::BTreeMap,

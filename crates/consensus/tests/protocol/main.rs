@@ -26,6 +26,7 @@ mod mangled;
 mod preimages;
 mod proof_wait;
 mod proofs;
+mod quiet_writers;
 mod rations;
 mod receipts;
 mod recording;

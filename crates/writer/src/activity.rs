@@ -1,0 +1,127 @@
+//! How busy a writer is, which decides what it may spend on watching the replicas.
+//!
+//! Twenty pings a second are little beside a busy node's updates. From a thousand nodes that each make three updates a
+//! second, they would be most of a replica's work.
+
+use std::time::Duration;
+
+use quorum::{MAJORITY, PING_EVERY, ReplicaSet, Time};
+
+use super::Writer;
+
+/// Between a quiet writer's pings. A replica takes the node for unsteady if half a second passes between two.
+const REST: Duration = Duration::from_millis(250);
+/// A call that lasts this long, and three times what is usual, may be waiting for a replica that has stopped.
+const LONG_CALL: Duration = Duration::from_millis(5);
+/// Beside so many calls in a second, quick pings and spare streams are a small part of a writer's packets.
+const BUSY_SECOND: u32 = 150;
+/// A burst of openings, or of a restart's reads, is over sooner.
+const SECONDS_TO_EARN: u8 = 3;
+/// So that a lull does not end the spare streams, only for them to be dialled again.
+const MOST_SECONDS: u8 = 10;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Standing {
+    /// The first node, which spares no effort.
+    #[default]
+    First,
+    Quiet,
+    InDemand,
+}
+
+#[derive(Default)]
+pub(super) struct Activity {
+    standing: Standing,
+    second_began: Time,
+    calls: u32,
+    /// Each busy second adds one, and each other takes one away.
+    busy_seconds: u8,
+    pinged_at: Time,
+    /// Those who have been heard since then.
+    pub heard: ReplicaSet,
+    /// When it last had nothing to wait for.
+    rested_at: Time,
+}
+
+impl Activity {
+    pub fn note_call(&mut self) {
+        self.calls = self.calls.saturating_add(1);
+    }
+
+    fn review(&mut self, now: Time) {
+        if now < self.second_began + Duration::from_secs(1) {
+            return;
+        }
+        self.busy_seconds = match self.calls >= BUSY_SECOND {
+            true => MOST_SECONDS.min(self.busy_seconds + 1),
+            false => self.busy_seconds.saturating_sub(1),
+        };
+        (self.second_began, self.calls) = (now, 0);
+        self.standing = match (self.standing, self.busy_seconds) {
+            (Standing::Quiet, SECONDS_TO_EARN..) => Standing::InDemand,
+            (Standing::InDemand, 0) => Standing::Quiet,
+            (standing, _) => standing,
+        };
+    }
+}
+
+impl Writer {
+    /// Every added node is. While it is quiet, it hears of events and of replicas' returns up to 250 ms late.
+    pub fn be_one_of_many(&mut self) {
+        self.activity.standing = Standing::Quiet;
+    }
+
+    /// Whether it is one of many, and makes too few calls to be worth quick pings or spare streams.
+    pub fn is_quiet(&self) -> bool {
+        self.activity.standing == Standing::Quiet
+    }
+
+    fn is_resting(&self) -> bool {
+        self.is_quiet()
+            && !self.is_busy()
+            && (self.lanes.has_epoch() || self.is_fenced())
+            && !self.lanes.admission.forwards.has_questions()
+    }
+
+    /// Nobody is asked anything during a rest, so it adds nothing to the silence of those who answered the last ping.
+    pub(super) fn set_time(&mut self, now: Time) {
+        self.link.now = now;
+        if self.is_resting() {
+            self.activity.heard.iter().for_each(|replica| self.link.peers.heard(replica, now));
+            self.activity.rested_at = now;
+        }
+    }
+
+    /// A call's own answers show who is there, so a quiet writer pings sooner only if the call lasts. Slow pongs must
+    /// not bring more pings.
+    pub(super) fn next_ping(&self) -> Time {
+        let Activity { pinged_at, heard, rested_at, .. } = self.activity;
+        if !self.is_quiet() {
+            self.link.peers.next_ping()
+        } else if self.is_resting() || heard.len() < MAJORITY {
+            pinged_at + REST
+        } else if pinged_at > rested_at {
+            pinged_at + PING_EVERY
+        } else {
+            let usual = self.usual_wait().max(self.link.peers.round_trip_to_majority());
+            (rested_at + (usual * 3).clamp(LONG_CALL, PING_EVERY)).min(pinged_at + REST)
+        }
+    }
+
+    /// The writer's standing questions share the ping's packet.
+    pub(super) fn ping_if_due(&mut self) {
+        let now = self.link.now;
+        let is_due = now >= self.next_ping();
+        if is_due {
+            self.link.peers.take_ping(now);
+            (self.activity.pinged_at, self.activity.heard) = (now, ReplicaSet::default());
+            self.activity.review(now);
+            if !self.is_fenced() {
+                self.link.ping(ReplicaSet::ALL);
+            }
+        }
+        if is_due || !self.is_quiet() {
+            self.lanes.inquire(&mut self.link);
+        }
+    }
+}
