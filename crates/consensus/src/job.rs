@@ -196,6 +196,28 @@ impl Job {
         matches!(self.work, Work::NextTurn)
     }
 
+    /// About how many signatures take as long. It is at least one.
+    pub fn signatures(&self) -> usize {
+        let of_update =
+            |update: &Update| update.step.holder.as_ref().map_or(0, |ours| ours.commitment.htlcs.len());
+        let of_tail = |record: &Channel| record.unchecked_tail().map_or(0, |tail| of_update(&tail.update));
+        1 + match &self.work {
+            Work::Check { unchecked, .. } => {
+                unchecked.as_ref().map_or(0, |unchecked| of_update(&unchecked.update))
+            }
+            Work::Sign(state) => state.counterparty.last().map_or(0, |newest| newest.commitment.htlcs.len()),
+            Work::Judge(record) | Work::Tip(record) | Work::Record { export: Export { record, .. }, .. } => {
+                of_tail(record)
+            }
+            Work::List(page) => page.len() / 16,
+            Work::CheckFacts(offered) => offered.len() / 2,
+            Work::Vouch(secrets) => secrets.len() / 2,
+            // Five basepoints come with the points, and each is half a signature.
+            Work::Keys { count, .. } => (5 + *count as usize) / 2,
+            _ => 0,
+        }
+    }
+
     pub fn asker(&self) -> Address {
         self.reply.to
     }

@@ -10,6 +10,8 @@ use store::{Flusher, HistoryReader};
 
 use crate::{dispatch::Dispatcher, metrics::Timings, settings::Agreement};
 
+/// Writes waiting for the flusher beyond which one node's backlog would delay the others: about 10 ms of them.
+const CONGESTED_WRITES: usize = 1 << 10;
 /// Writes waiting for the flusher: about 150 ms of them at 30,000 updates a second.
 const BUSY_WRITES: usize = 1 << 14;
 /// Half of what the flusher holds before it blocks, which would block the I/O thread with it.
@@ -137,6 +139,10 @@ impl Handle {
         } else {
             Load::Normal
         }
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.0.running.lock().as_ref().is_some_and(|(_, flusher)| flusher.pending() >= CONGESTED_WRITES)
     }
 
     /// Whether a disk that hangs under load must be given up before every request is refused.

@@ -6,10 +6,13 @@ use std::{
     time::{Duration, Instant},
 };
 
+use channel::NodeId;
 use consensus::{Action, Job};
 use parking_lot::{Mutex, MutexGuard};
 use quorum::{Address, Cadence, Message};
 use wire::Purpose;
+
+use crate::fair_queue::FairQueue;
 
 /// Room to check the tail of every channel in a mass close.
 const MAX_LIGHT_JOBS: usize = 16_384;
@@ -69,11 +72,11 @@ impl Lanes {
 
     /// Drops the work of a client that has gone, which its successor would have to wait behind. Returns the
     /// answers that were waiting for that work.
-    pub fn forget(&self, client: Address) -> Vec<Action> {
+    pub fn forget(&self, node: NodeId, client: Address) -> Vec<Action> {
         let mut answers = Vec::new();
         for lane in [&self.light, &self.heavy] {
             if let Some(queues) = lane.queues.lock().as_mut() {
-                queues.updates.retain(|(_, job)| !job.only_serves(client));
+                queues.of_nodes.retain(node, |(_, job)| !job.only_serves(client));
                 answers.append(&mut queues.answers);
             }
         }
@@ -84,7 +87,7 @@ impl Lanes {
 pub(crate) struct Lane {
     /// `None` once closed.
     queues: Mutex<Option<Queues>>,
-    /// For each queue.
+    /// For the first queue, and for all the nodes' together.
     limit: usize,
     max_held: usize,
     started: Instant,
@@ -94,9 +97,8 @@ pub(crate) struct Lane {
 #[derive(Default)]
 struct Queues {
     first: VecDeque<(Instant, Job)>,
-    /// The node's other work, of which an update may be waiting for some.
-    reads: VecDeque<(Instant, Job)>,
-    updates: VecDeque<(Instant, Job)>,
+    /// Each node's updates come after its other work, for some of which an update may be waiting.
+    of_nodes: FairQueue<(Instant, Job)>,
     /// The last to go idle is woken first, because its core still has the curve's tables in cache.
     idle: Vec<Thread>,
     /// Those that have been woken, and have yet to look for a job.
@@ -111,7 +113,7 @@ struct Queues {
 impl Queues {
     /// A worker to wake, if more jobs wait than workers are on their way.
     fn next_to_wake(&mut self) -> Option<Thread> {
-        let waiting = self.first.len() + self.reads.len() + self.updates.len();
+        let waiting = self.first.len() + self.of_nodes.len();
         let worker = self.idle.pop_if(|_| self.waking < waiting.min(MAX_WAKING))?;
         self.waking += 1;
         Some(worker)
@@ -123,20 +125,21 @@ impl Lane {
         Self { queues: Mutex::new(Some(Queues::default())), limit, max_held, started: Instant::now() }
     }
 
-    /// Gives the job back if there is no room.
+    /// If there is no room, gives back this job or one of the node that has the most.
     fn push(&self, job: Job) -> Option<Job> {
         let mut guard = self.queues.lock();
         let queues = guard.as_mut()?;
-        let queue = match job.asker() {
-            _ if job.is_for_update() => &mut queues.updates,
-            Address::Client(_) => &mut queues.reads,
-            Address::Replica(_) => &mut queues.first,
-        };
-        if queue.len() >= self.limit {
+        let now = Instant::now();
+        if job.is_for_update() || matches!(job.asker(), Address::Client(_)) {
+            queues.of_nodes.push(job.node(), !job.is_for_update(), job.signatures(), (now, job));
+        } else if queues.first.len() < self.limit {
+            queues.first.push_back((now, job));
+        } else {
             return Some(job);
         }
-        let now = Instant::now();
-        queue.push_back((now, job));
+        if queues.of_nodes.len() > self.limit {
+            return queues.of_nodes.shed().map(|(_, job)| job);
+        }
         queues.arrivals.beat(now - self.started);
         let idle = queues.next_to_wake();
         drop(guard);
@@ -149,10 +152,7 @@ impl Lane {
         let mut guard = self.queues.lock();
         loop {
             let queues = guard.as_mut()?;
-            let next = [&mut queues.first, &mut queues.reads, &mut queues.updates]
-                .into_iter()
-                .find_map(VecDeque::pop_front);
-            match next {
+            match queues.first.pop_front().or_else(|| queues.of_nodes.pop()) {
                 Some((queued, job)) if queued.elapsed() < STALE_AFTER => {
                     queues.running.push(job.request());
                     let helpers = [(); MAX_WAKING].map(|()| queues.next_to_wake());
@@ -182,14 +182,16 @@ impl Lane {
         let place = queues.running.iter().position(|running| *running == request);
         queues.running.swap_remove(place.expect("the job was running"));
         queues.answers.extend(answer);
-        let next = queues.updates.front().map(|(_, job)| job.request());
+        let next = queues.of_nodes.peek().map(|(_, job)| job.request());
         let has_twin = queues.running.contains(&request) || next == Some(request);
         if has_twin && queues.answers.len() < self.max_held {
             return Vec::new();
         }
-        let on_the_way = queues.running.len() + queues.updates.len();
+        let on_the_way = queues.running.len() + queues.of_nodes.len();
+        let is_own = queues.running.iter().copied().chain(next).any(|(asker, _)| asker == request.0);
         let is_rush = queues.arrivals.is_faster_than(RUSH_GAP, self.started.elapsed());
-        if is_rush && queues.answers.len() < on_the_way.min(self.max_held) {
+        // Answers to several nodes share no packet, and a quiet one must not wait for a flood's.
+        if is_rush && is_own && queues.answers.len() < on_the_way.min(self.max_held) {
             return Vec::new();
         }
         std::mem::take(&mut queues.answers)
@@ -213,8 +215,12 @@ mod tests {
 
     const KEYS: Request = Request::Keys { channel: ChannelName::of_first_node(0), first: 0, count: 1 };
 
-    /// What a replica with 100 tombstones makes of a request.
     fn job(from: Address, request: Request) -> Job {
+        job_of(None, from, request)
+    }
+
+    /// What a replica with 100 tombstones makes of a request.
+    fn job_of(node: Option<NodeId>, from: Address, request: Request) -> Job {
         let signer = Signer::new(&Seed([7; 32]), 0, ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros()));
         let (mut image, birth) = (Image::default(), Some(quorum::Birth([1; 16])));
         image.meta.birth = birth;
@@ -225,7 +231,7 @@ mod tests {
             from,
             Message {
                 id: 1,
-                head: quorum::Head { birth, ..Default::default() },
+                head: quorum::Head { birth, node, ..Default::default() },
                 body: Body::Request(request),
             },
         );
@@ -235,7 +241,7 @@ mod tests {
     }
 
     fn waiting(lane: &Lane) -> (usize, usize) {
-        lane.queues.lock().as_ref().map(|queues| (queues.first.len(), queues.updates.len())).unwrap()
+        lane.queues.lock().as_ref().map(|queues| (queues.first.len(), queues.of_nodes.len())).unwrap()
     }
 
     #[test]
@@ -255,7 +261,7 @@ mod tests {
         [1, 2, 1].into_iter().for_each(|client| drop(lanes.push(job(Address::Client(client), KEYS))));
         let held = Action::Send(Address::Client(2), Message::refusal(0, Refusal::Overloaded));
         lanes.light.queues.lock().as_mut().unwrap().answers.push(held);
-        assert_eq!(lanes.forget(Address::Client(1)).len(), 1);
+        assert_eq!(lanes.forget(NodeId::FIRST, Address::Client(1)).len(), 1);
         assert_eq!(waiting(&lanes.light), (0, 1));
         assert!(lanes.light.pop().unwrap().1.only_serves(Address::Client(2)));
     }
@@ -271,6 +277,16 @@ mod tests {
         lanes.push(job(new_client(Purpose::Writer), read.clone()));
         lanes.push(job(Address::Replica(1), read));
         assert_eq!(lanes.light.pop().unwrap().1.asker(), Address::Replica(1));
+    }
+
+    #[test]
+    fn a_node_that_has_filled_the_queue_neither_keeps_another_out_nor_long_waiting() {
+        let lane = Lane::new(50, 0);
+        let push =
+            |node| lane.push(job_of(Some(NodeId(node)), Address::Client(node), KEYS)).map(|shed| shed.node());
+        (0..50).for_each(|_| assert_eq!(push(1), None));
+        assert_eq!(push(2), Some(NodeId(1)));
+        assert!((0..3).any(|_| lane.pop().unwrap().1.node() == NodeId(2)));
     }
 
     /// How many answers leave as each of these running jobs ends.

@@ -8,6 +8,7 @@ mod bundle_check;
 mod courier;
 mod disk;
 mod dispatch;
+mod fair_queue;
 mod handle;
 mod lanes;
 pub mod metrics;

@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use quorum::{Address, Body, CloseKind, Head, Message, Refusal, Request, Role, Trust};
 use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
 use tracing::{debug, error, info, warn};
-use wire::{Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig};
+use wire::{
+    Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig, Rota,
+};
 
 use crate::{Handle, handle::Load, lanes::new_client, routes::Route, settings::Agreement};
 
@@ -40,15 +42,25 @@ pub(crate) async fn serve(
         tasks.spawn(keep_asking(replica.clone(), peer, dialer, agreement.clone()));
     }
     let (answering, observers) = (replica.clone(), Arc::new(Pace::default()));
+    let watched = replica.clone();
+    let nodes = Rota::new(move || watched.is_congested());
     let own_name = config.identity.member;
-    tasks.spawn(wire::accept(listener, credentials, config.cluster.settings(), async move |connection| {
-        // Its own messages never cross the network, so this caller has its certificate by mistake.
-        if connection.peer() == own_name {
-            return error!("refused a caller with this replica's own certificate");
-        }
-        let pace = (connection.purpose() == Purpose::Observer).then_some(&*observers);
-        converse(&answering, connection, Route::Answering, pace).await;
-    }));
+    tasks.spawn(wire::accept(
+        listener,
+        credentials,
+        config.cluster.settings(),
+        async move |mut connection| {
+            // Its own messages never cross the network, so this caller has its certificate by mistake.
+            if connection.peer() == own_name {
+                return error!("refused a caller with this replica's own certificate");
+            }
+            if connection.purpose() == Purpose::Writer {
+                connection.take_turns(&nodes).await;
+            }
+            let pace = (connection.purpose() == Purpose::Observer).then_some(&*observers);
+            converse(&answering, connection, Route::Answering, pace).await;
+        },
+    ));
     tasks.spawn(feed_back(replica.clone(), config.index, own_messages));
     tasks.spawn(tick(replica.clone()));
     tasks.spawn(crate::bundle_check::keep_checking(replica.clone(), config.bundle.clone()));
@@ -110,8 +122,8 @@ async fn converse(
     };
     let cause = connection.run_paced(pace, take).await;
     routes.remove(route(from), &link);
-    if role.is_node() {
-        replica.dispatcher().perform(replica.dispatcher().lanes.forget(from));
+    if let Some(node) = role.node() {
+        replica.dispatcher().perform(replica.dispatcher().lanes.forget(node, from));
     }
     if role == Role::Operator {
         debug!(%peer, %cause, "disconnected")

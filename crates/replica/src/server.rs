@@ -11,6 +11,7 @@ use std::{
 
 use consensus::Replica;
 use quorum::Time;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use store::{AfterReboot, Flusher, Opened, Owner};
 use tokio::{
     net::TcpListener,
@@ -51,6 +52,7 @@ pub enum Error {
 
 /// Runs a replica until SIGTERM or SIGINT.
 pub fn run(config: ReplicaConfig) -> Result<(), Error> {
+    allow_many_connections();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?; // From before the start, so that a replica that has said it listens always stops cleanly.
     let (mut terminate, mut interrupt) = {
         let _inside = runtime.enter();
@@ -163,6 +165,14 @@ impl Drop for Server {
             thread.join().expect("the I/O thread panicked");
         }
         self.replica.stop();
+    }
+}
+
+/// A shell allows 1,024 files unless asked, and a thousand nodes may have three connections each.
+fn allow_many_connections() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        warn!(%error, files = limit.current, "the limit on open files stays as it is");
     }
 }
 

@@ -2,20 +2,23 @@
 
 use std::{
     io::{self, BufRead},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, SystemTime},
 };
 
 use rustls::pki_types::CertificateDer;
 use tokio::{
     io::AsyncReadExt,
     net::{TcpStream, tcp::OwnedReadHalf},
-    time::sleep,
+    time::{Instant, sleep},
 };
 
 use crate::{
     Credentials, Deframer, Identity, Link, MAX_FRAME_BYTES, MAX_OBSERVERS, MAX_REQUEST_BYTES, Member, Pace,
-    Purpose,
+    Purpose, Rota, turns::Turns,
 };
 
 /// Both ends ping several times a second, so this much silence means that packets vanish.
@@ -24,8 +27,12 @@ pub const SILENCE_LIMIT: Duration = Duration::from_secs(2);
 const SILENCE_STEPS: u32 = 8;
 /// How long a connection outlives the retirement or expiry of the peer's certificate.
 const REVERIFY_EVERY: Duration = Duration::from_secs(5);
+/// While the authorities stay the same. Verifying each of a thousand nodes every time would take 5% of a core.
+const VERDICT_LASTS: Duration = Duration::from_secs(300);
 /// The most that one connection feeds its reader before the others get a turn: about 100 updates.
 const READ_BYTES: usize = 64 << 10;
+/// The same for a node beside others. It is one TLS record, and about half a millisecond of work.
+const READ_BYTES_IN_COMPANY: usize = 16 << 10;
 /// Keeps a backlog in our queues, where small frames overtake bulk ones, and out of the kernel's.
 #[cfg(target_os = "linux")]
 const KERNEL_UNSENT_BYTES: u32 = 256 << 10;
@@ -82,6 +89,7 @@ pub struct Connection {
     credentials: Credentials,
     socket: OwnedReadHalf,
     link: Link,
+    turns: Option<Arc<Turns>>,
 }
 
 impl Connection {
@@ -100,7 +108,15 @@ impl Connection {
             tracing::debug!(%error, "small messages may wait behind more bulk data than usual");
         }
         let (socket, writer) = socket.into_split();
-        Ok(Self { peer, purpose, certificate, credentials, socket, link: Link::new(writer, tls, purpose) })
+        Ok(Self {
+            peer,
+            purpose,
+            certificate,
+            credentials,
+            socket,
+            link: Link::new(writer, tls, purpose),
+            turns: None,
+        })
     }
 
     pub fn peer(&self) -> Member {
@@ -115,6 +131,15 @@ impl Connection {
         self.link.clone()
     }
 
+    /// Returns when this node may begin, and has it take turns with the others from then on.
+    pub async fn take_turns(&mut self, rota: &Arc<Rota>) {
+        let wait = rota.wait_at_door(self.peer(), Instant::now());
+        if !wait.is_zero() {
+            sleep(wait).await;
+        }
+        self.turns = Some(rota.join(self.peer()));
+    }
+
     /// Reads until the connection ends. After each read, `on_frames` must take every whole frame.
     pub async fn run(self, on_frames: impl FnMut(&mut Deframer)) -> LinkError {
         self.run_paced(None, on_frames).await
@@ -126,10 +151,10 @@ impl Connection {
         let heard = AtomicBool::new(false);
         tokio::select! {
             biased;
-            Err(error) = read(&mut self.socket, &self.link, limit, &heard, pace, on_frames) => error,
+            Err(error) = read(&mut self.socket, &self.link, limit, &heard, pace, self.turns.as_deref(), on_frames) => error,
             error = self.link.write_what_senders_leave() => error.into(),
             () = silence(&heard) => LinkError::Silent,
-            error = distrust(&self.credentials, &self.certificate) => error.into(),
+            error = distrust(&self.credentials, &self.certificate, self.peer.expires) => error.into(),
         }
     }
 }
@@ -146,11 +171,11 @@ async fn read(
     limit: usize,
     heard: &AtomicBool,
     pace: Option<&Pace>,
+    turns: Option<&Turns>,
     mut on_frames: impl FnMut(&mut Deframer),
 ) -> Result<std::convert::Infallible, LinkError> {
     let (mut cipher, mut frames) = (Vec::with_capacity(READ_BYTES), Deframer::new(limit));
     loop {
-        frames.has_backlog = cipher.len() == cipher.capacity();
         // The first pass takes what arrived along with the handshake.
         let mut take = || {
             let decrypted = decrypt(&mut link.tls().lock(), &cipher, &mut frames);
@@ -160,13 +185,17 @@ async fn read(
             Some(pace) => pace.in_turn(take).await?,
             None => take()?,
         }
-        if frames.has_backlog {
-            tokio::task::yield_now().await;
+        match turns {
+            _ if !frames.has_backlog => {}
+            Some(turns) => turns.give_way().await,
+            None => tokio::task::yield_now().await,
         }
         cipher.clear();
-        if socket.read_buf(&mut cipher).await? == 0 {
+        let most = if turns.is_some_and(Turns::has_company) { READ_BYTES_IN_COMPANY } else { READ_BYTES };
+        if (&mut *socket).take(most as u64).read_buf(&mut cipher).await? == 0 {
             return Err(LinkError::Closed);
         }
+        frames.has_backlog = cipher.len() == most;
         heard.store(true, Relaxed);
     }
 }
@@ -199,9 +228,20 @@ async fn silence(heard: &AtomicBool) {
     }
 }
 
-async fn distrust(credentials: &Credentials, certificate: &CertificateDer<'static>) -> rustls::Error {
+async fn distrust(
+    credentials: &Credentials,
+    certificate: &CertificateDer<'static>,
+    expires: SystemTime,
+) -> rustls::Error {
+    let mut verified: Option<(Vec<u8>, Instant)> = None;
     loop {
         sleep(REVERIFY_EVERY).await;
+        let Some(trusted) = credentials.trusted_authorities().await else { continue };
+        let is_current = |(then, at): &(Vec<u8>, Instant)| *then == trusted && at.elapsed() < VERDICT_LASTS;
+        if verified.as_ref().is_some_and(is_current) && SystemTime::now() < expires {
+            continue;
+        }
+        verified = Some((trusted, Instant::now()));
         if let Some(refusal) = credentials.objection_to(certificate.clone()).await {
             return refusal;
         }

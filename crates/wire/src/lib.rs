@@ -27,6 +27,7 @@ mod seats;
 mod settings;
 mod siblings;
 mod tls;
+mod turns;
 
 pub use added_nodes::{MAX_NODES, add_node, added_nodes, note_removal, removed_nodes};
 pub use addresses::bind;
@@ -50,3 +51,4 @@ pub use seats::{MAX_OBSERVERS, Purpose};
 pub use settings::Settings;
 pub use siblings::{SIBLINGS_FILE, make_siblings};
 pub use tls::{ALPN, Credentials};
+pub use turns::Rota;

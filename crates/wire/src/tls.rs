@@ -94,6 +94,11 @@ impl Credentials {
         Ok((peer, certificate))
     }
 
+    /// The file as it is now, if it can be read.
+    pub(crate) async fn trusted_authorities(&self) -> Option<Vec<u8>> {
+        self.read(|bundle| std::fs::read(bundle.join(TRUSTED_FILE)).in_file(bundle)).await.ok()
+    }
+
     /// Why a certificate that once passed would be refused now. A file that cannot be read is no reason.
     pub async fn objection_to(&self, certificate: CertificateDer<'static>) -> Option<rustls::Error> {
         let verify = move |bundle: &Path| {
