@@ -32,6 +32,8 @@ class Shape:
     crowd: int = 0
     # Each replica has a Bitcoin node of its own.
     mempools: bool = False
+    nodes: int = 1
+    first_node_channels: int = 0
 
     @property
     def end_ms(self) -> float:
@@ -230,7 +232,9 @@ class Storm:
         self.snapshots.add(replica)
 
     def restart_client(self, t: float) -> None:
-        self.events.append({"t": t, "op": "restart_client"})
+        is_alone = self.shape.nodes > 1 and self.dice.random() < 0.75
+        whom = {"node": self.dice.randrange(self.shape.nodes)} if is_alone else {}
+        self.events.append({"t": t, "op": "restart_client"} | whom)
 
 
 def generate(seed: int, shape: Shape, has_outside_faults: bool = False) -> list[Event]:
@@ -243,7 +247,8 @@ def generate(seed: int, shape: Shape, has_outside_faults: bool = False) -> list[
     events = faults + traffic(dice, shape, ends) + ends + chain(dice, shape)
     events += bitcoin_nodes(dice, shape) if shape.mempools else []
     events.sort(key=lambda event: event["t"])
-    header = {"trace": 1, "channels": shape.channels, "seed": seed}
+    header = {"trace": 1, "channels": shape.channels, "seed": seed, "nodes": shape.nodes}
+    header["first_node_channels"] = shape.first_node_channels
     return [header, *(event | {"t": round(event["t"], 3)} for event in events)]
 
 
@@ -257,9 +262,17 @@ def main() -> None:
     parser.add_argument("--scale", type=int, default=1, help="multiplies the closes and cheats")
     parser.add_argument("--siege", action="store_true", help="few faults, each of six blocks or more")
     parser.add_argument("--mempools", action="store_true", help="a Bitcoin node for each replica")
+    parser.add_argument("--nodes", type=int, default=1, help="writers that share the channels")
+    parser.add_argument("--first-node-channels", type=int, default=0, help="so many are all node 0's")
     args = parser.parse_args()
     size = (args.channels, args.rate, args.seconds * 1000, args.block_ms, args.scale)
-    shape = Shape(*size, siege=args.siege, mempools=args.mempools)
+    shape = Shape(
+        *size,
+        siege=args.siege,
+        mempools=args.mempools,
+        nodes=args.nodes,
+        first_node_channels=args.first_node_channels,
+    )
     print("\n".join(map(json.dumps, generate(args.seed, shape))))
 
 

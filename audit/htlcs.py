@@ -25,17 +25,18 @@ def htlc_due(record: Record, ch: int, t: float) -> bool:
         due = line.get("stake", {"offered_expiry": 0}).get("offered_expiry", math.inf) + OFFERED_GRACE
         if due > record.height_at(t):
             continue
-        gone = min(t, _revoked_by(record, saved[index + 1 : index + 3]))
+        gone = min(t, _revoked_by(record, ch, saved[index + 1 : index + 3]))
         if due <= record.height_at(gone) and not (saved and gone < saved[-1] - RACE_MS):
             return True
     return False
 
 
-def _revoked_by(record: Record, answers: list[float]) -> float:
+def _revoked_by(record: Record, ch: int, answers: list[float]) -> float:
     """When both sides had revoked a state, given when the updates after it were answered."""
     if not answers:
         return math.inf
-    spells = ((max(start, answers[0]) + SETTLE_MS, end) for start, end in record.writer_spells)
+    writers = record.writer_spells[record.node_of(ch)]
+    spells = ((max(start, answers[0]) + SETTLE_MS, end) for start, end in writers)
     as_fact = next((settled for settled, end in spells if settled <= end), math.inf)
     # The second update after a state carries its revocation.
     return min([as_fact, *answers[1:]])

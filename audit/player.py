@@ -34,7 +34,9 @@ def plan(args: argparse.Namespace) -> None:
     init = [args.binary, "init", args.plan / "cluster", "--layout", args.plan / "layout.toml"]
     subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
     faults = schedule.draw(args.seed, schedule.SHORT if args.short else schedule.LONG, args.gap_s)
-    settings = {name: getattr(args, name) for name in ("hosts", "disk", "seed", "rate", "start_file")}
+    settings = {
+        name: getattr(args, name) for name in ("hosts", "disk", "seed", "rate", "nodes", "start_file")
+    }
     (args.plan / "plan.json").write_text(json.dumps(settings | {"faults": faults}))
     for fault in (fault for fault in faults if fault["op"] in schedule.OUTSIDE):
         print(json.dumps(fault))
@@ -48,7 +50,16 @@ def trace(args: argparse.Namespace) -> None:
     """Prints the trace. It has closes, cheats, reorgs, fee spikes, five mempools and restarts of the client."""
     settings = _settings(args)
     storm_ms = (settings["faults"][-1]["s"] + SLACK_S) * 1000
-    shape = Shape(40_000, settings["rate"], storm_ms, block_ms=4000, scale=50, crowd=10_000, mempools=True)
+    shape = Shape(
+        40_000,
+        settings["rate"],
+        storm_ms,
+        block_ms=4000,
+        scale=50,
+        crowd=10_000,
+        mempools=True,
+        nodes=settings["nodes"],
+    )
     for event in generate(settings["seed"], shape, has_outside_faults=True):
         print(json.dumps(event))
 
@@ -105,6 +116,7 @@ def main() -> None:
     planning.add_argument("--disk", required=True, help="where each replica has a file system of its own")
     planning.add_argument("--seed", type=int, required=True)
     planning.add_argument("--rate", type=int, default=3000, help="updates a second")
+    planning.add_argument("--nodes", type=int, default=1, help="writers that share the channels")
     planning.add_argument("--start-file", required=True, help="a machine's schedule begins when this appears")
     planning.add_argument("--short", action="store_true", help="nine acts in place of fifteen")
     planning.add_argument("--gap-s", type=float, default=8, help="between two acts, for rejoins to end")

@@ -13,6 +13,7 @@ from audit.timeline import Phase, Timeline
 from audit.transaction import Outpoint, Transaction, decode
 
 Line = dict[str, Any]
+Span = tuple[float, float]
 STARTING_SAT_VB = 2.0
 HTLC_SCRIPT_START = b"\x76\xa9\x14"
 
@@ -74,21 +75,28 @@ class Record:
         # These two files go beyond the trace format, and the checks that need them are skipped without.
         run, coins = folder / "run.json", folder / "coins.jsonl"
         self.run: Line = json.loads(run.read_text()) if run.exists() else {}
+        self.header: Line = self.run.get("header", {})
+        self.nodes: int = self.header.get("nodes", 1)
 
         self.faults = list(read_lines(folder / "faults.jsonl"))
-        self.at_best = Timeline(self.faults, True, self.run.get("exclude_after_s"))
-        self.at_worst = Timeline(self.faults, False, self.run.get("exclude_after_s"))
-        restarts = sorted(fault["t"] for fault in self.faults if fault["op"] == "restart_client")
-        # The stretches in which one writer had a trusted majority.
-        self.writer_spells = [
-            spell
-            for start, end in self.at_worst.spells(Phase.can_save)
-            for spell in pairwise([start, *(t for t in restarts if start < t < end), end])
-        ]
+        self.at_best = Timeline(self.faults, True, self.header.get("exclude_after_s"))
+        self.at_worst = Timeline(self.faults, False, self.header.get("exclude_after_s"))
+        # For each node, the stretches in which one writer of its own had a trusted majority.
+        able = self.at_worst.spells(Phase.can_save)
+        self.writer_spells = [self._between_restarts(node, able) for node in range(self.nodes)]
 
         wallet = list(read_lines(coins)) if coins.exists() else []
         self.fee_scripts = {coin["script"] for coin in wallet}
         self.fee_coins: dict[Outpoint, int] = {_outpoint(coin["outpoint"]): coin["sat"] for coin in wallet}
+
+    def _between_restarts(self, node: int, spells: list[Span]) -> list[Span]:
+        own = (fault for fault in self.faults if fault.get("node") in (node, None))
+        restarts = sorted(fault["t"] for fault in own if fault["op"] == "restart_client")
+        return [
+            spell
+            for start, end in spells
+            for spell in pairwise([start, *(t for t in restarts if start < t < end), end])
+        ]
 
     def _read_chain(self, path: Path) -> None:
         decoded: dict[str, Transaction] = {}
@@ -107,6 +115,9 @@ class Record:
                 ch, obscure = self.funding[outpoint]
                 return FundingSpend(ch, tx.commitment_number(obscure))
         return None
+
+    def node_of(self, ch: int) -> int:
+        return 0 if ch < self.header.get("first_node_channels", 0) else ch % self.nodes
 
     def lines(self, ch: int, *ops: str) -> list[Line]:
         return [line for line in self.requests.get(ch, []) if line["op"] in ops]

@@ -83,6 +83,7 @@ class Sample:
         self.faults: list[Line] = []
         self.feerates: list[Line] = []
         self.fee_coins = 10
+        self.header: Line = {}
         self.alarms: list[tuple[float, str]] = []
         self.submitted = [(1010, "replica0", OURS), (1010, "counterparty", CHEAT)]
         self.submitted += [(2010, "replica1", PENALTY), (2010, "replica1", OUR_SWEEP)]
@@ -123,7 +124,7 @@ class Sample:
         files["coins"] = [coin | {"outpoint": f"{'f' * 64}:{vout}"} for vout in range(self.fee_coins)]
         for name, lines in files.items():
             (folder / f"{name}.jsonl").write_text("\n".join(map(json.dumps, lines)))
-        run = {"sweep_script": SWEEP.hex(), "settled": True, "feerates": self.feerates}
+        run = {"sweep_script": SWEEP.hex(), "settled": True, "feerates": self.feerates, "header": self.header}
         (folder / "run.json").write_text(json.dumps(run))
         self._write_logs(folder)
         return judge(folder)

@@ -122,6 +122,38 @@ def a_stall_of_twenty_seconds(run: Sample) -> None:
     run.update(2, 4)["done"] = 20_400
 
 
+@breaks()
+def a_slow_channel_beside_others_of_its_node(run: Sample) -> None:
+    run.update(2, 4)["done"] = 8400
+    for state in range(1, 20):
+        save = {"op": "update", "ch": 3, "t": 500 * state, "done": 500 * state + 2, "result": "saved"}
+        run.client.append(save | {"state": state, "secret": secret(bytes([3]) * 32, state - 1)})
+
+
+@breaks(Promise.SERVES)
+def a_stall_of_one_node_while_another_saves(run: Sample) -> None:
+    a_slow_channel_beside_others_of_its_node(run)
+    run.header["nodes"] = 2
+
+
+@breaks()
+def a_slow_channel_among_the_first_nodes_own(run: Sample) -> None:
+    a_stall_of_one_node_while_another_saves(run)
+    run.header["first_node_channels"] = 4
+
+
+@breaks()
+def a_stall_of_a_node_that_restarts(run: Sample) -> None:
+    a_stall_of_one_node_while_another_saves(run)
+    run.faults.append({"t": 4400, "op": "restart_client", "node": 0})
+
+
+@breaks(Promise.SERVES)
+def a_stall_of_one_node_while_another_restarts(run: Sample) -> None:
+    a_stall_of_one_node_while_another_saves(run)
+    run.faults.append({"t": 4400, "op": "restart_client", "node": 1})
+
+
 @breaks(Promise.SERVES)
 def a_stall_after_a_short_absence(run: Sample) -> None:
     run.update(2, 4).update(t=50_000, done=70_000)
@@ -289,6 +321,13 @@ def a_close_for_a_removed_htlc_well_after_restarts(run: Sample) -> None:
 def a_close_for_a_removed_htlc_amid_restarts(run: Sample) -> None:
     a_close_for_an_htlc_that_the_last_update_removed(run)
     run.faults += [{"t": t, "op": "restart_client"} for t in range(403, 5000, 47)]
+
+
+@breaks(Promise.NOT_NEEDLESS)
+def a_close_for_a_removed_htlc_amid_another_nodes_restarts(run: Sample) -> None:
+    a_close_for_an_htlc_that_the_last_update_removed(run)
+    run.header["nodes"] = 2
+    run.faults += [{"t": t, "op": "restart_client", "node": 1} for t in range(403, 5000, 47)]
 
 
 @breaks(Promise.CLOSED)

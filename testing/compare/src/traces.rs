@@ -47,13 +47,7 @@ impl Traces {
         let steady = self.folder.join(format!("{rate}.jsonl"));
         let mut scenario = Scenario::steady(Size::Full);
         scenario.seed = self.seed;
-        scenario.load = Load {
-            channels: self.channels,
-            rate: rate.into(),
-            seconds: self.seconds.into(),
-            huge: 0,
-            hot: 0,
-        };
+        scenario.load = Load::plain(self.channels, rate.into(), self.seconds.into());
         let mut file = create(&steady)?;
         scenario.prepare().map_err(anyhow::Error::msg)?.write(&mut file)?;
         file.flush()?;

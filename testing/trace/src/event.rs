@@ -2,29 +2,17 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::{Map, Value};
 
 use crate::NodeChange;
 
 pub const REPLICAS: usize = 5;
 /// BOLT 2 allows 483 in each direction.
 pub const MAX_HTLCS: u16 = 966;
-pub(crate) const VERSION: u32 = 1;
 pub(crate) const DEFAULT_EXPIRY: u32 = 1000;
 pub(crate) const DEFAULT_WITHIN: u32 = 6;
-
-/// The first line of a trace.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Header {
-    /// The format's version.
-    pub trace: u32,
-    /// Channels below this number are open before the clock starts.
-    pub channels: u32,
-    pub seed: u64,
-    /// Goes into the cluster file.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub exclude_after_s: Option<f64>,
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Event {
@@ -36,7 +24,7 @@ pub struct Event {
 
 /// What happens. Optional fields have their defaults filled in.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(tag = "op", rename_all = "snake_case")]
+#[serde(remote = "Self", tag = "op", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Op {
     Update {
         ch: u32,
@@ -118,14 +106,42 @@ pub enum Op {
         replica: u8,
     },
     Heal,
-    RestartClient,
+    RestartClient {
+        /// Absent for all of them.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        node: Option<u32>,
+    },
 }
 
-fn number<const N: u32>() -> u32 {
+impl Op {
+    /// From a line's fields other than `t`. One that the operation does not take is an error.
+    pub(crate) fn from_fields(fields: Map<String, Value>) -> serde_json::Result<Self> {
+        let op = Self::deserialize(&fields)?;
+        match fields.keys().find(|name| *name != "op") {
+            // Serde lets a variant with no fields have any.
+            Some(name) if op == Op::Heal => Err(serde_json::Error::unknown_field(name, &[])),
+            _ => Ok(op),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Op {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::from_fields(Map::deserialize(deserializer)?).map_err(D::Error::custom)
+    }
+}
+
+impl Serialize for Op {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+pub(crate) fn number<const N: u32>() -> u32 {
     N
 }
 
-fn is<const N: u32>(value: &u32) -> bool {
+pub(crate) fn is<const N: u32>(value: &u32) -> bool {
     *value == N
 }
 
@@ -136,7 +152,7 @@ fn default_floor() -> f64 {
 impl Op {
     /// Whether this belongs in `faults.jsonl`.
     pub fn is_fault(&self) -> bool {
-        self.replica().is_some() || matches!(self, Op::Partition { .. } | Op::Heal | Op::RestartClient)
+        self.replica().is_some() || matches!(self, Op::Partition { .. } | Op::Heal | Op::RestartClient { .. })
     }
 
     /// The replica that a fault hits, if it hits just one.
@@ -182,6 +198,7 @@ impl fmt::Display for Op {
                 let sides: Vec<_> = sides.iter().map(names).collect();
                 write!(f, " {}{}", sides.join(" | "), if *one_way { " (one way)" } else { "" })
             }
+            Op::RestartClient { node: Some(node) } => write!(f, " {node}"),
             _ => self.replica().map_or(Ok(()), |replica| write!(f, " {replica}")),
         }
     }

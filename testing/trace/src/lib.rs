@@ -5,6 +5,7 @@
 mod check;
 mod error;
 mod event;
+mod header;
 mod html;
 mod lines;
 mod node;
@@ -18,7 +19,8 @@ use std::path::Path;
 
 pub use check::check;
 pub use error::Error;
-pub use event::{Event, Header, MAX_HTLCS, Op, Party, REPLICAS};
+pub use event::{Event, MAX_HTLCS, Op, Party, REPLICAS};
+pub use header::Header;
 pub use lines::LineWriter;
 pub use node::{NodeChange, NodeSettings};
 pub use reader::{Reader, Summary, validate};

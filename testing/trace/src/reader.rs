@@ -2,7 +2,6 @@
 
 use std::path::Path;
 
-use crate::event::VERSION;
 use crate::lines::LineReader;
 use crate::{Error, Event, Header, MAX_HTLCS, Op, REPLICAS};
 
@@ -11,7 +10,7 @@ pub(crate) const MAX_CHANNELS: u32 = 10_000_000;
 /// Twenty years of blocks, and far from where a lock time turns into a date.
 const MAX_BLOCKS: u32 = 1_000_000;
 /// A year. Any later time is a mistake in the unit.
-const MAX_T: f64 = 365.0 * 86_400_000.0;
+pub(crate) const MAX_T: f64 = 365.0 * 86_400_000.0;
 
 /// The events of a trace, in order. Stop at the first error.
 pub struct Reader {
@@ -87,6 +86,7 @@ pub fn validate(path: &Path) -> Result<Summary, Error> {
 /// What earlier events allow the next one to be.
 pub(crate) struct Rules {
     channels: u32,
+    nodes: u32,
     t: f64,
     stopped: [bool; REPLICAS],
     has_snapshot: [bool; REPLICAS],
@@ -94,13 +94,10 @@ pub(crate) struct Rules {
 
 impl Rules {
     pub fn new(header: &Header) -> Result<Self, String> {
-        if header.trace != VERSION {
-            return Err(format!("this is trace format {}, and only {VERSION} is known", header.trace));
-        }
-        within("channels", header.channels, 0, MAX_CHANNELS)?;
-        within("exclude_after_s", header.exclude_after_s.unwrap_or(0.0), 0.0, MAX_T)?;
+        header.validate()?;
         Ok(Self {
             channels: header.channels,
+            nodes: header.nodes,
             t: 0.0,
             stopped: [false; REPLICAS],
             has_snapshot: [false; REPLICAS],
@@ -121,6 +118,9 @@ impl Rules {
         }
         if let Some(ch) = event.op.channels().iter().find(|ch| **ch >= self.channels) {
             return Err(format!("there is no channel {ch}: {} are open, numbered from 0", self.channels));
+        }
+        if let Op::RestartClient { node: Some(node) } = event.op {
+            within("node", node, 0, self.nodes - 1)?;
         }
         if let Some(replica) = event.op.replica() {
             within("replica", replica.into(), 0, REPLICAS - 1)?;

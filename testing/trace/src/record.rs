@@ -8,7 +8,7 @@ use std::path::Path;
 use bitcoin::{OutPoint, ScriptBuf, Txid};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Event, LineWriter, REPLICAS};
+use crate::{Error, Event, Header, LineWriter, REPLICAS};
 
 pub const CHANNELS: &str = "channels.jsonl";
 pub const CLIENT: &str = "client.jsonl";
@@ -24,6 +24,18 @@ pub struct ChannelLine {
     pub funding: OutPoint,
     /// The 48-bit factor that hides commitment numbers.
     pub obscure: u64,
+    #[serde(default)]
+    pub node: u32,
+}
+
+/// A line of [`FAULTS`].
+#[derive(Deserialize)]
+pub(crate) struct FaultLine {
+    /// Only the audit uses these bounds on its time.
+    #[serde(rename = "between")]
+    _between: Option<[f64; 2]>,
+    #[serde(flatten)]
+    pub event: Event,
 }
 
 /// A finished request. Lines may be written somewhat out of order.
@@ -173,6 +185,7 @@ pub struct LagLine {
 pub struct Run {
     /// The trace's name, for the page's title.
     pub name: String,
+    pub header: Header,
     /// The trace's `feerate` events, as they took effect.
     pub feerates: Vec<Feerate>,
     /// The operator's address.
@@ -180,10 +193,9 @@ pub struct Run {
     /// After the trace, faults were ended and blocks mined until the closed channels' delays had run out.
     /// Those steps are in the record like any others.
     pub settled: bool,
-    /// The cluster file's setting, if the trace gave one.
-    pub exclude_after_s: Option<f64>,
     pub catch_up_ms_max: Option<f64>,
     pub replicas: Vec<Usage>,
+    pub while_playing: Option<Effort>,
     /// Anything else that the player saw go wrong, such as a replica that exited by itself.
     pub violations: Vec<String>,
     /// Remarks that do not fail the run.
@@ -202,6 +214,13 @@ pub struct Usage {
     pub cpu_s: f64,
     pub rss_max_mib: f64,
     pub disk_bytes: u64,
+}
+
+/// The CPU time of all replicas together, from the start of the clock until the trace's last request ended.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Effort {
+    pub seconds: f64,
+    pub cpu_s: f64,
 }
 
 impl Run {

@@ -5,17 +5,22 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::Event;
-use crate::record::{LagLine, Usage};
+use crate::record::{Effort, LagLine, Usage};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub name: String,
+    pub nodes: u32,
     pub updates: Updates,
     /// Of saved updates, from the event's time to the answer.
     pub wait_ms: Waits,
     /// The same, leaving out channels that were closed or held 100 HTLCs or more.
     pub other_channels_wait_ms: Waits,
-    /// Each time that a connected majority, trusted or not, kept updates waiting and saved none for a second or more.
+    /// The same as `wait_ms`, leaving out node 0.
+    pub other_nodes_wait_ms: Waits,
+    /// For each node, to two digits.
+    pub node_wait_ms: Vec<Waits>,
+    /// Each time that a connected majority, trusted or not, kept a node's updates waiting and saved none for a second or more.
     #[serde(default)]
     pub stalls: Vec<Stall>,
     pub closes: Closes,
@@ -25,6 +30,8 @@ pub struct Report {
     pub coins: Option<Coins>,
     pub catch_up_ms_max: f64,
     pub replicas: Vec<Usage>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub while_playing: Option<Effort>,
     /// Empty exactly when nothing was broken.
     pub violations: Vec<String>,
     pub verdicts: Vec<Verdict>,
@@ -225,6 +232,20 @@ impl Report {
         }
         if ![self.wait_ms, Waits::default()].contains(&self.other_channels_wait_ms) {
             figures.push(("others", format!("{} (neither closed nor huge)", self.other_channels_wait_ms)));
+        }
+        if let [first, others @ ..] = &self.node_wait_ms[..]
+            && !others.is_empty()
+        {
+            figures.push(("node 0", first.to_string()));
+            figures.push(("the rest", format!("{} ({} nodes)", self.other_nodes_wait_ms, others.len())));
+        }
+        if let Some(Effort { seconds, cpu_s }) = self.while_playing {
+            let each = if saved > 0 {
+                format!(", {:.3} ms an update", cpu_s * 1e3 / saved as f64)
+            } else {
+                String::new()
+            };
+            figures.push(("cpu", format!("{:.3} cores in all replicas{each}", cpu_s / seconds)));
         }
         if let Some(longest) = self.stalls.iter().map(|stall| stall.ms).reduce(f64::max) {
             let (count, ms) = (self.stalls.len(), self.stalls.iter().map(|stall| stall.ms).sum::<f64>());

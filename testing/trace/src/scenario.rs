@@ -10,7 +10,7 @@ use std::path::Path;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::event::{DEFAULT_EXPIRY, VERSION};
+use crate::event::DEFAULT_EXPIRY;
 use crate::lines::{LineReader, write_line};
 use crate::reader::{Rules, within};
 use crate::traffic::{MAX_RATE, Traffic};
@@ -79,8 +79,8 @@ impl Scenario {
     /// Traffic alone.
     pub fn steady(size: Size) -> Self {
         let load = match size {
-            Size::Ci => Load { channels: 1000, rate: 200.0, seconds: 5.0, huge: 0, hot: 0 },
-            Size::Full => Load { channels: 40_000, rate: 3000.0, seconds: 60.0, huge: 0, hot: 0 },
+            Size::Ci => Load::plain(1000, 200.0, 5.0),
+            Size::Full => Load::plain(40_000, 3000.0, 60.0),
         };
         Self { load, seed: 1, exclude_after_s: None, written_seconds: load.seconds, steps: Vec::new() }
     }
@@ -104,7 +104,7 @@ impl Scenario {
         let Line { t, count, spread, repeat, every, mut fields } = serde_json::from_value(line)?;
         let (count, repeat) = (count.unwrap_or(1), repeat.unwrap_or(1));
         within("count times repeat", count as usize * repeat as usize, 0, MAX_EVENTS - self.steps.len())?;
-        let first = fields.get("ch").and_then(Value::as_u64);
+        let first = fields.remove("ch").map(u64::deserialize).transpose()?;
         let channels = first.map(|first| first..first.saturating_add(count.into()));
         let op = fields.get("op").and_then(Value::as_str).unwrap_or_default().to_owned();
 
@@ -112,12 +112,14 @@ impl Scenario {
         match channels {
             Some(channels) if op == "close" && spread.is_none() => {
                 fields.insert("chs".into(), channels.collect());
-                actions.push(Action::Play(Op::deserialize(&fields)?));
+                actions.push(Action::Play(Op::from_fields(fields)?));
             }
             Some(channels) => {
                 for ch in channels {
-                    fields.extend([("ch".into(), ch.into()), ("chs".into(), vec![ch].into())]);
-                    actions.push(Action::Play(Op::deserialize(&fields)?));
+                    let (name, value) =
+                        if op == "close" { ("chs", vec![ch].into()) } else { ("ch", ch.into()) };
+                    fields.insert(name.into(), value);
+                    actions.push(Action::Play(Op::from_fields(fields.clone())?));
                 }
             }
             None if count != 1 => return Err("count needs ch, the first channel".into()),
@@ -126,7 +128,7 @@ impl Scenario {
                 within("rate", rate, 0.0, MAX_RATE)?;
                 actions.push(Action::SetRate(rate));
             }
-            None => actions.push(Action::Play(Op::deserialize(&fields)?)),
+            None => actions.push(Action::Play(Op::from_fields(fields)?)),
         }
         for round in 0..repeat {
             for (index, action) in (0u32..).zip(&actions) {
@@ -140,12 +142,19 @@ impl Scenario {
 
     /// Makes the trace ready to write, or says which of the scenario's lines does not fit the load.
     pub fn prepare(&self) -> Result<Prepared, String> {
-        let Load { channels, seconds, huge, hot, .. } = self.load;
+        let Load { channels, seconds, huge, hot, nodes, first_node_channels, .. } = self.load;
         self.load.validate()?;
         within("huge times seconds", f64::from(huge) * seconds, 0.0, MAX_EVENTS as f64)?;
         within("the hot channels' updates", f64::from(hot) * HOT_RATE * seconds, 0.0, MAX_EVENTS as f64)?;
         let Self { seed, exclude_after_s, .. } = *self;
-        let header = Header { trace: VERSION, channels: channels + huge + hot, seed, exclude_after_s };
+        let header = Header {
+            channels: channels + huge + hot,
+            seed,
+            nodes,
+            first_node_channels,
+            exclude_after_s,
+            ..Header::default()
+        };
         let stretch = seconds / self.written_seconds;
         let mut steps: Vec<Step> =
             self.steps.iter().map(|step| Step { t: step.t * stretch, ..step.clone() }).collect();
@@ -192,24 +201,32 @@ impl Prepared {
         write_line(&mut output, &self.header)?;
         // Whole microseconds keep lines short. Rounding down keeps an event in its second.
         let mut play = |t: f64, op| write_line(&mut output, &Event { t: (t * 1000.0).floor() / 1000.0, op });
-        let mut traffic = Traffic::new(&self.load, self.header.seed);
+        let (Load { channels, rate, first_node_channels, first_node_rate, .. }, seed) =
+            (self.load, self.header.seed);
+        let mut shared = Traffic::new(first_node_channels..channels, rate, seed);
+        let mut first_nodes = Traffic::new(0..first_node_channels, first_node_rate, !seed);
         for step in self.steps.into_iter().map(Some).chain([None]) {
             let until = step.as_ref().map_or(f64::INFINITY, |step| step.t).min(self.load.seconds * 1000.0);
-            while traffic.next_t < until {
+            while shared.next_t.min(first_nodes.next_t) < until {
+                let traffic =
+                    if shared.next_t <= first_nodes.next_t { &mut shared } else { &mut first_nodes };
                 let t = traffic.next_t;
                 traffic.take().map_or(Ok(()), |update| play(t, update))?;
             }
             match step.map(|step| (step.t, step.action)) {
                 Some((t, Action::Play(op))) => {
-                    closed_by(&op).iter().for_each(|ch| traffic.retire(*ch, t));
+                    for &ch in closed_by(&op) {
+                        shared.retire(ch, t);
+                        first_nodes.retire(ch, t);
+                    }
                     play(t, op)?;
                 }
-                Some((t, Action::SetRate(rate))) => traffic.set_rate(t, rate),
+                Some((t, Action::SetRate(rate))) => shared.set_rate(t, rate),
                 None => {}
             }
         }
         output.flush()?;
-        Ok(traffic.notes())
+        Ok([shared.notes(), first_nodes.notes()].concat())
     }
 }
 

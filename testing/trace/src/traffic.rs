@@ -1,12 +1,14 @@
 //! Skewed update traffic: Poisson arrivals, with half of them on the busiest 1% of the channels.
 
+use std::ops::Range;
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Exp1, Poisson};
 use serde::Deserialize;
 
 use crate::Op;
-use crate::event::DEFAULT_EXPIRY;
+use crate::event::{DEFAULT_EXPIRY, number};
 use crate::reader::{MAX_CHANNELS, within};
 
 const BUSY_FRACTION: u32 = 100;
@@ -35,12 +37,35 @@ pub struct Load {
     /// Further channels, numbered after those, that each get 300 updates with 100 HTLCs every second.
     #[serde(default)]
     pub hot: u32,
+    #[serde(default = "number::<1>")]
+    pub nodes: u32,
+    /// So many of the lowest channels are node 0's. They have traffic of their own, and `rate` goes to the rest.
+    #[serde(default)]
+    pub first_node_channels: u32,
+    #[serde(default)]
+    pub first_node_rate: f64,
 }
 
 impl Load {
+    /// Ordinary channels of one node.
+    pub fn plain(channels: u32, rate: f64, seconds: f64) -> Self {
+        Self {
+            channels,
+            rate,
+            seconds,
+            huge: 0,
+            hot: 0,
+            nodes: 1,
+            first_node_channels: 0,
+            first_node_rate: 0.0,
+        }
+    }
+
     pub(crate) fn validate(&self) -> Result<(), String> {
         within("channels", self.channels, 1, MAX_CHANNELS)?;
         within("rate", self.rate, 0.0, MAX_RATE)?;
+        within("first_node_channels", self.first_node_channels, 0, self.channels - 1)?;
+        within("first_node_rate", self.first_node_rate, 0.0, MAX_RATE)?;
         within("seconds", self.seconds, 0.001, 1e6)?;
         within("huge", self.huge, 0, 10_000)?;
         within("hot", self.hot, 0, 10_000)
@@ -57,6 +82,8 @@ struct Channel {
 pub(crate) struct Traffic {
     random: ChaCha8Rng,
     htlcs: Poisson<f64>,
+    /// The number of the first of `channels`.
+    first: u32,
     channels: Vec<Channel>,
     busy: u32,
     rate: f64,
@@ -69,13 +96,14 @@ pub(crate) struct Traffic {
 }
 
 impl Traffic {
-    pub fn new(load: &Load, seed: u64) -> Self {
+    pub fn new(channels: Range<u32>, rate: f64, seed: u64) -> Self {
         let idle = Channel { second: 0, updates_in_second: 0, retired_at: f64::INFINITY };
         let mut traffic = Self {
             random: ChaCha8Rng::seed_from_u64(seed),
             htlcs: Poisson::new(MEAN_HTLCS).expect("the mean is positive"),
-            channels: vec![idle; load.channels as usize],
-            busy: load.channels.div_ceil(BUSY_FRACTION),
+            first: channels.start,
+            channels: vec![idle; channels.len()],
+            busy: (channels.len() as u32).div_ceil(BUSY_FRACTION),
             rate: 0.0,
             next_t: 0.0,
             made: 0,
@@ -83,7 +111,7 @@ impl Traffic {
             left_out: 0,
             is_capped: false,
         };
-        traffic.set_rate(0.0, load.rate);
+        traffic.set_rate(0.0, rate);
         traffic
     }
 
@@ -104,7 +132,9 @@ impl Traffic {
 
     /// Moves a closing channel's traffic to the others, so that the rate holds.
     pub fn retire(&mut self, ch: u32, t: f64) {
-        if let Some(channel) = self.channels.get_mut(ch as usize) {
+        if let Some(channel) =
+            ch.checked_sub(self.first).and_then(|index| self.channels.get_mut(index as usize))
+        {
             channel.retired_at = channel.retired_at.min(t + RACE_MS);
         }
     }
@@ -117,11 +147,15 @@ impl Traffic {
         let ch = ch?;
         self.made += 1;
         self.made_busy += u64::from(ch < self.busy);
-        Some(Op::Update { ch, htlcs: self.htlcs.sample(&mut self.random) as u16, expiry: DEFAULT_EXPIRY })
+        Some(Op::Update {
+            ch: self.first + ch,
+            htlcs: self.htlcs.sample(&mut self.random) as u16,
+            expiry: DEFAULT_EXPIRY,
+        })
     }
 
     fn draw(&mut self) -> Option<u32> {
-        let count = self.channels.len() as u32;
+        let count = Some(self.channels.len() as u32).filter(|count| *count > 0)?;
         let is_busy = self.busy == count || self.random.random_bool(self.busy_share());
         let ch = self.random.random_range(if is_busy { 0..self.busy } else { self.busy..count });
         let channel = &mut self.channels[ch as usize];

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use quorumwatch_trace::{Error, Event, Load, Op, Party, Reader, Scenario, Size};
+use quorumwatch_trace::{Error, Event, Header, Load, Op, Party, Reader, Scenario, Size};
 use tempfile::NamedTempFile;
 
 const HEADER: &str = r#"{"trace": 1, "channels": 3, "seed": 7}"#;
@@ -25,7 +25,7 @@ fn generate(scenario: &Scenario) -> (Vec<Event>, Vec<String>) {
 
 fn steady(channels: u32, rate: f64, huge: u32) -> Scenario {
     let mut scenario = Scenario::steady(Size::Full);
-    scenario.load = Load { channels, rate, seconds: 10.0, huge, hot: 0 };
+    scenario.load = Load { huge, ..Load::plain(channels, rate, 10.0) };
     scenario
 }
 
@@ -35,7 +35,7 @@ fn optional_fields_take_their_defaults_however_the_file_was_saved() {
         HEADER,
         r#"{"t": 0.4, "op": "update", "ch": 2, "htlcs": 966}"#,
         "  ",
-        r#"{"op": "close", "chs": [0, 1], "t": 5, "note": "ignored"}"#,
+        r#"{"op": "close", "chs": [0, 1], "t": 5}"#,
         r#"{"t": 5, "op": "partition", "sides": [[0, "client"], [4]]}"#,
         r#"{"t": 6, "op": "feerate", "sat_vb": 50}"#,
         r#"{"t": 7e3, "op": "mine"}"#,
@@ -71,6 +71,10 @@ fn a_bad_line_is_named_with_its_cause() {
         (r#"{"t": 9, "op": "restore", "replica": 0}"#, "no snapshot"),
         (r#"{"t": 9, "op": "partition", "sides": [[0], [0]]}"#, "0 is listed twice"),
         (r#"{"t": 9, "op": "partition", "sides": [["node"]]}"#, "not \"node\""),
+        (r#"{"t": 9, "op": "restart_client", "node": 1}"#, "node is 1, but must be from 0 to 0"),
+        (r#"{"t": 9, "op": "mine", "block": 3}"#, "unknown field `block`"),
+        (r#"{"t": 9, "op": "heal", "replica": 3}"#, "unknown field `replica`"),
+        (r#"{"t": 9, "op": "bitcoin_node", "relay_ms": 3}"#, "unknown field `relay_ms`"),
         (r#"{"t": 9, "op": "mine""#, "not one JSON object"),
     ] {
         let kill = r#"{"t": 5, "op": "kill", "replica": 0}"#;
@@ -81,6 +85,9 @@ fn a_bad_line_is_named_with_its_cause() {
         ("", "empty"),
         (r#"{"t": 0, "op": "mine"}"#, "starts with a header"),
         (r#"{"trace": 2, "channels": 1, "seed": 1}"#, "format 2"),
+        (r#"{"trace": 1, "channels": 1, "seed": 1, "node": 2}"#, "unknown field `node`"),
+        (r#"{"trace": 1, "channels": 1, "seed": 1, "nodes": 0}"#, "nodes is 0"),
+        (r#"{"trace": 1, "channels": 1, "seed": 1, "nodes": 1001}"#, "from 1 to 1000"),
         (r#"{"scenario": "x"}"#, "trace generate"),
     ] {
         assert!(read(text).unwrap_err().to_string().contains(cause), "{cause}");
@@ -158,4 +165,28 @@ fn a_scenario_scales_and_merges_its_events() {
     let mut too_few = Scenario::read(file(text).path(), Size::Full).unwrap();
     too_few.load.channels = 50;
     assert!(too_few.prepare().err().unwrap().starts_with("line 3: there is no channel 50"));
+}
+
+#[test]
+fn each_node_ranks_its_channels_from_zero() {
+    for (nodes, first_node_channels) in [(1, 0), (3, 0), (3, 7), (4, 8)] {
+        let header = Header { nodes, first_node_channels, ..Header::default() };
+        let mut counts = vec![0; nodes as usize];
+        for ch in 0..40 {
+            let count = &mut counts[header.node_of(ch) as usize];
+            assert_eq!(header.rank_in_node(ch), *count);
+            *count += 1;
+        }
+    }
+}
+
+#[test]
+fn the_first_nodes_own_traffic_leaves_the_rest_alone() {
+    let mut scenario = steady(1000, 100.0, 0);
+    (scenario.load.nodes, scenario.load.first_node_channels) = (5, 400);
+    let (calm, _) = generate(&scenario);
+    scenario.load.first_node_rate = 500.0;
+    let (own, rest): (Vec<_>, Vec<_>) =
+        generate(&scenario).0.into_iter().partition(|event| event.op.channels()[0] < 400);
+    assert!(own.len().abs_diff(5000) < 300 && rest == calm);
 }

@@ -49,6 +49,15 @@ struct Generate {
     /// Further channels that each get 300 updates with 100 HTLCs every second
     #[arg(long)]
     hot: Option<u32>,
+    /// Writers that share the channels, each with its own certificate
+    #[arg(long)]
+    nodes: Option<u32>,
+    /// So many of the lowest channels are all node 0's, and get none of --rate
+    #[arg(long)]
+    first_node_channels: Option<u32>,
+    /// Updates a second on those channels
+    #[arg(long)]
+    first_node_rate: Option<f64>,
     /// The same seed gives the same trace
     #[arg(long)]
     seed: Option<u64>,
@@ -75,6 +84,9 @@ fn generate(args: Generate) -> anyhow::Result<()> {
         seconds: args.seconds.unwrap_or(scenario.load.seconds),
         huge: args.huge.unwrap_or(scenario.load.huge),
         hot: args.hot.unwrap_or(scenario.load.hot),
+        nodes: args.nodes.unwrap_or(scenario.load.nodes),
+        first_node_channels: args.first_node_channels.unwrap_or(scenario.load.first_node_channels),
+        first_node_rate: args.first_node_rate.unwrap_or(scenario.load.first_node_rate),
     };
     let prepared = scenario.prepare().map_err(|cause| anyhow!("cannot make this trace: {cause}"))?;
     let notes = match &args.out {

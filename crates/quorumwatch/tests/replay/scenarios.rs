@@ -145,8 +145,10 @@ scenarios! {
     faults_under_load: [], |report| report.updates.refused_closing == 0 && report.catch_up_ms_max > 0.0;
     htlc_deadlines: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.unasked > 0;
     jammed: [], |report| report.updates.refused_closing == 0;
+    large_node: [], |report| report.updates.refused_closing == 0;
     lost_disks: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     lost_receipts: [], |report| report.closes.unasked == 0 && report.updates.refused_closing == 0;
+    many_nodes: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp], |report| report.nodes == 12 && report.node_wait_ms.iter().all(|waits| waits.max > 0.0);
     mass_cheat: [Punished, CoinsAddUp];
     mass_cheat_five_nodes: [Punished, CoinsAddUp];
     mass_cheat_two_down: [Punished, CoinsAddUp];
@@ -154,6 +156,9 @@ scenarios! {
     mass_close_five_nodes: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
     mass_close_zone_down: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
     neighbours: [], |report| report.updates.refused_closing == 0;
+    node_floods: [], |report| report.updates.refused_closing == 0;
+    node_jams: [], |report| report.updates.refused_closing == 0;
+    node_loops: [], |report| report.updates.refused_closing == 0;
     node_restarts: [NeverRevoked, ClosesInTime, CoinsAddUp];
     old_disk: [NeverRevoked, ClosesInTime, CoinsAddUp], |played| played.answered_without([0, 1]).all(|line| played.was_due_before_the_kills(line));
     oldest_state: [Punished, CoinsAddUp];

@@ -237,6 +237,11 @@ impl Cluster {
         }
     }
 
+    /// The CPU time that all replicas have used so far.
+    pub fn cpu_s(&self) -> f64 {
+        self.machines.iter().map(|machine| machine.lock().process.usage().cpu.as_secs_f64()).sum()
+    }
+
     /// A sentence for each time that a process ended without being told to.
     pub fn crashes(&self) -> Vec<String> {
         let mut crashes = describe_crashes(&mut self.chain_process.lock());

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use trace::{
     Event, LineWriter, Op, Reader,
-    record::{ClientLine, LagLine, Outcome, Request},
+    record::{ClientLine, Effort, LagLine, Outcome, Request},
     report::Waits,
 };
 
@@ -76,7 +76,7 @@ impl Conductor<'_> {
         lag_file: LineWriter<LagLine>,
     ) -> Result<()> {
         let &Self { options, cluster, stage, .. } = self;
-        if cluster.is_none() && script.has(|op| op.is_fault() && *op != Op::RestartClient) {
+        if cluster.is_none() && script.has(|op| op.is_fault() && !matches!(op, Op::RestartClient { .. })) {
             stage
                 .note("The trace's faults were left out, since the player did not start the cluster.".into());
         }
@@ -162,7 +162,7 @@ impl Conductor<'_> {
         account: &mut Account,
     ) {
         let &Self { options, stage, traffic, .. } = self;
-        let has_restarts = script.has(|op| matches!(op, Op::RestartClient));
+        let has_restarts = script.has(|op| matches!(op, Op::RestartClient { .. }));
         let Script { cues, updates, duration_ms, .. } = script;
         let (primed, started) = (AtomicBool::new(false), Instant::now());
         // The window bounds this queue.
@@ -180,7 +180,8 @@ impl Conductor<'_> {
             self.say(&format!("playing {updates} updates over {:.1} s", duration_ms / 1000.0));
 
             stage.workers.timed.store(true, SeqCst);
-            waits_before = stage.session.stage_waits();
+            waits_before = stage.nodes.stage_waits();
+            let cpu_before = self.cluster.map(Cluster::cpu_s);
             let dispatcher = scope.spawn(move || Dispatcher { stage, traffic, hands }.run(cues, batches));
             poll_until(Duration::MAX, || stage.clock.is_started());
             account.start_unix_ms = stage.clock.start_unix_ms();
@@ -189,13 +190,17 @@ impl Conductor<'_> {
                 thread::sleep(Duration::from_millis(50));
             }
             let mut drained = self.drains(|| dispatcher.is_finished());
+            stage.run.lock().while_playing = self.cluster.zip(cpu_before).map(|(cluster, before)| Effort {
+                seconds: stage.clock.now() / 1000.0,
+                cpu_s: cluster.cpu_s() - before,
+            });
             if options.settle {
                 hands.end_all();
                 drained = self.drains(|| dispatcher.is_finished());
             }
             if !drained {
                 self.say("giving up on the requests that are still waiting");
-                stage.session.give_up();
+                stage.nodes.give_up();
             }
             dispatcher.join().expect("the dispatcher does not panic").summary()
         });
@@ -204,15 +209,14 @@ impl Conductor<'_> {
             lateness.p99, lateness.max
         ));
         account.dispatch_late_ms = Some(lateness);
-        if let Some((before, after)) = waits_before.zip(stage.session.stage_waits()).filter(|_| !has_restarts)
-        {
+        if let Some((before, after)) = waits_before.zip(stage.nodes.stage_waits()).filter(|_| !has_restarts) {
             self.say(&format!("the wait by stage, in ms: {}", stages::describe(&before, &after)));
         }
     }
 
     fn wait_for_catch_up(&self, catch_up: &Mutex<CatchUp>) {
         let stage = self.stage;
-        poll_until(self.options.patience, || stage.session.is_over() || !catch_up.lock().is_pending());
+        poll_until(self.options.patience, || stage.nodes.is_over() || !catch_up.lock().is_pending());
         let (longest_ms, behind) = catch_up.lock().finish(stage.clock.now());
         stage.run.lock().catch_up_ms_max = longest_ms;
         for replica in behind {
@@ -228,7 +232,7 @@ impl Conductor<'_> {
         let read = async |ch: u32| {
             let (t, id, began) = (stage.clock.now(), self.traffic.saved(ch)?.0, Instant::now());
             let record = loop {
-                match stage.observer.read(id).await {
+                match stage.observer.of_node(stage.nodes.owner_of(ch).node).read(id).await {
                     Err(error)
                         if error.is_transient() && !stage.has_failed() && began.elapsed() < patience =>
                     {
@@ -266,10 +270,10 @@ impl Conductor<'_> {
         let t = stage.clock.now();
         let order = |ch| Order { place: 0, t, ch, op: Request::Resolve, htlcs: 0, height: 0 };
         self.in_bulk(planner, planner.with_htlcs().into_iter().map(order));
-        if stage.session.is_over() {
+        if stage.nodes.is_over() {
             stage.violation("the cluster did not finish its work after every fault had ended".into());
         }
-        !stage.session.is_over()
+        !stage.nodes.is_over()
     }
 
     /// Waits until nothing more is coming and nothing is outstanding. False if the work is stuck.
@@ -280,7 +284,7 @@ impl Conductor<'_> {
 
     fn drain_or_give_up(&self, nothing_more_comes: impl Fn() -> bool) {
         if !self.drains(nothing_more_comes) {
-            self.stage.session.give_up();
+            self.stage.nodes.give_up();
         }
     }
 

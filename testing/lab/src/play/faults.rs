@@ -41,9 +41,11 @@ impl<'a> Faults<'a> {
 
     fn make(&self, fault: Op) {
         let before = self.stage.clock.now();
-        if fault == Op::RestartClient {
-            let stage = Arc::clone(self.stage);
-            self.stage.launch(async move { stage.fail_on(stage.session.restart().await) });
+        if let Op::RestartClient { node } = fault {
+            for node in node.map_or(0..self.stage.nodes.count(), |node| node..node + 1) {
+                let stage = Arc::clone(self.stage);
+                self.stage.launch(async move { stage.fail_on(stage.nodes.restart(node).await) });
+            }
             self.made.lock().push(Event { t: before, op: fault });
         } else if let Some(cluster) = self.cluster {
             self.stage.fail_on(cluster.apply(&fault).with_context(|| format!("making the fault {fault:?}")));

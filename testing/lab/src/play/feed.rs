@@ -49,7 +49,7 @@ pub fn next_batch(
     orders: &mut Peekable<impl Iterator<Item = Order>>,
     on_full: impl Fn(),
 ) -> Option<Vec<Job>> {
-    orders.peek().filter(|_| !stage.session.is_over())?;
+    orders.peek().filter(|_| !stage.nodes.is_over())?;
     let (mut batch, mut bytes) = (Vec::new(), 0);
     while let Some(order) = orders.next_if(|_| bytes < BATCH_BYTES) {
         bytes += order.window_bytes();
@@ -58,7 +58,7 @@ pub fn next_batch(
     stage.window.take(bytes, on_full);
     let jobs: Result<_> = planner.prepare(stage, &batch);
     jobs.map_err(|error| {
-        if !stage.session.is_over() {
+        if !stage.nodes.is_over() {
             stage.fail(error.context("preparing the counterparty's signatures"));
         }
         stage.window.give_back(bytes);

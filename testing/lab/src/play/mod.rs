@@ -19,6 +19,8 @@ mod feed;
 mod holdings;
 mod miner;
 mod news;
+mod node_bundles;
+mod nodes;
 mod planner;
 mod run;
 mod sampler;

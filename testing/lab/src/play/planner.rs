@@ -2,16 +2,20 @@
 //!
 //! States are planned in order, which is cheap, and then signed in parallel.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::VecDeque,
+    hash::{BuildHasher, RandomState},
+    ops::Range,
+};
 
 use anyhow::Result;
 use channel::{ANCHOR_SAT, ChannelLimits, Commitment, Direction, Point, Revocation, Step, tx};
-use client::{ChannelKeys, Error, Pending, Writer};
+use client::{ChannelId, ChannelKeys, Error, Pending, Writer};
 use counterparty::{Peer, State};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use trace::{
-    LineWriter,
+    Header, LineWriter,
     record::{ChannelLine, Request, Stake},
 };
 
@@ -69,7 +73,9 @@ struct Plan {
 }
 
 pub struct Planner {
-    seed: u64,
+    header: Header,
+    /// Makes ids that no earlier run on the cluster has used.
+    ids: RandomState,
     states: Vec<u32>,
     plans: Vec<Plan>,
     /// Every channel has all the points that the trace needs, and a new one must get its own at once.
@@ -80,9 +86,10 @@ pub struct Planner {
 }
 
 impl Planner {
-    pub fn new(seed: u64, states: Vec<u32>, channels_file: LineWriter<ChannelLine>) -> Self {
+    pub fn new(header: Header, states: Vec<u32>, channels_file: LineWriter<ChannelLine>) -> Self {
         Self {
-            seed,
+            header,
+            ids: RandomState::new(),
             plans: Vec::with_capacity(states.len()),
             states,
             has_points: false,
@@ -120,10 +127,13 @@ impl Planner {
 
     fn fund_new_channels(&mut self, stage: &Stage, orders: &[Order]) -> Result<()> {
         let openings: Vec<_> = orders.iter().filter(|order| order.op == Request::Open).collect();
-        let keys = fetch(stage, &openings, |writer, _| writer.new_channel())?;
+        // All nodes use the same ids, so a cluster that mixed up their channels would give wrong answers.
+        let id = |ch| ChannelId(self.ids.hash_one(self.header.rank_in_node(ch)));
+        let keys = fetch(stage, &openings, |order| order.ch, |writer, order| writer.keys(id(order.ch)))?;
         let open = |(order, keys): (&&Order, &ChannelKeys)| {
-            let seed = self.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(order.ch.into());
-            let peer = Peer::new(seed, keys.id, keys.basepoints, order.ch % 2 == 0).limited_to(LIMITS);
+            let seed = self.header.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(order.ch.into());
+            let name = stage.nodes.owner_of(order.ch).node.channel(keys.id);
+            let peer = Peer::named(seed, name, keys.basepoints, order.ch % 2 == 0).limited_to(LIMITS);
             (peer.state(), (tx::funding_outpoint(peer.params()), peer.funding_output()))
         };
         let (states, outputs): (Vec<_>, Vec<_>) =
@@ -132,7 +142,12 @@ impl Planner {
         for ((order, keys), state) in openings.iter().zip(keys).zip(states) {
             let (funding, obscure) =
                 (tx::funding_outpoint(state.params()), tx::obscuring_factor(state.params()));
-            self.channels_file.write(&ChannelLine { ch: order.ch, funding, obscure })?;
+            self.channels_file.write(&ChannelLine {
+                ch: order.ch,
+                funding,
+                obscure,
+                node: self.header.node_of(order.ch),
+            })?;
             self.plans.push(Plan { state, points: keys.points.into() });
         }
         Ok(self.channels_file.flush()?)
@@ -148,8 +163,12 @@ impl Planner {
             let part = |done| (ch, id, held + u64::from(done), POINTS_PER_FETCH.min(count - done));
             wanted.extend((0..count).step_by(POINTS_PER_FETCH as usize).map(part));
         }
-        let fetched =
-            fetch(stage, &wanted, |writer, &(_, id, first, count)| writer.points(id, first, count))?;
+        let fetched = fetch(
+            stage,
+            &wanted,
+            |&(ch, ..)| ch as u32,
+            |writer, &(_, id, first, count)| writer.points(id, first, count),
+        )?;
         wanted.into_iter().zip(fetched).for_each(|((ch, ..), points)| self.plans[ch].points.extend(points));
         Ok(())
     }
@@ -173,10 +192,12 @@ impl Planner {
 fn fetch<I, T>(
     stage: &Stage,
     items: &[I],
+    channel: impl Fn(&I) -> u32,
     request: impl Fn(&Writer, &I) -> Pending<T>,
 ) -> Result<Vec<T>, Error> {
     let at_once = if stage.workers.is_timed() { TIMED_FETCHES } else { UNTIMED_FETCHES };
-    let calls = stream::iter(items).map(|item| stage.session.call(|writer| request(writer, item)));
+    let calls = stream::iter(items)
+        .map(|item| stage.nodes.owner_of(channel(item)).call(|writer| request(writer, item)));
     stage.runtime.block_on(calls.buffered(at_once).inspect(|_| stage.tally.progress()).try_collect())
 }
 

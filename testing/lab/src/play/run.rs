@@ -22,9 +22,9 @@ use super::{
     chain_record::ChainRecord,
     conductor::Conductor,
     miner::{self, Task},
+    nodes::Nodes,
     planner::Planner,
     script::Script,
-    session::Session,
     stage::{Stage, Workers},
     traffic::Traffic,
     venue::Venue,
@@ -51,13 +51,13 @@ pub fn play(
 
     let threads = thread::available_parallelism()?.get().div_ceil(2).min(ANSWER_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    let sweep_script = venue.node.cluster.sweep_script();
+    let sweep_script = venue.nodes[0].cluster.sweep_script();
     let name = options.trace.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     // The window bounds the first queue, and the trace's cues and mutual closes the second.
     let ((audit, entries), (miner, tasks)) = (unbounded(), unbounded());
     let stage = Arc::new(Stage {
         clock: Default::default(),
-        session: runtime.block_on(Session::connect(venue.node.clone()))?,
+        nodes: runtime.block_on(Nodes::connect(script.header, &venue.nodes))?,
         chain: venue.chain.clone(),
         observer: venue.observer.clone(),
         runtime: runtime.handle().clone(),
@@ -67,7 +67,7 @@ pub fn play(
         run: Mutex::new(Run {
             name,
             sweep_script: Some(sweep_script.clone()),
-            exclude_after_s: script.header.exclude_after_s,
+            header: script.header,
             ..Run::default()
         }),
         dues: Mutex::default(),
@@ -77,7 +77,7 @@ pub fn play(
         failure: Mutex::default(),
     });
     let traffic = Arc::new(Traffic::new(Arc::clone(&stage), &script, miner, sweep_script));
-    let planner = Planner::new(script.header.seed, script.states.clone(), channels);
+    let planner = Planner::new(script.header, script.states.clone(), channels);
 
     thread::scope(|scope| {
         scope.spawn(|| audit::run(&stage, &entries, client));
@@ -85,7 +85,7 @@ pub fn play(
         let conductor =
             Conductor { options, cluster: venue.cluster.as_deref(), stage: &stage, traffic: &traffic };
         stage.fail_on(conductor.conduct(script, planner, faults, lag));
-        stage.session.give_up();
+        stage.nodes.give_up();
         poll_until(Duration::MAX, || stage.tally.outstanding() == 0);
         traffic.abandon_early();
         traffic.tell_miner(Task::Stop);

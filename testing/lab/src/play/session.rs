@@ -1,19 +1,25 @@
-//! The node's connection to the cluster: it retries until there is an answer, and can be restarted.
+//! One node's connection to the cluster: it retries until there is an answer, and can be restarted.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use channel::NodeId;
 use client::{ChannelId, ClientConfig, ConnectError, Error, Pending, Refusal, Saved, Step, Writer};
 use tokio::{
     sync::{Mutex, Notify, Semaphore, watch},
+    task::spawn_blocking,
     time::sleep,
 };
 
 /// With no majority, one waiting request is tried this often, and the rest follow its success.
 const PROBE_EVERY: Duration = Duration::from_millis(2);
+/// With more nodes than this, each tries less often, or the player would be busy with nothing else.
+const NODES_AT_FULL_PACE: u32 = 10;
+/// For replicas that are busy with the other nodes' handshakes, before the clock starts.
+const CONNECT_PATIENCE: Duration = Duration::from_secs(15);
 /// The longest pause of a request that fails while others succeed.
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
 /// As many as the client library admits. The rest wait their turn here, in order: retried blindly, a backlog
@@ -27,7 +33,9 @@ enum Link {
 }
 
 pub struct Session {
+    pub node: NodeId,
     config: ClientConfig,
+    probe_every: Duration,
     link: watch::Sender<Link>,
     update_slots: Semaphore,
     restarting: Mutex<()>,
@@ -37,11 +45,34 @@ pub struct Session {
 }
 
 impl Session {
-    pub async fn connect(config: ClientConfig) -> Result<Self> {
-        let link = watch::Sender::new(Link::Connected(Writer::connect(&config).await?));
+    pub async fn connect(config: ClientConfig, nodes: u32) -> Result<Self> {
+        let node = config.identity.member.node().context("this is not a node's bundle")?;
+        let deadline = Instant::now() + CONNECT_PATIENCE;
+        let writer = loop {
+            match Writer::connect(&config).await {
+                Err(ConnectError::Cluster { cause, .. })
+                    if cause.is_transient() && Instant::now() < deadline =>
+                {
+                    sleep(MAX_BACKOFF).await
+                }
+                connected => break connected?,
+            }
+        };
+        let link = watch::Sender::new(Link::Connected(writer));
+        let probe_every = PROBE_EVERY * nodes.div_ceil(NODES_AT_FULL_PACE);
         let (restarting, probing, anyone_waits, recovered) = Default::default();
         let update_slots = Semaphore::new(UPDATES_IN_FLIGHT);
-        Ok(Self { config, link, update_slots, restarting, probing, anyone_waits, recovered })
+        Ok(Self {
+            node,
+            config,
+            probe_every,
+            link,
+            update_slots,
+            restarting,
+            probing,
+            anyone_waits,
+            recovered,
+        })
     }
 
     pub async fn update(&self, channel: ChannelId, step: &Step) -> Result<Saved, Error> {
@@ -95,7 +126,7 @@ impl Session {
         let turn = async {
             let _probe = self.probing.lock().await;
             if !self.is_over() {
-                sleep(PROBE_EVERY).await;
+                sleep(self.probe_every).await;
             }
         };
         tokio::select! { () = recovered => true, () = turn => false }
@@ -106,12 +137,14 @@ impl Session {
         let _alone = self.restarting.lock().await;
         self.replace(Link::Connecting);
         while !self.is_over() {
-            match Writer::connect(&self.config).await {
+            // Reading the bundle and making keys must not hold up the other nodes' events and answers.
+            let config = self.config.clone();
+            match spawn_blocking(move || Writer::connect_blocking(&config)).await? {
                 Ok(writer) => {
                     self.replace(Link::Connected(writer));
                     break;
                 }
-                Err(ConnectError::Cluster { .. }) => sleep(PROBE_EVERY).await,
+                Err(ConnectError::Cluster { .. }) => sleep(self.probe_every).await,
                 Err(error) => return Err(error.into()),
             }
         }

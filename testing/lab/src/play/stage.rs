@@ -21,7 +21,7 @@ use super::{
     audit::{Entry, Evidence},
     clock::Clock,
     dues::Dues,
-    session::Session,
+    nodes::Nodes,
     window::Window,
 };
 
@@ -30,7 +30,7 @@ const MAX_VIOLATIONS: usize = 20;
 
 pub struct Stage {
     pub clock: Clock,
-    pub session: Session,
+    pub nodes: Nodes,
     pub chain: Control,
     /// Reaches the replicas whatever happens to the client.
     pub observer: Operator,
@@ -90,7 +90,7 @@ impl Stage {
     /// Ends the run early, because the player itself cannot go on.
     pub fn fail(&self, error: anyhow::Error) {
         self.failure.lock().get_or_insert(error);
-        self.session.give_up();
+        self.nodes.give_up();
     }
 
     pub fn fail_on(&self, result: Result<()>) {

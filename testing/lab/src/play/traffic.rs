@@ -125,7 +125,7 @@ impl Traffic {
         if let Some(outcome) = self.channel(ch).ended {
             return stage.record(stage.line(op, ch, t, outcome), None, window_bytes);
         }
-        let answer = stage.session.update(state.id(), &update.step).await;
+        let answer = stage.nodes.owner_of(ch).update(state.id(), &update.step).await;
         let mut line = ClientLine { stake: Some(update.stake), ..stage.line(op, ch, t, Outcome::Saved) };
         let answer = match answer {
             Ok(answer) => answer,
@@ -164,7 +164,7 @@ impl Traffic {
     }
 
     async fn save_fact(&self, ch: u32, id: ChannelId, fact: Fact) -> bool {
-        let saved = self.stage.session.call(|writer| writer.save_facts(id, vec![fact])).await;
+        let saved = self.stage.nodes.owner_of(ch).call(|writer| writer.save_facts(id, vec![fact])).await;
         saved.map_err(|error| self.stage.outcome_of(ch, error)).is_ok()
     }
 
@@ -185,7 +185,7 @@ impl Traffic {
         };
         let signed = match ended {
             Some(outcome) => Err(outcome),
-            None => stage.session.call(close).await.map_err(|error| stage.outcome_of(ch, error)),
+            None => stage.nodes.owner_of(ch).call(close).await.map_err(|error| stage.outcome_of(ch, error)),
         };
         let tx =
             signed.and_then(|signature| state.closing_tx(&closing, &signature).map_err(|_| Outcome::Wrong));
@@ -226,7 +226,7 @@ impl Traffic {
 
     async fn close(self: Arc<Self>, ch: u32, id: ChannelId, t: f64, within: u32) {
         let stage = &self.stage;
-        let frozen = stage.session.call(|writer| writer.close(id, within)).await;
+        let frozen = stage.nodes.owner_of(ch).call(|writer| writer.close(id, within)).await;
         let result = frozen.clone().map_or_else(|error| stage.outcome_of(ch, error), |_| Outcome::Frozen);
         let state = frozen.ok().and_then(|frozen| frozen.holder_number);
         stage.record(
@@ -278,7 +278,8 @@ impl Traffic {
         if facts.is_empty() {
             return;
         }
-        match self.stage.session.call(|writer| writer.save_facts(state.id(), facts.clone())).await {
+        match self.stage.nodes.owner_of(ch).call(|writer| writer.save_facts(state.id(), facts.clone())).await
+        {
             // The channel went on after the counterparty published, and those HTLCs have left it.
             Ok(())
             | Err(client::Error::Refused(client::Refusal::Invalid(client::Invalid::UnknownPaymentHash))) => {}

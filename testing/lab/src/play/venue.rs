@@ -5,18 +5,19 @@ use std::{path::Path, sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Network, ScriptBuf};
 use client::{ClientConfig, Operator, Status};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use simchain::Control;
 use trace::{Op, REPLICAS};
 use wire::{ClusterFile, Member};
 
-use super::{ReplayOptions, Target, script::Script};
+use super::{ReplayOptions, Target, node_bundles::NodeBundles, script::Script};
 use crate::{Cluster, ClusterOptions, poll_until, wallet};
 
 const REACH_PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct Venue {
     pub cluster: Option<Arc<Cluster>>,
-    pub node: ClientConfig,
+    pub nodes: Vec<ClientConfig>,
     pub observer: Operator,
     pub chain: Control,
     pub fee_script: ScriptBuf,
@@ -24,9 +25,10 @@ pub struct Venue {
 
 impl Venue {
     pub fn reach(options: &ReplayOptions, script: &Script) -> Result<Self> {
-        let channels = script.states.len() as u32;
+        let (channels, nodes) = (script.states.len() as u32, script.header.nodes);
+        allow_all_open_files()?;
         match &options.target {
-            Target::Running(path) => Self::running(path, channels),
+            Target::Running(path) => Self::running(path, channels, nodes),
             &Target::Local { ref binary, keep } => {
                 let cluster = Cluster::start(&ClusterOptions {
                     channels,
@@ -37,7 +39,7 @@ impl Venue {
                     ..ClusterOptions::new(binary, &options.out)
                 })?;
                 Ok(Self {
-                    node: cluster.node()?,
+                    nodes: NodeBundles::at(&cluster.bundle(Member::Node))?.provide(nodes)?,
                     observer: cluster.observer().clone(),
                     chain: cluster.chain().clone(),
                     fee_script: cluster.fee_script().clone(),
@@ -47,8 +49,9 @@ impl Venue {
         }
     }
 
-    fn running(path: &Path, channels: u32) -> Result<Self> {
-        let node = node_config(path)?;
+    fn running(path: &Path, channels: u32, nodes: u32) -> Result<Self> {
+        let bundles = NodeBundles::at(path)?;
+        let node = &bundles.first;
         // Connecting as the writer fences the real node, so first make sure that there cannot be one.
         let network = node.cluster.network;
         ensure!(
@@ -60,7 +63,9 @@ impl Venue {
         let chain = Control::new(url)?;
         chain.mine(0).with_context(|| format!("{url} does not answer as the simulated chain"))?;
 
-        let observer = Operator::start(&node)?;
+        // A node sees only its own channels.
+        let observer = if nodes == 1 { node.clone() } else { bundles.operator()? };
+        let (observer, nodes) = (Operator::start(&observer)?, bundles.provide(nodes)?);
         let mut wallet = None;
         poll_until(REACH_PATIENCE, || {
             wallet = statuses(&observer).find_map(|status| fee_script(&status));
@@ -74,7 +79,7 @@ impl Venue {
         let height = chain.tip()?.height;
         // One that is still behind after this is the run's business, like any that falls behind later.
         poll_until(REACH_PATIENCE, || statuses(&observer).all(|status| status.chain.height >= Some(height)));
-        Ok(Self { cluster: None, node, observer, chain, fee_script })
+        Ok(Self { cluster: None, nodes, observer, chain, fee_script })
     }
 }
 
@@ -102,12 +107,8 @@ fn fee_script(status: &Status) -> Option<ScriptBuf> {
     Some(ScriptBuf::from_bytes(status.chain.fee_script.clone())).filter(|script| !script.is_empty())
 }
 
-fn node_config(path: &Path) -> Result<ClientConfig> {
-    let file = if path.is_dir() { None } else { Some(ClusterFile::load(path)?) };
-    let folder = if file.is_some() { path.parent().unwrap_or(path) } else { path };
-    let beside = folder.join(Member::Node.to_string());
-    let bundle = if beside.is_dir() { &beside } else { folder };
-    let config = ClientConfig::load(bundle)
-        .context("the node's bundle must hold the cluster file or lie beside it")?;
-    Ok(ClientConfig { cluster: file.unwrap_or(config.cluster), ..config })
+/// The usual soft limit of 1,024 is too low for the sockets of a hundred nodes.
+fn allow_all_open_files() -> Result<()> {
+    let limit = getrlimit(Resource::Nofile);
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?)
 }

@@ -49,7 +49,6 @@ fn index(party: Party) -> usize {
 #[derive(Clone, Copy)]
 pub struct Conditions {
     pub since: f64,
-    writer_since: f64,
     exclude_after_ms: f64,
     stopped: Set,
     paused: Set,
@@ -88,7 +87,6 @@ impl Absence {
 impl Conditions {
     const CALM: Self = Self {
         since: f64::NEG_INFINITY,
-        writer_since: f64::NEG_INFINITY,
         exclude_after_ms: EXCLUDE_AFTER_S * 1000.0,
         stopped: 0,
         paused: 0,
@@ -117,7 +115,6 @@ impl Conditions {
             Op::Resume { .. } => self.paused &= !hit,
             Op::ChainOff { .. } => self.off_chain |= hit,
             Op::ChainOn { .. } => self.off_chain &= !hit,
-            Op::RestartClient => self.writer_since = fault.t,
             Op::Heal => self.sends_to = Self::CALM.sends_to,
             Op::Partition { sides, one_way } => self.partition(sides, *one_way),
             _ => {}
@@ -314,6 +311,8 @@ impl Conditions {
 pub struct Timeline {
     /// In order of time, and never empty.
     phases: Vec<Conditions>,
+    /// When a node restarted, or all did, in order of time.
+    restarts: Vec<(f64, Option<u32>)>,
 }
 
 impl Timeline {
@@ -321,10 +320,15 @@ impl Timeline {
         let mut faults: Vec<&Event> = faults.iter().collect();
         faults.sort_by(|a, b| a.t.total_cmp(&b.t));
         let exclude_after_ms = exclude_after_s.unwrap_or(EXCLUDE_AFTER_S) * 1000.0;
-        let mut timeline = Self { phases: vec![Conditions { exclude_after_ms, ..Conditions::CALM }] };
+        let mut timeline =
+            Self { phases: vec![Conditions { exclude_after_ms, ..Conditions::CALM }], restarts: Vec::new() };
         for fault in faults {
             if let Some(replica) = fault.op.replica().filter(|replica| usize::from(*replica) >= REPLICAS) {
                 return Err(format!("the fault at {} ms names replica {replica}", fault.t));
+            }
+            if let Op::RestartClient { node } = fault.op {
+                timeline.restarts.push((fault.t, node));
+                continue;
             }
             let before = timeline.recover_until(fault.t);
             timeline.phases.push(before.after(fault));
@@ -367,13 +371,26 @@ impl Timeline {
         spells
     }
 
-    /// The longest that one writer had the same three serving replicas, between `from` and `to`.
-    pub fn longest_duty_to_save(&self, from: f64, to: f64) -> f64 {
+    /// The longest that one writer of this node had the same three serving replicas, between `from` and `to`.
+    pub fn longest_duty_to_save(&self, node: u32, from: f64, to: f64) -> f64 {
+        let restarts = self.restarts_of(node).filter(|t| (from..to).contains(t));
+        let edges: Vec<f64> = [from].into_iter().chain(restarts).chain([to]).collect();
+        edges.windows(2).map(|life| self.longest_trio(life[0], life[1])).fold(0.0, f64::max)
+    }
+
+    pub fn restarts_of(&self, node: u32) -> impl Iterator<Item = f64> {
+        self.restarts
+            .iter()
+            .filter(move |(_, whose)| whose.is_none_or(|whose| whose == node))
+            .map(|(t, _)| *t)
+    }
+
+    fn longest_trio(&self, from: f64, to: f64) -> f64 {
         let (mut since, mut longest) = (BTreeMap::<Set, f64>::new(), 0.0);
         for (phase, start, end) in self.between(from, to) {
             let trios = phase.trios().filter(|three| three & !phase.serving() == 0);
             since = trios.map(|three| (three, *since.get(&three).unwrap_or(&start))).collect();
-            longest = since.values().map(|since| end - since.max(phase.writer_since)).fold(longest, f64::max);
+            longest = since.values().map(|since| end - since).fold(longest, f64::max);
         }
         longest
     }

@@ -16,7 +16,7 @@ mod waits;
 use std::path::Path;
 
 use crate::lines::read_optional;
-use crate::record::{self, CoinLine, Run};
+use crate::record::{self, CoinLine, FaultLine, Run};
 use crate::{Error, Report};
 use faults::Timeline;
 use findings::Findings;
@@ -36,25 +36,30 @@ pub fn check(dir: &Path) -> Result<Report, Error> {
     let mut findings = Findings::default();
     let run: Run = read_optional(&dir.join(record::RUN))?.pop().unwrap_or_default();
     let wallet: Vec<CoinLine> = read_optional(&dir.join(record::COINS))?;
-    let faults = read_optional(&dir.join(record::FAULTS))?;
-    let timeline = Timeline::new(&faults, run.exclude_after_s)
+    run.header.validate().map_err(|cause| Error::file(&dir.join(record::RUN), cause))?;
+    let faults: Vec<_> =
+        read_optional::<FaultLine>(&dir.join(record::FAULTS))?.into_iter().map(|line| line.event).collect();
+    let timeline = Timeline::new(&faults, run.header.exclude_after_s)
         .map_err(|cause| Error::file(&dir.join(record::FAULTS), cause))?;
     let ledger = Ledger::read(dir, &wallet)?;
-    let requests = Requests::read(&dir.join(record::CLIENT), &ledger, &timeline, &mut findings)?;
+    let requests = Requests::read(&dir.join(record::CLIENT), &run.header, &ledger, &timeline, &mut findings)?;
     let evidence = Evidence { run, timeline, ledger, requests };
 
     let mut closes = closes::judge(&evidence, &mut findings);
     (closes.unasked, closes.needless) = broadcasts::judge(&evidence, &mut findings);
     let cheats = cheats::judge(&evidence, &mut findings);
-    let stalls = stalls::judge(&evidence.requests.progress, &evidence.timeline, &mut findings);
+    let stalls = stalls::judge(&evidence, &mut findings);
     let coins = evidence.run.settled.then(|| coins::judge(&evidence, &wallet, &mut findings));
 
     let Evidence { run, requests, .. } = evidence;
     let mut report = Report {
         name: run.name,
+        nodes: run.header.nodes,
         updates: requests.updates,
         wait_ms: requests.waits.all(),
         other_channels_wait_ms: requests.waits.ordinary(),
+        other_nodes_wait_ms: requests.waits.other_nodes(),
+        node_wait_ms: requests.waits.by_node(),
         stretches: requests.waits.stretches(),
         waits_over_time: requests.waits.periods(),
         stalls,
@@ -63,6 +68,7 @@ pub fn check(dir: &Path) -> Result<Report, Error> {
         coins,
         catch_up_ms_max: run.catch_up_ms_max.unwrap_or_default(),
         replicas: run.replicas,
+        while_playing: run.while_playing,
         violations: run.violations,
         verdicts: Vec::new(),
         notes: run.notes,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use bitcoin::Txid;
+use rustc_hash::FxHashMap;
 
 use super::broadcasts::is_due;
 use super::faults::{IN_FLIGHT_MS, SLACK_MS, Timeline};
@@ -12,11 +13,11 @@ use super::ledger::Ledger;
 use super::secrets::SecretChain;
 use super::stalls::Progress;
 use super::waits::WaitStatistics;
-use crate::Error;
 use crate::event::DEFAULT_WITHIN;
 use crate::lines::for_each;
 use crate::record::{ClientLine, Outcome, Request, Stake};
 use crate::report::{Promise, Updates};
+use crate::{Error, Header};
 
 /// Lines held back until the state before them turns up. With more waiting, it is taken to be missing.
 const MAX_EARLY_LINES: usize = 500_000;
@@ -58,7 +59,8 @@ pub struct CloseRequest {
 pub struct Requests {
     pub updates: Updates,
     pub waits: WaitStatistics,
-    pub progress: Progress,
+    /// For each node.
+    pub progress: Vec<Progress>,
     pub histories: BTreeMap<u32, History>,
     pub closes: BTreeMap<u32, Vec<CloseRequest>>,
     /// When each channel was first asked to close, by force or cooperatively.
@@ -70,22 +72,24 @@ pub struct Requests {
 impl Requests {
     pub fn read(
         path: &Path,
+        header: &Header,
         ledger: &Ledger,
         timeline: &Timeline,
         findings: &mut Findings,
     ) -> Result<Self, Error> {
         let requests = Requests {
             updates: Updates::default(),
-            waits: WaitStatistics::new(),
-            progress: Progress::default(),
+            waits: WaitStatistics::new(header.nodes),
+            progress: (0..header.nodes).map(|_| Progress::default()).collect(),
             histories: ledger.channels.keys().map(|ch| (*ch, History::default())).collect(),
             closes: BTreeMap::new(),
             asked_at: BTreeMap::new(),
             revoked_at: BTreeMap::new(),
         };
-        let (early, unfinished) = (BTreeMap::new(), None);
+        let (early, first_secrets, ends) =
+            (BTreeMap::new(), FxHashMap::default(), vec![End::default(); header.nodes as usize]);
         let mut pass =
-            Pass { requests, ledger, timeline, findings, early, unfinished, saves: 0, last_done: 0.0 };
+            Pass { requests, header, ledger, timeline, findings, early, first_secrets, ends, saves: 0 };
         for_each(path, |line| pass.take(line))?;
         Ok(pass.finish())
     }
@@ -93,13 +97,22 @@ impl Requests {
 
 struct Pass<'a> {
     requests: Requests,
+    header: &'a Header,
     ledger: &'a Ledger,
     timeline: &'a Timeline,
     findings: &'a mut Findings,
     early: BTreeMap<(u32, u64), ClientLine>,
+    /// The channel of each secret of a state 0.
+    first_secrets: FxHashMap<[u8; 32], u32>,
+    ends: Vec<End>,
+    saves: u64,
+}
+
+/// How the run ended for one node.
+#[derive(Clone, Default)]
+struct End {
     /// The oldest request that the run gave up on.
     unfinished: Option<ClientLine>,
-    saves: u64,
     /// When the cluster last finished anything.
     last_done: f64,
 }
@@ -122,7 +135,7 @@ impl Pass<'_> {
             (Request::Update | Request::Resolve, Outcome::Saved) => {
                 if op == Request::Update {
                     let is_ordinary = !history.is_huge && !self.ledger.closings.contains_key(&ch);
-                    self.requests.waits.add(t, done, is_ordinary);
+                    self.requests.waits.add(self.header.node_of(ch), t, done, is_ordinary);
                 }
                 self.order(line.clone())?;
             }
@@ -149,6 +162,8 @@ impl Pass<'_> {
 
     fn tally(&mut self, line: &ClientLine) {
         let ClientLine { op, ch, t, done, result, .. } = *line;
+        let node = self.header.node_of(ch) as usize;
+        let end = &mut self.ends[node];
         if op == Request::Update {
             let updates = &mut self.requests.updates;
             updates.offered += 1;
@@ -159,12 +174,12 @@ impl Pass<'_> {
             }
         }
         if matches!(op, Request::Update | Request::Resolve | Request::Open) {
-            self.requests.progress.add(t, done, result == Outcome::Saved);
+            self.requests.progress[node].add(t, done, result == Outcome::Saved);
         }
         match result {
-            Outcome::Saved | Outcome::Closing | Outcome::Frozen => self.last_done = self.last_done.max(done),
-            Outcome::Unfinished if self.unfinished.as_ref().is_none_or(|oldest| t < oldest.t) => {
-                self.unfinished = Some(line.clone());
+            Outcome::Saved | Outcome::Closing | Outcome::Frozen => end.last_done = end.last_done.max(done),
+            Outcome::Unfinished if end.unfinished.as_ref().is_none_or(|oldest| t < oldest.t) => {
+                end.unfinished = Some(line.clone());
             }
             Outcome::Wrong => {
                 let how =
@@ -264,6 +279,11 @@ impl Pass<'_> {
             Some(secret) if !history.secrets.extend(state - 1, secret.0) => {
                 broken(Promise::Durable, "came with a secret that does not derive the earlier ones");
             }
+            Some(secret) if state == 1 => {
+                if let Some(other) = self.first_secrets.insert(secret.0, ch) {
+                    broken(Promise::Durable, &format!("came with the secret of channel {other}"));
+                }
+            }
             Some(_) => {}
         }
         let height = self.ledger.height_at(done);
@@ -287,9 +307,11 @@ impl Pass<'_> {
             }
         }
         // Under too much load a run may end with work still moving. Work that stands still is lost.
-        if let Some(ClientLine { ch, t, done, .. }) = self.unfinished {
+        for (node, End { unfinished, last_done }) in (0..).zip(&self.ends) {
+            let Some(ClientLine { ch, t, done, .. }) = *unfinished else { continue };
             let conditions = self.timeline.at(done);
-            let idle = done - t.max(self.last_done).max(conditions.since);
+            let restarts = self.timeline.restarts_of(node).filter(|restart| *restart <= done);
+            let idle = done - restarts.fold(t.max(*last_done).max(conditions.since), f64::max);
             if conditions.must_take_requests() && idle > IN_FLIGHT_MS {
                 let how = format!("a connected majority did nothing about it for the last {idle:.0} ms");
                 let how = format!("channel {ch}: the request at {t:.0} ms never finished, and {how}");

@@ -1,7 +1,8 @@
-//! The times in which three replicas and the client were connected, updates waited, and none was saved.
+//! The times in which three replicas and the client were connected, a node's updates waited, and none was saved.
 
 use std::collections::BTreeMap;
 
+use super::Evidence;
 use super::faults::{Conditions, IN_FLIGHT_MS, Timeline};
 use super::findings::Findings;
 use crate::report::{Promise, Stall, StallCause};
@@ -11,7 +12,7 @@ const SHORTEST_STALL_MS: f64 = 1000.0;
 /// Requests are pooled by when they ended, so that memory does not grow with the rate.
 const SLOT_MS: f64 = 250.0;
 
-/// When updates waited, and when any was saved.
+/// When one node's updates waited, and when any was saved.
 #[derive(Default)]
 pub struct Progress {
     /// For each slot, the first and last save in it.
@@ -58,16 +59,24 @@ impl Progress {
 }
 
 /// Every stall is reported. One breaks the promise if three replicas that needed no rejoin let it go on.
-pub fn judge(progress: &Progress, timeline: &Timeline, findings: &mut Findings) -> Vec<Stall> {
-    let standstills = progress.standstills().into_iter();
-    let spells =
-        standstills.flat_map(|(from, to)| timeline.spells(Conditions::client_has_majority, from, to));
+pub fn judge(evidence: &Evidence, findings: &mut Findings) -> Vec<Stall> {
+    let Evidence { timeline, requests, .. } = evidence;
+    let mut spans = Vec::new();
+    for (node, progress) in (0..).zip(&requests.progress) {
+        let standstills = progress.standstills().into_iter();
+        let spells =
+            standstills.flat_map(|(from, to)| timeline.spells(Conditions::client_has_majority, from, to));
+        for (from, to) in spells.filter(|(from, to)| to - from >= SHORTEST_STALL_MS) {
+            spans.push(Span { from, to, node, unexcused: timeline.longest_duty_to_save(node, from, to) });
+        }
+    }
     let mut stalls = Vec::new();
-    for (from, to) in spells.filter(|(from, to)| to - from >= SHORTEST_STALL_MS) {
+    for Span { from, to, node, unexcused } in merged(spans) {
         let stall = Stall { t: from, ms: to - from, cause: main_cause(timeline, from, to) };
-        let unexcused = timeline.longest_duty_to_save(from, to);
         if unexcused > IN_FLIGHT_MS {
-            let how = format!("three replicas with current disks saved nothing for {unexcused:.0} ms");
+            let how = format!(
+                "three replicas with current disks saved nothing of node {node} for {unexcused:.0} ms"
+            );
             findings.broken(Promise::MajorityServes, format!("{how}, in the stall from {from:.0} ms"));
         } else {
             findings.stalled(Promise::MajorityServes, stall.to_string());
@@ -75,6 +84,30 @@ pub fn judge(progress: &Progress, timeline: &Timeline, findings: &mut Findings) 
         stalls.push(stall);
     }
     stalls
+}
+
+struct Span {
+    from: f64,
+    to: f64,
+    /// The node that waited longest with no excuse, and how long that was.
+    node: u32,
+    unexcused: f64,
+}
+
+/// A stall of the whole cluster is one stall, however many nodes it holds up.
+fn merged(mut spans: Vec<Span>) -> Vec<Span> {
+    spans.sort_by(|a, b| a.from.total_cmp(&b.from));
+    spans.dedup_by(|later, earlier| {
+        let overlaps = later.from < earlier.to;
+        if overlaps {
+            earlier.to = earlier.to.max(later.to);
+            if later.unexcused > earlier.unexcused {
+                (earlier.node, earlier.unexcused) = (later.node, later.unexcused);
+            }
+        }
+        overlaps
+    });
+    spans
 }
 
 fn main_cause(timeline: &Timeline, from: f64, to: f64) -> StallCause {

@@ -46,24 +46,32 @@ impl Distribution {
 pub struct WaitStatistics {
     all: Distribution,
     ordinary: Distribution,
+    other_nodes: Distribution,
+    nodes: Vec<Distribution>,
     period_seconds: u64,
     periods: BTreeMap<u64, Distribution>,
 }
 
 impl WaitStatistics {
-    pub fn new() -> Self {
+    pub fn new(nodes: u32) -> Self {
         Self {
             all: Distribution::new(4),
             ordinary: Distribution::new(4),
+            other_nodes: Distribution::new(4),
+            nodes: (0..nodes).map(|_| Distribution::new(2)).collect(),
             period_seconds: 1,
             periods: BTreeMap::new(),
         }
     }
 
-    pub fn add(&mut self, t: f64, done: f64, is_ordinary: bool) {
+    pub fn add(&mut self, node: u32, t: f64, done: f64, is_ordinary: bool) {
         // Twelve days: no real wait is longer, and a doctored one must not exhaust the histogram.
         let micros = ((done - t) * 1000.0).round().min(1e12) as u64;
         self.all.add(micros);
+        self.nodes[node as usize].add(micros);
+        if node > 0 {
+            self.other_nodes.add(micros);
+        }
         if is_ordinary {
             self.ordinary.add(micros);
         }
@@ -88,6 +96,14 @@ impl WaitStatistics {
         self.ordinary.waits()
     }
 
+    pub fn other_nodes(&self) -> Waits {
+        self.other_nodes.waits()
+    }
+
+    pub fn by_node(&self) -> Vec<Waits> {
+        self.nodes.iter().map(Distribution::waits).collect()
+    }
+
     pub fn periods(&self) -> Vec<Period> {
         self.periods.iter().map(|(second, waits)| waits.period(*second, self.period_seconds)).collect()
     }
@@ -110,11 +126,11 @@ mod tests {
 
     #[test]
     fn a_long_run_shows_its_trend_in_ten_stretches() {
-        let mut waits = WaitStatistics::new();
+        let mut waits = WaitStatistics::new(1);
         for second in 0..1000 {
             assert_eq!(waits.stretches().is_empty(), second < 300);
             let t = f64::from(second) * 1000.0;
-            waits.add(t, t + f64::from(1 + second / 100), true);
+            waits.add(0, t, t + f64::from(1 + second / 100), true);
         }
         let seen = waits.stretches().into_iter().map(|part| (part.second, part.saved, part.wait_ms.p99));
         assert!(seen.eq((0..10).map(|part| (part * 100, 100, part as f64 + 1.0))));

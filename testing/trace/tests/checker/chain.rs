@@ -263,7 +263,7 @@ fn all_that_is_ours_must_reach_the_operator() {
 /// An order to close that is never carried out, after these faults and a start of replica 4 at 40 s.
 fn unclosed_after(faults: &[(f64, &str, &[u8])]) -> Record {
     let mut record = busy();
-    record.run.exclude_after_s = Some(25.0);
+    record.run.header.exclude_after_s = Some(25.0);
     record.request(Request::Close, 0, 900.0, Outcome::Frozen);
     faults.iter().for_each(|(t, op, replicas)| record.each(*t, op, replicas));
     record.each(40_000.0, "start", &[4]);

@@ -1,6 +1,7 @@
 //! Each test shows the checker passing an honest record and failing it once doctored.
 
 mod chain;
+mod nodes;
 mod record;
 mod stalls;
 

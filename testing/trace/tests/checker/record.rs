@@ -55,7 +55,7 @@ impl Record {
             received_expiry: None,
         };
         let line = self.request(Request::Update, ch, t, Outcome::Saved);
-        (line.state, line.secret, line.stake) = (Some(state), Some(secret(state - 1)), Some(stake));
+        (line.state, line.secret, line.stake) = (Some(state), Some(secret(ch, state - 1)), Some(stake));
         line
     }
 
@@ -119,7 +119,15 @@ impl Record {
     pub fn write(&self, dir: &std::path::Path) {
         let mut files = Recorder::create(dir).unwrap();
         for ch in 0..self.channels {
-            files.channels.write(&ChannelLine { ch, funding: funding(ch), obscure: OBSCURE }).unwrap();
+            files
+                .channels
+                .write(&ChannelLine {
+                    ch,
+                    funding: funding(ch),
+                    obscure: OBSCURE,
+                    node: self.run.header.node_of(ch),
+                })
+                .unwrap();
             files.coins.write(&CoinLine { outpoint: coin(ch), sat: COIN, script: script(WALLET) }).unwrap();
         }
         self.client.iter().for_each(|line| files.client.write(line).unwrap());
@@ -150,9 +158,9 @@ pub fn status_of(report: &Report, promise: Promise) -> Status {
 }
 
 /// BOLT 3's `generate_from_seed`.
-fn secret(number: u64) -> Secret {
+fn secret(ch: u32, number: u64) -> Secret {
     let index = (1 << 48) - 1 - number;
-    let mut secret = [7; 32];
+    let mut secret = sha256::Hash::hash(&ch.to_le_bytes()).to_byte_array();
     for bit in (0..48).rev().filter(|bit| index >> bit & 1 == 1) {
         secret[bit / 8] ^= 1 << (bit % 8);
         secret = sha256::Hash::hash(&secret).to_byte_array();

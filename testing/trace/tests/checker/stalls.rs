@@ -68,6 +68,6 @@ fn an_absence_excuses_a_stall_only_after_the_delay_that_the_operator_set() {
     let away = [(1000.0, "pause", &[0][..]), (35_000.0, "kill", &[2, 3]), (36_000.0, "resume", &[0])];
     let mut record = waiting_after(&away);
     record.breaks(&[MajorityServes]);
-    record.run.exclude_after_s = Some(25.0);
+    record.run.header.exclude_after_s = Some(25.0);
     assert_eq!(stalls(&record), [(20, StallCause::Exclusion)]);
 }
