@@ -251,7 +251,7 @@ tests:
   - name: the node's values near their limit
     interval: 1m
     input_series:
-      - {series: 'quorumwatch_value_bytes{instance="r2"}', values: 3000000000x20 3300000000x20}
+      - {series: 'quorumwatch_value_quota_percent{instance="r2"}', values: 69x20 76x20}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="QuorumwatchValuesNearLimit"})', eval_time: 20m, exp_samples: []}
       - expr: 'count(ALERTS{alertname="QuorumwatchValuesNearLimit", alertstate="firing"})'

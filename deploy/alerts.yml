@@ -239,11 +239,11 @@ groups:
           action: Run `quorumwatch status` to read it.
 
       - alert: QuorumwatchValuesNearLimit
-        expr: max by (cluster) (quorumwatch_value_bytes) > 3 * 2^30
+        expr: max by (cluster) (quorumwatch_value_quota_percent) >= 75
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: The node's own state in the cluster is over 3 GiB. At 4 GiB no value may grow.
+          summary: A node's own state in the cluster has taken three quarters of its quota. At the quota no value may grow.
           action: Have the node remove what it no longer needs, such as old payments and closed channels.
 
       - alert: QuorumwatchWritersDuel

@@ -49,7 +49,7 @@ pub use operator::{Frozen, Operator};
 pub use pending::Pending;
 pub use policy::{Limits, OverLimit, Undefended};
 pub use quorum::{
-    Birth, Channel, Cover, Decision, Fact, FailedHtlc, MAX_TOTAL_VALUE_BYTES, MAX_VALUE_BYTES, MAX_VALUES,
+    BASE_VALUE_QUOTA, Birth, Channel, Cover, Decision, Fact, FailedHtlc, MAX_VALUE_BYTES, MAX_VALUES,
     OnChain, Refusal, SignError, Status, UnclaimedHtlc, VALUE_RESERVE_BYTES, ValueId, Verdict,
 };
 pub use tenure::Tenure;

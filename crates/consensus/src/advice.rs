@@ -137,7 +137,7 @@ impl Adviser {
         if record.pruned { self.closed.remove(record.id) } else { self.closed.list(record) }
     }
 
-    pub fn next_advice(&mut self, value_bytes: u64) -> Advice {
+    pub fn next_advice(&mut self, (value_bytes, value_quota): (u64, quorum::ValueQuota)) -> Advice {
         let from = self.listed_up_to;
         let page = self.misfunded.range(from..).chain(self.misfunded.range(..from)).take(PAGE);
         let misfunded: Vec<_> = page.copied().collect();
@@ -146,6 +146,7 @@ impl Adviser {
             limits: self.limits(),
             unfunded_channels: self.unfunded_channels,
             value_bytes,
+            value_quota,
             unpaid_htlcs_an_hour: self.unpaid_htlcs_an_hour,
             misfunded,
         }

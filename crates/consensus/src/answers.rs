@@ -47,6 +47,9 @@ impl Replica {
             }
             Answer::Lineage(theirs) => self.origins.hear(core, peer, &theirs),
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
+            Answer::Copies { values, covered, .. } if self.value_mender.awaits(peer, id) => {
+                self.mend_values(peer, values, covered)
+            }
             Answer::Copies { copies, values, covered } => {
                 let mut fetched = Fetched { copies, values, covered };
                 // An answer that has outlived its sender's disk is as old as that disk.

@@ -47,6 +47,8 @@ pub(super) struct Core {
     pub now: Time,
     pub height: Height,
     pub disk: DiskStatus,
+    /// Counted only with each status of the disk, whose room they share.
+    pub live_nodes: u64,
     pub signer: Arc<Signer>,
     pub image: Image,
     pub effects: Effects,
@@ -111,6 +113,7 @@ impl Core {
             hashes: Hashes::of(image.channels.unordered().map(Arc::as_ref), now),
             adviser: Adviser::of(image.channels.unordered().map(Arc::as_ref)),
             summaries: image.channels.unordered().map(|record| Summary::of(record)).collect(),
+            live_nodes: image.live_nodes().count() as u64,
             image,
             effects: Effects::default(),
             trusted: Trusted::all(),

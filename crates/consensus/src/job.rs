@@ -12,7 +12,7 @@ use channel::{
 use quorum::{
     Address, Answer, Birth, Body, Channel, ChannelBrief, CloseStatus, ConfirmedClose, Epoch, Gap,
     GivenShares, HEAVY_SIGNATURES, Head, History, Message, Place, Position, RecordCopy, Refusal, Rows, Stamp,
-    Vector,
+    ValueName, Vector,
 };
 use signer::{Attempt, Signer};
 
@@ -74,6 +74,7 @@ pub(crate) enum Work {
         lacks_from: Place,
     },
     CountRows(Box<RowCount>),
+    Values(Vec<ValueName>),
     /// Does nothing but come back, which gives the replica another turn after those who wait for it.
     NextTurn,
     /// Tells the store, and answers nobody.
@@ -168,7 +169,7 @@ impl Job {
                 exports.len() > HEAVY_SIGNATURES
                     || exports.iter().any(|(_, export)| has_large_tail(&export.record))
             }
-            Work::Rows { .. } | Work::CountRows(_) => true,
+            Work::Rows { .. } | Work::CountRows(_) | Work::Values(_) => true,
             Work::CheckFacts(_)
             | Work::Vouch(_)
             | Work::SignClosing { .. }
@@ -186,9 +187,12 @@ impl Job {
         )
     }
 
-    /// Whether it copies records for a peer, and none of them has a large tail to check.
+    /// Whether it copies values or records, with no large tail to check.
     pub fn is_plain_copying(&self) -> bool {
-        matches!(&self.work, Work::Copies { exports, .. } if !exports.iter().any(|(_, export)| has_large_tail(&export.record)))
+        match &self.work {
+            Work::Copies { exports, .. } => !exports.iter().any(|(_, export)| has_large_tail(&export.record)),
+            work => matches!(work, Work::Values(_)),
+        }
     }
 
     /// Whether it only lets the replica go on with work that did not fit in its last turn.
@@ -291,6 +295,12 @@ impl Job {
             Work::CountRows(mut count) => {
                 count.read_page(history, HTLCS_PER_ANSWER);
                 return (None, Some(Outcome(Finding::Counted(count))));
+            }
+            Work::Values(names) => {
+                return (
+                    crate::values::read(history, self.reply, &names).map(|answer| self.reply.with(answer)),
+                    None,
+                );
             }
             Work::Mended { era, gap } => {
                 history.mended(era, gap);

@@ -53,6 +53,7 @@ mod trusted;
 mod turn;
 mod twins;
 mod unsettled;
+mod value_mender;
 mod values;
 mod vitals;
 mod voter;
@@ -80,6 +81,7 @@ use self::{
     rejoin::{Herald, Rejoin},
     rounds::{Phase, Purpose, Rounds},
     twins::Twins,
+    value_mender::ValueMender,
 };
 pub use self::{
     effects::{Action, Effects, Notice},
@@ -97,6 +99,7 @@ pub struct Replica {
     rounds: Rounds,
     freezer: Freezer,
     mender: Mender,
+    value_mender: ValueMender,
     undelivered: hung::Undelivered,
     catch_up: CatchUp,
     pages: Pages,
@@ -143,6 +146,7 @@ impl Replica {
             freezer: Freezer::default(),
             catch_up: CatchUp::default(),
             mender: Mender::default(),
+            value_mender: ValueMender::default(),
             undelivered: hung::Undelivered::default(),
             pages: Pages::default(),
             rejoin: None,
@@ -248,6 +252,7 @@ impl Replica {
             return self.follow_up();
         }
         self.mender.tick(core);
+        self.value_mender.tick(core);
         self.freezer.tick(core, &mut self.rounds);
         self.pages.go_on(core);
         if let Some(rejoin) = &mut self.rejoin {

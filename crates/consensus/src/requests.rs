@@ -118,7 +118,7 @@ impl Replica {
             Request::Withdraw(channel) => acceptor::withdraw(core, reply, channel),
             Request::PutValues { epoch, values } => values::put(core, reply, epoch, values),
             Request::ListValues { epoch, from } => values::list(core, reply, epoch, from),
-            Request::FetchValues(ids) => values::copies(core, reply, &ids),
+            Request::FetchValues(ids) => values::copies(core, reply, ids),
             Request::Facts(set) => self.facts.take(core, reply, set),
             Request::Inquire(inquiry) => advice::answer(core, reply, inquiry),
             Request::Vouch(secrets) => facts::vouch(core, reply, secrets),
@@ -149,7 +149,8 @@ impl Replica {
         let serving = self.core.trusted.anything() && !holds_back && !self.core.disk.is_hung;
         let (has_room, height) = (!self.core.disk.is_full, self.core.height.own);
         let advice = matches!(reply.to, Address::Client(_))
-            .then(|| self.core.adviser.next_advice(self.core.image.values.bytes()).into());
+            .then(|| values::use_and_quota(&self.core, reply.node))
+            .map(|values| self.core.adviser.next_advice(values).into());
         let (events, promised) = (self.events.end(), self.core.promises(reply.node).promised);
         let unheard = self.exclusion.unheard(&self.core);
         let endorsement = self.core.endorse(&reply.vector);

@@ -142,7 +142,7 @@ pub(super) fn scan(
         }
         RecordId::Value(from) => {
             let mut records = values.starting_at(from);
-            page.extend(records.by_ref().take(most).map(|value| RecordSummary::Value(value.summary())));
+            page.extend(records.by_ref().take(most).map(|value| RecordSummary::Value(*value)));
             records.next().map(|value| RecordId::Value(value.id))
         }
     }

@@ -54,7 +54,8 @@ impl Replica {
         if !disk.is_full {
             self.core.reserve = Default::default();
         }
-        self.core.disk = disk;
+        (self.core.disk, self.core.live_nodes) = (disk, self.core.image.live_nodes().count() as u64);
+        self.value_mender.take_up(&gaps.values);
         self.mender.take_up(&mut self.core, gaps).into_iter().for_each(|alarm| self.events.push(alarm));
     }
 
@@ -123,6 +124,7 @@ impl Replica {
             updates_saved: census.updates_saved,
             values: core.image.values.in_use(),
             value_bytes: core.image.values.bytes(),
+            value_quota_percent: super::values::highest_percent_of_quota(core),
             lag_ms: self.catch_up.current_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
             live_peers: self.live_peers(now),
             excluded: core.image.meta.excluded.iter().collect(),

@@ -1,18 +1,32 @@
-//! Taking the writer's values, and showing them to the writer and to peers.
+//! Taking the writers' values, and showing them to their writers and to peers.
+//!
+//! Whatever node a writer's request names, it means the node of its certificate.
 
+use channel::NodeId;
 use quorum::{
-    Answer, Change, Epoch, MAX_TOTAL_VALUE_BYTES, RecordId, Refusal, VALUE_BYTES_PER_ANSWER, Value, ValueId,
-    check_value_size,
+    Address, Answer, Change, Epoch, History, RecordId, Refusal, VALUE_BYTES_PER_ANSWER, Value, ValueName,
+    ValueQuota, ValueSummary, check_value_size,
 };
 
 use super::{acceptor, core::Core};
-use crate::job::ReplyTo;
+use crate::job::{ReplyTo, Work};
 
-/// A writer stops at the limit, give or take what it sends between two pings. This stops any other.
-const MOST_BYTES_HELD: u64 = MAX_TOTAL_VALUE_BYTES + (1 << 30);
+/// Each id takes memory on every replica for good, so the nodes have equal parts of this many.
+const IDS_OF_ALL_NODES: u64 = 1 << 24;
 /// A writer fetches all of a page at once, so it must fit the queue of one link.
 const PAGE_BYTES: usize = 8 << 20;
 const PAGE_VALUES: usize = 4096;
+
+/// What the node's values add up to, and what they may.
+pub(super) fn use_and_quota(core: &Core, node: NodeId) -> (u64, ValueQuota) {
+    let (own, all) = (core.image.values.use_of(node).bytes, core.image.values.bytes());
+    (own, ValueQuota::of_one(core.live_nodes, all.saturating_add(core.disk.available_bytes), all - own))
+}
+
+pub(super) fn highest_percent_of_quota(core: &Core) -> u64 {
+    let each = core.image.values.nodes().map(|node| use_and_quota(core, node));
+    each.map(|(bytes, quota)| bytes * 100 / quota.0).max().unwrap_or(0)
+}
 
 /// A put replaces the whole value, so it does not matter whether this replica has lost an older one. Only its
 /// promise must be trusted.
@@ -20,14 +34,17 @@ pub(super) fn put(core: &mut Core, reply: ReplyTo, epoch: Epoch, values: Vec<Val
     if !acceptor::vouches_for_promise(core, reply) || !acceptor::follows_writer(core, reply, epoch) {
         return;
     }
-    match values.into_iter().try_for_each(|value| hold(core, epoch, value)) {
+    match values
+        .into_iter()
+        .try_for_each(|value| hold(core, epoch, Value { id: value.id.within(reply.node), ..value }))
+    {
         Ok(()) => core.answer(reply, Answer::ValuesSaved),
         Err(refusal) => core.answer_now(reply, Answer::Refused(refusal)),
     }
 }
 
 fn hold(core: &mut Core, epoch: Epoch, value: Value) -> Result<(), Refusal> {
-    check_value_size(value.id, value.bytes.len())?;
+    check_value_size(value.id.id, value.bytes.len())?;
     if value.stamp.epoch > epoch {
         return Err(Refusal::BadRequest(
             "a value is stamped with a later epoch than its writer's".to_owned(),
@@ -37,10 +54,13 @@ fn hold(core: &mut Core, epoch: Epoch, value: Value) -> Result<(), Refusal> {
     if !held.lacks(&value.summary()) {
         return Ok(());
     }
-    let held_len = held.get(value.id).map_or(0, |old| old.bytes.len());
+    let held_len = held.get(value.id).map_or(0, |old| old.len as usize);
+    let (bytes, quota) = use_and_quota(core, value.id.node);
+    let lacks_ids = held.use_of(value.id.node).ids >= IDS_OF_ALL_NODES / core.live_nodes;
     // Not a refusal that ends the put: replicas with room may hold it.
     if !has_room_for(core, epoch, &value, held_len)
-        || (value.bytes.len() > held_len && held.bytes() >= MOST_BYTES_HELD)
+        || (value.bytes.len() > held_len && bytes >= quota.hard_limit())
+        || (lacks_ids && held.get(value.id).is_none())
     {
         return Err(Refusal::Overloaded);
     }
@@ -59,27 +79,44 @@ fn has_room_for(core: &Core, epoch: Epoch, value: &Value, held_len: usize) -> bo
     (is_free && held_len > 0) || ((is_free || value.stamp.epoch < epoch) && may_use_spare_log)
 }
 
-pub(super) fn list(core: &mut Core, reply: ReplyTo, epoch: Epoch, from: ValueId) {
-    let mut values = core.image.values.starting_at(from);
-    let summaries: Vec<_> =
-        up_to(PAGE_BYTES, values.by_ref().take(PAGE_VALUES)).map(Value::summary).collect();
+pub(super) fn list(core: &mut Core, reply: ReplyTo, epoch: Epoch, from: ValueName) {
+    let mut values = core.image.values.starting_at(from.within(reply.node)).peekable();
+    let own = std::iter::from_fn(|| values.next_if(|value| value.id.node == reply.node));
+    let page = up_to(PAGE_BYTES, own.take(PAGE_VALUES));
+    let summaries =
+        Vec::from_iter(page.map(|value| ValueSummary { id: value.id.within(NodeId::FIRST), ..*value }));
     let end = values.next().map(|value| value.id);
     drop(values);
     if !core.trusted.all_before(end.map(RecordId::Value)) {
         return core.answer_now(reply, Answer::Doubted);
     }
     if acceptor::follows_writer(core, reply, epoch) {
+        let end = end.filter(|next| next.node == reply.node).map(|next| next.within(NodeId::FIRST));
         core.answer(reply, Answer::ValuePage { summaries, end });
     }
 }
 
-/// A copy is no vote, so it needs neither trust nor a flush.
-pub(super) fn copies(core: &mut Core, reply: ReplyTo, ids: &[ValueId]) {
-    let mut covered = 0;
-    let asked = ids.iter().take(PAGE_VALUES).inspect(|_| covered += 1);
-    let values =
-        up_to(VALUE_BYTES_PER_ANSWER, asked.filter_map(|id| core.image.values.get(*id))).cloned().collect();
-    core.answer_now(reply, Answer::Copies { copies: Vec::new(), values, covered });
+/// A copy is no vote, so it needs no trust. It follows the flush only so that the store has all that was listed.
+pub(super) fn copies(core: &mut Core, reply: ReplyTo, mut ids: Vec<ValueName>) {
+    ids.truncate(PAGE_VALUES);
+    core.work(reply, Work::Values(ids));
+}
+
+/// An answer stops short of a value that cannot be read, or the asker would take it that there is none. If that is
+/// the first there is no answer, and the asker turns to another replica.
+pub(crate) fn read(store: &dyn History, reply: ReplyTo, ids: &[ValueName]) -> Option<Answer> {
+    let (mut values, mut covered, mut bytes) = (Vec::new(), 0, 0);
+    let stored_as =
+        |id: ValueName| if let Address::Client(_) = reply.to { id.within(reply.node) } else { id };
+    for (id, found) in ids.iter().map_while(|id| Some((*id, store.value(stored_as(*id)).ok()?))) {
+        covered += 1;
+        bytes += found.as_ref().map_or(0, |value| value.bytes.len());
+        values.extend(found.map(|value| Value { id, ..value }));
+        if bytes >= VALUE_BYTES_PER_ANSWER {
+            break;
+        }
+    }
+    (covered > 0 || ids.is_empty()).then_some(Answer::Copies { copies: Vec::new(), values, covered })
 }
 
 pub(super) fn take_copy(core: &mut Core, value: Value) {
@@ -89,9 +126,12 @@ pub(super) fn take_copy(core: &mut Core, value: Value) {
 }
 
 /// Ends with the value that reaches this many bytes, and draws none after it.
-fn up_to<'a>(bytes: usize, mut values: impl Iterator<Item = &'a Value>) -> impl Iterator<Item = &'a Value> {
+fn up_to<'a>(
+    bytes: usize,
+    mut values: impl Iterator<Item = &'a ValueSummary>,
+) -> impl Iterator<Item = &'a ValueSummary> {
     let mut taken = 0;
     std::iter::from_fn(move || {
-        (taken < bytes).then(|| values.next())?.inspect(|value| taken += value.bytes.len())
+        (taken < bytes).then(|| values.next())?.inspect(|value| taken += value.len as usize)
     })
 }

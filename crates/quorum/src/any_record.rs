@@ -5,13 +5,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelName;
 
-use crate::{Channel, Summary, Value, ValueId, ValueSummary};
+use crate::{Channel, Summary, Value, ValueName, ValueSummary};
 
 /// Channels come first, so a replica that returns can vote on them while it still copies values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum RecordId {
     Channel(ChannelName),
-    Value(ValueId),
+    Value(ValueName),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

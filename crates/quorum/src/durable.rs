@@ -9,7 +9,7 @@ use signer::Certificate;
 use crate::{
     Birth, Breach, BrokenInvariant, Channel, Channels, Damage, Epoch, Extent, Fact, FirstBids, Gap,
     Incarnation, Lives, Promises, PromisesByNode, Record, Registers, ReplicaSet, Seal, Setback, Stamp, Tail,
-    Tripwire, Value, Vector, invariants, shares::AttemptId,
+    Tripwire, Value, ValueSummary, Vector, invariants, shares::AttemptId,
 };
 
 /// After this many new HTLCs a channel's history row lists the older pending ones again. A penalty reads back only
@@ -127,6 +127,8 @@ pub enum Change {
     } = 21,
     /// Of any node but the first.
     Promises(NodeId, Promises) = 40,
+    /// Its bytes are damaged, and no peer has them. Only a store that is lost may forget what it held.
+    ForgetValue(ValueSummary) = 45,
 }
 
 /// A change, with what it did to the image.
@@ -137,7 +139,7 @@ pub struct Write {
     pub channel: Option<Arc<Channel>>,
     /// New rows of that channel's history. A row may be written more than once, always with the same contents.
     pub history: Vec<HistoryRow>,
-    /// The value after the change.
+    /// The value after the change, unless a later one stands.
     pub value: Option<Value>,
 }
 
@@ -147,7 +149,8 @@ pub struct Image {
     /// No entry ever leaves.
     pub added_nodes: PromisesByNode,
     pub channels: Channels,
-    pub values: Registers,
+    /// Their bytes are in the store alone.
+    pub values: Registers<ValueSummary>,
     /// Present while the store is lost only for some records.
     pub damage: Option<Damage>,
 }
@@ -160,9 +163,12 @@ impl Change {
 
     pub fn channel(&self) -> Option<ChannelName> {
         match self {
-            Self::Meta(_) | Self::Promises(..) | Self::PutValue(_) | Self::CopyValue(_) | Self::Gap(_) => {
-                None
-            }
+            Self::Meta(_)
+            | Self::Promises(..)
+            | Self::PutValue(_)
+            | Self::CopyValue(_)
+            | Self::ForgetValue(_)
+            | Self::Gap(_) => None,
             Self::Accept { update, .. } => Some(update.channel),
             Self::Merge { record, .. } => Some(record.id),
             Self::Settle(channel)
@@ -191,7 +197,12 @@ impl Change {
         let accepted = may_displace.then(|| record.held());
         let tail_before = record.tail_digest();
         match self {
-            Self::Meta(_) | Self::Promises(..) | Self::PutValue(_) | Self::CopyValue(_) | Self::Gap(_) => {}
+            Self::Meta(_)
+            | Self::Promises(..)
+            | Self::PutValue(_)
+            | Self::CopyValue(_)
+            | Self::ForgetValue(_)
+            | Self::Gap(_) => {}
             Self::Merge { record: theirs, .. } if record.pruned => record.merge(theirs),
             _ if record.pruned => {}
             Self::Accept { update, stamp } => {
@@ -265,9 +276,9 @@ pub fn next_state(
 }
 
 impl Image {
+    /// The channels' records. The store itself knows where each value lies.
     pub fn records(&self) -> impl Iterator<Item = Record> {
-        let channels = self.channels.values().cloned().map(Record::Channel);
-        channels.chain(self.values.iter().cloned().map(Record::Value))
+        self.channels.values().cloned().map(Record::Channel)
     }
 
     /// Applies a change. Changes must be applied exactly once and in order.
@@ -306,7 +317,12 @@ impl Image {
         }
         let value = match &change {
             Change::PutValue(value) | Change::CopyValue(value) => {
-                Some(self.values.merge(value.clone()).clone())
+                (self.values.merge(value.summary()).stamp == value.stamp).then(|| value.clone())
+            }
+            Change::ForgetValue(lost) if self.values.get(lost.id) == Some(lost) => {
+                let never_put = Value { id: lost.id, stamp: Stamp::default(), bytes: Arc::default() };
+                self.values.replace(never_put.summary());
+                Some(never_put)
             }
             _ => None,
         };

@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelName, HistoryRow};
 
+use crate::{Unreadable, Value, ValueName, ValueSummary};
+
 /// A row's commitment number and `seq`, which is the order of a channel's rows.
 pub type Place = (u64, u64);
 
@@ -35,6 +37,11 @@ pub trait History {
 
     /// Every row of `gap` has been written again, unless there has been more damage since `era`.
     fn mended(&self, _era: u64, _gap: Gap) {}
+
+    /// The newest put that was flushed, or a later one.
+    fn value(&self, _name: ValueName) -> Result<Option<Value>, Unreadable> {
+        Err(Unreadable)
+    }
 }
 
 /// Rows from `first` up to but not including `end` may be missing. No row has the highest key.
@@ -73,6 +80,8 @@ pub struct Gaps {
     pub is_provisional: bool,
     /// Some of those parts are still read from.
     pub is_salvaging: bool,
+    /// Some of the values whose bytes are damaged.
+    pub values: Vec<ValueSummary>,
     list: Vec<Gap>,
 }
 

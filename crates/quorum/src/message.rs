@@ -18,7 +18,7 @@ use signer::{
 use crate::{
     Ballot, Birth, Channel, ChannelBrief, CloseKind, Damage, Epoch, Event, Fact, Gap, GivenShares, Inquiry,
     Insight, Intent, Lineage, Loss, OnChain, PromisesByNode, Proof, RecordId, RecordSummary, ReplicaSet,
-    Rows, Stamp, Status, Summary, Value, ValueId, ValueSummary, Vector, Verdict, extensible,
+    Rows, Stamp, Status, Summary, Value, ValueName, ValueQuota, ValueSummary, Vector, Verdict, extensible,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -165,10 +165,10 @@ pub enum Request {
     } = 27,
     ListValues {
         epoch: Epoch,
-        from: ValueId,
+        from: ValueName,
     } = 28,
     /// Answered with copies.
-    FetchValues(Vec<ValueId>) = 29,
+    FetchValues(Vec<ValueName>) = 29,
     /// Has one replica do the curve arithmetic for these revocation secrets. It changes nothing.
     Vouch(Vec<Secret>) = 30,
     /// Shows that a stream works.
@@ -320,7 +320,7 @@ pub enum Answer {
     ValuePage {
         summaries: Vec<ValueSummary>,
         /// The first value that did not fit.
-        end: Option<ValueId>,
+        end: Option<ValueName>,
     } = 28,
     /// One for each secret.
     Vouchers(Vec<Voucher>) = 29,
@@ -382,7 +382,7 @@ pub enum Refusal {
     DisksFull,
     #[error(transparent)]
     OverLimit(#[from] OverLimit),
-    #[error("the node's values add up to the limit of {} GiB, so none may grow", crate::MAX_TOTAL_VALUE_BYTES >> 30)]
+    #[error("the node's values add up to its quota, so none may grow")]
     ValuesFull,
     #[error("the cooperative close cannot be signed: {0}")]
     BadClosing(SignError),
@@ -425,7 +425,9 @@ pub struct Proposal {
 pub struct Advice {
     pub limits: Limits,
     pub unfunded_channels: u64,
+    /// What the asking node's values add up to.
     pub value_bytes: u64,
+    pub value_quota: ValueQuota,
     /// See [`DiskStatus::unpaid_htlcs_an_hour`](crate::DiskStatus::unpaid_htlcs_an_hour).
     pub unpaid_htlcs_an_hour: Option<u64>,
     /// Some of the channels whose funding output has another script or value. That holds for as long as it runs.

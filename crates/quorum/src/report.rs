@@ -178,6 +178,9 @@ pub struct Status {
     pub values: u64,
     #[serde(default)]
     pub value_bytes: u64,
+    /// How much of its quota the node that is nearest to it has used.
+    #[serde(default)]
+    pub value_quota_percent: u64,
     /// The replica holds everything that was saved until this long ago. `None` until it first knows.
     pub lag_ms: Option<u64>,
     /// The other replicas that have answered it lately.

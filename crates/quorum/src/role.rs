@@ -57,8 +57,9 @@ impl Request {
             Self::Promise(_) | Self::Announce(_) | Self::Vouch(_) | Self::Inquire(_) | Self::Unsettled => {
                 role.is_node()
             }
-            Self::PutValues { .. } | Self::ListValues { .. } => role == Role::FIRST_NODE,
-            Self::FetchValues(_) => role == Role::FIRST_NODE || role == Role::Replica,
+            // The replica puts the asker's node into each name of a value.
+            Self::PutValues { .. } | Self::ListValues { .. } => role.is_node(),
+            Self::FetchValues(_) => role != Role::Operator,
 
             // A replica's.
             Self::Look { .. }

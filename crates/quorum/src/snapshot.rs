@@ -30,9 +30,7 @@ impl Snapshot {
                 *collected = Record::Channel(current.clone());
             }
         }
-        let mut records = std::mem::take(&mut self.channels);
-        records.extend(image.values.iter().cloned().map(Record::Value));
-        Some(records)
+        Some(std::mem::take(&mut self.channels))
     }
 }
 

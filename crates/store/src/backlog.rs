@@ -52,6 +52,7 @@ impl Backlog {
             if let Some(bytes) = self.holdings.put_value(&value) {
                 self.freed.add(value.clone(), bytes);
             }
+            self.history.values.add(value.clone());
             self.dirty.insert(RecordId::Value(value.id), Record::Value(value));
         }
         let Some(record) = write.channel else { return };

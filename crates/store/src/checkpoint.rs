@@ -6,9 +6,9 @@
 use std::{iter, ops::RangeInclusive, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelName;
+use channel::{ChannelName, NodeId};
 use itertools::Itertools;
-use quorum::{Damage, Extent, Image, Meta, PromisesByNode, Record, RecordId, Registers, Value, ValueId};
+use quorum::{Channel, Damage, Extent, Image, Meta, PromisesByNode, Record, RecordId, ValueId, ValueName};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -23,12 +23,15 @@ use crate::{
     parallel, rows,
     sealed::encode,
     stored_history::{self, StoredHistory},
+    values::{Filed, Values},
 };
 
 /// The first byte of a key in the records table, which says what kind of value it has, and in which version.
 const HEAD: u8 = 0;
 const CHANNEL: u8 = 1;
 const VALUE: u8 = 2;
+/// Begins the name of a value of any node but the first, none of whose ids is so high.
+const OTHER_NODE: u8 = u8::MAX;
 /// What it holds counts only while the head's [`Extent`] says so.
 const DAMAGE_KEY: [u8; 2] = [HEAD, 0];
 
@@ -58,6 +61,7 @@ pub(crate) struct Checkpoint {
 pub(crate) struct Tables<'a> {
     pub records: &'a dyn Table,
     pub history: &'a StoredHistory,
+    pub values: &'a Values,
 }
 
 /// What the records table holds.
@@ -66,6 +70,7 @@ pub(crate) struct Loaded {
     pub anchor: Anchor,
     pub head_is_newest: bool,
     pub image: Image,
+    pub values: Vec<Filed>,
     pub in_doubt: InDoubt,
 }
 
@@ -90,21 +95,45 @@ pub(crate) fn channel_key(id: ChannelName) -> Vec<u8> {
     key
 }
 
+/// Sorts as the names do.
+pub(crate) fn value_key(ValueName { node, id }: ValueName) -> Vec<u8> {
+    let mut key = vec![VALUE];
+    if node != NodeId::FIRST {
+        key.push(OTHER_NODE);
+        key.extend(node.0.to_be_bytes());
+    }
+    key.extend(id.0.to_be_bytes());
+    key
+}
+
+fn value_named(name: &[u8]) -> Option<ValueName> {
+    let (node, id) = match name.split_last_chunk()? {
+        ([], id) => (NodeId::FIRST, id),
+        ([_, node @ ..], id) => (NodeId(u64::from_be_bytes(node.try_into().ok()?)), id),
+    };
+    Some(ValueName { node, id: ValueId(u32::from_be_bytes(*id)) })
+}
+
 /// The head's keys come before every record's.
 fn record_at(key: &[u8]) -> Option<RecordId> {
     let (kind, mut name) = key.split_first()?;
     match *kind {
         HEAD => Some(RecordId::default()),
         CHANNEL => rows::take_name(&mut name).map(RecordId::Channel),
-        VALUE => Some(RecordId::Value(ValueId(u32::from_be_bytes(name.try_into().ok()?)))),
+        VALUE => value_named(name).map(RecordId::Value),
         _ => None,
     }
 }
 
-fn decode_record(key: &[u8], value: &[u8]) -> Result<Record> {
+enum Found {
+    Channel(Arc<Channel>),
+    Value(Filed),
+}
+
+fn decode_record(key: &[u8], value: &[u8]) -> Result<Found> {
     match key[0] {
-        CHANNEL => decode(value).map(Record::Channel),
-        VALUE => decode(value).map(Record::Value),
+        CHANNEL => decode(value).map(Found::Channel),
+        VALUE => Filed::decode(value).map(Found::Value).map_err(unreadable),
         other => Err(Error::Unreadable(format!("a checkpoint record of the kind {other}"))),
     }
 }
@@ -113,22 +142,27 @@ fn image_of(
     meta: Meta,
     added_nodes: PromisesByNode,
     damage: Option<Damage>,
-    records: impl Iterator<Item = Record>,
-) -> Image {
-    let mut values = Registers::default();
+    records: impl Iterator<Item = Found>,
+) -> (Image, Vec<Filed>) {
+    let mut filed = Vec::new();
     let channels = records.filter_map(|record| match record {
-        Record::Channel(channel) => Some((channel.id, channel)),
-        Record::Value(value) => {
-            values.merge(value);
+        Found::Channel(channel) => Some((channel.id, channel)),
+        Found::Value(value) => {
+            filed.push(value);
             None
         }
     });
+    let (channels, values) = (channels.collect(), filed.iter().map(Filed::summary).collect());
     let damage = damage.filter(|_| meta.extent == Extent::DamagedRecords);
-    Image { meta, added_nodes, channels: channels.collect(), values, damage }
+    (Image { meta, added_nodes, channels, values, damage }, filed)
+}
+
+fn unreadable(cause: std::io::Error) -> Error {
+    Error::Unreadable(format!("a checkpoint record: {cause}"))
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
-    T::try_from_slice(bytes).map_err(|cause| Error::Unreadable(format!("a checkpoint record: {cause}")))
+    T::try_from_slice(bytes).map_err(unreadable)
 }
 
 /// The promises are part of it, so that no damaged range of records can hide the loss of one.
@@ -178,8 +212,9 @@ pub(crate) fn load(
         })?;
         Ok(found)
     })?;
-    let image = image_of(meta, added_nodes, get(records, &DAMAGE_KEY, decode)?, shares.into_iter().flatten());
-    Ok(Loaded { position, anchor, head_is_newest: true, image, in_doubt: InDoubt::default() })
+    let (image, values) =
+        image_of(meta, added_nodes, get(records, &DAMAGE_KEY, decode)?, shares.into_iter().flatten());
+    Ok(Loaded { position, anchor, head_is_newest: true, image, values, in_doubt: InDoubt::default() })
 }
 
 /// The same for a damaged table. Each record is one that the store once held.
@@ -194,7 +229,7 @@ pub(crate) fn salvage(records: &dyn Table) -> Result<Loaded> {
     let (mut found, mut known_newest) = (Vec::new(), FxHashSet::default());
     for (key, (value, is_newest)) in entries {
         let record = decode_record(&key, &value)?;
-        if let (Record::Channel(channel), true) = (&record, is_newest) {
+        if let (Found::Channel(channel), true) = (&record, is_newest) {
             known_newest.insert(channel.id);
         }
         found.push(record);
@@ -202,34 +237,40 @@ pub(crate) fn salvage(records: &dyn Table) -> Result<Loaded> {
     let ranges: Option<_> =
         lost.iter().map(|keys| record_at(keys.start()).zip(record_at(keys.end()))).collect();
     let ranges = ranges.filter(|_| head_is_newest && !is_unexplained);
-    let (image, in_doubt) =
+    let ((image, values), in_doubt) =
         (image_of(meta, added_nodes, earlier, found.into_iter()), InDoubt { lost, known_newest, ranges });
-    Ok(Loaded { position, anchor, head_is_newest, image, in_doubt })
+    Ok(Loaded { position, anchor, head_is_newest, image, values, in_doubt })
 }
 
 /// Gives a new store its first checkpoint, of nothing.
 pub(crate) fn create(disk: &dyn Disk) -> Result<()> {
     let history = disk.open_table(TableKind::History)?;
     history.commit(&mut iter::once(Ok(stored_history::head(Link::default(), &Default::default()))))?;
-    commit_records(&*disk.open_table(TableKind::Records)?, &Checkpoint::default())
+    commit_records(&*disk.open_table(TableKind::Records)?, &Checkpoint::default(), &[])
 }
 
-fn commit_records(records: &dyn Table, checkpoint: &Checkpoint) -> Result<()> {
+fn commit_records(records: &dyn Table, checkpoint: &Checkpoint, values: &[Filed]) -> Result<()> {
     let Checkpoint { position, meta, anchor, added_nodes, damage, dirty, has_every_record, .. } = checkpoint;
     // Only the files that are older than these records can be done without.
     let replaced = if *has_every_record { records.flaws() } else { Vec::new() };
     let head = (vec![HEAD], Some(encode(&(position, meta, anchor, added_nodes))));
     let damage = damage.as_ref().map(|damage| (DAMAGE_KEY.to_vec(), Some(encode(damage))));
-    let edits = dirty.iter().sorted_unstable_by_key(|(id, _)| **id).map(|(_, record)| edit_for(record));
+    let channels = dirty.iter().filter_map(|(id, record)| match record {
+        Record::Channel(channel) => Some((*id, channel)),
+        Record::Value(_) => None,
+    });
+    let channels = channels.sorted_unstable_by_key(|(id, _)| *id).map(|(_, channel)| channel_edit(channel));
+    let edits = channels.chain(values.iter().map(value_edit));
     records.commit(&mut iter::once(head).chain(damage).chain(edits).map(Ok))?;
     records.discard(&replaced)
 }
 
 /// Leaves the head as it is.
-pub(crate) fn commit_values(records: &dyn Table, values: &[Value]) -> Result<()> {
-    let sorted = values.iter().sorted_unstable_by_key(|value| value.id);
-    let mut edits = sorted.map(|value| Ok(edit_for(&Record::Value(value.clone()))));
-    if values.is_empty() { Ok(()) } else { records.commit_frees(&mut edits) }
+pub(crate) fn commit_values(records: &dyn Table, values: &Values) -> Result<()> {
+    values.record(false, |values| match values {
+        [] => Ok(()),
+        values => records.commit_frees(&mut values.iter().map(value_edit).map(Ok)),
+    })
 }
 
 impl Tables<'_> {
@@ -242,19 +283,22 @@ impl Tables<'_> {
         });
         self.history.commit(checkpoint.position.link, edits)?;
         self.history.table.prune(&Vec::from_iter(pruned.iter().copied()));
-        commit_records(self.records, checkpoint)
+        self.values.file(checkpoint.dirty.values().filter_map(|record| match record {
+            Record::Channel(_) => None,
+            Record::Value(value) => Some(value),
+        }))?;
+        self.values
+            .record(checkpoint.has_every_record, |values| commit_records(self.records, checkpoint, values))
     }
 }
 
-/// Keys sort as [`RecordId`]s do.
-fn edit_for(record: &Record) -> Edit {
-    match record {
-        Record::Channel(channel) => {
-            // Room for most, since growing from less would copy it.
-            let mut bytes = Vec::with_capacity(2048);
-            channel.serialize(&mut bytes).expect("encoding to memory cannot fail");
-            (channel_key(channel.id), Some(bytes))
-        }
-        Record::Value(value) => ([&[VALUE][..], &value.id.0.to_be_bytes()].concat(), Some(encode(value))),
-    }
+fn channel_edit(channel: &Channel) -> Edit {
+    // Room for most, since growing from less would copy it.
+    let mut bytes = Vec::with_capacity(2048);
+    channel.serialize(&mut bytes).expect("encoding to memory cannot fail");
+    (channel_key(channel.id), Some(bytes))
+}
+
+fn value_edit(value: &Filed) -> Edit {
+    (value_key(value.id), Some(value.encode()))
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use channel::{ChannelName, HistoryRow};
 use parking_lot::RwLock;
-use quorum::{Gap, History, HistoryPage};
+use quorum::{Gap, History, HistoryPage, Unreadable, Value, ValueName};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -14,6 +14,7 @@ use crate::{
     medium::Order,
     rows::{self, FIRST, LAST, Place},
     stored_history::StoredHistory,
+    values::Values,
 };
 
 /// What has happened to history since a checkpoint.
@@ -47,12 +48,13 @@ struct Recent {
 /// A read that meets damage salvages the file and starts again, this many times.
 const SALVAGES_FOR_A_READ: usize = 3;
 
-/// Reads history from any thread. What damage or a failed read hides counts as a gap, and any other error ends
+/// Reads history and values from any thread. What damage or a failed read hides counts as a gap, and any other error ends
 /// the process.
 #[derive(Clone)]
 pub struct HistoryReader {
     recent: Arc<RwLock<Recent>>,
     stored: Arc<StoredHistory>,
+    pub(crate) values: Arc<Values>,
 }
 
 /// Collects rows through the one that reaches a limit.
@@ -80,8 +82,8 @@ impl Page {
 }
 
 impl HistoryReader {
-    pub(crate) fn new(stored: Arc<StoredHistory>) -> Self {
-        Self { recent: Arc::default(), stored }
+    pub(crate) fn new(stored: Arc<StoredHistory>, values: Values) -> Self {
+        Self { recent: Arc::default(), stored, values: Arc::new(values) }
     }
 
     pub(crate) fn add(&self, channel: ChannelName, rows: Vec<HistoryRow>) {
@@ -229,5 +231,9 @@ impl History for HistoryReader {
 
     fn mended(&self, era: u64, gap: Gap) {
         self.stored.close(era, gap);
+    }
+
+    fn value(&self, name: ValueName) -> std::result::Result<Option<Value>, Unreadable> {
+        self.values.read(name)
     }
 }

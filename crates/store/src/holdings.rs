@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use channel::ChannelName;
-use quorum::{Channel, Image, Value, ValueId};
+use quorum::{Channel, Image, Value, ValueName};
 use rustc_hash::FxHashMap;
 
 /// A freeze logs a seal, a choice and a certificate, with no state. This allows for a duel of several ballots.
@@ -19,7 +19,7 @@ pub(crate) struct Holdings {
     /// The replica's own records, each with its `room_to_freeze`.
     channels: FxHashMap<ChannelName, (Arc<Channel>, u64)>,
     room_to_freeze: u64,
-    value_lens: FxHashMap<ValueId, usize>,
+    value_lens: FxHashMap<ValueName, usize>,
 }
 
 /// With one copy of the state, since a replica that has missed the last update must log it.
@@ -35,7 +35,7 @@ impl Holdings {
         let mut holdings = Self::default();
         holdings.channels.reserve(image.channels.len());
         image.channels.unordered().for_each(|record| holdings.put_channel(record.clone()));
-        image.values.iter().for_each(|value| _ = holdings.put_value(value));
+        holdings.value_lens.extend(image.values.iter().map(|value| (value.id, value.len as usize)));
         holdings
     }
 

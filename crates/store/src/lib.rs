@@ -1,4 +1,4 @@
-//! A replica's disk: a log of changes, checkpoints of the image they make, the history of HTLCs, and the
+//! A replica's disk: a log of changes, checkpoints of the image they make, the history of HTLCs, values, and the
 //! witnesses that tell a current disk from an old copy.
 //!
 //! [`open`] gives a [`Store`], which starts no threads and reads no clock. A server hands it to a
@@ -35,6 +35,7 @@ mod stored_history;
 mod survivor;
 mod trail;
 mod upkeep;
+mod values;
 mod witness;
 mod witnesses;
 

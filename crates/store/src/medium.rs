@@ -93,6 +93,22 @@ pub trait Disk: Send + Sync {
     /// Opens a table and notes the flaws that a quick check finds, or makes an empty one.
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>>;
 
+    /// The number and the length of each file of values.
+    fn value_files(&self) -> Result<Vec<(u64, u64)>>;
+
+    /// Whole or not at all, and durable on return.
+    fn write_value_file(&self, file: u64, values: &[&[u8]]) -> Result<()>;
+
+    /// What is missing or unreadable is zeros. With a pacer it reads from beneath any cache, with brief patience.
+    fn read_value_file(
+        &self,
+        file: u64,
+        wanted: Range<usize>,
+        pace: Option<&mut Pacer<'_>>,
+    ) -> Result<Vec<u8>>;
+
+    fn remove_value_file(&self, file: u64) -> Result<()>;
+
     /// How many threads a start may use.
     fn threads(&self) -> usize {
         1

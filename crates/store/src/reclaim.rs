@@ -1,22 +1,18 @@
-//! Giving back the room of values that were freed, with too little room for a checkpoint or a merge.
-//!
-//! A value is a register in which the highest stamp wins. So the table may hold one that is newer than its
-//! checkpoint: replaying the log over it ends in the same value.
+//! Giving back the room of values that were freed or replaced, with too little room for a checkpoint or a merge.
 
-use quorum::{Record, RecordId, Value, ValueId};
+use std::sync::atomic::Ordering;
+
+use quorum::{Value, ValueName};
 use rustc_hash::FxHashMap;
 
-use crate::{
-    Result, Upkeep,
-    checkpoint::{Checkpoint, commit_values},
-};
+use crate::{Result, Upkeep, checkpoint::commit_values};
 
 /// Values that have shrunk.
 #[derive(Default)]
 pub(crate) struct Freed {
     /// Those that the records table does not have yet.
-    values: FxHashMap<ValueId, Value>,
-    /// By how much, since the table was last searched for waste.
+    values: FxHashMap<ValueName, Value>,
+    /// By how much.
     bytes: u64,
 }
 
@@ -31,15 +27,17 @@ impl Freed {
 pub(crate) struct Reclaim {
     /// Only what is flushed.
     freed: Freed,
-    /// As of the last checkpoint.
-    table_bytes: u64,
-    /// No checkpoint has been committed since the last search.
+    /// Nothing has been committed since the records table was last searched for waste.
     has_searched: bool,
+    /// Values have moved out of the records table, which still takes their room.
+    holds_moved_values: bool,
+    /// The files of values have waste that is worth giving back.
+    is_untidy: bool,
 }
 
 impl Reclaim {
-    pub fn new(table_bytes: u64) -> Self {
-        Self { table_bytes, ..Self::default() }
+    pub fn new(is_untidy: bool) -> Self {
+        Self { is_untidy, ..Self::default() }
     }
 
     pub fn take_flushed(&mut self, freed: &mut Freed) {
@@ -47,19 +45,10 @@ impl Reclaim {
         self.freed.bytes += std::mem::take(&mut freed.bytes);
     }
 
-    /// A search reads the whole table, so with room to spare it waits until half of that may be waste.
+    /// Frees take little log, so no checkpoint may come to write them.
     pub fn is_due(&self, is_full: bool, least_bytes: u64) -> bool {
         let may_find_waste = self.freed.bytes > 0 || !self.has_searched;
-        (is_full && may_find_waste) || self.freed.bytes >= least_bytes.max(self.table_bytes / 2)
-    }
-
-    /// A value that the checkpoint has overtaken must never be written over it.
-    pub fn committed(&mut self, checkpoint: &Checkpoint, table_bytes: u64) {
-        self.freed.values.retain(|id, value| match checkpoint.dirty.get(&RecordId::Value(*id)) {
-            Some(Record::Value(written)) => written.stamp < value.stamp,
-            _ => true,
-        });
-        (self.table_bytes, self.has_searched) = (table_bytes, false);
+        (is_full && may_find_waste) || self.freed.bytes >= least_bytes || self.is_untidy
     }
 }
 
@@ -68,43 +57,67 @@ impl Upkeep {
         if !self.is_due(crate::Chore::Reclaim) {
             return Ok(());
         }
-        let bytes = self.commit_freed_values()?;
-        for files in self.records.wasteful_files()? {
-            // No checkpoint may come between reading a record and writing it again.
-            let _turns = (self.replacing_records.lock(), self.writing_records.lock());
-            self.records.rewrite_files(&files)?;
+        let (is_full, had_any_in_records) = (self.is_full(), self.values.has_any_in_records());
+        self.commit_freed_values()?;
+        // With room to spare, one step leaves the next checkpoint its turn.
+        while self.move_values(is_full)? && is_full {}
+
+        self.reclaim.lock().holds_moved_values |= had_any_in_records;
+        let has_moved_all = self.reclaim.lock().holds_moved_values && !self.values.has_any_in_records();
+        if is_full || has_moved_all {
+            for files in self.records.wasteful_files()? {
+                // No checkpoint may come between reading a record and writing it again.
+                let _turns = (self.replacing_records.lock(), self.writing_records.lock());
+                self.records.rewrite_files(&files)?;
+            }
         }
-        let (table_bytes, mut reclaim) = (self.records.bytes(), self.reclaim.lock());
-        reclaim.freed.bytes -= bytes;
-        (reclaim.table_bytes, reclaim.has_searched) = (table_bytes, true);
+        let is_untidy = self.values.is_untidy(false, self.least_free);
+        let mut reclaim = self.reclaim.lock();
+        (reclaim.has_searched, reclaim.is_untidy) = (is_full, is_untidy);
+        reclaim.holds_moved_values &= !has_moved_all;
         Ok(())
     }
 
-    /// Returns the freed bytes that the table now knows of.
-    fn commit_freed_values(&self) -> Result<u64> {
-        let (_turn, mut waiting) = (self.writing_records.lock(), self.waiting.lock());
+    /// A checkpoint has been committed, which leaves waste.
+    pub(crate) fn note_waste(&self) {
+        let is_untidy = self.values.is_untidy(false, self.least_free);
+        let mut reclaim = self.reclaim.lock();
+        (reclaim.has_searched, reclaim.is_untidy) = (false, is_untidy);
+    }
+
+    fn commit_freed_values(&self) -> Result<()> {
+        let turn = self.writing_records.lock();
         let (values, bytes) = {
             let Freed { values, bytes } = &self.reclaim.lock().freed;
             (Vec::from_iter(values.values().cloned()), *bytes)
         };
-        // A checkpoint that found no room need no longer write what has been freed since.
+        // The empty ones first, since they need no file.
+        self.values.file(values.iter().filter(|value| value.bytes.is_empty()))?;
+        commit_values(&*self.records, &self.values)?;
+        drop(turn);
+        self.values.remove_unused_files()?;
+
+        let _turn = self.writing_records.lock();
+        self.values.file(values.iter())?;
+        let unwritten = &mut self.reclaim.lock().freed;
+        unwritten.bytes -= bytes;
         for value in &values {
-            let queued =
-                waiting.as_mut().and_then(|checkpoint| checkpoint.dirty.get_mut(&RecordId::Value(value.id)));
-            if let Some(Record::Value(queued)) = queued
-                && queued.stamp < value.stamp
-            {
-                *queued = value.clone();
+            if unwritten.values.get(&value.id).is_some_and(|newest| newest.stamp == value.stamp) {
+                unwritten.values.remove(&value.id);
             }
         }
-        drop(waiting);
-        commit_values(&*self.records, &values)?;
-        let unwritten = &mut self.reclaim.lock().freed.values;
-        for value in &values {
-            if unwritten.get(&value.id).is_some_and(|newest| newest.stamp == value.stamp) {
-                unwritten.remove(&value.id);
-            }
-        }
-        Ok(bytes)
+        Ok(())
+    }
+
+    /// Says whether there were any to move.
+    fn move_values(&self, is_full: bool) -> Result<bool> {
+        let step = self.values.read_for_move(is_full, self.least_free)?;
+        let (has_moved_any, turn) = (!step.is_empty(), self.writing_records.lock());
+        self.values.finish_move(step)?;
+        commit_values(&*self.records, &self.values)?;
+        drop(turn);
+        // Each step adds a run to the table.
+        self.compaction_due.fetch_or(has_moved_any && !is_full, Ordering::AcqRel);
+        self.values.remove_unused_files().map(|()| has_moved_any)
     }
 }

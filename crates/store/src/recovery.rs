@@ -19,6 +19,7 @@ use crate::{
     parallel,
     stored_history::StoredHistory,
     trail::{Trail, undecodable},
+    values::Values,
     witness::{Testimony, Witness, name_of},
     witnesses::{AfterReboot, Naming, Pace, Standing, Witnesses},
 };
@@ -68,21 +69,21 @@ pub(crate) fn open(
         if bytes != current {
             disk.write_identity(&current)?;
         }
-        let mut recovered = recover(&*disk, salt, testimony)?;
+        let mut recovered = recover(&disk, salt, testimony)?;
         if let Some(what) = recovered.damage.take() {
             let confined = confine(&recovered, &folder, testimony, owner);
             recovered =
-                Recovered { damage: Some(what), ..rescue(&*disk, recovered, confined, sizes, random)? };
+                Recovered { damage: Some(what), ..rescue(&disk, recovered, confined, sizes, random)? };
         }
         Ok(recovered)
     });
     let recovered = match existing {
         Some(Ok(recovered)) => recovered,
         Some(Err(Error::Damaged(what))) => {
-            Recovered { damage: Some(what), ..create(&*disk, owner, sizes, random)? }
+            Recovered { damage: Some(what), ..create(&disk, owner, sizes, random)? }
         }
         Some(Err(refusal)) => return Err(refusal),
-        None => create(&*disk, owner, sizes, random)?,
+        None => create(&disk, owner, sizes, random)?,
     };
     let Recovered { salt, mut image, checkpoint, anchor, trail, backlog, records, history, damage, .. } =
         recovered;
@@ -176,13 +177,13 @@ fn refuse_an_open_setback(disk: &dyn Disk, salt: &Salt) -> Result<()> {
 }
 
 /// The identity comes last, so a folder that has one has everything else.
-fn create(disk: &dyn Disk, owner: Owner, sizes: Sizes, random: [u8; 32]) -> Result<Recovered> {
+fn create(disk: &Arc<dyn Disk>, owner: Owner, sizes: Sizes, random: [u8; 32]) -> Result<Recovered> {
     let salt = blake3::derive_key("quorumwatch store salt", &random);
     // Or each try on a full disk would set aside what the last one had begun.
     disk.check_room(2 * sizes.segment_bytes)?;
     disk.set_aside()?;
     disk.create_segment(0, sizes.segment_bytes)?;
-    checkpoint::create(disk)?;
+    checkpoint::create(&**disk)?;
     disk.write_identity(&identity::encode(owner, salt))?;
     recover_whole(disk, salt)
 }
@@ -208,7 +209,7 @@ fn confine(
 /// Keeps all that a damaged store could read, as the checkpoint of a store that is lost. If the damage is confined to
 /// some records, it keeps its log and its durable witness too.
 fn rescue(
-    disk: &dyn Disk,
+    disk: &Arc<dyn Disk>,
     found: Recovered,
     confined: Option<(Damage, Anchor)>,
     sizes: Sizes,
@@ -226,12 +227,12 @@ fn rescue(
         added_nodes: image.added_nodes.clone(),
         anchor,
         damage,
-        dirty: image.records().map(|record| (record.id(), record)).collect(),
+        dirty: image.records().map(|record| (record.id(), record)).chain(backlog.dirty.clone()).collect(),
         history: backlog.history.freeze(),
         has_every_record: true,
         log_damage_found: 0,
     };
-    Tables { records: &*records, history: &history }.commit(&checkpoint)?;
+    Tables { records: &*records, history: &history, values: &backlog.history.values }.commit(&checkpoint)?;
     drop((checkpoint, image, backlog, records, history));
 
     if extent == Extent::DamagedRecords {
@@ -247,22 +248,22 @@ fn rescue(
     recover_whole(disk, salt)
 }
 
-fn recover_whole(disk: &dyn Disk, salt: Salt) -> Result<Recovered> {
+fn recover_whole(disk: &Arc<dyn Disk>, salt: Salt) -> Result<Recovered> {
     let mut recovered = recover(disk, salt, None)?;
     recovered.damage.take().map_or(Ok(recovered), damaged)
 }
 
 /// Adds nothing to the log. Also says what was damaged.
-pub(crate) fn read(disk: &dyn Disk, salt: Salt) -> Result<(Image, HistoryReader, Option<String>)> {
+pub(crate) fn read(disk: &Arc<dyn Disk>, salt: Salt) -> Result<(Image, HistoryReader, Option<String>)> {
     let Recovered { image, backlog, damage, .. } = recover(disk, salt, None)?;
     Ok((image, backlog.history, damage))
 }
 
 /// Fails as damaged only if nothing can be kept.
-fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<Recovered> {
+fn recover(disk: &Arc<dyn Disk>, salt: Salt, testimony: Option<Testimony>) -> Result<Recovered> {
     // A log that reaches the witness holds all that was answered for, whatever may lie beyond it.
     let is_witnessed = |trail: &Trail| testimony.is_some_and(|testimony| testimony.vouches_for(&trail.chain));
-    let follow = |start| Trail::follow(disk, &salt, start, is_witnessed);
+    let follow = |start| Trail::follow(&**disk, &salt, start, is_witnessed);
     let records = disk.open_table(TableKind::Records)?;
     let read_checkpoint_and_log = || {
         let whole = checkpoint::head(&*records).and_then(|head| {
@@ -289,14 +290,15 @@ fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<
         .take()
         .or(other_signs.iter().find(|(holds, _)| *holds).map(|(_, what)| (*what).to_owned()));
 
-    let Loaded { mut image, position, anchor, mut in_doubt, .. } = loaded;
+    let Loaded { mut image, position, anchor, mut in_doubt, values, .. } = loaded;
     let damaged_ranges = in_doubt.ranges.take().filter(|_| in_log.is_none() && !trail.may_go_on);
     let damage = in_records.or(in_log);
     let anchor = Anchor { id: trail.witness.unwrap_or(anchor.id), ..anchor };
     let pruned = image.channels.values().filter(|record| record.pruned);
     history.table.prune(&Vec::from_iter(pruned.map(|record| record.id)));
     let history = Arc::new(history);
-    let mut backlog = Backlog::new(&image, trail.bytes, HistoryReader::new(history.clone()));
+    let reader = HistoryReader::new(history.clone(), Values::open(disk.clone(), values)?);
+    let mut backlog = Backlog::new(&image, trail.bytes, reader);
     for (number, entries) in std::mem::take(&mut trail.frames) {
         // A change means something only on the record that it was made to.
         for entry in

@@ -1,7 +1,7 @@
 //! Verifying every file while the store runs, so that damage is mended before the copy is needed.
 //!
 //! Memory still holds all that the log, the records and the identity say, so those are simply written again.
-//! Only history has to come from peers.
+//! Only history and values have to come from peers.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -20,6 +20,7 @@ impl Upkeep {
         self.scrub_spares(pace)?;
         self.records.verify(pace)?;
         self.stored_history.table.verify(pace)?;
+        self.values.scrub(pace)?;
         self.health.scrubs.fetch_add(1, Relaxed);
         self.health.suspects_damage.store(false, Relaxed);
         Ok(())

@@ -1,6 +1,6 @@
 //! Reading a store whose cluster is lost. No frame is added and no witness touched, so it can still serve again.
 
-use std::{io, path::Path};
+use std::{io, path::Path, sync::Arc};
 
 use quorum::Image;
 
@@ -15,7 +15,7 @@ pub struct Survivor {
     /// What was wrong with the data, if some of it is lost.
     pub damage: Option<String>,
     /// Holds the lock.
-    _folder: Folder,
+    _folder: Arc<dyn Disk>,
 }
 
 impl Survivor {
@@ -25,7 +25,7 @@ impl Survivor {
         if !data.join("log").is_dir() && !data.join("identity").is_file() {
             return Err(io::Error::from(io::ErrorKind::NotFound)).doing("find a store in", data);
         }
-        let folder = Folder::open(data)?;
+        let folder: Arc<dyn Disk> = Arc::new(Folder::open(data)?);
         folder.hurry(true);
         let bytes = folder.read_identity()?.unwrap_or_default();
         let salt = match identity::check(&bytes, Owner { cluster, replica: 0 }) {

@@ -20,6 +20,7 @@ use crate::{
     reclaim::Reclaim,
     segments::Segments,
     stored_history::StoredHistory,
+    values::Values,
 };
 
 /// Different chores may run at the same time.
@@ -61,12 +62,13 @@ pub struct Upkeep {
     pub(crate) segments: Arc<Segments>,
     pub(crate) records: Arc<dyn Table>,
     pub(crate) stored_history: Arc<StoredHistory>,
+    pub(crate) values: Arc<Values>,
     pub(crate) health: Health,
     pub(crate) salt: Salt,
     /// The log that a start would replay: from the checkpoint to the newest flush.
     pub(crate) log_span: Mutex<(Position, Position)>,
     /// With less free than this, the disk counts as full.
-    least_free: u64,
+    pub(crate) least_free: u64,
     /// Held while the checkpoint is committed.
     pub(crate) waiting: Mutex<Option<Checkpoint>>,
     /// Held by whoever commits records. It is fair, so a checkpoint waits for one step of a reclaim at most.
@@ -75,7 +77,7 @@ pub struct Upkeep {
     pub(crate) replacing_records: FairMutex<()>,
     pub(crate) reclaim: Mutex<Reclaim>,
     checkpoint_due: AtomicBool,
-    compaction_due: AtomicBool,
+    pub(crate) compaction_due: AtomicBool,
     failure: OnceLock<String>,
 }
 
@@ -88,6 +90,7 @@ impl Upkeep {
         history: HistoryReader,
         sizes: Sizes,
     ) -> Self {
+        let values = history.values.clone();
         Self {
             disk,
             witness,
@@ -97,7 +100,8 @@ impl Upkeep {
             salt: log.salt,
             log_span: Mutex::new((checkpoint, log.end())),
             least_free: sizes.checkpoint_bytes,
-            reclaim: Mutex::new(Reclaim::new(records.bytes())),
+            reclaim: Mutex::new(Reclaim::new(values.is_untidy(false, sizes.checkpoint_bytes))),
+            values,
             records,
             stored_history,
             waiting: Mutex::new(None),
@@ -220,11 +224,13 @@ impl Upkeep {
     /// a caller with a clock can tell whether a write hangs.
     pub fn status(&self) -> (DiskStatus, Gaps) {
         let (health, history) = (&self.health, &self.stored_history);
-        let gaps = history.gaps();
+        let mut gaps = history.gaps();
+        gaps.values = self.values.damaged();
         let parts = [
             ("log", health.log_is_damaged()),
             ("records", self.records.has_flaws()),
             (Gaps::PART, gaps.is_provisional || !gaps.list().is_empty()),
+            ("values", !gaps.values.is_empty()),
         ];
         let space = *health.space.lock();
         let durable_witness_failure = health.durable_witness_failure.lock().clone();
@@ -236,7 +242,8 @@ impl Upkeep {
             damaged: parts.into_iter().filter(|(_, is)| *is).map(|(part, _)| part.to_owned()).collect(),
             damage_found: health.damage_found.load(Ordering::Relaxed)
                 + self.records.flaws_found()
-                + history.table.flaws_found(),
+                + history.table.flaws_found()
+                + self.values.damage_found(),
             scrubs: health.scrubs.load(Ordering::Relaxed),
             lacks_witness: health.lacks_witness.load(Ordering::Relaxed),
             witness_folder_is_full: health.witness_folder_is_full.load(Ordering::Relaxed),
@@ -259,11 +266,11 @@ impl Upkeep {
     }
 
     fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {
-        Tables { records: &*self.records, history: &self.stored_history }.commit(checkpoint)?;
+        Tables { records: &*self.records, history: &self.stored_history, values: &self.values }
+            .commit(checkpoint)?;
         self.log_span.lock().0 = checkpoint.position;
         self.health.pass_log_damage(checkpoint.log_damage_found);
-        let table_bytes = self.records.bytes();
-        self.reclaim.lock().committed(checkpoint, table_bytes);
+        self.note_waste();
         self.history.forget_frozen();
         self.segments.release_before(checkpoint.position.segment);
         self.compaction_due.store(true, Ordering::Release);

@@ -7,7 +7,9 @@ use std::cmp::Reverse;
 
 use channel::{ChannelName, Htlc, Invalid, Step, Update};
 use policy::{Ledger, Limits, Node, OverLimit, Undefended};
-use quorum::{Advice, Answer, Fact, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time, prefix};
+use quorum::{
+    Advice, Answer, Fact, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time, ValueQuota, prefix,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
@@ -22,6 +24,7 @@ struct Heard {
     limits: Limits,
     unfunded_channels: u64,
     value_bytes: u64,
+    value_quota: ValueQuota,
     unpaid_htlcs_an_hour: Option<u64>,
     misfunded: FxHashSet<ChannelName>,
 }
@@ -238,12 +241,27 @@ impl Admission {
     }
 
     pub fn hear(&mut self, from: u8, run: u64, advice: Advice) {
-        let Advice { limits, unfunded_channels, value_bytes, unpaid_htlcs_an_hour, misfunded: page } = advice;
+        let Advice {
+            limits,
+            unfunded_channels,
+            value_bytes,
+            value_quota,
+            unpaid_htlcs_an_hour,
+            misfunded: page,
+        } = advice;
         let heard = &mut self.heard[usize::from(from)];
         let earlier = heard.take().filter(|last| last.run == run);
         let mut misfunded = earlier.map(|last| last.misfunded).unwrap_or_default();
         misfunded.extend(page);
-        *heard = Some(Heard { run, limits, unfunded_channels, value_bytes, unpaid_htlcs_an_hour, misfunded });
+        *heard = Some(Heard {
+            run,
+            limits,
+            unfunded_channels,
+            value_bytes,
+            value_quota,
+            unpaid_htlcs_an_hour,
+            misfunded,
+        });
         let rate = self.third_highest(|one| one.unpaid_htlcs_an_hour.unwrap_or(u64::MAX));
         self.rations.set_rate(rate.filter(|rate| *rate < u64::MAX));
     }
@@ -265,8 +283,9 @@ impl Admission {
         self.agreed().unwrap_or_default()
     }
 
-    pub fn value_bytes(&self) -> u64 {
-        self.third_lowest(|one| one.value_bytes).unwrap_or(0)
+    /// Whether the node's values are under that limit on fewer than three replicas.
+    pub fn values_reach(&self, limit: fn(ValueQuota) -> u64) -> bool {
+        self.third_lowest(|one| one.value_bytes >= limit(one.value_quota)).unwrap_or(false)
     }
 
     fn agreed(&self) -> Option<Limits> {

@@ -445,12 +445,17 @@ impl Writer {
                 return self.queries.save_facts(link, ticket, set, self.updates.is_brisk(link.now));
             }
             Operation::PutValueInReserve { id, bytes } => {
-                let beyond_reserve =
-                    self.lanes.admission.value_bytes().saturating_sub(quorum::VALUE_RESERVE_BYTES);
-                return self.values.put(link, ticket, id, bytes, beyond_reserve);
+                let is_full = self.lanes.admission.values_reach(quorum::ValueQuota::with_reserve);
+                return self.values.put(link, ticket, id, bytes, is_full);
             }
             Operation::PutValue { id, bytes } => {
-                return self.values.put(link, ticket, id, bytes, self.lanes.admission.value_bytes());
+                return self.values.put(
+                    link,
+                    ticket,
+                    id,
+                    bytes,
+                    self.lanes.admission.values_reach(|quota| quota.0),
+                );
             }
             Operation::CheckSecret { channel, revocation } => {
                 return self.queries.check_secret(link, ticket, channel, revocation);

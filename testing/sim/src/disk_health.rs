@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorum::{Gap, Gaps, replicas};
+use quorum::{Gap, Gaps, History, replicas};
 use store::Chore;
 
 use crate::{dice::ms, host::Local, settle::Pending, world::World};
@@ -39,6 +39,7 @@ impl World {
         self.record.path(disk.is_hung, "a hung disk");
         self.record.path(disk.is_full, "a full disk refuses updates");
         self.record.path(!gaps.list().is_empty(), "a gap in history");
+        self.record.path(!gaps.values.is_empty(), "a damaged value");
         if disk.damaged.is_empty() {
             self.oracle.has_no_gap(index);
         }
@@ -73,6 +74,12 @@ impl World {
                         && self.oracle.excuses(*gap, &process.store.history(), &histories)
                 };
                 disk.damaged.iter().any(|part| part != Gaps::PART)
+                    || process
+                        .replica
+                        .image()
+                        .values
+                        .iter()
+                        .any(|put| process.store.history().value(put.id).is_err())
                     || gaps.is_provisional
                     || !gaps.list().iter().all(is_excused)
             })

@@ -38,11 +38,19 @@ impl World {
             return;
         }
         if self.dice.percent(reads_percent) {
+            self.rot_values();
             let reader = if self.dice.percent(3) { OPERATOR } else { node };
             return self.submit(reader, Operation::ReadValues);
         }
         let (id, len) = (ValueId(self.dice.within(0..ids)), self.dice.pick(&[0, 8, 8, 8, 300]));
         self.put_value(node, id, len);
+    }
+
+    /// Spoils each put on one replica only, so that any number of them may be damaged at once.
+    fn rot_values(&mut self) {
+        for put in self.oracle.values_on_every_disk() {
+            self.host((put.stamp.attempt % 5) as u8).machine.rot_value(put);
+        }
     }
 
     /// A node that has taken over reads at once, while the last one's puts may still be on their way.

@@ -20,6 +20,7 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("path", "an original disk is attested"),
         ("path", "two bad disks at once"),
         ("path", "a gap in history"),
+        ("path", "a damaged value"),
         ("path", "a hung disk"),
         ("path", "a full disk refuses updates"),
         ("path", "three or more bad disks at once"),

@@ -78,7 +78,7 @@ impl Frees {
         if let Some((_, asked_at)) = peer.asked.take().filter(|_| complete && peer.missed.is_none()) {
             peer.current_as_of = Some(asked_at.saturating_sub(HELD_BACK));
         }
-        let is_held = |id| core.image.values.get(id).is_some_and(|held| !held.bytes.is_empty());
+        let is_held = |id| core.image.values.get(id).is_some_and(|held| held.len > 0);
         summaries.retain(
             |listed| matches!(listed, RecordSummary::Value(value) if value.len == 0 && is_held(value.id)),
         );

@@ -36,6 +36,7 @@ pub struct Disk {
     pub image: Image,
     pub history: BTreeMap<(ChannelName, u64, u64), HistoryRow>,
     pub gaps: GapList,
+    pub values: BTreeMap<ValueName, Value>,
     /// While it is set, no row can be read.
     pub reads_fail: bool,
     pub rows_written: usize,
@@ -69,6 +70,10 @@ impl History for Disk {
 
     fn page_for_mending(&self, id: ChannelName, from: Place, max_htlcs: usize) -> (HistoryPage, bool) {
         (self.page_from(id, from, max_htlcs), self.reads_fail)
+    }
+
+    fn value(&self, name: ValueName) -> Result<Option<Value>, Unreadable> {
+        self.image.values.get(name).map(|_| self.values.get(&name).cloned().ok_or(Unreadable)).transpose()
     }
 
     fn mended(&self, era: u64, gap: Gap) {
@@ -421,6 +426,7 @@ impl Bench {
                 if let Change::Gap(gap) = replayed.change {
                     disk.gaps.lock().open([gap]);
                 }
+                disk.values.extend(replayed.value.map(|value| (value.id, value)));
                 disk.rows_written += replayed.history.len();
                 for row in replayed.history {
                     disk.history.insert((replayed.change.channel().unwrap(), row.number, row.seq), row);

@@ -463,7 +463,7 @@ fn frees_that_give_a_full_replica_no_room_take_none_of_its_reserve() {
         bench.run(0, Operation::PutValue { id: ValueId(id), bytes: bytes.into() })
     };
     let holds =
-        |bench: &Bench, id| bench.disks[4].image.values.get(ValueId(id)).map(|value| value.bytes.len());
+        |bench: &Bench, id| bench.disks[4].image.values.get(ValueId(id).into()).map(|value| value.len);
     let mut bench = Bench::new();
     (1..=2).for_each(|id| drop(put(&mut bench, id, b"held").unwrap()));
     let full = DiskStatus { is_full: true, ..DiskStatus::default() };

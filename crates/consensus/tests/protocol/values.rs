@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use channel::NodeId;
+
 use crate::bench::prelude::*;
 use crate::bench::*;
 
@@ -19,7 +21,7 @@ fn read(bench: &mut Bench, writer: usize) -> Vec<(u32, Vec<u8>)> {
 }
 
 fn held(bench: &Bench, replica: u8, id: u32) -> Option<&[u8]> {
-    bench.disks[usize::from(replica)].image.values.get(ValueId(id)).map(|value| &*value.bytes)
+    bench.disks[usize::from(replica)].values.get(&ValueId(id).into()).map(|value| &*value.bytes)
 }
 
 fn is_put(message: &Message) -> bool {
@@ -66,8 +68,8 @@ fn the_next_writer_reads_the_last_put_of_each_value_and_none_is_a_channel() {
 
     let status = bench.status(2);
     assert_eq!((status.open, status.values, status.value_bytes), (2, 2, 4));
-    // A damaged table is written again from these, the freed value among them.
-    assert_eq!(bench.disks[2].image.records().filter(|record| record.id().is_value()).count(), 3);
+    // The freed value keeps its stamp.
+    assert_eq!(bench.disks[2].image.values.iter().count(), 3);
     let listed = bench.run(next, Operation::List { from: Default::default(), limit: 10 });
     assert!(matches!(listed, Ok(Reply::List(channels)) if channels.len() == 2));
 }
@@ -77,7 +79,7 @@ fn an_operator_can_neither_read_nor_write_a_value() {
     let epoch = Epoch::default();
     let requests = [
         Request::PutValues { epoch, values: Vec::new() },
-        Request::ListValues { epoch, from: ValueId(0) },
+        Request::ListValues { epoch, from: ValueId(0).into() },
         Request::FetchValues(Vec::new()),
     ];
     assert!(
@@ -96,7 +98,7 @@ fn a_put_that_was_on_its_way_during_a_takeover_is_never_acknowledged() {
     bench.deliver();
     let epoch = Epoch { counter: 9, random: 9 };
     for replica in bench.replicas.iter_mut().flatten() {
-        let body = Body::Request(Request::ListValues { epoch, from: ValueId(0) });
+        let body = Body::Request(Request::ListValues { epoch, from: ValueId(0).into() });
         replica.receive(bench.now, Address::Client(u64::MAX), Message { id: 0, head: HEAD, body });
     }
     bench.heal();
@@ -105,7 +107,7 @@ fn a_put_that_was_on_its_way_during_a_takeover_is_never_acknowledged() {
     assert!(!bench.has_ended(late) && replicas().all(|replica| held(&bench, replica, 1).is_none()));
     // That rival never announced itself, so the writer takes a new epoch and goes on.
     bench.result(late).unwrap();
-    assert!(bench.disks[0].image.values.get(ValueId(1)).unwrap().stamp.epoch > epoch);
+    assert!(bench.disks[0].image.values.get(ValueId(1).into()).unwrap().stamp.epoch > epoch);
 }
 
 #[test]
@@ -208,7 +210,7 @@ fn limits_are_refused_at_once_and_a_value_can_always_be_freed() {
 
     // They share their bytes.
     let bytes: Arc<[u8]> = vec![1; MAX_VALUE_BYTES].into();
-    let fitting = (MAX_TOTAL_VALUE_BYTES / MAX_VALUE_BYTES as u64) as u32;
+    let fitting = (BASE_VALUE_QUOTA / MAX_VALUE_BYTES as u64) as u32;
     for id in (0..fitting).map(ValueId) {
         bench.run(0, Operation::PutValue { id, bytes: bytes.clone() }).unwrap();
     }
@@ -293,4 +295,180 @@ fn a_read_does_not_wait_for_good_for_one_replica_that_sends_slowly() {
         bench.wait(100);
     }
     assert!(matches!(bench.result(ticket), Ok(Reply::Values(read)) if read.values.len() == 1));
+}
+
+#[test]
+fn the_quota_is_half_of_the_room_that_three_replicas_have() {
+    let (mut bench, bytes) = (Bench::new(), Arc::<[u8]>::from(vec![1; MAX_VALUE_BYTES]));
+    let mut fits = |id: u32, free_gib: [u64; 5]| {
+        for (replica, gib) in bench.replicas.iter_mut().flatten().zip(free_gib) {
+            replica.set_disk(
+                DiskStatus { available_bytes: gib << 30, ..DiskStatus::default() },
+                &Gaps::default(),
+            );
+        }
+        bench.wait(if id.is_multiple_of(1 << 10) { 100 } else { 0 });
+        bench.run(0, Operation::PutValue { id: ValueId(id), bytes: bytes.clone() }).is_ok()
+    };
+    let five_gib = 20 << 10;
+    assert!((0..five_gib).all(|id| fits(id, [100; 5])));
+    assert!(!fits(five_gib, [100, 100, 5, 5, 5]) && fits(five_gib, [100, 100, 6, 5, 5]));
+}
+
+/// Takes the bytes from these replicas' disks, and tells them so as their stores would.
+fn damage(bench: &mut Bench, damaged: &[usize], id: u32) {
+    for &at in damaged {
+        let mut gaps = Gaps::default();
+        gaps.values.push(bench.disks[at].values.remove(&ValueId(id).into()).unwrap().summary());
+        bench.replicas[at].as_mut().unwrap().set_disk(DiskStatus::default(), &gaps);
+    }
+}
+
+#[test]
+fn a_value_that_is_damaged_on_four_replicas_is_read_and_mended_and_none_loses_its_trust() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 1, b"kept").unwrap();
+    let lives = replicas().map(|replica| bench.status(replica).incarnation).collect::<Vec<_>>();
+    damage(&mut bench, &[0, 1, 2, 4], 1);
+    assert_eq!(read(&mut bench, 0), [(1, b"kept".to_vec())]);
+    bench.wait_until(|bench| replicas().all(|replica| held(bench, replica, 1) == Some(b"kept")));
+    assert!(replicas().map(|replica| bench.status(replica).incarnation).eq(lives));
+}
+
+#[test]
+fn a_rejoin_does_not_take_a_value_that_its_peers_cannot_read_for_one_that_they_lack() {
+    let mut bench = Bench::new();
+    [0, 1].into_iter().for_each(|id| put(&mut bench, 0, id, b"kept").unwrap());
+    let kept = bench.disks[0].values.clone();
+    bench.disks.iter_mut().for_each(|disk| _ = disk.values.remove(&ValueId(1).into()));
+    bench.restore(4, Disk::default());
+    bench.wait(3000);
+    assert!(bench.status(4).trust != Trust::Trusted);
+    bench.disks[2].values = kept.clone();
+    bench.wait_until(|bench| bench.status(4).trust == Trust::Trusted);
+    assert_eq!(bench.disks[4].values, kept);
+}
+
+#[test]
+fn a_damaged_put_that_no_other_replica_has_is_forgotten_by_way_of_a_rejoin() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 1, b"saved").unwrap();
+    put_on_one(&mut bench, 1, b"never saved");
+    bench.silence_writers();
+    let life = bench.status(0).incarnation;
+    damage(&mut bench, &[0], 1);
+    bench.heal();
+    bench.wait_until(|bench| held(bench, 0, 1) == Some(b"saved") && bench.status(0).trust == Trust::Trusted);
+    assert!(bench.status(0).incarnation > life);
+    let next = bench.new_writer();
+    assert_eq!(read(&mut bench, next), [(1, b"saved".to_vec())]);
+}
+
+#[test]
+fn a_replica_that_has_lost_the_bytes_of_every_value_holds_up_a_read_once_and_copies_them_without_a_pause() {
+    let mut bench = Bench::new();
+    (0..200).for_each(|id| put(&mut bench, 0, id, &vec![1; MAX_VALUE_BYTES]).unwrap());
+    let mut gaps = Gaps::default();
+    gaps.values.extend(std::mem::take(&mut bench.disks[1].values).values().map(Value::summary));
+    let began = bench.now;
+    assert_eq!(read(&mut bench, 0).len(), 200);
+    assert!(bench.now - began < std::time::Duration::from_millis(500));
+    bench.replicas[1].as_mut().unwrap().set_disk(DiskStatus::default(), &gaps);
+    bench.wait(10);
+    assert_eq!(bench.disks[1].values.len(), 200);
+}
+
+const PARIS: NodeId = NodeId(0x9a);
+const ROME: NodeId = NodeId(0x9b);
+
+fn writer_of(bench: &mut Bench, node: NodeId) -> usize {
+    let writer = bench.writers.len();
+    bench.writers.push(Writer::new(Role::Node(node), writer as u64, bench.now));
+    bench.run(writer, Operation::Connect).unwrap();
+    writer
+}
+
+/// Writers 1 and 2 are those of `PARIS` and `ROME`.
+fn three_nodes() -> Bench {
+    let mut bench = Bench::new();
+    assert_eq!([PARIS, ROME].map(|node| writer_of(&mut bench, node)), [1, 2]);
+    bench
+}
+
+#[test]
+fn each_node_has_its_own_values_through_pages_takeovers_and_a_rejoin() {
+    let mut bench = three_nodes();
+    let of =
+        |writer: usize| Vec::from_iter((0..40).map(|id| (id, vec![writer as u8; MAX_VALUE_BYTES >> writer])));
+    for writer in [2, 0, 1] {
+        of(writer).iter().for_each(|(id, bytes)| put(&mut bench, writer, *id, bytes).unwrap());
+    }
+    let paris = writer_of(&mut bench, PARIS);
+    assert_eq!(put(&mut bench, 1, 0, b"late"), Err(Error::Fenced));
+    bench.restore(3, Disk::default());
+    bench.wait_until(|bench| bench.status(3).trust == Trust::Trusted);
+    assert_eq!((bench.disks[3].values.len(), &bench.disks[3].values), (120, &bench.disks[0].values));
+    [0, 1].into_iter().for_each(|replica| bench.kill(replica));
+    for (writer, node) in [(0, 0), (paris, 1), (2, 2)] {
+        assert!(read(&mut bench, writer) == of(node), "node {node}");
+    }
+}
+
+#[test]
+fn a_request_that_names_another_nodes_value_means_the_askers_own() {
+    let mut bench = three_nodes();
+    for (writer, text) in ["first", "paris", "rome"].into_iter().enumerate() {
+        put(&mut bench, writer, 1, text.as_bytes()).unwrap();
+    }
+    let (asker, epoch) = (Address::Client(77), bench.disks[0].image.promises(ROME).promised);
+    bench.pass_only(move |_, to, _| to != asker);
+    for (attempt, node) in [(u64::MAX - 1, NodeId::FIRST), (u64::MAX, PARIS)] {
+        let value = Value {
+            id: ValueName { node, id: ValueId(1) },
+            stamp: Stamp { epoch, attempt },
+            bytes: Arc::from(&b"ROME"[..]),
+        };
+        for request in [
+            Request::FetchValues(vec![value.id]),
+            Request::ListValues { epoch, from: value.id },
+            Request::PutValues { epoch, values: vec![value] },
+        ] {
+            let message =
+                Message { id: 0, head: Head { node: Some(ROME), ..HEAD }, body: Body::Request(request) };
+            bench.replicas[0].as_mut().unwrap().receive(bench.now, asker, message);
+            bench.deliver();
+        }
+    }
+    let shown = bench.held.iter().flat_map(|(.., message)| match &message.body {
+        Body::Answer(Answer::Copies { values, .. }) => values.iter().map(Value::summary).collect(),
+        Body::Answer(Answer::ValuePage { summaries, .. }) => summaries.clone(),
+        _ => Vec::new(),
+    });
+    assert_eq!(Vec::from_iter(shown.map(|value| value.len)), [4; 4]);
+    bench.wait(200);
+    assert_eq!(
+        [0, 1, 2].map(|writer| read(&mut bench, writer).remove(0).1),
+        ["first", "paris", "ROME"].map(Vec::from)
+    );
+}
+
+#[test]
+fn a_node_that_fills_its_quota_takes_nothing_from_the_others() {
+    let mut bench = three_nodes();
+    bench
+        .replicas
+        .iter_mut()
+        .flatten()
+        .for_each(|replica| replica.set_disk(DiskStatus::default(), &Gaps::default()));
+    bench.wait(500);
+    let bytes: Arc<[u8]> = vec![1; MAX_VALUE_BYTES].into();
+    let fitted = (0..).map(ValueId).take_while(|&id| {
+        bench.wait(1);
+        bench.run(1, Operation::PutValue { id, bytes: bytes.clone() }).is_ok()
+    });
+    // Its third, and what it may borrow.
+    let share = (BASE_VALUE_QUOTA / 2) as usize / MAX_VALUE_BYTES;
+    assert!((share..share + 500).contains(&fitted.count()));
+    assert_eq!(put(&mut bench, 1, 9999, b"x"), Err(Refusal::ValuesFull.into()));
+    [0, 2].into_iter().for_each(|writer| put(&mut bench, writer, 9999, b"x").unwrap());
 }

@@ -59,10 +59,10 @@ impl ClusterStore {
         MonitorPersister { desk: self.desk.clone(), commits: self.commits.clone(), stored: <_>::default() }
     }
 
-    /// Keeps the store to less than the 4 GiB that the cluster allows, for replicas with less memory to spare. The
+    /// Keeps the store to less than 4 GiB, for a node with less memory or a smaller quota in the cluster. The
     /// warnings and the stops are then at shares of this. It is not saved, so call it at each start.
     pub fn set_quota(&self, bytes: u64) {
-        self.commits.appender.set_quota(bytes.min(client::MAX_TOTAL_VALUE_BYTES));
+        self.commits.appender.set_quota(bytes.min(client::BASE_VALUE_QUOTA));
     }
 
     pub(crate) fn append(&self, namespace: &str, key: &str, value: Vec<u8>) -> Ticket {

@@ -1,6 +1,6 @@
 //! How near the store is to what the cluster can hold, and what stops as it gets nearer. It does no I/O.
 
-use client::MAX_TOTAL_VALUE_BYTES;
+use client::BASE_VALUE_QUOTA;
 
 /// From here the node is warned, and again at each further step.
 const WARNED_PERCENT: u64 = 50;
@@ -22,7 +22,7 @@ pub(crate) struct Room {
 
 impl Room {
     pub fn empty() -> Self {
-        Self { quota_bytes: MAX_TOTAL_VALUE_BYTES, used_bytes: 0, is_refused: false }
+        Self { quota_bytes: BASE_VALUE_QUOTA, used_bytes: 0, is_refused: false }
     }
 
     fn percent_with(&self, more_bytes: u64) -> u64 {

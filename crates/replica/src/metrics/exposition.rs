@@ -62,7 +62,12 @@ pub(super) fn render(status: &Status, timings: &Timings, certificate_expires: Op
         ),
         ("updates_saved", "Saved updates of all unpruned channels", status.updates_saved as f64),
         ("values", "The node's values that are not empty", status.values as f64),
-        ("value_bytes", "What the node's values add up to", status.value_bytes as f64),
+        ("value_bytes", "What the nodes' values add up to", status.value_bytes as f64),
+        (
+            "value_quota_percent",
+            "The most that any node has used of its quota",
+            status.value_quota_percent as f64,
+        ),
         ("disk_hung", "1 if the log is not being flushed", flag(disk.is_hung)),
         ("disk_full", "1 if the replica takes no new updates for want of room", flag(disk.is_full)),
         ("disk_available_bytes", "Free space where the data folder is", disk.available_bytes as f64),

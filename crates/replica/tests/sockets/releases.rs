@@ -2,6 +2,8 @@
 
 use std::process::Command;
 
+use quorum::History;
+
 use crate::cluster::Cluster;
 
 #[test]
@@ -16,8 +18,9 @@ fn the_values_of_each_release_are_kept() {
         // The second time, the store has this release's format.
         for _ in 0..2 {
             let opened = cluster.open_store(0);
-            let values =
-                Vec::from_iter(opened.image.values.iter().map(|value| (value.id.0, value.bytes.to_vec())));
+            let stored =
+                opened.image.values.iter().flat_map(|put| opened.store.history().value(put.id).unwrap());
+            let values = Vec::from_iter(stored.map(|value| (value.id.id.0, value.bytes.to_vec())));
             assert!(opened.damage.is_none(), "{release}");
             assert!(values == [(1, "first".into()), (2, "second".repeat(1_000).into())], "{release}");
         }

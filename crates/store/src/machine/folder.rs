@@ -24,7 +24,7 @@ use super::{
     pace::Pace,
     reading::{BLOCK, Reading, Source, may_be_bad_sector},
     root::Root,
-    sync_folder,
+    sync_folder, value_files,
 };
 use crate::{
     Error, Result,
@@ -204,7 +204,7 @@ impl Disk for Folder {
 
     fn set_aside(&self) -> Result<()> {
         (*self.writing.lock(), *self.identity.lock()) = (None, None);
-        self.move_aside(&[IDENTITY, LOG, RECORDS, HISTORY, ON_THE_WAY])
+        self.move_aside(&[IDENTITY, LOG, RECORDS, HISTORY, ON_THE_WAY, value_files::FOLDER])
     }
 
     fn segment_count(&self) -> Result<u32> {
@@ -313,6 +313,27 @@ impl Disk for Folder {
             TableKind::Records => Arc::new(LsmTable::open(root.clone(), RECORDS, kind, pace.clone())?),
             TableKind::History => Arc::new(HistoryTable::open(root, pace, |parts| self.move_aside(parts))?),
         })
+    }
+
+    fn value_files(&self) -> Result<Vec<(u64, u64)>> {
+        value_files::list(&self.root)
+    }
+
+    fn write_value_file(&self, file: u64, values: &[&[u8]]) -> Result<()> {
+        value_files::write(&self.root, &self.pace, file, values)
+    }
+
+    fn read_value_file(
+        &self,
+        file: u64,
+        wanted: Range<usize>,
+        pace: Option<&mut Pacer<'_>>,
+    ) -> Result<Vec<u8>> {
+        value_files::read(&self.root, file, wanted, pace)
+    }
+
+    fn remove_value_file(&self, file: u64) -> Result<()> {
+        value_files::remove(&self.root, &self.pace, file)
     }
 
     fn threads(&self) -> usize {

@@ -13,6 +13,7 @@ mod root;
 mod strays;
 mod tmpfs;
 mod unread;
+mod value_files;
 mod witness_folder;
 mod writeback;
 

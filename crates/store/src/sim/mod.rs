@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use channel::ChannelName;
 use parking_lot::Mutex;
-use quorum::Place;
+use quorum::{Place, ValueSummary};
 use rand::Rng;
 
 use self::{
@@ -22,7 +22,11 @@ use self::{
     witness_device::WitnessDevice,
 };
 use crate::{
-    AfterReboot, Opened, Owner, Result, Sizes, checkpoint::channel_key, medium::TableKind, recovery, rows,
+    AfterReboot, Opened, Owner, Result, Sizes,
+    checkpoint::{channel_key, value_key},
+    medium::TableKind,
+    recovery, rows,
+    values::Filed,
     witness::Witness,
 };
 
@@ -152,6 +156,17 @@ impl Machine {
     /// Makes a channel's record in the checkpoint unreadable. Says whether it was there.
     pub fn spoil_record(&self, channel: ChannelName) -> bool {
         self.spoil(TableKind::Records, channel_key(channel))
+    }
+
+    /// Changes a byte of this put in its file, under a running process too. Says whether a checkpoint had put it there.
+    pub fn rot_value(&self, put: ValueSummary) -> bool {
+        let Files { tables, values, .. } = &mut self.state.lock().files;
+        let record = tables[TableKind::Records as usize].entries.get(&value_key(put.id));
+        let filed =
+            record.and_then(|record| Filed::decode(record).ok()).filter(|filed| filed.summary() == put);
+        let Some(at) = filed.and_then(|filed| filed.location()) else { return false };
+        let byte = values.get_mut(&at.file).and_then(|file| Arc::make_mut(file).get_mut(at.offset as usize));
+        byte.map(|byte| *byte = byte.wrapping_add(1)).is_some()
     }
 
     fn spoil(&self, kind: TableKind, key: Vec<u8>) -> bool {

@@ -141,6 +141,25 @@ impl Disk for FakeParts {
         failure.map_or(Ok(()), Err)
     }
 
+    fn value_files(&self) -> Result<Vec<(u64, u64)>> {
+        Ok(self.0.lock().files.values.iter().map(|(file, bytes)| (*file, bytes.len() as u64)).collect())
+    }
+
+    fn write_value_file(&self, file: u64, values: &[&[u8]]) -> Result<()> {
+        self.0.lock().atomically(true, |state| _ = state.files.values.insert(file, values.concat().into()))
+    }
+
+    fn read_value_file(&self, file: u64, wanted: Range<usize>, _: Option<&mut Pacer<'_>>) -> Result<Vec<u8>> {
+        let state = &mut *self.0.lock();
+        state.begin_read()?;
+        let found = state.files.values.get(&file).and_then(|bytes| bytes.get(wanted.clone()));
+        Ok(found.map_or_else(|| vec![0; wanted.len()], <[u8]>::to_vec))
+    }
+
+    fn remove_value_file(&self, file: u64) -> Result<()> {
+        self.0.lock().atomically(false, |state| _ = state.files.values.remove(&file))
+    }
+
     fn is_slow(&self) -> bool {
         self.0.lock().slow
     }

@@ -31,6 +31,7 @@ pub(super) struct Files {
     /// The length of each file.
     pub reserve: Vec<u64>,
     pub tables: [FakeTable; 2],
+    pub values: BTreeMap<u64, Arc<[u8]>>,
     /// The segment and first byte of each sector that cannot be read until it is written.
     pub bad_sectors: BTreeSet<(usize, usize)>,
 }

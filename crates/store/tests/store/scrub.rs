@@ -32,7 +32,7 @@ pub fn largest_in(folder: &Path) -> PathBuf {
     files_in(folder).into_iter().max_by_key(|file| len(file)).unwrap()
 }
 
-fn scrub(store: &Store) -> Vec<String> {
+pub fn scrub(store: &Store) -> Vec<String> {
     store.upkeep().scrub(&mut |_| Ok(())).unwrap();
     store.upkeep().status().0.damaged
 }

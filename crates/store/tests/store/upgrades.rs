@@ -8,6 +8,7 @@ use crate::{
     ageing::Aged,
     files::{copy_folder, files_in},
     read_errors::{child_of, preloadable},
+    values::{assert_holds, put_in_records, value},
 };
 
 /// Where the identity has it.
@@ -33,7 +34,10 @@ fn as_seen_by_earlier_releases(data: &Path) -> BTreeMap<std::path::PathBuf, Vec<
 
 #[test]
 fn an_upgrade_that_is_killed_leaves_a_store_that_is_untouched_or_that_earlier_releases_refuse() {
-    let (aged, library) = (Aged::of_an_earlier_release(1), preloadable("killed_writes"));
+    let (mut aged, library) = (Aged::of_an_earlier_release(1), preloadable("killed_writes"));
+    let values = [value(1, 1, b"first"), value(2, 2, b""), value(3, 3, &[7; 50_000])];
+    put_in_records(&aged.folders, &values);
+    values.iter().for_each(|value| _ = aged.model.apply(quorum::Change::PutValue(value.clone())));
     let config = &aged.folders.config;
     let (data, before) = (&config.data, config.data.with_extension("before"));
     give_version(data, 2);
@@ -50,9 +54,10 @@ fn an_upgrade_that_is_killed_leaves_a_store_that_is_untouched_or_that_earlier_re
         assert_eq!(opened.store.upkeep().status().0.damaged, [""; 0], "after {writes} writes");
         assert!(!data.join("damaged-1").exists(), "after {writes} writes");
         aged.model.assert_history(&opened.store.history());
+        assert_holds(&opened.store, &values);
         drop(opened);
         if ended.signal().is_none() {
-            return assert!(ended.success() && writes > 20);
+            return assert!(ended.success() && writes > 20 && files_in(&data.join("values")).len() == 1);
         }
         copy_folder(&before, data);
         fs::remove_dir_all(&config.witness).unwrap();

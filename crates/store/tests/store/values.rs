@@ -1,18 +1,40 @@
 //! The node's values in the log and in checkpoints.
 
-use quorum::{Change, Epoch, Record, Stamp, Value, ValueId};
-use quorumwatch_store::{Chore, Sizes, Store, open, sim::Machine};
+use std::{collections::BTreeMap, fs, path::PathBuf};
+
+use channel::NodeId;
+use lsm_tree::{AbstractTree, SequenceNumberCounter};
+use quorum::{Change, Epoch, History, Stamp, Unreadable, Value, ValueId, ValueName};
+use quorumwatch_store::{
+    Chore, Sizes, Store, open,
+    sim::{Failure, Machine},
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
     files::{Folders, files_in},
     model::Model,
+    scrub::{flip, scrub},
 };
 
 pub fn value(id: u32, attempt: u64, bytes: &[u8]) -> Value {
     let stamp = Stamp { epoch: Epoch { counter: 2, random: 3 }, attempt };
-    Value { id: ValueId(id), stamp, bytes: bytes.into() }
+    let node = if id % 5 == 4 { NodeId(u64::MAX - u64::from(id)) } else { NodeId::FIRST };
+    Value { id: ValueName { node, id: ValueId(id) }, stamp, bytes: bytes.into() }
+}
+
+fn stored_files(folders: &Folders) -> Vec<PathBuf> {
+    ["records/tables", "values"]
+        .into_iter()
+        .flat_map(|part| files_in(&folders.config.data.join(part)))
+        .collect()
+}
+
+pub fn assert_holds<'a>(store: &Store, values: impl IntoIterator<Item = &'a Value>) {
+    for value in values {
+        assert_eq!(store.history().value(value.id), Ok(Some(value.clone())));
+    }
 }
 
 #[test]
@@ -41,7 +63,7 @@ fn the_space_of_replaced_values_comes_back() {
         Chore::ALL.into_iter().for_each(|chore| store.upkeep().run(chore).unwrap());
     }
     // A small table is merged once it has 48 files.
-    let files = files_in(&folders.config.data.join("records/tables"));
+    let files = stored_files(&folders);
     let bytes: u64 = files.iter().map(|file| file.metadata().unwrap().len()).sum();
     assert!(bytes < 50 * 21_000, "{bytes} bytes in {} files", files.len());
 }
@@ -63,9 +85,9 @@ fn the_newest_of_each_value_comes_back_from_checkpoints_and_the_log() {
         store.upkeep().run(Chore::Checkpoint).unwrap();
     }
     drop(store);
-    let image = open(&folders.config).unwrap().image;
+    let quorumwatch_store::Opened { store, image, .. } = open(&folders.config).unwrap();
     let expected = [value(1, 5, &large), value(2, 6, b"in the log"), value(256, 2, b"")];
-    assert_eq!(Vec::from_iter(image.records().skip(1)), expected.map(Record::Value));
+    assert_holds(&store, &expected);
     assert_eq!((image.values.in_use(), image.values.bytes()), (2, 100_010));
     assert_eq!(image, model.image);
 }
@@ -88,9 +110,15 @@ fn freed_values_give_their_room_back_with_no_checkpoint_and_no_merge() {
         put(&mut store, &mut model, (0..240).filter(|id| id % kept_one_in != 0).map(|id| value(id, 2, b"")));
         assert!(store.upkeep().is_due(Chore::Reclaim) && !store.upkeep().is_due(Chore::Checkpoint));
         store.upkeep().run(Chore::Reclaim).unwrap();
+        assert_holds(
+            &store,
+            &Vec::from_iter(
+                (0..240).step_by(kept_one_in as usize).map(|id| value(id, 1, &[(id % 60) as u8; 20_000])),
+            ),
+        );
         assert!(!store.upkeep().is_due(Chore::Reclaim));
 
-        let files = files_in(&folders.config.data.join("records/tables"));
+        let files = stored_files(&folders);
         let bytes: u64 = files.iter().map(|file| file.metadata().unwrap().len()).sum();
         assert!(bytes < model.image.values.bytes() + 50_000, "{bytes} bytes in {} files", files.len());
         drop(store);
@@ -133,9 +161,156 @@ fn frees_wait_for_no_merge_at_the_most_runs() {
     put(&mut store, &mut model, (0..count).filter(|id| id % 5 < 3).map(|id| value(id, 2, b"")));
     store.upkeep().run(Chore::Reclaim).unwrap();
 
-    let sizes = Vec::from_iter(files_in(&tables).iter().map(|file| file.metadata().unwrap().len()));
-    assert!(sizes.iter().sum::<u64>() < model.image.values.bytes() + 100_000, "{sizes:?}");
-    assert!(sizes.iter().all(|size| *size < 5 << 20), "a merge has made one of {sizes:?}");
+    let files = files_in(&folders.config.data.join("values"));
+    assert_eq!(
+        files.iter().map(|file| file.metadata().unwrap().len()).sum::<u64>(),
+        model.image.values.bytes()
+    );
+    assert!(files_in(&tables).len() > 128, "there has been a merge");
     drop(store);
     assert_eq!(open(&folders.config).unwrap().image, model.image);
+}
+
+#[test]
+fn a_checkpoint_takes_the_bytes_out_of_memory_and_a_start_does_not_read_them() {
+    let (mut folders, mut model) = (Folders::new(), Model::default());
+    folders.config.sizes = Sizes { segment_bytes: 1 << 16, checkpoint_bytes: 1 << 16 };
+    let (mut store, large) = (open(&folders.config).unwrap().store, value(1, 1, &[7; 100_000]));
+    put(&mut store, &mut model, [large.clone()].into_iter());
+    store.upkeep().run(Chore::Checkpoint).unwrap();
+    assert_eq!(std::sync::Arc::strong_count(&large.bytes), 1);
+    drop(store);
+
+    let [file] = &files_in(&folders.config.data.join("values"))[..] else { panic!("not one file") };
+    fs::write(file, [8; 100_000]).unwrap();
+    let opened = open(&folders.config).unwrap();
+    assert!(opened.image == model.image && opened.store.upkeep().status().1.values.is_empty());
+    opened.store.upkeep().scrub(&mut |_| Ok(())).unwrap();
+    let (status, gaps) = opened.store.upkeep().status();
+    assert_eq!((status.damaged, gaps.values), (vec!["values".to_owned()], vec![large.summary()]));
+    assert_eq!(opened.store.history().value(large.id), Err(Unreadable));
+    drop(opened);
+
+    fs::remove_file(file).unwrap();
+    let mut store = open(&folders.config).unwrap().store;
+    assert_eq!(store.upkeep().status().1.values, [large.summary()]);
+    store.append([model.apply(Change::CopyValue(large.clone()))]).unwrap();
+    store.flush().unwrap();
+    store.upkeep().run(Chore::Checkpoint).unwrap();
+    drop(store);
+    let store = open(&folders.config).unwrap().store;
+    assert!(store.upkeep().status().0.damaged.is_empty());
+    assert_holds(&store, [&large]);
+}
+
+#[test]
+fn every_value_can_be_read_through_crashes_full_disks_and_rot() {
+    for seed in 0..400 {
+        let (machine, mut model, rng) =
+            (Machine::new(seed, 0), Model::default(), &mut ChaCha8Rng::seed_from_u64(seed));
+        let (mut store, mut newest) = (machine.open().unwrap().store, BTreeMap::new());
+        for attempt in 1..80 {
+            let bytes = vec![attempt as u8; rng.random_range(0..3) * rng.random_range(1..1500)];
+            let next = value(rng.random_range(0..12), attempt, &bytes);
+            newest.insert(next.id, next.clone());
+            put(&mut store, &mut model, [next].into_iter());
+            machine.set_full(rng.random_bool(0.2));
+            if rng.random_bool(0.15) {
+                machine.fail_after(rng.random_range(0..4), Failure::Crash);
+            }
+            let ran = store.upkeep().run([Chore::Checkpoint, Chore::Reclaim][rng.random_range(0..2)]);
+            machine.disarm();
+            machine.set_full(false);
+            if ran.is_err() {
+                machine.power_loss();
+                store = machine.open().unwrap().store;
+            }
+            assert_holds(&store, newest.values());
+            if attempt == 70 && newest.values().any(|value| machine.rot_value(value.summary())) {
+                store.upkeep().scrub(&mut |_| Ok(())).unwrap();
+                let damaged = store.upkeep().status().1.values.into_iter();
+                let copies = damaged.map(|lost| model.apply(Change::CopyValue(newest[&lost.id].clone())));
+                store.append(Vec::from_iter(copies)).unwrap();
+                store.flush().unwrap();
+                assert_holds(&store, newest.values());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_damaged_records_table_is_written_again_with_every_value() {
+    let (mut folders, mut model) = (Folders::new(), Model::default());
+    folders.config.sizes = Sizes { segment_bytes: 1 << 16, checkpoint_bytes: 1 << 16 };
+    let (mut store, values) = (
+        open(&folders.config).unwrap().store,
+        [value(1, 1, &[7; 100_000]), value(2, 2, b""), value(4, 3, b"of an added node")],
+    );
+
+    store.append(model.update(5)).unwrap();
+    put(&mut store, &mut model, values.clone().into_iter());
+    store.upkeep().run(Chore::Checkpoint).unwrap();
+    for file in files_in(&folders.config.data.join("records/tables")) {
+        flip(&file, 20);
+    }
+    assert_eq!(scrub(&store), ["records"]);
+    store.rewrite(model.image.records());
+    store.tend().unwrap();
+    store.flush().unwrap();
+    store.upkeep().run(Chore::Checkpoint).unwrap();
+    drop(store);
+    let opened = open(&folders.config).unwrap();
+    assert_eq!((opened.damage, opened.image), (None, model.image));
+    assert_holds(&opened.store, &values);
+}
+
+#[test]
+fn a_start_that_meets_a_bad_record_keeps_the_values_of_its_files_and_of_its_log() {
+    let (machine, mut store, mut model) = crate::witness::trusted_replica(1);
+    let values = [value(1, 1, &[7; 20_000]), value(4, 2, b"in the log")];
+    store.append(model.update(5)).unwrap();
+    put(&mut store, &mut model, values[..1].iter().cloned());
+    store.upkeep().run(Chore::Checkpoint).unwrap();
+    put(&mut store, &mut model, values[..1].iter().cloned());
+    store.upkeep().run(Chore::Checkpoint).unwrap();
+    put(&mut store, &mut model, values[1..].iter().cloned());
+    machine.power_loss();
+    assert!(machine.spoil_record(channel::ChannelName::of_first_node(5)));
+    let opened = machine.open().unwrap();
+    assert!(opened.image.damage.is_some() && opened.image.values == model.image.values);
+    assert_holds(&opened.store, &values);
+}
+
+/// As releases before 0.5.0 stored them.
+pub fn put_in_records(folders: &Folders, values: &[Value]) {
+    let counter = SequenceNumberCounter::default();
+    let config =
+        lsm_tree::Config::new(folders.config.data.join("records"), counter.clone(), Default::default());
+    let tree = config.open().unwrap();
+    counter.set(tree.get_highest_seqno().unwrap() + 1);
+    for value in values {
+        tree.insert(
+            [&[2][..], &value.id.id.0.to_be_bytes()].concat(),
+            borsh::to_vec(value).unwrap(),
+            counter.next(),
+        );
+    }
+    tree.flush_active_memtable(0).unwrap();
+}
+
+#[test]
+fn an_earlier_releases_values_leave_the_records_and_give_their_room_back() {
+    let (folders, store, _) = Folders::filled(1);
+    drop(store);
+    let values = Vec::from_iter((0..200).map(|n| value(5 * n, 1, &[n as u8; 250_000])));
+    put_in_records(&folders, &values);
+    let store = open(&folders.config).unwrap().store;
+    while store.upkeep().is_due(Chore::Reclaim) {
+        assert_holds(&store, &values);
+        store.upkeep().run(Chore::Reclaim).unwrap();
+    }
+    drop(store);
+    let records = files_in(&folders.config.data.join("records/tables"));
+    assert!(records.iter().map(|file| file.metadata().unwrap().len()).sum::<u64>() < 100_000);
+    assert_holds(&open(&folders.config).unwrap().store, &values);
 }

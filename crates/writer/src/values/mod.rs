@@ -4,10 +4,7 @@ mod read;
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use quorum::{
-    Answer, Epoch, MAX_TOTAL_VALUE_BYTES, Refusal, Request, Stamp, Time, Value, ValueId, Vector,
-    check_value_size,
-};
+use quorum::{Answer, Epoch, Refusal, Request, Stamp, Time, Value, ValueId, Vector, check_value_size};
 use rustc_hash::FxHashMap;
 
 use self::read::Read;
@@ -44,14 +41,13 @@ pub(super) struct ValueCalls {
 }
 
 impl ValueCalls {
-    /// `bytes_held` is what three replicas say that all values add up to.
     pub fn put(
         &mut self,
         link: &mut Link,
         ticket: Ticket,
         id: ValueId,
         bytes: Arc<[u8]>,
-        bytes_held: u64,
+        is_over_quota: bool,
     ) -> Result<(), Error> {
         check_value_size(id, bytes.len())?;
         admit(link.has_majority(), self.puts.len(), MAX_PUTS)?;
@@ -61,7 +57,7 @@ impl ValueCalls {
         if !bytes.is_empty() && !link.has_majority_with_room() {
             return Err(Refusal::DisksFull.into());
         }
-        if bytes_held >= MAX_TOTAL_VALUE_BYTES && bytes.len() > self.lengths.get(&id).copied().unwrap_or(0) {
+        if is_over_quota && bytes.len() > self.lengths.get(&id).copied().unwrap_or(0) {
             return Err(Refusal::ValuesFull.into());
         }
         self.lengths.insert(id, bytes.len());
@@ -136,8 +132,11 @@ impl ValueCalls {
     fn begin(&mut self, link: &mut Link, mut put: Put) {
         let request = link.next_id();
         put.call = self.epoch.map(|epoch| {
-            let value =
-                Value { id: put.id, stamp: Stamp { epoch, attempt: request }, bytes: put.bytes.clone() };
+            let value = Value {
+                id: put.id.into(),
+                stamp: Stamp { epoch, attempt: request },
+                bytes: put.bytes.clone(),
+            };
             Call::new(link, Request::PutValues { epoch, values: vec![value] })
         });
         self.bytes_in_flight += put.bytes.len();

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use quorum::{
     Answer, Epoch, MAJORITY, REPLICAS, Refusal, Registers, ReplicaSet, Request, Time, VALUE_BYTES_PER_ANSWER,
-    Value, ValueId, ValueSummary, Vector, doubled, replicas,
+    Value, ValueName, ValueSummary, Vector, doubled, replicas,
 };
 
 use crate::{
@@ -25,7 +25,7 @@ const OVERHEAD_BYTES: usize = 28;
 
 pub(super) struct Read {
     /// Where the page begins. Every value before it is in `held`, and on a majority.
-    from: ValueId,
+    from: ValueName,
     held: Registers,
     stage: Stage,
     /// All fetches share it, so that a late answer still counts.
@@ -33,25 +33,35 @@ pub(super) struct Read {
     progress_at: Time,
     /// How often this page has been listed again.
     tries: u8,
+    /// Those that have left a fetch unanswered, as one with damaged values does. Others are asked first.
+    silent: ReplicaSet,
 }
 
 enum Stage {
     Idle,
     Listing { id: u64, call: Box<Call>, agreed_at: Option<Time> },
     Fetching { page: Page, since: Time },
-    WritingBack { calls: BTreeMap<u64, Call>, end: Option<ValueId> },
+    WritingBack { calls: BTreeMap<u64, Call>, end: Option<ValueName> },
 }
 
 struct Page {
     /// The highest stamp for each id, and who listed it.
-    newest: BTreeMap<ValueId, (ValueSummary, ReplicaSet)>,
-    end: Option<ValueId>,
+    newest: BTreeMap<ValueName, (ValueSummary, ReplicaSet)>,
+    end: Option<ValueName>,
 }
 
 impl Read {
     pub fn new(link: &mut Link) -> Self {
-        let (from, held) = Default::default();
-        Self { from, held, stage: Stage::Idle, fetch_id: link.next_id(), progress_at: link.now, tries: 0 }
+        let (from, held, silent) = Default::default();
+        Self {
+            from,
+            held,
+            stage: Stage::Idle,
+            fetch_id: link.next_id(),
+            progress_at: link.now,
+            tries: 0,
+            silent,
+        }
     }
 
     pub fn awaits(&self, request: u64) -> bool {
@@ -114,7 +124,7 @@ impl Read {
                         end: page.end,
                     }
                 }
-                Stage::Fetching { since, .. } => {
+                Stage::Fetching { since, page } => {
                     // On a thin line, asking again would only queue second copies behind the first.
                     // But if few are sending, their own lines may be the thin ones.
                     let timeout = match replicas().filter(|at| link.peers.is_sending(*at, link.now)).count() {
@@ -125,6 +135,10 @@ impl Read {
                     if link.now < self.progress_at.max(*since) + timeout {
                         return None;
                     }
+                    let missing = page.missing_from(&self.held);
+                    let asked =
+                        Vec::from_iter(missing.filter_map(|value| source_of(value, self.silent, self.tries)));
+                    asked.into_iter().for_each(|replica| self.silent.insert(replica));
                     self.tries = self.tries.saturating_add(1);
                     Stage::Idle
                 }
@@ -147,9 +161,10 @@ impl Read {
     /// Shares the missing values among those that hold them.
     fn fetch(&self, link: &mut Link, page: &Page) {
         let mut shares: [Vec<&ValueSummary>; REPLICAS] = Default::default();
-        for (summary, holders) in page.missing_from(&self.held) {
-            let turn = (summary.id.0 as usize + usize::from(self.tries)) % holders.len();
-            holders.iter().nth(turn).into_iter().for_each(|holder| shares[usize::from(holder)].push(summary));
+        for value in page.missing_from(&self.held) {
+            if let Some(holder) = source_of(value, self.silent, self.tries) {
+                shares[usize::from(holder)].push(&value.0);
+            }
         }
         for (holder, share) in replicas().zip(shares) {
             for batch in in_batches(share, |summary| summary.len as usize) {
@@ -163,7 +178,7 @@ impl Read {
         let in_use = self.held.iter().filter(|value| !value.bytes.is_empty());
         Values {
             epoch: u64::from(epoch.counter) << 32 | epoch.random >> 32,
-            values: in_use.map(|value| (value.id, value.bytes.clone())).collect(),
+            values: in_use.map(|value| (value.id.id, value.bytes.clone())).collect(),
         }
     }
 }
@@ -203,6 +218,12 @@ impl Page {
     }
 }
 
+fn source_of((summary, holders): &(ValueSummary, ReplicaSet), silent: ReplicaSet, tries: u8) -> Option<u8> {
+    let has_others = holders.iter().any(|holder| !silent.contains(holder));
+    let sources = || holders.iter().filter(|holder| !has_others || !silent.contains(*holder));
+    sources().nth((summary.id.id.0 as usize + usize::from(tries)) % sources().count())
+}
+
 fn has_agreed(link: &Link, call: &mut Call) -> bool {
     matches!(call.ending(link), Some(Ending::Agreed))
 }
@@ -225,7 +246,7 @@ fn listed(link: &mut Link, id: u64, call: &mut Call, agreed_at: &mut Option<Time
 fn write_backs(
     link: &mut Link,
     epoch: Epoch,
-    from: ValueId,
+    from: ValueName,
     page: &Page,
     held: &Registers,
 ) -> BTreeMap<u64, Call> {

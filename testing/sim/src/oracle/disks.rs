@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use channel::{ChannelName, ChannelState, HistoryRow};
 use quorum::{
-    Change, Channel, Gap, History, Image, MAJORITY, Meta, Place, REPLICAS, Registers, ReplicaSet, Vector,
-    Write, replicas,
+    Change, Channel, Gap, History, Image, MAJORITY, Meta, Place, REPLICAS, Registers, ReplicaSet,
+    ValueSummary, Vector, Write, replicas,
 };
 
 use super::{Oracle, holds_fact, holds_state, results::Known, values::first_lacking};
@@ -16,7 +16,7 @@ use crate::settle::Pending;
 pub struct Disk {
     pub(super) meta: Meta,
     pub(super) channels: BTreeMap<ChannelName, Arc<Channel>>,
-    pub(super) values: Registers,
+    pub(super) values: Registers<ValueSummary>,
     /// False for a new disk, and from a fault that may have lost data until the replica is trusted again.
     pub(super) sound: bool,
     /// If it has lost data, it may not know.
@@ -112,7 +112,7 @@ impl Oracle {
                 disk.meta = meta;
             }
             disk.channels.extend(write.channel.clone().map(|record| (record.id, record)));
-            write.value.iter().for_each(|value| _ = disk.values.merge(value.clone()));
+            write.value.iter().for_each(|value| _ = disk.values.merge(value.summary()));
         }
         let is_ours = disk.meta.birth == self.birth;
         self.note_lineage(index);
@@ -235,6 +235,12 @@ impl Oracle {
                 .map(|row| (*id, (row.number, row.seq)))
         });
         rows.collect()
+    }
+
+    pub fn values_on_every_disk(&self) -> Vec<ValueSummary> {
+        let is_everywhere =
+            |put: &ValueSummary| self.disks.iter().all(|disk| disk.sound && !disk.values.lacks(put));
+        self.values.newest.iter().map(|value| value.summary()).filter(is_everywhere).collect()
     }
 
     /// Whether the image holds all that is true.

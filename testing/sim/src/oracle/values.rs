@@ -4,7 +4,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use quorum::{
-    Address, Body, Epoch, MAJORITY, Message, Registers, ReplicaSet, Request, Stamp, Value, ValueId, Vector,
+    Address, Body, Epoch, MAJORITY, Message, Registers, ReplicaSet, Request, Stamp, Value, ValueId,
+    ValueName, ValueSummary, Vector,
 };
 use rustc_hash::FxHashMap;
 use writer::{Error, Reply, Values};
@@ -17,14 +18,14 @@ pub(super) struct ValueTruth {
     /// In the order in which they were asked for.
     puts: Vec<Put>,
     /// The place among `puts` of each that has been sent.
-    stamped: BTreeMap<(ValueId, Stamp), usize>,
+    stamped: BTreeMap<(ValueName, Stamp), usize>,
     requests: FxHashMap<(Address, u64), Sent>,
     /// The newest that is saved, or that a read has returned.
     pub newest: Registers,
     /// The newest that was saved under each epoch.
     saved_under: BTreeMap<Epoch, Registers>,
     /// For each read, its epoch and the highest stamps that what it returned can have had.
-    reads: Vec<(Epoch, BTreeMap<ValueId, Stamp>)>,
+    reads: Vec<(Epoch, BTreeMap<ValueName, Stamp>)>,
     /// The highest epoch that a read has returned, and to whom.
     highest_read: (u64, u64),
     acknowledged: usize,
@@ -32,7 +33,7 @@ pub(super) struct ValueTruth {
 
 struct Put {
     client: u64,
-    id: ValueId,
+    id: ValueName,
     /// The allocation tells one empty put from another.
     bytes: Arc<[u8]>,
 }
@@ -49,7 +50,7 @@ impl ValueTruth {
     }
 
     /// Each put for the id that has been sent, by rising stamp.
-    fn sent(&self, id: ValueId) -> impl Iterator<Item = (Stamp, usize)> {
+    fn sent(&self, id: ValueName) -> impl Iterator<Item = (Stamp, usize)> {
         let from_id = self.stamped.range((id, Stamp::default())..);
         from_id.take_while(move |(key, _)| key.0 == id).map(|(key, place)| (key.1, *place))
     }
@@ -66,7 +67,7 @@ impl Oracle {
     }
 
     pub(super) fn put_asked(&mut self, client: u64, id: ValueId, bytes: Arc<[u8]>) {
-        self.values.puts.push(Put { client, id, bytes });
+        self.values.puts.push(Put { client, id: id.into(), bytes });
     }
 
     /// Puts are judged in their writer's order. They leave replica by replica, so a later one may leave first.
@@ -158,7 +159,7 @@ impl Oracle {
         earlier.for_each(|value| _ = owed.merge(value.clone()));
 
         let mut returned: BTreeMap<_, _> = truth.puts.iter().map(|put| (put.id, Arc::default())).collect();
-        returned.extend(read.values.iter().cloned());
+        returned.extend(read.values.iter().map(|(id, bytes)| ((*id).into(), bytes.clone())));
         let mut highest = BTreeMap::new();
         for (id, bytes) in returned {
             let least = owed.get(id).map(|value| value.stamp);
@@ -193,6 +194,6 @@ impl Oracle {
 }
 
 /// The first of `owed` that is neither held nor replaced.
-pub(super) fn first_lacking<'a>(held: &Registers, owed: &'a Registers) -> Option<&'a Value> {
+pub(super) fn first_lacking<'a>(held: &Registers<ValueSummary>, owed: &'a Registers) -> Option<&'a Value> {
     owed.iter().find(|value| held.lacks(&value.summary()))
 }

@@ -1,0 +1,45 @@
+//! How the room on a replica's disk is shared among the nodes' values.
+
+/// The quota of all nodes together on the smallest disks, and what any one may take while the others leave room.
+pub const BASE_VALUE_QUOTA: u64 = 4 << 30;
+/// The most that a writer may put beyond its quota when it must, such as the record that lets it free other values.
+pub const VALUE_RESERVE_BYTES: u64 = BASE_VALUE_QUOTA / 8;
+
+/// Once a node's values add up to this, its writer lets none grow.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
+pub struct ValueQuota(pub u64);
+
+impl ValueQuota {
+    /// `room` is what all values and the free space come to. Half of it is left for history, and for the bytes of
+    /// replaced values that have yet to be given back.
+    ///
+    /// With equal parts alone, adding nodes that store nothing would stop one that has been running.
+    pub fn of_one(nodes: u64, room: u64, others_bytes: u64) -> Self {
+        let of_all = (room / 2).max(BASE_VALUE_QUOTA);
+        let unclaimed = (of_all / 2).saturating_sub(others_bytes);
+        Self((of_all / nodes.max(1)).max(unclaimed.min(BASE_VALUE_QUOTA)))
+    }
+
+    pub fn with_reserve(self) -> u64 {
+        self.0 + (self.0 / 8).min(VALUE_RESERVE_BYTES)
+    }
+
+    /// A writer stops at its reserve, give or take what it sends between two pings. A replica stops any other here.
+    pub fn hard_limit(self) -> u64 {
+        self.0 + 2 * (self.with_reserve() - self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_sure_of_an_equal_part_and_may_borrow_up_to_the_base() {
+        let gib = |nodes, room: u64, others: u64| ValueQuota::of_one(nodes, room << 30, others << 30).0 >> 30;
+        assert_eq!([gib(1, 0, 0), gib(1, 400, 0), gib(10, 400, 300)], [4, 200, 20]);
+        assert_eq!([gib(100, 400, 0), gib(100, 400, 97), gib(100, 400, 300)], [4, 3, 2]);
+    }
+}

@@ -1,0 +1,233 @@
+//! The bytes of the nodes' values, which stay in memory only until the next checkpoint.
+//!
+//! A checkpoint writes them to files of their own, and the records table says where each lies. So neither a start
+//! nor a merge reads them. A value is a register in which the highest stamp wins, so the table may hold one that is
+//! newer than its checkpoint: replaying the log over it ends in the same value.
+//!
+//! Whatever changes the index runs under [`Upkeep::writing_records`](crate::Upkeep), and no lock here is held over the disk.
+
+mod index;
+mod tidying;
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use parking_lot::{Mutex, RwLock};
+use quorum::{Unreadable, Value, ValueName, ValueSummary};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub(crate) use self::index::Filed;
+use self::index::{Bytes, Index, Location};
+use crate::{
+    Result,
+    medium::{Disk, Pacer},
+};
+
+/// Giving back the waste in a file takes room for the rest of it, which a full disk must still have.
+const FILE_BYTES: usize = 8 << 20;
+/// Named to the replica at a time, which asks several times a second.
+const DAMAGED_AT_A_TIME: usize = 256;
+/// So that a pass of the scrub comes back to the log and the records within a minute or so.
+const SCRUBBED_IN_A_PASS: u64 = 256 << 20;
+/// The log's thread waits for at most this many to be looked up.
+const AT_A_TURN: usize = 256;
+
+pub(crate) struct Values {
+    disk: Arc<dyn Disk>,
+    /// The newest puts, until they are in the index. It is all that the log's thread touches.
+    recent: Mutex<FxHashMap<ValueName, Value>>,
+    index: RwLock<Index>,
+    damage_found: AtomicU64,
+    scrub_from: AtomicU64,
+}
+
+impl Values {
+    pub fn open(disk: Arc<dyn Disk>, filed: Vec<Filed>) -> Result<Self> {
+        let index = Index::of(filed, disk.value_files()?);
+        Ok(Self {
+            disk,
+            recent: Mutex::default(),
+            damage_found: AtomicU64::new((!index.damaged.is_empty()).into()),
+            scrub_from: AtomicU64::default(),
+            index: RwLock::new(index),
+        })
+    }
+
+    pub fn add(&self, value: Value) {
+        let _replaced = self.recent.lock().insert(value.id, value);
+    }
+
+    pub fn read(&self, id: ValueName) -> std::result::Result<Option<Value>, Unreadable> {
+        loop {
+            // Memory first: a value leaves it only after reaching the index.
+            if let Some(value) = self.recent.lock().get(&id) {
+                return Ok(Some(value.clone()));
+            }
+            let Some(filed) = self.index.read().get(id).cloned() else { return Ok(None) };
+            let location = match &filed.bytes {
+                Bytes::InRecord(bytes) => return Ok(Some(filed.with(bytes.clone()))),
+                Bytes::InFile(location) => *location,
+            };
+            let bytes =
+                self.disk.read_value_file(location.file, location.range(), None).or(Err(Unreadable))?;
+            if location.holds(&bytes) {
+                self.note_sound(&filed);
+                return Ok(Some(filed.with(bytes.into())));
+            }
+            // Its file may have gone from under the reader.
+            if self.note_damaged(&filed) {
+                return Err(Unreadable);
+            }
+        }
+    }
+
+    /// A read that failed may succeed later.
+    fn note_sound(&self, value: &Filed) {
+        if self.index.read().damaged.contains(&value.id) {
+            let mut index = self.index.write();
+            if index.still_has(value) {
+                index.damaged.remove(&value.id);
+            }
+        }
+    }
+
+    /// False if the value no longer lies there.
+    fn note_damaged(&self, value: &Filed) -> bool {
+        let mut index = self.index.write();
+        let is_current = index.still_has(value);
+        if is_current && index.damaged.insert(value.id) && index.damaged.len() == 1 {
+            tracing::warn!(value = ?value.id, "a value is damaged, and will be copied from the others");
+            self.damage_found.fetch_add(1, Relaxed);
+        }
+        is_current
+    }
+
+    /// Some of those that are damaged, and have not been put or copied again.
+    pub fn damaged(&self) -> Vec<ValueSummary> {
+        let index = self.index.read();
+        let unmended = index.damaged.iter().filter(|id| !self.recent.lock().contains_key(id));
+        unmended.filter_map(|id| index.get(*id)).take(DAMAGED_AT_A_TIME).map(Filed::summary).collect()
+    }
+
+    pub fn damage_found(&self) -> u64 {
+        self.damage_found.load(Relaxed)
+    }
+
+    /// Takes puts that the log has flushed out of memory. It may be called again after a failure, and passes over
+    /// what it has written already and what has been overtaken.
+    pub fn file<'a>(&self, values: impl Iterator<Item = &'a Value>) -> Result<()> {
+        let is_in_memory =
+            |value: &Value| self.recent.lock().get(&value.id).is_some_and(|own| own.stamp == value.stamp);
+        let is_newer =
+            |value: &Value| self.index.read().get(value.id).is_none_or(|own| own.stamp < value.stamp);
+        let mut wanted = Vec::from_iter(values.filter(|value| is_newer(value) || is_in_memory(value)));
+        wanted.sort_unstable_by_key(|value| value.id);
+        self.write(&wanted, |written| {
+            for some in written.chunks(AT_A_TURN) {
+                let mut recent = self.recent.lock();
+                for value in some {
+                    if recent.get(&value.id).is_some_and(|own| own.stamp == value.stamp) {
+                        recent.remove(&value.id);
+                    }
+                }
+            }
+        })
+    }
+
+    /// Writes the values to new files, and points the index there. `filed` hears of each file's.
+    fn write(&self, mut values: &[&Value], filed: impl Fn(&[&Value])) -> Result<()> {
+        while !values.is_empty() {
+            let (file, mut len, mut entries) = (self.index.read().next_file, 0, Vec::new());
+            while let Some(Value { id, stamp, bytes }) =
+                values.get(entries.len()).filter(|_| len < FILE_BYTES)
+            {
+                let location =
+                    Location { file, offset: len as u32, len: bytes.len() as u32, checksum: xxh3_64(bytes) };
+                len += bytes.len();
+                let bytes =
+                    if bytes.is_empty() { Bytes::InRecord(Arc::default()) } else { Bytes::InFile(location) };
+                entries.push(Filed { id: *id, stamp: *stamp, bytes });
+            }
+            let written = values.split_off(..entries.len()).expect("each entry is of a value");
+            if len > 0 {
+                self.disk
+                    .write_value_file(file, &Vec::from_iter(written.iter().map(|value| &*value.bytes)))?;
+            }
+            let mut index = self.index.write();
+            if len > 0 {
+                index.files.entry(file).or_default().len = len as u64;
+                index.next_file += 1;
+            }
+            index.unrecorded.extend(entries.iter().map(|entry| entry.id));
+            entries.into_iter().for_each(|entry| index.insert(entry));
+            drop(index);
+            filed(written);
+        }
+        Ok(())
+    }
+
+    /// Has `commit` write, in the order of their ids, the entries that the records table lacks, or all of them.
+    pub fn record(&self, all: bool, commit: impl FnOnce(&[Filed]) -> Result<()>) -> Result<()> {
+        let entries = {
+            let index = self.index.read();
+            let ids =
+                if all { Vec::from_iter(index.ids()) } else { index.unrecorded.iter().copied().collect() };
+            Vec::from_iter(ids.into_iter().filter_map(|id| index.get(id).cloned()))
+        };
+        commit(&entries)?;
+        self.index.write().unrecorded.clear();
+        Ok(())
+    }
+
+    /// The sound values in a file. The others are noted as damaged.
+    fn read_file(&self, file: u64, pace: Option<&mut Pacer<'_>>) -> Result<Vec<(Filed, Value)>> {
+        let located = |value: Filed| Some((value.location()?, value));
+        let values = Vec::from_iter(self.index.read().within(file).into_iter().filter_map(located));
+        let Some(end) = values.iter().map(|(location, _)| location.range().end).max() else {
+            return Ok(Vec::new());
+        };
+        let (bytes, mut sound) = (self.disk.read_value_file(file, 0..end, pace)?, Vec::new());
+        for (location, filed) in values {
+            if location.holds(&bytes[location.range()]) {
+                self.note_sound(&filed);
+                sound.push((filed.clone(), filed.with(bytes[location.range()].into())));
+            } else {
+                self.note_damaged(&filed);
+            }
+        }
+        Ok(sound)
+    }
+
+    /// Verifies the next files, from beneath any cache.
+    pub fn scrub(&self, pace: &mut Pacer<'_>) -> Result<()> {
+        let (files, mut bytes) = (self.scrub_order(), 0);
+        for (file, len) in files {
+            self.read_file(file, Some(pace))?;
+            self.scrub_from.store(file + 1, Relaxed);
+            bytes += len;
+            if bytes >= SCRUBBED_IN_A_PASS {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The first pass begins at a place that moves with each new file. Otherwise a replica that restarts often would
+    /// never reach the last ones.
+    fn scrub_order(&self) -> Vec<(u64, u64)> {
+        let index = self.index.read();
+        let from = match self.scrub_from.load(Relaxed) {
+            0 => xxh3_64(&index.next_file.to_le_bytes()) % index.next_file.max(1),
+            from => from,
+        };
+        index
+            .files
+            .range(from..)
+            .chain(index.files.range(..from))
+            .map(|(file, usage)| (*file, usage.len))
+            .collect()
+    }
+}
