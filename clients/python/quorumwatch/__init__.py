@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import grpc
 
-from quorumwatch._connection import OPTIONS, credentials
+from quorumwatch._connection import credentials, options
 from quorumwatch._errors import Closing, Error, Fenced, Refused, StaleTicket, Unknown, typed_errors
 from quorumwatch._tickets import Tickets
 from quorumwatch.v1 import gateway_pb2 as pb
@@ -20,7 +20,7 @@ Message = TypeVar("Message")
 
 def connect(address: str, bundle: Path) -> grpc.Channel:
     """A mutual TLS channel to the gateway at host:port, with the keys in the node's bundle."""
-    return grpc.secure_channel(address, credentials(bundle), OPTIONS)
+    return grpc.secure_channel(address, credentials(bundle), options(bundle))
 
 
 def _stream(messages: Iterable[Message]) -> Iterator[Message]:

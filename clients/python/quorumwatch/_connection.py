@@ -4,9 +4,7 @@ from pathlib import Path
 
 import grpc
 
-OPTIONS = [
-    # Certificates name roles, not hosts.
-    ("grpc.ssl_target_name_override", "node.quorumwatch"),
+_OPTIONS = [
     # The default back-off would keep a node waiting long after its gateway has restarted.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 500),
@@ -17,6 +15,13 @@ OPTIONS = [
     ("grpc.keepalive_permit_without_calls", 1),
     ("grpc.http2.max_pings_without_data", 0),
 ]
+
+
+def options(bundle: Path) -> list[tuple[str, str | int]]:
+    # Certificates name nodes, not hosts. An added node's bundle has the name that only its own gateway shows.
+    own = bundle / "gateway-name"
+    name = own.read_text("utf-8-sig").strip() if own.exists() else "node.quorumwatch"
+    return [("grpc.ssl_target_name_override", name), *_OPTIONS]
 
 
 def credentials(bundle: Path) -> grpc.ChannelCredentials:

@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import grpc
 
-from quorumwatch._connection import OPTIONS, credentials
+from quorumwatch._connection import credentials, options
 from quorumwatch._errors import typed_errors
 from quorumwatch._order import Queues
 from quorumwatch._tickets import Tickets
@@ -20,7 +20,7 @@ Message = TypeVar("Message")
 
 def connect(address: str, bundle: Path) -> grpc.aio.Channel:
     """A mutual TLS channel to the gateway at host:port. Call it in the event loop that will use it."""
-    return grpc.aio.secure_channel(address, credentials(bundle), OPTIONS)
+    return grpc.aio.secure_channel(address, credentials(bundle), options(bundle))
 
 
 async def _call(call: Awaitable[Message]) -> Message:

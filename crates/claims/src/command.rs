@@ -34,7 +34,7 @@ pub enum Command {
     SetRead(ChannelName, bool),
     SetClose(ChannelName, CloseStatus<Arc<Story>>),
     ForgetFindings(ChannelName),
-    SetUnfunded(u64),
+    SetUnfunded(std::collections::BTreeMap<channel::NodeId, u64>),
     Beat(Heartbeat),
     /// For the other replicas' engines.
     Tell(Vec<u8>),

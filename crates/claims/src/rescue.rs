@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bitcoin::Txid;
 use bitcoin::hashes::Hash;
-use channel::{ChannelName, PaymentHash, Preimage};
+use channel::{ChannelName, NodeId, PaymentHash, Preimage};
 use consensus::Notice;
 use quorum::{Channel, Confirmed, Fact, MAJORITY, Time, TransactionKind};
 use signer::{PaymentKey, Signer};
@@ -74,6 +74,11 @@ impl Rescue {
         let mut rescue = Self { engine, signer, by_hash, confirmed: BTreeMap::new() };
         preimages.into_iter().for_each(|preimage| rescue.learn(preimage));
         rescue
+    }
+
+    /// Also sweeps what pays this added node on channels that no record has. It must come before the first tick.
+    pub fn watch_for(&mut self, node: NodeId) {
+        self.engine.strays.watch_for(node);
     }
 
     /// The one that its tasks must be run with.

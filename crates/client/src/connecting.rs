@@ -4,7 +4,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use channel::Preimage;
 use quorum::Role;
-use wire::ClusterId;
+use wire::Identity;
 use writer::Succession;
 
 use crate::{
@@ -19,7 +19,7 @@ pub struct Connecting {
     writer: Writer,
     /// Where to remember the cluster's birth, unless it is there already.
     memory: Option<PathBuf>,
-    cluster: ClusterId,
+    identity: Identity,
     backup_folder: PathBuf,
 }
 
@@ -34,7 +34,7 @@ impl Connecting {
         Ok(Self {
             writer: Writer(Operator::on(thread)),
             memory: known.is_none().then_some(memory),
-            cluster: config.identity.cluster,
+            identity: config.identity,
             backup_folder: config.backup.clone(),
         })
     }
@@ -48,7 +48,7 @@ impl Connecting {
         }
         let client = &self.writer.thread;
         if client.backup.get().is_none() {
-            let origin = Origin::new(self.cluster, birth);
+            let origin = Origin::new(self.identity.cluster, birth, &self.identity.member.to_string());
             _ = client.backup.set(Keeper::start(Arc::downgrade(client), &self.backup_folder, origin)?);
         }
         Ok(self.writer.clone())

@@ -50,7 +50,7 @@ pub use pending::Pending;
 pub use policy::{Limits, OverLimit, Undefended};
 pub use quorum::{
     BASE_VALUE_QUOTA, Birth, Channel, Cover, Decision, Fact, FailedHtlc, MAX_VALUE_BYTES, MAX_VALUES,
-    OnChain, Refusal, SignError, Status, UnclaimedHtlc, VALUE_RESERVE_BYTES, ValueId, Verdict,
+    NodeReport, OnChain, Refusal, SignError, Status, UnclaimedHtlc, VALUE_RESERVE_BYTES, ValueId, Verdict,
 };
 pub use tenure::Tenure;
 pub use wire::ClientConfig;

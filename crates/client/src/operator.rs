@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorum::{REPLICAS, Role};
+use quorum::{NodeReport, REPLICAS, Role};
 use writer::{Operation, Reply};
 
 use crate::{
@@ -133,10 +133,21 @@ impl Operator {
     /// One replica's account of itself.
     pub fn status_of(&self, replica: u8) -> Pending<Status> {
         if usize::from(replica) >= REPLICAS {
-            return Pending::refused(Refusal::BadRequest(format!("there is no replica {replica}")));
+            return no_such(replica);
         }
         self.thread.submit(Operation::Status { replica }, |reply| match reply {
             Reply::Status(status) => Some(Ok(*status)),
+            _ => None,
+        })
+    }
+
+    /// What one replica knows of each node. A node's bundle is told only of itself.
+    pub fn nodes_of(&self, replica: u8) -> Pending<Vec<NodeReport>> {
+        if usize::from(replica) >= REPLICAS {
+            return no_such(replica);
+        }
+        self.thread.submit(Operation::Nodes { replica }, |reply| match reply {
+            Reply::Nodes(nodes) => Some(Ok(nodes)),
             _ => None,
         })
     }
@@ -181,4 +192,8 @@ impl Operator {
     pub(crate) fn connect_error(&self, cause: Error) -> ConnectError {
         ConnectError::Cluster { cause, links: Box::new(self.link_errors()) }
     }
+}
+
+fn no_such<T>(replica: u8) -> Pending<T> {
+    Pending::refused(Refusal::BadRequest(format!("there is no replica {replica}")))
 }

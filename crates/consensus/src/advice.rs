@@ -1,21 +1,16 @@
 //! What a replica tells the writer, from which the writer decides which steps and forwards to admit.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use channel::ChannelName;
+use channel::{ChannelName, NodeId};
 use policy::Limits;
 use quorum::{
     Advice, Answer, Channel, Cover, DiskStatus, HistoryReport, Image, Inquiry, Insight, Outlook, Time,
 };
 
-use super::{core::Core, hashes::received_by};
+use super::{core::Core, hashes::received_by, rota::Rota};
 use crate::job::ReplyTo;
 
-/// In each answer to a ping, so a new writer learns of 5,000 a second.
-const PAGE: usize = 256;
 /// The closed channels in one outlook, and their hashes. Either takes about 100 µs.
 const CLOSED_PER_PAGE: usize = 256;
 const HASHES_PER_PAGE: usize = 4096;
@@ -31,12 +26,10 @@ pub(super) struct Adviser {
     unpaid_htlcs_an_hour: Option<u64>,
     /// The open channels that had half of their limit of HTLCs when they last changed, and how many.
     nearly_full: BTreeMap<ChannelName, u64>,
-    pub unfunded_channels: u64,
+    pub unfunded_channels: BTreeMap<NodeId, u64>,
     /// The watcher's last report, and when it came.
     cover: Option<(Time, Cover)>,
-    misfunded: BTreeSet<ChannelName>,
-    /// Pages go round.
-    listed_up_to: ChannelName,
+    misfunded: Rota,
     closed: ClosedList,
 }
 
@@ -103,11 +96,14 @@ impl Adviser {
         self.cover = cover.zip(lag).map(|both| (now, aged(both)));
     }
 
-    pub fn history_report(&self) -> HistoryReport {
+    pub fn history_report(&self, names: RangeInclusive<ChannelName>) -> HistoryReport {
         let max_past_htlcs = self.limits().max_past_htlcs;
-        let near =
-            self.nearly_full.iter().filter(|(_, count)| HistoryReport::is_near(**count, max_past_htlcs));
-        let fullest = near.clone().max_by_key(|(_, count)| **count).map(|(id, count)| (id.id.0, *count));
+        let near = self
+            .nearly_full
+            .range(names)
+            .filter(|(_, count)| HistoryReport::is_near(**count, max_past_htlcs));
+        let fullest =
+            near.clone().max_by_key(|(_, count)| **count).map(|(id, count)| (id.to_string(), *count));
         HistoryReport { max_past_htlcs, channels_near_limit: near.count() as u64, fullest }
     }
 
@@ -119,7 +115,7 @@ impl Adviser {
             self.nearly_full.remove(&record.id);
         }
         if record.is_closing() {
-            self.misfunded.remove(&record.id);
+            self.misfunded.channels.remove(&record.id);
         }
         if record.is_closing() || self.closed.places.contains_key(&record.id) {
             self.note_closed(record);
@@ -128,7 +124,7 @@ impl Adviser {
 
     pub fn note_misfunded(&mut self, record: &Channel) {
         if !record.is_closing() {
-            self.misfunded.insert(record.id);
+            self.misfunded.channels.insert(record.id);
         }
         self.note_closed(record);
     }
@@ -137,18 +133,18 @@ impl Adviser {
         if record.pruned { self.closed.remove(record.id) } else { self.closed.list(record) }
     }
 
-    pub fn next_advice(&mut self, (value_bytes, value_quota): (u64, quorum::ValueQuota)) -> Advice {
-        let from = self.listed_up_to;
-        let page = self.misfunded.range(from..).chain(self.misfunded.range(..from)).take(PAGE);
-        let misfunded: Vec<_> = page.copied().collect();
-        self.listed_up_to = misfunded.last().copied().unwrap_or_default();
+    pub fn next_advice(
+        &mut self,
+        node: NodeId,
+        (value_bytes, value_quota): (u64, quorum::ValueQuota),
+    ) -> Advice {
         Advice {
             limits: self.limits(),
-            unfunded_channels: self.unfunded_channels,
+            unfunded_channels: self.unfunded_channels.get(&node).copied().unwrap_or(0),
             value_bytes,
             value_quota,
             unpaid_htlcs_an_hour: self.unpaid_htlcs_an_hour,
-            misfunded,
+            misfunded: self.misfunded.next_page(node),
         }
     }
 }

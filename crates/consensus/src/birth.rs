@@ -56,7 +56,7 @@ impl Unborn {
 impl Replica {
     pub fn lineage(&self) -> Lineage {
         let (Meta { birth, rejoined, origin, .. }, blank) = (self.core.image.meta, self.core.is_lost());
-        Lineage { birth, rejoined, blank, holds_channels: self.core.census.channels() > 0, origin }
+        Lineage { birth, rejoined, blank, holds_channels: self.core.census.all.channels() > 0, origin }
     }
 
     /// A client that has yet to learn the cluster's birth may ask, and sees it in the answer.

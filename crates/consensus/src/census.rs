@@ -2,11 +2,21 @@
 
 use std::collections::BTreeSet;
 
-use channel::ChannelName;
+use channel::{ChannelName, NodeId};
 use quorum::Channel;
+use rustc_hash::FxHashMap;
 
 #[derive(Default)]
 pub(super) struct Census {
+    pub all: Counts,
+    pub by_node: FxHashMap<NodeId, Counts>,
+    pub forked: BTreeSet<ChannelName>,
+    /// Those with a proof of more than they have ever accepted.
+    pub unexplained: BTreeSet<ChannelName>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Counts {
     pub open: u64,
     pub sealed: u64,
     pub frozen: u64,
@@ -14,12 +24,13 @@ pub(super) struct Census {
     pub updates_saved: u64,
     pub outdated: u64,
     pub wholly_lost: u64,
-    pub forked: BTreeSet<ChannelName>,
-    /// Those with a proof of more than they have ever accepted.
-    pub unexplained: BTreeSet<ChannelName>,
 }
 
 impl Census {
+    pub fn of(&self, node: NodeId) -> Counts {
+        self.by_node.get(&node).copied().unwrap_or_default()
+    }
+
     pub fn replace(&mut self, before: &Channel, after: &Channel) {
         self.count(before, u64::wrapping_sub);
         if before.is_forked() {
@@ -35,6 +46,13 @@ impl Census {
         self.unexplained.extend((!record.explains(record.proven)).then_some(record.id));
     }
 
+    fn count(&mut self, record: &Channel, change: fn(u64, u64) -> u64) {
+        self.all.count(record, change);
+        self.by_node.entry(record.id.node).or_default().count(record, change);
+    }
+}
+
+impl Counts {
     pub fn channels(&self) -> u64 {
         self.open + self.sealed + self.frozen + self.pruned
     }

@@ -1,12 +1,10 @@
-//! What the operator may decide, and what a replica shows the operator to decide by.
+//! What the operator may decide.
 
 use channel::NodeId;
-use quorum::{Answer, Decision, Promises, RecoveryStatus, Time};
+use quorum::{Answer, Decision, Promises};
 
-use super::{Replica, rejoin_quorum::Lack};
+use super::Replica;
 use crate::job::ReplyTo;
-
-const FORKS_NAMED: usize = 10;
 
 impl Replica {
     /// A decision that does not apply changes nothing, which the status in the answer shows.
@@ -21,22 +19,5 @@ impl Replica {
         }
         let status = Box::new(self.status(self.core.now));
         self.core.answer(reply, Answer::Status(status));
-    }
-
-    pub(super) fn recovery_status(&self, now: Time) -> RecoveryStatus {
-        let core = &self.core;
-        RecoveryStatus {
-            run: Some(core.run),
-            awaits_replace: core.lack == Some(Lack::Replacement) && core.is_lost() && !core.is_replaced,
-            is_replaced: core.is_replaced,
-            is_unwitnessed: core.is_unwitnessed && !core.image.meta.blank,
-            twins: self.twins.known(core, now),
-            strangers: self.strangers.iter().collect(),
-            behind: core.image.meta.tripwire.tripped().map(|loss| loss.channel.id.0),
-            outdated_channels: core.census.outdated,
-            forked_channels: core.census.forked.len() as u64,
-            first_forked: core.census.forked.iter().take(FORKS_NAMED).map(|id| id.id.0).collect(),
-            proof_wait_ms: self.proof_wait.left().map(|left| left.as_millis() as u64),
-        }
     }
 }

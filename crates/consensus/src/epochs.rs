@@ -9,6 +9,7 @@ use channel::NodeId;
 use quorum::{Answer, Epoch, Promises, Refusal, Time};
 
 use super::core::Core;
+use crate::{Action, Notice};
 
 /// At this pace five replicas that are all pushed without a pause need over two years to use up the counter.
 const PER_STEP: Duration = Duration::from_millis(100);
@@ -48,16 +49,20 @@ impl Core {
 
     pub fn raise_promises(&mut self, node: NodeId, to: Promises) {
         if let Some(change) = self.image.raising(node, to) {
+            if node != NodeId::FIRST && !self.image.added_nodes.contains_key(&node) {
+                self.effects.now.push(Action::Notify(Notice::AddedNode(node)));
+            }
             self.commit(change);
         }
     }
 
-    /// A peer knows that writer to have been announced.
+    /// A peer knows that writer to have been announced. That a node exists, or is removed, is worth a write.
     pub fn hear_of_writer(&mut self, node: NodeId, writer: Epoch) {
         let known = self.announced_to_peers.entry(node).or_default();
         *known = writer.max(*known);
-        if writer == Epoch::LAST && self.trusted.anything() {
-            self.raise_promises(node, Promises::REMOVED);
+        let is_new = node != NodeId::FIRST && !self.image.added_nodes.contains_key(&node);
+        if (is_new || writer == Epoch::LAST) && self.trusted.anything() && self.disk.takes_updates() {
+            self.raise_promises(node, Promises { promised: writer, announced: writer });
         }
     }
 

@@ -10,6 +10,7 @@ mod birth;
 mod catch_up;
 mod census;
 mod change_log;
+mod contacts;
 mod core;
 mod decisions;
 mod demand;
@@ -45,6 +46,7 @@ mod rota;
 mod rounds;
 mod saving;
 mod source;
+mod status;
 mod surroundings;
 mod suspicions;
 mod tripwire;
@@ -121,6 +123,7 @@ pub struct Replica {
     chain: ChainStatus,
     settings: SettingsReport,
     pulses: vitals::Pulses,
+    contacts: contacts::Contacts,
 }
 
 impl Replica {
@@ -161,14 +164,17 @@ impl Replica {
             facts: facts::Incoming::default(),
             demand: demand::Demand::default(),
             saving: saving::Saving::default(),
-            events: EventLog::new(core.run, core.census.pruned),
+            events: EventLog::new(core.run, &core.census),
             findings: on_chain::Findings::default(),
             chain: ChainStatus::default(),
             settings: SettingsReport::default(),
             pulses: vitals::Pulses::default(),
+            contacts: contacts::Contacts::default(),
             core,
         };
         tripwire::tell_watcher(&mut replica.core);
+        let Core { effects, image, .. } = &mut replica.core;
+        effects.now.extend(image.added_nodes.keys().map(|node| Action::Notify(Notice::AddedNode(*node))));
         if replica.core.image.meta.birth.is_some() {
             birth::take_up_birth(&mut replica.core);
             if !proven {

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use channel::ChannelName;
+use channel::{ChannelName, NodeId};
 use quorum::{
     Answer, ChainStatus, Change, Channel, CloseStatus, Cursor, Event, FirstBids, OnChain, Story, Time,
     Unpaid, prefix,
@@ -113,7 +113,7 @@ impl Replica {
     /// For a channel that is pruned, or whose close a reorg has undone.
     pub fn forget_findings(&mut self, channel: ChannelName) {
         if self.findings.is_final(channel) && self.core.record(channel).pruned {
-            self.events.note_told_and_pruned();
+            self.events.note_told_and_pruned(channel.node);
         }
         self.findings.told.remove(&channel);
         self.findings.closes.remove(&channel);
@@ -133,7 +133,7 @@ impl Replica {
         }
         // One that never closed on chain has nothing to tell.
         if !self.findings.is_final(id) && !self.core.record(id).pruned {
-            self.events.note_told_and_pruned();
+            self.events.note_told_and_pruned(id.node);
         }
         self.core.prune(id, self.findings.closes.get(&id).and_then(CloseStatus::confirmed).map(Arc::as_ref));
     }
@@ -161,8 +161,8 @@ impl Replica {
     }
 
     /// What a client that has come this far is sent next. It leaves out the failures that a preimage has overtaken.
-    pub fn events_after(&self, cursor: Cursor) -> Answer {
-        self.events.after(cursor, |event| match event {
+    pub fn events_after(&self, node: NodeId, cursor: Cursor) -> Answer {
+        self.events.after(node, cursor, |event| match event {
             Event::HtlcFailed { htlc, .. } => !self.core.hashes.has_preimage(&htlc.payment_hash),
             Event::HtlcUnclaimed { htlc, .. } => !self.core.hashes.has_preimage(&htlc.payment_hash),
             _ => true,

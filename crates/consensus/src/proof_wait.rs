@@ -53,7 +53,7 @@ impl ProofWait {
     fn end_if_due(&mut self, core: &mut Core) {
         let Some(left) = self.left.filter(|_| core.trusted.every_channel()) else { return };
         // A new cluster has nothing to close from old data. Values count, since they may hold a node's channels.
-        let is_new = core.census.channels() == 0 && core.image.values.bytes() == 0;
+        let is_new = core.census.all.channels() == 0 && core.image.values.bytes() == 0;
         if left.is_zero() || (is_new && !self.is_witnessed) {
             self.end(core);
         }

@@ -1,6 +1,6 @@
 //! Hands each request to the role that answers it.
 
-use quorum::{Address, Answer, Head, Refusal, Request, Setback};
+use quorum::{Address, Answer, Head, Loss, Refusal, Request, Setback};
 
 use super::{
     Replica, acceptor, advice, exclusion, facts, hung, kinship, mender, orders::Order, source, suspicions,
@@ -49,11 +49,18 @@ impl Replica {
                 }
             }
             Request::Status => {
-                let status = Box::new(self.status(self.core.now));
+                let status = Box::new(self.status_for(asker.node, self.core.now));
                 self.core.answer_now(reply, Answer::Status(status));
             }
+            Request::Nodes => {
+                let now = core.now;
+                let nodes =
+                    asker.node.map_or_else(|| self.nodes(now), |own| vec![self.node_report(now, own)]);
+                // After the flush, since it confirms a removal.
+                self.core.answer(reply, Answer::Nodes(nodes));
+            }
             Request::Events { after } => {
-                let events = self.events_after(after);
+                let events = self.events_after(reply.node, after);
                 self.core.answer(reply, events)
             }
             Request::Close { channel, .. } if suspicions::is_behind_on(core, channel) => {
@@ -150,8 +157,13 @@ impl Replica {
         let (has_room, height) = (!self.core.disk.is_full, self.core.height.own);
         let advice = matches!(reply.to, Address::Client(_))
             .then(|| values::use_and_quota(&self.core, reply.node))
-            .map(|values| self.core.adviser.next_advice(values).into());
-        let (events, promised) = (self.events.end(), self.core.promises(reply.node).promised);
+            .map(|values| self.core.adviser.next_advice(reply.node, values).into());
+        let (events, promised) = (self.events.end(reply.node), self.core.promises(reply.node).promised);
+        // A client needs only to know that there is one, and the channel may be another node's.
+        let shown = |loss| match reply.to {
+            Address::Replica(_) => loss,
+            Address::Client(_) => Loss { channel: Default::default(), proven: Default::default(), ..loss },
+        };
         let unheard = self.exclusion.unheard(&self.core);
         let endorsement = self.core.endorse(&reply.vector);
         self.core.answer_now(
@@ -166,9 +178,9 @@ impl Replica {
                 unheard,
                 advice,
                 load: self.demand.load,
-                tombstones: self.events.tombstones(self.core.census.pruned),
+                tombstones: self.events.tombstones(reply.node, &self.core.census),
                 doubts_channels: !self.core.trusted.every_channel(),
-                loss: self.core.image.meta.tripwire.tripped().map(Box::new),
+                loss: self.core.image.meta.tripwire.tripped().map(|loss| Box::new(shown(loss))),
                 has_accepted_a_loss: self.core.image.meta.setback == Setback::Marked,
                 proof_wait_ms: self.proof_wait.left().map_or(0, |left| left.as_millis() as u32),
             },

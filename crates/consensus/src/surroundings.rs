@@ -1,12 +1,10 @@
-//! What the shell and the chain watcher tell the replica, and the status that sums it all up.
+//! What the shell and the chain watcher tell the replica.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use channel::ChannelName;
+use channel::{ChannelName, NodeId};
 use policy::Limits;
-use quorum::{
-    ChainStatus, DiskStatus, Event, Gaps, RecoveryStatus, Request, SettingsReport, Status, Time, Trust,
-};
+use quorum::{ChainStatus, DiskStatus, Event, Gaps, Request, SettingsReport, Time};
 use signer::Signer;
 
 use super::Replica;
@@ -24,11 +22,6 @@ impl Replica {
     /// The chain watcher is running.
     pub fn hear_watcher(&mut self, now: Time) {
         self.pulses.hear_watcher(now);
-    }
-
-    /// A ping has come from the node's writer. Only the shell can tell that from an operator's.
-    pub fn hear_node(&mut self, now: Time) {
-        self.pulses.hear_node(now);
     }
 
     /// Only for the status.
@@ -87,53 +80,13 @@ impl Replica {
         self.core.adviser.set_cover(now, cover, behind_by);
     }
 
-    /// How many channels that a counterparty funds were looked for on the chain, and not found.
-    pub fn set_unfunded(&mut self, channels: u64) {
+    /// How many of each node's channels that a counterparty funds were looked for on the chain, and not found.
+    pub fn set_unfunded(&mut self, channels: BTreeMap<NodeId, u64>) {
         self.core.adviser.unfunded_channels = channels;
     }
 
     /// `signer` differs from the last only in where it pays. It must share its birth, and be the one that runs the jobs.
     pub fn set_settings(&mut self, signer: Arc<Signer>, settings: SettingsReport) {
         (self.core.signer, self.settings) = (signer, settings);
-    }
-
-    pub fn status(&self, now: Time) -> Status {
-        let (core, census) = (&self.core, &self.core.census);
-        let mut chain = self.chain.clone();
-        let recovery = self.recovery_status(now);
-        // No close can be seen of a channel that is wholly lost, so its alarm would never end, and would hide all others.
-        let outdated_channels = census.outdated - census.wholly_lost;
-        let lasting = RecoveryStatus { outdated_channels, ..recovery.clone() }.alarms();
-        chain.alarms.extend(self.settings.differences.iter().cloned().chain(lasting));
-        chain.alarms.extend(self.mender.alarms());
-        Status {
-            replica: core.index,
-            version: Some(env!("CARGO_PKG_VERSION").to_owned()),
-            birth: core.image.meta.birth,
-            trust: match (&self.unborn, &self.rejoin) {
-                (Some(unborn), _) => unborn.report(core),
-                (_, Some(rejoin)) => rejoin.report(core),
-                (None, None) => Trust::Trusted,
-            },
-            incarnation: core.vector().of(core.index).counter,
-            epoch: core.image.meta.announced.counter,
-            open: census.open,
-            sealed: census.sealed,
-            frozen: census.frozen,
-            pruned: census.pruned,
-            updates_saved: census.updates_saved,
-            values: core.image.values.in_use(),
-            value_bytes: core.image.values.bytes(),
-            value_quota_percent: super::values::highest_percent_of_quota(core),
-            lag_ms: self.catch_up.current_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
-            live_peers: self.live_peers(now),
-            excluded: core.image.meta.excluded.iter().collect(),
-            chain,
-            settings: self.settings.clone(),
-            disk: core.disk.clone(),
-            history: core.adviser.history_report(),
-            vitals: self.pulses.report(now, self.freezer.stalled_since()),
-            recovery,
-        }
     }
 }

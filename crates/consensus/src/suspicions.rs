@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use channel::ChannelName;
+use channel::{ChannelName, NodeId};
 use quorum::{Answer, Channel, Event, MAX_PROOFS, Proof, Proven, Refusal, Time, Verdict};
 
 use super::{
@@ -14,19 +14,33 @@ use super::{
 };
 use crate::{Replica, job::ReplyTo};
 
-/// Past this a proof is not kept, and its sender asks again.
+/// Past this only a node's first proof is kept. The sender of any other asks again.
 const MAX_SUSPICIONS: usize = 1024;
 /// Few enough that closes and penalties do not queue behind them.
 const MAX_LOOKS: usize = 16;
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// A node can make any replica lag, and then prove that to it. So it may hold others' closes in vain only this often.
+const DISCREDIT: Duration = Duration::from_secs(10);
 
 /// The proofs that this replica's records do not reach, and that no look has settled yet.
 #[derive(Default)]
-pub(super) struct Suspicions(BTreeMap<ChannelName, Suspicion>);
+pub(super) struct Suspicions {
+    open: BTreeMap<ChannelName, Suspicion>,
+    /// The nodes of which one has come to nothing.
+    discredited_until: BTreeMap<NodeId, Time>,
+}
 
 struct Suspicion {
     proven: Proven,
     stage: Stage,
+    holds: Holds,
+}
+
+/// Whose closes wait for it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Holds {
+    EveryNode,
+    OwnNode,
 }
 
 #[derive(Clone, Copy)]
@@ -38,16 +52,20 @@ enum Stage {
 
 impl Suspicions {
     fn raise(&mut self, id: ChannelName, proven: Proven, now: Time) {
-        if self.0.len() < MAX_SUSPICIONS || self.0.contains_key(&id) {
-            let held = self.0.entry(id).or_insert(Suspicion { proven, stage: Stage::Due(now) });
+        let is_first = self.open.range(id.node.channels()).next().is_none();
+        if self.open.len() < MAX_SUSPICIONS || is_first || self.open.contains_key(&id) {
+            let is_discredited = self.discredited_until.get(&id.node).is_some_and(|until| now < *until);
+            let holds = if is_discredited { Holds::OwnNode } else { Holds::EveryNode };
+            let held = self.open.entry(id).or_insert(Suspicion { proven, stage: Stage::Due(now), holds });
             held.proven = held.proven.merged(proven);
         }
     }
 }
 
-/// Whether this replica gives no vote on any freeze for now.
-pub(super) fn holds_closes(core: &Core) -> bool {
-    !core.suspicions.0.is_empty() || !core.census.unexplained.is_empty()
+/// Whether this replica gives no vote on any freeze of that node's for now.
+pub(super) fn holds_closes(core: &Core, node: NodeId) -> bool {
+    core.suspicions.open.iter().any(|(id, one)| one.holds == Holds::EveryNode || id.node == node)
+        || !core.census.unexplained.is_empty()
 }
 
 /// Whether the channel is proven to have come further than this store shows.
@@ -58,7 +76,7 @@ pub(super) fn is_behind_on(core: &Core, id: ChannelName) -> bool {
 /// Whether this replica gives no share for a new update of the channel. Counts order only one history, so an update
 /// on top of an old state would start a second.
 pub(super) fn holds_updates(core: &Core, id: ChannelName) -> bool {
-    is_behind_on(core, id) || core.suspicions.0.contains_key(&id)
+    is_behind_on(core, id) || core.suspicions.open.contains_key(&id)
 }
 
 /// Answers with the gravest verdict, or has the node ask again until each proof is settled.
@@ -99,16 +117,20 @@ pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
     if let Some(&id) = core.census.unexplained.first() {
         core.suspicions.raise(id, core.record(id).proven, core.now);
     }
-    let Core { suspicions: Suspicions(all), image, .. } = core;
-    all.retain(|id, suspicion| {
-        matches!(suspicion.stage, Stage::LookingFor(_))
-            || !image.channels.get(id).is_some_and(|record| record.reaches(suspicion.proven))
-    });
+    let Core { suspicions: Suspicions { open: all, discredited_until }, image, now, .. } = core;
+    let is_answered = |id: &ChannelName, suspicion: &mut Suspicion| {
+        matches!(suspicion.stage, Stage::Due(_))
+            && image.channels.get(id).is_some_and(|record| record.reaches(suspicion.proven))
+    };
+    discredited_until.extend(all.extract_if(.., is_answered).map(|(id, _)| (id.node, *now + DISCREDIT)));
     let may_look = core.trusted.anything();
     let looking = all.values().filter(|suspicion| matches!(suspicion.stage, Stage::LookingFor(_))).count();
-    let due =
-        all.iter_mut().filter(|(_, one)| may_look && matches!(one.stage, Stage::Due(at) if at <= core.now));
-    for (id, suspicion) in due.take(MAX_LOOKS - looking) {
+    let mut due = Vec::from_iter(all.iter_mut().filter_map(|(id, one)| match one.stage {
+        Stage::Due(at) if may_look && at <= core.now => Some((at, id, one)),
+        _ => None,
+    }));
+    due.sort_by_key(|(at, _, one)| (one.holds, *at));
+    for (_, id, suspicion) in due.into_iter().take(MAX_LOOKS - looking) {
         suspicion.stage = Stage::LookingFor(suspicion.proven);
         rounds.queue(*id, Purpose::Suspicion, Phase::Look { trusted_only: true });
     }
@@ -118,14 +140,18 @@ impl Replica {
     /// `view` is that of three trusted replicas, or `None` if they did not answer.
     pub(super) fn settle_suspicion(&mut self, id: ChannelName, view: Option<Channel>) {
         let core = &mut self.core;
-        let Some(suspicion) = core.suspicions.0.get_mut(&id) else { return };
+        let Some(suspicion) = core.suspicions.open.get_mut(&id) else { return };
         let Stage::LookingFor(proven) = suspicion.stage else { return };
         suspicion.stage = Stage::Due(core.now + LOOK_AGAIN_AFTER);
         let Some(view) = view else { return };
-        if suspicion.proven == proven {
-            core.suspicions.0.remove(&id);
-        }
         let is_explained = view.explains(proven) || core.image.meta.setback.may_have_lost(&view);
+        if is_explained {
+            suspicion.holds = Holds::OwnNode;
+            core.suspicions.discredited_until.insert(id.node, core.now + DISCREDIT);
+        }
+        if suspicion.proven == proven {
+            core.suspicions.open.remove(&id);
+        }
         // A full disk copies no state, and must not hold its votes for ever over a proof that it has kept.
         if is_explained && (!view.reaches(proven) || core.census.unexplained.contains(&id)) {
             forks::keep_explained(core, id, proven);

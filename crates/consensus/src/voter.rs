@@ -90,7 +90,7 @@ fn promise(core: &mut Core, reply: ReplyTo, channel: ChannelName, seal: Seal) ->
         return false;
     }
     // A freeze is for ever, so none may happen at a state that returning stores would show to be old.
-    if suspicions::holds_closes(core) {
+    if suspicions::holds_closes(core, channel.node) {
         core.answer_now(reply, Answer::Behind);
         return false;
     }

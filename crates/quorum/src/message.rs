@@ -17,8 +17,9 @@ use signer::{
 
 use crate::{
     Ballot, Birth, Channel, ChannelBrief, CloseKind, Damage, Epoch, Event, Fact, Gap, GivenShares, Inquiry,
-    Insight, Intent, Lineage, Loss, OnChain, PromisesByNode, Proof, RecordId, RecordSummary, ReplicaSet,
-    Rows, Stamp, Status, Summary, Value, ValueName, ValueQuota, ValueSummary, Vector, Verdict, extensible,
+    Insight, Intent, Lineage, Loss, NodeReport, OnChain, PromisesByNode, Proof, RecordId, RecordSummary,
+    ReplicaSet, Rows, Stamp, Status, Summary, Value, ValueName, ValueQuota, ValueSummary, Vector, Verdict,
+    extensible,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -203,6 +204,8 @@ pub enum Request {
         /// `None` for a channel that is not open.
         tip: Option<Box<Position>>,
     } = 53,
+    /// A node is told only of itself.
+    Nodes = 70,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -333,6 +336,7 @@ pub enum Answer {
     Insight(Insight) = 48,
     /// The veto is flushed here.
     Vetoed = 53,
+    Nodes(Vec<NodeReport>) = 70,
 }
 
 /// How many channels a replica has pruned. After a restart it tells the events of all others again.

@@ -48,6 +48,20 @@ pub enum Event<C = ChannelName> {
 }
 
 impl Event {
+    /// Whose it is. An alarm about the whole cluster is the first node's, whose events operators read too.
+    pub fn node(&self) -> NodeId {
+        match self {
+            Self::Alarm { channel: None, .. } => NodeId::FIRST,
+            Self::Alarm { channel: Some(channel), .. }
+            | Self::Frozen { channel, .. }
+            | Self::FundingSpent { channel, .. }
+            | Self::Preimage { channel, .. }
+            | Self::Resolved { channel }
+            | Self::HtlcFailed { channel, .. }
+            | Self::HtlcUnclaimed { channel, .. } => channel.node,
+        }
+    }
+
     /// As that node names its channels. `None` if it is another's.
     pub fn seen_by(self, node: NodeId) -> Option<Event<ChannelId>> {
         let own = |channel: ChannelName| channel.id_at(node);
@@ -212,8 +226,8 @@ pub struct HistoryReport {
     /// The limit in force on this replica.
     pub max_past_htlcs: u64,
     pub channels_near_limit: u64,
-    /// The id of the one among them that has had the most, and its count.
-    pub fullest: Option<(u64, u64)>,
+    /// The name of the one among them that has had the most, and its count.
+    pub fullest: Option<(String, u64)>,
 }
 
 impl HistoryReport {
@@ -231,6 +245,7 @@ pub struct Vitals {
     pub watcher_silent_ms: u64,
     /// For how long channels have waited to be frozen while none was.
     pub freezer_stalled_ms: u64,
+    /// The asker's own node, or for an operator any.
     pub node: NodeContact,
     /// Its machine's clock, in Unix seconds.
     pub clock: Option<u64>,
@@ -267,13 +282,13 @@ pub struct RecoveryStatus {
     /// The peers whose stores are of another cluster that the first release formed.
     pub strangers: Vec<u8>,
     /// The channel whose proof has shown this store to be behind, and so lost.
-    pub behind: Option<u64>,
+    pub behind: Option<String>,
     /// Channels whose commitment is proven to be revoked, and is never published.
     pub outdated_channels: u64,
     /// Those among them that have two histories.
     pub forked_channels: u64,
-    /// The lowest ids of those.
-    pub first_forked: Vec<u64>,
+    /// The lowest names of those.
+    pub first_forked: Vec<String>,
     /// How much longer closes that nobody ordered wait for a proof, after a blackout.
     pub proof_wait_ms: Option<u64>,
 }
@@ -284,8 +299,7 @@ impl RecoveryStatus {
     }
 
     fn fork_alarm(&self) -> Option<String> {
-        let named: Vec<_> =
-            self.first_forked.iter().map(|id| ChannelName::of_first_node(*id).to_string()).collect();
+        let named = &self.first_forked;
         let rest = if self.forked_channels > named.len() as u64 { " and more" } else { "" };
         (self.forked_channels > 0).then(|| {
             format!(
@@ -298,11 +312,10 @@ impl RecoveryStatus {
     }
 
     fn loss_alarm(&self) -> Option<String> {
-        match (self.behind, self.outdated_channels) {
+        match (&self.behind, self.outdated_channels) {
             (Some(channel), _) => Some(format!(
-                "The cluster is behind: channel {} is proven to have had a later state than the stores hold. \
-                 No update is saved and none of our commitments is published, on any channel.",
-                ChannelName::of_first_node(channel)
+                "The cluster is behind: channel {channel} is proven to have had a later state than the stores hold. \
+                 No update is saved and none of our commitments is published, on any channel."
             )),
             (None, 0) => None,
             (None, channels) => Some(format!(

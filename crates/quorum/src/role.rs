@@ -37,7 +37,7 @@ impl Request {
             Self::Close { channel, kind: CloseKind::Ordered, .. }
             | Self::List { from: channel, .. }
             | Self::OnChain(channel) => role == Role::Operator || owns(channel),
-            Self::Events { .. } | Self::Relay(_) => role != Role::Replica,
+            Self::Events { .. } | Self::Nodes | Self::Relay(_) => role != Role::Replica,
 
             // The operator's.
             Self::Found(_) | Self::Decide(_) => role == Role::Operator,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use client::{BACKUP_PREFIX, Backup, Birth};
+use client::{BACKUP_PREFIX, Backup, Birth, NodeId, Origin};
 use signer::{Seed, Signer};
 use wire::{ClusterId, ReplicaConfig};
 
@@ -15,6 +15,7 @@ use crate::text::{count, quoted};
 pub struct NamedBackup {
     pub path: PathBuf,
     pub birth: Option<Birth>,
+    pub node: NodeId,
     pub contents: Backup,
 }
 
@@ -30,9 +31,16 @@ impl NamedBackup {
                 "{path} is a backup of cluster {theirs}, and this is {cluster}"
             );
         }
-        let by_name = || path.file_name()?.to_str()?.strip_prefix(BACKUP_PREFIX)?.parse().ok();
-        let birth = contents.origin.as_ref().map(|origin| origin.birth).or_else(by_name);
-        Ok(Self { path, birth, contents })
+        let by_name = || Origin::in_file_name(path.file_name()?.to_str()?);
+        let origin = contents.origin.as_ref().map(|origin| (origin.birth, origin.node.as_str()));
+        let (birth, node) = origin.or_else(by_name).unzip();
+        Ok(Self { birth, node: node.map_or(NodeId::FIRST, NodeId::named), path, contents })
+    }
+
+    /// A folder may hold those of many nodes.
+    pub fn load_all(path: &Path, cluster: ClusterId) -> anyhow::Result<Vec<Self>> {
+        let files = if path.is_dir() { files_in(path)? } else { vec![path.to_owned()] };
+        files.iter().map(|file| Self::load(file, cluster)).collect()
     }
 
     pub fn damage(&self) -> Option<String> {
@@ -43,16 +51,22 @@ impl NamedBackup {
 }
 
 fn only_file_in(folder: &Path) -> anyhow::Result<PathBuf> {
-    let entries = fs::read_dir(folder).with_context(|| format!("cannot list {}", quoted(folder)))?.flatten();
-    let files = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(BACKUP_PREFIX));
-    match &*Vec::from_iter(files.map(|entry| entry.path())) {
+    match &*files_in(folder)? {
         [only] => Ok(only.clone()),
-        [] => bail!(
-            "{} holds no file named {BACKUP_PREFIX}*. The node keeps one in its folder `backup`",
-            quoted(folder)
-        ),
         several => bail!("{} holds several backups, so name one: {several:?}", quoted(folder)),
     }
+}
+
+fn files_in(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(folder).with_context(|| format!("cannot list {}", quoted(folder)))?.flatten();
+    let files = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(BACKUP_PREFIX));
+    let files = Vec::from_iter(files.map(|entry| entry.path()));
+    ensure!(
+        !files.is_empty(),
+        "{} holds no file named {BACKUP_PREFIX}*. The node keeps one in its folder `backup`",
+        quoted(folder)
+    );
+    Ok(files)
 }
 
 pub fn signer_of(config: &ReplicaConfig, birth: Option<Birth>) -> Signer {

@@ -2,10 +2,11 @@
 
 use std::{collections::HashMap, path::PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bitcoin::{OutPoint, Txid, hashes::Hash};
-use channel::{ChannelId, Funding};
+use channel::{ChannelId, Funding, NodeId};
 use client::{ChannelBrief, Operator};
+use futures_util::future::select_ok;
 use wire::ClientConfig;
 
 use crate::channel_names::ChannelRef;
@@ -26,6 +27,35 @@ impl Bundle {
         let config = self.load()?;
         let operator = Operator::connect(&config).await?;
         Ok((config, operator))
+    }
+}
+
+/// For a command that is about one node's channels.
+#[derive(clap::Args)]
+pub struct OfNode {
+    #[command(flatten)]
+    pub bundle: Bundle,
+    /// Whose channels [default: the bundle's own node, or the first]
+    #[arg(long, global = true, value_name = "NAME")]
+    pub node: Option<String>,
+}
+
+impl OfNode {
+    /// A mistyped name would otherwise pass for a node with no channels.
+    pub async fn connect(&self) -> anyhow::Result<(ClientConfig, Operator)> {
+        let (config, operator) = self.bundle.connect().await?;
+        let Some(name) = &self.node else { return Ok((config, operator)) };
+        let node = NodeId::named(name);
+        let knows = async |replica| {
+            let reports = operator.nodes_of(replica).await.unwrap_or_default();
+            reports.into_iter().find(|report| report.node == node).ok_or(())
+        };
+        let is_known = select_ok(quorum::replicas().map(|replica| Box::pin(knows(replica)))).await.is_ok();
+        ensure!(
+            is_known,
+            "no replica that answers knows a node {name:?} for this bundle. See `quorumwatch node list`"
+        );
+        Ok((config, operator.of_node(node)))
     }
 }
 

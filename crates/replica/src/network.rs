@@ -110,6 +110,9 @@ async fn converse(
         routes.point(route(from), &link);
     }
     debug!(%peer, "connected");
+    if let Member::AddedNode(name) = peer {
+        replica.drive(|machine, _| machine.name_node(name.id(), name.to_string()));
+    }
     let answer_here = || routes.point(route(from), &link);
     let is_writer = connection.purpose() == Purpose::Writer;
     let mut admitted = Vec::new();
@@ -146,7 +149,12 @@ fn take_frames(
     while let Some((id, frame)) = frames.next_frame() {
         let is_page = matches!(
             frame,
-            Ok((_, Body::Request(Request::List { .. } | Request::Events { .. } | Request::Decide(_))))
+            Ok((
+                _,
+                Body::Request(
+                    Request::List { .. } | Request::Events { .. } | Request::Decide(_) | Request::Nodes
+                )
+            ))
         );
         pages += usize::from(is_page);
         let screened = if is_page && pages > PAGES_PER_READ {
@@ -170,11 +178,11 @@ fn take_frames(
     if is_writer && frames.has_backlog {
         replica.drive(|machine, now| machine.hear_of_backlog(now));
     }
-    if let Some(birth) = pinged_as.filter(|_| is_writer) {
+    if let Some((birth, node)) = pinged_as.zip(role.node()).filter(|_| is_writer) {
         replica.drive(|machine, now| {
             // A node of another birth saves nothing here, however well it reaches us.
             if birth.zip(machine.image().meta.birth).is_none_or(|(its, ours)| its == ours) {
-                machine.hear_node(now);
+                machine.hear_node(now, node);
             }
         });
     }

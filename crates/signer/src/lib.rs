@@ -14,6 +14,7 @@ mod certificate;
 mod check;
 mod close;
 mod lock;
+mod node_secrets;
 pub mod onchain;
 mod payment;
 mod recall;
@@ -26,6 +27,7 @@ mod voucher;
 
 pub use certificate::{Certificate, Motion};
 pub use close::{MAX_CLOSING_FEE_SAT, SignError};
+pub use node_secrets::NodeSecrets;
 pub use payment::{PaymentKey, PaymentScripts};
 pub use recall::Recalled;
 pub use release::{Attempt, LockedRelease, LockedSignatures, Release};

@@ -1,15 +1,15 @@
-//! The keys that the counterparty's commitments pay. A channel's is one of a thousand that derive from the seed
-//! alone, so our balance can be found on the chain when all else is lost.
+//! The keys that the counterparty's commitments pay. A channel's is one of a few that derive from the seed
+//! and its node's name alone, so our balance can be found on the chain when all else is lost.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{ScriptBuf, secp256k1::SecretKey};
-use channel::{Basepoints, ChannelName, Point, Side, SideSecrets, curve, tx};
+use channel::{Basepoints, ChannelName, NodeId, Point, Side, SideSecrets, curve, tx};
 use parking_lot::Mutex;
 
-use crate::Signer;
+use crate::{Signer, node_secrets::FIXED_KEYS_OF_ADDED_NODE};
 
-/// Changing this changes the key of every open channel.
+/// The first node's. Changing this changes the key of every open channel.
 const FIXED_KEYS: u16 = 1_000;
 
 /// They take 15 ms to derive, and a process makes many signers from one seed.
@@ -17,7 +17,9 @@ static FIXED_SCRIPTS: Mutex<Option<Arc<PaymentScripts>>> = Mutex::new(None);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PaymentKey {
+    /// One of the first node's.
     Fixed(u16),
+    OfAddedNode(NodeId, u16),
     /// A channel that was opened before release 0.5.0 has its own.
     Own(ChannelName),
 }
@@ -27,7 +29,11 @@ pub type PaymentScripts = BTreeMap<ScriptBuf, PaymentKey>;
 
 impl PaymentKey {
     fn fixed_for(channel: ChannelName) -> Self {
-        Self::Fixed((channel.folded() % u64::from(FIXED_KEYS)) as u16)
+        let index = |keys| (channel.id.0 % u64::from(keys)) as u16;
+        match channel.node {
+            NodeId::FIRST => Self::Fixed(index(FIXED_KEYS)),
+            node => Self::OfAddedNode(node, index(FIXED_KEYS_OF_ADDED_NODE)),
+        }
     }
 }
 
@@ -51,6 +57,7 @@ impl Signer {
         tx::payment_script(self.payment_point(key)).to_p2wsh()
     }
 
+    /// The first node's.
     pub fn fixed_payment_scripts(&self) -> Arc<PaymentScripts> {
         let entry = |key| (self.payment_script(key), key);
         let mut known = FIXED_SCRIPTS.lock();
@@ -77,6 +84,7 @@ impl Signer {
                 SideSecrets::from_hash(Side::Holder, hasher.update(&index.to_le_bytes()).finalize_xof())
                     .payment
             }
+            PaymentKey::OfAddedNode(node, index) => self.node_secrets().payment_secret(node, index),
             PaymentKey::Own(channel) => self.secrets(channel).payment,
         }
     }

@@ -3,16 +3,17 @@
 use std::sync::{Arc, OnceLock};
 
 use bitcoin::{Script, ScriptBuf};
-use channel::{ChannelName, Cores, Point, Revocation, Side, SideSecrets};
+use channel::{ChannelName, Cores, NodeId, Point, Revocation, Side, SideSecrets};
 use zeroize::Zeroizing;
 
-use crate::{REPLICAS, Seed, onchain::FeeKey, upcoming::UpcomingByChannel};
+use crate::{NodeSecrets, REPLICAS, Seed, onchain::FeeKey, upcoming::UpcomingByChannel};
 
-type Key = Zeroizing<[u8; 32]>;
+pub(crate) type Key = Zeroizing<[u8; 32]>;
 
 /// The keys of all that can prove a cluster to be behind. No two births share them.
 #[derive(Clone, PartialEq)]
 pub(crate) struct BirthKeys {
+    birth: Option<[u8; 16]>,
     pub channels: Key,
     pub receipts: Key,
 }
@@ -26,6 +27,7 @@ pub struct Signer {
     root_keys: BirthKeys,
     birth_keys: Arc<OnceLock<BirthKeys>>,
     pub(crate) fixed_payment_key: Key,
+    node_secrets: NodeSecrets,
     pub(crate) share_key: Key,
     pub(crate) signatures_key: Key,
     pub(crate) vote_key: Key,
@@ -49,11 +51,13 @@ impl Signer {
             is_sweep_agreed: true,
             // Changing the label of the channel keys or the payment keys loses the funds of every open channel.
             root_keys: BirthKeys {
+                birth: None,
                 channels: derive("quorumwatch v1 channel keys"),
                 receipts: derive("quorumwatch v1 receipts"),
             },
             birth_keys: Arc::default(),
             fixed_payment_key: derive("quorumwatch v1 fixed payment keys"),
+            node_secrets: NodeSecrets::new(seed),
             share_key: derive("quorumwatch v1 release shares"),
             signatures_key: derive("quorumwatch v1 locked signatures"),
             vote_key: derive("quorumwatch v1 freeze votes"),
@@ -72,10 +76,15 @@ impl Signer {
         let material = Zeroizing::new([&self.root_keys.channels[..], &birth].concat());
         let derive = |label| Key::new(blake3::derive_key(label, &material));
         let keys = BirthKeys {
+            birth: Some(birth),
             channels: derive("quorumwatch v1 channel keys of a birth"),
             receipts: derive("quorumwatch v1 receipts of a birth"),
         };
         assert!(*self.birth_keys.get_or_init(|| keys.clone()) == keys, "a signer serves one birth");
+    }
+
+    pub fn node_secrets(&self) -> &NodeSecrets {
+        &self.node_secrets
     }
 
     pub(crate) fn birth_keys(&self) -> &BirthKeys {
@@ -124,6 +133,9 @@ impl Signer {
 
     /// Its payment key is the channel's own, which a new channel does not use.
     pub(crate) fn secrets(&self, channel: ChannelName) -> SideSecrets {
+        if channel.node != NodeId::FIRST {
+            return self.node_secrets.of_channel(self.birth_keys().birth, channel);
+        }
         let key = &self.birth_keys().channels;
         let output = blake3::Hasher::new_keyed(key).update(channel.encoded(&mut [0; _])).finalize_xof();
         SideSecrets::from_hash(Side::Holder, output)

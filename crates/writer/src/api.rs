@@ -8,8 +8,8 @@ use channel::{
 };
 use policy::Limits;
 use quorum::{
-    Birth, ChannelBrief, Cover, Decision, Epoch, Fact, Lineage, OnChain, Refusal, Status, ValueId, Vector,
-    Verdict,
+    Birth, ChannelBrief, Cover, Decision, Epoch, Fact, Lineage, NodeReport, OnChain, Refusal, Status,
+    ValueId, Vector, Verdict,
 };
 
 use crate::View;
@@ -99,6 +99,9 @@ pub enum Operation {
     Status {
         replica: u8,
     },
+    Nodes {
+        replica: u8,
+    },
     Lineage {
         replica: u8,
     },
@@ -182,6 +185,7 @@ pub enum Reply {
     List(Vec<ChannelBrief>),
     Status(Box<Status>),
     Lineage(Box<Lineage>),
+    Nodes(Vec<NodeReport>),
     ValueSaved,
     Values(Values),
 }

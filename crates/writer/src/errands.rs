@@ -118,6 +118,7 @@ impl Errands {
             }
             Answer::AnnouncementSigned(signature) => Ok(Reply::AnnouncementSigned(signature)),
             Answer::Status(status) => Ok(Reply::Status(status)),
+            Answer::Nodes(nodes) => Ok(Reply::Nodes(nodes)),
             Answer::Lineage(lineage) => Ok(Reply::Lineage(lineage)),
             Answer::Sealed => Err(Error::Closing),
             Answer::Refused(refusal) if !matches!(refusal, Refusal::NoMajority | Refusal::Overloaded) => {

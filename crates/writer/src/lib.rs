@@ -204,7 +204,8 @@ impl Writer {
         if let Answer::Superseded { promised, announced } = answer {
             self.takeover.superseded(link, promised, announced);
         }
-        if let Some(announced) = writer.filter(|_| counts) {
+        // A removed node gets only refusals, and so may never learn the birth.
+        if let Some(announced) = writer.filter(|writer| counts || (*writer == Epoch::LAST && !is_stranger)) {
             self.takeover.hear_of_writer(link, announced);
         }
         match answer {
@@ -488,6 +489,10 @@ impl Writer {
             Operation::List { from, limit } => return self.queries.list(link, ticket, from, limit),
             Operation::Lineage { replica } => {
                 self.errands.submit_to(link, ticket, replica, Request::Lineage);
+                return Ok(());
+            }
+            Operation::Nodes { replica } => {
+                self.errands.submit_to(link, ticket, replica, Request::Nodes);
                 return Ok(());
             }
             Operation::Found(founders) => {

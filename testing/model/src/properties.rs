@@ -6,6 +6,10 @@ use crate::{Bounds, Rules};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Property {
+    /// A writer that is fenced or removed saves and closes nothing.
+    OneWriter,
+    /// One node's takeover fences no other's writer.
+    NodesApart,
     /// No certificate names a state whose secret is out, or ever comes out.
     NeverRevoked,
     /// Every freeze ends alike: at one state, or at none.

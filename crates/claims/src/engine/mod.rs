@@ -98,7 +98,7 @@ impl Engine {
             sweep_script: signer.sweep_script().to_owned(),
             fee_script: signer.fee_script().to_owned(),
             channels: Channels::default(),
-            strays: Strays::new(signer.fixed_payment_scripts()),
+            strays: Strays::new(signer),
             tracker: Tracker::default(),
             forecast: Forecast::default(),
             gauge: Gauge::default(),
@@ -159,6 +159,7 @@ impl Engine {
                     .filter(|record| record.frozen().is_some());
                 Vec::from_iter(frozen.map(|record| record.id)).into_iter().for_each(|id| self.refresh(id));
             }
+            Notice::AddedNode(node) => self.strays.watch_for(node),
             Notice::ProofWaitOver => self.end_proof_wait(),
             Notice::LateHtlcs { id, htlcs } => self.set_late_htlcs(id, htlcs),
             Notice::Saving(is_saving) => self.set_saving(is_saving),

@@ -19,7 +19,7 @@ const NEAR_DEADLINE: u32 = 2;
 pub(super) struct Reporter {
     last: ChainStatus,
     at: Option<Time>,
-    unfunded: u64,
+    unfunded: std::collections::BTreeMap<channel::NodeId, u64>,
     raised: Vec<Alarm>,
 }
 
@@ -36,7 +36,7 @@ impl Engine {
         }
         self.reporter.at = Some(self.now);
         let unfunded = self.unfunded();
-        if std::mem::replace(&mut self.reporter.unfunded, unfunded) != unfunded {
+        if std::mem::replace(&mut self.reporter.unfunded, unfunded.clone()) != unfunded {
             self.command(Command::SetUnfunded(unfunded));
         }
 

@@ -184,9 +184,9 @@ impl Engine {
         })
     }
 
-    /// How many of them a peer was to fund. Closing one makes room no sooner than abandoning it would. Its deadline
+    /// How many of each node's a peer was to fund. Closing one makes room no sooner than abandoning it would. Its deadline
     /// keeps that from beginning anew with each restart.
-    pub(crate) fn unfunded(&self) -> u64 {
+    pub(crate) fn unfunded(&self) -> BTreeMap<channel::NodeId, u64> {
         let height = self.tracker.height();
         let takes_room = |lack: &Lack, record: &Channel| {
             record.seal.as_ref().is_none_or(|seal| {
@@ -194,9 +194,13 @@ impl Engine {
             })
         };
         let confirmed = self.lacking_funding().filter(|(lack, ..)| lack.seen.is_some());
-        confirmed
-            .filter(|(lack, record, state)| !state.params.holder_is_funder && takes_room(lack, record))
-            .count() as u64
+        let mut counts = BTreeMap::new();
+        for (lack, record, state) in confirmed {
+            if !state.params.holder_is_funder && takes_room(lack, record) {
+                *counts.entry(record.id.node).or_default() += 1;
+            }
+        }
+        counts
     }
 
     /// A mere promise raises none: any peer could then raise as many as it liked.

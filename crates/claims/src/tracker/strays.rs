@@ -7,10 +7,10 @@ use std::sync::Arc;
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, OutPoint, Script, ScriptBuf};
 use bitcoind::Coin;
-use channel::ChannelName;
+use channel::{ChannelName, NodeId};
 use quorum::{Confirmed, TransactionKind};
 use signer::onchain::{Basis, Lock, Swept};
-use signer::{PaymentKey, PaymentScripts};
+use signer::{NodeSecrets, PaymentKey, PaymentScripts, Signer};
 
 use crate::broadcaster::peers::fingerprint;
 use crate::chronicle::Milestone;
@@ -23,6 +23,7 @@ use crate::tracker::past::Past;
 
 pub(crate) struct Strays {
     pub scripts: Arc<PaymentScripts>,
+    added_nodes: NodeSecrets,
     outputs: BTreeMap<OutPoint, Stray>,
     /// The heights at which outputs are next considered.
     due: BTreeSet<(u32, OutPoint)>,
@@ -56,8 +57,19 @@ fn name(outpoint: OutPoint) -> ChannelName {
 }
 
 impl Strays {
-    pub fn new(scripts: Arc<PaymentScripts>) -> Self {
-        Self { scripts, outputs: BTreeMap::new(), due: BTreeSet::new(), postponed: BTreeSet::new() }
+    pub fn new(signer: &Signer) -> Self {
+        Self {
+            scripts: signer.fixed_payment_scripts(),
+            added_nodes: signer.node_secrets().clone(),
+            outputs: BTreeMap::new(),
+            due: BTreeSet::new(),
+            postponed: BTreeSet::new(),
+        }
+    }
+
+    /// Outputs that pay this added node are found in later blocks and scans.
+    pub fn watch_for(&mut self, node: NodeId) {
+        Arc::make_mut(&mut self.scripts).extend(self.added_nodes.payment_scripts(node));
     }
 
     pub fn is_paid_by(&self, script: &Script) -> bool {

@@ -12,7 +12,7 @@ use channel::{ChannelId, Funding};
 use rustc_hash::FxHashMap;
 
 use super::{
-    BackupError, FILE_PREFIX, Origin,
+    BackupError, Origin,
     format::{self, Line},
 };
 
@@ -48,7 +48,7 @@ fn place<'a>(held: &'a mut FxHashMap<ChannelId, Held>, line: &Line) -> Option<(&
 
 impl BackupFile {
     pub fn new(folder: &Path, origin: Origin) -> Self {
-        let path = folder.join(format!("{FILE_PREFIX}{}", origin.birth));
+        let path = folder.join(origin.file_name());
         Self {
             folder: folder.to_owned(),
             path,
@@ -187,7 +187,7 @@ mod tests {
     use crate::Backup;
 
     fn origin(birth: u8) -> Origin {
-        Origin::new(wire::ClusterId([7; 16]), Birth([birth; 16]))
+        Origin::new(wire::ClusterId([7; 16]), Birth([birth; 16]), "node")
     }
 
     fn opening(id: u8) -> Line {

@@ -15,10 +15,10 @@ use std::{
 };
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use channel::{ChannelId, ChannelParams};
+use channel::{ChannelId, ChannelParams, NodeId};
 use quorum::{Birth, Refusal};
 
-/// A file's name is this and its birth, so a cluster that is founded by mistake overwrites no copy of it.
+/// A file's name is this, its birth and an added node's name, so a cluster that is founded by mistake overwrites no copy of it.
 pub const FILE_PREFIX: &str = "channels-";
 /// Room for a node id and a few addresses.
 pub const MAX_PEER_BYTES: usize = 512;
@@ -44,8 +44,22 @@ pub(super) enum Line {
 }
 
 impl Origin {
-    pub fn new(cluster: wire::ClusterId, birth: Birth) -> Self {
-        Self { cluster: cluster.to_string(), birth, node: wire::Member::Node.to_string() }
+    pub fn new(cluster: wire::ClusterId, birth: Birth, node: &str) -> Self {
+        Self { cluster: cluster.to_string(), birth, node: node.to_owned() }
+    }
+
+    pub(super) fn file_name(&self) -> String {
+        match self.node.as_str() {
+            NodeId::FIRST_NAME => format!("{FILE_PREFIX}{}", self.birth),
+            node => format!("{FILE_PREFIX}{}@{node}", self.birth),
+        }
+    }
+
+    /// The birth and the node, for a file whose first line is lost.
+    pub fn in_file_name(name: &str) -> Option<(Birth, &str)> {
+        let rest = name.strip_prefix(FILE_PREFIX)?;
+        let (birth, node) = rest.split_once('@').unwrap_or((rest, NodeId::FIRST_NAME));
+        Some((birth.parse().ok()?, node))
     }
 }
 

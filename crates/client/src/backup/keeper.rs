@@ -73,8 +73,9 @@ impl Keeper {
             state: BackupState::Unchecked,
             is_stopping: false,
         };
+        let cluster = Source(client, crate::NodeId::named(&origin.node));
         let file = Mutex::new(BackupFile::new(folder, origin));
-        let checker = Checker { cluster: Source(client), refresh_at: Instant::now(), doubtful: Vec::new() };
+        let checker = Checker { cluster, refresh_at: Instant::now(), doubtful: Vec::new() };
         let (work, checker) = (Mutex::new(work), Mutex::new(Some(checker)));
         let shared = Arc::new(Shared { file, work, queued: Notify::new(), written: Condvar::new(), checker });
         threads::keep(Arc::downgrade(&shared), shared.clone().write())?;

@@ -65,7 +65,7 @@ impl Backup {
         let read = format::read(path, |number, line| {
             match line {
                 Some(Line::Origin(origin)) if *backup.origin.get_or_insert(origin.clone()) != origin => {
-                    return Err(io::Error::other("it joins the backups of two clusters"));
+                    return Err(io::Error::other("it joins the backups of two clusters or nodes"));
                 }
                 Some(Line::Origin(_)) => {}
                 Some(Line::Channel(id, params)) => drop(backup.channels.insert(id, params)),

@@ -14,18 +14,18 @@ use quorum::{Birth, Refusal};
 use writer::{Operation, Reply};
 
 use super::{BackupError, Origin, file::BackupFile, format::Line};
-use crate::{Error, Operator, Pending, operator::LIST_PAGE, thread::Handle};
+use crate::{Error, NodeId, Operator, Pending, operator::LIST_PAGE, thread::Handle};
 
 /// With the pause, at most 25,000 channels a second are listed and 1,600 read, which leaves updates their turn.
 const READS_AT_ONCE: usize = 32;
 const PAUSE: Duration = Duration::from_millis(20);
 
 /// It keeps no client alive.
-pub(super) struct Source(pub Weak<Handle>);
+pub(super) struct Source(pub Weak<Handle>, pub NodeId);
 
 impl Source {
     fn ask<T>(&self, question: impl FnOnce(&Operator) -> Pending<T>) -> Result<Pending<T>, Error> {
-        Ok(question(&Operator::on(self.0.upgrade().ok_or(Error::Stopped)?)))
+        Ok(question(&Operator::on(self.0.upgrade().ok_or(Error::Stopped)?).of_node(self.1)))
     }
 
     pub fn refresh(&self, file: &Mutex<BackupFile>) -> Result<(), BackupError> {
@@ -79,10 +79,15 @@ impl Operator {
         })
     }
 
-    /// Makes a backup in this folder, or brings the one there up to date, and returns its path. It blocks.
-    pub fn save_backup(&self, cluster: wire::ClusterId, folder: &Path) -> Result<PathBuf, BackupError> {
-        let file = Mutex::new(BackupFile::new(folder, Origin::new(cluster, self.birth().wait()?)));
-        Source(Arc::downgrade(&self.thread)).refresh(&file)?;
+    /// Makes the named node's backup in this folder, or brings the one there up to date, and returns its path. It blocks.
+    pub fn save_backup(
+        &self,
+        cluster: wire::ClusterId,
+        node: &str,
+        folder: &Path,
+    ) -> Result<PathBuf, BackupError> {
+        let file = Mutex::new(BackupFile::new(folder, Origin::new(cluster, self.birth().wait()?, node)));
+        Source(Arc::downgrade(&self.thread), NodeId::named(node)).refresh(&file)?;
         Ok(file.into_inner().path)
     }
 

@@ -273,8 +273,11 @@ fn the_default_history_limit_follows_the_free_disk_and_is_warned_of_at_half() {
         let step = bench.peers[&A].state().next_with(&[htlc]).step(bench.signer().commitment_point(A, 1));
         (bench.status(0).history.fullest, bench.save(writer, A, step).map(drop))
     };
-    let warned = Some((A.id.0, 20_000_000));
-    assert_eq!(offer(&mut bench, 640), (warned, Err(Refusal::Forward(Undefended::ChannelFull).into())));
+    let warned = Some((A.to_string(), 20_000_000));
+    assert_eq!(
+        offer(&mut bench, 640),
+        (warned.clone(), Err(Refusal::Forward(Undefended::ChannelFull).into()))
+    );
     assert_eq!(offer(&mut bench, 1_280), (warned, Ok(())));
     assert_eq!(offer(&mut bench, 64_000), (None, Ok(())));
 }
@@ -285,9 +288,9 @@ fn unfunded_channels_stop_only_more_of_the_counterpartys_and_only_on_a_majoritys
     let signer = bench.signers[0].clone();
     let inbound =
         |id| Peer::named(1, id, signer.basepoints(id), false).state().step(signer.commitment_point(id, 0));
-    bench.tell(&[0, 1], |replica| replica.set_unfunded(10_000));
+    bench.tell(&[0, 1], |replica| replica.set_unfunded([(A.node, 10_000)].into()));
     bench.save(0, ChannelName::of_first_node(1), inbound(ChannelName::of_first_node(1))).unwrap();
-    bench.tell(&[2], |replica| replica.set_unfunded(10_000));
+    bench.tell(&[2], |replica| replica.set_unfunded([(A.node, 10_000)].into()));
     assert_eq!(bench.refusal(0, NEW, inbound(NEW)), OverLimit::UnfundedChannels { most: 10_000 });
     bench.open(ChannelName::of_first_node(2));
     bench.advance(0, A, 1);

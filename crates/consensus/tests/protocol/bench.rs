@@ -248,10 +248,14 @@ impl Bench {
     }
 
     pub fn new_writer(&mut self) -> usize {
+        self.writer_of(A.node).unwrap()
+    }
+
+    pub fn writer_of(&mut self, node: channel::NodeId) -> Result<usize, Error> {
         self.starts += 1;
-        self.writers.push(Writer::new(Role::FIRST_NODE, self.starts, self.now));
-        self.run(self.writers.len() - 1, Operation::Connect).unwrap();
-        self.writers.len() - 1
+        let writer = self.writers.len();
+        self.writers.push(Writer::new(Role::Node(node), self.starts, self.now));
+        self.run(writer, Operation::Connect).map(|_| writer)
     }
 
     pub fn pass_only(&mut self, passes: impl Fn(Address, Address, &Message) -> bool + 'static) {

@@ -46,7 +46,9 @@ fn a_replica_that_only_lags_tells_the_node_of_no_lost_state() {
     bench.wait(1000);
     for index in replicas() {
         let replica = bench.replicas[usize::from(index)].as_ref().unwrap();
-        let Answer::Events { events, .. } = replica.events_after(Cursor::default()) else { unreachable!() };
+        let Answer::Events { events, .. } = replica.events_after(A.node, Cursor::default()) else {
+            unreachable!()
+        };
         assert!(!events.iter().any(|event| matches!(event, Event::Alarm { .. })), "{events:?}");
     }
 }

@@ -23,6 +23,7 @@ mod hurried_closes;
 mod listing;
 mod lost_stores;
 mod mangled;
+mod nodes;
 mod preimages;
 mod proof_wait;
 mod proofs;

@@ -3,12 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use channel::NodeId;
 use tokio::runtime::Runtime;
 use wire::ReplicaConfig;
 
 use crate::{
     backups::{NamedBackup, signer_of},
-    operator::{Bundle, all_channels},
+    operator::{Bundle, OfNode, all_channels},
     output::say,
     text::{count, grouped, quoted},
 };
@@ -18,7 +19,7 @@ pub struct Args {
     #[command(subcommand)]
     action: Action,
     #[command(flatten)]
-    bundle: Bundle,
+    bundle: OfNode,
 }
 
 #[derive(clap::Subcommand)]
@@ -47,19 +48,23 @@ pub fn run(Args { action, bundle }: Args) -> anyhow::Result<()> {
         Action::Verify(args) => runtime.block_on(verify(args, &bundle)),
         Action::Save { folder } => {
             let (config, operator) = runtime.block_on(bundle.connect())?;
-            let path = operator.save_backup(config.identity.cluster, &folder)?;
+            let own = config.identity.member.node().map(|_| config.identity.member.to_string());
+            let node = bundle.node.as_deref().or(own.as_deref()).unwrap_or(NodeId::FIRST_NAME);
+            let path = operator.save_backup(config.identity.cluster, node, &folder)?;
             describe(&NamedBackup::load(&path, config.identity.cluster)?)
         }
     }
 }
 
-async fn verify(args: Verify, bundle: &Bundle) -> anyhow::Result<()> {
+async fn verify(args: Verify, OfNode { bundle, node: named }: &OfNode) -> anyhow::Result<()> {
     let cluster = bundle.load()?.identity.cluster;
-    // Before the file is read, so that it has had time for the newest of them.
+    let node = NamedBackup::load(&args.path, cluster)?.node;
+    ensure!(named.as_deref().is_none_or(|name| NodeId::named(name) == node), "this is another node's backup");
+    // Before the file is read again, so that it has had time for the newest of them.
     let running = match args.offline {
         true => None,
         false => Some(
-            ask_cluster(bundle)
+            ask_cluster(bundle, node)
                 .await
                 .context("cannot compare with the cluster; --offline checks the rest")?,
         ),
@@ -72,9 +77,8 @@ async fn verify(args: Verify, bundle: &Bundle) -> anyhow::Result<()> {
         let config = ReplicaConfig::load(replica).context("cannot read the bundle that --replica names")?;
         ensure!(config.identity.cluster == cluster, "the two bundles are of different clusters");
         let signer = signer_of(&config, backup.birth);
-        let foreign = channels
-            .iter()
-            .find(|(id, params)| !signer.owns(channel::NodeId::FIRST.channel(**id), &params.holder.keys));
+        let foreign =
+            channels.iter().find(|(id, params)| !signer.owns(node.channel(**id), &params.holder.keys));
         faults.extend(foreign.map(|(id, _)| format!("the seed does not give the keys of channel {id}")));
     }
     if let Some((birth, listed)) = running {
@@ -92,9 +96,12 @@ async fn verify(args: Verify, bundle: &Bundle) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn ask_cluster(bundle: &Bundle) -> anyhow::Result<(client::Birth, Vec<client::ChannelBrief>)> {
+async fn ask_cluster(
+    bundle: &Bundle,
+    node: NodeId,
+) -> anyhow::Result<(client::Birth, Vec<client::ChannelBrief>)> {
     let (_, operator) = bundle.connect().await?;
-    Ok((operator.birth().await?, all_channels(&operator).await?))
+    Ok((operator.birth().await?, all_channels(&operator.of_node(node)).await?))
 }
 
 fn describe(NamedBackup { path, contents, .. }: &NamedBackup) -> anyhow::Result<()> {

@@ -12,7 +12,7 @@ use self::on_chain::{Chain, Transaction};
 use crate::{
     channel_names::ChannelRef,
     commands::status::history,
-    operator::{Bundle, Directory, all_channels, outpoint},
+    operator::{Directory, OfNode, all_channels, outpoint},
     output,
     text::{count, grouped, table},
 };
@@ -22,7 +22,7 @@ pub struct Args {
     #[command(subcommand)]
     action: Action,
     #[command(flatten)]
-    bundle: Bundle,
+    bundle: OfNode,
     /// Print JSON, one line for each channel
     #[arg(long, global = true)]
     json: bool,

@@ -16,7 +16,7 @@ use self::cost::Cost;
 use crate::{
     channel_names::{ChannelRef, read_list},
     commands::fee_wallet::is_confirmed,
-    operator::{Bundle, Directory, all_channels},
+    operator::{Directory, OfNode, all_channels},
     output::{self, say},
     text::{count, grouped},
 };
@@ -48,7 +48,7 @@ pub struct Args {
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u32,
     #[command(flatten)]
-    bundle: Bundle,
+    bundle: OfNode,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {

@@ -1,11 +1,18 @@
-//! Adds a node to a cluster.
+//! Adds, lists and removes the nodes that a cluster guards.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use wire::NodeName;
+use anyhow::{Context, ensure};
+use client::{ClientConfig, Decision, NodeId, Operator};
+use futures_util::future::join_all;
+use quorum::MAJORITY;
+use wire::{Member, NodeName};
 
-use crate::{output::say, text::quoted};
+use super::status::nodes::{self, NodeView};
+use crate::{
+    output::{self, say},
+    text::{count, quoted},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,10 +27,89 @@ pub struct Args {
 enum Action {
     /// Write a bundle for another node. No replica needs a restart
     Add { name: NodeName },
+    /// List the nodes, and which replicas each reaches
+    List {
+        /// Print JSON, one line for each node
+        #[arg(long)]
+        json: bool,
+    },
+    /// Shut a node out for good, which revokes its certificate. Its channels stay guarded
+    Remove {
+        name: NodeName,
+        /// Remove it although it has open channels, which can then only be force-closed
+        #[arg(long)]
+        yes: bool,
+    },
 }
 
-pub async fn run(Args { action: Action::Add { name }, dir }: Args) -> anyhow::Result<()> {
-    let bundle = wire::add_node(&dir, name).context("no node was added")?;
-    say!("Wrote {}. Copy it to that node's host, and give it to no other node.", quoted(&bundle))?;
+pub async fn run(Args { action, dir }: Args) -> anyhow::Result<()> {
+    match action {
+        Action::Add { name } => {
+            let bundle = wire::add_node(&dir, name).context("no node was added")?;
+            say!("Wrote {}. Copy it to that node's host, and give it to no other node.", quoted(&bundle))?;
+            Ok(())
+        }
+        Action::List { json } => list(&dir, json).await,
+        Action::Remove { name, yes } => remove(&dir, name, yes).await,
+    }
+}
+
+async fn connect(dir: &Path) -> anyhow::Result<Operator> {
+    let config = ClientConfig::load(&dir.join(Member::Operator.to_string()))
+        .context("--dir must name the folder that `init` made")?;
+    Ok(Operator::connect(&config).await?)
+}
+
+async fn list(dir: &Path, json: bool) -> anyhow::Result<()> {
+    let operator = connect(dir).await?;
+    let mut views = nodes::gather(&operator, &operator.status().await).await;
+    if views.is_empty() {
+        output::note("No replica answers, so only the names are known.");
+    }
+    let removed = wire::removed_nodes(dir)?;
+    let added = wire::added_nodes(dir)?.into_iter().chain(removed.iter().copied()).map(Member::AddedNode);
+    let is_answered = !views.is_empty();
+    for member in [Member::Node].into_iter().chain(added) {
+        let node = member.node().expect("these are nodes");
+        let view = views.entry(node).or_insert_with(|| NodeView::unheard(node));
+        view.name = member.to_string();
+        view.is_removed |= !is_answered && removed.iter().any(|name| name.id() == node);
+    }
+    let mut views: Vec<_> = views.into_iter().collect();
+    views.sort_by_key(|(node, view)| (*node != NodeId::FIRST, view.name.clone()));
+    let views = views.iter().map(|(_, view)| view);
+    let lines = match json {
+        true => views.map(serde_json::to_string).collect::<Result<_, _>>()?,
+        false => vec![nodes::render(views)],
+    };
+    output::print(lines.join("\n"))?;
+    Ok(())
+}
+
+async fn remove(dir: &Path, name: NodeName, yes: bool) -> anyhow::Result<()> {
+    let is_known = wire::added_nodes(dir)?.contains(&name) || wire::removed_nodes(dir)?.contains(&name);
+    ensure!(is_known, "nothing was changed: no node named {name} was added in {}", quoted(dir));
+    let operator = connect(dir).await?;
+    let channels = operator.of_node(name.id()).list_all().await;
+    let channels = channels.context("nothing was changed, since its channels cannot be listed")?;
+    let open =
+        channels.iter().filter(|channel| !(channel.sealed || channel.frozen || channel.pruned)).count();
+    ensure!(
+        open == 0 || yes,
+        "nothing was changed: {name} has {}, and could never update them or close them cooperatively again.\n\
+         To go on, run this again with --yes",
+        count(open as u64, "open channel")
+    );
+    let decision = Decision::RemoveNode(name.id());
+    join_all(quorum::replicas().map(|replica| operator.decide(replica, decision))).await;
+    ensure!(
+        nodes::gather(&operator, &operator.status().await)
+            .await
+            .get(&name.id())
+            .is_some_and(|view| view.is_removed_for_good),
+        "fewer than {MAJORITY} trusted replicas confirmed. Look at `quorumwatch status`, and run this again"
+    );
+    wire::note_removal(dir, name)?;
+    say!("Removed {name}. Its certificate is refused from now on, and its channels stay guarded.")?;
     Ok(())
 }

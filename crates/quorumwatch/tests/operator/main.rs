@@ -10,6 +10,7 @@ mod gateway;
 mod gateway_answers;
 mod init;
 mod node_links;
+mod nodes;
 mod pipes;
 mod settings;
 mod support;

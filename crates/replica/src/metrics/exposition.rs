@@ -4,11 +4,16 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bitcoin::FeeRate;
 use prometheus_client::{encoding::text::encode, metrics::gauge::ConstGauge, registry::Registry};
-use quorum::{Status, Trust};
+use quorum::{NodeReport, Status, Trust};
 
 use super::{Timings, unready};
 
-pub(super) fn render(status: &Status, timings: &Timings, certificate_expires: Option<SystemTime>) -> String {
+pub(super) fn render(
+    status: &Status,
+    nodes: &[NodeReport],
+    timings: &Timings,
+    certificate_expires: Option<SystemTime>,
+) -> String {
     let mut registry = Registry::with_prefix("quorumwatch");
     let build = [("version", env!("CARGO_PKG_VERSION").to_owned()), ("replica", status.replica.to_string())];
     // A gauge, because older scrapers do not know the info type.
@@ -16,6 +21,7 @@ pub(super) fn render(status: &Status, timings: &Timings, certificate_expires: Op
         registry.sub_registry_with_labels(build.into_iter().map(|(name, value)| (name.into(), value.into())));
     labelled.register("build_info", "The running version", ConstGauge::new(1));
     timings.register(&mut registry);
+    super::nodes::register(&mut registry, nodes);
 
     let (chain, disk, recovery) = (&status.chain, &status.disk, &status.recovery);
     let flag = |holds| f64::from(u8::from(holds));
@@ -46,7 +52,7 @@ pub(super) fn render(status: &Status, timings: &Timings, certificate_expires: Op
         ("live_peers", "Other replicas that have answered lately", status.live_peers.len() as f64),
         (
             "node_connected",
-            "1 if the node has reached it in the last second",
+            "1 if any node has reached it in the last second",
             flag(status.vitals.node != quorum::NodeContact::Absent),
         ),
         ("incarnation", "Goes up with each rejoin", status.incarnation.into()),

@@ -1,6 +1,7 @@
 //! What a replica tells its monitoring: `/metrics`, `/healthz` and `/readyz`, over plain HTTP.
 
 mod exposition;
+mod nodes;
 mod readiness;
 mod timings;
 
@@ -33,7 +34,8 @@ impl Sources {
             },
             ("/metrics", Some(status)) => {
                 let expires = wire::Identity::load(&self.bundle).ok().map(|identity| identity.expires);
-                Page::Metrics(exposition::render(&status, self.replica.timings(), expires))
+                let nodes = self.replica.drive(|machine, now| machine.nodes(now)).unwrap_or_default();
+                Page::Metrics(exposition::render(&status, &nodes, self.replica.timings(), expires))
             }
             _ => Page::NotFound("try /metrics, /healthz or /readyz\n".to_owned()),
         }

@@ -37,7 +37,9 @@ impl World {
     pub fn judge_events(&mut self, index: u8) {
         let at = usize::from(index);
         let (Some(on_chain), Some(process)) = (&mut self.chain, &self.hosts[at].process) else { return };
-        let Answer::Events { events, next } = process.replica.events_after(on_chain.told.cursors[at]) else {
+        let Answer::Events { events, next } =
+            process.replica.events_after(channel::NodeId::FIRST, on_chain.told.cursors[at])
+        else {
             unreachable!("events are answered with events")
         };
         on_chain.told.cursors[at] = next;

@@ -8,6 +8,7 @@ mod wallet;
 mod watch;
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -17,7 +18,7 @@ use channel::{ChannelName, NodeId};
 use claims::{Node, Progress, Rescue};
 use replica::RpcNode;
 use tokio::runtime::Runtime;
-use wire::ReplicaConfig;
+use wire::{NodeName, ReplicaConfig};
 
 use self::remains::Remains;
 use super::fee_wallet::{ensure_alike, is_confirmed};
@@ -35,7 +36,7 @@ pub struct Args {
     /// Any replica's bundle, for its seed, its sweep address and its Bitcoin node
     #[arg(long, value_name = "BUNDLE")]
     replica: PathBuf,
-    /// The node's static backup, of any age: the file or its folder. May be repeated
+    /// A node's static backup, of any age, or a folder of them. May be repeated
     #[arg(long, value_name = "PATH", group = "remains")]
     backup: Vec<PathBuf>,
     /// A stopped replica's data folder, of any age, for HTLCs and penalties. May be repeated
@@ -44,6 +45,9 @@ pub struct Args {
     /// A file of channel ids, for channels from before 0.5.0 that no backup or store has
     #[arg(long, value_name = "FILE", group = "remains")]
     ids: Option<PathBuf>,
+    /// An added node that no backup or store names, nor the folder `authority` beside the bundle. May be repeated
+    #[arg(long, value_name = "NAME")]
+    node: Vec<NodeName>,
     /// Nothing but the seed is left. Sweep what peers' closes have paid so far
     #[arg(long, group = "remains")]
     seed_only: bool,
@@ -91,6 +95,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Err(obstacle) = runtime.block_on(wallet::ensure_no_cluster(&args.bundle)) {
         output::note(format!("warning: {obstacle:#}."));
     }
+    let added_nodes = added_nodes(&remains, &args.node, &client.bundle)?;
+    if !added_nodes.is_empty() {
+        say!(
+            "It looks for the money of the first node and of {}.",
+            count(added_nodes.len() as u64, "added node")
+        )?;
+    }
     say!("Everything goes to {}.", config.cluster.sweep_address)?;
     if args.dry_run {
         return Ok(());
@@ -103,7 +114,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     output::note(
         "Searching the chain, which takes minutes on the real one. It is safe to stop this and run it again.",
     );
-    let rescue = Rescue::new(remains.signer, remains.records.into_values(), &ids);
+    let mut rescue = Rescue::new(remains.signer, remains.records.into_values(), &ids);
+    added_nodes.into_iter().for_each(|node| rescue.watch_for(node));
     let is_done = |progress: &Progress| {
         let awaits_others = !args.leave_open && progress.open + progress.negligible_claims > 0;
         progress.claims == 0 && progress.blocks_to_wait == 0 && !awaits_others
@@ -111,6 +123,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     tell_what_is_left(&watch::until(is_done, rescue, (remains.stores, &node), &runtime)?)?;
     wallet::empty(&args, &signer_of(&config, None), &patient, &runtime)
         .context("the fee wallet was not emptied")
+}
+
+/// A removed node's peers may have closed too.
+fn added_nodes(remains: &Remains, named: &[NodeName], bundle: &Path) -> anyhow::Result<BTreeSet<NodeId>> {
+    let cluster = bundle.join("..");
+    let names = [wire::added_nodes(&cluster)?, wire::removed_nodes(&cluster)?, named.to_vec()].concat();
+    let all = names.iter().map(NodeName::id).chain(remains.nodes.iter().copied());
+    Ok(all.filter(|node| *node != NodeId::FIRST).collect())
 }
 
 fn read_ids(path: &Path) -> anyhow::Result<Vec<ChannelName>> {

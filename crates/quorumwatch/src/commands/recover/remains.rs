@@ -1,7 +1,7 @@
 //! What is left of a cluster, merged into one record for each channel.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -25,6 +25,8 @@ pub struct Remains {
     pub records: BTreeMap<ChannelName, Channel>,
     pub peers: BTreeMap<ChannelName, String>,
     pub stores: Stores,
+    /// Those that any backup or store names.
+    pub nodes: BTreeSet<NodeId>,
 }
 
 /// Each may have rows that the others lack.
@@ -38,8 +40,9 @@ impl Remains {
         stores: &[PathBuf],
         known_birth: Option<Birth>,
     ) -> anyhow::Result<Self> {
-        let load = |path: &PathBuf| NamedBackup::load(path, config.identity.cluster);
-        let backups: Vec<_> = backups.iter().map(load).collect::<Result<_, _>>()?;
+        let load = |path: &PathBuf| NamedBackup::load_all(path, config.identity.cluster);
+        let folders: Vec<_> = backups.iter().map(load).collect::<Result<_, _>>()?;
+        let backups = Vec::from_iter(folders.into_iter().flatten());
         let survivors: Vec<_> =
             stores.iter().map(|path| read_store(config, path)).collect::<Result<_, _>>()?;
 
@@ -58,10 +61,13 @@ impl Remains {
                 .or_insert_with(|| Channel::empty(record.id))
                 .merge(&checked(&signer, record));
         }
+        let promised = survivors.iter().flat_map(|store| store.image.nodes()).map(|(node, _)| node);
+        let recorded = records.keys().map(|channel| channel.node);
+        let nodes = backups.iter().map(|backup| backup.node).chain(promised).chain(recorded).collect();
         let mut peers = BTreeMap::new();
         for backup in backups {
             backup.damage().inspect(|damage| output::note(format!("warning: {damage}. The rest is used.")));
-            let node = NodeId::FIRST;
+            let node = backup.node;
             let is_ours = backup
                 .contents
                 .channels
@@ -78,7 +84,7 @@ impl Remains {
                 }
             }
         }
-        Ok(Self { birth, signer, records, peers, stores: Stores(survivors) })
+        Ok(Self { birth, signer, records, peers, nodes, stores: Stores(survivors) })
     }
 }
 

@@ -39,6 +39,7 @@ pub struct Assessment {
     /// The replicas of which two processes run.
     pub twins: BTreeSet<u8>,
     pub replicas: Vec<ReplicaView>,
+    pub nodes: Vec<super::nodes::NodeView>,
     /// Absent while no replica is trusted.
     pub channels: Option<Channels>,
     /// Absent while no replica has seen the chain.
@@ -194,6 +195,7 @@ impl Assessment {
                 .chain(super::history::rationing(&answered))
                 .collect(),
             replicas,
+            nodes: Vec::new(),
             channels,
             chain,
         }

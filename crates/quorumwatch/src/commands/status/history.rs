@@ -1,6 +1,5 @@
 //! What to say of channels that are using up their limit of past HTLCs.
 
-use channel::ChannelId;
 use quorum::{HistoryReport, Status};
 
 use crate::text::{count, grouped};
@@ -15,12 +14,12 @@ pub fn in_force<'a>(answered: impl Iterator<Item = &'a Status>) -> Option<&'a Hi
 
 pub fn warning(answered: &[&Status]) -> Option<String> {
     let report = in_force(answered.iter().copied())?;
-    let (id, past_htlcs) = report.fullest?;
+    let (id, past_htlcs) = report.fullest.clone()?;
     Some(format!(
         "Half of limits.max_past_htlcs is used up in {}: {} has had {} of {} HTLCs. \
          Add disk or raise the limit, or close such channels cooperatively.",
         count(report.channels_near_limit, "channel"),
-        ChannelId(id),
+        id,
         grouped(past_htlcs),
         grouped(report.max_past_htlcs),
     ))

@@ -4,6 +4,7 @@ mod assessment;
 mod births;
 mod disks;
 pub mod history;
+pub mod nodes;
 mod recovery;
 mod screen;
 #[cfg(test)]
@@ -44,7 +45,9 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (config, operator) = args.bundle.connect().await?;
     let assess = async || {
-        let statuses = operator.status().await;
+        let mut statuses = operator.status().await;
+        let nodes = Vec::from_iter(nodes::gather(&operator, &statuses).await.into_values());
+        nodes::judge_by_worst_placed(&mut statuses, &nodes);
         let clocks = vitals::clock_warnings(
             &Vec::from_iter(statuses.iter().flatten()),
             SystemTime::now(),
@@ -52,7 +55,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         );
         let mut assessment =
             Assessment::new(&config.cluster, statuses, &operator.link_errors(), args.feerate);
-        assessment.warnings.extend(clocks);
+        assessment.warnings.extend(clocks.into_iter().chain(nodes::warning(&nodes)));
+        assessment.nodes = nodes;
         assessment.warnings.extend(match operator.known_birth() {
             Ok(known) => births::mistaken(assessment.birth, known),
             Err(error) => Some(format!("{error}.")),

@@ -4,14 +4,20 @@ use console::style;
 
 use super::{
     assessment::{Assessment, ReplicaView, State},
-    disks,
+    disks, nodes,
 };
 use crate::text::{count, grouped, inert, named, table};
 
 pub fn render(assessment: &Assessment) -> String {
     let header = ["REPLICA", "ZONE", "ADDRESS", "STATE", "LAG", "HEIGHT", "DISK", "VERSION"];
     let replicas = table(header, &[4, 5], assessment.replicas.iter().map(row));
-    let sections = [headline(assessment), vec![replicas], totals(assessment), notices(assessment)];
+    let sections = [
+        headline(assessment),
+        vec![replicas],
+        nodes::section(&assessment.nodes),
+        totals(assessment),
+        notices(assessment),
+    ];
     let shown = sections.iter().filter(|lines| !lines.is_empty());
     shown.map(|lines| lines.join("\n")).collect::<Vec<_>>().join("\n\n")
 }

@@ -1,0 +1,108 @@
+//! Which nodes' writers reach this replica, and what it tells of each node.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use channel::NodeId;
+use quorum::{NodeContact, NodeReport, Promises, Time};
+use rustc_hash::FxHashMap;
+
+use super::Replica;
+
+/// Four of an idle node's pings. A node that starts or stops reaches or leaves all five well within this.
+const SETTLED_AFTER: Duration = Duration::from_secs(1);
+/// A node's rate is counted over at least this long.
+const RATE_WINDOW: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Contacts {
+    by_node: FxHashMap<NodeId, Contact>,
+    /// As if all were one node.
+    any: Contact,
+}
+
+#[derive(Default)]
+struct Contact {
+    name: Option<String>,
+    /// The first and the last of its latest unbroken run of pings.
+    pings: Option<(Time, Time)>,
+    /// When the window began, and its count of saved updates then.
+    window: Option<(Time, u64)>,
+    updates_a_second: u64,
+}
+
+impl Contact {
+    fn hear(&mut self, now: Time) {
+        self.pings = Some((self.unbroken(now).map_or(now, |(first, _)| first), now));
+    }
+
+    fn unbroken(&self, now: Time) -> Option<(Time, Time)> {
+        self.pings.filter(|(_, last)| now < *last + SETTLED_AFTER)
+    }
+
+    fn standing(&self, now: Time) -> NodeContact {
+        match self.unbroken(now) {
+            None => NodeContact::Absent,
+            Some((first, last)) if now >= first + SETTLED_AFTER && now < last + SETTLED_AFTER / 2 => {
+                NodeContact::Steady
+            }
+            Some(_) => NodeContact::Unsettled,
+        }
+    }
+}
+
+impl Contacts {
+    /// With no node, whether any reaches this replica.
+    pub fn standing(&self, node: Option<NodeId>, now: Time) -> NodeContact {
+        let contact = node.map_or(Some(&self.any), |node| self.by_node.get(&node));
+        contact.map_or(NodeContact::Absent, |contact| contact.standing(now))
+    }
+}
+
+impl Replica {
+    /// The name in the certificate of a node that has connected.
+    pub fn name_node(&mut self, node: NodeId, name: String) {
+        self.contacts.by_node.entry(node).or_default().name = Some(name);
+    }
+
+    /// A ping has come from the node's writer. Only the shell can tell that from an operator's.
+    pub fn hear_node(&mut self, now: Time, node: NodeId) {
+        let (contact, saved) =
+            (self.contacts.by_node.entry(node).or_default(), self.core.census.of(node).updates_saved);
+        self.contacts.any.hear(now);
+        contact.hear(now);
+        let (since, before) = *contact.window.get_or_insert((now, saved));
+        if now >= since + RATE_WINDOW {
+            contact.updates_a_second =
+                (saved.saturating_sub(before) as f64 / (now - since).as_secs_f64()) as u64;
+            contact.window = Some((now, saved));
+        }
+    }
+
+    /// The first node, and each other that has connected or been removed, in the order of their ids.
+    pub fn nodes(&self, now: Time) -> Vec<NodeReport> {
+        let known =
+            self.core.image.nodes().map(|(node, _)| node).chain(self.contacts.by_node.keys().copied());
+        BTreeSet::from_iter(known).into_iter().map(|node| self.node_report(now, node)).collect()
+    }
+
+    pub(super) fn node_report(&self, now: Time, node: NodeId) -> NodeReport {
+        let (counts, promises) = (self.core.census.of(node), self.core.promises(node));
+        let (never_heard, is_removed) = (Contact::default(), promises == Promises::REMOVED);
+        let contact = self.contacts.by_node.get(&node).unwrap_or(&never_heard);
+        let connected = contact.unbroken(now).map(|(first, _)| now.saturating_sub(first));
+        NodeReport {
+            node,
+            name: contact.name.clone(),
+            is_removed,
+            removed_under: (is_removed && self.core.trusted.anything()).then(|| self.core.vector()),
+            epoch: promises.announced.counter,
+            contact: contact.standing(now),
+            connected_ms: connected.map(|time| time.as_millis() as u64),
+            open: counts.open,
+            closing: counts.sealed + counts.frozen,
+            pruned: counts.pruned,
+            updates_saved: counts.updates_saved,
+            updates_a_second: connected.map_or(0, |_| contact.updates_a_second),
+        }
+    }
+}

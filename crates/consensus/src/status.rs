@@ -1,0 +1,91 @@
+//! A replica's account of itself. Among several nodes, each is shown only its own channels.
+
+use channel::{ChannelName, NodeId};
+use quorum::{RecoveryStatus, Status, Time, Trust};
+
+use super::{Replica, census::Counts, rejoin_quorum::Lack};
+
+const FORKS_NAMED: usize = 10;
+
+/// The channels that an asker may know of.
+struct Sight {
+    names: std::ops::RangeInclusive<ChannelName>,
+    counts: Counts,
+}
+
+impl Replica {
+    /// The whole of it, as an operator sees it.
+    pub fn status(&self, now: Time) -> Status {
+        self.status_for(None, now)
+    }
+
+    pub(super) fn status_for(&self, asker: Option<NodeId>, now: Time) -> Status {
+        let core = &self.core;
+        let is_alone = |node: &NodeId| core.census.by_node.keys().all(|other| other == node);
+        let among_others = asker.filter(|node| !is_alone(node));
+        let sight = match among_others {
+            Some(node) => Sight { names: node.channels(), counts: core.census.of(node) },
+            None => Sight { names: ChannelName::MIN..=ChannelName::MAX, counts: core.census.all },
+        };
+        let (census, recovery, mut chain) =
+            (sight.counts, self.recovery_status(&sight, now), self.chain.clone());
+        // No close can be seen of a channel that is wholly lost, so its alarm would never end, and would hide all others.
+        let outdated_channels = census.outdated - census.wholly_lost;
+        let lasting = RecoveryStatus { outdated_channels, ..recovery.clone() }.alarms();
+        chain.alarms.extend(self.mender.alarms());
+        // These name anyone's channels. A node gets its own as events.
+        if among_others.is_some() {
+            chain.alarms.clear();
+        }
+        chain.alarms.extend(self.settings.differences.iter().cloned().chain(lasting));
+        Status {
+            replica: core.index,
+            version: Some(env!("CARGO_PKG_VERSION").to_owned()),
+            birth: core.image.meta.birth,
+            trust: match (&self.unborn, &self.rejoin) {
+                (Some(unborn), _) => unborn.report(core),
+                (_, Some(rejoin)) => rejoin.report(core),
+                (None, None) => Trust::Trusted,
+            },
+            incarnation: core.vector().of(core.index).counter,
+            epoch: core.promises(asker.unwrap_or(NodeId::FIRST)).announced.counter,
+            open: census.open,
+            sealed: census.sealed,
+            frozen: census.frozen,
+            pruned: census.pruned,
+            updates_saved: census.updates_saved,
+            values: core.image.values.in_use(),
+            value_bytes: core.image.values.bytes(),
+            value_quota_percent: super::values::highest_percent_of_quota(core),
+            lag_ms: self.catch_up.current_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
+            live_peers: self.live_peers(now),
+            excluded: core.image.meta.excluded.iter().collect(),
+            chain,
+            settings: self.settings.clone(),
+            disk: core.disk.clone(),
+            history: core.adviser.history_report(sight.names),
+            vitals: self.pulses.report(now, self.contacts.standing(asker, now), self.freezer.stalled_since()),
+            recovery,
+        }
+    }
+
+    fn recovery_status(&self, sight: &Sight, now: Time) -> RecoveryStatus {
+        let (core, forked) = (&self.core, self.core.census.forked.range(sight.names.clone()));
+        let shown = |name: ChannelName| {
+            if sight.names.contains(&name) { name.to_string() } else { "(another node's)".to_owned() }
+        };
+        RecoveryStatus {
+            run: Some(core.run),
+            awaits_replace: core.lack == Some(Lack::Replacement) && core.is_lost() && !core.is_replaced,
+            is_replaced: core.is_replaced,
+            is_unwitnessed: core.is_unwitnessed && !core.image.meta.blank,
+            twins: self.twins.known(core, now),
+            strangers: self.strangers.iter().collect(),
+            behind: core.image.meta.tripwire.tripped().map(|loss| shown(loss.channel)),
+            outdated_channels: sight.counts.outdated,
+            forked_channels: forked.clone().count() as u64,
+            first_forked: forked.take(FORKS_NAMED).map(ChannelName::to_string).collect(),
+            proof_wait_ms: self.proof_wait.left().map(|left| left.as_millis() as u64),
+        }
+    }
+}

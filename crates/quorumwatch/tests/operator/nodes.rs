@@ -1,0 +1,56 @@
+//! Adding, watching and removing a node while the cluster runs.
+
+use client::{ClientConfig, ConnectError, Error, Refusal, Writer};
+use serde_json::Value;
+
+use crate::support::*;
+
+fn connect(site: &Site, name: &str) -> Result<Writer, ConnectError> {
+    Writer::connect_blocking(&ClientConfig::load(&site.folder.path().join("cluster").join(name)).unwrap())
+}
+
+fn listed(site: &Site, name: &str) -> Value {
+    let lines = site.run("node list --json").output();
+    lines
+        .lines()
+        .map(|line| serde_json::from_str::<Value>(line).unwrap())
+        .find(|node| node["name"] == name)
+        .unwrap()
+}
+
+#[test]
+fn a_node_is_added_shown_and_removed_with_no_restart() {
+    let site = Site::start();
+    let first = site.writer();
+    let ours = open(&first, 1, 0).id();
+    site.run("node add paris").output();
+    site.run("node add paris").fails_with("that name is taken");
+    site.run("node add ../paris").fails_with("lowercase letters");
+    let paris = connect(&site, "paris").unwrap();
+    let theirs = [2, 3].map(|seed| open(&paris, seed, 1).id());
+
+    wait_until("the node to reach all five", || {
+        listed(&site, "paris")["reaches"] == serde_json::json!([0, 1, 2, 3, 4])
+    });
+    assert_eq!([&listed(&site, "node")["open"], &listed(&site, "paris")["open"]], [1, 2]);
+    assert!(site.run("status").output().contains("paris"));
+    assert_eq!(site.run("channel list --ids").output().trim(), ours.to_string());
+    assert_eq!(site.run("channel list --ids --node paris").output().lines().count(), 2);
+    site.run("channel list --node lyon").fails_with("knows a node \"lyon\"");
+    site.run("channel list --node node --dir cluster/paris").fails_with("knows a node");
+    assert_eq!(paris.status_of(0).wait().unwrap().open, 2);
+    assert_eq!(paris.of_node(first.node()).close(ours, 6).wait(), Err(Error::Refused(Refusal::Forbidden)));
+
+    site.run("certificates renew").output();
+    site.run("node remove paris").fails_with("2 open channels");
+    site.run("node remove paris --yes").output();
+    assert!(matches!(paris.confirm().wait(), Err(Error::Fenced | Error::Refused(Refusal::NodeRemoved))));
+    let refused = connect(&site, "paris").map(drop);
+    assert!(matches!(
+        refused,
+        Err(ConnectError::Cluster { cause: Error::Refused(Refusal::NodeRemoved), .. })
+    ));
+    assert_eq!(listed(&site, "paris")["is_removed"], true);
+    site.run(&format!("close --node paris {}", theirs[0])).output();
+    first.confirm().wait().unwrap();
+}

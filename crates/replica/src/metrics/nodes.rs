@@ -1,0 +1,37 @@
+//! A series for each node that has not been removed, once the cluster has more than one.
+
+use prometheus_client::{
+    metrics::{family::Family, gauge::Gauge},
+    registry::Registry,
+};
+use quorum::NodeReport;
+
+type Figure = fn(&NodeReport) -> u64;
+
+const FIGURES: [(&str, &str, Figure); 6] = [
+    ("node_writer_connected", "1 if the node's writer reaches this replica", |node| {
+        node.connected_ms.is_some().into()
+    }),
+    ("node_writer_connected_seconds", "For how long it has, without a break", |node| {
+        node.connected_ms.unwrap_or(0) / 1000
+    }),
+    ("node_writer_epoch", "Goes up each time a writer of the node takes over", |node| node.epoch.into()),
+    ("node_channels_open", "The node's channels that take updates", |node| node.open),
+    ("node_channels_closing", "Those that are sealed or frozen", |node| node.closing),
+    ("node_updates_saved", "Saved updates of its unpruned channels", |node| node.updates_saved),
+];
+
+/// A replica knows a name only once the node has connected to it, so rules go by `node_id`.
+pub(super) fn register(registry: &mut Registry, nodes: &[NodeReport]) {
+    if nodes.len() < 2 {
+        return;
+    }
+    for (name, help, figure) in FIGURES {
+        let family = Family::<[(&str, String); 2], Gauge>::default();
+        for node in nodes.iter().filter(|node| !node.is_removed) {
+            let labels = [("node", node.shown_name()), ("node_id", node.node.to_string())];
+            family.get_or_create(&labels).set(figure(node) as i64);
+        }
+        registry.register(name, help, family);
+    }
+}
