@@ -66,6 +66,21 @@ tests:
         eval_time: 3m
         exp_samples: [{labels: '{alertname="QuorumwatchNodeCutOff"}', value: 1}]
 
+  - name: one of several nodes pages if it has channels and reaches too few replicas
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_trusted{instance="r0"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{instance="r1"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{instance="r2"}', values: 1x9}
+      - {series: 'quorumwatch_node_writer_connected{instance="r0",node_id="a"}', values: 1x9}
+      - {series: 'quorumwatch_node_channels_open{instance="r0",node_id="a"}', values: 5x9}
+      - {series: 'quorumwatch_node_writer_connected{instance="r0",node_id="b"}', values: 0x9}
+      - {series: 'quorumwatch_node_channels_open{instance="r0",node_id="b"}', values: 0x9}
+    promql_expr_test:
+      - expr: count by (node_id) (ALERTS{alertstate="firing", alertname="QuorumwatchNodeGone"})
+        eval_time: 4m
+        exp_samples: [{labels: '{node_id="a"}', value: 1}]
+
   - name: a node that is cut off from a zone has no spare, and is stopped by a hung disk
     interval: 1m
     input_series:

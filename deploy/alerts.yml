@@ -246,8 +246,19 @@ groups:
           summary: A node's own state in the cluster has taken three quarters of its quota. At the quota no value may grow.
           action: Have the node remove what it no longer needs, such as old payments and closed channels.
 
+      - alert: QuorumwatchNodeGone
+        expr: >
+          sum by (cluster, node_id) (quorumwatch_node_writer_connected) < 3
+          and max by (cluster, node_id) (quorumwatch_node_channels_open) > 0
+          and on (cluster) quorumwatch:replicas_saving_for_node >= 3
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The node {{ $labels.node_id }} has open channels, and reaches only {{ $value }} replicas."
+          action: Find its name with `quorumwatch node list --json`, and check the node or its gateway. Its channels stay guarded.
+
       - alert: QuorumwatchWritersDuel
-        expr: max by (cluster) (changes(quorumwatch_writer_epoch[10m])) > 3
+        expr: max by (cluster) (changes(quorumwatch_writer_epoch[10m]) or changes(quorumwatch_node_writer_epoch[10m])) > 3
         labels: {severity: page}
         annotations:
           summary: Writers keep taking over from each other.

@@ -1,5 +1,6 @@
 """Five replicas, a chain and a gateway, each a process of the program that QUORUMWATCH names."""
 
+import copy
 import itertools
 import json
 import os
@@ -58,7 +59,7 @@ class Cluster:
         self.chain = Chain(self.free_address(), self.folder / "chain.jsonl")
         self.addresses = [self.free_address() for _ in ALL]
         self.metrics = [self.free_address() for _ in ALL]
-        self.gateway_address = self.free_address()
+        self.node, self.gateway, self.gateway_address = NODE, "gateway", self.free_address()
 
         self.fee_script = self._init(node_hook)
         if linked:
@@ -154,14 +155,26 @@ class Cluster:
         return [replica for replica in ALL if self.processes[f"replica{replica}"].poll() is None]
 
     def start_gateway(self) -> None:
-        self.spawn("gateway", "gateway", "--dir", self.bundle(NODE), "--listen", self.gateway_address)
-        connection = quorumwatch.connect(self.gateway_address, self.bundle(NODE))
+        self.spawn(self.gateway, "gateway", "--dir", self.bundle(self.node), "--listen", self.gateway_address)
+        connection = quorumwatch.connect(self.gateway_address, self.bundle(self.node))
         self.writer = quorumwatch.Writer(self.cleanup.enter_context(connection))
         until(self.writer.new_channel, "the gateway")
 
     def restart_gateway(self) -> None:
-        self.end("gateway")
+        self.end(self.gateway)
         self.start_gateway()
+
+    def add_node(self, name: str) -> "Cluster":
+        """The same cluster, with the writer of a new node."""
+        self.node_command("add", name).check_returncode()
+        added = copy.copy(self)
+        added.node, added.gateway, added.gateway_address = name, f"gateway-{name}", self.free_address()
+        added.start_gateway()
+        return added
+
+    def node_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        command: list[str | Path] = [PROGRAM, "node", *arguments, "--dir", self.folder]
+        return subprocess.run(command, check=False, capture_output=True, text=True, timeout=2 * PATIENCE)
 
     def split(self, *side: Caller) -> None:
         """Cuts every link between `side` and the rest. With no side, all links work."""

@@ -229,7 +229,10 @@ fn a_rejoin_drops_a_lone_tail_only_after_a_takeover_of_its_own_node() {
     for (node, is_kept) in [(NodeId::FIRST, true), (PARIS, false)] {
         let mut bench = two_nodes();
         bench.wait(100);
-        bench.connect_only(&[4]);
+        bench.pass_only(|_, to, message| {
+            to == Address::Replica(4)
+                || !is_request(message, |request| matches!(request, Request::Update(..)))
+        });
         let step = bench.next_step(P, 1);
         bench.submit(1, Operation::Update { channel: P, step });
         bench.wait_until(|bench| bench.record(4, P).tail.is_some());
@@ -281,6 +284,7 @@ fn one_nodes_proof_of_a_loss_stops_every_node_and_shows_the_others_no_channel() 
         replicas().all(|index| bench.status(index).recovery.behind == Some(P.to_string()))
     });
     assert!(bench.disks[0].image.nodes().all(|(_, promises)| promises.promised.is_leap()));
+    bench.wait(300);
     assert_eq!(bench.close(0, A), Err(Refusal::ClusterBehind.into()));
     for request in [Request::Ping, Request::Status] {
         assert!(!format!("{:?}", answer_to(&mut bench, A.node, request).unwrap()).contains(&P.to_string()));

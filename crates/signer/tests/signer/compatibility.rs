@@ -60,3 +60,25 @@ fn a_new_channel_pays_one_of_a_thousand_keys_that_no_birth_changes() {
         "aca59523ca8c79ad0fc2d87fcd2343ae6126a1074f10d455d3536c231a44d810"
     );
 }
+
+#[test]
+fn an_added_node_has_sixteen_payment_keys_of_its_own_and_its_keys_never_change() {
+    let [signer, reborn, ..] = signers(1);
+    reborn.bind_to_birth([1; 16]);
+    let [paris, lyon] = ["paris", "lyon"].map(channel::NodeId::named);
+    let mut scripts = (*signer.fixed_payment_scripts()).clone();
+    scripts.extend([paris, lyon].into_iter().flat_map(|node| signer.node_secrets().payment_scripts(node)));
+    assert_eq!(scripts.len(), 1_032);
+    let keys = [0, 15, 16, u64::MAX].map(|id| {
+        let name = paris.channel(channel::ChannelId(id));
+        let keys = reborn.basepoints(name);
+        let paid = scripts[&channel::tx::payment_script(keys.payment).to_p2wsh()];
+        assert_eq!(paid, quorumwatch_signer::PaymentKey::OfAddedNode(paris, id as u16 % 16));
+        assert!(!signer.owns(name, &keys) && !reborn.owns(lyon.channel(name.id), &keys));
+        keys
+    });
+    assert_eq!(
+        format!("{:?}", Digest::of(&keys)),
+        "19f478413b2729b2175f7581d84130acd7635aa82158cf4c1d2033ea99fa20b5"
+    );
+}
