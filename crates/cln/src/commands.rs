@@ -1,0 +1,120 @@
+//! The operator's commands.
+
+use std::{
+    fs,
+    os::unix::fs::{DirBuilderExt, symlink},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser};
+use client::{ClientConfig, Operator};
+
+use crate::{folder, rules::settings, signer::journal::Journal, stock::Daemon};
+
+/// Guards the new channels of an unmodified Core Lightning with a quorumwatch cluster
+#[derive(Parser)]
+#[command(version, after_help = "`lightning-cli quorumwatch-channels` shows which channels are guarded.")]
+enum Command {
+    /// Makes the connector's folder, and prints the lines to add to the node's configuration
+    Setup {
+        #[command(flatten)]
+        node: Node,
+        /// The node's bundle
+        #[arg(long)]
+        dir: PathBuf,
+        /// Core Lightning's program, if it is not the one on the PATH
+        #[arg(long)]
+        lightningd: Option<PathBuf>,
+    },
+    /// Lets this node's next start replace the cluster's last writer, as after a move to another host
+    Takeover(Node),
+    /// Has this stopped node's next start close every guarded channel, if its database or journal is old
+    Recover(Node),
+}
+
+#[derive(Args)]
+struct Node {
+    /// The folder of the node's hsm_secret, such as ~/.lightning/bitcoin
+    network_dir: PathBuf,
+}
+
+impl Node {
+    fn folder(&self) -> Result<PathBuf> {
+        Ok(std::path::absolute(&self.network_dir)?.join(folder::NAME))
+    }
+}
+
+pub fn run() -> Result<()> {
+    match Command::parse() {
+        Command::Setup { node, dir, lightningd } => setup(&node.folder()?, &dir, lightningd),
+        Command::Takeover(node) => take_over(&node.folder()?),
+        Command::Recover(node) => recover(&node.folder()?),
+    }
+}
+
+fn setup(folder: &Path, bundle: &Path, lightningd: Option<PathBuf>) -> Result<()> {
+    let config = ClientConfig::load(bundle).context("cannot read the bundle that --dir names")?;
+    let stock = find_stock(lightningd)?;
+    Daemon::Hsmd.tested_version(&stock)?;
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    made.with_context(|| format!("cannot make {folder:?}"))?;
+
+    let link = |name: &str, target: &Path| {
+        let (path, new) = (folder.join(name), folder.join("new"));
+        _ = fs::remove_file(&new);
+        let linked = symlink(std::path::absolute(target)?, &new).and_then(|()| fs::rename(&new, &path));
+        linked.with_context(|| format!("cannot make the link {path:?}"))?;
+        anyhow::Ok(path.display().to_string())
+    };
+    link(folder::BUNDLE, bundle)?;
+    link(folder::STOCK, &stock)?;
+    Journal::create(folder)?;
+    let program = std::env::current_exe()?;
+    for daemon in Daemon::ALL {
+        println!("subdaemon={}:{}", daemon.name(), link(&daemon.program(), &program)?);
+    }
+    println!("important-plugin={}", link(folder::PLUGIN, &program)?);
+    print!("{}", settings::recommended(&config.cluster.limits));
+    Ok(fs::File::open(folder)?.sync_all()?)
+}
+
+/// Where `lightningd` itself looks for its daemons.
+fn find_stock(lightningd: Option<PathBuf>) -> Result<PathBuf> {
+    let on_path = || {
+        let folders = std::env::var_os("PATH")?;
+        std::env::split_paths(&folders).map(|folder| folder.join("lightningd")).find(|path| path.is_file())
+    };
+    let program =
+        lightningd.or_else(on_path).context("lightningd is not on the PATH: name it with --lightningd")?;
+    let program = program.canonicalize().with_context(|| format!("cannot find {program:?}"))?;
+    let places = [".", "../libexec/c-lightning"].map(|place| program.with_file_name(place));
+    let stock = places.into_iter().find(|place| place.join(Daemon::Hsmd.program()).is_file());
+    Ok(stock
+        .with_context(|| format!("cannot find the daemons that belong to {program:?}"))?
+        .canonicalize()?)
+}
+
+fn take_over(folder: &Path) -> Result<()> {
+    let config = ClientConfig::load(&folder.join(folder::BUNDLE)).context("run `setup` first")?;
+    let ask = async { Operator::connect(&config).await?.last_writer().await };
+    let epoch = tokio::runtime::Runtime::new()?
+        .block_on(ask)
+        .context("cannot learn which writer is to be replaced")?;
+    folder::tenure(folder).allow_takeover(epoch)?;
+    println!(
+        "A start within an hour takes over from the writer of epoch {}. Stop that node first.",
+        epoch.counter
+    );
+    Ok(())
+}
+
+fn recover(folder: &Path) -> Result<()> {
+    let journal = Journal::open(folder)?;
+    take_over(folder)?;
+    journal.edit_header(|header| header.is_recovery_ordered = true)?;
+    println!(
+        "If that start finds the database or the journal old, it closes every guarded channel by force."
+    );
+    Ok(())
+}

@@ -1,0 +1,19 @@
+//! Guards the new channels of an unmodified Core Lightning. See docs/cln.md.
+//!
+//! One program plays every part, and knows which by how it is started:
+//!
+//! - the [`signer`] stands before the stock `hsmd`, and is the cluster's writer;
+//! - a [`tap`] hands the sockets of a `channeld` or an `onchaind` to the signer, and becomes the stock daemon;
+//! - the [`plugin`] passes `lightningd`'s hooks on to the signer.
+//!
+//! [`protocol`] reads and writes the messages, and [`rules`] decides. Neither does any I/O.
+
+pub mod commands;
+pub mod folder;
+pub mod plugin;
+pub mod protocol;
+pub mod rules;
+pub mod signer;
+pub mod socket;
+pub mod stock;
+pub mod tap;

@@ -1,0 +1,178 @@
+//! What `lightningd` tells a `channeld` or an `onchaind`.
+
+use channel::{Direction, Htlc, PaymentHash, Preimage};
+
+use super::{Reader, message, peer::BoltId, short};
+
+const REFUND: u16 = 1006;
+const FEERATES: u16 = 1027;
+const OFFER_REPLY: u16 = 1104;
+const KNOWN_PREIMAGE: u16 = 5007;
+const TEMPORARY_NODE_FAILURE: u16 = 0x2002;
+
+const FEATURE_SETS: usize = 9;
+const HTLC_STATES: usize = 20;
+const CONFIG_BYTES: usize = 44;
+const ONION_BYTES: usize = 1366;
+
+/// The states of a received HTLC: just added, in both commitments for good, and resolved but not yet signed away.
+const ADDED: u8 = 10;
+const COMMITTED: u8 = 14;
+const RESOLVED: u8 = 15;
+
+pub enum Order {
+    /// The funding has confirmed at this short channel id.
+    Confirmed(u64),
+    Offer(Htlc),
+    Fulfil {
+        id: u64,
+        preimage: Preimage,
+    },
+    Refund {
+        id: u64,
+    },
+    /// The commitments' rate for 1,000 weight units, if we fund the channel.
+    Feerate(u32),
+    KnownPreimage(Preimage),
+}
+
+impl Order {
+    /// `None` for any other message.
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let r = &mut Reader(bytes);
+        Some(match r.u16()? {
+            1002 if r.flag()? => Self::Confirmed(r.u64()?),
+            1004 => Self::Offer(Htlc {
+                direction: Direction::Offered,
+                amount_msat: r.u64()?,
+                cltv_expiry: r.u32()?,
+                payment_hash: PaymentHash(r.array()?),
+            }),
+            1005 => Self::Fulfil { id: r.u64()?, preimage: Preimage(r.array()?) },
+            REFUND => Self::Refund { id: r.u64()? },
+            FEERATES => Self::Feerate(r.u32()?),
+            KNOWN_PREIMAGE => Self::KnownPreimage(Preimage(r.array()?)),
+            _ => return None,
+        })
+    }
+
+    pub fn preimage(self) -> Option<Preimage> {
+        let (Self::Fulfil { preimage, .. } | Self::KnownPreimage(preimage)) = self else { return None };
+        Some(preimage)
+    }
+}
+
+/// `order` is an [`Order::Feerate`].
+pub fn with_feerate(order: &[u8], per_kw: u32) -> Vec<u8> {
+    message(FEERATES, &[&per_kw.to_be_bytes(), &order[2 + 4..]])
+}
+
+pub fn is_offer_reply(bytes: &[u8]) -> bool {
+    Reader(bytes).u16() == Some(OFFER_REPLY)
+}
+
+/// What `channeld` says of an HTLC that it cannot add.
+pub fn declined_offer(why: &str) -> Vec<u8> {
+    message(OFFER_REPLY, &[&[0; 8], &short(&TEMPORARY_NODE_FAILURE.to_be_bytes()), why.as_bytes(), &[0, 0]])
+}
+
+pub fn known_preimage(preimage: Preimage) -> Vec<u8> {
+    message(KNOWN_PREIMAGE, &[&preimage.0])
+}
+
+/// A `channeld`'s first message, which has the channel as the database does.
+pub struct Init<'a> {
+    pub chain: [u8; 32],
+    pub channel: BoltId,
+    pub short_id: Option<u64>,
+    pub htlcs: Vec<Existing<'a>>,
+    before_htlcs: &'a [u8],
+    after_htlcs: &'a [u8],
+}
+
+pub struct Existing<'a> {
+    state: u8,
+    pub id: u64,
+    pub htlc: Htlc,
+    pub preimage: Option<Preimage>,
+    before_failure: &'a [u8],
+    failure: Option<&'a [u8]>,
+    after_failure: &'a [u8],
+}
+
+impl<'a> Init<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let r = &mut Reader(bytes);
+        let (before_htlcs, (chain, channel, count)) = spanned(r, |r| {
+            let by_state = |r: &mut Reader| (0..HTLC_STATES).try_for_each(|_| r.skip_optional(4).map(drop));
+            r.u16().filter(|kind| *kind == 1000)?;
+            let chain = r.array()?;
+            (0..FEATURE_SETS).try_for_each(|_| r.short().map(drop))?;
+            let (_capabilities, channel) = (r.list(Reader::u32)?, BoltId(r.array()?));
+            // The funding and heights, both sides' settings, and then the fee rates.
+            by_state(r.skip(36 + 8 + 3 * 4)?)?;
+            by_state(r.skip(4 + 2 * CONFIG_BYTES)?)?;
+            r.skip(6 * 4 + 1)?;
+            // A signature, the peer's keys, the funder, our balance, our keys, a timer and a flag.
+            r.skip(65 + 7 * 33 + 1 + 8 + 5 * 33 + 4 + 1)?;
+            let _last_sent = r.list(|r| r.take(1 + 8))?;
+            Some((chain, channel, r.skip(5 * 8)?.u16()?))
+        })?;
+        let htlcs = (0..count).map(|_| Existing::parse(r)).collect::<Option<_>>()?;
+        let after_htlcs = r.0;
+        let short_id = Some(r.skip(2)?.u64()?).filter(|id| *id != 0);
+        Some(Self { chain, channel, short_id, htlcs, before_htlcs, after_htlcs })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = self.before_htlcs.to_vec();
+        for htlc in &self.htlcs {
+            let (has_failed, failure) = (htlc.failure.is_some().into(), htlc.failure.unwrap_or_default());
+            bytes.extend(
+                [&[htlc.state], htlc.before_failure, &[has_failed], failure, htlc.after_failure].concat(),
+            );
+        }
+        bytes.extend(self.after_htlcs);
+        bytes
+    }
+}
+
+impl<'a> Existing<'a> {
+    fn parse(r: &mut Reader<'a>) -> Option<Self> {
+        let state = r.u8().filter(|state| usize::from(*state) < HTLC_STATES)?;
+        let direction = if state < ADDED { Direction::Offered } else { Direction::Received };
+        let (before_failure, (id, htlc, preimage)) = spanned(r, |r| {
+            let (id, amount_msat, payment_hash) = (r.u64()?, r.u64()?, PaymentHash(r.array()?));
+            let htlc = Htlc { direction, amount_msat, payment_hash, cltv_expiry: r.u32()? };
+            let preimage = if r.skip(ONION_BYTES)?.flag()? { Some(Preimage(r.array()?)) } else { None };
+            Some((id, htlc, preimage))
+        })?;
+        let reason = |r: &mut Reader<'a>| if r.skip(8)?.u16()? == 0 { r.short() } else { r.take(32) };
+        let failure = if r.flag()? { Some(spanned(r, reason)?.0) } else { None };
+        let (after_failure, ()) =
+            spanned(r, |r| if r.skip_optional(33)?.flag()? { r.short().map(drop) } else { Some(()) })?;
+        Some(Self { state, id, htlc, preimage, before_failure, failure, after_failure })
+    }
+
+    /// Whether it is a received one that we have not signed away.
+    pub fn is_incoming(&self) -> bool {
+        (ADDED..=RESOLVED).contains(&self.state)
+    }
+
+    /// Takes out a refund that `channeld` would send by itself, and returns the order that would have it sent.
+    pub fn take_refund(&mut self) -> Option<Vec<u8>> {
+        let failure = self.failure.take_if(|_| self.state == RESOLVED)?;
+        self.state = COMMITTED;
+        Some(message(REFUND, &[failure]))
+    }
+}
+
+/// Also gives the bytes that `read` has taken.
+fn spanned<'a, T>(
+    r: &mut Reader<'a>,
+    read: impl FnOnce(&mut Reader<'a>) -> Option<T>,
+) -> Option<(&'a [u8], T)> {
+    let all = r.0;
+    let value = read(r)?;
+    Some((&all[..all.len() - r.0.len()], value))
+}

@@ -1,0 +1,8 @@
+//! Every decision of the connector, with no I/O and no clock.
+
+mod amounts;
+pub mod entry;
+pub mod guarded;
+pub mod refunds;
+pub mod settings;
+pub mod standing;

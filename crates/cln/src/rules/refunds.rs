@@ -1,0 +1,117 @@
+//! When the node may fail an incoming HTLC back.
+//!
+//! Core Lightning refunds whenever it does not recognise a close, shortly before the incoming expiry, and from a
+//! database that has missed the preimage. Each time the next peer may have the money, or may still take it.
+
+use std::collections::{HashMap, HashSet};
+
+use channel::{Direction, Htlc, PaymentHash, Preimage};
+use client::{FailedHtlc, OnChain, UnclaimedHtlc};
+
+use super::{
+    guarded::{Guarded, Stage},
+    settings::LEAST_DELTA,
+};
+
+/// An unspent output of up to this much is risked to keep the incoming channel open, whose close could cost more.
+const MOST_RISKED_SAT: u64 = 20_000;
+
+/// What we may owe onward for an incoming HTLC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Debt {
+    Pending,
+    Paid,
+}
+
+/// Where the node's database says that it has forwarded an HTLC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Onward {
+    Nowhere,
+    OpenChannel,
+    ClosingChannel,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    ThisConnection,
+    Earlier,
+}
+
+/// Whether a debt with an HTLC's hash is known to be another HTLC's. Any payer can reuse a hash, and must not close
+/// a channel by that. But an old database may not know of a forward, and a failed one's record may be cleaned away.
+pub fn is_cleared(onward: Onward, arrival: Arrival) -> bool {
+    onward == Onward::OpenChannel || (onward, arrival) == (Onward::Nowhere, Arrival::ThisConnection)
+}
+
+/// What has become of the HTLCs that we offered on a closing channel.
+#[derive(Default)]
+pub struct Outcomes {
+    preimages: HashMap<PaymentHash, Preimage>,
+    failed: HashSet<(PaymentHash, u32)>,
+    is_pruned: bool,
+}
+
+impl Outcomes {
+    pub(super) fn follow(&mut self, record: &client::Channel) {
+        record.preimages().for_each(|preimage| self.paid(preimage));
+        self.is_pruned |= record.pruned;
+    }
+
+    pub fn read(&mut self, found: OnChain) {
+        found.preimages.into_iter().for_each(|preimage| self.paid(preimage));
+        found.failed_htlcs.into_iter().for_each(|htlc| self.failed(htlc));
+        found.unclaimed_htlcs.into_iter().for_each(|htlc| self.unclaimed(htlc));
+    }
+
+    pub fn paid(&mut self, preimage: Preimage) {
+        self.preimages.insert(preimage.hash(), preimage);
+    }
+
+    pub fn failed(&mut self, htlc: FailedHtlc) {
+        self.failed.insert((htlc.payment_hash, htlc.cltv_expiry));
+    }
+
+    pub fn unclaimed(&mut self, htlc: UnclaimedHtlc) {
+        if htlc.claimable_sat <= MOST_RISKED_SAT {
+            self.failed.insert((htlc.payment_hash, htlc.cltv_expiry));
+        }
+    }
+
+    pub fn preimages(&self) -> &HashMap<PaymentHash, Preimage> {
+        &self.preimages
+    }
+
+    fn debt(&self, offered: &Htlc) -> Option<Debt> {
+        if self.preimages.contains_key(&offered.payment_hash) {
+            return Some(Debt::Paid);
+        }
+        let has_failed = self.is_pruned || self.failed.contains(&(offered.payment_hash, offered.cltv_expiry));
+        (!has_failed).then_some(Debt::Pending)
+    }
+}
+
+impl Guarded {
+    /// What this channel, if it is closing, may owe for a forward of `incoming`. One that expires too soon to have
+    /// been forwarded here owes nothing, so no refund is held for longer than a true forward's would be.
+    pub fn debt_for(&self, incoming: &Htlc) -> Option<Debt> {
+        let is_its_forward = |offered: &&Htlc| {
+            offered.payment_hash == incoming.payment_hash
+                && offered.cltv_expiry + u32::from(LEAST_DELTA) <= incoming.cltv_expiry
+        };
+        self.offered_at_close().filter(is_its_forward).filter_map(|offered| self.outcomes.debt(offered)).max()
+    }
+
+    pub fn has_pending_debt(&self) -> bool {
+        self.offered_at_close().any(|offered| self.outcomes.debt(offered) == Some(Debt::Pending))
+    }
+
+    fn offered_at_close(&self) -> impl Iterator<Item = &Htlc> {
+        let saved = self.state.iter().filter(|_| self.stage() >= Stage::Closing);
+        let journalled = self.entry().validated.iter().filter(|_| self.stage() == Stage::Lost);
+        let journalled = journalled.flat_map(|ours| ours.holder.commitment.htlcs.iter());
+        saved
+            .flat_map(|state| state.live_htlcs())
+            .chain(journalled)
+            .filter(|htlc| htlc.direction == Direction::Offered)
+    }
+}

@@ -1,0 +1,127 @@
+//! The node's settings that a guarded channel depends on, and the terms on which one is opened.
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::{Address, Network};
+use channel::{Basepoints, ChannelLimits, ChannelParams, Limits, Node, Party, Side};
+use serde_json::Value;
+
+use crate::{folder, protocol::hsm::Setup, stock::Daemon};
+
+pub const LEAST_DELTA: u16 = 36;
+/// The cluster closes a channel 18 blocks before a paid HTLC expires, so a payment must arrive with more to spare.
+const LEAST_FINAL: u64 = 24;
+/// Beyond the node's cap on dust, for rounding and a balance that is trimmed with its anchor.
+const SPARE_DUST_SAT: u64 = 2_000;
+/// Up to this, a trimmed HTLC costs no more than an output does at the channel's highest rate.
+const MOST_DUST_LIMIT_SAT: u64 = 43 * ChannelLimits::USUAL.feerate_sat_vb as u64;
+const UNSUPPORTED: [&str; 3] =
+    ["experimental-dual-fund", "experimental-simple-close", "experimental-shutdown-wrong-funding"];
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub delta: u16,
+    /// The node has one number of slots and one cap on dust, so every new channel gets these.
+    pub channel: ChannelLimits,
+}
+
+pub fn recommended(limits: &Limits) -> String {
+    let delay = limits.min_counterparty_delay.max(144);
+    format!("cltv-delta=72\ncltv-final=42\nwatchtime-blocks={delay}\nmax-concurrent-htlcs=30\n")
+}
+
+impl Settings {
+    /// `configs` is from `listconfigs`.
+    pub fn check(configs: &Value, network: Network, limits: &Limits) -> Result<Self> {
+        let has = |name: &str, start: &str, program: &str| {
+            let mut values =
+                configs[name]["values_str"].as_array().into_iter().flatten().filter_map(Value::as_str);
+            let path = format!("/{}/{program}", folder::NAME);
+            ensure!(
+                values.any(|value| value.starts_with(start) && value.ends_with(&path)),
+                "the line {name}={start}...{path} is missing: add every line that `quorumwatch-cln setup` prints"
+            );
+            Ok(())
+        };
+        for daemon in Daemon::ALL {
+            has("subdaemon", &format!("{}:", daemon.name()), &daemon.program())?;
+        }
+        has("important-plugin", "", folder::PLUGIN)?;
+
+        let nodes = configs["network"]["value_str"].as_str().unwrap_or_default();
+        ensure!(
+            nodes == network.to_string(),
+            "the node's network is {nodes}, and the cluster's is {network}"
+        );
+        for name in UNSUPPORTED {
+            ensure!(
+                configs[name]["set"] != true,
+                "{name} is set, and the cluster cannot sign its transactions"
+            );
+        }
+        let number = |name: &str, field: &str| {
+            configs[name][field].as_u64().with_context(|| format!("the node does not show its {name}"))
+        };
+        let at_least = |name: &str, least: u64, why: &str| {
+            let value = number(name, "value_int")?;
+            ensure!(value >= least, "{name} is {value}, and must be at least {least} {why}");
+            Ok(value)
+        };
+        let delta = at_least("cltv-delta", LEAST_DELTA.into(), "to leave time for a claim")?;
+        at_least("cltv-final", LEAST_FINAL, "or a payment to the node can close its channel")?;
+        at_least("watchtime-blocks", limits.min_counterparty_delay.into(), "to leave time for a penalty")?;
+        let (slots, most) =
+            (number("max-concurrent-htlcs", "value_int")?, ChannelLimits::USUAL.htlcs_each_way);
+        ensure!(
+            slots <= most.into(),
+            "max-concurrent-htlcs is {slots}, and must be at most {most} or a peer can make a close too dear"
+        );
+        let dust_sat = number("max-dust-htlc-exposure-msat", "value_msat")?.div_ceil(1000) + SPARE_DUST_SAT;
+        let channel = ChannelLimits { htlcs_each_way: slots as u16, dust_sat, ..ChannelLimits::USUAL };
+        fits(channel, limits.fee_limit_sat(u64::MAX, 0, Side::Holder, Node::AsksFirst), "any channel")?;
+        Ok(Self { delta: delta.try_into().context("cltv-delta is too large")?, channel })
+    }
+}
+
+fn fits(channel: ChannelLimits, limit_sat: u64, what: &str) -> Result<()> {
+    ensure!(
+        channel.fee_sat() <= limit_sat,
+        "max-concurrent-htlcs and max-dust-htlc-exposure-msat allow a fee of {} sat, and the limit for {what} is \
+         {limit_sat} sat",
+        channel.fee_sat()
+    );
+    Ok(())
+}
+
+/// What the node and the cluster ask of a new channel.
+#[derive(Clone)]
+pub struct Terms {
+    pub sweep: Address,
+    pub cluster: Limits,
+    pub channel: ChannelLimits,
+}
+
+impl Terms {
+    pub fn admit_size(&self, funding_sat: u64, funder: Side) -> Result<()> {
+        let limit_sat = self.cluster.fee_limit_sat(funding_sat, 0, funder, Node::AsksFirst);
+        fits(self.channel, limit_sat, "so small a channel")
+    }
+
+    pub fn admit_dust_limit(sat: u64) -> Result<()> {
+        ensure!(sat <= MOST_DUST_LIMIT_SAT, "dust_limit_satoshis must be at most {MOST_DUST_LIMIT_SAT}");
+        Ok(())
+    }
+
+    pub fn params(&self, keys: Basepoints, setup: &Setup) -> Result<ChannelParams> {
+        ensure!(setup.has_anchors, "a guarded channel needs option_anchors");
+        ensure!(setup.close_to == self.sweep.script_pubkey().as_bytes(), "close_to is not the sweep address");
+        let params = ChannelParams {
+            funding: setup.funding,
+            holder_is_funder: setup.holder_is_funder,
+            holder: Party { keys, to_self_delay: setup.holder_delay },
+            counterparty: setup.counterparty,
+            limits: Some(self.channel),
+        };
+        self.cluster.admit_opening(&params, 0, Node::AsksFirst)?;
+        Ok(params)
+    }
+}

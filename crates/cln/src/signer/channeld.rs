@@ -1,0 +1,245 @@
+//! Relays what `lightningd` and the peer say to one `channeld`.
+//!
+//! Each message is judged on its way to the daemon, and so before any request to the signer that it leads to.
+
+use std::{
+    collections::{HashMap, VecDeque, hash_map::Entry},
+    future::pending,
+    sync::{Arc, atomic::Ordering},
+};
+
+use anyhow::anyhow;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+
+use super::{channel::Channel, daemons::Tapped, log, node::Node, payments::Incoming};
+use crate::{
+    protocol::{
+        daemon::{self, Init, Order},
+        hsm::Client,
+        peer::{self, BoltId, FromPeer},
+    },
+    rules::{guarded::Stage, refunds::Arrival},
+    socket::{Frame, Sender, Socket},
+};
+
+struct Relay {
+    node: &'static Node,
+    client: Client,
+    chain: [u8; 32],
+    id: BoltId,
+    guarded: Option<Arc<Channel>>,
+    incoming: Mutex<HashMap<u64, (Incoming, Arrival)>>,
+}
+
+/// `lightningd` matches the replies to its offers by their order. This has one item for each that it awaits, with
+/// the reply if the offer is declined.
+type Replies = tokio::sync::Mutex<VecDeque<Option<Vec<u8>>>>;
+
+pub async fn relay(node: &'static Node, client: Client, mut master: Tapped, peer: Tapped) -> Option<()> {
+    let version = master.daemon.message().await?;
+    let first = master.outer.ask(version).await?;
+    let Some(mut init) = Init::parse(&first) else {
+        log::stop(anyhow!("cannot read channeld's first message")).await
+    };
+    let guarded = node.in_row(client.dbid);
+    let relay =
+        Relay { node, client, chain: init.chain, id: init.channel, guarded, incoming: Mutex::default() };
+    let relay = Arc::new(relay);
+
+    let refunds = master.outer.unless_closed(relay.begin(&mut init)).await?;
+    master.daemon.sender.send(init.encode()).await;
+    let mut held = JoinSet::new();
+    for (id, order) in refunds {
+        held.spawn(relay.clone().refund_later(id, order.into(), master.daemon.sender.clone()));
+    }
+    // This outlives the daemon, which hands the peer's socket on to closingd.
+    tokio::spawn(relay.clone().relay_peer(peer));
+    relay.relay_master(master, held).await;
+    Some(())
+}
+
+impl Relay {
+    /// Returns the refunds that it has taken out.
+    async fn begin(&self, init: &mut Init<'_>) -> Vec<(u64, Vec<u8>)> {
+        if let Some(channel) = &self.guarded {
+            tokio::select! {
+                biased;
+                () = channel.reached(Stage::Lost) => return Vec::new(),
+                _ = self.node.level.wait() => init.short_id.into_iter().for_each(|id| self.announce(id)),
+            }
+        }
+        self.node.payments.lock().forget(self.id);
+        let (mut preimages, mut refunds) = (Vec::new(), Vec::new());
+        for existing in init.htlcs.iter_mut().filter(|existing| existing.is_incoming()) {
+            let id = existing.id;
+            self.add(id, existing.htlc, Arrival::Earlier);
+            preimages.extend(existing.preimage);
+            if self.is_in_doubt(id) {
+                refunds.extend(existing.take_refund().map(|order| (id, order)));
+            }
+        }
+        self.node.save_preimages(preimages, self.guarded.as_ref()).await;
+        refunds
+    }
+
+    async fn relay_master(self: Arc<Self>, Tapped { mut outer, mut daemon }: Tapped, mut held: JoinSet<()>) {
+        let (lightningd, channeld, replies) =
+            (outer.sender.clone(), daemon.sender.clone(), Replies::default());
+        let down = async {
+            while let Some(frames) = outer.frames().await {
+                let settled =
+                    frames.iter().filter_map(|frame| Order::parse(frame.bytes())?.preimage()).collect();
+                self.node.save_preimages(settled, self.guarded.as_ref()).await;
+                for mut frame in frames {
+                    match Order::parse(frame.bytes()) {
+                        Some(Order::Offer(htlc)) if !self.offer(htlc, &replies, &lightningd).await => {
+                            continue;
+                        }
+                        Some(Order::Refund { id }) if self.is_in_doubt(id) => {
+                            while held.try_join_next().is_some() {}
+                            held.spawn(self.clone().refund_later(id, frame, channeld.clone()));
+                            continue;
+                        }
+                        Some(Order::Refund { id } | Order::Fulfil { id, .. }) => self.remove(id),
+                        Some(Order::Confirmed(short_id)) => self.announce(short_id),
+                        Some(Order::Feerate(asked)) if let Some(most) = self.most_feerate_per_kw() => {
+                            frame = daemon::with_feerate(frame.bytes(), asked.min(most)).into();
+                        }
+                        _ => {}
+                    }
+                    channeld.send(frame).await;
+                }
+            }
+            channeld.finish();
+            pending().await
+        };
+        let up = async {
+            while let Some(frame) = daemon.frame().await {
+                let (is_reply, mut replies) = (daemon::is_offer_reply(frame.bytes()), replies.lock().await);
+                lightningd.send(frame).await;
+                if is_reply {
+                    replies.pop_front();
+                    send_declined(&mut replies, &lightningd).await;
+                }
+            }
+        };
+        tokio::select! { () = down => {}, () = up => {} }
+    }
+
+    /// Whether the daemon is to hear of it.
+    async fn offer(&self, htlc: channel::Htlc, replies: &Replies, lightningd: &Sender) -> bool {
+        let refusal = self.node.admit_offer(htlc, self.guarded.is_some()).await.err();
+        let mut replies = replies.lock().await;
+        replies.push_back(refusal.as_ref().map(|why| daemon::declined_offer(&why.to_string())));
+        send_declined(&mut replies, lightningd).await;
+        refusal.inspect(|why| tracing::info!("no forward over channel {}: {why}", self.id)).is_none()
+    }
+
+    async fn relay_peer(self: Arc<Self>, Tapped { mut outer, mut daemon }: Tapped) {
+        let (peer, channeld) = (outer.sender.clone(), daemon.sender.clone());
+        let down = async {
+            while let Some(frames) = self.hear(&mut outer, &channeld).await {
+                let fulfil = |frame: &Frame| match FromPeer::parse(frame.bytes())? {
+                    FromPeer::Fulfil(preimage) => Some(preimage),
+                    _ => None,
+                };
+                let shown = frames.iter().filter_map(fulfil).collect();
+                self.node.save_preimages(shown, self.guarded.as_ref()).await;
+                for frame in frames {
+                    if let Some(frame) = self.judge(frame).await {
+                        channeld.send(frame).await;
+                    }
+                }
+            }
+            channeld.finish();
+            pending().await
+        };
+        tokio::select! { () = down => {}, () = daemon.pass_all_to(&peer) => {} }
+    }
+
+    /// The peer's next messages. A channel that is given up hears only an `error`, so that the node fails it too.
+    async fn hear(&self, peer: &mut Socket, channeld: &Sender) -> Option<Vec<Frame>> {
+        let Some(channel) = &self.guarded else { return peer.frames().await };
+        tokio::select! {
+            biased;
+            () = channel.reached(Stage::Closing) => {}
+            frames = peer.frames() => return frames,
+        }
+        if channel.stage() == Stage::Lost {
+            peer.sender
+                .send(peer::error(self.id, "we have lost this channel's state: please close it"))
+                .await;
+        }
+        channeld.send(peer::error(self.id, "quorumwatch has given this channel up")).await;
+        None
+    }
+
+    async fn judge(&self, frame: Frame) -> Option<Frame> {
+        match (FromPeer::parse(frame.bytes()), &self.guarded) {
+            (Some(FromPeer::Add { id, htlc }), _) => self.add(id, htlc, Arrival::ThisConnection),
+            (Some(FromPeer::Reestablish(ours)), Some(channel)) => {
+                _ = self.node.check_secret(channel, ours).await
+            }
+            // The node would store the splice before it asked the signer. It passes this on to the peer instead.
+            (Some(FromPeer::Splice), Some(channel)) => {
+                channel.awaits_abort.store(true, Ordering::Relaxed);
+                return Some(peer::abort(self.id, "a guarded channel cannot be spliced").into());
+            }
+            (Some(FromPeer::Abort), Some(channel)) if channel.awaits_abort.swap(false, Ordering::Relaxed) => {
+                return None;
+            }
+            _ => {}
+        }
+        self.guarded.as_ref().is_none_or(|channel| channel.stage() != Stage::Lost).then_some(frame)
+    }
+
+    /// A peer that repeats an id must not change what is known of the first.
+    fn add(&self, id: u64, htlc: channel::Htlc, arrival: Arrival) {
+        if let Entry::Vacant(place) = self.incoming.lock().entry(id) {
+            let (incoming, _) = place.insert((Incoming { channel: self.id, id, htlc }, arrival));
+            self.node.payments.lock().insert(*incoming);
+        }
+    }
+
+    fn remove(&self, id: u64) {
+        if let Some((incoming, _)) = self.incoming.lock().remove(&id) {
+            self.node.payments.lock().remove(incoming);
+        }
+    }
+
+    fn get(&self, id: u64) -> Option<(Incoming, Arrival)> {
+        self.incoming.lock().get(&id).copied()
+    }
+
+    fn is_in_doubt(&self, id: u64) -> bool {
+        self.get(id).is_some_and(|(incoming, arrival)| self.node.debt(&incoming, arrival).is_some())
+    }
+
+    /// The channel's other HTLCs go on meanwhile.
+    async fn refund_later(self: Arc<Self>, id: u64, order: Frame, channeld: Sender) {
+        if let Some((incoming, arrival)) = self.get(id) {
+            self.node.await_refund(incoming, arrival).await;
+        }
+        self.remove(id);
+        channeld.send(order).await;
+    }
+
+    fn most_feerate_per_kw(&self) -> Option<u32> {
+        Some(self.guarded.as_ref()?.params.limits?.feerate_sat_vb * 250)
+    }
+
+    /// Has the announcement signed before `lightningd`'s main loop asks for it.
+    fn announce(&self, short_id: u64) {
+        if let (Some(channel), Some(us)) = (&self.guarded, self.node.lightningd.get()) {
+            let text = peer::announcement(self.chain, short_id, us.id, self.client.peer, &channel.params);
+            tokio::spawn(self.node.sign_announcement(channel.clone(), text));
+        }
+    }
+}
+
+async fn send_declined(replies: &mut VecDeque<Option<Vec<u8>>>, lightningd: &Sender) {
+    while let Some(reply) = replies.pop_front_if(|reply| reply.is_some()).flatten() {
+        lightningd.send(reply).await;
+    }
+}

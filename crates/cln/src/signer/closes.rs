@@ -1,0 +1,136 @@
+//! Orders closes, and follows those that the cluster makes.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use channel::{ChannelId, Closing, Revocation};
+use client::{Event, Events, Verdict};
+use futures_util::{StreamExt, stream};
+
+use super::{channel::Channel, node::Node, start::AT_ONCE};
+use crate::rules::guarded::Stage;
+
+const FORCED_WITHIN_BLOCKS: u16 = 6;
+const COOPERATIVE_WITHIN_BLOCKS: u32 = 144;
+/// So that a stream which ends at once does not spin.
+const RESUBSCRIBE_AFTER: Duration = Duration::from_millis(100);
+
+impl Node {
+    pub async fn close_cooperatively(&'static self, channel: &Arc<Channel>, closing: Closing) -> Result<()> {
+        let signature = self
+            .insist(|writer| {
+                writer.close_cooperatively(channel.id, closing.clone(), COOPERATIVE_WITHIN_BLOCKS)
+            })
+            .await?;
+        channel.with(|rules| rules.close_signed(&closing, signature));
+        self.write(channel).await;
+        Ok(())
+    }
+
+    /// Returns at once. `txid` is that of the commitment which the node expects on chain.
+    pub fn force_close(&'static self, channel: Arc<Channel>, txid: Option<[u8; 32]>) {
+        channel.reach(Stage::Closing);
+        tokio::spawn(async move {
+            self.level.wait().await;
+            let _turn = channel.turn.lock().await;
+            // The cluster may have gone back to old stores since the start.
+            if let Some(released) = channel.with(|rules| rules.entry().secrets.last().copied())
+                && channel.with(|rules| rules.is_in_cluster())
+            {
+                self.check_secret(&channel, released).await;
+            }
+            if channel.stage() == Stage::Lost || !channel.with(|rules| rules.is_in_cluster()) {
+                return;
+            }
+            self.catch_up(&channel, txid).await;
+            let listed = self.rpc().await.channel(channel.bolt_id).await;
+            self.freeze(&channel, listed.is_ok_and(|listed| listed.is_close_ordered())).await;
+        });
+    }
+
+    /// Only a close that the operator has ordered is paid for at any price, since a peer can bring about the others.
+    pub async fn freeze(&'static self, channel: &Channel, is_ordered: bool) {
+        let frozen = self.insist(|writer| match is_ordered {
+            true => writer.close(channel.id, FORCED_WITHIN_BLOCKS.into()),
+            false => writer.close_unordered(channel.id, FORCED_WITHIN_BLOCKS),
+        });
+        let manner = if is_ordered { "as ordered" } else { "unordered" };
+        match frozen.await {
+            Ok(_) => tracing::info!("the cluster closes channel {} by force, {manner}", channel.bolt_id),
+            Err(error) => tracing::warn!("the cluster does not close channel {}: {error}", channel.bolt_id),
+        }
+    }
+
+    /// The caller has the channel's turn.
+    pub async fn catch_up(&'static self, channel: &Channel, txid: Option<[u8; 32]>) {
+        if let Some(step) = channel.with(|rules| rules.catch_up(txid?))
+            && let Err(error) = self.save(channel, step).await
+        {
+            tracing::warn!("the cluster lacks the last commitment of channel {}: {error:#}", channel.bolt_id);
+        }
+    }
+
+    pub async fn check_secret(&'static self, channel: &Channel, ours: Revocation) -> Verdict {
+        let verdict = self.insist(|writer| writer.check_secret(channel.id, ours)).await;
+        if verdict == Ok(Verdict::Behind) {
+            tracing::error!(
+                "the cluster has lost updates of channel {}, so its peer must close it",
+                channel.bolt_id
+            );
+            channel.reach(Stage::Lost);
+        }
+        verdict.unwrap_or(Verdict::NotOurs)
+    }
+
+    /// The node has seen a close of the channel confirm.
+    pub fn note_spent(&self, channel: Arc<Channel>) {
+        channel.reach(Stage::Closing);
+        self.chores.notify_one();
+    }
+
+    pub async fn refresh(&'static self, channels: Vec<Arc<Channel>>) {
+        let refresh = |channel: Arc<Channel>| async move {
+            let Ok(record) = self.read(channel.id).await else { return };
+            channel.with(|rules| rules.follow(&record));
+            if channel.with(|rules| rules.has_pending_debt())
+                && let Ok(found) = self.insist(|writer| writer.on_chain(channel.id)).await
+            {
+                channel.with(|rules| rules.outcomes.read(found));
+            }
+        };
+        stream::iter(channels).for_each_concurrent(AT_ONCE, refresh).await;
+    }
+
+    pub async fn follow(&'static self, mut events: Events) {
+        loop {
+            while let Some(event) = events.recv().await {
+                self.hear(event);
+            }
+            tokio::time::sleep(RESUBSCRIBE_AFTER).await;
+            events = self.writer.wait().await.events();
+            self.refresh(self.all()).await;
+        }
+    }
+
+    fn hear(&'static self, event: Event) -> Option<()> {
+        let find = |id: ChannelId| self.channels.lock().values().find(|channel| channel.id == id).cloned();
+        match event {
+            // Only the record tells a cooperative freeze from a forced one.
+            Event::Frozen { channel, .. }
+            | Event::FundingSpent { channel, .. }
+            | Event::Resolved { channel } => {
+                tokio::spawn(self.refresh(vec![find(channel)?]));
+            }
+            Event::Preimage { channel, preimage } => {
+                find(channel)?.with(|rules| rules.outcomes.paid(preimage));
+                self.chores.notify_one();
+            }
+            Event::HtlcFailed { channel, htlc } => find(channel)?.with(|rules| rules.outcomes.failed(htlc)),
+            Event::HtlcUnclaimed { channel, htlc } => {
+                find(channel)?.with(|rules| rules.outcomes.unclaimed(htlc))
+            }
+            Event::Alarm { text, .. } => tracing::warn!("the cluster raises an alarm: {text}"),
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,185 @@
+//! The plugin's hooks and commands.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use channel::{Preimage, Side};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::{io::BufReader, net::UnixListener};
+
+use super::{json, log, node::Node, rpc::Rpc};
+use crate::{
+    protocol::{
+        listing::{Hex, Listed},
+        peer::{self, BoltId},
+    },
+    rules::settings::Terms,
+};
+
+const INVALID_PARAMS: i32 = -32602;
+/// Its place among the parameters of `fundchannel_start`.
+const CLOSE_TO: usize = 4;
+
+pub fn manifest() -> Value {
+    json!({
+        "dynamic": false,
+        "nonnumericids": true,
+        "options": [],
+        "subscriptions": ["block_added"],
+        "hooks": [
+            "openchannel",
+            "invoice_payment",
+            // Every way to open or to splice goes through one of these.
+            { "name": "rpc_command", "filters": ["fundchannel_start", "splice_init", "stfu_channels"] },
+        ],
+        "rpcmethods": [
+            { "name": "quorumwatch-channels", "usage": "", "description": "Shows which channels are guarded" },
+            {
+                "name": "quorumwatch-preimage",
+                "usage": "preimage",
+                "description": "Saves a preimage in the cluster, before a plugin settles an HTLC with it",
+            },
+        ],
+    })
+}
+
+pub async fn serve(
+    node: &'static Node,
+    listener: UnixListener,
+    (replies, mut outbox): log::Outbox,
+) -> Result<()> {
+    let (calls, mut plugin) = listener.accept().await?.0.into_split();
+    drop(listener);
+    tokio::spawn(async move {
+        while let Some(object) = outbox.recv().await {
+            _ = json::write(&mut plugin, &object).await;
+        }
+    });
+    let mut calls = BufReader::new(calls);
+    loop {
+        let (mut call, replies) = (json::read(&mut calls).await?, replies.clone());
+        tokio::spawn(async move {
+            let params = call["params"].take();
+            let (key, value) = match answer(node, call["method"].as_str().unwrap_or_default(), params).await {
+                Ok(result) => ("result", result),
+                Err(cause) => ("error", error(cause)),
+            };
+            if !call["id"].is_null() {
+                _ = replies.send(json!({ "jsonrpc": "2.0", "id": call["id"], key: value }));
+            }
+        });
+    }
+}
+
+fn error(cause: anyhow::Error) -> Value {
+    json!({ "code": INVALID_PARAMS, "message": format!("{cause:#}") })
+}
+
+async fn answer(node: &'static Node, method: &str, mut params: Value) -> Result<Value> {
+    Ok(match method {
+        "init" => {
+            // It may be relative, to the folder that the signer runs in.
+            let rpc = Rpc(params["configuration"]["rpc-file"].as_str().unwrap_or_default().into());
+            if let Err(cause) = node.start(rpc).await {
+                log::stop(cause).await
+            }
+            json!({})
+        }
+        "block_added" => {
+            node.chores.notify_one();
+            Value::Null
+        }
+        "openchannel" => match accept(node, &params["openchannel"]) {
+            Ok(terms) => json!({ "result": "continue", "close_to": terms.sweep.to_string() }),
+            Err(cause) => json!({ "result": "reject", "error_message": cause.to_string() }),
+        },
+        "invoice_payment" => {
+            node.save_preimages(vec![preimage(&params["payment"]["preimage"])?], None).await;
+            json!({ "result": "continue" })
+        }
+        "rpc_command" => {
+            let verdict = judge_command(node, params["rpc_command"].take()).await;
+            verdict.unwrap_or_else(|cause| json!({ "return": { "error": error(cause) } }))
+        }
+        "quorumwatch-preimage" => {
+            json!({ "channels": node.save_preimages(vec![preimage(param(&params, "preimage", 0))?], None).await })
+        }
+        "quorumwatch-channels" => {
+            let channels = node.rpc().await.channels(json!({})).await?;
+            json!({ "channels": channels.iter().map(|listed| describe(node, listed)).collect::<Vec<_>>() })
+        }
+        _ => bail!("there is no method {method}"),
+    })
+}
+
+/// A command's parameters come by name or by place.
+fn param<'a>(params: &'a Value, name: &str, place: usize) -> &'a Value {
+    if params.is_array() { &params[place] } else { &params[name] }
+}
+
+fn preimage(text: &Value) -> Result<Preimage> {
+    Hex::deserialize(text)
+        .map(|Hex(bytes)| Preimage(bytes))
+        .map_err(|_| anyhow!("a preimage is 64 hex digits"))
+}
+
+fn describe(node: &Node, listed: &Listed) -> Value {
+    let guarded = node.guarded(listed.id());
+    json!({
+        "channel_id": listed.id().to_string(),
+        "short_channel_id": listed.short_channel_id,
+        "peer_id": hex::encode(listed.peer().0),
+        "state": listed.state,
+        "guarded": guarded.is_some(),
+        "cluster_id": guarded.map(|channel| channel.id.to_string()),
+    })
+}
+
+fn accept(node: &Node, offer: &Value) -> Result<Terms> {
+    let (terms, sat) = (node.terms()?, |name: &str| offer[name].as_u64().unwrap_or(0) / 1000);
+    let mut bits = offer["channel_type"]["bits"].as_array().into_iter().flatten();
+    ensure!(bits.any(|bit| *bit == peer::ANCHORS), "this node needs option_anchors");
+    terms.admit_size(sat("funding_msat"), Side::Counterparty)?;
+    Terms::admit_dust_limit(sat("dust_limit_msat"))?;
+    Ok(terms)
+}
+
+async fn judge_command(node: &Node, mut command: Value) -> Result<Value> {
+    if command["method"] != "fundchannel_start" {
+        ensure!(!names_guarded(node, &command["params"]), "a guarded channel cannot be spliced");
+        return Ok(json!({ "result": "continue" }));
+    }
+    let (sweep, params) = (json!(node.terms()?.sweep.to_string()), &mut command["params"]);
+    let asked = param(params, "close_to", CLOSE_TO);
+    ensure!(
+        asked.is_null() || *asked == sweep,
+        "a guarded channel closes only to the sweep address, {sweep}"
+    );
+
+    // The node forgets `close_to` for a peer that takes no upfront script.
+    let id = param(params, "id", 0).as_str().context("missing required parameter: id")?;
+    let peers = node.rpc().await.list("listpeers", json!({ "id": id }), "peers").await?;
+    if let Some(features) = peers.first().and_then(|peer| hex::decode(peer["features"].as_str()?).ok()) {
+        ensure!(
+            [peer::ANCHORS, peer::UPFRONT_SHUTDOWN_SCRIPT]
+                .iter()
+                .all(|bit| peer::has_feature(&features, *bit)),
+            "a guarded channel needs a peer with option_anchors and option_upfront_shutdown_script"
+        );
+    }
+    match params {
+        Value::Array(list) => {
+            list.resize(list.len().max(CLOSE_TO + 1), Value::Null);
+            list[CLOSE_TO] = sweep;
+        }
+        named => named["close_to"] = sweep,
+    }
+    Ok(json!({ "replace": command }))
+}
+
+fn names_guarded(node: &Node, params: &Value) -> bool {
+    match params {
+        Value::Array(list) => list.iter().any(|item| names_guarded(node, item)),
+        Value::Object(named) => named.values().any(|item| names_guarded(node, item)),
+        item => Hex::deserialize(item).is_ok_and(|Hex(id)| node.guarded(BoltId(id)).is_some()),
+    }
+}

@@ -1,0 +1,63 @@
+//! The process that stands in for `hsmd`, and is the cluster's writer.
+
+mod channel;
+mod channeld;
+mod chores;
+mod closes;
+mod daemons;
+mod hooks;
+pub mod journal;
+mod json;
+mod lightningd;
+mod log;
+mod node;
+mod onchaind;
+mod openings;
+mod payments;
+mod rpc;
+mod start;
+
+use std::{os::unix::net::UnixStream, path::Path};
+
+use anyhow::{Context, Result};
+pub use hooks::manifest;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::{
+    folder,
+    socket::Socket,
+    stock::{self, Daemon},
+};
+
+/// `lightningd` has one thread, which is what limits a node.
+const THREADS: usize = 2;
+
+pub fn run() -> Result<()> {
+    let mut requests = stock::inherited(3)?;
+    let lightningd = requests.try_clone()?;
+    let journal = journal::Journal::open(Path::new(folder::NAME))?;
+
+    let (stock, stocks_end) = UnixStream::pair()?;
+    rustix::io::dup2(stocks_end, &mut requests)?;
+    // It ends with its socket. It alone keeps the standard input, whose end tells `lightningd` that hsmd is gone.
+    Daemon::Hsmd.command().spawn().context("cannot run the stock hsmd")?;
+    drop(requests);
+    rustix::stdio::dup2_stdin(std::fs::File::open("/dev/null")?)?;
+
+    // Each connected channel takes six.
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
+    runtime.block_on(async {
+        let path = folder::path(folder::SOCKET);
+        _ = std::fs::remove_file(&path);
+        let listener =
+            tokio::net::UnixListener::bind(&path).with_context(|| format!("cannot listen on {path:?}"))?;
+        let node = node::Node::load(journal)?;
+        tokio::spawn(hooks::serve(node, listener, log::start()));
+        lightningd::serve(node, Socket::new(lightningd)?, Socket::new(stock)?).await;
+        // As after a crash, which loses nothing.
+        std::process::exit(0)
+    })
+}

@@ -1,0 +1,165 @@
+//! What the signer's tasks share, and their ways to the journal and the cluster.
+
+use std::{collections::HashMap, sync::Arc};
+
+use anyhow::{Context, Result, anyhow};
+use channel::{Point, Step};
+use client::{ChannelKeys, ClientConfig, Error, Invalid, NodeId, Refusal, Writer};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce};
+
+use super::{channel::Channel, journal::Journal, log, openings::Openings, payments::Payments, rpc::Rpc};
+use crate::{
+    folder,
+    protocol::peer::BoltId,
+    rules::{
+        entry::Header,
+        guarded::{Guarded, Stage},
+        settings::Settings,
+    },
+};
+
+pub struct Node {
+    pub config: ClientConfig,
+    journal: Journal,
+    pub header: Mutex<Header>,
+    /// Set once the node's settings have passed.
+    pub lightningd: SetOnce<Lightningd>,
+    /// Set once the database is known to be level with the journal. Unguarded channels wait for no more.
+    pub started: SetOnce<()>,
+    pub writer: SetOnce<Writer>,
+    /// Set once it is also known to be level with the cluster.
+    pub level: SetOnce<()>,
+    pub channels: Mutex<HashMap<BoltId, Arc<Channel>>>,
+    /// By the channel's row in the database. An unguarded channel has none.
+    pub slots: Mutex<HashMap<u64, Slot>>,
+    pub openings: Openings,
+    pub payments: Mutex<Payments>,
+    pub chores: Notify,
+}
+
+pub struct Lightningd {
+    pub rpc: Rpc,
+    pub id: Point,
+    pub settings: Settings,
+}
+
+#[derive(Clone)]
+pub enum Slot {
+    /// It is being negotiated. Without keys, its daemon is refused before the peer hears of it.
+    Opening(Option<Box<ChannelKeys>>),
+    Guarded(Arc<Channel>),
+}
+
+impl Node {
+    /// It lives as long as the process.
+    pub fn load(journal: Journal) -> Result<&'static Self> {
+        let config =
+            ClientConfig::load(&folder::path(folder::BUNDLE)).context("cannot read the node's bundle")?;
+        let (header, entries) = journal.read().context("cannot read the journal")?;
+        let (lightningd, started, writer, level, channels, slots, openings, payments, chores) =
+            Default::default();
+        let header = Mutex::new(header);
+        let node = Self {
+            config,
+            journal,
+            header,
+            lightningd,
+            started,
+            writer,
+            level,
+            channels,
+            slots,
+            openings,
+            payments,
+            chores,
+        };
+        entries.into_iter().for_each(|entry| node.insert(&Channel::new(Guarded::from_journal(entry))));
+        Ok(Box::leak(Box::new(node)))
+    }
+
+    pub fn insert(&self, channel: &Arc<Channel>) {
+        self.channels.lock().insert(channel.bolt_id, channel.clone());
+        if let Some(dbid) = channel.with(|rules| rules.entry().dbid) {
+            self.slots.lock().insert(dbid, Slot::Guarded(channel.clone()));
+        }
+    }
+
+    pub fn slot(&self, dbid: u64) -> Option<Slot> {
+        self.slots.lock().get(&dbid).cloned()
+    }
+
+    pub fn in_row(&self, dbid: u64) -> Option<Arc<Channel>> {
+        let Slot::Guarded(channel) = self.slot(dbid)? else { return None };
+        Some(channel)
+    }
+
+    pub fn guarded(&self, id: BoltId) -> Option<Arc<Channel>> {
+        self.channels.lock().get(&id).cloned()
+    }
+
+    pub fn all(&self) -> Vec<Arc<Channel>> {
+        self.channels.lock().values().cloned().collect()
+    }
+
+    pub fn closing(&self) -> Vec<Arc<Channel>> {
+        self.channels.lock().values().filter(|channel| channel.stage() >= Stage::Closing).cloned().collect()
+    }
+
+    pub async fn rpc(&self) -> &Rpc {
+        &self.lightningd.wait().await.rpc
+    }
+
+    /// A journal that cannot be written stops the node, as its own database would.
+    pub async fn journal<T: Send + 'static>(
+        &'static self,
+        work: impl FnOnce(&Journal) -> Result<T> + Send + 'static,
+    ) -> T {
+        match tokio::task::spawn_blocking(|| work(&self.journal)).await.expect("a panic ends the process") {
+            Ok(done) => done,
+            Err(error) => log::stop(error.context("cannot write the journal")).await,
+        }
+    }
+
+    pub async fn edit_header(&'static self, edit: impl FnOnce(&mut Header) + Send + 'static) {
+        *self.header.lock() = self.journal(|journal| journal.edit_header(edit)).await;
+    }
+
+    pub async fn write(&'static self, channel: &Arc<Channel>) {
+        let source = channel.clone();
+        let edits =
+            self.journal(move |journal| journal.write(|| source.with(|rules| rules.to_write()))).await;
+        channel.with(|rules| rules.written(edits));
+    }
+
+    /// Sends a request until it succeeds or is refused for good. A node that is fenced must not act on that.
+    pub async fn insist<T, F>(&'static self, request: impl Fn(&'static Writer) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let writer = self.writer.wait().await;
+        match client::insist(|| request(writer)).await {
+            Err(Error::Fenced | Error::Stopped) => std::future::pending().await,
+            outcome => outcome,
+        }
+    }
+
+    /// The caller has the channel's turn. If the channel is frozen, that shows in its stage.
+    pub async fn save(&'static self, channel: &Channel, step: Step) -> Result<()> {
+        match self.insist(|writer| writer.update(channel.id, step.clone())).await {
+            Ok(saved) => return channel.with(|rules| rules.saved(&step, saved)),
+            Err(Error::Closing) => channel.reach(Stage::Closing),
+            Err(error) => return Err(anyhow!(error)),
+        }
+        Ok(())
+    }
+
+    pub async fn read(&'static self, id: channel::ChannelId) -> Result<Arc<client::Channel>, Error> {
+        match self.insist(|writer| writer.read(id)).await {
+            Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => {
+                Ok(Arc::new(client::Channel::empty(NodeId::FIRST.channel(id))))
+            }
+            record => record,
+        }
+    }
+}

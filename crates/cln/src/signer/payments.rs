@@ -1,0 +1,180 @@
+//! What ties an incoming HTLC to its forward: preimages, forwards that are declined, and refunds that must wait.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use channel::{Htlc, PaymentHash, Preimage};
+use client::Fact;
+use futures_util::future::join_all;
+use serde_json::json;
+
+use super::{channel::Channel, node::Node};
+use crate::{
+    protocol::{listing::Phase, peer::BoltId},
+    rules::{
+        guarded::Stage,
+        refunds::{self, Arrival, Debt, Onward},
+    },
+};
+
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Payments {
+    /// Of every channel, guarded or not, by hash, channel and id.
+    incoming: BTreeMap<(PaymentHash, BoltId, u64), Htlc>,
+    /// Those whose preimage the cluster had at the start. Nothing shows a database to be old if that is all it lacks.
+    pub earned: HashMap<(BoltId, u64), Preimage>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Incoming {
+    pub channel: BoltId,
+    pub id: u64,
+    pub htlc: Htlc,
+}
+
+impl Payments {
+    pub fn insert(&mut self, Incoming { channel, id, htlc }: Incoming) {
+        self.incoming.entry((htlc.payment_hash, channel, id)).or_insert(htlc);
+    }
+
+    pub fn remove(&mut self, Incoming { channel, id, htlc }: Incoming) {
+        self.incoming.remove(&(htlc.payment_hash, channel, id));
+    }
+
+    pub fn forget(&mut self, forgotten: BoltId) {
+        self.incoming.retain(|(_, channel, _), _| *channel != forgotten);
+    }
+
+    pub fn with_hash(&self, hash: PaymentHash) -> Vec<Incoming> {
+        let range = self.incoming.range((hash, BoltId([0; 32]), 0)..=(hash, BoltId([u8::MAX; 32]), u64::MAX));
+        range.map(|(&(_, channel, id), &htlc)| Incoming { channel, id, htlc }).collect()
+    }
+}
+
+impl Node {
+    /// Saves each on the guarded channels that have received its hash, or else on the one where it was `seen`.
+    /// Returns how many channels took one.
+    pub async fn save_preimages(
+        &'static self,
+        preimages: Vec<Preimage>,
+        seen: Option<&Arc<Channel>>,
+    ) -> usize {
+        let mut saves = Vec::new();
+        for preimage in preimages {
+            let sources = self.payments.lock().with_hash(preimage.hash());
+            let mut ids: HashSet<_> =
+                sources.iter().filter_map(|source| Some(self.guarded(source.channel)?.id)).collect();
+            if ids.is_empty() {
+                ids.extend(seen.map(|channel| channel.id));
+            }
+            // As tasks, which outlive the daemon. A trimmed HTLC's is refused, and could claim nothing.
+            let save = |id| self.insist(move |writer| writer.save_facts(id, vec![Fact::Preimage(preimage)]));
+            saves.extend(ids.into_iter().map(save).map(tokio::spawn));
+        }
+        join_all(saves).await.into_iter().flatten().flatten().count()
+    }
+
+    /// Fails if the node must not offer this HTLC. It is asked before `channeld` is, which could not take it back.
+    pub async fn admit_offer(&'static self, offered: Htlc, is_guarded: bool) -> Result<()> {
+        let sources = self.payments.lock().with_hash(offered.payment_hash);
+        let is_repeat = sources.iter().any(|source| self.known_debt(source).is_some());
+        ensure!(!is_repeat, "a payment with this hash may have been paid onward before");
+        if sources.iter().any(|source| is_guarded || self.guarded(source.channel).is_some()) {
+            let writer =
+                self.level.get().and(self.writer.get()).context("the cluster has not answered yet")?;
+            writer.may_forward(vec![offered]).await?;
+        }
+        Ok(())
+    }
+
+    pub fn known_debt(&self, incoming: &Incoming) -> Option<Debt> {
+        if self.payments.lock().earned.contains_key(&(incoming.channel, incoming.id)) {
+            return Some(Debt::Paid);
+        }
+        self.closing().iter().filter_map(|channel| channel.with(|rules| rules.debt_for(&incoming.htlc))).max()
+    }
+
+    pub fn debt(&self, incoming: &Incoming, arrival: Arrival) -> Option<Debt> {
+        let is_unknown =
+            self.level.get().is_none() && arrival == Arrival::Earlier && !self.channels.lock().is_empty();
+        if is_unknown { Some(Debt::Pending) } else { self.known_debt(incoming) }
+    }
+
+    /// Returns once the HTLC may be refunded. If it is paid, its channel is closed to claim it, and this never returns.
+    pub async fn await_refund(&'static self, incoming: Incoming, arrival: Arrival) {
+        let Incoming { channel, id, .. } = incoming;
+        let mut is_held = false;
+        while let Some(debt) = self.debt(&incoming, arrival) {
+            if !is_held {
+                match self.onward(&incoming).await {
+                    Ok(onward) if refunds::is_cleared(onward, arrival) => return,
+                    // A channel that was open by the database may turn out to be so.
+                    Ok(_) if self.level.get().is_none() => _ = self.level.wait().await,
+                    Ok(_) => {
+                        tracing::info!(
+                            "holding the refund of HTLC {id} on channel {channel}: it may be paid onward"
+                        );
+                        is_held = true;
+                    }
+                    Err(error) => tracing::warn!("cannot judge a refund on channel {channel}: {error:#}"),
+                }
+            } else if debt == Debt::Paid {
+                self.close_to_claim(&incoming).await;
+                return std::future::pending().await;
+            }
+            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+        }
+    }
+
+    /// The node has failed the HTLC in its database, and can no longer settle it with the peer.
+    pub async fn close_to_claim(&'static self, &Incoming { channel, id, htlc }: &Incoming) {
+        tracing::warn!("closing channel {channel} to claim HTLC {id}, which is paid");
+        if let Some(guarded) = self.guarded(channel) {
+            self.save_preimages(self.paid().remove(&htlc.payment_hash).into_iter().collect(), Some(&guarded))
+                .await;
+            return self.force_close(guarded, None);
+        }
+        let order = json!({ "id": channel.to_string(), "unilateraltimeout": 1 });
+        if let Err(error) = self.rpc().await.call("close", order).await {
+            tracing::error!("{error:#}");
+        }
+    }
+
+    /// The preimages that the cluster has and the node may lack.
+    pub fn paid(&self) -> HashMap<PaymentHash, Preimage> {
+        let mut paid: HashMap<_, _> =
+            self.payments.lock().earned.values().map(|one| (one.hash(), *one)).collect();
+        self.closing()
+            .iter()
+            .for_each(|channel| channel.with(|rules| paid.extend(rules.outcomes.preimages())));
+        paid
+    }
+
+    async fn onward(&self, incoming: &Incoming) -> Result<Onward> {
+        let rpc = self.rpc().await;
+        let channels = rpc.channels(json!({})).await?;
+        let source =
+            channels.iter().find(|listed| listed.id() == incoming.channel).context("it is not listed")?;
+        let mut forwards = Vec::new();
+        for short_id in source.short_ids() {
+            forwards.extend(rpc.list("listforwards", json!({ "in_channel": short_id }), "forwards").await?);
+        }
+        let made =
+            forwards.iter().find(|row| row["in_htlc_id"] == incoming.id && row["out_htlc_id"].is_u64());
+        let Some(made) = made else { return Ok(Onward::Nowhere) };
+        let is_open = channels.iter().any(|listed| {
+            listed.short_ids().any(|short_id| made["out_channel"] == **short_id)
+                && listed.phase() < Phase::Forced
+                && self
+                    .guarded(listed.id())
+                    .is_none_or(|onward| self.level.initialized() && onward.stage() < Stage::Closing)
+        });
+        Ok(if is_open { Onward::OpenChannel } else { Onward::ClosingChannel })
+    }
+}

@@ -1,0 +1,56 @@
+//! Calls to `lightningd`. None may be awaited while its main loop waits for the signer.
+
+use std::{collections::HashMap, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::{io::BufReader, net::UnixStream};
+
+use super::json;
+use crate::protocol::{Reader, listing::Listed, peer::BoltId};
+
+pub struct Rpc(pub PathBuf);
+
+impl Rpc {
+    pub async fn call(&self, method: &str, params: Value) -> Result<Value> {
+        let call = async {
+            let mut socket = BufReader::new(UnixStream::connect(&self.0).await?);
+            let request =
+                json!({ "jsonrpc": "2.0", "id": "quorumwatch", "method": method, "params": params });
+            json::write(&mut socket, &request).await?;
+            let mut reply = json::read(&mut socket).await?;
+            ensure!(reply["error"].is_null(), "{}", reply["error"]["message"]);
+            Ok(reply["result"].take())
+        };
+        call.await.with_context(|| format!("the node's command {method} failed"))
+    }
+
+    /// The array under `key` in the result.
+    pub async fn list(&self, method: &str, params: Value, key: &str) -> Result<Vec<Value>> {
+        Ok(serde_json::from_value(self.call(method, params).await?[key].take())?)
+    }
+
+    /// Without those that are still being negotiated, which have no id.
+    pub async fn channels(&self, filter: Value) -> Result<Vec<Listed>> {
+        let channels = self.list("listpeerchannels", filter, "channels").await?;
+        let stored = channels.iter().filter(|channel| channel["channel_id"].is_string());
+        stored.map(|channel| Listed::deserialize(channel).context("cannot read listpeerchannels")).collect()
+    }
+
+    pub async fn channel(&self, id: BoltId) -> Result<Listed> {
+        let mut found = self.channels(json!({ "channel_id": id.to_string() })).await?;
+        found.pop().with_context(|| format!("the node has no channel {id}"))
+    }
+
+    /// Only the node's own static backup shows them.
+    pub async fn dbids(&self) -> Result<HashMap<BoltId, u64>> {
+        let read = |row: &Value| {
+            let bytes = hex::decode(row.as_str()?).ok()?;
+            let r = &mut Reader(&bytes);
+            let dbid = r.u64()?;
+            Some((BoltId(r.array()?), dbid))
+        };
+        Ok(self.list("staticbackup", json!({}), "scb").await?.iter().filter_map(read).collect())
+    }
+}

@@ -1,0 +1,298 @@
+//! The checks of a start, which run while `lightningd` waits for its plugins and has no peer yet.
+
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use channel::{Direction, Point};
+use client::{ClientConfig, ConnectError, Connecting, Error, Writer};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use super::{
+    channel::Channel,
+    log,
+    node::{Lightningd, Node, Slot},
+    payments::Incoming,
+    rpc::Rpc,
+};
+use crate::{
+    folder,
+    protocol::{
+        listing::{Hex, Listed, Phase},
+        peer::BoltId,
+    },
+    rules::{
+        entry::Entry,
+        guarded::{Guarded, Stage},
+        settings::Settings,
+        standing,
+    },
+};
+
+/// Channels read at once. Well under what one writer admits.
+pub const AT_ONCE: usize = 256;
+/// After this the node starts without the cluster, and its guarded channels wait.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// For a start that cannot do without it. `lightningd` gives a plugin 60 s.
+const UTMOST_PATIENCE: Duration = Duration::from_secs(50);
+const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
+
+const FENCED: &str = "the cluster has another writer, or this node's folder is a copy: stop any other node, and \
+                      run `quorumwatch-cln takeover`";
+
+type Listing = HashMap<BoltId, Listed>;
+type Survey = Vec<(Arc<Channel>, Arc<client::Channel>)>;
+
+impl Node {
+    /// A daemon starts only after the plugins have, so without one of ours the checks would never run.
+    pub async fn await_start(&self) {
+        if timeout(PATIENCE, self.lightningd.wait()).await.is_err() {
+            log::stop(anyhow!(
+                "the plugin is not running: add every line that `quorumwatch-cln setup` prints"
+            ))
+            .await
+        }
+        self.started.wait().await;
+    }
+
+    pub async fn start(&'static self, rpc: Rpc) -> Result<()> {
+        let (cluster, header) = (&self.config.cluster, self.header.lock().clone());
+        let configs = rpc.call("listconfigs", json!({})).await?;
+        let settings = Settings::check(&configs["configs"], cluster.network, &cluster.limits)?;
+        let Hex(id) = Hex::deserialize(&rpc.call("getinfo", json!({})).await?["id"])?;
+        let listing: Listing =
+            rpc.channels(json!({})).await?.into_iter().map(|one| (one.id(), one)).collect();
+        _ = self.lightningd.set(Lightningd { rpc, id: Point(id), settings });
+        self.adopt_rows(&listing);
+        incoming(&listing).for_each(|incoming| self.payments.lock().insert(incoming));
+
+        // Until a first start or a recovery has heard the cluster, it cannot tell which channels are guarded.
+        let needs_cluster = header.unguarded.is_none() || header.is_recovery_ordered;
+        if !needs_cluster {
+            self.compare_with_journal(&listing).map_err(old_state)?;
+        }
+        tokio::spawn(async move {
+            if let Err(cause) = self.get_level(listing).await {
+                log::stop(cause).await
+            }
+        });
+        if timeout(if needs_cluster { UTMOST_PATIENCE } else { PATIENCE }, self.level.wait()).await.is_err() {
+            ensure!(!needs_cluster, "the first start, and a recovery, need a majority of the cluster");
+            tracing::warn!("the cluster has not answered, so the guarded channels wait");
+        }
+        _ = self.started.set(());
+        tokio::spawn(self.do_chores());
+        Ok(())
+    }
+
+    /// A row may have been given out twice, and belongs to the channel that the database lists.
+    fn adopt_rows(&self, listing: &Listing) {
+        let mut listed = self.all();
+        listed.retain(|channel| listing.contains_key(&channel.bolt_id));
+        let row =
+            |channel: Arc<Channel>| Some((channel.with(|rules| rules.entry().dbid)?, Slot::Guarded(channel)));
+        *self.slots.lock() = listed.into_iter().filter_map(row).collect();
+    }
+
+    fn compare_with_journal(&self, listing: &Listing) -> Result<()> {
+        let unguarded = self.header.lock().unguarded.clone();
+        for (id, listed) in listing {
+            match self.guarded(*id) {
+                Some(channel) => {
+                    _ = channel.with(|rules| standing::resumed_at(rules.entry(), Some(listed)))?
+                }
+                None => ensure!(
+                    unguarded.as_ref().is_none_or(|ids| ids.contains(id)),
+                    "the journal lacks channel {id}"
+                ),
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_level(&'static self, listing: Listing) -> Result<()> {
+        let writer = self.connect(&listing).await?;
+        let events = writer.events();
+        let (mut survey, strangers) = self.survey().await?;
+
+        let compare = || {
+            self.compare_with_journal(&listing)?;
+            if let Some((stranger, _)) = strangers.first() {
+                bail!("the journal lacks channel {}, which the cluster has", stranger.bolt_id);
+            }
+            survey.iter().try_for_each(|(channel, record)| {
+                channel.with(|rules| standing::check(rules.entry(), listing.get(&channel.bolt_id), record))
+            })
+        };
+        if let Err(cause) = compare() {
+            if !self.header.lock().is_recovery_ordered {
+                return Err(old_state(cause));
+            }
+            tracing::warn!("closing every guarded channel, since {cause}");
+            survey.extend(strangers);
+            self.recover(&survey, &listing).await?;
+        }
+        let unguarded = listing.keys().copied().filter(|id| self.guarded(*id).is_none()).collect();
+        self.edit_header(|header| (header.unguarded, header.is_recovery_ordered) = (Some(unguarded), false))
+            .await;
+
+        self.note_earned(&survey, &listing);
+        self.drop_finished(&mut survey, &listing).await;
+        let resumed: Vec<_> = survey
+            .iter()
+            .map(|(channel, record)| self.resume(channel, record, listing.get(&channel.bolt_id)))
+            .collect();
+        stream::iter(resumed).for_each_concurrent(AT_ONCE, |resumed| resumed).await;
+        self.stock_up().await;
+        _ = self.level.set(());
+        tracing::info!("the node is level with the cluster, which guards {} channels", survey.len());
+        self.chores.notify_one();
+        tokio::spawn(self.keep_stocked());
+        tokio::spawn(self.follow(events));
+        Ok(())
+    }
+
+    /// Takes over only from this node's own earlier runs, so that a node which was replaced cannot come back.
+    async fn connect(&'static self, listing: &Listing) -> Result<Writer> {
+        // A forward that the last run took under a lower delta may not have been saved yet.
+        let has_offers = listing.values().any(|listed| listed.htlcs(Direction::Offered).next().is_some());
+        let earlier = self.header.lock().delta.filter(|_| has_offers);
+        let delta = self.lightningd.wait().await.settings.delta.min(earlier.unwrap_or(u16::MAX));
+        self.edit_header(move |header| header.delta = Some(delta)).await;
+
+        let tenure = folder::tenure(Path::new(folder::NAME));
+        let (succession, config) =
+            (tenure.begin()?, ClientConfig { cltv_expiry_delta: Some(delta), ..self.config.clone() });
+        let (mark, connecting) = (succession.mark, Connecting::start(&config, Some(succession))?);
+        let mut reported = String::new();
+        let writer = loop {
+            match connecting.connected().await {
+                Err(ConnectError::Cluster { cause: Error::Fenced, .. }) => bail!(FENCED),
+                Err(ref error @ ConnectError::Cluster { ref cause, .. }) if cause.is_transient() => {
+                    if std::mem::replace(&mut reported, error.to_string()) != reported {
+                        tracing::warn!("waiting for the cluster: {error}");
+                    }
+                    sleep(CONNECT_AGAIN_AFTER).await;
+                }
+                connected => break connected?,
+            }
+        };
+        tenure.note_serving(mark)?;
+        client::insist(|| writer.ask_before_forwarding()).await?;
+        _ = self.writer.set(writer.clone());
+        tokio::spawn(async {
+            self.writer.wait().await.finished().await;
+            log::stop(anyhow!("another node has taken the cluster over, so this one stops")).await
+        });
+        Ok(writer)
+    }
+
+    /// The journal's channels with their records, and those that only the cluster has.
+    async fn survey(&'static self) -> Result<(Survey, Survey)> {
+        let look_up = |channel: Arc<Channel>| async move {
+            let record = self.read(channel.id).await?;
+            channel.with(|rules| rules.load(&record));
+            if let Some(released) = channel.with(|rules| standing::proof_against(rules.entry(), &record)) {
+                self.check_secret(&channel, released).await;
+            }
+            anyhow::Ok((channel, record))
+        };
+        let looks: Vec<_> = self.all().into_iter().map(look_up).collect();
+        let survey: Survey = stream::iter(looks).buffer_unordered(AT_ONCE).try_collect().await?;
+
+        let known: HashSet<_> = survey.iter().map(|(channel, _)| channel.id).collect();
+        let mut strangers = Vec::new();
+        for brief in self.insist(|writer| writer.list_all()).await? {
+            if !brief.pruned && !known.contains(&brief.id) {
+                let record = self.read(brief.id).await?;
+                let Some(state) = record.current() else { continue };
+                let mut rules =
+                    Guarded::unwritten(Entry::new(brief.id, None, state.params.clone(), Vec::new()));
+                rules.load(&record);
+                strangers.push((Channel::new(rules), record));
+            }
+        }
+        Ok((survey, strangers))
+    }
+
+    /// The cluster publishes its own newest commitments, and settles both ends of each forward on chain.
+    /// Nothing is written until all are frozen, so a recovery that is interrupted runs again.
+    async fn recover(&'static self, survey: &Survey, listing: &Listing) -> Result<()> {
+        let open = survey
+            .iter()
+            .filter(|(channel, record)| channel.stage() == Stage::Open && record.current().is_some());
+        let closes: Vec<_> = open.map(|(channel, _)| self.freeze(channel, true)).collect();
+        stream::iter(closes).for_each_concurrent(AT_ONCE, |close| close).await;
+        let dbids = self.rpc().await.dbids().await?;
+        for (channel, _) in survey {
+            channel.reach(Stage::Closing);
+            channel.with(|rules| {
+                let entry = rules.edit();
+                (entry.is_abandoned, entry.dbid) =
+                    (true, dbids.get(&channel.bolt_id).copied().or(entry.dbid));
+            });
+            self.write(channel).await;
+            self.channels.lock().insert(channel.bolt_id, channel.clone());
+        }
+        self.adopt_rows(listing);
+        Ok(())
+    }
+
+    fn note_earned(&self, survey: &Survey, listing: &Listing) {
+        let preimages = survey.iter().flat_map(|(_, record)| record.preimages());
+        let paid: HashMap<_, _> = preimages.map(|preimage| (preimage.hash(), preimage)).collect();
+        let earned = |one: Incoming| Some(((one.channel, one.id), *paid.get(&one.htlc.payment_hash)?));
+        self.payments.lock().earned = incoming(listing).filter_map(earned).collect();
+    }
+
+    /// An entry goes once neither the database nor the cluster has its channel.
+    async fn drop_finished(&'static self, survey: &mut Survey, listing: &Listing) {
+        let finished: Survey = survey
+            .extract_if(.., |(channel, record)| {
+                record.current().is_none() && !listing.contains_key(&channel.bolt_id)
+            })
+            .collect();
+        finished.iter().for_each(|(channel, _)| _ = self.channels.lock().remove(&channel.bolt_id));
+        self.journal(move |journal| journal.remove(finished.iter().map(|(channel, _)| channel.id))).await;
+    }
+
+    async fn resume(
+        &'static self,
+        channel: &Arc<Channel>,
+        record: &client::Channel,
+        listed: Option<&Listed>,
+    ) {
+        if let Some(listed) = listed {
+            _ = self.writer.wait().await.name_peer(channel.id, &hex::encode(listed.peer().0));
+        }
+        let listed = listed.filter(|_| !channel.with(|rules| rules.entry().is_abandoned));
+        let txid = listed.and_then(Listed::commitment_txid);
+        match listed.map(Listed::phase) {
+            // Before the cluster can close at a commitment that the node would not recognise.
+            Some(Phase::Open) if channel.stage() == Stage::Open => self.catch_up(channel, txid).await,
+            Some(Phase::Open | Phase::Cooperating) => {}
+            Some(Phase::Forced) | None if !record.is_closing() => self.force_close(channel.clone(), txid),
+            _ => channel.reach(Stage::Closing),
+        }
+    }
+}
+
+fn incoming(listing: &Listing) -> impl Iterator<Item = Incoming> {
+    listing.iter().flat_map(|(&channel, listed)| {
+        listed.htlcs(Direction::Received).map(move |(id, htlc)| Incoming { channel, id, htlc })
+    })
+}
+
+fn old_state(cause: anyhow::Error) -> anyhow::Error {
+    anyhow!(
+        "the node's state is old, since {cause}. Start from the newest, or else run `quorumwatch-cln recover`, \
+         which closes every guarded channel"
+    )
+}

@@ -1,0 +1,305 @@
+//! Plays a channel's daemons and its peer, in the order in which Core Lightning asks and stores.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::{Amount, Transaction, TxOut, consensus};
+use channel::{
+    Basepoints, ChannelParams, Commitment, Direction, Funding, Htlc, Party, Point, Preimage, Side,
+    SideSecrets, tx,
+};
+use quorumwatch_cln::protocol::{Reader, hsm, message, short};
+use serde_json::json;
+
+use crate::{
+    database::{Fate, PEER, Row, failure},
+    lightningd::Node,
+    wire::{A_WHILE, Wire},
+};
+
+pub const PAYMENT_SAT: u64 = 500_000;
+/// The chain starts at 200.
+pub const ONWARD_EXPIRY: u32 = 206;
+pub const EXPIRY: u32 = ONWARD_EXPIRY + 36;
+const BALANCE_SAT: u64 = 5_000_000;
+const FEE_SAT: u64 = 2_000;
+const CHANNELD: u64 = 511;
+const ONCHAIND: u64 = 12;
+
+/// The two ends of a socket that goes through the signer.
+pub struct Tapped {
+    pub outer: Wire,
+    pub daemon: Wire,
+}
+
+impl Tapped {
+    fn new(signer: &Wire) -> Result<Self> {
+        Ok(Self { outer: signer.pass_socket()?, daemon: signer.pass_socket()? })
+    }
+
+    /// Returns what the daemon hears.
+    pub fn tell(&mut self, message: Vec<u8>) -> Result<Vec<u8>> {
+        self.outer.send(message);
+        self.daemon.hear()
+    }
+}
+
+pub struct Channeld {
+    pub signer: Wire,
+    pub master: Tapped,
+    pub peer: Tapped,
+}
+
+pub fn htlc(direction: Direction, preimage: Preimage) -> Htlc {
+    let cltv_expiry = if direction == Direction::Received { EXPIRY } else { ONWARD_EXPIRY };
+    Htlc { direction, amount_msat: PAYMENT_SAT * 1000, payment_hash: preimage.hash(), cltv_expiry }
+}
+
+pub fn offer(preimage: Preimage) -> Vec<u8> {
+    let Htlc { amount_msat, cltv_expiry, payment_hash, .. } = htlc(Direction::Offered, preimage);
+    message(1004, &[&amount_msat.to_be_bytes(), &cltv_expiry.to_be_bytes(), &payment_hash.0])
+}
+
+pub fn peers_secrets() -> SideSecrets {
+    SideSecrets::from_hash(Side::Counterparty, blake3::Hasher::new().finalize_xof())
+}
+
+pub fn long(bytes: &[u8]) -> Vec<u8> {
+    quorumwatch_cln::socket::framed(bytes)
+}
+
+fn with_psbt(tx: &Transaction) -> Vec<u8> {
+    [long(&consensus::serialize(tx)), long(&[])].concat()
+}
+
+fn htlc_list(built: &tx::CommitmentTx) -> Vec<u8> {
+    let encode = |tx::HtlcOutput { htlc, .. }: &tx::HtlcOutput| {
+        let side = u8::from(htlc.direction == Direction::Received);
+        [&[side][..], &htlc.amount_msat.to_be_bytes(), &htlc.payment_hash.0, &htlc.cltv_expiry.to_be_bytes()]
+            .concat()
+    };
+    (built.htlcs.len() as u16).to_be_bytes().into_iter().chain(built.htlcs.iter().flat_map(encode)).collect()
+}
+
+fn new_row(keys: Basepoints, txid: [u8; 32]) -> Result<Row> {
+    let params = ChannelParams {
+        funding: Funding { txid, vout: 1, value_sat: 2 * BALANCE_SAT + FEE_SAT + 660 },
+        holder_is_funder: false,
+        holder: Party { keys, to_self_delay: 72 },
+        counterparty: Party { keys: peers_secrets().basepoints(), to_self_delay: 144 },
+        limits: None,
+    };
+    let (to_holder_sat, to_counterparty_sat) = (BALANCE_SAT, BALANCE_SAT);
+    let commitment =
+        Commitment { number: 0, to_holder_sat, to_counterparty_sat, fee_sat: FEE_SAT, htlcs: Arc::new([]) };
+    let tx = peers_secrets().own_commitment(&params, &commitment)?.tx;
+    Ok(Row { params, commitment, tx, htlcs: [].into(), next_id: 0, closed_by: None })
+}
+
+impl Row {
+    pub fn add(&mut self, htlc: Htlc) -> u64 {
+        *self.balance(htlc.direction.payer()) -= htlc.amount_sat();
+        self.htlcs.insert(self.next_id, (htlc, Fate::Pending));
+        self.next_id += 1;
+        self.next_id - 1
+    }
+
+    pub fn remove(&mut self, id: u64, to: Side) {
+        let (htlc, _) = self.htlcs.remove(&id).expect("there is such an HTLC");
+        *self.balance(to) += htlc.amount_sat();
+    }
+
+    fn balance(&mut self, side: Side) -> &mut u64 {
+        if side == Side::Holder {
+            &mut self.commitment.to_holder_sat
+        } else {
+            &mut self.commitment.to_counterparty_sat
+        }
+    }
+
+    pub fn advance(&mut self) {
+        self.commitment.number += 1;
+        self.commitment.htlcs = self.htlcs.values().map(|(htlc, _)| *htlc).collect();
+    }
+
+    /// Has the signer validate our commitment, and returns it.
+    pub fn validate(&self, signer: &mut Wire) -> Result<Transaction> {
+        let number = self.commitment.number.to_be_bytes();
+        let point: Point = Reader(&signer.ask(message(18, &[&number]))?[2..]).point().context("no point")?;
+        let built = peers_secrets().other_commitment(&self.params, point, &self.commitment)?;
+        let signed = peers_secrets().sign_other_commitment(&self.params, point, &self.commitment)?;
+        let htlcs: Vec<_> =
+            signed.htlcs.iter().flat_map(|signature| [&signature.0[..], &[0x83]].concat()).collect();
+        let (tx, count) = (with_psbt(&built.tx), (signed.htlcs.len() as u16).to_be_bytes());
+        signer.ask(message(
+            35,
+            &[&tx, &htlc_list(&built), &number, &[0; 4], &signed.commitment.0, &[1], &count, &htlcs],
+        ))?;
+        Ok(built.tx)
+    }
+
+    pub fn sign(&self, signer: &mut Wire) -> Result<()> {
+        let built = peers_secrets().own_commitment(&self.params, &self.commitment)?;
+        let (tx, number) = (with_psbt(&built.tx), self.commitment.number.to_be_bytes());
+        signer
+            .ask(message(19, &[&tx, &[0; 33], &built.point.0, &[1], &number, &htlc_list(&built), &[0; 4]]))
+            .map(drop)
+    }
+}
+
+impl Node {
+    fn client(&mut self, dbid: u64, permissions: u64) -> Result<Wire> {
+        self.signer().ask(message(9, &[&PEER, &dbid.to_be_bytes(), &permissions.to_be_bytes()]))?;
+        self.signer().take_socket()
+    }
+
+    fn next_dbid(&self) -> u64 {
+        self.database.lock().rows.len() as u64 + 1
+    }
+
+    pub fn start_with<const N: usize>(&mut self) -> Result<[u64; N]> {
+        self.start()?;
+        let opened: Vec<_> = (0..N).map(|_| self.open(rand::random())).collect::<Result<_>>()?;
+        Ok(opened[..].try_into()?)
+    }
+
+    /// Before the first start.
+    pub fn add_unguarded(&self) -> Result<u64> {
+        let dbid = self.next_dbid();
+        self.database.lock().rows.insert(dbid, new_row(peers_secrets().basepoints(), rand::random())?);
+        Ok(dbid)
+    }
+
+    /// The peer funds it with that transaction, and gives the node half.
+    pub fn open(&mut self, txid: [u8; 32]) -> Result<u64> {
+        let dbid = self.next_dbid();
+        self.signer().ask(message(30, &[&PEER, &dbid.to_be_bytes()]))?;
+        let keys = self.signer().ask(message(10, &[&PEER, &dbid.to_be_bytes()]))?;
+        let mut row = new_row(hsm::basepoints(&mut Reader(&keys[2..])).context("no keys")?, txid)?;
+        let (value_sat, mut signer) = (row.params.funding.value_sat, self.client(dbid, CHANNELD)?);
+        let funding = [&value_sat.to_be_bytes()[..], &[0; 8], &txid, &[0, 1]].concat();
+        let sweep = short(self.cluster.layout().sweep_address.script_pubkey().as_bytes());
+        let theirs = &hsm::reply::basepoints(&row.params.counterparty.keys)[2..];
+        signer.ask(message(
+            31,
+            &[&[0], &funding, &[0, 144], &sweep, &[0], theirs, &[0, 72, 0, 0], &short(&[0x40, 0x10, 0])],
+        ))?;
+        row.tx = row.validate(&mut signer)?;
+        row.sign(&mut signer)?;
+        let output = TxOut {
+            value: Amount::from_sat(value_sat),
+            script_pubkey: tx::funding_script(&row.params).to_p2wsh(),
+        };
+        self.cluster.chain().fund(&[(tx::funding_outpoint(&row.params), output)])?;
+        self.database.lock().rows.insert(dbid, row);
+        self.connect(dbid)?;
+        Ok(dbid)
+    }
+
+    /// Starts a `channeld`, and returns whether its first message has reached it unchanged.
+    pub fn connect(&mut self, dbid: u64) -> Result<bool> {
+        let signer = self.client(dbid, CHANNELD)?;
+        signer.send(message(hsm::TAP_CHANNELD, &[]));
+        let (mut master, peer, init) = (Tapped::new(&signer)?, Tapped::new(&signer)?, self.row(dbid).init());
+        master.daemon.send(b"its version".to_vec());
+        master.outer.hear()?;
+        let heard = master.tell(init.clone())?;
+        self.daemons.insert(dbid, Channeld { signer, master, peer });
+        Ok(heard == init)
+    }
+
+    pub fn channeld(&mut self, dbid: u64) -> &mut Channeld {
+        self.daemons.get_mut(&dbid).expect("the peer is connected")
+    }
+
+    pub fn onchaind(&mut self, dbid: u64) -> Result<Tapped> {
+        let signer = self.client(dbid, ONCHAIND)?;
+        signer.send(message(hsm::TAP_ONCHAIND, &[]));
+        let mut master = Tapped::new(&signer)?;
+        master.tell(b"its first message".to_vec())?;
+        Ok(master)
+    }
+
+    /// Takes a change into both commitments, as far as storing ours.
+    pub fn commit_unrevoked<T>(&mut self, dbid: u64, change: impl FnOnce(&mut Row) -> T) -> Result<T> {
+        let (old, changed) = (self.row(dbid).commitment.number, self.edit(dbid, change));
+        self.edit(dbid, Row::advance);
+        let (row, signer) = (self.row(dbid), &mut self.channeld(dbid).signer);
+        row.sign(signer)?;
+        signer.ask(message(36, &[&old.to_be_bytes(), &peers_secrets().commitment_secret(old).0]))?;
+        let tx = row.validate(signer)?;
+        self.edit(dbid, |row| row.tx = tx);
+        Ok(changed)
+    }
+
+    /// Returns the secret of our last commitment but one.
+    pub fn revoke(&mut self, dbid: u64) -> Result<Vec<u8>> {
+        let old = self.row(dbid).commitment.number - 1;
+        Ok(self.channeld(dbid).signer.ask(message(40, &[&old.to_be_bytes()]))?[2..34].to_vec())
+    }
+
+    pub fn commit<T>(&mut self, dbid: u64, change: impl FnOnce(&mut Row) -> T) -> Result<T> {
+        if self.row(dbid).params.holder.keys == peers_secrets().basepoints() {
+            return Ok(self.edit(dbid, change));
+        }
+        let changed = self.commit_unrevoked(dbid, change)?;
+        self.revoke(dbid).map(|_| changed)
+    }
+
+    /// Returns the HTLC's id.
+    pub fn receive(&mut self, dbid: u64, preimage: Preimage) -> Result<u64> {
+        let (row, htlc) = (self.row(dbid), htlc(Direction::Received, preimage));
+        let (id, amount) = (row.next_id.to_be_bytes(), htlc.amount_msat.to_be_bytes());
+        let add = message(128, &[&row.id().0, &id, &amount, &htlc.payment_hash.0, &EXPIRY.to_be_bytes()]);
+        self.channeld(dbid).peer.tell(add)?;
+        self.commit(dbid, |row| row.add(htlc))
+    }
+
+    /// Returns the ids of the incoming HTLC and of the onward one.
+    pub fn forward(&mut self, up: u64, down: u64, preimage: Preimage) -> Result<(u64, u64)> {
+        let incoming = self.receive(up, preimage)?;
+        self.channeld(down).master.tell(offer(preimage)).context("the forward is declined")?;
+        let onward = self.commit(down, |row| row.add(htlc(Direction::Offered, preimage)))?;
+        self.database.lock().forwards.push(json!({
+            "in_channel": up.to_string(), "in_htlc_id": incoming, "out_channel": down.to_string(), "out_htlc_id": onward,
+        }));
+        Ok((incoming, onward))
+    }
+
+    pub fn pay_onward(&mut self, dbid: u64, id: u64, preimage: Preimage) -> Result<()> {
+        let fulfil = message(130, &[&self.row(dbid).id().0, &id.to_be_bytes(), &preimage.0]);
+        self.channeld(dbid).peer.tell(fulfil)?;
+        self.commit(dbid, |row| row.remove(id, Side::Counterparty))
+    }
+
+    pub fn decide(&self, dbid: u64, id: u64, fate: Fate) {
+        self.edit(dbid, |row| row.htlcs.get_mut(&id).expect("there is such an HTLC").1 = fate);
+    }
+
+    pub fn order_refund(&mut self, dbid: u64, id: u64) -> &mut Wire {
+        self.decide(dbid, id, Fate::Failed);
+        let master = &mut self.channeld(dbid).master;
+        master.outer.send(message(1006, &[&failure(id)]));
+        &mut master.daemon
+    }
+
+    /// It must reach the payer neither now nor after a reconnect.
+    pub fn try_refund(&mut self, dbid: u64, id: u64) -> Result<()> {
+        let is_sent = self.order_refund(dbid, id).hear_within(A_WHILE).is_some()
+            || self.connect(dbid)?
+            || self.channeld(dbid).master.daemon.hear_within(A_WHILE).is_some();
+        ensure!(
+            !is_sent,
+            "{PAYMENT_SAT} sat are lost: the payer is refunded, and the payee can have them too"
+        );
+        Ok(())
+    }
+
+    pub fn force_close(&mut self, dbid: u64, cause: &'static str) -> Result<()> {
+        self.edit(dbid, |row| row.closed_by = Some(cause));
+        self.daemons.remove(&dbid);
+        let request = message(5, &[&PEER, &dbid.to_be_bytes(), &with_psbt(&self.row(dbid).tx)]);
+        ensure!(self.signer().ask(request)? == hsm::reply::close_signature(hsm::FALSE_SIGNATURE));
+        Ok(())
+    }
+}

@@ -1,0 +1,136 @@
+//! The node's database, and the commands that show it.
+
+use std::collections::BTreeMap;
+
+use bitcoin::Transaction;
+use channel::{ChannelParams, Commitment, Direction, Htlc, Preimage};
+use quorumwatch_cln::protocol::{message, peer::BoltId, short};
+use serde_json::{Value, json};
+
+pub const PEER: [u8; 33] = [2; 33];
+
+#[derive(Clone, Default)]
+pub struct Database {
+    pub rows: BTreeMap<u64, Row>,
+    pub forwards: Vec<Value>,
+    pub coins: Vec<Value>,
+    pub height: u32,
+    /// The commands that the signer has given, other than those that only read.
+    pub orders: Vec<String>,
+}
+
+#[derive(Clone)]
+pub struct Row {
+    pub params: ChannelParams,
+    /// Both sides' commitments have these contents when the channel is at rest.
+    pub commitment: Commitment,
+    pub tx: Transaction,
+    pub htlcs: BTreeMap<u64, (Htlc, Fate)>,
+    pub next_id: u64,
+    /// The cause of its forced close.
+    pub closed_by: Option<&'static str>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Fate {
+    Pending,
+    Settled(Preimage),
+    Failed,
+}
+
+pub fn failure(id: u64) -> Vec<u8> {
+    [&id.to_be_bytes()[..], &[0, 0], &short(b"an onion")].concat()
+}
+
+impl Row {
+    pub fn id(&self) -> BoltId {
+        BoltId::of(&self.params.funding)
+    }
+
+    /// A `channeld`'s first message, with zeros for all that the signer passes over.
+    pub fn init(&self) -> Vec<u8> {
+        let existing = |(id, (htlc, fate)): (&u64, &(Htlc, Fate))| {
+            let (state, fate) = match (htlc.direction, fate) {
+                (Direction::Offered, _) => (4, vec![0, 0]),
+                (_, Fate::Pending) => (14, vec![0, 0]),
+                (_, Fate::Settled(preimage)) => (15, [&[1][..], &preimage.0, &[0]].concat()),
+                (_, Fate::Failed) => (15, [vec![0, 1], failure(*id)].concat()),
+            };
+            let (amount, expiry) = (htlc.amount_msat.to_be_bytes(), htlc.cltv_expiry.to_be_bytes());
+            [
+                &[state][..],
+                &id.to_be_bytes(),
+                &amount,
+                &htlc.payment_hash.0,
+                &expiry,
+                &[0; 1366],
+                &fate,
+                &[0, 0],
+            ]
+            .concat()
+        };
+        let htlcs: Vec<_> = self.htlcs.iter().flat_map(existing).collect();
+        message(
+            1000,
+            &[&[0; 52], &self.id().0, &[0; 730], &(self.htlcs.len() as u16).to_be_bytes(), &htlcs, &[0; 10]],
+        )
+    }
+
+    fn listed(&self, dbid: u64) -> Value {
+        let htlc = |(id, (htlc, _)): (&u64, &(Htlc, Fate))| {
+            json!({
+                "direction": if htlc.direction == Direction::Received { "in" } else { "out" },
+                "id": id,
+                "amount_msat": htlc.amount_msat,
+                "expiry": htlc.cltv_expiry,
+                "payment_hash": hex::encode(htlc.payment_hash.0),
+            })
+        };
+        let state = if self.closed_by.is_some() { "AWAITING_UNILATERAL" } else { "CHANNELD_NORMAL" };
+        json!({
+            "channel_id": self.id().to_string(),
+            "peer_id": hex::encode(PEER),
+            "state": state,
+            "state_changes": [{ "new_state": state, "cause": self.closed_by.unwrap_or("user") }],
+            "short_channel_id": dbid.to_string(),
+            "scratch_txid": self.tx.compute_txid().to_string(),
+            "htlcs": self.htlcs.iter().map(htlc).collect::<Vec<_>>(),
+        })
+    }
+}
+
+impl Database {
+    /// `config` is what `setup` has printed.
+    pub fn answer(&mut self, method: &str, params: &Value, config: &str) -> Value {
+        let matching = |rows: Vec<Value>, key: &str| -> Vec<_> {
+            rows.into_iter().filter(|row| params[key].is_null() || row[key] == params[key]).collect()
+        };
+        match method {
+            "listconfigs" => json!({ "configs": configs(config) }),
+            "getinfo" => json!({ "id": hex::encode([3; 33]), "blockheight": self.height }),
+            "listpeerchannels" => {
+                let rows = self.rows.iter().map(|(dbid, row)| row.listed(*dbid));
+                json!({ "channels": matching(rows.collect(), "channel_id") })
+            }
+            "listforwards" => json!({ "forwards": matching(self.forwards.clone(), "in_channel") }),
+            "listfunds" => json!({ "outputs": self.coins }),
+            "staticbackup" => {
+                json!({ "scb": self.rows.iter().map(|(dbid, row)| format!("{dbid:016x}{}", row.id())).collect::<Vec<_>>() })
+            }
+            _ => {
+                self.orders.push(method.to_owned());
+                json!({})
+            }
+        }
+    }
+}
+
+fn configs(config: &str) -> Value {
+    let mut configs = json!({ "network": { "value_str": "regtest" }, "max-dust-htlc-exposure-msat": { "value_msat": 50_000_000 } });
+    let lines = || config.lines().filter_map(|line| line.split_once('='));
+    for (name, value) in lines() {
+        let values: Vec<_> = lines().filter(|(other, _)| *other == name).map(|(_, value)| value).collect();
+        configs[name] = json!({ "value_int": value.parse::<u64>().ok(), "values_str": values });
+    }
+    configs
+}

@@ -1,0 +1,237 @@
+//! Starts and kills the signer as `lightningd` does, and plays the operator and the miner.
+
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io::{BufReader, Write},
+    os::unix::{
+        fs::PermissionsExt,
+        net::{UnixListener, UnixStream},
+    },
+    path::PathBuf,
+    process::{Child, Command},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::Transaction;
+use channel::Preimage;
+use client::ChannelId;
+use lab::Cluster;
+use parking_lot::Mutex;
+use quorumwatch_cln::{protocol::message, stock::TESTED_VERSIONS};
+use serde_json::{Deserializer, Value, json};
+
+use crate::{
+    channels::Channeld,
+    database::{Database, Row},
+    wire::{PATIENCE, Wire, until},
+};
+
+pub struct Node {
+    pub cluster: Arc<Cluster>,
+    pub home: PathBuf,
+    pub database: Arc<Mutex<Database>>,
+    pub daemons: HashMap<u64, Channeld>,
+    pub mined: Vec<Transaction>,
+    run: Option<Run>,
+}
+
+struct Run {
+    signer: Child,
+    requests: Wire,
+    plugin: BufReader<UnixStream>,
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        _ = (self.signer.kill(), self.signer.wait());
+    }
+}
+
+#[derive(Clone)]
+pub struct Backup {
+    pub database: Database,
+    pub journal: Vec<u8>,
+}
+
+impl Node {
+    /// It is set up, and not started.
+    pub fn new(cluster: &Arc<Cluster>, home: PathBuf) -> Result<Self> {
+        fs::create_dir(&home)?;
+        let (lightningd, hsmd, this) =
+            (home.join("lightningd"), home.join("lightning_hsmd"), std::env::current_exe()?);
+        fs::write(
+            &lightningd,
+            format!("#!/bin/sh\n[ -z \"$1\" ] && exec {this:?} hsmd <&3\necho {}\n", TESTED_VERSIONS[0]),
+        )?;
+        fs::set_permissions(&lightningd, PermissionsExt::from_mode(0o755))?;
+        // A file that this process has written may still be open in another thread's child, and so cannot be run.
+        ensure!(Command::new("cp").args([&lightningd, &hsmd]).status()?.success());
+
+        let database =
+            Arc::new(Mutex::new(Database { height: cluster.chain().tip()?.height, ..Database::default() }));
+        let node = Self {
+            cluster: cluster.clone(),
+            home,
+            database,
+            daemons: HashMap::new(),
+            mined: Vec::new(),
+            run: None,
+        };
+        let bundle = format!("--dir={}", cluster.node()?.bundle.display());
+        let config = node.command(&["setup", &bundle, &format!("--lightningd={}", lightningd.display())])?;
+        let (listener, database) = (UnixListener::bind(node.home.join("rpc"))?, node.database.clone());
+        std::thread::spawn(move || {
+            for mut socket in listener.incoming().flatten() {
+                let Some(call) = read(&socket) else { continue };
+                let result =
+                    database.lock().answer(call["method"].as_str().unwrap(), &call["params"], &config);
+                _ = socket.write_all(format!("{}\n\n", json!({ "result": result })).as_bytes());
+            }
+        });
+        Ok(node)
+    }
+
+    pub fn command(&self, words: &[&str]) -> Result<String> {
+        let done =
+            Command::new(env!("CARGO_BIN_EXE_quorumwatch-cln")).args(words).arg(&self.home).output()?;
+        ensure!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
+        Ok(String::from_utf8(done.stdout)?)
+    }
+
+    /// The error is what the signer has said.
+    pub fn start(&mut self) -> Result<()> {
+        self.kill();
+        let (mut requests, signers_end) = Wire::pair()?;
+        let mut command = Command::new("sh");
+        command.args(["-c", "exec quorumwatch/lightning_hsmd 3<&0 </dev/null"]).current_dir(&self.home);
+        let signer = command.stdin(signers_end).stderr(File::create(self.home.join("said"))?).spawn()?;
+        drop(command);
+        requests.ask(message(11, &[])).with_context(|| self.said())?;
+        let plugin = UnixStream::connect(self.home.join("quorumwatch/signer.sock"))?;
+        plugin.set_read_timeout(Some(PATIENCE))?;
+        self.run = Some(Run { signer, requests, plugin: BufReader::new(plugin) });
+        self.hook("init", json!({ "configuration": { "rpc-file": "rpc" } }))
+            .map(drop)
+            .with_context(|| self.said())
+    }
+
+    pub fn refuses_to_start(&mut self, cause: &str) -> Result<()> {
+        let said =
+            self.start().err().with_context(|| format!("the node has started, though {cause}"))?.to_string();
+        ensure!(said.contains(cause), "{said:?} lacks {cause:?}");
+        Ok(())
+    }
+
+    pub fn kill(&mut self) {
+        self.run = None;
+        self.daemons.clear();
+    }
+
+    pub fn has_stopped(&mut self) -> bool {
+        self.run.as_mut().is_none_or(|run| matches!(run.signer.try_wait(), Ok(Some(_))))
+    }
+
+    fn said(&self) -> String {
+        fs::read_to_string(self.home.join("said")).unwrap_or_default()
+    }
+
+    pub fn signer(&mut self) -> &mut Wire {
+        &mut self.run.as_mut().expect("the node is running").requests
+    }
+
+    pub fn hook(&mut self, method: &str, params: Value) -> Result<Value> {
+        let plugin = &mut self.run.as_mut().context("the node is not running")?.plugin;
+        write!(plugin.get_ref(), "{}\n\n", json!({ "id": 1, "method": method, "params": params }))?;
+        loop {
+            let mut reply = read(&mut *plugin).context("the plugin has died")?;
+            if reply["id"] == 1 {
+                return Ok(reply["result"].take());
+            }
+        }
+    }
+
+    pub fn row(&self, dbid: u64) -> Row {
+        self.database.lock().rows[&dbid].clone()
+    }
+
+    pub fn edit<T>(&self, dbid: u64, edit: impl FnOnce(&mut Row) -> T) -> T {
+        edit(self.database.lock().rows.get_mut(&dbid).expect("there is such a row"))
+    }
+
+    pub fn await_order(&self, command: &str) -> Result<()> {
+        until(command, || self.database.lock().orders.iter().any(|order| order == command))
+    }
+
+    /// While the signer is idle.
+    pub fn backup(&self) -> Result<Backup> {
+        Ok(Backup {
+            database: self.database.lock().clone(),
+            journal: fs::read(self.home.join("quorumwatch/journal"))?,
+        })
+    }
+
+    pub fn restore(&mut self, backup: &Backup) -> Result<()> {
+        self.kill();
+        *self.database.lock() = backup.database.clone();
+        Ok(fs::write(self.home.join("quorumwatch/journal"), &backup.journal)?)
+    }
+
+    pub fn cluster_id(&self, dbid: u64) -> Result<ChannelId> {
+        let (all, funding) =
+            (self.cluster.observer().list(ChannelId(0), 100).wait()?, self.row(dbid).params.funding);
+        Ok(all
+            .iter()
+            .find(|brief| brief.funding == Some(funding))
+            .context("the cluster lacks the channel")?
+            .id)
+    }
+
+    pub fn await_freeze(&self, dbid: u64) -> Result<Arc<client::Channel>> {
+        let id = self.cluster_id(dbid)?;
+        let read = || self.cluster.observer().read(id).wait();
+        until("a freeze", || read().is_ok_and(|record| record.frozen().is_some()))?;
+        Ok(read()?)
+    }
+
+    /// Gives the replicas time to act on each block.
+    pub fn mine(&mut self) -> Result<()> {
+        let chain = self.cluster.chain();
+        let tip = chain.mine(1)?;
+        self.mined.extend(chain.node(async |node| node.block(tip.hash).await)?.txdata);
+        self.database.lock().height = tip.height;
+        let has_it = |replica| {
+            self.cluster
+                .observer()
+                .status_of(replica)
+                .wait()
+                .is_ok_and(|status| status.chain.height == Some(tip.height))
+        };
+        until("the replicas' block", || (0..5).all(has_it))?;
+        std::thread::sleep(Duration::from_millis(150));
+        Ok(())
+    }
+
+    /// Mines until each HTLC is claimed with its preimage, which must be before the payer can take it back.
+    pub fn collects(&mut self, preimages: &[Preimage], expiry: u32) -> Result<()> {
+        for (index, preimage) in preimages.iter().enumerate() {
+            let shows_it = |tx: &Transaction| {
+                tx.input.iter().flat_map(|input| &input.witness).any(|item| item == preimage.0)
+            };
+            while !self.mined.iter().any(shows_it) {
+                ensure!(
+                    self.database.lock().height < expiry,
+                    "payment {index} is lost: the payer takes it back"
+                );
+                self.mine()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read(from: impl std::io::Read) -> Option<Value> {
+    Deserializer::from_reader(from).into_iter().next()?.ok()
+}

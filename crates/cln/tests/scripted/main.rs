@@ -1,0 +1,68 @@
+//! The real signer and a real cluster, under a script that plays Core Lightning and its peers.
+
+mod channels;
+mod database;
+mod life;
+mod lightningd;
+#[path = "../../../ldk/examples/common/local_cluster.rs"]
+mod local_cluster;
+mod losses;
+mod old_state;
+mod wire;
+
+use anyhow::Result;
+use clap::Parser;
+use libtest_mimic::{Arguments, Trial};
+use lightningd::Node;
+
+#[derive(Parser)]
+enum Role {
+    #[command(flatten)]
+    Cluster(local_cluster::Role),
+    Hsmd,
+}
+
+fn trial(name: &str, scene: fn(&mut Node) -> Result<()>) -> Trial {
+    Trial::test(name, move || {
+        let played =
+            local_cluster::run(|_| {}, |cluster, folder| scene(&mut Node::new(cluster, folder.join("cln"))?));
+        Ok(played.map_err(|error| format!("{error:#}"))?)
+    })
+}
+
+macro_rules! trials {
+    ($($scene:path,)*) => { vec![$(trial(stringify!($scene), $scene)),*] };
+}
+
+fn main() -> Result<()> {
+    match Role::try_parse() {
+        Ok(Role::Cluster(role)) => return role.play(),
+        Ok(Role::Hsmd) => return wire::play_stock_hsmd(),
+        Err(_) => {}
+    }
+    let mut arguments = Arguments::from_args();
+    arguments.test_threads.get_or_insert(3);
+    let trials = trials![
+        losses::a_paid_htlc_is_collected_after_the_node_has_died,
+        losses::a_refund_waits_until_its_forward_has_failed_on_chain,
+        losses::a_refund_waits_while_the_cluster_is_unheard,
+        losses::a_refund_whose_forward_is_paid_is_claimed_instead,
+        losses::a_reused_hash_holds_up_no_other_refund,
+        losses::an_unguarded_channel_is_given_the_preimage_that_the_node_missed,
+        losses::a_guarded_coin_is_reserved_and_never_reaches_the_stock_signer,
+        losses::a_forward_that_cannot_be_defended_is_declined_in_its_turn,
+        old_state::a_backup_that_lacks_only_a_preimage_neither_refunds_nor_forwards,
+        old_state::a_database_that_lacks_anything_resumes_no_channel,
+        old_state::a_recovery_collects_what_the_backup_has_missed,
+        old_state::the_journal_proves_a_cluster_old,
+        old_state::a_peer_proves_a_cluster_old,
+        old_state::of_two_nodes_only_one_runs,
+        life::a_close_is_at_the_commitment_that_the_node_has_stored,
+        life::a_commitment_over_the_limits_is_refused_before_it_is_stored,
+        life::only_the_operators_close_is_an_order,
+        life::a_splice_and_a_high_rate_never_reach_channeld,
+        life::a_peer_cannot_open_a_second_channel_with_the_same_id,
+        life::an_opening_that_a_crash_has_ended_leaves_its_row_free,
+    ];
+    libtest_mimic::run(&arguments, trials).exit()
+}

@@ -1,0 +1,140 @@
+//! A database, a journal, a cluster or a whole node that is out of date.
+
+use anyhow::{Result, ensure};
+use channel::{Direction, Side, tx};
+use quorumwatch_cln::protocol::message;
+use serde_json::json;
+use trace::Op;
+
+use crate::{
+    channels::{EXPIRY, htlc, offer},
+    lightningd::{Backup, Node},
+    losses::PREIMAGE,
+    wire::{A_WHILE, until},
+};
+
+pub fn a_backup_that_lacks_only_a_preimage_neither_refunds_nor_forwards(node: &mut Node) -> Result<()> {
+    let [up, down] = node.start_with()?;
+    let (incoming, backup) = (node.receive(up, PREIMAGE)?, node.backup()?);
+    node.hook("invoice_payment", json!({ "payment": { "preimage": hex::encode(PREIMAGE.0) } }))?;
+    node.restore(&backup)?;
+    node.start()?;
+    node.connect(down)?;
+    let master = &mut node.channeld(down).master;
+    master.outer.send(offer(PREIMAGE));
+    ensure!(master.daemon.hear_within(A_WHILE).is_none(), "a payment that is paid for is forwarded");
+    node.connect(up)?;
+    node.try_refund(up, incoming)?;
+    node.collects(&[PREIMAGE], EXPIRY)
+}
+
+pub fn a_database_that_lacks_anything_resumes_no_channel(node: &mut Node) -> Result<()> {
+    let [up] = node.start_with()?;
+    node.receive(up, PREIMAGE)?;
+    let (unopened, down, unforwarded) = (node.backup()?, node.open(rand::random())?, node.backup()?);
+    node.edit(down, |row| (row.add(htlc(Direction::Offered, PREIMAGE)), row.advance()));
+    node.row(down).sign(&mut node.channeld(down).signer)?;
+    let forwarded = node.backup()?;
+    // From each of these the node would forward the payment again.
+    for (database, journal, cause) in [
+        (&unforwarded, &unforwarded, "the database lacks an HTLC"),
+        (&unopened, &forwarded, "the database lacks channel"),
+        (&unopened, &unopened, "which the cluster has"),
+        (&forwarded, &unopened, "the journal lacks channel"),
+    ] {
+        node.restore(&Backup { journal: journal.journal.clone(), ..database.clone() })?;
+        node.refuses_to_start(cause)?;
+    }
+
+    node.restore(&forwarded)?;
+    node.start()?;
+    node.connect(up)?;
+    (0..2).try_for_each(|_| node.receive(up, PREIMAGE).map(drop))?;
+    node.restore(&Backup { database: forwarded.database.clone(), ..node.backup()? })?;
+    node.refuses_to_start("the database and the journal differ")?;
+    node.restore(&forwarded)?;
+    node.refuses_to_start("the database lacks the newest commitment")
+}
+
+pub fn a_recovery_collects_what_the_backup_has_missed(node: &mut Node) -> Result<()> {
+    let [up, down] = node.start_with()?;
+    node.kill();
+    node.command(&["recover"])?;
+    node.start()?;
+    ensure!(node.connect(up)? && node.connect(down)?);
+    let ((_, onward), backup) = (node.forward(up, down, PREIMAGE)?, node.backup()?);
+    node.pay_onward(down, onward, PREIMAGE)?;
+    node.open(rand::random())?;
+    node.restore(&backup)?;
+    node.refuses_to_start("the node's state is old")?;
+    node.command(&["recover"])?;
+    for _ in 0..2 {
+        node.start()?;
+        node.connect(down)?;
+        ensure!(node.channeld(down).peer.daemon.hear()?[..2] == [0, 17], "the node resumes the channel");
+        ensure!(node.commit(down, |_| ()).is_err());
+    }
+    node.collects(&[PREIMAGE], EXPIRY)
+}
+
+/// Returns the channel, a backup of the node that is as old as the cluster now is, and the last secret.
+fn roll_the_cluster_back(node: &mut Node) -> Result<(u64, Backup, Vec<u8>)> {
+    let [dbid] = node.start_with()?;
+    let (cluster, backup) = (node.cluster.clone(), node.backup()?);
+    let all = |fault: fn(u8) -> Op| (0..5).try_for_each(|replica| cluster.apply(&fault(replica)));
+    std::thread::sleep(A_WHILE);
+    all(|replica| Op::Snapshot { replica, store_only: false })?;
+    let id = node.receive(dbid, PREIMAGE)?;
+    node.commit(dbid, |row| row.remove(id, Side::Counterparty))?;
+    let secret = node.revoke(dbid)?;
+    node.kill();
+    all(|replica| Op::PowerOff { replica })?;
+    all(|replica| Op::Restore { replica })?;
+    all(|replica| Op::Start { replica })?;
+    until("the cluster", || lab::is_ready(cluster.observer()))?;
+    Ok((dbid, backup, secret))
+}
+
+fn only_the_peer_closes(node: &mut Node, dbid: u64, id: client::ChannelId) -> Result<()> {
+    let asked = node.channeld(dbid).peer.outer.hear_within(20 * A_WHILE);
+    _ = node.cluster.observer().close(id, 1).wait();
+    node.force_close(dbid, "user")?;
+    std::thread::sleep(2 * A_WHILE);
+    node.cluster.chain().mine(1)?;
+    let spenders = node.cluster.chain().spenders(&[tx::funding_outpoint(&node.row(dbid).params)])?;
+    ensure!(spenders == [None], "the whole channel is lost: a revoked commitment is published");
+    ensure!(asked.is_some_and(|error| error[..2] == [0, 17]), "the peer is not asked to close");
+    Ok(())
+}
+
+pub fn the_journal_proves_a_cluster_old(node: &mut Node) -> Result<()> {
+    let (dbid, ..) = roll_the_cluster_back(node)?;
+    let id = node.cluster_id(dbid)?;
+    node.start()?;
+    node.connect(dbid)?;
+    only_the_peer_closes(node, dbid, id)
+}
+
+pub fn a_peer_proves_a_cluster_old(node: &mut Node) -> Result<()> {
+    let (dbid, backup, secret) = roll_the_cluster_back(node)?;
+    let id = node.cluster_id(dbid)?;
+    node.restore(&backup)?;
+    node.start()?;
+    node.connect(dbid)?;
+    node.channeld(dbid).peer.outer.send(message(136, &[&[0; 40], &2u64.to_be_bytes(), &secret]));
+    only_the_peer_closes(node, dbid, id)
+}
+
+pub fn of_two_nodes_only_one_runs(node: &mut Node) -> Result<()> {
+    let [dbid] = node.start_with()?;
+    let mut twin = Node::new(&node.cluster, node.home.with_file_name("twin"))?;
+    twin.restore(&node.backup()?)?;
+    twin.refuses_to_start("the cluster has another writer")?;
+    ensure!(!node.has_stopped());
+    twin.command(&["takeover"])?;
+    twin.start()?;
+    until("the first node to stop", || node.has_stopped())?;
+    node.refuses_to_start("the cluster has another writer")?;
+    twin.connect(dbid)?;
+    twin.receive(dbid, PREIMAGE).map(drop)
+}

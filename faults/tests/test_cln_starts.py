@@ -1,0 +1,49 @@
+"""Core Lightning refuses to start with the connector, and says why."""
+
+from contextlib import ExitStack
+
+from faults.rig.cln.network import BareCluster, needs_lightningd
+from faults.rig.cln.node import Node
+from faults.rig.verdict import require
+
+pytestmark = needs_lightningd
+
+
+def test_each_refusal_names_its_cause(cleanup: ExitStack) -> None:
+    node = Node(BareCluster(cleanup), "router")
+    node.guard()
+    settings, lines, folder = node.settings, node.lines, node.home / "quorumwatch"
+
+    def refuses(cause: str) -> None:
+        said = node.refusal()
+        require(cause in said and "Server started" not in said, f"{cause!r} is not in {said}")
+        node.settings, node.lines = settings, lines
+
+    for name, value in {
+        "cltv-delta": 34,
+        "cltv-final": 18,
+        "watchtime-blocks": 71,
+        "max-concurrent-htlcs": 51,
+    }.items():
+        node.settings = settings | {name: value}
+        refuses(f"{name} is {value}, and must be")
+    node.lines = [*lines, "experimental-dual-fund"]
+    refuses("experimental-dual-fund is set")
+    node.lines = [line for line in lines if "onchaind" not in line]
+    refuses("lightning_onchaind is missing")
+    node.lines = [line for line in lines if "hsmd" not in line]
+    refuses("the signer is not running")
+
+    (folder / "journal").rename(folder / "aside")
+    refuses('journal" is missing')
+    (folder / "aside").rename(folder / "journal")
+    node.start()
+    require("stop the node first" in node.connector("recover").stderr, "a running node is told to recover")
+    node.kill()
+
+    (folder / "stock").unlink()
+    (folder / "stock").mkdir()
+    for daemon in ("hsmd", "channeld", "onchaind"):
+        (folder / "stock" / f"lightning_{daemon}").write_text("#!/bin/sh\necho v26.06.6\n")
+        (folder / "stock" / f"lightning_{daemon}").chmod(0o755)
+    refuses("Core Lightning v26.06.6 is untested")
