@@ -8,8 +8,6 @@ use tokio::runtime::{Handle, Runtime};
 
 use crate::StartError;
 
-/// Short beside the 500 ms in which a replica counts as away, and long enough not to spin.
-const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// That lasts until the operator has mounted the newer disks.
 const RETRY_WHILE_BEHIND: Duration = Duration::from_secs(1);
 /// A start that gets further sends the facts itself.
@@ -58,11 +56,7 @@ impl Connection {
 
 async fn save_meanwhile(connecting: Connecting, facts: Vec<(ChannelId, Fact)>) {
     tokio::time::sleep(SLOW_TAKEOVER).await;
-    let save = async |(id, fact)| {
-        while connecting.save_facts(id, vec![fact]).await.is_err_and(|error| error.is_transient()) {
-            tokio::time::sleep(RETRY_AFTER).await;
-        }
-    };
+    let save = async |(id, fact)| _ = client::insist(|| connecting.save_facts(id, vec![fact])).await;
     stream::iter(facts).for_each_concurrent(FACTS_AT_ONCE, save).await;
 }
 
@@ -81,7 +75,7 @@ impl Cluster {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        self.insist_but_for(|_| false, request).await
+        client::insist(|| request(&self.writer)).await
     }
 
     /// The same, but [`Refusal::ClusterBehind`] is final if it is this channel's state that the cluster has lost.
@@ -95,7 +89,7 @@ impl Cluster {
     {
         const BEHIND: Error = Error::Refused(Refusal::ClusterBehind);
         loop {
-            match self.insist_but_for(|error| *error == BEHIND, &request).await {
+            match client::insist_but_for(|error| *error == BEHIND, || request(&self.writer)).await {
                 Err(BEHIND) if !self.writer.read(id).await.is_ok_and(|record| record.is_outdated()) => {
                     tokio::time::sleep(RETRY_WHILE_BEHIND).await;
                 }
@@ -112,24 +106,6 @@ impl Cluster {
     ) -> Result<T, Error> {
         let cluster = self.clone();
         self.block_on_within(patience, async move { cluster.insist(request).await })
-    }
-
-    async fn insist_but_for<T, F>(
-        &self,
-        is_final: impl Fn(&Error) -> bool,
-        request: impl Fn(&Writer) -> F,
-    ) -> Result<T, Error>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
-        loop {
-            match request(&self.writer).await {
-                Err(error) if error.is_transient() && !is_final(&error) => {
-                    tokio::time::sleep(RETRY_AFTER).await
-                }
-                outcome => return outcome,
-            }
-        }
     }
 
     /// Blocks this thread on work that runs on ours, so it is safe inside the node's own runtime.
