@@ -1,5 +1,6 @@
 """The life of a guarded channel, on stock Core Lightning."""
 
+import subprocess
 import time
 from contextlib import ExitStack, suppress
 
@@ -7,7 +8,7 @@ import pytest
 
 from faults.rig.cln.network import FUNDING_SAT, BareCluster, Network, needs_lightningd
 from faults.rig.cln.node import CommandError, Node
-from faults.rig.cluster import NODE
+from faults.rig.cluster import NODE, PROGRAM
 from faults.rig.transaction import named
 from faults.rig.verdict import require
 from faults.rig.waiting import PATIENCE, until, within
@@ -72,6 +73,21 @@ def test_with_no_majority_channels_wait_and_the_node_answers(cln: Network) -> No
         return bool(payer.rpc("waitsendpay", invoice["payment_hash"]))
 
     require(within(PATIENCE, is_paid), "the channels have not gone on")
+
+
+def test_an_announcement_is_signed_before_it_is_due(cleanup: ExitStack) -> None:
+    cln = Network(BareCluster(cleanup))
+    payer, router, _ = cln.path
+    router.lines.append("funding-confirms=3")
+    cln.start()
+    coin = cln.coin(payer)
+    cln.mine()
+    payer.connect(router)
+    payer.rpc("fundchannel", id=router.id, amount=FUNDING_SAT, utxos=[coin])
+    cln.mine(pause=3)
+    cln.cluster.kill(0, 1, 2, 3, 4)
+    cln.chain.mine(6)
+    require(within(PATIENCE, lambda: len(router.rpc("listchannels")["channels"]) == 2), "no announcement")
 
 
 @pytest.mark.parametrize("closer", ["router", "payee", "operator"])
@@ -190,3 +206,22 @@ def test_old_channels_go_on_unguarded(cleanup: ExitStack) -> None:
     payer.kill()
     router.rpc("close", payer.id, 1)
     require(within(PATIENCE, lambda: cln.chain.waiting(cln.up)), "the node cannot close its own channel")
+
+
+def test_two_nodes_share_one_cluster(cleanup: ExitStack) -> None:
+    cln = Network(BareCluster(cleanup))
+    payer, router, payee = cln.path
+    subprocess.run([PROGRAM, "node", "add", "second", "--dir", cln.cluster.folder], check=True)
+    payee.guard("second")
+    cln.open_both()
+    cln.pay(cln.path[::-1], 100_000_000)
+    held = cln.hold(cln.path, 300_000)
+    payee.kill()
+    payee.start()
+    router.rpc("close", payee.id, 1)
+    held.settle()
+    require(cln.mine_until(lambda: payer.outcome(held.hash) == "complete", blocks=12, step=1), "it is unpaid")
+    require(
+        cln.mine_until(lambda: cln.has_swept(FUNDING_SAT), blocks=100, step=10),
+        f"{cln.swept()} sat are swept",
+    )

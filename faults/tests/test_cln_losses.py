@@ -7,7 +7,8 @@ from contextlib import ExitStack, suppress
 import pytest
 
 from faults.rig.cln.network import FUNDING_SAT, BareCluster, Held, Network, needs_lightningd
-from faults.rig.cln.node import CommandError, Node
+from faults.rig.cln.node import DELTA, CommandError, Node
+from faults.rig.cln.plugin import HOLD
 from faults.rig.cluster import ALL
 from faults.rig.disks import back_up
 from faults.rig.restores import restore_all
@@ -65,31 +66,31 @@ def close_at_a_commitment_that_the_router_has_left(cln: Network) -> None:
     cln.resume(cln.payer)
 
 
-@pytest.mark.parametrize("incoming", ["guarded", "unguarded"])
-def test_a_close_that_the_node_does_not_recognise_refunds_nothing_that_is_claimed(
-    cleanup: ExitStack, incoming: str
+@pytest.mark.parametrize("payment", ["forward", "its own"])
+def test_a_close_that_the_node_does_not_recognise_fails_nothing_that_is_claimed(
+    cln: Network, payment: str
 ) -> None:
-    cln = Network(BareCluster(cleanup), is_guarded=incoming == "guarded")
-    if incoming == "guarded":
-        cln.open_both()
-    else:
-        cln.open_one_before_guarding()
-        cln.coin(cln.router)
-    held = cln.hold(cln.path, SAT)
+    path = cln.path if payment == "forward" else cln.path[1:]
+    held, lapsing = cln.hold(path, SAT), cln.hold(path, SAT)
     close_at_a_commitment_that_the_router_has_left(cln)
-    assert cln.mine_until(lambda: cln.router.rpc("listforwards", "local_failed")["forwards"], blocks=10)
-    cln.pay([cln.payer, cln.router], 1_000_000)
+    cln.mine(10, pause=3)
     cln.payee.start()
     held.settle()
     assert cln.mine_until(lambda: cln.is_claimed(cln.down, held), blocks=6, step=1)
-    require(cln.payer.outcome(held.hash) != "failed", f"{SAT} sat are both refunded and paid onward")
-    require_collected(cln, held)
+    cln.mine_until(lambda: path[0].outcome(lapsing.hash) != "pending", blocks=40)
+    outcomes = [path[0].outcome(one.hash) for one in (held, lapsing)]
+    require(
+        outcomes == ["complete", "failed"],
+        f"the payee has the first {SAT} sat, and the payer sees {outcomes}",
+    )
+    cln.pay([cln.payer, cln.router], 1_000_000)
 
 
-def test_a_refund_that_was_held_goes_out_once_the_forward_has_failed(cln: Network) -> None:
+def test_a_refund_is_held_across_a_restart_until_the_failure_is_final(cln: Network) -> None:
     held = cln.hold(cln.path, SAT)
-    close_at_a_commitment_that_the_router_has_left(cln)
-    assert cln.mine_until(lambda: "holding the refund" in cln.router.log(), blocks=10)
+    cln.payee.kill()
+    cln.mine(24)
+    assert cln.mine_until(lambda: "holding the refund" in cln.router.log(), blocks=16, step=1)
     cln.router.kill()
     cln.router.start()
     cln.resume(cln.payer)
@@ -121,16 +122,22 @@ def test_a_backup_that_lacks_only_a_preimage_refunds_nothing(cln: Network) -> No
     require_collected(cln, held)
 
 
-@pytest.mark.parametrize("old", ["database", "database and journal", "journal"])
-def test_an_old_state_resumes_no_channel_and_a_recovery_collects_everything(cln: Network, old: str) -> None:
-    payer, router, payee = cln.path
+def pay_onward_after_a_backup(cln: Network) -> Held:
+    """The payer is away, and the router ends up stopped."""
     held = cln.hold(cln.path, SAT)
-    payer.kill()
+    cln.payer.kill()
     restart_after_a_backup(cln)
-    cln.resume(payee)
+    cln.resume(cln.payee)
     held.settle()
     cln.await_rest(htlcs=1)
-    router.kill()
+    cln.router.kill()
+    return held
+
+
+@pytest.mark.parametrize("old", ["database", "database and journal", "journal"])
+def test_an_old_state_resumes_no_channel_and_a_recovery_collects_everything(cln: Network, old: str) -> None:
+    payer, router, _ = cln.path
+    held = pay_onward_after_a_backup(cln)
     if old == "journal":
         shutil.rmtree(router.home / "quorumwatch")
         router.lines = []
@@ -157,6 +164,25 @@ def test_an_old_state_resumes_no_channel_and_a_recovery_collects_everything(cln:
     )
     cln.open((payer, router))
     cln.pay([payer, router], 1_000_000)
+
+
+def test_an_unguarded_channel_claims_with_a_preimage_from_a_guarded_close(cleanup: ExitStack) -> None:
+    """The node does not know that the two HTLCs belong together, as with a database that lacks the forward."""
+    cln = Network(BareCluster(cleanup), is_guarded=False)
+    cln.open_one_before_guarding()
+    payer, router, payee = cln.path
+    # The simulated chain refuses a claim whose fee comes from the router's change, which is taproot.
+    router.rpc("fundpsbt", satoshi="all", feerate="1000perkw", startweight=0, reserve=1000)
+    cln.coin(router)
+    cln.coin(payee)
+    held, [hop] = cln.hold([router, payee], SAT), cln.route([payer, router], SAT * 1000)
+    payer.rpc(
+        "sendpay", route=[hop | {"delay": hop["delay"] + DELTA}], payment_hash=held.hash, payment_secret=HOLD
+    )
+    Held(router, held.preimage).await_arrival()
+    router.rpc("close", payee.id, 1)
+    held.settle()
+    require_collected(cln, held)
 
 
 @pytest.mark.parametrize("witness", ["journal", "peer"])

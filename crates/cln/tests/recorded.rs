@@ -9,10 +9,10 @@ use std::{
 
 use bitcoin::{Address, Network};
 use channel::{
-    Basepoints, ChannelId, ChannelLimits, ChannelName, ChannelState, CommitmentSignatures, Limits, Point,
-    Secret, Side, Signature, Step, Update, tx::CommitmentTx,
+    Basepoints, ChannelId, ChannelLimits, ChannelName, ChannelState, CommitmentSignatures, Point, Secret,
+    Side, Signature, Step, Update, tx::CommitmentTx,
 };
-use client::Saved;
+use client::{Limits, Saved};
 use quorumwatch_cln::{
     protocol::{
         Reader,

@@ -67,11 +67,11 @@ class Node:
         assert done.returncode == 0, done.stderr
         return done.stdout
 
-    def guard(self) -> None:
-        lines = self.must("setup", "--dir", self.cluster.bundle(NODE)).splitlines()
+    def guard(self, bundle: str = NODE) -> None:
+        lines = self.must("setup", "--dir", self.cluster.bundle(bundle)).splitlines()
         self.lines += [line for line in lines if line.split("=")[0] not in self.settings]
 
-    def launch(self) -> subprocess.Popen[bytes]:
+    def launch(self) -> None:
         settings = [f"{name}={value}" for name, value in self.settings.items()]
         (self.folder / "config").write_text(
             "\n".join([CONFIG, f"bind-addr={self.address}", *self.lines, *settings])
@@ -83,7 +83,6 @@ class Node:
             self.process = subprocess.Popen(
                 command, env=env, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
             )
-        return self.process
 
     def await_start(self) -> None:
         until(lambda: not self.is_running() or "Server started" in self.said(), f"the start of {self.name}")
@@ -98,8 +97,9 @@ class Node:
         self.await_start()
 
     def refusal(self) -> str:
-        """Starts it, waits for it to end by itself, and returns what it has said."""
-        self.launch().wait(PATIENCE)
+        """Starts it, and returns what it has said by the time that it has ended or come up."""
+        self.launch()
+        until(lambda: not self.is_running() or "Server started" in self.said(), "a refusal")
         self.kill()
         return self.said()
 

@@ -1,5 +1,6 @@
-//! What `lightningd` tells a `channeld` or an `onchaind`.
+//! What `lightningd` and a `channeld` or an `onchaind` tell each other.
 
+use bitcoin::hashes::{Hash, ripemd160};
 use channel::{Direction, Htlc, PaymentHash, Preimage};
 
 use super::{Reader, message, peer::BoltId, short};
@@ -78,6 +79,42 @@ pub fn declined_offer(why: &str) -> Vec<u8> {
 
 pub fn known_preimage(preimage: Preimage) -> Vec<u8> {
     message(KNOWN_PREIMAGE, &[&preimage.0])
+}
+
+pub fn found_preimage(preimage: Preimage) -> Vec<u8> {
+    message(5008, &[&preimage.0])
+}
+
+/// What an `onchaind` has made of the chain.
+pub enum Finding {
+    /// The close has no output for an HTLC that we offered.
+    Missing(Stub),
+    /// The node may forget the channel.
+    AllResolved,
+}
+
+pub struct Stub {
+    cltv_expiry: u32,
+    hash160: [u8; 20],
+}
+
+impl Finding {
+    /// `None` for any other message.
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let r = &mut Reader(bytes);
+        Some(match r.u16()? {
+            5009 => Self::Missing(Stub { cltv_expiry: r.skip(1)?.u32()?, hash160: r.skip(8)?.array()? }),
+            5011 => Self::AllResolved,
+            _ => return None,
+        })
+    }
+}
+
+impl Stub {
+    pub fn is_of(&self, htlc: &Htlc) -> bool {
+        (htlc.cltv_expiry, ripemd160::Hash::hash(&htlc.payment_hash.0).to_byte_array())
+            == (self.cltv_expiry, self.hash160)
+    }
 }
 
 /// A `channeld`'s first message, which has the channel as the database does.

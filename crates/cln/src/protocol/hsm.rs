@@ -47,11 +47,8 @@ pub enum NodeRequest {
     SignClaim {
         dbid: u64,
     },
-    /// `coins` has the channel of each coin that a peer's commitment paid us.
-    SignWithdrawal {
-        coins: Vec<u64>,
-    },
-    /// A child of an anchor, or an HTLC transaction with coins for its fee.
+    /// A child of an anchor, or an HTLC transaction with coins for its fee. `coins` has the channel of each that a
+    /// peer's commitment paid us.
     SignWithCoins {
         kind: u16,
         dbid: u64,
@@ -129,7 +126,7 @@ impl NodeRequest {
             }
             5 => Self::SignClose { dbid: dbid(r)?, tx: transaction(r)? },
             142..=144 | 146 => Self::SignClaim { dbid: u64::from_be_bytes(*bytes.last_chunk()?) },
-            7 => Self::SignWithdrawal { coins: coins(r)? },
+
             kind @ (147 | 149) => {
                 Self::SignWithCoins { kind, dbid: dbid(r)?, coins: coins(r)?, psbt: r.long()?.to_vec() }
             }
@@ -290,11 +287,6 @@ pub mod reply {
     /// The stock signer's reply has the node key's signature.
     pub fn announcement(stock: &[u8], funding: Signature) -> Option<Vec<u8>> {
         Some([stock.get(..2 + 64)?, &funding.0].concat())
-    }
-
-    /// It fails only the command that asked.
-    pub fn no_withdrawal() -> Vec<u8> {
-        message(0, &[])
     }
 
     /// `lightningd` dies of a transaction that it cannot finish, so each input gets a witness that spends nothing.

@@ -7,10 +7,11 @@ use std::{collections::BTreeMap, sync::Arc};
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{Transaction, hashes::Hash};
 use channel::{
-    ChannelState, Closing, CommitmentSignatures, CounterpartyCommitment, Digest, HolderCommitment, Ledger,
-    Limits, Node, NodeId, Point, Revocation, Side, Signature, Step, Update,
+    ChannelState, Closing, CommitmentSignatures, CounterpartyCommitment, Digest, HolderCommitment, NodeId,
+    Point, Revocation, Side, Signature, Step, Update,
 };
 use client::Saved;
+use policy::{Ledger, Limits, Node};
 
 use super::{
     amounts,

@@ -81,7 +81,7 @@ impl Outcomes {
         &self.preimages
     }
 
-    fn debt(&self, offered: &Htlc) -> Option<Debt> {
+    pub fn debt(&self, offered: &Htlc) -> Option<Debt> {
         if self.preimages.contains_key(&offered.payment_hash) {
             return Some(Debt::Paid);
         }
@@ -105,7 +105,7 @@ impl Guarded {
         self.offered_at_close().any(|offered| self.outcomes.debt(offered) == Some(Debt::Pending))
     }
 
-    fn offered_at_close(&self) -> impl Iterator<Item = &Htlc> {
+    pub fn offered_at_close(&self) -> impl Iterator<Item = &Htlc> {
         let saved = self.state.iter().filter(|_| self.stage() >= Stage::Closing);
         let journalled = self.entry().validated.iter().filter(|_| self.stage() == Stage::Lost);
         let journalled = journalled.flat_map(|ours| ours.holder.commitment.htlcs.iter());

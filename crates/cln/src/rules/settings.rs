@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Address, Network};
-use channel::{Basepoints, ChannelLimits, ChannelParams, Limits, Node, Party, Side};
+use channel::{Basepoints, ChannelLimits, ChannelParams, Party, Side};
+use policy::{Limits, Node};
 use serde_json::Value;
 
 use crate::{folder, protocol::hsm::Setup, stock::Daemon};

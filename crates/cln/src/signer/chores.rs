@@ -15,8 +15,6 @@ use crate::{protocol::listing::Phase, rules::refunds::Debt};
 const SETTLE: Duration = Duration::from_millis(100);
 /// In effect for ever, since the cluster leaves a coin that is not worth its fee.
 const RESERVED_BLOCKS: u32 = 1_000_000;
-/// The cluster's own deadline for a paid HTLC. The node's, for one that it knows to be paid, is no later.
-const CLAIM_BEFORE_BLOCKS: u64 = 18;
 
 impl Node {
     pub async fn do_chores(&'static self) {
@@ -77,10 +75,12 @@ impl Node {
         let rpc = self.rpc().await;
         let height =
             rpc.call("getinfo", json!({})).await?["blockheight"].as_u64().context("getinfo has no height")?;
+        // The node's own, for an HTLC that it knows to be paid.
+        let margin = u64::from(self.lightningd.wait().await.settings.delta.div_ceil(2));
         for listed in rpc.channels(json!({})).await? {
             let channel = listed.id();
             let is_due = |incoming: &Incoming| {
-                u64::from(incoming.htlc.cltv_expiry) <= height + CLAIM_BEFORE_BLOCKS
+                u64::from(incoming.htlc.cltv_expiry) <= height + margin
                     && self.known_debt(incoming) == Some(Debt::Paid)
             };
             let due = listed

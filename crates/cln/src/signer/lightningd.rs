@@ -83,10 +83,6 @@ async fn answer(
         }
         NodeRequest::SignClaim { dbid } if is_guarded(&dbid) => reply::signature(FALSE_SIGNATURE),
         // The stock signer dies of a coin whose key it lacks.
-        NodeRequest::SignWithdrawal { coins } if coins.iter().any(is_guarded) => {
-            tracing::warn!("a coin from a guarded channel cannot be spent: the cluster sweeps it");
-            reply::no_withdrawal()
-        }
         NodeRequest::SignWithCoins { kind, dbid, coins, psbt }
             if coins.iter().chain([&dbid]).any(is_guarded) =>
         {

@@ -1,15 +1,18 @@
-//! Relays what `lightningd` says to one `onchaind`, so that preimages reach whoever makes the channel's claims.
+//! Relays between `lightningd` and one `onchaind`, so that the node and the cluster agree on each HTLC's end.
 
 use std::{collections::HashSet, future::pending, sync::Arc};
 
-use super::{channel::Channel, daemons::Tapped, node::Node};
-use crate::protocol::daemon::{self, Order};
+use tokio::task::JoinSet;
 
-pub async fn relay(
-    node: &'static Node,
-    guarded: Option<Arc<Channel>>,
-    Tapped { mut outer, mut daemon }: Tapped,
-) {
+use super::{channel::Channel, daemons::Tapped, node::Node, payments::LOOK_AGAIN_AFTER};
+use crate::{
+    protocol::daemon::{self, Finding, Order, Stub},
+    rules::refunds::Debt,
+    socket::{Frame, Sender},
+};
+
+pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: Tapped) {
+    let Tapped { mut outer, mut daemon } = master;
     let (lightningd, onchaind) = (outer.sender.clone(), daemon.sender.clone());
     let down = async {
         let mut told = HashSet::new();
@@ -23,6 +26,7 @@ pub async fn relay(
                     tokio::spawn(async move { node.save_preimages(vec![preimage], Some(&channel)).await });
                 }
                 (Some(_), None) => {}
+                // It makes an unguarded channel's claims itself.
                 (None, _) => {
                     told.extend(overheard);
                     for preimage in node.paid().into_values().filter(|preimage| told.insert(*preimage)) {
@@ -35,11 +39,41 @@ pub async fn relay(
         pending().await
     };
     let up = async {
+        let mut held = JoinSet::new();
         while let Some(frame) = daemon.frame().await {
+            match (Finding::parse(frame.bytes()), &guarded) {
+                (Some(Finding::Missing(stub)), Some(channel)) => {
+                    held.spawn(tell_outcome(node, channel.clone(), stub, frame, lightningd.clone()));
+                    continue;
+                }
+                (Some(Finding::AllResolved), _) => while held.join_next().await.is_some() {},
+                _ => {}
+            }
             lightningd.send(frame).await;
             // It may have put a coin into the node's wallet.
             node.chores.notify_one();
         }
     };
     tokio::select! { () = down => {}, () = up => {} }
+}
+
+/// `onchaind` misses every HTLC in a close that it does not recognise. The node would take that for a failure, and
+/// refund its payer or make its own payment again.
+async fn tell_outcome(
+    node: &'static Node,
+    channel: Arc<Channel>,
+    stub: Stub,
+    failure: Frame,
+    lightningd: Sender,
+) {
+    node.level.wait().await;
+    let Some(htlc) = channel.with(|rules| rules.offered_at_close().copied().find(|htlc| stub.is_of(htlc)))
+    else {
+        return lightningd.send(failure).await;
+    };
+    while channel.with(|rules| rules.outcomes.debt(&htlc)) == Some(Debt::Pending) {
+        tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+    }
+    let paid = channel.with(|rules| rules.outcomes.preimages().get(&htlc.payment_hash).copied());
+    lightningd.send(paid.map_or(failure, |preimage| daemon::found_preimage(preimage).into())).await;
 }

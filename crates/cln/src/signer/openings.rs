@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::Address;
-use channel::{Announcement, Basepoints, Limits, Secret, Signature};
-use client::{BackupState, ChannelKeys};
+use channel::{Announcement, Basepoints, Secret, Signature};
+use client::{BackupState, ChannelKeys, Limits};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;

@@ -21,7 +21,7 @@ use crate::{
     },
 };
 
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+pub const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Payments {

@@ -230,6 +230,12 @@ impl Node {
             .filter(|(channel, record)| channel.stage() == Stage::Open && record.current().is_some());
         let closes: Vec<_> = open.map(|(channel, _)| self.freeze(channel, true)).collect();
         stream::iter(closes).for_each_concurrent(AT_ONCE, |close| close).await;
+        for (_, htlc) in listing.values().flat_map(|listed| listed.htlcs(Direction::Offered)) {
+            tracing::warn!(
+                "payment {:?} may have been paid, even if the node comes to show it failed",
+                htlc.payment_hash
+            );
+        }
         let dbids = self.rpc().await.dbids().await?;
         for (channel, _) in survey {
             channel.reach(Stage::Closing);

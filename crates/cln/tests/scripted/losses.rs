@@ -1,14 +1,17 @@
 //! Ways in which a node with a current database would lose money.
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::Psbt;
-use channel::{Preimage, Side, tx};
-use quorumwatch_cln::protocol::{daemon, hsm, message};
+use bitcoin::{
+    Psbt,
+    hashes::{Hash, hash160},
+};
+use channel::{Direction, Preimage, Side, tx};
+use quorumwatch_cln::protocol::{daemon, message};
 use serde_json::json;
 use trace::Op;
 
 use crate::{
-    channels::{EXPIRY, ONWARD_EXPIRY, long, offer},
+    channels::{EXPIRY, ONWARD_EXPIRY, htlc, long, offer},
     database::{Fate, PEER, failure},
     lightningd::Node,
     wire::A_WHILE,
@@ -85,6 +88,30 @@ pub fn a_refund_whose_forward_is_paid_is_claimed_instead(node: &mut Node) -> Res
     node.collects(&[PREIMAGE], EXPIRY)
 }
 
+pub fn a_payment_that_onchaind_misses_is_not_taken_for_failed(node: &mut Node) -> Result<()> {
+    let [down] = node.start_with()?;
+    node.commit(down, |row| row.add(htlc(Direction::Offered, PREIMAGE)))?;
+    let (pending, trimmed) = (Preimage([8; 32]), Preimage([9; 32]));
+    node.commit(down, |row| row.add(htlc(Direction::Offered, pending)))?;
+    node.channeld(down).peer.tell(message(130, &[&[0; 40], &PREIMAGE.0]))?;
+    node.force_close(down, "local")?;
+    let mut onchaind = node.onchaind(down)?;
+    let missing = |Preimage(bytes)| {
+        message(
+            5009,
+            &[&[0], &ONWARD_EXPIRY.to_be_bytes(), &[0; 8], hash160::Hash::hash(&bytes).as_byte_array()],
+        )
+    };
+    for (preimage, told) in [(PREIMAGE, daemon::found_preimage(PREIMAGE)), (trimmed, missing(trimmed))] {
+        onchaind.daemon.send(missing(preimage));
+        ensure!(onchaind.outer.hear()? == told, "the node takes a payment for failed that is paid");
+    }
+    onchaind.daemon.send(missing(pending));
+    onchaind.daemon.send(message(5011, &[]));
+    ensure!(onchaind.outer.hear_within(A_WHILE).is_none(), "the node gives up a payment that can be claimed");
+    Ok(())
+}
+
 pub fn a_reused_hash_holds_up_no_other_refund(node: &mut Node) -> Result<()> {
     let [up, down, other] = node.start_with()?;
     let (true_one, _) = node.forward(up, down, PREIMAGE)?;
@@ -125,10 +152,7 @@ pub fn a_guarded_coin_is_reserved_and_never_reaches_the_stock_signer(node: &mut 
 
     let coins = [&[0, 1][..], &[0; 51], &[1], &guarded.to_be_bytes(), &PEER, &[0; 7]].concat();
     let psbt = long(&Psbt::from_unsigned_tx(row.tx)?.serialize());
-    ensure!(
-        node.signer().ask(message(7, &[&coins, &psbt])).context("the node has died")?
-            == hsm::reply::no_withdrawal()
-    );
+
     let claim = message(149, &[&PEER, &old.to_be_bytes(), &coins, &psbt]);
     let finished = Psbt::deserialize(&node.signer().ask(claim).context("the node has died")?[6..])?;
     ensure!(finished.inputs.iter().all(|input| input.final_script_witness.is_some()));

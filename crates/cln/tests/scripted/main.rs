@@ -4,14 +4,13 @@ mod channels;
 mod database;
 mod life;
 mod lightningd;
-#[path = "../../../ldk/examples/common/local_cluster.rs"]
-mod local_cluster;
 mod losses;
 mod old_state;
 mod wire;
 
 use anyhow::Result;
 use clap::Parser;
+use ldk_rig::local_cluster;
 use libtest_mimic::{Arguments, Trial};
 use lightningd::Node;
 
@@ -47,6 +46,7 @@ fn main() -> Result<()> {
         losses::a_refund_waits_until_its_forward_has_failed_on_chain,
         losses::a_refund_waits_while_the_cluster_is_unheard,
         losses::a_refund_whose_forward_is_paid_is_claimed_instead,
+        losses::a_payment_that_onchaind_misses_is_not_taken_for_failed,
         losses::a_reused_hash_holds_up_no_other_refund,
         losses::an_unguarded_channel_is_given_the_preimage_that_the_node_missed,
         losses::a_guarded_coin_is_reserved_and_never_reaches_the_stock_signer,

@@ -76,9 +76,7 @@ pub fn play_stock_hsmd() -> Result<()> {
     let mut signer = Wire::new(std::io::stdin().as_fd().try_clone_to_owned()?)?;
     while let Some(request) = RUNTIME.block_on(signer.0.message()) {
         match NodeRequest::parse(&request) {
-            Some(NodeRequest::SignWithdrawal { coins } | NodeRequest::SignWithCoins { coins, .. })
-                if !coins.is_empty() =>
-            {
+            Some(NodeRequest::SignWithCoins { coins, .. }) if !coins.is_empty() => {
                 bail!("the stock hsmd has no key for this coin")
             }
             Some(NodeRequest::Socket(_)) => {
