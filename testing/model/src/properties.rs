@@ -29,6 +29,14 @@ pub enum Property {
     SoundNeverTrips,
     /// Whatever has run in their place, the cluster can go on once the real disks are back.
     RealDisksResume,
+    /// A replica that answers and does not drain keeps its slot, and no earlier process wins that back.
+    HolderKeepsSlot,
+    /// Whatever the map says, three trusted replicas are left once the silent ones wake.
+    ThreeTrustedReturn,
+    /// With no fault, moves take one replica out of service at a time.
+    DrainCostsOne,
+    /// No map can use up a slot's generations.
+    CanMoveAgain,
 }
 
 impl State {
