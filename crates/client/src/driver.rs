@@ -20,6 +20,7 @@ use crate::{
 };
 
 pub(crate) struct Driver {
+    pub directory: wire::Directory,
     state: Mutex<State>,
     /// Held from taking calls until they are sent, so that they leave in order.
     sender: Mutex<Sender>,
@@ -59,6 +60,7 @@ struct Turn {
 impl Driver {
     pub fn new(
         role: Role,
+        directory: wire::Directory,
         birth: Option<Birth>,
         succession: Option<Succession>,
         fenced: watch::Sender<bool>,
@@ -70,6 +72,7 @@ impl Driver {
         let state =
             State { machine, streams, callers, subscribers, busy_since: None, sender_wakes_at: Time::ZERO };
         Self {
+            directory,
             state: Mutex::new(state),
             sender: Mutex::default(),
             inbox: inbox.into(),
@@ -94,6 +97,7 @@ impl Driver {
             has_whole_frame = true;
             match frame {
                 Ok((_, Body::Answer(Answer::Echo))) => probe = Some(id),
+                Ok((_, Body::Answer(Answer::Roster(roster)))) => self.directory.learn(&roster),
                 Ok((head, body)) => answers.push(Message { id, head, body }),
                 Err(cause) => tracing::warn!(replica, id, %cause, "dropped an answer"),
             }

@@ -173,6 +173,11 @@ impl Operator {
         statuses
     }
 
+    /// Where the replicas have moved, as far as this client knows.
+    pub fn directory(&self) -> &wire::Directory {
+        &self.thread.directory
+    }
+
     /// For each replica that is not connected, why not.
     pub fn link_errors(&self) -> [Option<String>; REPLICAS] {
         self.thread.link_errors()

@@ -29,7 +29,10 @@ enum LinkState {
     #[default]
     Untried,
     Up,
-    Down(String),
+    Down {
+        cause: String,
+        generation: u64,
+    },
 }
 
 /// The callers' side of a client, which ends when this is dropped.
@@ -37,6 +40,7 @@ pub(crate) struct Handle {
     pub bundle: PathBuf,
     /// The bundle's own node, or for the operator the first.
     pub node: NodeId,
+    pub directory: wire::Directory,
     /// Set once a node has taken over.
     pub backup: OnceLock<Keeper>,
     /// It ends once the inbox is closed, and so does every call that still waits.
@@ -64,16 +68,19 @@ impl Handle {
         succession: Option<Succession>,
     ) -> Result<Self, ConnectError> {
         let credentials = Credentials::load(&config.bundle)?;
+        let directory = wire::Directory::of_client(&config.bundle);
         let (states, links) = watch::channel(Default::default());
         let (fence, fenced) = watch::channel(false);
         let crew = Crew::least_busy()?;
-        let driver = Arc::new(Driver::new(role, birth, succession, fence, Inbox::new(crew.new_bell())));
+        let driver = Arc::new(Driver::new(role, directory.clone(), birth, succession, fence, Inbox::new(crew.new_bell())));
         config.cltv_expiry_delta.into_iter().for_each(|blocks| driver.set_cltv_expiry_delta(blocks));
         let mut tasks = JoinSet::new();
         for (replica, entry) in (0..).zip(&config.cluster.replicas) {
-            let (credentials, address) = (credentials.clone(), entry.address.clone());
-            let dialer =
-                move || Dialer::new(credentials.clone(), replica, address.clone()).to_write(role.is_node());
+            let (credentials, directory, entry) = (credentials.clone(), directory.clone(), entry.clone());
+            let dialer = move || {
+                let dialer = Dialer::new(credentials.clone(), replica, entry.address.clone());
+                dialer.following(&directory, &entry.candidates).to_write(role.is_node())
+            };
             for stream in 0..if role.is_node() { STREAMS } else { 1 } {
                 let task = keep_stream(driver.clone(), replica, stream, dialer.clone(), states.clone());
                 tasks.spawn_on(task, crew.reader_of(replica));
@@ -84,6 +91,7 @@ impl Handle {
         Ok(Self {
             bundle: config.bundle.clone(),
             node: config.identity.member.node().unwrap_or(NodeId::FIRST),
+            directory,
             backup: OnceLock::new(),
             driver: weak,
             inbox,
@@ -120,15 +128,24 @@ impl Handle {
     /// Waits until a majority of links is up, or each has been tried.
     pub async fn dialled(&self) {
         let settled = |links: &[LinkState; REPLICAS]| {
-            !links.contains(&LinkState::Untried)
+            self.are_all_tried(links)
                 || links.iter().filter(|link| **link == LinkState::Up).count() >= MAJORITY
         };
         let _ = self.links.clone().wait_for(settled).await;
     }
 
+    /// A replica that turns out to have moved is yet to be tried at its new address.
+    fn are_all_tried(&self, links: &[LinkState; REPLICAS]) -> bool {
+        quorum::replicas().zip(links).all(|(replica, link)| match link {
+            LinkState::Untried => false,
+            LinkState::Up => true,
+            LinkState::Down { generation, .. } => *generation >= self.directory.placement(replica).generation,
+        })
+    }
+
     /// Waits until each link has been tried once.
     pub async fn all_tried(&self) {
-        let _ = self.links.clone().wait_for(|links| !links.contains(&LinkState::Untried)).await;
+        let _ = self.links.clone().wait_for(|links| self.are_all_tried(links)).await;
     }
 
     /// Waits until another node has taken over, or the client has ended.
@@ -140,7 +157,7 @@ impl Handle {
         self.links.borrow().clone().map(|link| match link {
             LinkState::Up => None,
             LinkState::Untried => Some("still connecting".to_owned()),
-            LinkState::Down(cause) => Some(cause),
+            LinkState::Down { cause, .. } => Some(cause),
         })
     }
 
@@ -198,7 +215,7 @@ async fn keep_linked(
         }
         // A replica has only so many places for writers, and a new connection takes the oldest one's.
         if driver.is_fenced() {
-            report(LinkState::Down(Error::Fenced.to_string()));
+            report(LinkState::Down { cause: Error::Fenced.to_string(), generation: u64::MAX });
             return std::future::pending().await;
         }
         dialer.set_patient(*driver.quiet.borrow());
@@ -216,6 +233,7 @@ async fn keep_linked(
             }
             Err(cause) => cause,
         };
-        report(LinkState::Down(cause.to_string()));
+        let generation = driver.directory.placement(replica).generation;
+        report(LinkState::Down { cause: cause.to_string(), generation });
     }
 }

@@ -45,6 +45,8 @@ impl Replica {
                     self.hear_loss(*loss);
                 }
             }
+            Answer::Stance(stance) => self.hear_stance(peer, id, *stance),
+            Answer::Roster(theirs) => self.moves.learn(core, *theirs),
             Answer::Lineage(theirs) => self.origins.hear(core, peer, &theirs),
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
             Answer::Copies { values, covered, .. } if self.value_mender.awaits(peer, id) => {

@@ -112,7 +112,8 @@ impl Replica {
                 self.hear_lineage(peer, *lineage, vector)
             }
             (Body::Answer(answer), Address::Replica(peer))
-                if birth.is_none() || (is_unborn && matches!(answer, Answer::Pong { .. })) =>
+                if birth.is_none()
+                    || (is_unborn && matches!(answer, Answer::Pong { .. } | Answer::Roster(_))) =>
             {
                 self.hear(peer, id, &head, answer);
             }

@@ -12,6 +12,7 @@ impl Replica {
         let core = &mut self.core;
         match decision {
             Decision::Replace { run } => core.is_replaced |= run == core.run && core.is_lost(),
+            Decision::Drain { generation } => self.moves.drain(generation),
             Decision::Attest { run } => core.is_unwitnessed &= run != core.run,
             Decision::Exclude(absent) => self.exclusion.order(absent, core.now),
             Decision::RemoveNode(node) if node == NodeId::FIRST || self.unborn.is_some() => {}

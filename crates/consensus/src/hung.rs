@@ -20,7 +20,11 @@ const REMEMBERED_LOOKS: usize = 1024;
 pub(super) fn needs_no_disk(request: &Request) -> bool {
     matches!(
         request,
-        Request::Ping | Request::Status | Request::Gossip(_) | Request::Look { trusted_only: false, .. }
+        Request::Ping
+            | Request::Status
+            | Request::Stance
+            | Request::Gossip(_)
+            | Request::Look { trusted_only: false, .. }
     )
 }
 

@@ -33,6 +33,7 @@ mod lone_tails;
 mod mender;
 mod merge;
 mod missed;
+mod moves;
 mod offered;
 mod on_chain;
 mod orders;
@@ -89,6 +90,7 @@ pub use self::{
     effects::{Action, Effects, Notice},
     exclusion::EXCLUDE_AFTER,
     job::{Job, Outcome},
+    moves::{Fitness, REVIEW_MOVES_EVERY},
     pages::SCAN_CHANNELS,
     trust_log::TrustState,
     turn::TURN_WORK,
@@ -111,6 +113,7 @@ pub struct Replica {
     exclusion: Exclusion,
     proof_wait: ProofWait,
     twins: Twins,
+    moves: moves::Moves,
     trust_log: trust_log::TrustLog,
     /// The peers of this birth that are of another cluster all the same.
     strangers: ReplicaSet,
@@ -158,6 +161,7 @@ impl Replica {
             exclusion: Exclusion::new(now),
             proof_wait: ProofWait::new(&core, proven),
             twins: Twins::default(),
+            moves: moves::Moves::new(now),
             trust_log: trust_log::TrustLog::default(),
             strangers: ReplicaSet::default(),
             unborn: None,
@@ -191,6 +195,9 @@ impl Replica {
     /// The shell must have checked [`Request::allowed_for`] the sender's role, and put a client's node in its head.
     pub fn receive(&mut self, now: Time, from: Address, message: Message) {
         self.core.now = now;
+        if self.moves.tenancy != quorum::Tenancy::Holding {
+            return;
+        }
         if !self.shares_birth(from, &message.head) {
             self.receive_from_stranger(from, message);
             return self.follow_up();

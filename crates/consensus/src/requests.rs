@@ -41,6 +41,7 @@ impl Replica {
             }
             Request::Look { have, .. } if core.disk.is_hung => hung::look(core, reply, have),
             Request::Ping => self.pong(reply),
+            Request::Stance => self.moves.tell_stance(core, reply),
             Request::Decide(decision) => self.decide(reply, decision),
             Request::Prove(_) => core.answer_now(reply, Answer::Behind),
             Request::Rejoined(theirs) => {
@@ -151,6 +152,7 @@ impl Replica {
     }
 
     fn pong(&mut self, reply: ReplyTo) {
+        self.moves.tell_news(&mut self.core, reply);
         let holds_back = !self.core.trusted.every_channel()
             && self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_head_start(self.core.now));
         let serving = self.core.trusted.anything() && !holds_back && !self.core.disk.is_hung;

@@ -14,6 +14,14 @@ struct Sight {
 }
 
 impl Replica {
+    pub(super) fn trust(&self) -> Trust {
+        match (&self.unborn, &self.rejoin) {
+            (Some(unborn), _) => unborn.report(&self.core),
+            (_, Some(rejoin)) => rejoin.report(&self.core),
+            (None, None) => Trust::Trusted,
+        }
+    }
+
     /// The whole of it, as an operator sees it.
     pub fn status(&self, now: Time) -> Status {
         self.status_for(None, now)
@@ -42,11 +50,7 @@ impl Replica {
             replica: core.index,
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
             birth: core.image.meta.birth,
-            trust: match (&self.unborn, &self.rejoin) {
-                (Some(unborn), _) => unborn.report(core),
-                (_, Some(rejoin)) => rejoin.report(core),
-                (None, None) => Trust::Trusted,
-            },
+            trust: self.trust(),
             incarnation: core.vector().of(core.index).counter,
             epoch: core.promises(asker.unwrap_or(NodeId::FIRST)).announced.counter,
             open: census.open,
@@ -78,6 +82,7 @@ impl Replica {
             run: Some(core.run),
             awaits_replace: core.lack == Some(Lack::Replacement) && core.is_lost() && !core.is_replaced,
             is_replaced: core.is_replaced,
+            is_draining: self.moves.is_draining(),
             is_unwitnessed: core.is_unwitnessed && !core.image.meta.blank,
             twins: self.twins.known(core, now),
             strangers: self.strangers.iter().collect(),

@@ -188,6 +188,7 @@ pub enum Request {
     } = 40,
     OnChain(ChannelName) = 41,
     Inquire(Inquiry) = 48,
+    Stance = 60,
 
     /// [`Request::Choose`] for a large state that the replica should hold already. If not, it is behind.
     ChooseHeld {
@@ -329,6 +330,9 @@ pub enum Answer {
     Vouchers(Vec<Voucher>) = 29,
     Echo = 30,
     Verdict(Verdict) = 32,
+    Stance(Box<crate::Stance>) = 60,
+    /// Goes with each pong for a while after a move.
+    Roster(Box<crate::Roster>) = 61,
 
     Recalled(Box<Recalled>) = 40,
     OnChain(OnChain) = 41,
@@ -409,6 +413,8 @@ pub enum Decision {
     Exclude(u8),
     /// This added node is shut out for good.
     RemoveNode(NodeId),
+    /// This generation is to give way to a successor.
+    Drain { generation: u64 },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -273,6 +273,8 @@ pub struct RecoveryStatus {
     pub run: Option<u64>,
     /// Its store is lost, and counts only once the operator has given `replace`.
     pub awaits_replace: bool,
+    /// It gives way to a successor, once the other four are ready.
+    pub is_draining: bool,
     /// The operator has, and the rejoin has not ended yet.
     pub is_replaced: bool,
     /// Its store is lost only for want of a durable witness, which the operator can make up for with `attest`.

@@ -72,6 +72,7 @@ impl Request {
             | Self::Rows { .. }
             | Self::Page { .. }
             | Self::Rejoined(_)
+            | Self::Stance
             | Self::Gossip(_) => role == Role::Replica,
         }
     }

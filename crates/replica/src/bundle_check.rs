@@ -12,12 +12,15 @@ use crate::Handle;
 
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 
-pub(crate) async fn keep_checking(replica: Handle, bundle: PathBuf) {
+pub(crate) async fn keep_checking(replica: Handle, bundle: PathBuf, cluster_file: PathBuf) {
     let mut reported = None;
     loop {
         tokio::time::sleep(CHECK_EVERY).await;
-        let bundle = bundle.clone();
-        let Ok(obstacle) = tokio::task::spawn_blocking(move || obstacle_in(&bundle)).await else { continue };
+        let (bundle, cluster_file) = (bundle.clone(), cluster_file.clone());
+        let Ok(obstacle) = tokio::task::spawn_blocking(move || obstacle_in(&bundle, &cluster_file)).await
+        else {
+            continue;
+        };
         if obstacle != reported {
             if let Some(obstacle) = &obstacle {
                 error!("this replica would not start again: {obstacle}");
@@ -28,8 +31,8 @@ pub(crate) async fn keep_checking(replica: Handle, bundle: PathBuf) {
     }
 }
 
-fn obstacle_in(bundle: &Path) -> Option<String> {
-    match ReplicaConfig::load(bundle) {
+fn obstacle_in(bundle: &Path, cluster_file: &Path) -> Option<String> {
+    match ReplicaConfig::load_with(bundle, cluster_file) {
         Ok(config) => check_places(&config).err().map(|cause| cause.to_string()),
         Err(cause) => Some(cause.to_string()),
     }

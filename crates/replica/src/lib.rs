@@ -12,6 +12,7 @@ mod fair_queue;
 mod handle;
 mod lanes;
 pub mod metrics;
+mod moves;
 mod network;
 mod routes;
 mod server;
@@ -21,5 +22,6 @@ mod workers;
 
 pub use bundle_check::check_host;
 pub use handle::Handle;
+pub use moves::Ousted;
 pub use server::{Error, Server, run, store_config};
 pub use watcher::{RpcNode, log_milestone};

@@ -33,12 +33,14 @@ pub(crate) async fn serve(
     listener: TcpListener,
     own_messages: mpsc::Receiver<Message>,
     replica: &Handle,
+    directory: &wire::Directory,
 ) {
     let mut tasks = JoinSet::new();
     let agreement = Arc::new(Mutex::new(Agreement::new(config)));
     for (peer, entry) in (0..).zip(&config.cluster.replicas).filter(|(peer, _)| *peer != config.index) {
-        let dialer =
-            Dialer::new(credentials.clone(), peer, entry.address.clone()).remembering_in(&config.data);
+        let dialer = Dialer::new(credentials.clone(), peer, entry.address.clone())
+            .remembering_in(&config.data)
+            .following(directory, &entry.candidates);
         tasks.spawn(keep_asking(replica.clone(), peer, dialer, agreement.clone()));
     }
     let (answering, observers) = (replica.clone(), Arc::new(Pace::default()));
@@ -49,6 +51,7 @@ pub(crate) async fn serve(
         listener,
         credentials,
         config.cluster.settings(),
+        directory.clone(),
         async move |mut connection| {
             // Its own messages never cross the network, so this caller has its certificate by mistake.
             if connection.peer() == own_name {
@@ -63,7 +66,11 @@ pub(crate) async fn serve(
     ));
     tasks.spawn(feed_back(replica.clone(), config.index, own_messages));
     tasks.spawn(tick(replica.clone()));
-    tasks.spawn(crate::bundle_check::keep_checking(replica.clone(), config.bundle.clone()));
+    tasks.spawn(crate::bundle_check::keep_checking(
+        replica.clone(),
+        config.bundle.clone(),
+        config.cluster_file.clone(),
+    ));
     tasks.spawn(log_trust(replica.clone()));
     tasks.join_next().await;
 }

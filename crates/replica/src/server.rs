@@ -26,7 +26,9 @@ use crate::{
     bundle_check::check_places,
     disk,
     dispatch::Dispatcher,
-    metrics, network,
+    metrics,
+    moves::{self, Ousted},
+    network,
     settings::Agreement,
     watcher::Watcher,
     workers::{self, Workers},
@@ -35,7 +37,7 @@ use crate::{
 /// For room to make a store or upgrade one, or for reads to work again.
 const WAIT_FOR_DISK: Duration = Duration::from_secs(2);
 
-/// Why a replica does not start.
+/// Why a replica does not start, or ends by itself.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -46,11 +48,13 @@ pub enum Error {
     Listen { address: String, cause: io::Error },
     #[error(transparent)]
     Chain(#[from] bitcoind::Error),
+    #[error(transparent)]
+    Ousted(#[from] Ousted),
     #[error("cannot start: {0}")]
     System(#[from] io::Error),
 }
 
-/// Runs a replica until SIGTERM or SIGINT.
+/// Runs a replica until SIGTERM or SIGINT, or until it has no slot.
 pub fn run(config: ReplicaConfig) -> Result<(), Error> {
     allow_many_connections();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?; // From before the start, so that a replica that has said it listens always stops cleanly.
@@ -64,7 +68,7 @@ pub fn run(config: ReplicaConfig) -> Result<(), Error> {
             _ = interrupt.recv() => {}
         }
     });
-    let server = loop {
+    let mut server = loop {
         match Server::start(config.clone()) {
             Err(Error::Store { cause, .. }) if cause.is_passing() => {
                 warn!(%cause, "waiting for the disk")
@@ -75,16 +79,22 @@ pub fn run(config: ReplicaConfig) -> Result<(), Error> {
             return Ok(());
         }
     };
-    runtime.block_on(stop);
+    let ousted = runtime.block_on(async {
+        tokio::select! {
+            () = stop => None,
+            Ok(ousted) = &mut server.ousted => Some(ousted),
+        }
+    });
     info!("stopping");
     drop(server);
     info!("stopped");
-    Ok(())
+    ousted.map_or(Ok(()), |ousted| Err(ousted.into()))
 }
 
 /// A replica on threads of its own. Dropping it closes its sockets, flushes, and frees its folders.
 pub struct Server {
     replica: Handle,
+    ousted: oneshot::Receiver<Ousted>,
     io_thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
     watcher: Option<Watcher>,
     _workers: Workers,
@@ -95,6 +105,9 @@ impl Server {
     /// Returns once the store is loaded and the replica listens.
     pub fn start(config: ReplicaConfig) -> Result<Self, Error> {
         let credentials = Credentials::load(&config.bundle)?;
+        let signer = Arc::new(Agreement::new(&config).signer().with_cores(workers::spare_cores()?));
+        let roster = wire::stored_roster(&config.data).endorsed_by(&signer);
+        moves::require_not_superseded(&config, &roster)?;
         // Before listening, so that callers are turned away at once while a large store loads.
         let Opened { store, image, condition, .. } = open_store(&config)?;
         let bind = |address: String| {
@@ -113,7 +126,6 @@ impl Server {
             "listening",
         );
 
-        let signer = Arc::new(Agreement::new(&config).signer().with_cores(workers::spare_cores()?));
         let (history, upkeep) = (store.history(), store.upkeep().clone());
         let (dispatcher, own_messages) = Dispatcher::new(config.index);
         let dispatcher = Arc::new(dispatcher);
@@ -124,6 +136,7 @@ impl Server {
             Flusher::start(store, move |actions| after_flush.perform(actions), timings.flush_observer());
         let mut machine =
             Replica::new(config.index, signer.clone(), image, condition, rand::random(), Time::ZERO);
+        machine.take_place(config.placement(), roster.clone());
         machine.set_limits(config.cluster.limits);
         machine.set_exclusion_delay(config.cluster.exclude_after.unwrap_or(consensus::EXCLUDE_AFTER));
         let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
@@ -140,16 +153,27 @@ impl Server {
             TcpListener::from_std(listener)?
         };
         let ((stop, stopped), served) = (oneshot::channel(), replica.clone());
+        let directory = wire::Directory::of_replica(&config.data, roster, replica.clone());
+        let (oust, ousted) = oneshot::channel();
         let thread = thread::Builder::new().name("io".to_owned()).spawn(move || {
             runtime.spawn(disk::watch(upkeep, served.clone()));
             runtime.block_on(async {
                 tokio::select! {
-                    () = network::serve(&config, credentials, listener, own_messages, &served) => {}
+                    () = network::serve(&config, credentials, listener, own_messages, &served, &directory) => {}
+                    Some(ousted) = moves::follow(&config, &served, &directory) => drop(oust.send(ousted)),
                     _ = stopped => {}
                 }
             });
+            directory.save();
         })?;
-        Ok(Self { replica, io_thread: Some((stop, thread)), watcher, _workers: workers, _metrics: metrics })
+        Ok(Self {
+            replica,
+            ousted,
+            io_thread: Some((stop, thread)),
+            watcher,
+            _workers: workers,
+            _metrics: metrics,
+        })
     }
 
     pub fn handle(&self) -> &Handle {

@@ -17,6 +17,9 @@ pub struct Args {
     /// This replica's bundle, as written by `quorumwatch init`
     #[arg(long, value_name = "BUNDLE")]
     dir: PathBuf,
+    /// A cluster file to read in place of the bundle's
+    #[arg(long, value_name = "FILE")]
+    cluster_file: Option<PathBuf>,
     /// Only check the bundle and the witnesses' folders, as the replica's user. The replica may be running
     #[arg(long)]
     check: bool,
@@ -31,7 +34,8 @@ pub fn forbid_core_dumps() -> anyhow::Result<()> {
 /// Runs until SIGTERM or SIGINT.
 pub fn run(args: Args) -> anyhow::Result<()> {
     forbid_core_dumps()?;
-    let config = wire::ReplicaConfig::load(&args.dir)?;
+    let cluster_file = args.cluster_file.unwrap_or_else(|| args.dir.join(wire::CLUSTER_FILE));
+    let config = wire::ReplicaConfig::load_with(&args.dir, &cluster_file)?;
     if args.check {
         replica::check_host(&config)?;
         tracing::info!(durable_witness = %config.durable_witness.display(), "the bundle and the folders are fit");
@@ -46,7 +50,14 @@ mod tests {
 
     #[test]
     fn core_dumps_are_off_before_the_bundle_is_read() {
-        assert!(run(Args { dir: tempfile::tempdir().unwrap().path().to_owned(), check: false }).is_err());
+        assert!(
+            run(Args {
+                dir: tempfile::tempdir().unwrap().path().to_owned(),
+                cluster_file: None,
+                check: false
+            })
+            .is_err()
+        );
         assert_eq!(rustix::process::dumpable_behavior().unwrap(), DumpableBehavior::NotDumpable);
     }
 }

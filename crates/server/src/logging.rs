@@ -62,7 +62,11 @@ impl Args {
         }
         let last_line = outcome.as_ref().err().filter(|_| matches!(self.log_format, Format::Text));
         finish(writer, last_line.map(|error| format!("error: {error:#}")));
-        if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+        match outcome.as_ref().map_err(anyhow::Error::downcast_ref) {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(Some(replica::Error::Ousted(ousted))) => ousted.exit_status().into(),
+            Err(_) => ExitCode::FAILURE,
+        }
     }
 }
 

@@ -124,6 +124,8 @@ impl fmt::Debug for ChainAccess {
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
     pub bundle: PathBuf,
+    /// Where `cluster` was read from.
+    pub cluster_file: PathBuf,
     pub index: u8,
     pub identity: Identity,
     pub cluster: ClusterFile,
@@ -138,7 +140,12 @@ pub struct ReplicaConfig {
 
 impl ReplicaConfig {
     pub fn load(bundle: &Path) -> Result<Self, ConfigError> {
-        let cluster = ClusterFile::load(&bundle.join(CLUSTER_FILE))?;
+        Self::load_with(bundle, &bundle.join(CLUSTER_FILE))
+    }
+
+    /// With another cluster file than the bundle's, as a host's agent writes for each generation.
+    pub fn load_with(bundle: &Path, cluster_file: &Path) -> Result<Self, ConfigError> {
+        let cluster = ClusterFile::load(cluster_file)?;
         let identity = Identity::load(bundle)?;
         let Member::Replica(index) = identity.member else {
             return Err(ConfigError::new(
@@ -150,7 +157,16 @@ impl ReplicaConfig {
         let seed = SeedBytes::load(bundle, identity.cluster)?;
 
         let entry = &cluster.replicas[usize::from(index)];
-        let data = bundle.join(entry.data.as_deref().unwrap_or(Path::new("data")));
+        let first_address = || {
+            ClusterFile::load(&bundle.join(CLUSTER_FILE))
+                .map(|own| own.replicas[usize::from(index)].address.clone())
+        };
+        if entry.generation == 0 && entry.address != first_address()? {
+            let cause =
+                format!("replica {index} has another address than in its bundle, so it needs a generation");
+            return Err(ConfigError::new(cluster_file, cause));
+        }
+        let data = entry.data_in(bundle);
         let default_witness = format!("/dev/shm/quorumwatch-{}-{}", identity.cluster, identity.member);
         let witness = bundle.join(entry.witness.as_deref().unwrap_or(Path::new(&default_witness)));
         let durable_witness = entry.durable_witness_in(bundle);
@@ -167,6 +183,7 @@ impl ReplicaConfig {
         let siblings = crate::siblings::load(bundle, cluster.network)?;
         Ok(Self {
             bundle: bundle.to_owned(),
+            cluster_file: cluster_file.to_owned(),
             siblings,
             index,
             identity,
@@ -182,6 +199,14 @@ impl ReplicaConfig {
     /// This replica's table in the cluster file.
     pub fn entry(&self) -> &ReplicaEntry {
         &self.cluster.replicas[usize::from(self.index)]
+    }
+
+    /// What this process claims.
+    pub fn placement(&self) -> quorum::Placement {
+        match self.entry().generation {
+            0 => quorum::Placement::default(),
+            generation => quorum::Placement { generation, address: self.entry().address.to_string() },
+        }
     }
 
     /// The host and port to bind.

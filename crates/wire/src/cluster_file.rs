@@ -11,13 +11,13 @@ use std::{
 
 use bitcoin::{Address, Network, ScriptBuf, address::NetworkUnchecked};
 use policy::{Limits, MassClose};
+use quorum::MAJORITY;
+pub use quorum::REPLICAS;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
 use crate::files::{ConfigError, InFile, read_text, write_private};
 
-pub const REPLICAS: usize = 5;
-const MAJORITY: usize = REPLICAS / 2 + 1;
 const VERSION: u32 = 1;
 const PENALTY_BLOCKS: u16 = 3;
 
@@ -55,6 +55,12 @@ pub struct ReplicaEntry {
     /// What the others dial.
     pub address: HostPort,
     pub zone: String,
+    /// How often the replica had moved when it took that address. It is a claim only in the replica's own file.
+    #[serde(default, skip_serializing_if = "is_first_generation")]
+    pub generation: u64,
+    /// Other addresses that it may move to, which are asked while it is out of reach.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub candidates: Vec<HostPort>,
     /// What the replica binds. Defaults to `address`.
     #[serde(default, deserialize_with = "to_bind")]
     pub listen: Option<SocketAddr>,
@@ -94,6 +100,8 @@ impl ReplicaEntry {
         Self {
             address,
             zone,
+            generation: 0,
+            candidates: Vec::new(),
             listen: None,
             metrics: None,
             data: None,
@@ -103,6 +111,10 @@ impl ReplicaEntry {
             workers: None,
             chain: None,
         }
+    }
+
+    pub fn data_in(&self, bundle: &Path) -> PathBuf {
+        bundle.join(self.data.as_deref().unwrap_or(Path::new("data")))
     }
 
     pub fn durable_witness_in(&self, bundle: &Path) -> PathBuf {
@@ -270,6 +282,10 @@ fn check_replica(replica: &ReplicaEntry, earlier: &[ReplicaEntry]) -> Result<(),
     Ok(())
 }
 
+fn is_first_generation(generation: &u64) -> bool {
+    *generation == 0
+}
+
 fn to_bind<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<SocketAddr>, D::Error> {
     let cause =
         "expected an IP address and a port, such as 127.0.0.1:9760, since a host name cannot be bound";
@@ -296,6 +312,10 @@ pub struct HostPort(String);
 impl HostPort {
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    pub fn port(&self) -> u16 {
+        self.0.rsplit_once(':').and_then(|(_, port)| port.parse().ok()).expect("it was parsed with a port")
     }
 }
 

@@ -53,6 +53,10 @@ pub enum LinkError {
     Closed,
     #[error("{MAX_OBSERVERS} operator commands are connected, or 8 of an added node, which is the limit")]
     Full,
+    #[error("generation {} of replica {slot} is not accepted yet", placement.generation)]
+    Unaccepted { slot: u8, placement: quorum::Placement },
+    #[error("generation {generation} of replica {slot} is superseded")]
+    Superseded { slot: u8, generation: u64 },
     #[error(transparent)]
     Io(io::Error),
 }

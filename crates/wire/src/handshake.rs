@@ -1,146 +1,121 @@
-//! Making connections: dialling a replica, and admitting callers.
+//! The first words of a connection, at both its ends.
 
-use std::{
-    collections::HashSet,
-    io,
-    mem::{self, Discriminant},
-    path::Path,
-    sync::Arc,
-    time::Duration,
-};
+use std::{io, sync::Arc};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorum::{Claim, Greeting, Placement};
 use rustls::pki_types::ServerName;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     sync::OwnedSemaphorePermit,
-    time::{sleep, timeout},
+    time::timeout,
 };
-use tokio_rustls::TlsConnector;
-use tracing::{debug, info, warn};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+use tracing::{debug, warn};
 
 use crate::{
-    ALPN, Connection, Credentials, HostPort, LinkError, Member, Newcomer, Purpose, SILENCE_LIMIT, Settings,
-    addresses::Addresses, listen, seats::Seats,
+    ALPN, Connection, Credentials, Directory, Greeter, HostPort, LinkError, Member, Newcomer, Purpose,
+    SILENCE_LIMIT, Settings, addresses::Addresses, directory::require_holder, listen, seats::Seats,
 };
 
-const REDIAL_AFTER: Duration = Duration::from_millis(15);
-/// A refused certificate is not mended in milliseconds, and each try costs both sides a handshake.
-const REDIAL_AFTER_REFUSAL: Duration = Duration::from_millis(500);
-/// About what a replica needs for the handshakes of a thousand nodes. Any sooner, they push each other out of its lobby.
-const LONGEST_PATIENT_REDIAL: Duration = Duration::from_secs(1);
 /// Callers that have not yet shown a certificate.
 const MAX_HANDSHAKES: usize = 256;
 /// A caller's first byte, if it is the node's writer. Any other sends 0.
 const TO_WRITE: u8 = 1;
+/// Goes before that, with a greeting, if the caller has anything to tell.
+const GREETING: u8 = 2;
 /// A TLS 1.3 client finishes before the server has judged its certificate, so the server says so.
 const ADMITTED: u8 = 1;
 const FULL: u8 = 2;
 
-/// Connects to one replica, and makes sure that it is that replica.
-pub struct Dialer {
-    credentials: Credentials,
-    replica: u8,
-    address: HostPort,
-    addresses: Addresses,
-    to_write: bool,
-    settings: Settings,
-    pause: Duration,
-    /// The kinds of failure since the replica was last reached, and whether each was a refusal.
-    logged: HashSet<(Discriminant<LinkError>, bool)>,
+/// Who calls which replica.
+#[derive(Clone)]
+pub(crate) struct Call {
+    pub credentials: Credentials,
+    pub directory: Directory,
+    pub replica: u8,
+    pub to_write: bool,
 }
 
-impl Dialer {
-    pub fn new(credentials: Credentials, replica: u8, address: HostPort) -> Self {
-        let (settings, pause) = Default::default();
-        let addresses = Addresses::new(credentials.bundle(), replica, &address);
-        Self {
-            credentials,
-            replica,
-            address,
-            addresses,
-            to_write: false,
-            settings,
-            pause,
-            logged: HashSet::new(),
-        }
+impl Call {
+    pub async fn connect(&self, socket: TcpStream) -> Result<(Connection, Settings), LinkError> {
+        let (stream, settings, theirs) = self.shake_hands(socket, self.to_write, None).await?;
+        require_own_slot(&self.credentials, &self.directory.hear(Greeter::Dialled, &theirs)?)?;
+        let (socket, tls) = stream.into_inner();
+        let connection =
+            Connection::new(socket, tls.into(), self.credentials.clone(), Purpose::Peer(self.replica))?;
+        self.directory.guard(self.replica, claimed(&theirs), connection.link())?;
+        Ok((connection, settings))
     }
 
-    /// Keeps the replica's last good address in this folder, and not in the bundle.
-    pub fn remembering_in(self, folder: &Path) -> Self {
-        Self { addresses: Addresses::new(folder, self.replica, &self.address), ..self }
+    /// Hangs up after the greetings.
+    pub async fn greet(
+        &self,
+        host: &HostPort,
+        whom: Greeter,
+        word: Option<Claim>,
+    ) -> Result<Greeting, LinkError> {
+        let mut addresses = Addresses::new(self.credentials.bundle(), self.replica, host);
+        addresses.is_patient = true;
+        let socket = addresses.connect().await.map_err(LinkError::Unreachable)?;
+        let (.., theirs) = self.shake_hands(socket, false, word).await?;
+        let is_at_home = claimed(&theirs).address == host.as_str();
+        self.directory.hear(if is_at_home { whom } else { Greeter::Dialled }, &theirs)?;
+        Ok(theirs)
     }
 
-    /// Whether to ask for a writer's seat, which no number of observers can take.
-    pub fn to_write(self, to_write: bool) -> Self {
-        Self { to_write, ..self }
-    }
-
-    /// A patient dialer tries an absent replica about twice a second, and so finds it back up to a second later.
-    pub fn set_patient(&mut self, is_patient: bool) {
-        self.addresses.is_patient = is_patient;
-    }
-
-    /// What the replica named in the last handshake.
-    pub fn settings(&self) -> &Settings {
-        &self.settings
-    }
-
-    /// Tries once. Meant to be called in a loop: it paces itself, and logs each kind of failure once in an outage.
-    pub async fn dial(&mut self) -> Result<Connection, LinkError> {
-        if !self.pause.is_zero() {
-            // A thousand that lost a replica together must not all come back to it together.
-            let spread = if self.addresses.is_patient { rand::random() } else { 1.0 };
-            sleep(self.pause.mul_f64(spread)).await;
-        }
-        let result = self.connect().await;
-        let (replica, address) = (self.replica, &self.address);
-        let refused = result.as_ref().is_err_and(LinkError::is_refusal);
-        match &result {
-            Err(cause) if !self.logged.insert((mem::discriminant(cause), refused)) => {}
-            Err(cause) if refused => warn!(replica, %address, %cause, "cannot connect to a replica"),
-            Err(cause) => info!(replica, %address, %cause, "a replica is out of reach"),
-            Ok(_) if mem::take(&mut self.logged).is_empty() => {}
-            Ok(_) => info!(replica, %address, "reached a replica"),
-        }
-        self.pause = match result {
-            _ if refused => REDIAL_AFTER_REFUSAL,
-            Err(_) if self.addresses.is_patient => {
-                (self.pause.max(REDIAL_AFTER) * 8).min(LONGEST_PATIENT_REDIAL)
-            }
-            _ => REDIAL_AFTER,
-        };
-        result
-    }
-
-    async fn connect(&mut self) -> Result<Connection, LinkError> {
-        let socket = self.addresses.connect().await.map_err(LinkError::Unreachable)?;
-        let address = socket.peer_addr()?;
-        let connection = self.shake_hands(socket).await;
-        self.addresses.note(address, connection.is_ok());
-        connection
-    }
-
-    async fn shake_hands(&mut self, socket: TcpStream) -> Result<Connection, LinkError> {
+    async fn shake_hands(
+        &self,
+        socket: TcpStream,
+        to_write: bool,
+        word: Option<Claim>,
+    ) -> Result<(TlsStream<TcpStream>, Settings, Greeting), LinkError> {
         socket.set_nodelay(true)?;
         let name = self.credentials.cluster().dns_name(Member::Replica(self.replica));
         let name = ServerName::try_from(name).map_err(io::Error::other)?;
         let connector = TlsConnector::from(Arc::new(self.credentials.client_config().await?));
+        let mut ours = self.directory.greeting()?;
+        ours.claim = ours.claim.or(word);
+        let mut opening =
+            if ours == Greeting::default() { Vec::new() } else { with_length(GREETING, &ours)? };
+        opening.push(if to_write { TO_WRITE } else { 0 });
         let handshake = async {
             let mut stream = connector.connect(name, socket).await?;
-            stream.write_u8(if self.to_write { TO_WRITE } else { 0 }).await?;
+            stream.write_all(&opening).await?;
             stream.flush().await?;
             if stream.read_u8().await? != ADMITTED {
                 return Err(LinkError::Full);
             }
-            let mut settings = vec![0; stream.read_u16_le().await?.into()];
-            stream.read_exact(&mut settings).await?;
-            Ok((stream.into_inner(), borsh::from_slice(&settings)?))
+            let (settings, theirs): (_, Greeting) = read_with_length(&mut stream).await?;
+            self.directory.forget_rejected(&ours.roster, &theirs.roster);
+            Ok((stream, settings, theirs))
         };
-        let ((socket, tls), settings) =
-            timeout(SILENCE_LIMIT, handshake).await.map_err(|_| LinkError::Silent)??;
-        self.settings = settings;
-        Connection::new(socket, tls.into(), self.credentials.clone(), Purpose::Peer(self.replica))
+        timeout(SILENCE_LIMIT, handshake).await.map_err(|_| LinkError::Silent)?
+    }
+}
+
+fn with_length(kind: u8, body: &impl BorshSerialize) -> io::Result<Vec<u8>> {
+    let body = borsh::to_vec(body)?;
+    let length = u16::try_from(body.len()).map_err(io::Error::other)?;
+    Ok([&[kind][..], &length.to_le_bytes(), &body].concat())
+}
+
+async fn read_with_length<T: BorshDeserialize>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    let mut body = vec![0; stream.read_u16_le().await?.into()];
+    stream.read_exact(&mut body).await?;
+    T::deserialize(&mut &*body)
+}
+
+fn claimed(greeting: &Greeting) -> Placement {
+    greeting.claim.clone().unwrap_or_default().placement
+}
+
+/// A replica's process that does not hold its slot only greets.
+fn require_own_slot(credentials: &Credentials, ours: &Greeting) -> Result<(), LinkError> {
+    match credentials.member() {
+        Member::Replica(slot) => require_holder(&ours.roster, slot, &claimed(ours)),
+        _ => Ok(()),
     }
 }
 
@@ -150,17 +125,19 @@ pub async fn accept<F>(
     listener: TcpListener,
     credentials: Credentials,
     settings: Settings,
+    directory: Directory,
     serve: impl FnOnce(Connection) -> F + Clone + Send + 'static,
 ) where
     F: Future<Output = ()> + Send,
 {
-    let door = Arc::new(Door { credentials, settings, seats: Seats::new() });
+    let door = Arc::new(Door { credentials, settings, directory, seats: Seats::new() });
     listen(listener, MAX_HANDSHAKES, move |socket, from, newcomer| {
         let (door, serve) = (door.clone(), serve.clone());
         async move {
             let admitted = timeout(SILENCE_LIMIT, door.admit(socket, newcomer)).await;
             match admitted.unwrap_or(Err(LinkError::Silent)) {
                 Ok((connection, _seat)) => serve(connection).await,
+                Err(LinkError::Unaccepted { slot, placement }) => door.call_back(slot, &placement).await,
                 Err(cause) if cause.is_refusal() => warn!(%from, %cause, "refused a caller"),
                 Err(cause) => debug!(%from, %cause, "a caller left during the handshake"),
             }
@@ -172,6 +149,7 @@ pub async fn accept<F>(
 struct Door {
     credentials: Credentials,
     settings: Settings,
+    directory: Directory,
     seats: Seats,
 }
 
@@ -183,8 +161,13 @@ impl Door {
     ) -> Result<(Connection, Option<OwnedSemaphorePermit>), LinkError> {
         let mut stream = self.credentials.accept_tls(socket, ALPN, &newcomer).await?;
         let (peer, _) = self.credentials.peer_of(stream.get_ref().1)?;
-        let purpose = Purpose::of(peer.member, stream.read_u8().await? == TO_WRITE);
-        let seat = match (purpose == Purpose::Observer).then(|| self.seats.seat_observer(peer.member)) {
+        let (theirs, wish) = match stream.read_u8().await? {
+            GREETING => (read_with_length(&mut stream).await?, stream.read_u8().await?),
+            wish => (Greeting::default(), wish),
+        };
+        let ours = self.directory.hear(Greeter::Caller(peer.member), &theirs)?;
+        let purpose = Purpose::of(peer.member, wish == TO_WRITE);
+        let seat = match (purpose == Purpose::Observer).then(|| self.seats.seat_observer()) {
             Some(None) => {
                 stream.write_u8(FULL).await?;
                 stream.shutdown().await?;
@@ -192,13 +175,25 @@ impl Door {
             }
             seat => seat.flatten(),
         };
-        let settings = borsh::to_vec(&self.settings)?;
-        let length = u16::try_from(settings.len()).map_err(io::Error::other)?;
-        stream.write_all(&[&[ADMITTED][..], &length.to_le_bytes(), &settings].concat()).await?;
+        stream.write_all(&with_length(ADMITTED, &(&self.settings, &ours))?).await?;
         stream.flush().await?;
+        require_own_slot(&self.credentials, &ours).map_err(|_| LinkError::Closed)?;
         let (socket, tls) = stream.into_inner();
         let connection = Connection::new(socket, tls.into(), self.credentials.clone(), purpose)?;
-        self.seats.seat(peer.member, purpose, connection.link());
+        if let Member::Replica(slot) = peer.member {
+            self.directory.guard(slot, claimed(&theirs), connection.link())?;
+        }
+        self.seats.seat(purpose, connection.link());
         Ok((connection, seat))
+    }
+
+    /// A successor that cannot be reached at the address which it claims gets no vote.
+    async fn call_back(&self, replica: u8, placement: &Placement) {
+        let Ok(address) = placement.address.parse() else { return };
+        let (credentials, directory) = (self.credentials.clone(), self.directory.clone());
+        let call = Call { credentials, directory, replica, to_write: false };
+        if let Err(cause) = call.greet(&address, Greeter::Successor(replica), None).await {
+            warn!(replica, %address, %cause, "a successor does not answer at its address");
+        }
     }
 }

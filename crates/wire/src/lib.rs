@@ -13,6 +13,8 @@ mod batch;
 mod bundle;
 mod cluster_file;
 mod connection;
+mod dialer;
+mod directory;
 mod files;
 mod frame;
 mod handshake;
@@ -39,9 +41,13 @@ pub use bundle::{
 };
 pub use cluster_file::{ChainEntry, ClusterFile, HostPort, REPLICAS, ReplicaEntry};
 pub use connection::{Connection, LinkError, SILENCE_LIMIT};
+pub use dialer::Dialer;
+pub use directory::{
+    DRAIN_FILE, Directory, EXIT_REFUSED, EXIT_SUPERSEDED, Greeter, ROSTER_FILE, Referee, stored_roster,
+};
 pub use files::{ConfigError, read_text};
 pub use frame::{Deframer, FrameError, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, encode_frame};
-pub use handshake::{Dialer, accept};
+pub use handshake::accept;
 pub use identity::{ClusterId, IDENTITY_FILE, Identity, Member, TRUSTED_FILE};
 pub use link::{Dropped, Link};
 pub use lobby::{Newcomer, listen};

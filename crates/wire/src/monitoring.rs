@@ -27,6 +27,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 pub enum Page {
     Metrics(String),
     Text(String),
+    Json(String),
     Unavailable(String),
     NotFound(String),
 }
@@ -85,6 +86,7 @@ impl Page {
         let (code, content_type, body) = match self {
             Self::Metrics(body) => (StatusCode::OK, OPEN_METRICS, body),
             Self::Text(body) => (StatusCode::OK, TEXT, body),
+            Self::Json(body) => (StatusCode::OK, "application/json", body),
             Self::Unavailable(body) => (StatusCode::SERVICE_UNAVAILABLE, TEXT, body),
             Self::NotFound(body) => (StatusCode::NOT_FOUND, TEXT, body),
         };

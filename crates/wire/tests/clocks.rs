@@ -41,7 +41,13 @@ async fn connects(replica_years: i64, node_years: i64) -> bool {
         ["replica0", "node"].map(|member| Credentials::load(&dir.path().join(member)).unwrap());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().into();
-    tokio::spawn(accept(listener, replica.clone(), Settings::default(), async |_: Connection| {}));
+    tokio::spawn(accept(
+        listener,
+        replica.clone(),
+        Settings::default(),
+        Default::default(),
+        async |_: Connection| {},
+    ));
     let is_admitted = Dialer::new(node, 0, address).dial().await.is_ok();
     assert_eq!(replica.objection_to(nodes_certificate(dir.path())).await.is_none(), is_admitted);
     is_admitted

@@ -22,6 +22,7 @@ async fn echo_server(bundle: &Path) -> HostPort {
         listener,
         Credentials::load(bundle).unwrap(),
         Settings::default(),
+        Default::default(),
         async |connection: Connection| {
             let link = connection.link();
             let echo = |frames: &mut Deframer| {
@@ -105,9 +106,13 @@ async fn a_silent_connection_is_dropped() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().into();
     let credentials = Credentials::load(&dir.path().join("replica0")).unwrap();
-    tokio::spawn(accept(listener, credentials, Settings::default(), async |_held: Connection| {
-        std::future::pending().await
-    }));
+    tokio::spawn(accept(
+        listener,
+        credentials,
+        Settings::default(),
+        Default::default(),
+        async |_held: Connection| std::future::pending().await,
+    ));
     let connection = dial(&dir.path().join("node"), 0, &address).await.unwrap();
     assert!(matches!(connection.run(|_| {}).await, LinkError::Silent));
 }
@@ -214,7 +219,7 @@ async fn holding_server(bundle: &Path) -> HostPort {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, credentials) = (listener.local_addr().unwrap().into(), Credentials::load(bundle).unwrap());
     let hold = async |_held: Connection| std::future::pending().await;
-    tokio::spawn(accept(listener, credentials, Settings::default(), hold));
+    tokio::spawn(accept(listener, credentials, Settings::default(), Default::default(), hold));
     address
 }
 

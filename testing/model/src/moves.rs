@@ -295,7 +295,8 @@ impl Moves {
                 _ => false,
             };
             if new.life == Life::Unstarted && is_given_up && !is_busy {
-                let started = Process { life: Life::Running, ..if self.keeps(StartsEmpty) { new } else { old } };
+                let started =
+                    Process { life: Life::Running, ..if self.keeps(StartsEmpty) { new } else { old } };
                 visit(cell.with(at, |new| *new = started), format_args!("{at} starts, for slot {slot}"));
             }
             if cell.runs(at) && holders[slot] < at && !self.keeps(OperatorAdmits) {
@@ -346,7 +347,10 @@ impl Moves {
             for voter in voters.clone() {
                 let is_free = cell.processes[voter].votes == 0 || !self.keeps(OneVote);
                 if has_reason && is_free && voter != holders[slot] {
-                    visit(cell.with(voter, |one| one.votes |= 1 << at), format_args!("{voter} votes for {at}"));
+                    visit(
+                        cell.with(voter, |one| one.votes |= 1 << at),
+                        format_args!("{voter} votes for {at}"),
+                    );
                 }
                 if votes >= if self.keeps(ThreeVotes) { 3 } else { 1 } {
                     let mut next = *cell;
@@ -366,21 +370,27 @@ impl Moves {
         let (serving, holders) = (self.serving(cell), self.holders(cell.roster));
         let lost = holders.iter().filter(|at| cell.processes[**at].store >= Store::Copying).count();
         let is_replaced = cell.faults.rolled_back == 0 || !self.keeps(OperatorReplaces);
-        let may_compare = holders.iter().all(|at| cell.runs(*at)) && (lost == 0 || (lost <= 2 && is_replaced));
+        let may_compare =
+            holders.iter().all(|at| cell.runs(*at)) && (lost == 0 || (lost <= 2 && is_replaced));
         let has_update = |at: usize| cell.processes[at].has_update;
-        let is_doubted = |at: &usize| cell.processes[*at].store != Store::Trusted && self.takes_part(cell, *at);
+        let is_doubted =
+            |at: &usize| cell.processes[*at].store != Store::Trusted && self.takes_part(cell, *at);
         for at in self.everyone().filter(is_doubted) {
             let slot = self.placement(at).0;
-            let threes = sets(3).filter(|three| three.clone().all(|one| one != slot && serving[one].is_some()));
+            let threes =
+                sets(3).filter(|three| three.clone().all(|one| one != slot && serving[one].is_some()));
             let copies = threes.map(|three| three.filter_map(|one| serving[one]).any(has_update));
             for copy in copies.chain(may_compare.then(|| holders.into_iter().any(has_update))) {
                 if cell.processes[at].store != Store::Lost {
-                    let rejoined = |one: &mut Process| (one.store, one.has_update) = (Store::Trusted, copy || one.has_update);
+                    let rejoined = |one: &mut Process| {
+                        (one.store, one.has_update) = (Store::Trusted, copy || one.has_update)
+                    };
                     visit(cell.with(at, rejoined), format_args!("{at} has rejoined"));
                     continue;
                 }
                 let mut next = cell.with(at, |one| one.store = Store::Copying);
-                for other in self.everyone().filter(|other| *other != at && self.placement(*other).0 == slot) {
+                for other in self.everyone().filter(|other| *other != at && self.placement(*other).0 == slot)
+                {
                     let is_whole = cell.processes[other].store <= Store::Doubted;
                     next.was_holder_disowned |= is_whole && self.holders(cell.announced)[slot] == other;
                     next.processes[other].store = Store::Lost;
@@ -400,7 +410,8 @@ impl Moves {
             false => (self.placements().len(), &[Outage::Long, Outage::Short, Outage::OfZone]),
         };
         for at in 0..hosts {
-            let may_strike = cell.runs(at) && !has(cell.faults.silenced, at) && cell.faults.silenced.count_ones() < 2;
+            let may_strike =
+                cell.runs(at) && !has(cell.faults.silenced, at) && cell.faults.silenced.count_ones() < 2;
             for outage in outages.iter().filter(|_| may_strike) {
                 let mut next = cell.with(at, |one| one.life = Life::Silent(*outage));
                 next.faults.silenced |= 1 << at;
@@ -415,7 +426,8 @@ impl Moves {
 
     fn save_and_strike(&self, cell: &Cell, visit: Visit) {
         let serving = self.serving(cell);
-        for three in sets(3).filter(|three| !cell.is_saved && three.clone().all(|one| serving[one].is_some())) {
+        for three in sets(3).filter(|three| !cell.is_saved && three.clone().all(|one| serving[one].is_some()))
+        {
             let mut next = Cell { is_saved: true, ..*cell };
             three.filter_map(|slot| serving[slot]).for_each(|at| next.processes[at].has_update = true);
             visit(next, format_args!("three replicas save the update"));
@@ -423,7 +435,9 @@ impl Moves {
         if cell.faults.blackouts == 0 {
             let mut next = Cell { roster: if self.keeps(Stored) { cell.roster } else { 0 }, ..*cell };
             next.faults.blackouts += 1;
-            next.processes.iter_mut().for_each(|one| (one.store, one.votes) = (one.store.max(Store::Doubted), 0));
+            next.processes
+                .iter_mut()
+                .for_each(|one| (one.store, one.votes) = (one.store.max(Store::Doubted), 0));
             visit(next, format_args!("all machines lose power"));
         }
         let may_strike = cell.faults.emptied + cell.faults.rolled_back < 2;

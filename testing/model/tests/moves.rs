@@ -20,7 +20,9 @@ fn every_rule_for_moves_is_needed() {
     use {MoveRule::*, MoveScene::*, Property::*};
     for rule in MoveRule::value_variants() {
         let (scene, expected) = match rule {
-            Fenced | OnlyAcceptedSpreads | OneAddress | SilentOrDraining | OperatorAdmits => (Rivals, HolderKeepsSlot),
+            Fenced | OnlyAcceptedSpreads | OneAddress | SilentOrDraining | OperatorAdmits => {
+                (Rivals, HolderKeepsSlot)
+            }
             SmallSteps => (Rivals, CanMoveAgain),
             ThreeVotes | OneVote | VoteOutlastsNews | FourReady | DrainKeepsServing | MapStopsNothing => {
                 (ThreeAtOnce, DrainCostsOne)

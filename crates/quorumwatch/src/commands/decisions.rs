@@ -11,10 +11,10 @@ use wire::Member;
 use crate::{operator::Bundle, output::say, text::named};
 
 /// One that has just started may be busy.
-const WAIT_FOR_A_REPLICA: Duration = Duration::from_secs(10);
+pub(super) const WAIT_FOR_A_REPLICA: Duration = Duration::from_secs(10);
 const TRY_EVERY: Duration = Duration::from_millis(50);
 
-fn replica_number() -> clap::builder::RangedI64ValueParser<u8> {
+pub(super) fn replica_number() -> clap::builder::RangedI64ValueParser<u8> {
     clap::value_parser!(u8).range(0..REPLICAS as i64)
 }
 
@@ -173,7 +173,7 @@ fn obstacle_to_excluding(absent: u8, answers: &[Status]) -> Option<String> {
     }
 }
 
-async fn connect(bundle: &Bundle) -> anyhow::Result<Operator> {
+pub(super) async fn connect(bundle: &Bundle) -> anyhow::Result<Operator> {
     let (config, operator) = bundle.connect().await?;
     let member = config.identity.member;
     ensure!(

@@ -13,6 +13,7 @@ mod fee_wallet;
 mod gateway;
 mod init;
 mod node;
+mod moves;
 mod recover;
 mod replay;
 mod siblings;
@@ -54,6 +55,10 @@ pub enum Command {
     Attest(decisions::AttestArgs),
     /// Have the others do without a replica that is stopped for a repair
     Exclude(decisions::ExcludeArgs),
+    /// Prepare a replica's bundle for another host, and have the running one give way to it
+    Move(moves::MoveArgs),
+    /// Give a slot to a successor that has no majority to vote for it, or that runs on an old store
+    Admit(moves::AdmitArgs),
     /// Take money out of the fee wallet
     FeeWallet(fee_wallet::Args),
     /// Verify the static backup of the channels, or make one
@@ -78,9 +83,13 @@ impl Command {
         match self {
             Self::Replica(_) | Self::Gateway(_) | Self::Chain(_) => server::logging::FOR_SERVERS,
             // They report each failed connection themselves.
-            Self::Status(_) | Self::Bootstrap(_) | Self::Replace(_) | Self::Attest(_) | Self::Exclude(_) => {
-                "error"
-            }
+            Self::Status(_)
+            | Self::Bootstrap(_)
+            | Self::Replace(_)
+            | Self::Attest(_)
+            | Self::Exclude(_)
+            | Self::Move(_)
+            | Self::Admit(_) => "error",
             Self::Recover(_) => "warn,lsm_tree::tree=error",
             _ => "warn",
         }
@@ -100,6 +109,8 @@ impl Command {
             Self::Replace(args) => block_on(decisions::replace(args)),
             Self::Attest(args) => block_on(decisions::attest(args)),
             Self::Exclude(args) => block_on(decisions::exclude(args)),
+            Self::Move(args) => block_on(moves::prepare(args)),
+            Self::Admit(args) => block_on(moves::admit(args)),
             Self::FeeWallet(args) => fee_wallet::run(args),
             Self::Backup(args) => backup::run(args),
             Self::Recover(args) => recover::run(args),

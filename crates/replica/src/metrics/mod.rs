@@ -1,4 +1,4 @@
-//! What a replica tells its monitoring: `/metrics`, `/healthz` and `/readyz`, over plain HTTP.
+//! What a replica tells its monitoring: `/metrics`, `/healthz`, `/readyz` and `/slot`, over plain HTTP.
 
 mod exposition;
 mod nodes;
@@ -32,12 +32,16 @@ impl Sources {
                     reasons.iter().map(|reason| format!("this replica {reason}\n")).collect(),
                 ),
             },
+            ("/slot", _) => match self.replica.drive(|machine, now| machine.slot_report(now)) {
+                Some(report) => Page::Json(serde_json::to_string(&report).expect("it has no map")),
+                None => Page::Unavailable("stopping\n".to_owned()),
+            },
             ("/metrics", Some(status)) => {
                 let expires = wire::Identity::load(&self.bundle).ok().map(|identity| identity.expires);
                 let nodes = self.replica.drive(|machine, now| machine.nodes(now)).unwrap_or_default();
                 Page::Metrics(exposition::render(&status, &nodes, self.replica.timings(), expires))
             }
-            _ => Page::NotFound("try /metrics, /healthz or /readyz\n".to_owned()),
+            _ => Page::NotFound("try /metrics, /healthz, /readyz or /slot\n".to_owned()),
         }
     }
 }

@@ -80,6 +80,8 @@ pub fn replica_unit(entry: &ReplicaEntry, member: Member) -> anyhow::Result<Stri
     lines +=
         &(mount(&durable_witness) + &create(&durable_witness)).replace("ExecStartPre=+", "ExecStartPre=-+");
     lines += &writable(&durable_witness, "-");
+    lines +=
+        &format!("# It has moved to another host.\nRestartPreventExitStatus={}\n", wire::EXIT_SUPERSEDED);
     Ok(unit(&member.to_string(), "quorumwatch-server", member, &lines))
 }
 

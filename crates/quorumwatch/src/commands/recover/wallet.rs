@@ -51,7 +51,8 @@ pub async fn ensure_no_cluster(bundle: &Bundle) -> anyhow::Result<()> {
     // One that is paused, or that refuses an old bundle's certificate, tells nothing but still listens.
     let dial =
         |entry: &wire::ReplicaEntry| timeout(DIAL_PATIENCE, TcpStream::connect(entry.address.to_string()));
-    let dialled = join_all(config.cluster.replicas.iter().map(dial)).await;
+    let cluster = config.cluster.following(&operator.directory().roster());
+    let dialled = join_all(cluster.replicas.iter().map(dial)).await;
     let may_serve = |replica: &usize| match &statuses[*replica] {
         Some(status) => !is_lost(status),
         None => matches!(dialled[*replica], Ok(Ok(_))),

@@ -53,8 +53,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             SystemTime::now(),
             &config.identity,
         );
-        let mut assessment =
-            Assessment::new(&config.cluster, statuses, &operator.link_errors(), args.feerate);
+        let cluster = config.cluster.clone().following(&operator.directory().roster());
+        let mut assessment = Assessment::new(&cluster, statuses, &operator.link_errors(), args.feerate);
         assessment.warnings.extend(clocks.into_iter().chain(nodes::warning(&nodes)));
         assessment.nodes = nodes;
         assessment.warnings.extend(match operator.known_birth() {

@@ -1,0 +1,159 @@
+//! Moving a replica to another host by hand.
+
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
+
+use anyhow::{Context, bail, ensure};
+use client::Decision;
+use quorum::{Greeting, Tenancy};
+use tokio::time::{Instant, sleep};
+use wire::{CLUSTER_FILE, ClusterFile, Credentials, Dialer, HostPort, Identity, Member};
+
+use super::{
+    DEFAULT_CLUSTER,
+    decisions::{WAIT_FOR_A_REPLICA, connect, replica_number},
+};
+use crate::{operator::Bundle, output::say};
+
+const GREET_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct MoveArgs {
+    /// The replica to move
+    #[arg(value_parser = replica_number())]
+    replica: u8,
+    /// The address that the others will dial, in the same zone
+    #[arg(long, value_name = "HOST:PORT")]
+    to: HostPort,
+    /// The replica's bundle in your backup, which is changed for the new host [default: cluster/replicaN]
+    #[arg(long = "bundle", value_name = "DIR")]
+    successor: Option<PathBuf>,
+    /// What to bind on the new host, if not that address
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where to serve metrics on the new host, if not as before
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+    /// The bundle is to run on a store that was superseded, which then waits for `quorumwatch admit`
+    #[arg(long)]
+    old_store: bool,
+    #[command(flatten)]
+    bundle: Bundle,
+}
+
+#[derive(clap::Args)]
+pub struct AdmitArgs {
+    /// The replica whose successor cannot get its peers' votes
+    #[arg(value_parser = replica_number())]
+    replica: u8,
+    /// Where the successor runs
+    #[arg(long, value_name = "HOST:PORT")]
+    at: HostPort,
+    /// Confirm that the process which holds the slot now is to be shut out
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    bundle: Bundle,
+}
+
+pub async fn prepare(args: MoveArgs) -> anyhow::Result<()> {
+    let (replica, member) = (args.replica, Member::Replica(args.replica));
+    let folder =
+        args.successor.clone().unwrap_or_else(|| PathBuf::from(DEFAULT_CLUSTER).join(member.to_string()));
+    let identity = Identity::load(&folder).context("cannot read the bundle that --bundle names")?;
+    ensure!(
+        identity.member == member && identity.cluster == args.bundle.load()?.identity.cluster,
+        "nothing was changed: {} is not the bundle of this cluster's replica {replica}",
+        folder.display()
+    );
+    let operator = connect(&args.bundle).await?;
+    let is_running = operator.status().await[usize::from(replica)].is_some();
+    let (path, roster) = (folder.join(CLUSTER_FILE), operator.directory().roster());
+    let mut file = ClusterFile::load(&path)?.following(&roster);
+    let entry = &mut file.replicas[usize::from(replica)];
+    let data = entry.data_in(&folder);
+    ensure!(
+        args.old_store || !(data.starts_with(&folder) && data.exists()),
+        "nothing was changed: a successor starts empty, and {} is a store. Give --bundle a copy without it",
+        data.display()
+    );
+    let on_any_host = |bound: &SocketAddr| bound.ip().is_unspecified() || bound.ip().is_loopback();
+    if let Some(metrics) = entry.metrics.filter(|bound| args.metrics.is_none() && !on_any_host(bound)) {
+        bail!("nothing was changed: the metrics are bound to {metrics}, so give --metrics for the new host");
+    }
+    let everywhere = entry.listen.filter(|bound| bound.ip().is_unspecified());
+    entry.listen = args.listen.or(everywhere.map(|bound| SocketAddr::new(bound.ip(), args.to.port())));
+    entry.metrics = args.metrics.or(entry.metrics);
+    let generation = roster.placement(replica).generation + 1;
+    (entry.generation, entry.address) = (generation, args.to.clone());
+    file.save(&path).context("nothing was changed")?;
+    operator.directory().save();
+
+    say!("{} is now generation {generation} of replica {replica}, at {}.", folder.display(), args.to)?;
+    if args.old_store {
+        say!("Start it on its store, and run `quorumwatch admit {replica} --at {}`.", args.to)?;
+        return Ok(());
+    }
+    say!("Install it there, start it on an empty store, and run `quorumwatch status --wait 600`.")?;
+    if is_running {
+        let drains = operator.decide(replica, Decision::Drain { generation: generation - 1 }).await;
+        match drains.is_ok_and(|status| status.recovery.is_draining) {
+            true => {
+                say!("The old replica serves until the other four have accepted that one, and then exits.")?
+            }
+            false => say!("The old replica did not agree to give way, so stop it first.")?,
+        };
+    }
+    Ok(())
+}
+
+pub async fn admit(AdmitArgs { replica, at, yes, bundle }: AdmitArgs) -> anyhow::Result<()> {
+    let operator = connect(&bundle).await?;
+    let statuses = operator.status().await;
+    let credentials = Credentials::load(&bundle.load()?.bundle)?;
+    let dialer = Dialer::new(credentials, replica, at.clone()).following(operator.directory(), &[]);
+    let deadline = Instant::now() + WAIT_FOR_A_REPLICA;
+    let Greeting { roster, claim } = loop {
+        match dialer.greet(None).await {
+            Ok(greeting) => break greeting,
+            Err(cause) if Instant::now() >= deadline => {
+                bail!(
+                    "nothing was changed: replica {replica} does not answer at {at} ({cause}). Start it first"
+                )
+            }
+            Err(_) => sleep(GREET_EVERY).await,
+        }
+    };
+    let claim = claim.unwrap_or_default();
+    let (placement, generation) = (claim.placement.clone(), claim.placement.generation);
+    if roster.tenancy(replica, &placement) == Tenancy::Holding {
+        return Ok(say!("The process at {at} is replica {replica} already.").map(drop)?);
+    }
+    ensure!(
+        roster.may_accept(replica, &placement),
+        "nothing was changed: generation {generation} cannot follow {}. `quorumwatch move` gives the next one",
+        roster.placement(replica).generation
+    );
+    ensure!(
+        statuses
+            .iter()
+            .flatten()
+            .all(|status| status.replica != replica && !status.live_peers.contains(&replica)),
+        "nothing was changed: replica {replica} is still running elsewhere, so stop that one first"
+    );
+    ensure!(
+        yes,
+        "nothing was changed.\nThis shuts out the last process of replica {replica}, whose store may be the only \
+         current one. If that can be started, start it instead. Otherwise keep its disk.\n\
+         To go on, run this again with --yes"
+    );
+    let answer = dialer.greet(Some(claim)).await;
+    ensure!(
+        answer.is_ok_and(|answer| answer.roster.tenancy(replica, &placement) == Tenancy::Holding),
+        "replica {replica} did not confirm, and may have restarted. Run this again"
+    );
+    operator.directory().save();
+    say!(
+        "Replica {replica} is now generation {generation}, at {at}. `quorumwatch status` says what it waits for."
+    )?;
+    Ok(())
+}
