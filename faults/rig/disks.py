@@ -11,24 +11,31 @@ HUNG_MS = 10**9
 FAILING = -1
 
 
-class SlowDisk:
-    """Restarts a replica on a disk whose flushes the test can then delay."""
+class SlowFlushes:
+    """Lets the test delay the flushes of a process, from its next start."""
 
-    def __init__(self, cluster: Cluster, replica: int) -> None:
+    def __init__(self, cluster: Cluster, name: str) -> None:
         library = cluster.folder / "slow_disk.so"
         if not library.exists():
             source = Path(__file__).with_name("slow_disk.c")
             subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
-        self._setting = cluster.folder / f"flush_delay{replica}"
-        cluster.env[f"replica{replica}"] = {"LD_PRELOAD": str(library), "FLUSH_DELAY": str(self._setting)}
-        cluster.kill(replica)
-        cluster.start(replica)
-        cluster.wait_until_ready()
+        self._setting = cluster.folder / f"flush_delay_of_{name}"
+        cluster.env[name] = {"LD_PRELOAD": str(library), "FLUSH_DELAY": str(self._setting)}
 
     def delay_flushes(self, ms: int) -> None:
         draft = self._setting.with_suffix(".new")
         draft.write_text(str(ms))
         draft.rename(self._setting)
+
+
+class SlowDisk(SlowFlushes):
+    """Restarts a replica on a disk whose flushes the test can then delay."""
+
+    def __init__(self, cluster: Cluster, replica: int) -> None:
+        super().__init__(cluster, f"replica{replica}")
+        cluster.kill(replica)
+        cluster.start(replica)
+        cluster.wait_until_ready()
 
 
 def back_up(cluster: Cluster, replica: int, name: str) -> None:

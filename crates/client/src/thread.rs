@@ -72,7 +72,14 @@ impl Handle {
         let (states, links) = watch::channel(Default::default());
         let (fence, fenced) = watch::channel(false);
         let crew = Crew::least_busy()?;
-        let driver = Arc::new(Driver::new(role, directory.clone(), birth, succession, fence, Inbox::new(crew.new_bell())));
+        let driver = Arc::new(Driver::new(
+            role,
+            directory.clone(),
+            birth,
+            succession,
+            fence,
+            Inbox::new(crew.new_bell()),
+        ));
         config.cltv_expiry_delta.into_iter().for_each(|blocks| driver.set_cltv_expiry_delta(blocks));
         let mut tasks = JoinSet::new();
         for (replica, entry) in (0..).zip(&config.cluster.replicas) {

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorum::{
     Answer, Claim, Greeting, MAJORITY, Placement, REPLICAS, Request, Roster, SlotReport, Stance, Successor,
-    Tenancy, Time, Trust, replicas,
+    Tenancy, Time, Trust, Vacancy, replicas,
 };
 
 use super::{Replica, core::Core};
@@ -40,7 +40,7 @@ pub(super) struct Moves {
     news_until: Time,
     /// When each last answered at its address.
     successors: BTreeMap<Successor, Time>,
-    vote: Option<Successor>,
+    vote: Option<(Vacancy, Successor)>,
     may_vote_at: Time,
     /// Each with the time of its question.
     stances: [Option<(Time, Stance)>; REPLICAS],
@@ -56,13 +56,6 @@ pub struct Fitness {
     pub is_ready: bool,
     /// Its host asks it to give way to a successor.
     pub is_draining: bool,
-}
-
-/// Why an incumbent may be replaced. The more urgent comes first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Reason {
-    Silent,
-    Draining,
 }
 
 impl Replica {
@@ -163,8 +156,10 @@ impl Replica {
             moves.stances[usize::from(peer)] = Some((asked_at, stance));
         }
         let stances = replicas().filter_map(|voter| moves.stance_of(voter, core.now));
+        // If a peer ended a drain and fell silent, the incumbent would go on voting although it was out.
         if stances.filter(|stance| stance.vote == vote).count() >= MAJORITY
-            && let Some(successor) = vote
+            && let Some((vacancy, successor)) = vote
+            && (vacancy == Vacancy::Silent || (successor.slot == core.index && moves.is_draining()))
         {
             moves.learn(core, moves.roster.clone().with(successor, &core.signer));
             self.pong_to_peers();
@@ -233,21 +228,21 @@ impl Moves {
     }
 
     /// Every peer ranks rivals alike, so their votes come together.
-    fn choice(&self, core: &Core) -> Option<Successor> {
+    fn choice(&self, core: &Core) -> Option<(Vacancy, Successor)> {
         let acceptable =
             self.successors.keys().filter(|one| self.roster.may_accept(one.slot, &one.placement));
-        let ranked = acceptable.filter_map(|one| Some((self.reason_to_replace(core, one.slot)?, one)));
-        ranked.min().map(|(_, successor)| successor.clone())
+        let ranked = acceptable.filter_map(|one| Some((self.vacancy(core, one.slot)?, one)));
+        ranked.min().map(|(vacancy, successor)| (vacancy, successor.clone()))
     }
 
-    fn reason_to_replace(&self, core: &Core, slot: u8) -> Option<Reason> {
+    fn vacancy(&self, core: &Core, slot: u8) -> Option<Vacancy> {
         let mut present = core.peers().filter(|peer| core.liveness.is_live(*peer, core.now));
         let nobody_hears = present.all(|peer| core.unheard_by[usize::from(peer)].contains(slot));
         if nobody_hears && core.liveness.silence(slot, core.now) >= SILENT_FOR {
-            return Some(Reason::Silent);
+            return Some(Vacancy::Silent);
         }
         let is_ready = |other| self.stance_of(other, core.now).is_some_and(|stance| stance.is_ready);
         let four_are_ready = replicas().filter(|other| *other != slot).all(is_ready);
-        (self.stance_of(slot, core.now)?.is_draining && four_are_ready).then_some(Reason::Draining)
+        (self.stance_of(slot, core.now)?.is_draining && four_are_ready).then_some(Vacancy::Draining)
     }
 }

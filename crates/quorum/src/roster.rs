@@ -73,11 +73,18 @@ pub struct Successor {
     pub placement: Placement,
 }
 
+/// Why an incumbent may be replaced. The more urgent comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Vacancy {
+    Silent,
+    Draining,
+}
+
 /// What a replica tells its peers so that they can judge a move.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Stance {
     pub roster: Roster,
-    pub vote: Option<Successor>,
+    pub vote: Option<(Vacancy, Successor)>,
     pub is_ready: bool,
     pub is_draining: bool,
     pub channels: u64,

@@ -167,7 +167,7 @@ impl Door {
         };
         let ours = self.directory.hear(Greeter::Caller(peer.member), &theirs)?;
         let purpose = Purpose::of(peer.member, wish == TO_WRITE);
-        let seat = match (purpose == Purpose::Observer).then(|| self.seats.seat_observer()) {
+        let seat = match (purpose == Purpose::Observer).then(|| self.seats.seat_observer(peer.member)) {
             Some(None) => {
                 stream.write_u8(FULL).await?;
                 stream.shutdown().await?;
@@ -183,7 +183,7 @@ impl Door {
         if let Member::Replica(slot) = peer.member {
             self.directory.guard(slot, claimed(&theirs), connection.link())?;
         }
-        self.seats.seat(purpose, connection.link());
+        self.seats.seat(peer.member, purpose, connection.link());
         Ok((connection, seat))
     }
 

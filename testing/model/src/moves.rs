@@ -36,6 +36,8 @@ pub enum MoveRule {
     FourReady,
     /// It serves until then, and does not stop on its own view of the other four.
     DrainKeepsServing,
+    /// It alone counts the votes, so it cannot go on voting while a silent peer knows that it is out.
+    IncumbentCounts,
     /// An agent stops no replica because of the map.
     MapStopsNothing,
     /// The placer waits out a short outage.
@@ -106,6 +108,8 @@ struct Process {
     store: Store,
     has_update: bool,
     votes: Processes,
+    /// Its votes are for a drain, and not because of a silence.
+    is_for_drain: bool,
     saw_four_ready: bool,
 }
 
@@ -147,6 +151,12 @@ fn has(set: Processes, process: usize) -> bool {
     set & 1 << process != 0
 }
 
+impl Process {
+    fn withdraw(&mut self) {
+        (self.votes, self.is_for_drain) = (0, false);
+    }
+}
+
 impl Cell {
     fn with(mut self, at: usize, change: impl FnOnce(&mut Process)) -> Self {
         change(&mut self.processes[at]);
@@ -158,7 +168,7 @@ impl Cell {
         self.announced |= 1 << successor;
         self.news[successor - REPLICAS] = None;
         // Votes count only under the roster that they were given under.
-        self.processes.iter_mut().for_each(|process| process.votes = 0);
+        self.processes.iter_mut().for_each(Process::withdraw);
         self
     }
 
@@ -259,7 +269,9 @@ impl Moves {
     }
 
     fn takes_part(&self, cell: &Cell, at: usize) -> bool {
-        let holder = self.holders(cell.roster)[self.placement(at).0];
+        let own_news = (REPLICAS..).zip(cell.news).filter(|(_, by)| *by == Some(at as u8));
+        let known = own_news.fold(cell.roster, |known, (successor, _)| known | 1 << successor);
+        let holder = self.holders(known)[self.placement(at).0];
         let is_unfenced = !self.keeps(Fenced) && (at < REPLICAS || has(cell.roster, at));
         let passes_for_holder = !self.keeps(OneAddress) && self.placement(at) == self.placement(holder);
         cell.runs(at) && (at == holder || is_unfenced || passes_for_holder)
@@ -343,15 +355,17 @@ impl Moves {
             }
             let may_drain = self.drains() && (self.all_serve(cell) || !self.keeps(FourReady));
             let has_reason = !cell.runs(holders[slot]) || may_drain || !self.keeps(SilentOrDraining);
-            let votes = cell.processes.iter().filter(|one| has(one.votes, at)).count();
+            let vote = |one: &mut Process| {
+                (one.votes, one.is_for_drain) = (one.votes | 1 << at, cell.runs(holders[slot]))
+            };
             for voter in voters.clone() {
                 let is_free = cell.processes[voter].votes == 0 || !self.keeps(OneVote);
                 if has_reason && is_free && voter != holders[slot] {
-                    visit(
-                        cell.with(voter, |one| one.votes |= 1 << at),
-                        format_args!("{voter} votes for {at}"),
-                    );
+                    visit(cell.with(voter, vote), format_args!("{voter} votes for {at}"));
                 }
+                let counts_drains = voter == holders[slot] || !self.keeps(IncumbentCounts);
+                let counts = |one: &&Process| has(one.votes, at) && (counts_drains || !one.is_for_drain);
+                let votes = cell.processes.iter().filter(counts).count();
                 if votes >= if self.keeps(ThreeVotes) { 3 } else { 1 } {
                     let mut next = *cell;
                     next.news[at - REPLICAS] = Some(voter as u8);
@@ -361,7 +375,7 @@ impl Moves {
         }
         let is_news_on_its_way = cell.news.iter().flatten().any(|by| cell.runs((*by).into()));
         for at in self.everyone().filter(|_| !is_news_on_its_way || !self.keeps(VoteOutlastsNews)) {
-            visit(cell.with(at, |one| one.votes = 0), format_args!("the vote of {at} lapses"));
+            visit(cell.with(at, Process::withdraw), format_args!("the vote of {at} lapses"));
         }
     }
 

@@ -27,6 +27,7 @@ fn every_rule_for_moves_is_needed() {
             ThreeVotes | OneVote | VoteOutlastsNews | FourReady | DrainKeepsServing | MapStopsNothing => {
                 (ThreeAtOnce, DrainCostsOne)
             }
+            IncumbentCounts => (ThreeAtOnce, ThreeTrustedReturn),
             Stored => (Faults, HolderKeepsSlot),
             PlacerWaits | NotForAZone | OneSlotAtATime => (Faults, RealDisksResume),
             StartsEmpty | OldStoreKept | OperatorReplaces | OperatorAttests => (Faults, SavedNeverLost),
