@@ -48,8 +48,12 @@ def test_all_five_move_by_hand_and_their_old_stores_stay_out(cluster: Cluster) -
     # Without their own notes they know only each other, and what a client tells them.
     for host in old:
         (host.bundle / "data" / "roster").unlink()
-        host.start()
+        until(host.start().slot, "an old store")
+    require(not within(3, lambda: len(old[4].slot()["ready"]) >= 3), "the old stores made a majority")
     for host in old:
+        host.kill()
+    for host in old:
+        host.start()
         refusal = cluster.command("admit", str(host.replica), "--at", host.address, "--yes")
         require("nothing was changed" in refusal.stderr, refusal.stdout + refusal.stderr)
         require(host.exit_status() == SUPERSEDED, "a client passes the generations on")

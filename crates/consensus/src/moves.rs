@@ -215,6 +215,7 @@ impl Moves {
             roster: self.roster.clone(),
             vote: self.vote.clone().filter(|_| core.trusted.everything() && !core.disk.is_hung),
             is_ready: self.fitness.is_ready && core.trusted.everything(),
+            is_lost: core.is_lost(),
             is_draining: self.is_draining(),
             channels: core.census.channels(),
         };
@@ -237,9 +238,11 @@ impl Moves {
 
     fn vacancy(&self, core: &Core, slot: u8) -> Option<Vacancy> {
         let mut present = core.peers().filter(|peer| core.liveness.is_live(*peer, core.now));
-        let nobody_hears = present.all(|peer| core.unheard_by[usize::from(peer)].contains(slot));
+        let nobody_hears = present.clone().all(|peer| core.unheard_by[usize::from(peer)].contains(slot));
         if nobody_hears && core.liveness.silence(slot, core.now) >= SILENT_FOR {
-            return Some(Vacancy::Silent);
+            // A second empty store would leave no room for a bad disk.
+            let is_whole = |peer| self.stance_of(peer, core.now).is_some_and(|stance| !stance.is_lost);
+            return present.all(is_whole).then_some(Vacancy::Silent);
         }
         let is_ready = |other| self.stance_of(other, core.now).is_some_and(|stance| stance.is_ready);
         let four_are_ready = replicas().filter(|other| *other != slot).all(is_ready);

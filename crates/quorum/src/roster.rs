@@ -86,6 +86,7 @@ pub struct Stance {
     pub roster: Roster,
     pub vote: Option<(Vacancy, Successor)>,
     pub is_ready: bool,
+    pub is_lost: bool,
     pub is_draining: bool,
     pub channels: u64,
 }

@@ -44,7 +44,7 @@ pub enum MoveRule {
     PlacerWaits,
     /// It moves nothing while a zone is down.
     NotForAZone,
-    /// It moves one slot of a cell at a time.
+    /// No slot moves while another is being rebuilt. The peers see to that too, whatever the placer does.
     OneSlotAtATime,
     /// A successor gets no copy of a store and its witness.
     StartsEmpty,
@@ -193,6 +193,14 @@ impl Model for Moves {
     }
 
     fn successors(&self, cell: &Cell, visit: Visit) {
+        let visit: Visit = &mut |mut next, what| {
+            // The slots that cannot move are alike, while no news names one of them.
+            if !self.is_hostile() && next.news == [None; SUCCESSORS] {
+                next.processes[self.placements().len()..REPLICAS]
+                    .sort_by_key(|one| (one.store, one.has_update, one.votes));
+            }
+            visit(next, what);
+        };
         self.place(cell, visit);
         self.hand_over(cell, visit);
         self.rejoin(cell, visit);
@@ -354,7 +362,11 @@ impl Moves {
                 visit(cell.announcing(at), format_args!("the claim of {at} is passed on"));
             }
             let may_drain = self.drains() && (self.all_serve(cell) || !self.keeps(FourReady));
-            let has_reason = !cell.runs(holders[slot]) || may_drain || !self.keeps(SilentOrDraining);
+            let is_rebuilding =
+                |other: &usize| cell.runs(*other) && cell.processes[*other].store >= Store::Copying;
+            let is_busy = self.keeps(OneSlotAtATime) && holders.iter().any(is_rebuilding);
+            let has_reason =
+                (!cell.runs(holders[slot]) && !is_busy) || may_drain || !self.keeps(SilentOrDraining);
             let vote = |one: &mut Process| {
                 (one.votes, one.is_for_drain) = (one.votes | 1 << at, cell.runs(holders[slot]))
             };
@@ -423,7 +435,8 @@ impl Moves {
             true => (REPLICAS, &[Outage::Long]),
             false => (self.placements().len(), &[Outage::Long, Outage::Short, Outage::OfZone]),
         };
-        for at in 0..hosts {
+        let successors = self.everyone().filter(|at| self.is_hostile() && has(cell.roster, *at));
+        for at in (0..hosts).chain(successors) {
             let may_strike =
                 cell.runs(at) && !has(cell.faults.silenced, at) && cell.faults.silenced.count_ones() < 2;
             for outage in outages.iter().filter(|_| may_strike) {

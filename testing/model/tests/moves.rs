@@ -24,10 +24,10 @@ fn every_rule_for_moves_is_needed() {
                 (Rivals, HolderKeepsSlot)
             }
             SmallSteps => (Rivals, CanMoveAgain),
-            ThreeVotes | OneVote | VoteOutlastsNews | FourReady | DrainKeepsServing | MapStopsNothing => {
+            ThreeVotes | OneVote | FourReady | DrainKeepsServing | MapStopsNothing => {
                 (ThreeAtOnce, DrainCostsOne)
             }
-            IncumbentCounts => (ThreeAtOnce, ThreeTrustedReturn),
+            VoteOutlastsNews | IncumbentCounts => (ThreeAtOnce, ThreeTrustedReturn),
             Stored => (Faults, HolderKeepsSlot),
             PlacerWaits | NotForAZone | OneSlotAtATime => (Faults, RealDisksResume),
             StartsEmpty | OldStoreKept | OperatorReplaces | OperatorAttests => (Faults, SavedNeverLost),

@@ -24,6 +24,7 @@ mod listing;
 mod lost_stores;
 mod mangled;
 mod nodes;
+mod moves;
 mod preimages;
 mod proof_wait;
 mod proofs;

@@ -15,6 +15,8 @@ use super::{
 use crate::{operator::Bundle, output::say};
 
 const GREET_EVERY: Duration = Duration::from_millis(200);
+/// Replicas that have just started count every peer as live for part of this.
+const BENEFIT_OF_THE_DOUBT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct MoveArgs {
@@ -108,7 +110,13 @@ pub async fn prepare(args: MoveArgs) -> anyhow::Result<()> {
 
 pub async fn admit(AdmitArgs { replica, at, yes, bundle }: AdmitArgs) -> anyhow::Result<()> {
     let operator = connect(&bundle).await?;
-    let statuses = operator.status().await;
+    let is_running = async || {
+        let mut statuses = operator.status().await.into_iter().flatten();
+        statuses.any(|status| status.replica == replica || status.live_peers.contains(&replica))
+    };
+    if is_running().await {
+        sleep(BENEFIT_OF_THE_DOUBT).await;
+    }
     let credentials = Credentials::load(&bundle.load()?.bundle)?;
     let dialer = Dialer::new(credentials, replica, at.clone()).following(operator.directory(), &[]);
     let deadline = Instant::now() + WAIT_FOR_A_REPLICA;
@@ -134,10 +142,7 @@ pub async fn admit(AdmitArgs { replica, at, yes, bundle }: AdmitArgs) -> anyhow:
         roster.placement(replica).generation
     );
     ensure!(
-        statuses
-            .iter()
-            .flatten()
-            .all(|status| status.replica != replica && !status.live_peers.contains(&replica)),
+        !is_running().await,
         "nothing was changed: replica {replica} is still running elsewhere, so stop that one first"
     );
     ensure!(
