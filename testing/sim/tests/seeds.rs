@@ -1,5 +1,5 @@
 use quorumwatch_sim::{
-    Coverage, besiege, besiege_short_wallet, has_ballast, meet_payer, restore, run, storm,
+    Coverage, besiege, besiege_short_wallet, has_ballast, meet_payer, move_replicas, restore, run, storm,
 };
 
 #[test]
@@ -127,6 +127,19 @@ fn the_first_restores_sign_nothing_revoked_and_end_by_the_runbook() {
     .map(|name| ("path", name));
     for wanted in restores.iter().chain(&paths) {
         assert!(met.contains_key(wanted), "no restore met {wanted:?}");
+    }
+}
+
+#[test]
+fn the_first_moves_lose_nothing_and_keep_a_majority() {
+    let mut met = Coverage::new();
+    for seed in 0..60 {
+        let outcome = move_replicas(seed, false);
+        assert_eq!(outcome.violation, None, "moves {seed}");
+        met.extend(outcome.coverage);
+    }
+    for wanted in [("exit", "refused"), ("exit", "superseded"), ("path", "an old store starts again")] {
+        assert!(met.contains_key(&wanted), "no move met {wanted:?}");
     }
 }
 

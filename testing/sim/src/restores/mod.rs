@@ -7,7 +7,7 @@
 mod cluster;
 mod exposed;
 mod histories;
-mod node;
+pub mod node;
 mod unnoticed;
 mod way_back;
 
