@@ -132,7 +132,7 @@ impl Replica {
         let moves = &self.moves;
         let stances = || replicas().filter_map(|slot| Some((slot, moves.stance_of(slot, now)?)));
         let channels =
-            stances().map(|(_, stance)| stance.channels).fold(self.core.census.channels(), u64::max);
+            stances().map(|(_, stance)| stance.channels).fold(self.core.census.all.channels(), u64::max);
         SlotReport {
             replica: self.core.index,
             generation: moves.own.generation,
@@ -217,7 +217,7 @@ impl Moves {
             is_ready: self.fitness.is_ready && core.trusted.everything(),
             is_lost: core.is_lost(),
             is_draining: self.is_draining(),
-            channels: core.census.channels(),
+            channels: core.census.all.channels(),
         };
         core.answer_now(reply, Answer::Stance(Box::new(stance)));
     }
