@@ -37,6 +37,7 @@ def test_all_five_move_by_hand_and_their_old_stores_stay_out(cluster: Cluster) -
     for host in old:
         new.append(host.move_by_hand())
         cluster.wait_until_ready()
+        require("has yet to happen" in cluster.must("status"), "status hides an unfinished move")
         new[-1].start()
         cluster.wait_until_ready()
         require(host.exit_status() == SUPERSEDED, "the old process says why it ends")

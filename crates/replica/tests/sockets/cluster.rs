@@ -27,12 +27,7 @@ impl Cluster {
     }
 
     pub fn provision_with(seed: wire::SeedBytes) -> Self {
-        let ports = [(); 6].map(|()| {
-            let socket = TcpSocket::new_v4().unwrap();
-            socket.set_reuseaddr(true).unwrap();
-            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-            socket
-        });
+        let ports = [(); 6].map(|()| port());
         let address = |index: usize| ports[index].local_addr().unwrap();
         let sweep = bitcoin::Address::p2wsh(bitcoin::Script::new(), bitcoin::Network::Regtest);
         let mut layout =
@@ -110,6 +105,13 @@ impl Cluster {
         }));
         Raw { link, answers }
     }
+}
+
+pub fn port() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    socket
 }
 
 pub struct Raw {

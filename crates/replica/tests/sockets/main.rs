@@ -6,6 +6,7 @@ mod connections;
 mod crowds;
 mod disks;
 mod folders;
+mod moves;
 mod releases;
 mod rights;
 mod updates;

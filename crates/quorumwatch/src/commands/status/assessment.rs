@@ -190,6 +190,7 @@ impl Assessment {
                 .chain(answered.iter().flat_map(|status| disks::warnings(status)))
                 .chain(births::warnings(&answered))
                 .chain(super::zones::warnings(cluster, &answered))
+                .chain(recovery::drain_warning(&answered))
                 .chain(recovery::proof_wait_warning(&answered))
                 .chain(super::history::warning(&answered))
                 .chain(super::history::rationing(&answered))

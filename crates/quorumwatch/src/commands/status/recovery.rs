@@ -15,6 +15,15 @@ pub fn awaiting_replace(answered: &[&Status]) -> Vec<u8> {
     answered.iter().filter(|status| status.recovery.awaits_replace).map(|status| status.replica).collect()
 }
 
+pub fn drain_warning(answered: &[&Status]) -> Option<String> {
+    let draining = answered.iter().filter(|status| status.recovery.is_draining);
+    let draining = Vec::from_iter(draining.map(|status| status.replica));
+    let warning = || {
+        format!("A move of {} has yet to happen, so keep the old host running.", named("replica", &draining))
+    };
+    (!draining.is_empty()).then(warning)
+}
+
 pub fn unwitnessed(answered: &[&Status]) -> Vec<u8> {
     answered.iter().filter(|status| status.recovery.is_unwitnessed).map(|status| status.replica).collect()
 }
