@@ -31,6 +31,14 @@ NODE = "node"
 Caller = int | str
 
 
+def reserve_address(cleanup: ExitStack) -> str:
+    # Stays bound, so that nothing else takes the port. A listener with SO_REUSEADDR can share it.
+    reserved = cleanup.enter_context(socket.socket())
+    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reserved.bind(("127.0.0.1", 0))
+    return f"127.0.0.1:{reserved.getsockname()[1]}"
+
+
 class Cluster:
     """Is ready once it is made, and ends with `cleanup`.
 
@@ -110,11 +118,7 @@ class Cluster:
             print(f"--- {name}", *self.log(name).splitlines()[-25:], sep="\n")
 
     def free_address(self) -> str:
-        # Stays bound, so that nothing else takes the port. A listener with SO_REUSEADDR can share it.
-        reserved = self.cleanup.enter_context(socket.socket())
-        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reserved.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{reserved.getsockname()[1]}"
+        return reserve_address(self.cleanup)
 
     def bundle(self, member: Caller) -> Path:
         return self.folder / (member if isinstance(member, str) else f"replica{member}")

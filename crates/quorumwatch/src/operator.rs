@@ -1,26 +1,49 @@
 //! What the commands that talk to a running cluster share.
 
-use std::{collections::HashMap, path::PathBuf};
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{OutPoint, Txid, hashes::Hash};
 use channel::{ChannelId, Funding, NodeId};
 use client::{ChannelBrief, Operator};
 use futures_util::future::select_ok;
+use pool::{LAYOUT_FILE, Layout};
 use wire::ClientConfig;
 
-use crate::channel_names::ChannelRef;
+use crate::{channel_names::ChannelRef, commands::pool::DEFAULT_OPERATOR};
 
 #[derive(clap::Args)]
 pub struct Bundle {
-    /// The operator's bundle
-    #[arg(long, global = true, env = "QUORUMWATCH_DIR", default_value = "cluster/operator")]
-    dir: PathBuf,
+    /// The operator's bundle [default: cluster/operator, or pool/operator with --cell]
+    #[arg(long, global = true, env = "QUORUMWATCH_DIR")]
+    dir: Option<PathBuf>,
+    /// Which cell, if that is a pool's bundle
+    #[arg(long, global = true)]
+    cell: Option<pool::Name>,
 }
 
 impl Bundle {
     pub fn load(&self) -> anyhow::Result<ClientConfig> {
-        ClientConfig::load(&self.dir).context("cannot read the bundle that --dir names")
+        let dir = self.dir();
+        let bundle = match &self.cell {
+            Some(cell) => dir.join(pool::CELLS).join(&Layout::load(&dir.join(LAYOUT_FILE))?.cell(cell)?.name),
+            None if dir.join(LAYOUT_FILE).exists() => bail!("that is a pool's bundle, so give --cell"),
+            None => dir.to_owned(),
+        };
+        ClientConfig::load(&bundle).context("cannot read the bundle that --dir names")
+    }
+
+    /// The bundle of the pool's operator, if the cluster is a cell.
+    pub fn pool(&self) -> Option<&Path> {
+        self.cell.as_ref().map(|_| self.dir())
+    }
+
+    fn dir(&self) -> &Path {
+        let default = if self.cell.is_some() { DEFAULT_OPERATOR } else { "cluster/operator" };
+        self.dir.as_deref().unwrap_or(default.as_ref())
     }
 
     pub async fn connect(&self) -> anyhow::Result<(ClientConfig, Operator)> {

@@ -1,10 +1,15 @@
 //! Telling the protocol how the disk is, and the log how far it is trusted.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet, num::NonZeroU32, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc,
+    time::Duration,
+};
 
 use consensus::{Replica, TrustState};
 use store::{Lag, Upkeep};
+use tokio::task::spawn_blocking;
 use tracing::{error, info, warn};
+use walkdir::WalkDir;
 
 use crate::Handle;
 
@@ -13,6 +18,17 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 const CHECKS_UNTIL_HUNG: u32 = 30;
 /// The store needs a moment to act on the records.
 const CHECKS_BETWEEN_REWRITES: u32 = 20;
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
+
+/// A store that has used up its budget counts as full, so that it cannot fill the disk for its neighbours.
+pub(crate) async fn keep_to_budget(upkeep: Arc<Upkeep>, data: PathBuf, budget_mib: NonZeroU32) {
+    loop {
+        let files = WalkDir::new(&data).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
+        let Ok(used) = spawn_blocking(|| files.map(|file| file.blocks() * 512).sum()).await else { return };
+        upkeep.set_budget(u64::from(budget_mib.get()) << 20, used);
+        tokio::time::sleep(MEASURE_EVERY).await;
+    }
+}
 
 /// Runs until the replica stops.
 pub(crate) async fn watch(upkeep: Arc<Upkeep>, replica: Handle) {

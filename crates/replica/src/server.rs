@@ -156,6 +156,9 @@ impl Server {
         let directory = wire::Directory::of_replica(&config.data, roster, replica.clone());
         let (oust, ousted) = oneshot::channel();
         let thread = thread::Builder::new().name("io".to_owned()).spawn(move || {
+            if let Some(budget) = config.entry().disk_budget_mib {
+                runtime.spawn(disk::keep_to_budget(upkeep.clone(), config.data.clone(), budget));
+            }
             runtime.spawn(disk::watch(upkeep, served.clone()));
             runtime.block_on(async {
                 tokio::select! {

@@ -29,6 +29,7 @@ pub enum Lag {
 pub(crate) struct Health {
     pub lag: Mutex<Lag>,
     pub space: Mutex<Space>,
+    pub budget: Mutex<Option<Space>>,
     /// As of the last merge, which follows each checkpoint.
     pub history_bytes: AtomicU64,
     out_of_room: [AtomicBool; 3],

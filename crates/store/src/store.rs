@@ -192,7 +192,11 @@ impl Store {
 
     fn measure_space(&self) -> Result<()> {
         let space = self.upkeep.disk.space()?;
-        *self.upkeep.health.space.lock() = space;
+        let budget = self.upkeep.health.budget.lock().unwrap_or(space);
+        *self.upkeep.health.space.lock() = crate::medium::Space {
+            available: space.available.min(budget.available),
+            total: space.total.min(budget.total),
+        };
         Ok(())
     }
 

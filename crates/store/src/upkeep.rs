@@ -255,6 +255,12 @@ impl Upkeep {
         (status, gaps)
     }
 
+    /// From now on the store acts as if its disk had at most `total` bytes, of which it has taken `used`.
+    pub fn set_budget(&self, total: u64, used: u64) {
+        *self.health.budget.lock() =
+            Some(crate::medium::Space { available: total.saturating_sub(used), total });
+    }
+
     /// For a caller whose chores keep pace with a clock.
     pub fn lag(&self) -> Lag {
         *self.health.lag.lock()

@@ -16,7 +16,7 @@ pub const CLUSTER_FILE: &str = "cluster.toml";
 pub const BIRTH_FILE: &str = "birth";
 /// What that file holds in a new cluster's operator's bundle, until the first bootstrap.
 pub const NO_BIRTH_YET: &str = "none yet";
-const SEED_FILE: &str = "seed";
+pub const SEED_FILE: &str = "seed";
 
 /// Creates a cluster with a new seed: under `dir`, a bundle named after each [`Member`], and `authority`.
 ///

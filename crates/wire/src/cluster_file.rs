@@ -3,7 +3,7 @@
 use std::{
     fmt,
     net::SocketAddr,
-    num::NonZeroU8,
+    num::{NonZeroU8, NonZeroU32},
     path::{Path, PathBuf},
     str::FromStr,
     time::Duration,
@@ -77,6 +77,8 @@ pub struct ReplicaEntry {
     pub trust_after_reboot: Option<bool>,
     /// Threads that check and sign, if not as many as suit the machine's cores.
     pub workers: Option<NonZeroU8>,
+    /// The most that its store may take, where it shares a disk.
+    pub disk_budget_mib: Option<NonZeroU32>,
     /// This replica's own chain endpoint, in place of the cluster's.
     pub chain: Option<ChainEntry>,
 }
@@ -109,6 +111,7 @@ impl ReplicaEntry {
             durable_witness: None,
             trust_after_reboot: None,
             workers: None,
+            disk_budget_mib: None,
             chain: None,
         }
     }
@@ -187,12 +190,7 @@ impl FromStr for ClusterFile {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let at = |offset: usize, cause: &str| {
-            let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-            // The cause can quote a key, which must not steer the terminal.
-            let printable = cause.replace(|c: char| c.is_control(), "\u{fffd}");
-            format!("line {line}: {printable}")
-        };
+        let at = |offset: usize, cause: &str| crate::at_line(text, offset, cause);
         // The parser's own rendering quotes the line, which could hold a password typed in by mistake.
         let written: Written = toml::from_str(text)
             .map_err(|error| at(error.span().map_or(0, |span| span.start), error.message()))?;

@@ -44,12 +44,20 @@ pub fn read_text(path: &Path) -> Result<String, ConfigError> {
     Ok(text.into_owned())
 }
 
-pub(crate) fn create_private_folder(path: &Path) -> Result<(), ConfigError> {
+/// Says at which line of a file's text the cause lies.
+pub fn at_line(text: &str, offset: usize, cause: &str) -> String {
+    let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+    // The cause can quote a key, which must not steer the terminal.
+    let printable = cause.replace(|c: char| c.is_control(), "\u{fffd}");
+    format!("line {line}: {printable}")
+}
+
+pub fn create_private_folder(path: &Path) -> Result<(), ConfigError> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).in_file(path)
 }
 
 /// Writes a file with mode 0600, durably and in one step, so that a running process never reads half of it.
-pub(crate) fn write_private(path: &Path, contents: &str) -> Result<(), ConfigError> {
+pub fn write_private(path: &Path, contents: &str) -> Result<(), ConfigError> {
     let write = || {
         let absolute = std::path::absolute(path)?;
         let folder = absolute.parent().unwrap_or(&absolute);

@@ -36,8 +36,8 @@ pub use addresses::bind;
 pub use authority::{RotationStep, renew_certificates, rotate_authority};
 pub use batch::{Batch, Item};
 pub use bundle::{
-    BIRTH_FILE, CLUSTER_FILE, ChainAccess, ClientConfig, NO_BIRTH_YET, ReplicaConfig, SeedBytes, provision,
-    provision_with_seed,
+    BIRTH_FILE, CLUSTER_FILE, ChainAccess, ClientConfig, NO_BIRTH_YET, ReplicaConfig, SEED_FILE, SeedBytes,
+    provision, provision_with_seed,
 };
 pub use cluster_file::{ChainEntry, ClusterFile, HostPort, REPLICAS, ReplicaEntry};
 pub use connection::{Connection, LinkError, SILENCE_LIMIT};
@@ -45,7 +45,7 @@ pub use dialer::Dialer;
 pub use directory::{
     DRAIN_FILE, Directory, EXIT_REFUSED, EXIT_SUPERSEDED, Greeter, ROSTER_FILE, Referee, stored_roster,
 };
-pub use files::{ConfigError, read_text};
+pub use files::{ConfigError, at_line, create_private_folder, read_text, write_private};
 pub use frame::{Deframer, FrameError, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, encode_frame};
 pub use handshake::accept;
 pub use identity::{ClusterId, IDENTITY_FILE, Identity, Member, TRUSTED_FILE};

@@ -6,7 +6,7 @@ use anyhow::{bail, ensure};
 use client::{Birth, BootstrapError, Operator, Status};
 use quorum::Trust;
 use tokio::time::{Instant, sleep};
-use wire::Member;
+use wire::{ClientConfig, Member};
 
 use crate::{operator::Bundle, output::say};
 
@@ -22,14 +22,29 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let (config, operator) = args.bundle.connect().await?;
+    if let Some(pool) = args.bundle.pool() {
+        super::pool::await_siblings(pool, args.wait).await?;
+    }
+    let announce = |replica| say!("Waiting for replica {replica}.").map(drop);
+    let birth = with(&args.bundle.load()?, args.wait, announce).await?;
+    say!("The cluster is bootstrapped. Its birth is {birth}.")?;
+    say!("Keep that with the seed's backup: every channel's keys derive from both.")?;
+    Ok(())
+}
+
+/// Hears of each replica that has to be waited for.
+type Announce = fn(u8) -> std::io::Result<()>;
+
+/// Returns once all five have joined.
+pub(super) async fn with(config: &ClientConfig, wait: u32, announce: Announce) -> anyhow::Result<Birth> {
+    let operator = Operator::connect(config).await?;
     let member = config.identity.member;
     ensure!(
         member == Member::Operator,
         "only the operator's bundle may bootstrap, and this is the {member}'s"
     );
-    let deadline = Instant::now() + Duration::from_secs(args.wait.into());
-    let birth = found(&operator, deadline).await?;
+    let deadline = Instant::now() + Duration::from_secs(wait.into());
+    let birth = found(&operator, deadline, announce).await?;
 
     let has_joined = |status: &Status| status.birth == Some(birth) && status.trust == Trust::Trusted;
     while !operator.status().await.iter().all(|status| status.as_ref().is_some_and(has_joined)) {
@@ -40,12 +55,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         );
         sleep(TRY_EVERY).await;
     }
-    say!("The cluster is bootstrapped. Its birth is {birth}.")?;
-    say!("Keep that with the seed's backup: every channel's keys derive from both.")?;
-    Ok(())
+    Ok(birth)
 }
 
-async fn found(operator: &Operator, deadline: Instant) -> anyhow::Result<Birth> {
+async fn found(operator: &Operator, deadline: Instant, announce: Announce) -> anyhow::Result<Birth> {
     let mut announced = None;
     loop {
         match operator.bootstrap().await {
@@ -63,7 +76,7 @@ async fn found(operator: &Operator, deadline: Instant) -> anyhow::Result<Birth> 
             }
             Err(BootstrapError::Awaiting(replica)) => {
                 if announced.replace(replica) != Some(replica) {
-                    say!("Waiting for replica {replica}.")?;
+                    announce(replica)?;
                 }
                 sleep(TRY_EVERY).await;
             }

@@ -13,6 +13,9 @@ pub struct Args {
     /// The folder that `init` made, with `authority` in it
     #[arg(long, global = true, default_value = super::DEFAULT_CLUSTER)]
     dir: PathBuf,
+    /// Which cell, if that is a pool's folder. Run `pool renew` afterwards
+    #[arg(long, global = true)]
+    cell: Option<pool::Name>,
 }
 
 #[derive(clap::Subcommand)]
@@ -24,13 +27,14 @@ enum Action {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let dir = super::pool::cluster_folder(args.dir, args.cell.as_ref())?;
     let again = "\nWhen every host has them, run this command again.";
     match args.action {
         Action::Renew => {
-            wire::renew_certificates(&args.dir)?;
+            wire::renew_certificates(&dir)?;
             report("Every member has a new certificate.", "")
         }
-        Action::Rotate => wire::rotate_authority(&args.dir, |step| match step {
+        Action::Rotate => wire::rotate_authority(&dir, |step| match step {
             RotationStep::Introduced => {
                 report("Step 1 of 3: every member also trusts a new authority.", again)
             }

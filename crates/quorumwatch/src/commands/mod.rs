@@ -14,6 +14,7 @@ mod gateway;
 mod init;
 mod moves;
 mod node;
+pub mod pool;
 mod recover;
 mod replay;
 mod siblings;
@@ -45,6 +46,9 @@ pub enum Command {
     /// Add, list or remove the nodes that the cluster guards
     #[command(hide = true)]
     Node(node::Args),
+    /// Run many clusters on a pool of hosts that repairs itself
+    #[command(hide = true)]
+    Pool(pool::Args),
     /// List channels, or show one
     Channel(channel::Args),
     /// Force-close channels
@@ -82,6 +86,7 @@ impl Command {
     pub fn default_log(&self) -> &'static str {
         match self {
             Self::Replica(_) | Self::Gateway(_) | Self::Chain(_) => server::logging::FOR_SERVERS,
+            Self::Pool(args) if args.is_server() => server::logging::FOR_SERVERS,
             // They report each failed connection themselves.
             Self::Status(_)
             | Self::Bootstrap(_)
@@ -104,6 +109,7 @@ impl Command {
             Self::Gateway(args) => gateway::run(args),
             Self::Status(args) => block_on(status::run(args)),
             Self::Node(args) => block_on(node::run(args)),
+            Self::Pool(args) => pool::run(args),
             Self::Channel(args) => block_on(channel::run(args)),
             Self::Close(args) => block_on(close::run(args)),
             Self::Replace(args) => block_on(decisions::replace(args)),

@@ -58,6 +58,7 @@ pub struct AdmitArgs {
 }
 
 pub async fn prepare(args: MoveArgs) -> anyhow::Result<()> {
+    ensure!(args.bundle.pool().is_none(), "a cell's replicas move with `quorumwatch pool move`");
     let (replica, member) = (args.replica, Member::Replica(args.replica));
     let folder =
         args.successor.clone().unwrap_or_else(|| PathBuf::from(DEFAULT_CLUSTER).join(member.to_string()));

@@ -21,6 +21,9 @@ pub struct Args {
     /// The folder that `init` made, with `authority` in it
     #[arg(long, global = true, default_value = super::DEFAULT_CLUSTER)]
     dir: PathBuf,
+    /// Which cell, if that is a pool's folder. Without it, `add` takes the one with the fewest nodes
+    #[arg(long, global = true)]
+    cell: Option<pool::Name>,
 }
 
 #[derive(clap::Subcommand)]
@@ -42,7 +45,13 @@ enum Action {
     },
 }
 
-pub async fn run(Args { action, dir }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { action, dir, cell }: Args) -> anyhow::Result<()> {
+    let dir = match action {
+        Action::Add { name } if pool::Folder::is_at(&dir) => {
+            super::pool::cell_for_node(&dir, cell.as_ref(), name)?
+        }
+        _ => super::pool::cluster_folder(dir, cell.as_ref())?,
+    };
     match action {
         Action::Add { name } => {
             let bundle = wire::add_node(&dir, name).context("no node was added")?;

@@ -2,8 +2,6 @@
 
 use std::path::PathBuf;
 
-use bitcoin::ScriptBuf;
-use signer::{Seed, Signer};
 use wire::SIBLINGS_FILE;
 
 use crate::output::say;
@@ -16,15 +14,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    make(&args.clusters)?;
+    pool::make_siblings(&args.clusters)?;
     say!(
         "Copy the file {SIBLINGS_FILE:?} from each replica's bundle to its host, and restart the replicas in turn."
     )?;
     Ok(())
-}
-
-pub(super) fn make(clusters: &[PathBuf]) -> anyhow::Result<()> {
-    Ok(wire::make_siblings(clusters, |seed| {
-        Signer::new(&Seed(seed.0), 0, ScriptBuf::new()).fee_script().into()
-    })?)
 }

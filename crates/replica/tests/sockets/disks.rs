@@ -69,3 +69,21 @@ async fn an_idle_replica_whose_writes_hang_is_not_ready_until_they_return() {
     fs::read(folder.join("witness.new")).unwrap();
     until(async || (!is_hung() && folder.join("witness").exists()).then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_store_that_has_used_its_budget_counts_as_full_and_the_others_go_on() {
+    let mut cluster = Cluster::running().await;
+    for (index, mib) in [(0, 1), (1, 900)] {
+        cluster.stop(index);
+        let mut config = cluster.config(index);
+        config.cluster.replicas[index].disk_budget_mib = std::num::NonZeroU32::new(mib);
+        config.cluster.save(&config.cluster_file).unwrap();
+        cluster.start(index);
+        let size = || cluster.status(index).disk.total_bytes;
+        until(async || (size() == u64::from(mib) << 20).then_some(())).await;
+    }
+    let [spent, roomy] = [0, 1].map(|index| cluster.status(index).disk);
+    assert!(spent.is_full && !roomy.is_full && roomy.available_bytes < 899 << 20);
+    let writer = cluster.writer().await;
+    Channel::open(&writer).await.update(&writer, 1).await;
+}

@@ -1,6 +1,6 @@
 //! Creates a cluster's seed, certificates and bundles.
 
-mod systemd;
+pub(super) mod systemd;
 
 use std::{
     fs::OpenOptions,
@@ -70,7 +70,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         create(Args { dir, layout: Vec::new(), ..args }, layout, units)?;
     }
     if dirs.len() > 1 {
-        super::siblings::make(&dirs)?;
+        pool::make_siblings(&dirs)?;
         say!("\nThe {} clusters are siblings, and do not outbid each other.", dirs.len())?;
     }
     Ok(())
@@ -87,7 +87,7 @@ fn create(args: Args, layout: ClusterFile, units: Vec<Unit>) -> anyhow::Result<(
 
     say!("Created cluster {cluster} on {} in {}\n", layout.network, args.dir.display())?;
     print_bundles(&layout)?;
-    print_fee_wallet(&args, &layout, cluster)?;
+    print_fee_wallet(&args.dir, args.channels, &layout, cluster)?;
     say!("\nBack up {} now, once: its seed holds every channel's keys.", args.dir.display())?;
     if units.is_empty() {
         print_local_commands(&args.dir)?;
@@ -133,12 +133,7 @@ fn check_addresses(entry: &ReplicaEntry) -> anyhow::Result<()> {
 
 fn real_layout(file: &Path) -> anyhow::Result<(ClusterFile, Vec<Unit>)> {
     let mut layout = ClusterFile::load(file)?;
-    ensure!(
-        layout.network == Network::Regtest || !is_open_to_all(&layout.sweep_script()),
-        "{}: anyone can spend what is paid to the sweep_address {}; use an address of your own wallet",
-        file.display(),
-        layout.sweep_address
-    );
+    require_guarded_sweep(&layout).with_context(|| file.display().to_string())?;
     let path = format!("{}/quorumwatch-gateway.service", Member::Node);
     let mut units = vec![Unit { path, text: systemd::gateway_unit() }];
     for (entry, member) in layout.replicas.iter_mut().zip(Member::all()) {
@@ -150,6 +145,15 @@ fn real_layout(file: &Path) -> anyhow::Result<(ClusterFile, Vec<Unit>)> {
     Ok((layout, units))
 }
 
+pub(super) fn require_guarded_sweep(layout: &ClusterFile) -> anyhow::Result<()> {
+    ensure!(
+        layout.network == Network::Regtest || !is_open_to_all(&layout.sweep_script()),
+        "anyone can spend what is paid to the sweep_address {}; use an address of your own wallet",
+        layout.sweep_address
+    );
+    Ok(())
+}
+
 /// A witness program that no rule guards yet, or a script that asks for nothing.
 fn is_open_to_all(script: &Script) -> bool {
     let is_guarded = script.is_p2wpkh() || script.is_p2wsh() || script.is_p2tr();
@@ -158,12 +162,15 @@ fn is_open_to_all(script: &Script) -> bool {
     script.is_witness_program() && !is_guarded || unlocked.contains(&script.to_owned())
 }
 
+/// Regtest coins are worthless, so they go to an address that needs no key.
+pub(super) fn worthless_sweep() -> Address {
+    Address::p2wsh(Script::from_bytes(&[OP_TRUE.to_u8()]), Network::Regtest)
+}
+
 fn local_layout() -> ClusterFile {
     let loopback = |first: u16, index: usize| SocketAddr::from((Ipv4Addr::LOCALHOST, first + index as u16));
-    // Regtest coins are worthless, so they go to an address that needs no key.
-    let sweep = Address::p2wsh(Script::from_bytes(&[OP_TRUE.to_u8()]), Network::Regtest);
     let addresses = std::array::from_fn(|index| loopback(LOCAL_FIRST_PORT, index));
-    let mut layout = ClusterFile::regtest(addresses, LOCAL_CHAIN, sweep);
+    let mut layout = ClusterFile::regtest(addresses, LOCAL_CHAIN, worthless_sweep());
     for (index, entry) in layout.replicas.iter_mut().enumerate() {
         entry.metrics = Some(loopback(LOCAL_FIRST_METRICS_PORT, index));
     }
@@ -180,19 +187,24 @@ fn print_bundles(layout: &ClusterFile) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn print_fee_wallet(args: &Args, layout: &ClusterFile, cluster: ClusterId) -> anyhow::Result<()> {
-    let seed = SeedBytes::load(&args.dir.join("replica0"), cluster)?;
+pub(super) fn print_fee_wallet(
+    dir: &Path,
+    channels: u32,
+    layout: &ClusterFile,
+    cluster: ClusterId,
+) -> anyhow::Result<()> {
+    let seed = SeedBytes::load(&dir.join("replica0"), cluster)?;
     let signer = Signer::new(&Seed(seed.0), 0, layout.sweep_script());
     let address = Address::from_script(signer.fee_script(), layout.network)?;
-    let reserve = Reserve::covering(layout.mass_close, args.channels.into(), 0, 0);
+    let reserve = Reserve::covering(layout.mass_close, channels.into(), 0, 0);
     say!("\nFee wallet  {address}")?;
     say!(
         "Send it {} sat for {}. The cluster splits that into {}.",
         grouped(reserve.total_sat()),
-        count(args.channels.into(), "channel"),
+        count(channels.into(), "channel"),
         count(reserve.coins as u64, "coin")
     )?;
-    let (closes, rate) = (layout.mass_close.closes(args.channels.into()), layout.mass_close.feerate_sat_vb);
+    let (closes, rate) = (layout.mass_close.closes(channels.into()), layout.mass_close.feerate_sat_vb);
     say!("That covers {} at {rate} sat/vB, beside about 1,000 pending forwards.", count(closes, "close"))?;
     Ok(())
 }

@@ -7,6 +7,10 @@ use wire::{Member, ReplicaEntry};
 
 /// Where the units expect each bundle, in a folder named after its member.
 pub const BUNDLES: &str = "/etc/quorumwatch";
+pub const HOST_BUNDLE: &str = "/etc/quorumwatch/host";
+pub const CONTROL_BUNDLE: &str = "/etc/quorumwatch/control";
+const AGENT_CGROUP: &str = "/sys/fs/cgroup/system.slice/quorumwatch-agent.service";
+const PROGRAMS: &str = "/usr/local/bin";
 const STATE: &str = "/var/lib";
 const RUNTIME: &str = "/run";
 
@@ -49,12 +53,42 @@ pub fn place_folders(entry: &mut ReplicaEntry, member: Member) {
     entry.witness.get_or_insert_with(|| format!("{RUNTIME}/quorumwatch/{member}").into());
 }
 
+pub fn replica_unit(entry: &ReplicaEntry, member: Member) -> anyhow::Result<String> {
+    let bundle = bundle(member);
+    let [data, witness] = [&entry.data, &entry.witness].map(|at| at.as_ref().map(|at| bundle.join(at)));
+    let mut lines = folders(data.as_deref(), witness.as_deref(), &entry.durable_witness_in(&bundle))?;
+    lines +=
+        &format!("# It has moved to another host.\nRestartPreventExitStatus={}\n", wire::EXIT_SUPERSEDED);
+    Ok(unit(&member.to_string(), &ours("quorumwatch-server", &bundle), &lines))
+}
+
+pub fn agent_unit(host: &pool::Host) -> anyhow::Result<String> {
+    let mut lines = folders(Some(&host.data), Some(&host.witness), &host.durable_witness)?;
+    if let Some(logs) = host.logs.as_deref().map(plain).transpose()? {
+        lines += &(create(&logs) + &writable(&logs, ""));
+    }
+    lines += "# The replicas outlive the agent, each in a control group of its own.\n";
+    lines += "KillMode=process\nOOMPolicy=continue\nDelegate=cpu io\nDelegateSubgroup=agent\n";
+    let command = ours(&format!("quorumwatch pool agent --cgroup {AGENT_CGROUP}"), HOST_BUNDLE.as_ref());
+    Ok(unit("agent", &command, &lines).replace("ProtectControlGroups=yes\n", ""))
+}
+
+pub fn placer_unit() -> String {
+    unit("placer", &ours("quorumwatch pool placer", CONTROL_BUNDLE.as_ref()), "")
+}
+
+pub fn etcd_unit(control: &pool::Control) -> anyhow::Result<String> {
+    let data = plain(&control.data)?;
+    let lines = format!("WorkingDirectory={CONTROL_BUNDLE}\n") + &mount(&data) + &create(&data);
+    Ok(unit("etcd", "etcd --config-file etcd.json", &(lines + &writable(&data, ""))))
+}
+
 /// The unit names no disk as a dependency, which `StateDirectory=` would too: systemd never tries again to start
 /// a service whose dependency has failed, but it does one whose `ExecStartPre=` has.
-pub fn replica_unit(entry: &ReplicaEntry, member: Member) -> anyhow::Result<String> {
+fn folders(data: Option<&Path>, witness: Option<&Path>, durable_witness: &Path) -> anyhow::Result<String> {
     let mut lines = String::new();
-    if let Some(data) = &entry.data {
-        let data = plain(&bundle(member).join(data))?;
+    if let Some(data) = data {
+        let data = plain(data)?;
         lines += "# A replica that started before its disk was mounted would find an empty store.\n";
         lines += &mount(&data);
         // Any other must exist, in case it is on a disk that systemd has not been told of.
@@ -63,8 +97,8 @@ pub fn replica_unit(entry: &ReplicaEntry, member: Member) -> anyhow::Result<Stri
         }
         lines += &writable(&data, "");
     }
-    if let Some(witness) = &entry.witness {
-        let witness = plain(&bundle(member).join(witness))?;
+    if let Some(witness) = witness {
+        let witness = plain(witness)?;
         lines += "# The witness proves that the disk is current. Without it, every restart would be a full rejoin.\n";
         lines += &match Path::new(&witness).strip_prefix(RUNTIME) {
             Ok(within) if !is_hidden(&witness) => format!(
@@ -75,14 +109,11 @@ pub fn replica_unit(entry: &ReplicaEntry, member: Member) -> anyhow::Result<Stri
             _ => mount(&witness) + &create(&witness) + &writable(&witness, "-"),
         };
     }
-    let durable_witness = plain(&entry.durable_witness_in(&bundle(member)))?;
+    let durable_witness = plain(durable_witness)?;
     lines += "# The durable witness exposes a restored store. Never back it up. Without it, the replica still punishes.\n";
     lines +=
         &(mount(&durable_witness) + &create(&durable_witness)).replace("ExecStartPre=+", "ExecStartPre=-+");
-    lines += &writable(&durable_witness, "-");
-    lines +=
-        &format!("# It has moved to another host.\nRestartPreventExitStatus={}\n", wire::EXIT_SUPERSEDED);
-    Ok(unit(&member.to_string(), "quorumwatch-server", member, &lines))
+    Ok(lines + &writable(&durable_witness, "-"))
 }
 
 pub fn gateway_unit() -> String {
@@ -90,14 +121,18 @@ pub fn gateway_unit() -> String {
         "# It writes the cluster's birth there.\nReadWritePaths={}\n",
         bundle(Member::Node).display()
     );
-    unit("gateway", "quorumwatch gateway", Member::Node, &folders)
+    unit("gateway", &ours("quorumwatch gateway", &bundle(Member::Node)), &folders)
 }
 
 fn bundle(member: Member) -> PathBuf {
     Path::new(BUNDLES).join(member.to_string())
 }
 
-fn unit(name: &str, command: &str, member: Member, folders: &str) -> String {
+fn ours(command: &str, bundle: &Path) -> String {
+    format!("{PROGRAMS}/{command} --dir {}", bundle.display())
+}
+
+fn unit(name: &str, command: &str, folders: &str) -> String {
     format!(
         "\
 [Unit]
@@ -108,13 +143,12 @@ After=network-online.target local-fs.target remote-fs.target
 StartLimitIntervalSec=0
 
 [Service]
-ExecStart=/usr/local/bin/{command} --dir {bundle}
+ExecStart={command}
 {folders}User={USER}
 {SERVICE}
 [Install]
 WantedBy=multi-user.target
-",
-        bundle = bundle(member).display()
+"
     )
 }
 

@@ -1,0 +1,224 @@
+//! A host's agent, which keeps the host's replicas running, starts the ones that the map adds, and reports.
+//!
+//! The map can only add a replica. One ends when it says so itself, so a wrong map stops none and deletes none.
+
+mod cgroup;
+mod process;
+mod replica;
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    fs::File,
+    net::{IpAddr, SocketAddr},
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
+use quorum::{SlotReport, Tenancy};
+use tokio::{sync::watch, time::sleep};
+use tracing::{info, warn};
+use wire::{EXIT_REFUSED, EXIT_SUPERSEDED, REPLICAS};
+
+pub use self::replica::Id;
+use self::{
+    process::Process,
+    replica::{Replica, Site, Stage},
+};
+use crate::{Etcd, Freshness, Map, Name, Reason, Report, Running, Work};
+
+const TURN_EVERY: Duration = Duration::from_millis(300);
+const BEAT_EVERY: Duration = Duration::from_millis(800);
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+
+/// Runs until it is dropped, which leaves the replicas running. Each gets a control group under `cgroup`.
+pub async fn run(bundle: &Path, cgroup: Option<PathBuf>) -> Result<()> {
+    let site = Site::load(bundle)?;
+    let lock = File::open(bundle)?;
+    lock.try_lock().context("another agent runs with this bundle")?;
+    let members = site.host.etcd.clone().unwrap_or_else(|| site.layout.etcd_members());
+    let (mut etcd, host) = (Etcd::through(bundle, members), site.host.name.clone());
+    let http = reqwest::Client::builder().no_proxy().timeout(ANSWER_WITHIN).build()?;
+    let mut agent = Agent { site, cgroup, http, processes: BTreeMap::new() };
+    // What ran here before does not wait for etcd.
+    agent.tend_all(&Map::default()).await;
+    let map = watch::Sender::new(etcd.map().await.unwrap_or_default());
+    let report = watch::Sender::new(agent.report().await);
+    tokio::select! {
+        never = agent.supervise(&map, &report) => match never {},
+        never = correspond(etcd, &host, &map, &report) => match never {},
+    }
+}
+
+/// The operator's way to start a successor that no placer would: empty, or on the old store of that generation.
+/// Returns its address. It takes part only once its peers or `quorumwatch admit` have accepted it.
+pub fn place(bundle: &Path, id: &Id, old_store: Option<u64>) -> Result<wire::HostPort> {
+    let site = Site::load(bundle)?;
+    let replica = site.replica(id.clone())?;
+    ensure!(id.generation > 0, "a successor's generation is over 0");
+    ensure!(replica.has_bundle(), "this host is no standby for that slot");
+    ensure!(replica.stage() == Stage::Absent, "{id} has run here before, so give a higher generation");
+    ensure!(site.live().all(|other| other.id.cell != id.cell), "this host runs a replica of {}", id.cell);
+    match old_store {
+        Some(generation) => replica.inherit(&site.replica(Id { generation, ..id.clone() })?)?,
+        None => replica.create().and_then(|()| replica.keep())?,
+    }
+    Ok(site.host.address_of(replica.cell, id.slot))
+}
+
+async fn correspond(
+    mut etcd: Etcd,
+    host: &Name,
+    map: &watch::Sender<Map>,
+    report: &watch::Sender<Report>,
+) -> Infallible {
+    let (mut sent, mut sent_at) = (None, Instant::now());
+    loop {
+        let exchange = async {
+            let newest = report.borrow().clone();
+            if sent.as_ref() != Some(&newest) || sent_at.elapsed() >= BEAT_EVERY {
+                etcd.report(host, &Report { beat: rand::random(), ..newest.clone() }).await?;
+                (sent, sent_at) = (Some(newest), Instant::now());
+            }
+            etcd.map().await
+        };
+        map.send_replace(exchange.await.inspect_err(|cause| warn!("{cause:#}")).unwrap_or_default());
+        sleep(TURN_EVERY).await;
+    }
+}
+
+struct Agent {
+    site: Site,
+    cgroup: Option<PathBuf>,
+    http: reqwest::Client,
+    processes: BTreeMap<Id, Process>,
+}
+
+impl Agent {
+    async fn supervise(&mut self, map: &watch::Sender<Map>, report: &watch::Sender<Report>) -> Infallible {
+        loop {
+            match Site::load(&self.site.bundle) {
+                Ok(newer) => self.site = newer.with_folders_of(&self.site),
+                Err(cause) => warn!("going on with the pool file as it was: {cause:#}"),
+            }
+            let map = map.borrow().clone();
+            self.add_replicas(&map);
+            self.tend_all(&map).await;
+            report.send_replace(self.report().await);
+            self.drop_old_stores(&map).await;
+            sleep(TURN_EVERY).await;
+        }
+    }
+
+    fn add_replicas(&self, map: &Map) {
+        let mut live = Vec::from_iter(self.site.live().map(|replica| replica.id.cell));
+        for replica in self.site.assigned(map) {
+            if !live.contains(&replica.id.cell) && replica.stage() == Stage::Absent && replica.has_bundle() {
+                live.push(replica.id.cell.clone());
+                complain(&replica, replica.create());
+            }
+        }
+    }
+
+    async fn tend_all(&mut self, map: &Map) {
+        for replica in self.site.live() {
+            let process = self.processes.entry(replica.id.clone()).or_default();
+            let work = map.cells.get(&replica.id.cell).and_then(|cell| cell.work.as_ref());
+            complain(&replica, keep_running(&replica, process, self.cgroup.as_deref()));
+            let is_leaving = matches!(work, Some(Work::Move(moving)) if moving.slot == replica.id.slot
+                && moving.reason != Reason::Repair
+                && moving.to.generation > replica.id.generation);
+            complain(&replica, replica.set_draining(is_leaving));
+            if work == Some(&Work::Restart { slot: replica.id.slot })
+                && process::freshness(&replica).0 != Freshness::Current
+                && ask_own(&self.http, &replica).await.is_some_and(|says| says.ready.len() == REPLICAS)
+            {
+                complain(&replica, process.restart(&replica).await);
+            }
+        }
+    }
+
+    async fn report(&self) -> Report {
+        let replicas = self.site.live().map(async |replica| {
+            // In this order, what a stopped process said is never credited to its replacement.
+            let ((freshness, siblings), pid) = (process::freshness(&replica), process::pid(&replica));
+            let says = ask_own(&self.http, &replica).await;
+            let Id { cell, slot, generation } = replica.id;
+            (cell, Running { slot, generation, pid, freshness, siblings, says })
+        });
+        Report {
+            beat: 0,
+            bundles: self.site.bundles(),
+            replicas: join_all(replicas).await.into_iter().collect(),
+            old_stores: self.site.known().filter(|replica| replica.stage() == Stage::Retired).count(),
+        }
+    }
+
+    /// The map only suggests this. The host's own clock and the slot's holder must agree.
+    async fn drop_old_stores(&self, map: &Map) {
+        let keep = self.site.layout.keep_old_stores();
+        let ripe = self.site.known().filter(|replica| replica.retired_for().is_some_and(|time| time >= keep));
+        let checks = ripe.map(async |replica| {
+            let mapped = map.cells.get(&replica.id.cell).filter(|cell| cell.drops_old_stores)?;
+            let holder = self.site.layout.host(&mapped.slots[replica.id.slot].host).ok()?;
+            let says = ask(&self.http, holder.metrics_of(replica.cell, replica.id.slot)).await?;
+            (says.tenancy == Tenancy::Holding
+                && says.generation > replica.id.generation
+                && says.ready.len() == REPLICAS)
+                .then_some(replica)
+        });
+        for replica in join_all(checks).await.into_iter().flatten() {
+            info!(replica = %replica.id, "deleting its old store");
+            complain(&replica, replica.delete_store());
+        }
+    }
+}
+
+fn keep_running(replica: &Replica, process: &mut Process, cgroup: Option<&Path>) -> Result<()> {
+    if let Some(status) = process.reap() {
+        cgroup.inspect(|parent| cgroup::remove(parent, &replica.id));
+        match status.code().and_then(|code| u8::try_from(code).ok()) {
+            Some(EXIT_SUPERSEDED) => {
+                info!(replica = %replica.id, "it has a successor, and is retired");
+                return replica.retire();
+            }
+            Some(EXIT_REFUSED) if !replica.is_kept() => {
+                warn!(replica = %replica.id, "its peers have not accepted it");
+                return replica.forget();
+            }
+            _ => warn!(replica = %replica.id, %status, "it has ended"),
+        }
+    }
+    let started = process.start(replica)?;
+    started.zip(cgroup).map_or(Ok(()), |(pid, parent)| cgroup::enter(parent, &replica.id, pid))
+}
+
+async fn ask_own(http: &reqwest::Client, replica: &Replica<'_>) -> Option<SlotReport> {
+    let bound = replica.metrics();
+    let ip = match bound.ip() {
+        IpAddr::V4(ip) if ip.is_unspecified() => std::net::Ipv4Addr::LOCALHOST.into(),
+        IpAddr::V6(ip) if ip.is_unspecified() => std::net::Ipv6Addr::LOCALHOST.into(),
+        ip => ip,
+    };
+    let says = ask(http, SocketAddr::new(ip, bound.port())).await?;
+    if (usize::from(says.replica), says.generation) != (replica.id.slot, replica.id.generation) {
+        return None;
+    }
+    if says.tenancy == Tenancy::Holding && !replica.is_kept() {
+        complain(replica, replica.keep());
+    }
+    Some(says)
+}
+
+async fn ask(http: &reqwest::Client, address: impl std::fmt::Display) -> Option<SlotReport> {
+    http.get(format!("http://{address}/slot")).send().await.ok()?.json().await.ok()
+}
+
+/// One replica's trouble must not keep the agent from the others.
+fn complain(replica: &Replica, outcome: Result<()>) {
+    if let Err(cause) = outcome {
+        warn!(replica = %replica.id, "{cause:#}");
+    }
+}

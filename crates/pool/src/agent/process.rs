@@ -1,0 +1,145 @@
+//! A replica's process, which may be older than the agent.
+//!
+//! Its standard input is a locked file. The kernel frees the lock when the process ends, so any later agent can tell
+//! whether it runs, and never mistakes another process that has got its id.
+
+use std::{
+    fs::{self, File},
+    path::Path,
+    process::{Child, Command, ExitStatus, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
+use tracing::info;
+use wire::{CLUSTER_FILE, SIBLINGS_FILE};
+
+use super::Replica;
+use crate::{Freshness, put};
+
+const LOCK: &str = "lock";
+const PID: &str = "pid";
+const STARTED_WITH: &str = "started-with";
+const CHECK_WITHIN: Duration = Duration::from_secs(10);
+const RESTART_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Process {
+    /// `None` also if an earlier agent started it. One that was superseded says so again at its next start.
+    child: Option<Child>,
+    last_restart: Option<Instant>,
+}
+
+impl Process {
+    pub fn reap(&mut self) -> Option<ExitStatus> {
+        self.child.as_mut()?.try_wait().ok()?.inspect(|_| self.child = None)
+    }
+
+    /// Returns the new process's id, unless it runs already.
+    pub fn start(&mut self, replica: &Replica) -> Result<Option<u32>> {
+        let run = replica.run_folder();
+        if self.child.is_some() {
+            return Ok(None);
+        }
+        wire::create_private_folder(&run)?;
+        let lock = File::options().create(true).read(true).append(true).open(run.join(LOCK))?;
+        if lock.try_lock().is_err() {
+            return Ok(None);
+        }
+        _ = fs::remove_file(run.join(PID));
+        let mut command = command(replica, &run.join(CLUSTER_FILE))?;
+        put(&run.join(STARTED_WITH), &serde_json::to_string(&Inputs::of(replica)?)?)?;
+        let child = command.stdin(lock).spawn();
+        let pid = self
+            .child
+            .insert(child.with_context(|| format!("cannot start {:?}", command.get_program()))?)
+            .id();
+        info!(replica = %replica.id, pid, "started");
+        put(&run.join(PID), &pid.to_string()).map(|_| Some(pid))
+    }
+
+    /// Stops it, if what is installed now would start.
+    pub async fn restart(&mut self, replica: &Replica<'_>) -> Result<()> {
+        if self.last_restart.is_some_and(|at| at.elapsed() < RESTART_EVERY) {
+            return Ok(());
+        }
+        let mut check =
+            tokio::process::Command::from(command(replica, &replica.run_folder().join("next.toml"))?);
+        let checked = check.arg("--check").stdin(Stdio::null()).kill_on_drop(true).status();
+        let checked = tokio::time::timeout(CHECK_WITHIN, checked).await;
+        self.last_restart = Some(Instant::now());
+        ensure!(
+            matches!(checked, Ok(Ok(status)) if status.success()),
+            "it is not restarted, since --check fails"
+        );
+        let pid = pid(replica).and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
+        info!(replica = %replica.id, "restarting");
+        Ok(kill_process(pid.context("its process is unknown")?, Signal::TERM)?)
+    }
+}
+
+pub(super) fn pid(replica: &Replica) -> Option<u32> {
+    File::open(replica.run_folder().join(LOCK)).ok()?.try_lock().err()?;
+    fs::read_to_string(replica.run_folder().join(PID)).ok()?.parse().ok()
+}
+
+/// With the number of siblings that it knows.
+pub(super) fn freshness(replica: &Replica) -> (Freshness, usize) {
+    let text = fs::read(replica.run_folder().join(STARTED_WITH)).unwrap_or_default();
+    let then: Inputs = serde_json::from_slice(&text).unwrap_or_default();
+    let freshness = match Inputs::of(replica) {
+        Ok(now) if now.siblings > then.siblings => Freshness::LacksSibling,
+        Ok(now) if now != then => Freshness::Outdated,
+        _ => Freshness::Current,
+    };
+    (freshness, then.siblings)
+}
+
+fn command(replica: &Replica, cluster_file: &Path) -> Result<Command> {
+    replica.cluster_file()?.save(cluster_file)?;
+    let host = &replica.site.host;
+    let mut command = Command::new(&host.command[0]);
+    command
+        .args(&host.command[1..])
+        .arg("--dir")
+        .arg(replica.bundle())
+        .arg("--cluster-file")
+        .arg(cluster_file);
+    if let Some(logs) = &host.logs {
+        wire::create_private_folder(logs)?;
+        command.stderr(
+            File::options().create(true).append(true).open(logs.join(format!("{}.log", replica.id)))?,
+        );
+    }
+    command.stdout(Stdio::null());
+    Ok(command)
+}
+
+/// What a replica reads only at its start.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Inputs {
+    command: Vec<String>,
+    /// The program's length and the time when it was written.
+    program: Option<(u64, std::time::SystemTime)>,
+    settings: String,
+    siblings: usize,
+}
+
+impl Inputs {
+    fn of(replica: &Replica) -> Result<Self> {
+        let command = replica.site.host.command.clone();
+        let program = fs::metadata(&command[0]).with_context(|| command[0].clone())?;
+        let mut file = replica.cluster_file()?;
+        // They are only hints, and not worth a restart.
+        file.replicas.iter_mut().for_each(|entry| entry.candidates.clear());
+        let siblings = wire::read_text(&replica.bundle().join(SIBLINGS_FILE))?;
+        Ok(Self {
+            command,
+            program: Some((program.len(), program.modified()?)),
+            settings: file.to_toml().map_err(|cause| anyhow!(cause))?,
+            siblings: siblings.lines().filter(|line| line.starts_with(char::is_alphanumeric)).count(),
+        })
+    }
+}

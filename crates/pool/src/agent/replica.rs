@@ -1,0 +1,265 @@
+//! One generation of a slot on this host: its folders and its settings. The folders are the agent's only memory.
+
+use std::{
+    collections::BTreeSet,
+    fmt, fs,
+    io::ErrorKind,
+    net::SocketAddr,
+    num::NonZeroU32,
+    path::{Path, PathBuf},
+    str::FromStr,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use wire::{CLUSTER_FILE, ClusterFile, DRAIN_FILE, Member, REPLICAS};
+
+use crate::{CELLS, Cell, Host, Layout, Map, Name, Place, folder::REPLICA_FILES, layout::to_bind, put};
+
+const STORE: &str = "store";
+/// Files beside the store, of which only the presence counts.
+const KEPT: &str = "kept";
+const RETIRED: &str = "retired";
+
+/// Written as in `cell3.1.0`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Id {
+    pub cell: Name,
+    pub slot: usize,
+    pub generation: u64,
+}
+
+impl fmt::Display for Id {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}.{}", self.cell, self.slot, self.generation)
+    }
+}
+
+impl FromStr for Id {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse = || {
+            let [cell, slot, generation] = Vec::from_iter(text.split('.'))[..] else { return None };
+            let slot = slot.parse().ok().filter(|slot| *slot < REPLICAS)?;
+            Some(Self { cell: cell.parse().ok()?, slot, generation: generation.parse().ok()? })
+        };
+        parse().context("expected a cell, a slot from 0 to 4 and a generation, as in cell3.1.2")
+    }
+}
+
+/// The host, as its bundle describes it.
+pub(super) struct Site {
+    pub bundle: PathBuf,
+    pub layout: Layout,
+    pub host: Host,
+}
+
+impl Site {
+    pub fn load(bundle: &Path) -> Result<Self> {
+        let (layout, name) = Layout::of_machine(bundle)?;
+        Ok(Self { bundle: std::path::absolute(bundle)?, host: layout.host(&name)?.clone(), layout })
+    }
+
+    /// A running agent must not lose sight of its replicas.
+    pub fn with_folders_of(mut self, older: &Self) -> Self {
+        let Host { data, witness, durable_witness, .. } = older.host.clone();
+        self.host = Host { data, witness, durable_witness, ..self.host };
+        self
+    }
+
+    pub fn replica(&self, id: Id) -> Result<Replica<'_>> {
+        Ok(Replica { site: self, cell: self.layout.cell(&id.cell)?, id })
+    }
+
+    /// All that have a folder.
+    pub fn known(&self) -> impl Iterator<Item = Replica<'_>> {
+        let entries = fs::read_dir(&self.host.data).into_iter().flatten().flatten();
+        let ids = BTreeSet::from_iter(entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()));
+        ids.into_iter().filter_map(|id| self.replica(id).ok())
+    }
+
+    pub fn live(&self) -> impl Iterator<Item = Replica<'_>> {
+        self.known().filter(|replica| replica.stage() == Stage::Live)
+    }
+
+    /// Those that the map puts here. A cell that it lacks is where it began.
+    pub fn assigned(&self, map: &Map) -> Vec<Replica<'_>> {
+        let mut assigned = Vec::new();
+        for cell in &self.layout.cells {
+            let mapped = map.cells.get(&cell.name);
+            let first = cell.first.clone().map(|host| Place { host, generation: 0 });
+            let held = mapped.map_or(&first, |mapped| &mapped.slots).iter().enumerate();
+            let coming = mapped.and_then(|mapped| mapped.moving()).map(|moving| (moving.slot, &moving.to));
+            for (slot, place) in
+                held.chain(coming).filter(|(slot, at)| *slot < REPLICAS && at.host == self.host.name)
+            {
+                // Generation 0 needs no votes, so a second one would be a twin.
+                if place.generation > 0 || *place == first[slot] {
+                    let id = Id { cell: cell.name.clone(), slot, generation: place.generation };
+                    assigned.push(Replica { site: self, cell, id });
+                }
+            }
+        }
+        assigned
+    }
+
+    /// The cells of which it could run any slot of its zone.
+    pub fn bundles(&self) -> BTreeSet<Name> {
+        let is_here = |cell: &&Cell| {
+            (0..REPLICAS).filter(|slot| self.layout.slots[*slot].zone == self.host.zone).all(|slot| {
+                Replica { site: self, cell, id: Id { cell: cell.name.clone(), slot, generation: 0 } }
+                    .has_bundle()
+            })
+        };
+        self.layout.cells.iter().filter(is_here).map(|cell| cell.name.clone()).collect()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    Absent,
+    Live,
+    /// Superseded, with its old store.
+    Retired,
+    /// Only its name is left, so that it is never started again.
+    Gone,
+}
+
+pub(super) struct Replica<'a> {
+    pub site: &'a Site,
+    pub cell: &'a Cell,
+    pub id: Id,
+}
+
+impl Replica<'_> {
+    pub fn bundle(&self) -> PathBuf {
+        let member = Member::Replica(self.id.slot as u8);
+        self.site.bundle.join(CELLS).join(&self.id.cell).join(member.to_string())
+    }
+
+    pub fn has_bundle(&self) -> bool {
+        REPLICA_FILES.iter().all(|file| self.bundle().join(file).exists())
+    }
+
+    fn under(&self, folder: &Path) -> PathBuf {
+        folder.join(self.id.to_string())
+    }
+
+    fn home(&self) -> PathBuf {
+        self.under(&self.site.host.data)
+    }
+
+    fn witnesses(&self) -> [PathBuf; 2] {
+        [&self.site.host.witness, &self.site.host.durable_witness].map(|folder| self.under(folder))
+    }
+
+    /// In memory, so that a full disk stops no start.
+    pub fn run_folder(&self) -> PathBuf {
+        self.site.host.witness.join(format!("{}.run", self.id))
+    }
+
+    pub fn metrics(&self) -> SocketAddr {
+        let host = &self.site.host;
+        let ip = host.listen.unwrap_or_else(|| to_bind(&host.address));
+        SocketAddr::new(ip, host.metrics_port_of(self.cell, self.id.slot))
+    }
+
+    /// The bundle's, with this host's settings in the replica's own table.
+    pub fn cluster_file(&self) -> Result<ClusterFile> {
+        let (host, slot) = (&self.site.host, self.id.slot);
+        let mut file = ClusterFile::load(&self.bundle().join(CLUSTER_FILE))?;
+        let entry = &mut file.replicas[slot];
+        let is_adopted = self.id.generation == 0 && entry.data.is_some();
+        if !is_adopted {
+            entry.address = host.address_of(self.cell, slot);
+            entry.listen = Some(SocketAddr::new(self.metrics().ip(), host.port_of(self.cell, slot)));
+            entry.data = Some(self.home().join(STORE));
+            [entry.witness, entry.durable_witness] = self.witnesses().map(Some);
+            let disk = rustix::fs::statvfs(&host.data).with_context(|| host.data.display().to_string())?;
+            let part_mib = ((disk.f_blocks * disk.f_frsize) >> 20) / u64::from(host.max_replicas.get());
+            entry.disk_budget_mib =
+                host.disk_budget_mib.or(u32::try_from(part_mib).ok().and_then(NonZeroU32::new));
+            // That was the operator's word about another machine.
+            entry.trust_after_reboot = None;
+        }
+        let mut chain = host.chain.as_ref().unwrap_or(&self.site.layout.slots[slot].chain).clone();
+        for secret in [&mut chain.password_file, &mut chain.cookie_file].into_iter().flatten() {
+            *secret = self.site.bundle.join(&secret);
+        }
+        (entry.generation, entry.metrics) = (self.id.generation, Some(self.metrics()));
+        (entry.workers, entry.chain) = (host.workers, Some(chain));
+        Ok(file)
+    }
+
+    pub fn stage(&self) -> Stage {
+        let has = |name| self.home().join(name).exists();
+        match (has(""), has(RETIRED), has(STORE)) {
+            (false, ..) => Stage::Absent,
+            (_, false, _) => Stage::Live,
+            (_, true, true) => Stage::Retired,
+            (_, true, false) => Stage::Gone,
+        }
+    }
+
+    pub fn create(&self) -> Result<()> {
+        wire::create_private_folder(&self.home())?;
+        Ok(fs::File::open(&self.site.host.data)?.sync_all()?)
+    }
+
+    /// From now on its store may count, so a refusal does not remove it.
+    pub fn keep(&self) -> Result<()> {
+        put(&self.home().join(KEPT), "").map(drop)
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.home().join(KEPT).exists()
+    }
+
+    pub fn set_draining(&self, is_draining: bool) -> Result<()> {
+        let path = self.cluster_file()?.replicas[self.id.slot].data_in(&self.bundle()).join(DRAIN_FILE);
+        let changed = match (path.exists(), is_draining) {
+            (false, true) => fs::write(&path, ""),
+            (true, false) => fs::remove_file(&path),
+            _ => Ok(()),
+        };
+        changed.with_context(|| path.display().to_string())
+    }
+
+    pub fn retire(&self) -> Result<()> {
+        put(&self.home().join(RETIRED), "").and_then(|_| remove(&self.run_folder()))
+    }
+
+    pub fn retired_for(&self) -> Option<Duration> {
+        let mark = fs::metadata(self.home().join(RETIRED)).ok().filter(|_| self.stage() == Stage::Retired)?;
+        mark.modified().ok()?.elapsed().ok()
+    }
+
+    /// An adopted replica's folders lie elsewhere, and are left to the operator.
+    pub fn delete_store(&self) -> Result<()> {
+        self.witnesses().iter().chain([&self.home().join(STORE)]).try_for_each(|folder| remove(folder))
+    }
+
+    /// For a successor that was never accepted, and so holds nothing.
+    pub fn forget(&self) -> Result<()> {
+        self.delete_store().and_then(|()| remove(&self.run_folder())).and_then(|()| remove(&self.home()))
+    }
+
+    /// Takes over a retired replica's store, with the witnesses that vouch for it.
+    pub fn inherit(&self, old: &Self) -> Result<()> {
+        ensure!(old.stage() == Stage::Retired, "this host has no old store of {}", old.id);
+        let folders = |of: &Self| of.witnesses().into_iter().chain([of.home()]);
+        for (from, to) in folders(old).zip(folders(self)).filter(|(from, _)| from.exists()) {
+            fs::rename(&from, &to).with_context(|| format!("cannot move {}", from.display()))?;
+        }
+        self.keep()?;
+        Ok(fs::remove_file(self.home().join(RETIRED))?)
+    }
+}
+
+fn remove(folder: &Path) -> Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.with_context(|| format!("cannot remove {}", folder.display())),
+    }
+}

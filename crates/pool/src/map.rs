@@ -1,0 +1,152 @@
+//! What etcd holds: the placer's map, each agent's report and the operator's orders.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use quorum::SlotReport;
+use serde::{Deserialize, Serialize};
+use wire::REPLICAS;
+
+use crate::Name;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Map {
+    pub hosts: BTreeMap<Name, HostState>,
+    pub cells: BTreeMap<Name, CellMap>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HostState {
+    Up,
+    Silent,
+    /// Silent for so long that its replicas are made again elsewhere.
+    Lost,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CellMap {
+    pub slots: [Place; REPLICAS],
+    pub work: Option<Work>,
+    /// Why a replica that should leave its host does not.
+    pub waits: Option<Wait>,
+    /// All five have been ready for so long that no old store is needed.
+    pub drops_old_stores: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub host: Name,
+    pub generation: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Work {
+    Move(Move),
+    Restart { slot: usize },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Move {
+    pub slot: usize,
+    pub from: Name,
+    pub to: Place,
+    pub reason: Reason,
+}
+
+/// The most urgent is first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    Repair,
+    Drain,
+    Order,
+    Spread,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Wait {
+    Paused,
+    ZoneDown,
+    TooFewReady,
+    HostSilent,
+    NoRoom,
+    UnknownHost,
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Paused => "the pool is paused",
+            Self::ZoneDown => "a zone is down",
+            Self::TooFewReady => "too few of its other replicas are ready",
+            Self::HostSilent => "the agent of the host that it should leave is silent",
+            Self::NoRoom => "no standby in the zone has room; run `pool renew`, or add a host",
+            Self::UnknownHost => "a replica runs on a host that the placer's pool.toml lacks",
+        })
+    }
+}
+
+impl CellMap {
+    pub fn moving(&self) -> Option<&Move> {
+        match &self.work {
+            Some(Work::Move(moving)) => Some(moving),
+            _ => None,
+        }
+    }
+}
+
+/// An agent's account of its host.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// Differs each time. A report counts only while it changes, which a restored one does not.
+    pub beat: u32,
+    /// The cells whose bundles it has.
+    pub bundles: BTreeSet<Name>,
+    /// By cell.
+    pub replicas: BTreeMap<Name, Running>,
+    pub old_stores: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Running {
+    pub slot: usize,
+    pub generation: u64,
+    pub pid: Option<u32>,
+    pub freshness: Freshness,
+    /// How many cells it shares block space with, its own included.
+    pub siblings: usize,
+    /// `None` if it does not answer.
+    pub says: Option<SlotReport>,
+}
+
+/// Whether a restart would change a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Freshness {
+    Current,
+    LacksSibling,
+    /// Another program or other settings are installed, which only `pool upgrade` puts to use.
+    Outdated,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Orders {
+    /// Rises with each change, so that a placer notices older orders and puts the newer back.
+    pub version: u64,
+    pub paused: bool,
+    pub draining: BTreeSet<Name>,
+    pub pins: Vec<Pin>,
+}
+
+/// The operator wants that slot on that host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pin {
+    pub cell: Name,
+    pub slot: usize,
+    pub host: Name,
+}

@@ -1,0 +1,167 @@
+//! The state of a pool, for its operator. `pool status --json` prints this.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use wire::{HostPort, REPLICAS};
+
+use crate::{
+    Cell, CellMap, Freshness, Host, HostState, Layout, Name, Reason, Snapshot, Wait,
+    placer::rules::next_map,
+    seating::Seating,
+    view::{Silences, View, zones_down},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overview {
+    pub placer: Option<Name>,
+    pub paused: bool,
+    pub zones_down: Vec<Name>,
+    /// Every replica is ready on a host that is up, and none is about to move or restart.
+    pub settled: bool,
+    pub hosts: Vec<HostView>,
+    pub cells: Vec<CellView>,
+    /// The hosts and cells that only the placer's pool file has.
+    pub unknown_here: Vec<Name>,
+    /// Those that it lacks.
+    pub unknown_to_placer: Vec<Name>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostView {
+    pub name: Name,
+    pub zone: Name,
+    pub state: HostState,
+    pub draining: bool,
+    pub replicas: usize,
+    pub old_stores: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CellView {
+    pub name: Name,
+    pub ready: usize,
+    pub slots: [SlotView; REPLICAS],
+    /// The hosts that could take one of its replicas now.
+    pub standbys: Vec<Name>,
+    /// The zones in which it has none, and `pool renew` would give it one.
+    pub lacks_standby: Vec<Name>,
+    pub waits: Option<Wait>,
+    #[serde(rename = "move")]
+    pub moving: Option<MoveView>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SlotView {
+    pub host: Name,
+    pub generation: u64,
+    /// An adopted replica keeps its own until it first moves.
+    pub address: HostPort,
+    pub metrics: HostPort,
+    pub ready: bool,
+    pub pinned: bool,
+    pub pid: Option<u32>,
+    pub outdated: bool,
+    pub siblings: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MoveView {
+    pub slot: usize,
+    pub from: Name,
+    pub to: Name,
+    pub generation: u64,
+    pub reason: Reason,
+    pub channels_copied: u64,
+    pub channels: u64,
+}
+
+impl Overview {
+    pub fn of(layout: &Layout, snapshot: &Snapshot) -> Self {
+        let state = |host: &Host| {
+            let judged = snapshot.placer.as_ref().and(snapshot.map.hosts.get(&host.name));
+            match judged.copied().unwrap_or(HostState::Up) {
+                HostState::Up if !snapshot.reports.contains_key(&host.name) => HostState::Silent,
+                state => state,
+            }
+        };
+        let silences = Silences::from_iter(layout.hosts.iter().filter_map(|host| match state(host) {
+            HostState::Up => None,
+            HostState::Silent => Some((host.name.clone(), Duration::ZERO)),
+            HostState::Lost => Some((host.name.clone(), Duration::MAX)),
+        }));
+        let view = View::new(layout, snapshot, &silences);
+        // The placer may not have seen the newest order yet.
+        let (next, seating) = (next_map(&view), view.seating());
+        let hosts = Vec::from_iter(layout.hosts.iter().map(|host| HostView {
+            name: host.name.clone(),
+            zone: host.zone.clone(),
+            state: state(host),
+            draining: snapshot.orders.draining.contains(&host.name),
+            replicas: seating.load(host),
+            old_stores: view.report(&host.name).map_or(0, |report| report.old_stores),
+        }));
+        let cells =
+            layout.cells.iter().map(|cell| CellView::of(cell, &view, &seating, next.cells[&cell.name].waits));
+        let only_in = |one: &crate::Map, other: &crate::Map| {
+            let hosts = one.hosts.keys().filter(|host| !other.hosts.contains_key(host));
+            let cells = one.cells.keys().filter(|cell| !other.cells.contains_key(cell));
+            Vec::from_iter(hosts.chain(cells).filter(|_| snapshot.placer.is_some()).cloned())
+        };
+        Self {
+            placer: snapshot.placer.clone(),
+            paused: snapshot.orders.paused,
+            zones_down: zones_down(layout, &silences).into_iter().cloned().collect(),
+            settled: snapshot.placer.is_some()
+                && hosts.iter().all(|host| host.state == HostState::Up || host.replicas == 0)
+                && view.cells.values().all(|cell| cell.ready() == REPLICAS && !cell.has_candidate)
+                && next.cells.values().all(|cell| cell.work.is_none() && cell.waits.is_none())
+                && snapshot.map.cells.values().all(|cell| cell.work.is_none()),
+            cells: cells.collect(),
+            hosts,
+            unknown_here: only_in(&snapshot.map, &next),
+            unknown_to_placer: only_in(&next, &snapshot.map),
+        }
+    }
+}
+
+impl CellView {
+    fn of(cell: &Cell, view: &View, seating: &Seating, waits: Option<Wait>) -> Self {
+        let (name, standing) = (&cell.name, &view.cells[&cell.name]);
+        let slots = std::array::from_fn(|slot| {
+            let holder = &standing.slots[slot];
+            SlotView {
+                host: holder.host.name.clone(),
+                generation: holder.generation,
+                address: holder.host.address_of(cell, slot),
+                metrics: holder.host.metrics_of(cell, slot),
+                ready: holder.is_ready,
+                pinned: view.pin(name, slot).is_some(),
+                pid: holder.running.and_then(|running| running.pid),
+                outdated: holder.running.is_some_and(|running| running.freshness == Freshness::Outdated),
+                siblings: holder.running.map_or(0, |running| running.siblings),
+            }
+        });
+        let moving = view.snapshot.map.cells.get(name).and_then(CellMap::moving).map(|moving| {
+            let says = |host: &Name| view.report(host)?.replicas.get(name)?.says.as_ref();
+            let counts = standing.slots.iter().filter_map(|holder| Some(says(&holder.host.name)?.channels));
+            MoveView {
+                slot: moving.slot,
+                from: moving.from.clone(),
+                to: moving.to.host.clone(),
+                generation: moving.to.generation,
+                reason: moving.reason,
+                channels_copied: says(&moving.to.host).map_or(0, |says| says.channels_trusted),
+                channels: counts.max().unwrap_or(0),
+            }
+        });
+        let zones = view.layout.zones();
+        let standbys =
+            zones.iter().flat_map(|zone| seating.standbys(name, zone)).map(|host| host.name.clone());
+        let lacking = zones.iter().copied().filter(|zone| {
+            seating.standbys(name, zone).next().is_none() && seating.spare(name, zone).next().is_some()
+        });
+        let (standbys, lacks_standby) = (standbys.collect(), lacking.cloned().collect());
+        Self { name: name.clone(), ready: standing.ready(), slots, standbys, lacks_standby, waits, moving }
+    }
+}

@@ -1,0 +1,220 @@
+//! What should move or restart next, as a pure function of what the placer sees.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use quorum::MAJORITY;
+use wire::REPLICAS;
+
+use super::SILENT_AFTER;
+use crate::{
+    CellMap, Freshness, Host, HostState, Map, Move, Name, Place, Reason, Wait, Work,
+    seating::{Seating, Step},
+    view::{Holder, View, zones_down},
+};
+
+/// So that all the hosts of a zone that fails are silent before the first is lost.
+const SHORTEST_WAIT: Duration = SILENT_AFTER.saturating_add(Duration::from_secs(2));
+/// More hosts than this rarely die together. A switch or a rack is likelier, and comes back.
+const MOST_DEATHS: usize = 2;
+const OUTAGE_WAITS: u32 = 3;
+
+pub(crate) fn next_map(view: &View) -> Map {
+    let mut plan = Plan::new(view);
+    plan.keep_unfinished_work();
+    for reason in [Reason::Repair, Reason::Drain, Reason::Order] {
+        plan.vacate(reason);
+    }
+    if plan.halt().is_none() {
+        view.layout.zones().into_iter().for_each(|zone| plan.spread(zone));
+        plan.restart();
+    }
+    plan.map
+}
+
+fn host_states(view: &View, seating: &Seating) -> BTreeMap<Name, HostState> {
+    let hosts = || view.layout.hosts.iter();
+    let missed = hosts().filter(|host| view.silences.contains_key(&host.name) && seating.load(host) > 0);
+    let waits = if missed.count() > MOST_DEATHS { OUTAGE_WAITS } else { 1 };
+    let patience = waits * view.layout.repair_after().max(SHORTEST_WAIT);
+    let state = |host: &Host| match view.silences.get(&host.name) {
+        None => HostState::Up,
+        Some(silence) if *silence < patience => HostState::Silent,
+        Some(_) => HostState::Lost,
+    };
+    hosts().map(|host| (host.name.clone(), state(host))).collect()
+}
+
+struct Plan<'a> {
+    view: &'a View<'a>,
+    seating: Seating<'a>,
+    map: Map,
+}
+
+impl<'a> Plan<'a> {
+    fn new(view: &'a View<'a>) -> Self {
+        let seating = view.seating();
+        let cells = view.cells.iter().map(|(&name, cell)| {
+            let slots = cell.slots.each_ref().map(Holder::place);
+            let waits = cell.has_stranger.then_some(Wait::UnknownHost);
+            (name.clone(), CellMap { slots, work: None, waits, drops_old_stores: false })
+        });
+        Self { view, map: Map { hosts: host_states(view, &seating), cells: cells.collect() }, seating }
+    }
+
+    fn halt(&self) -> Option<Wait> {
+        if !zones_down(self.view.layout, self.view.silences).is_empty() {
+            return Some(Wait::ZoneDown);
+        }
+        self.view.snapshot.orders.paused.then_some(Wait::Paused)
+    }
+
+    /// Why the slot should leave its host.
+    fn need(&self, cell: &Name, slot: usize) -> Option<Reason> {
+        let holder = &self.view.cells[cell].slots[slot];
+        let host = &holder.host.name;
+        if self.map.hosts[host] == HostState::Lost && !holder.is_ready {
+            Some(Reason::Repair)
+        } else if self.view.snapshot.orders.draining.contains(host) {
+            Some(Reason::Drain)
+        } else {
+            self.view.pin(cell, slot).filter(|pin| *pin != host).map(|_| Reason::Order)
+        }
+    }
+
+    fn keep_unfinished_work(&mut self) {
+        for &cell in self.view.cells.keys() {
+            match self.view.snapshot.map.cells.get(cell).and_then(|mapped| mapped.work.as_ref()) {
+                Some(Work::Move(moving)) => {
+                    if let Some(to) = self.target_if_unfinished(cell, moving) {
+                        self.seating.take(Step { cell, slot: moving.slot, to });
+                        self.cell(cell).work = Some(Work::Move(moving.clone()));
+                    }
+                }
+                // Once it has stopped, the cell lacks five ready replicas, and that holds back the next.
+                Some(&Work::Restart { slot }) if self.wants_restart(cell, slot) && !self.needs_move(cell) => {
+                    self.cell(cell).work = Some(Work::Restart { slot });
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The move comes from etcd, so nothing about it is taken on trust.
+    fn target_if_unfinished(&self, cell: &Name, moving: &Move) -> Option<&'a Host> {
+        let holder = self.view.cells[cell].slots.get(moving.slot)?;
+        let need = self.need(cell, moving.slot);
+        if holder.place() == moving.to {
+            return (!holder.is_ready && need.is_none()).then_some(holder.host);
+        }
+        let blocks_repair = moving.reason != Reason::Repair
+            && (0..REPLICAS).any(|slot| self.need(cell, slot) == Some(Reason::Repair));
+        let is_wanted = moving.reason == need.unwrap_or(Reason::Spread)
+            && holder.generation.checked_add(1) == Some(moving.to.generation)
+            && self.halt().is_none()
+            && !blocks_repair;
+        self.seating.standbys(cell, &holder.host.zone).find(|host| is_wanted && host.name == moving.to.host)
+    }
+
+    fn vacate(&mut self, reason: Reason) {
+        for &cell in self.view.cells.keys() {
+            for slot in 0..REPLICAS {
+                if self.is_idle(cell) && self.need(cell, slot) == Some(reason) {
+                    match self.target(cell, slot, reason) {
+                        Ok(Some(to)) => self.start(Step { cell, slot, to }, reason),
+                        Ok(None) => {}
+                        Err(wait) => _ = self.cell(cell).waits.get_or_insert(wait),
+                    }
+                }
+            }
+        }
+    }
+
+    /// `None` while it is another move's turn.
+    fn target(&self, cell: &Name, slot: usize, reason: Reason) -> Result<Option<&'a Host>, Wait> {
+        self.halt().or_else(|| self.obstacle(cell, slot, reason)).map_or(Ok(()), Err)?;
+        let is_pin = |host: &Host| self.view.pin(cell, slot) == Some(&host.name);
+        let standbys = self.seating.standbys(cell, &self.view.layout.slots[slot].zone);
+        let allowed = standbys.filter(|host| reason != Reason::Order || is_pin(host));
+        let best = allowed.min_by_key(|host| (!is_pin(host), self.seating.load(host))).ok_or(Wait::NoRoom)?;
+        Ok(self.can_receive(best, cell, reason).then_some(best))
+    }
+
+    fn obstacle(&self, cell: &Name, slot: usize, reason: Reason) -> Option<Wait> {
+        let standing = &self.view.cells[cell];
+        let holder = &standing.slots[slot];
+        let others_ready = standing.ready() - usize::from(holder.is_ready);
+        match reason {
+            Reason::Repair => (others_ready < MAJORITY).then_some(Wait::TooFewReady),
+            _ if others_ready < REPLICAS - 1 => Some(Wait::TooFewReady),
+            _ => self.view.report(&holder.host.name).is_none().then_some(Wait::HostSilent),
+        }
+    }
+
+    /// A host copies one store at a time, unless a cell is short of a replica. What is leaving it still takes room.
+    fn can_receive(&self, host: &Host, cell: &Name, reason: Reason) -> bool {
+        let cells = || self.map.cells.values();
+        let is_coming = |mapped: &CellMap| mapped.moving().is_some_and(|moving| moving.to.host == host.name);
+        let present =
+            cells().filter(|mapped| is_coming(mapped) || mapped.slots.iter().any(|at| at.host == host.name));
+        present.count() < host.max_replicas.get().into()
+            && (reason == Reason::Repair || !cells().any(is_coming))
+            && self.view.report(&host.name).is_some_and(|report| !report.replicas.contains_key(cell))
+    }
+
+    fn spread(&mut self, zone: &Name) {
+        // What is even depends on whether a silent host returns.
+        let mut hosts = self.view.layout.hosts.iter().filter(|host| host.zone == *zone);
+        if hosts.any(|host| self.map.hosts[&host.name] == HostState::Silent && self.seating.load(host) > 0) {
+            return;
+        }
+        while let Some(step) = self.seating.spreading(zone).into_iter().find(|step| {
+            self.is_idle(step.cell)
+                && self.obstacle(step.cell, step.slot, Reason::Spread).is_none()
+                && self.can_receive(step.to, step.cell, Reason::Spread)
+        }) {
+            self.start(step, Reason::Spread);
+        }
+    }
+
+    fn restart(&mut self) {
+        for (&cell, standing) in &self.view.cells {
+            if self.is_idle(cell) && standing.ready() == REPLICAS {
+                let slot = (0..REPLICAS).find(|slot| self.wants_restart(cell, *slot));
+                self.cell(cell).work = slot.map(|slot| Work::Restart { slot });
+            }
+        }
+    }
+
+    fn wants_restart(&self, cell: &Name, slot: usize) -> bool {
+        let running = self.view.cells[cell].slots.get(slot).and_then(|holder| holder.running);
+        running.is_some_and(|running| match running.freshness {
+            Freshness::Current => false,
+            Freshness::LacksSibling => true,
+            Freshness::Outdated => self.view.snapshot.is_upgrading,
+        })
+    }
+
+    /// A restart that cannot go ahead must not keep a cell from being mended.
+    fn needs_move(&self, cell: &Name) -> bool {
+        let slots = &self.view.cells[cell].slots;
+        (0..REPLICAS).any(|slot| !slots[slot].is_ready && self.need(cell, slot).is_some())
+    }
+
+    fn is_idle(&self, cell: &Name) -> bool {
+        let standing = &self.view.cells[cell];
+        self.map.cells[cell].work.is_none() && !standing.has_candidate && !standing.has_stranger
+    }
+
+    fn start(&mut self, step: Step<'a>, reason: Reason) {
+        let from = self.view.cells[step.cell].slots[step.slot].place();
+        let to = Place { host: step.to.name.clone(), generation: from.generation.saturating_add(1) };
+        let mapped = self.cell(step.cell);
+        mapped.work = Some(Work::Move(Move { slot: step.slot, from: from.host, to, reason }));
+        mapped.waits = None;
+        self.seating.take(step);
+    }
+
+    fn cell(&mut self, name: &Name) -> &mut CellMap {
+        self.map.cells.get_mut(name).expect("the map has every cell")
+    }
+}

@@ -1,0 +1,6 @@
+//! The placer against a model of hosts and cells, in simulated time, and the offline folder.
+
+mod folder;
+mod properties;
+mod rules;
+mod world;

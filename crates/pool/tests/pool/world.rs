@@ -1,0 +1,307 @@
+//! Hosts and cells that obey the placer as real ones do, and a judge of each decision.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use quorum::{Placement, SlotReport, Tenancy};
+use quorumwatch_pool::{
+    Cell, Freshness, Host, Layout, Map, Move, Name, Overview, Place, Reason, Report, Running, Snapshot, Work,
+    placer::{Placer, SILENT_AFTER},
+    standbys,
+};
+use serde_json::json;
+
+pub const REPAIR_AFTER: u64 = 30;
+pub const KEEP_OLD_STORES: u64 = 100;
+const REBUILD: u64 = 4;
+const RESTART: u64 = 2;
+const ZONES: [&str; 5] = ["a", "a", "b", "b", "c"];
+
+pub fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+pub fn host(index: usize) -> Name {
+    name(&format!("host{index}"))
+}
+
+pub fn host_table(index: usize) -> Host {
+    let table = json!({
+        "name": host(index),
+        "zone": ZONES[index % 5],
+        "address": format!("127.0.0.{}", index + 1),
+        "max_replicas": 12,
+        "durable_witness": "/mnt/witness",
+    });
+    serde_json::from_value(table).unwrap()
+}
+
+pub fn layout(hosts: usize) -> Layout {
+    let file = json!({
+        "version": 1,
+        "repair_after_s": REPAIR_AFTER,
+        "keep_old_stores_s": KEEP_OLD_STORES,
+        "settings": {"network": "regtest", "sweep_address": "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"},
+        "slot": ZONES.map(|zone| json!({"zone": zone, "chain": {"url": "http://127.0.0.1:18443"}})),
+        "control": [{"address": "127.0.0.1"}],
+        "host": Vec::from_iter((0..hosts).map(host_table)),
+    });
+    serde_json::from_value(file).unwrap()
+}
+
+/// The process that its peers have accepted.
+#[derive(Clone)]
+pub struct Replica {
+    pub place: Place,
+    pub ready_at: u64,
+    pub freshness: Freshness,
+}
+
+pub struct World {
+    /// In seconds, of which each has one turn of the placer.
+    pub now: u64,
+    pub layout: Layout,
+    pub etcd: Snapshot,
+    pub cells: BTreeMap<Name, [Replica; 5]>,
+    pub down: BTreeSet<Name>,
+    /// Their replicas run, and their agents do not.
+    pub mute: BTreeSet<Name>,
+    pub has_control: bool,
+    /// Every move that was ordered.
+    pub moves: Vec<Move>,
+    placer: Placer,
+    /// When each host was last heard or last could not have been.
+    excused_at: BTreeMap<Name, u64>,
+    alive_at: BTreeMap<Name, u64>,
+    last_unready: BTreeMap<Name, u64>,
+}
+
+impl World {
+    pub fn new(hosts: usize, cells: u16) -> Self {
+        let mut layout = layout(hosts);
+        for number in 0..cells {
+            let first = standbys::first_hosts(&layout, None).unwrap();
+            layout.cells.push(Cell {
+                name: name(&format!("cell{number}")),
+                number,
+                hosts: first.clone().into(),
+                first,
+            });
+        }
+        standbys::renew(&mut layout, None);
+        let born = |host| Replica {
+            place: Place { host, generation: 0 },
+            ready_at: 0,
+            freshness: Freshness::Current,
+        };
+        let cells =
+            layout.cells.iter().map(|cell| (cell.name.clone(), cell.first.clone().map(born))).collect();
+        let (etcd, down, mute, moves, placer, excused_at, alive_at, last_unready) = Default::default();
+        let mut world = Self {
+            now: 0,
+            layout,
+            etcd,
+            cells,
+            down,
+            mute,
+            has_control: true,
+            moves,
+            placer,
+            excused_at,
+            alive_at,
+            last_unready,
+        };
+        world.run(3);
+        world
+    }
+
+    pub fn overview(&self) -> Overview {
+        Overview::of(&self.layout, &self.etcd)
+    }
+
+    pub fn renew(&mut self) {
+        let running = self.overview();
+        standbys::renew(&mut self.layout, Some(&running));
+    }
+
+    pub fn add_host(&mut self) {
+        self.layout.hosts.push(host_table(self.layout.hosts.len()));
+        self.renew();
+    }
+
+    pub fn load(&self, host: &Name) -> usize {
+        self.cells.values().flatten().filter(|replica| replica.place.host == *host).count()
+    }
+
+    pub fn replica(&mut self, cell: &str, slot: usize) -> &mut Replica {
+        &mut self.cells.get_mut(&name(cell)).unwrap()[slot]
+    }
+
+    pub fn ready(&self, cell: &Name) -> Vec<u8> {
+        let is_ready =
+            |replica: &Replica| replica.ready_at <= self.now && !self.down.contains(&replica.place.host);
+        (0..).zip(&self.cells[cell]).filter(|(_, replica)| is_ready(replica)).map(|(slot, _)| slot).collect()
+    }
+
+    pub fn run(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.now += 1;
+            self.report();
+            if self.has_control {
+                let map = self.placer.decide(Duration::from_secs(self.now), &self.layout, &self.etcd);
+                self.judge(&map);
+                // Agents act on the last map, so each order stands for a turn before it is obeyed.
+                let last = std::mem::replace(&mut self.etcd.map, map);
+                self.obey(&last);
+            }
+        }
+    }
+
+    fn speaks(&self, host: &Name) -> bool {
+        !self.down.contains(host) && !self.mute.contains(host)
+    }
+
+    fn report(&mut self) {
+        for host in &self.layout.hosts {
+            if !self.down.contains(&host.name) {
+                self.alive_at.insert(host.name.clone(), self.now);
+            }
+            if self.speaks(&host.name) || !self.has_control {
+                self.excused_at.insert(host.name.clone(), self.now);
+            }
+            if self.speaks(&host.name) && self.has_control {
+                let own = || self.layout.cells.iter().filter(|cell| cell.hosts.contains(&host.name));
+                let report = Report {
+                    beat: self.now as u32,
+                    bundles: own().map(|cell| cell.name.clone()).collect(),
+                    replicas: own()
+                        .filter_map(|cell| Some((cell.name.clone(), self.running(cell, host)?)))
+                        .collect(),
+                    old_stores: 0,
+                };
+                self.etcd.reports.insert(host.name.clone(), report);
+            }
+        }
+        self.etcd.placer = Some(name("control0"));
+        let unready = Vec::from_iter(self.cells.keys().filter(|cell| self.ready(cell).len() < 5).cloned());
+        self.last_unready.extend(unready.into_iter().map(|cell| (cell, self.now)));
+    }
+
+    fn running(&self, cell: &Cell, host: &Host) -> Option<Running> {
+        let replicas = &self.cells[&cell.name];
+        let slot = replicas.iter().position(|replica| replica.place.host == host.name)?;
+        let placements = std::array::from_fn(|slot| match &replicas[slot].place {
+            Place { generation: 0, .. } => Placement::default(),
+            Place { host, generation } => {
+                let address = self.layout.host(host).unwrap().address_of(cell, slot).to_string();
+                Placement { generation: *generation, address }
+            }
+        });
+        let Replica { place: Place { generation, .. }, freshness, .. } = replicas[slot];
+        let says = SlotReport {
+            replica: slot as u8,
+            generation,
+            tenancy: Tenancy::Holding,
+            is_draining: false,
+            ready: self.ready(&cell.name),
+            placements,
+            channels_trusted: 0,
+            channels: 0,
+        };
+        Some(Running { slot, generation, pid: None, freshness, siblings: self.cells.len(), says: Some(says) })
+    }
+
+    fn obey(&mut self, last: &Map) {
+        for (cell, mapped) in &self.etcd.map.cells {
+            let ready = self.ready(cell);
+            let replicas = self.cells.get_mut(cell).unwrap();
+            match mapped
+                .work
+                .as_ref()
+                .filter(|_| last.cells.get(cell).is_some_and(|last| last.work == mapped.work))
+            {
+                Some(Work::Move(Move { slot, to, reason, .. })) if replicas[*slot].place != *to => {
+                    let others = ready.iter().filter(|other| usize::from(**other) != *slot).count();
+                    let from = &replicas[*slot].place.host;
+                    let gives_way = match self.down.contains(from) {
+                        true => others >= 3,
+                        false => others == 4 && *reason != Reason::Repair && !self.mute.contains(from),
+                    };
+                    if gives_way && !self.down.contains(&to.host) && !self.mute.contains(&to.host) {
+                        let (place, ready_at) = (to.clone(), self.now + REBUILD);
+                        replicas[*slot] = Replica { place, ready_at, freshness: Freshness::Current };
+                    }
+                }
+                Some(Work::Restart { slot }) if ready.len() == 5 => {
+                    (replicas[*slot].ready_at, replicas[*slot].freshness) =
+                        (self.now + RESTART, Freshness::Current);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// By what is true, and not by what the placer has been told.
+    fn judge(&mut self, map: &Map) {
+        for (cell, mapped) in &map.cells {
+            let whole_for = self.now - self.last_unready.get(cell).unwrap_or(&0);
+            assert!(
+                !mapped.drops_old_stores || whole_for >= KEEP_OLD_STORES,
+                "{cell} drops old stores early"
+            );
+            let before = self.etcd.map.cells.get(cell);
+            if let Some(work) = &mapped.work
+                && before.is_none_or(|before| before.work != mapped.work)
+            {
+                self.judge_work(cell, work, before.and_then(|before| before.moving()));
+                self.moves.extend(mapped.moving().cloned());
+            }
+        }
+        for host in &self.layout.hosts {
+            assert!(self.load(&host.name) <= host.max_replicas.get().into(), "{} is overfull", host.name);
+        }
+    }
+
+    fn judge_work(&self, cell: &Name, work: &Work, last: Option<&Move>) {
+        let (orders, replicas) = (&self.etcd.orders, &self.cells[cell]);
+        let silence = |host: &Name| self.now - self.excused_at.get(host).unwrap_or(&0);
+        let seems_up = |host: &Name| silence(host) <= SILENT_AFTER.as_secs();
+        // No placer can know of a death at once, so the cell checks again.
+        let ready = Vec::from_iter((0..5).filter(|slot| {
+            let Replica { place: Place { host, .. }, ready_at, .. } = &replicas[*slot];
+            *ready_at <= self.now && self.now - self.alive_at[host] <= SILENT_AFTER.as_secs()
+        }));
+        assert!(!orders.paused, "{work:?} while paused");
+        for zone in self.layout.zones() {
+            let is_up = self.layout.hosts.iter().any(|host| host.zone == *zone && seems_up(&host.name));
+            assert!(is_up, "{work:?} while zone {zone} is down");
+        }
+        let Work::Move(Move { slot, from, to, reason }) = work else {
+            return assert_eq!(ready.len(), 5, "{work:?} beside a replica that is not ready");
+        };
+        assert_eq!(
+            (from, to.generation),
+            (&replicas[*slot].place.host, replicas[*slot].place.generation + 1)
+        );
+        assert_eq!(self.layout.host(&to.host).unwrap().zone, self.layout.slots[*slot].zone);
+        assert!(self.layout.cell(cell).unwrap().hosts.contains(&to.host), "{work:?} to a host with no seed");
+        assert!(replicas.iter().all(|replica| replica.place.host != to.host), "{work:?} doubles up");
+        assert!(seems_up(&to.host) && !orders.draining.contains(&to.host), "{work:?} to a closed host");
+        let others = ready.iter().filter(|other| *other != slot).count();
+        if *reason == Reason::Repair {
+            assert!(self.down.contains(from) && silence(from) + 1 >= REPAIR_AFTER, "{work:?} is early");
+            assert!(others >= 3, "{work:?} with no majority");
+        } else {
+            assert_eq!(others, 4, "{work:?} beside a replica that is not ready");
+        }
+        if let Some(last) = last.filter(|last| replicas.get(last.slot).is_some_and(|at| at.place == last.to))
+        {
+            let is_recalled = !self.speaks(&last.to.host)
+                || orders.draining.contains(&last.to.host)
+                || orders.pins.iter().any(|pin| pin.cell == *cell);
+            assert!(is_recalled || ready.contains(&last.slot), "{work:?} before {last:?} has ended");
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! The commands that talk to a running pool, with the operator's bundle.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use pool::{CELLS, Etcd, HostState, LAYOUT_FILE, Layout, Name, Overview, Pin};
+use tokio::time::{Instant, sleep};
+
+use super::screen;
+use crate::{
+    commands::{bootstrap, decisions::replica_number},
+    output::{self, say},
+    text::{count, named},
+};
+
+const ASK_EVERY: Duration = Duration::from_millis(250);
+/// For every agent to report a program that has just been installed.
+const NOTICE_WITHIN: Duration = Duration::from_secs(3);
+
+#[derive(clap::Subcommand)]
+pub enum Action {
+    /// Found every new cell, once all replicas know of it
+    Bootstrap {
+        /// How long to wait for that
+        #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+        wait: u32,
+        #[command(flatten)]
+        at: At,
+    },
+    /// Show the hosts, the cells and the moves under way
+    Status {
+        /// Print one line of JSON
+        #[arg(long)]
+        json: bool,
+        /// First wait until every replica is ready and none has to move, and fail if that takes longer than this
+        #[arg(long, value_name = "SECONDS")]
+        wait: Option<u32>,
+        #[command(flatten)]
+        at: At,
+    },
+    /// Have every replica leave a host, and none come
+    Drain {
+        host: Name,
+        /// Let the host take replicas again
+        #[arg(long)]
+        cancel: bool,
+        #[command(flatten)]
+        at: At,
+    },
+    /// Move one replica to a standby, and keep it there
+    Move {
+        cell: Name,
+        #[arg(value_parser = replica_number())]
+        slot: u8,
+        #[arg(required_unless_present = "cancel")]
+        host: Option<Name>,
+        /// Leave its place to the placer again
+        #[arg(long, conflicts_with = "host")]
+        cancel: bool,
+        #[command(flatten)]
+        at: At,
+    },
+    /// Begin no move, repair or restart, as during maintenance
+    Pause {
+        /// Go on again
+        #[arg(long)]
+        cancel: bool,
+        #[command(flatten)]
+        at: At,
+    },
+    /// Restart the replicas whose program or settings have changed, one of each cell at a time
+    Upgrade {
+        /// Give up once no replica has been restarted for this long
+        #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+        wait: u32,
+        #[command(flatten)]
+        at: At,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct At {
+    /// The operator's bundle
+    #[arg(long, env = "QUORUMWATCH_DIR", default_value = super::DEFAULT_OPERATOR)]
+    dir: PathBuf,
+}
+
+pub async fn run(action: Action) -> Result<()> {
+    match action {
+        Action::Bootstrap { wait, at } => Pool::at(&at.dir)?.bootstrap(wait).await,
+        Action::Status { json, wait, at } => Pool::at(&at.dir)?.status(json, wait).await,
+        Action::Drain { host, cancel, at } => Pool::at(&at.dir)?.drain(host, cancel).await,
+        Action::Move { cell, slot, host, at, .. } => Pool::at(&at.dir)?.pin(cell, slot.into(), host).await,
+        Action::Pause { cancel, at } => {
+            Pool::at(&at.dir)?.etcd.change_orders(|orders| orders.paused = !cancel).await?;
+            say!(
+                "{}",
+                if cancel { "The pool goes on." } else { "Nothing moves until `pool pause --cancel`." }
+            )?;
+            Ok(())
+        }
+        Action::Upgrade { wait, at } => Pool::at(&at.dir)?.upgrade(wait).await,
+    }
+}
+
+/// A cell whose transactions the others took for the market's would make them all overpay.
+pub async fn await_siblings(operator: &Path, wait: u32) -> Result<()> {
+    let mut pool = Pool::at(operator)?;
+    let cells = pool.layout.cells.len();
+    let unaware = |overview: &Overview| {
+        let slots = overview.cells.iter().flat_map(|cell| &cell.slots).filter(|slot| slot.siblings < cells);
+        Vec::from_iter(std::collections::BTreeSet::from_iter(slots.map(|slot| slot.host.clone())))
+    };
+    let hosts = unaware(&pool.watch(wait, |overview| unaware(overview).is_empty()).await?);
+    ensure!(
+        hosts.is_empty(),
+        "nothing was changed: the replicas on {} do not know of every cell. Each host needs its newest bundle and a \
+         running agent, and `quorumwatch pool status` shows what holds up a restart",
+        named("host", &hosts)
+    );
+    Ok(())
+}
+
+pub(super) struct Pool {
+    bundle: PathBuf,
+    layout: Layout,
+    etcd: Etcd,
+}
+
+impl Pool {
+    pub fn at(bundle: &Path) -> Result<Self> {
+        let layout = Layout::load(&bundle.join(LAYOUT_FILE)).context("cannot read the operator's bundle")?;
+        Ok(Self { bundle: bundle.to_owned(), etcd: Etcd::new(bundle, &layout), layout })
+    }
+
+    pub async fn overview(&mut self) -> Result<Overview> {
+        Ok(Overview::of(&self.layout, &self.etcd.snapshot().await?))
+    }
+
+    /// The first overview that will do, or else the last.
+    async fn watch(&mut self, seconds: u32, will_do: impl Fn(&Overview) -> bool) -> Result<Overview> {
+        let deadline = Instant::now() + Duration::from_secs(seconds.into());
+        loop {
+            let overview = self.overview().await;
+            if overview.as_ref().is_ok_and(&will_do) || Instant::now() >= deadline {
+                return overview;
+            }
+            sleep(ASK_EVERY).await;
+        }
+    }
+
+    pub async fn bootstrap(&mut self, wait: u32) -> Result<()> {
+        let cells =
+            self.layout.cells.iter().map(|cell| (&cell.name, self.bundle.join(CELLS).join(&cell.name)));
+        let unborn = Vec::from_iter(cells.filter(|(_, bundle)| !pool::is_born(bundle)));
+        if unborn.is_empty() {
+            return Ok(say!("Every cell has been bootstrapped.").map(drop)?);
+        }
+        await_siblings(&self.bundle, wait).await?;
+        let births = unborn.iter().map(async |(cell, bundle)| {
+            let birth = bootstrap::with(&wire::ClientConfig::load(bundle)?, wait, |_| Ok(())).await;
+            anyhow::Ok(say!(
+                "{cell} is bootstrapped. Its birth is {}.",
+                birth.with_context(|| cell.to_string())?
+            )?)
+        });
+        try_join_all(births).await?;
+        say!("Keep the births with the seeds' backup: every channel's keys derive from both.")?;
+        Ok(())
+    }
+
+    pub async fn status(&mut self, json: bool, wait: Option<u32>) -> Result<()> {
+        let overview = self.watch(wait.unwrap_or(0), |overview| overview.settled).await;
+        let overview =
+            overview.context("the cells need no map to serve, so ask each with `status --cell`")?;
+        output::print(if json { serde_json::to_string(&overview)? } else { screen::render(&overview) })?;
+        let short = screen::short_cells(&overview);
+        ensure!(short.is_empty(), "no majority is known to be ready in {}", named("cell", &short));
+        ensure!(overview.settled || wait.is_none(), "the pool has not settled in {} s", wait.unwrap_or(0));
+        Ok(())
+    }
+
+    async fn drain(&mut self, host: Name, cancel: bool) -> Result<()> {
+        self.layout.host(&host)?;
+        if cancel {
+            self.etcd.change_orders(|orders| _ = orders.draining.remove(&host)).await?;
+            say!("{host} takes replicas again.")?;
+        } else {
+            self.etcd.change_orders(|orders| _ = orders.draining.insert(host.clone())).await?;
+            say!("{host} is draining. Keep it up until `quorumwatch pool status --wait 3600` succeeds.")?;
+        }
+        Ok(())
+    }
+
+    async fn pin(&mut self, cell: Name, slot: usize, host: Option<Name>) -> Result<()> {
+        self.layout.cell(&cell)?;
+        if let Some(host) = &host {
+            let zone = self.layout.slots[slot].zone.clone();
+            ensure!(
+                self.layout.host(host)?.zone == zone,
+                "slot {slot} stays in zone {zone}, and {host} is not in it"
+            );
+            let is_fit =
+                |seen: &pool::CellView| seen.slots[slot].host == *host || seen.standbys.contains(host);
+            ensure!(
+                self.overview().await?.cells.iter().any(|seen| seen.name == cell && is_fit(seen)),
+                "{host} is no standby for {cell}. It must be up, have room, hold no other slot of the cell, and have \
+                 its bundles: add it to the cell's `hosts` in pool.toml, and run `pool renew`"
+            );
+        }
+        let pin = host.map(|host| Pin { cell: cell.clone(), slot, host });
+        let change = |orders: &mut pool::Orders| {
+            orders.pins.retain(|pin| (&pin.cell, pin.slot) != (&cell, slot));
+            orders.pins.extend(pin.clone());
+        };
+        self.etcd.change_orders(change).await?;
+        match &pin {
+            Some(Pin { host, .. }) => {
+                say!("Slot {slot} of {cell} goes to {host}, and stays until `--cancel`.")?
+            }
+            None => say!("The placer may move slot {slot} of {cell} again.")?,
+        };
+        Ok(())
+    }
+
+    /// It goes on only while this command runs.
+    async fn upgrade(&mut self, wait: u32) -> Result<()> {
+        sleep(NOTICE_WITHIN).await;
+        let (mut left, mut progress_at) = (0, Instant::now());
+        loop {
+            self.etcd.keep_upgrading().await?;
+            let overview = self.overview().await?;
+            ensure!(!overview.paused, "the pool is paused");
+            let slots = || overview.cells.iter().flat_map(|cell| &cell.slots);
+            let outdated = slots().filter(|slot| slot.outdated).count();
+            let all_report =
+                overview.hosts.iter().all(|host| host.state == HostState::Up || host.replicas == 0);
+            if outdated == 0 && all_report && slots().all(|slot| slot.ready) {
+                return Ok(say!("Every replica runs what is installed on its host.").map(drop)?);
+            }
+            if std::mem::replace(&mut left, outdated) != outdated {
+                progress_at = Instant::now();
+                say!("{} to restart.", count(left as u64, "replica"))?;
+            }
+            ensure!(
+                progress_at.elapsed().as_secs() < wait.into(),
+                "the upgrade has stalled, and is stopped. `quorumwatch pool status` and the agents' logs say why"
+            );
+            sleep(ASK_EVERY).await;
+        }
+    }
+}

@@ -1,0 +1,99 @@
+"""The operator adds a cell, upgrades, adopts a cluster and tries a pool out."""
+
+import json
+import re
+import signal
+import subprocess
+import urllib.request
+from contextlib import ExitStack
+
+from faults.rig.cluster import ALL, PROGRAM, Cluster
+from faults.rig.pool import WAIT, Node, Pool, end_group, run, succeed
+from faults.rig.verdict import require
+from faults.rig.waiting import PATIENCE, until
+
+
+def test_a_new_cell_takes_nodes_only_once_every_replica_lists_it(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup).start(hosts=5, cells=1)
+    pool.must("pool", "pause")
+    pool.offline("pool", "cell", "add")
+    for early in (("pool", "bootstrap"), ("bootstrap", "--cell", "cell1")):
+        require("do not know of every cell" in pool.command(*early, "--wait", "2").stderr, "born too early")
+    require("cell0" in pool.offline("node", "add", "alice"), "a node went to the unborn cell")
+
+    pool.must("pool", "pause", "--cancel")
+    pool.must("pool", "bootstrap", "--wait", WAIT)
+    require(pool.slots("siblings") == [(2,)] * 10, "a replica lacks the sibling")
+    require("cell1" in pool.offline("node", "add", "bob"), "the emptier cell was passed over")
+    require("has a node of that name" in run("node", "add", "bob", "--dir", pool.home).stderr, "named twice")
+    require("give --cell" in pool.command("status").stderr, "no advice to name a cell")
+    pool.must("status", "--cell", "cell1", "--wait", WAIT)
+
+    targets = json.loads(pool.page("/targets"))
+    require([group["labels"]["cluster"] for group in targets] == ["cell0"] * 5 + ["cell1"] * 5, str(targets))
+    for group in targets:
+        with urllib.request.urlopen(f"http://{group['targets'][0]}/metrics") as page:
+            require(b"quorumwatch_trusted 1" in page.read(), f"{group} is no replica")
+    pool.judge()
+
+
+def test_an_upgrade_restarts_one_replica_at_a_time_and_none_for_a_broken_program(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup).start(hosts=5, cells=1)
+    before, program = pool.slots("pid"), (pool.folder / "server").read_text()
+    pool.install("exit 1")
+    require("stalled" in pool.command("pool", "upgrade", "--wait", "3").stderr, "a broken upgrade succeeded")
+    require(pool.slots("pid") == before, "a replica was stopped for a program that cannot start")
+
+    # Each start notes how many replicas serve at that moment.
+    status = f"'{PROGRAM}' status --json --cell cell0 --dir {pool.home}/operator >>{pool.folder}/starts"
+    pool.install(f'case "$*" in *--check) ;; *) {status} ;; esac\n{program}')
+    pool.must("pool", "upgrade", "--wait", WAIT)
+    starts = [json.loads(line)["replicas"] for line in (pool.folder / "starts").read_text().splitlines()]
+    trusted = [sum(replica["state"] == "trusted" for replica in replicas) for replicas in starts]
+    require(trusted == [4] * 5, f"the starts saw {trusted} trusted replicas")
+    pool.judge()
+
+
+def test_an_adopted_cluster_keeps_its_stores_and_its_node_follows_a_move(cleanup: ExitStack) -> None:
+    cluster = Cluster(cleanup)
+    pool = Pool(cleanup, cluster.chain)
+    pool.nodes = [Node(cluster)]
+    hosts = [
+        pool.host_table(host).replace(
+            "address =", f'first_port = {9800 + 10 * host}\naddress = "127.0.0.1"\nlisten ='
+        )
+        for host in ALL
+    ]
+    pool.init([*hosts, pool.host_table(5)], cells=0)
+    pool.offline("pool", "adopt", cluster.folder, "--installed", cluster.folder)
+    for replica in ALL:
+        cluster.kill(replica)
+        cluster.wait_until_ready()
+    pool.settle()
+    require(not list(pool.folder.glob("host*/data/*/store")), "a store was made anew")
+    require("is cell0 already" in run("pool", "adopt", cluster.folder, "--dir", pool.home).stderr, "twice")
+
+    pool.must("pool", "drain", "host0")
+    pool.settle()
+    require(pool.slots("host", "generation")[0] == ("host5", 1), "the adopted replica has not moved")
+    pool.judge()
+
+
+def test_one_command_starts_a_pool_and_its_advice_works(cleanup: ExitStack) -> None:
+    command = [PROGRAM, "pool", "up", "--hosts", "6", "--cells", "1"]
+    up = subprocess.Popen(command, stdout=subprocess.PIPE, process_group=0)
+    cleanup.callback(end_group, up)
+    assert up.stdout
+    said = ""
+    while "Ctrl-C" not in said:
+        line = up.stdout.readline().decode()
+        assert line, said
+        said += line
+    drain, status, cell_status, _ = (
+        line.split() for line in re.findall(r"^  quorumwatch (.*)", said, re.MULTILINE)
+    )
+    succeed(*cell_status)
+    succeed(*drain)
+    until(lambda: re.search(r"host0 +a +drained", succeed(*status)), "the drain")
+    up.send_signal(signal.SIGINT)
+    require(up.wait(PATIENCE) == 0 and "cannot read" in run(*status).stderr, "it has not cleaned up")

@@ -1,0 +1,88 @@
+"""A pool's hosts come, go and fail, while every cell takes updates."""
+
+import signal
+import time
+from contextlib import ExitStack
+
+from faults.rig.pool import REPAIR_AFTER, Pool, succeed
+from faults.rig.verdict import require
+from faults.rig.waiting import until
+
+
+def test_new_hosts_take_their_share_and_a_drained_one_is_emptied(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup).start(hosts=5, cells=2, keep_old_stores=3)
+    pool.add_host(5)
+    pool.add_host(9)
+    until(lambda: pool.loads(5, 9) == [1, 1], "the spreading")
+    pool.settle()
+    require(sorted(pool.loads(0, 1, 5)) == [1, 1, 2] and pool.loads(4, 9) == [1, 1], "a zone is uneven")
+
+    pool.must("pool", "drain", "host4")
+    pool.settle()
+    require(pool.loads(4, 9) == [0, 2], "the drained host is not empty")
+    until(lambda: not list(pool.data(4).glob("*/store")), "the old stores to go")
+    pool.judge()
+
+
+def test_destroyed_hosts_are_made_good_with_no_operator(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup).start(hosts=8, cells=1)
+    pool.destroy(0)
+    pool.destroy(2)
+    until(lambda: pool.loads(0, 2) == [0, 0], "both repairs")
+    pool.settle()
+    require(pool.status()["cells"][0]["lacks_standby"] == ["a"], "the used standby is not reported")
+    require('lacks_standby{cluster="cell0",zone="a"} 1' in pool.page("/metrics"), "nor is it a metric")
+    pool.offline("pool", "renew")
+    until(lambda: not pool.status()["cells"][0]["lacks_standby"], "the new standby")
+    pool.judge()
+
+
+def test_hosts_that_were_given_up_retire_their_replicas_when_they_return(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup).start(hosts=8, cells=1)
+    pool.signal(0, signal.SIGSTOP)
+    pool.power_off(2)
+    until(lambda: pool.loads(0, 2) == [0, 0], "both repairs")
+    pool.settle()
+    successors = pool.slots("host", "generation", "pid")
+
+    pool.signal(0, signal.SIGCONT)
+    pool.start_agents(2)
+    until(lambda: sum(host["old_stores"] for host in pool.status()["hosts"]) == 2, "both to be retired")
+    pool.settle()
+    require(pool.slots("host", "generation", "pid") == successors, "an old replica has unseated a new one")
+    require(all(list(pool.data(host).glob("*/store/log")) for host in (0, 2)), "an old store went early")
+    pool.judge()
+
+
+def test_nothing_moves_while_a_zone_is_down(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup).start(hosts=6, cells=1)
+    pool.end("host4")
+    until(lambda: pool.status()["zones_down"] == ["c"], "the zone to be missed")
+    pool.destroy(0)
+    until(lambda: pool.status()["cells"][0]["waits"] == "zone_down", "the repair to be due")
+    time.sleep(REPAIR_AFTER)
+    pool.serves()
+    require(not list(pool.data(5).glob("cell*")), "a replica was started while a zone was down")
+
+    pool.start_agents(4)
+    until(lambda: pool.loads(0, 5) == [0, 1], "the repair")
+    pool.settle()
+    pool.judge()
+
+
+def test_a_blackout_that_destroys_a_host_waits_for_the_operator(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup).start(hosts=6, cells=1)
+    pool.nodes[0].rest()
+    pool.power_off(*range(6))
+    pool.destroy(0)
+    pool.start_agents(*range(1, 6))
+    until(lambda: pool.status()["cells"][0]["waits"] == "too_few_ready", "the repair to be due")
+    require(not list(pool.data(5).glob("cell*")), "a replica was started with no majority")
+
+    advice = succeed("pool", "place", "cell0.0.1", "--dir", pool.home / "hosts" / "host5")
+    until(lambda: pool.command(*advice.split("`")[1].split()[1:], "--yes").returncode == 0, "admit")
+    until(lambda: pool.nodes[0].cluster.status()["awaiting_replace"], "the cell to ask for the word")
+    pool.must("replace", "0", "--yes", "--cell", "cell0")
+    pool.settle()
+    pool.nodes[0].resume()
+    pool.judge()
