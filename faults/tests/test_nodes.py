@@ -67,6 +67,8 @@ def test_busy_nodes_close_at_their_last_states_after_a_lost_disk_and_a_blackout(
     for channel in opened:
         require(cluster.offers_claim(channel.funding), "a close was not sent")
         require(not channel.revoked_and_sent(), "a revoked commitment was sent")
+    cost = cluster.command("close", "--dry-run", f"{Channel(cluster).id:016x}").stderr
+    require("6 closes under way" in cost, f"the other nodes' closes are not counted: {cost}")
     for node, listener in zip(nodes, listeners, strict=True):
         own = {channel.id for channel in opened if channel.cluster is node}
         within(PATIENCE, lambda: len(listener.of_kind("frozen")) >= 2)  # noqa: B023
@@ -148,8 +150,11 @@ def test_restored_stores_sweep_an_added_nodes_channel_that_they_never_knew(clust
     paris = cluster.add_node("paris")
     back_up_all(cluster)
     until(paris.writer.new_channel, "its links")
-    lost = Channel(paris)
-    restore_all(cluster)
-    balance = peer_closes(lost)
+    early, late = channels(paris, 2)
+    cluster.kill(*ALL)
+    balances = [peer_closes(early)]
+    restore_all(cluster, blocks=200)
+    cluster.wait_until_ready()
+    balances.append(peer_closes(late))
     cluster.chain.mine(5)
-    require(cluster.offers_claim(balance), "its balance is not swept")
+    require(all(map(cluster.offers_claim, balances)), "a balance is not swept")

@@ -46,6 +46,7 @@ impl Replica {
             chain.alarms.clear();
         }
         chain.alarms.extend(self.settings.differences.iter().cloned().chain(lasting));
+        let own_values = asker.map(|node| core.image.values.use_of(node));
         Status {
             replica: core.index,
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
@@ -58,8 +59,8 @@ impl Replica {
             frozen: census.frozen,
             pruned: census.pruned,
             updates_saved: census.updates_saved,
-            values: core.image.values.in_use(),
-            value_bytes: core.image.values.bytes(),
+            values: own_values.map_or(core.image.values.in_use(), |own| own.in_use),
+            value_bytes: own_values.map_or(core.image.values.bytes(), |own| own.bytes),
             value_quota_percent: super::values::highest_percent_of_quota(core),
             lag_ms: self.catch_up.current_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
             live_peers: self.live_peers(now),

@@ -19,7 +19,6 @@ use lightning::{
     types::payment::{PaymentHash, PaymentPreimage},
     util::{errors::APIError, wakers::Future},
 };
-use wire::ClusterId;
 
 use crate::{
     CappedFees, ChannelHandler, ClusterStore, EarlierSigner, GuardedSigner, Notice, PeerGate, StartError,
@@ -30,7 +29,7 @@ use crate::{
     desk::Desk,
     directory::Directory,
     durability,
-    home::Home,
+    home::{Home, Place},
     keys::{KEYLESS, KeyPool},
     ledger::{CloseWish, Ledger},
     migration,
@@ -52,7 +51,7 @@ pub struct Guard {
     pub(crate) desk: Arc<Desk>,
     keys: KeyPool,
     sweep: ShutdownScript,
-    cluster: ClusterId,
+    place: Place,
     /// `None` if the node has another cluster's guard.
     home: OnceLock<Option<Home>>,
     compared: Once,
@@ -97,7 +96,7 @@ impl Guard {
             desk,
             keys,
             sweep,
-            cluster: config.identity.cluster,
+            place: (config.identity.cluster, config.identity.member),
             home: OnceLock::new(),
             compared: Once::new(),
             adoption,
@@ -134,7 +133,7 @@ impl Guard {
     pub fn process(&self, manager: &impl AChannelManager) -> Vec<Notice> {
         let cm = manager.get_cm();
         let alarm = |text| self.desk.news.tell(Notice::Alarm { text });
-        if self.home.get_or_init(|| Home::claim(manager, self.cluster).map_err(alarm).ok()).is_none() {
+        if self.home.get_or_init(|| Home::claim(manager, self.place).map_err(alarm).ok()).is_none() {
             let notices = self.desk.news.take().notices.into_iter().map(|(notice, _)| notice);
             return notices.filter(|notice| matches!(notice, Notice::Alarm { .. })).collect();
         }

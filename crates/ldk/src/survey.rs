@@ -51,7 +51,7 @@ async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Ar
     let (record, points) = tokio::join!(cluster.insist(|writer| writer.read(id)), points);
     let mut record = match record {
         Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => {
-            Arc::new(Channel::empty(channel::NodeId::FIRST.channel(id)))
+            Arc::new(Channel::empty(cluster.writer.node().channel(id)))
         }
         record => record?,
     };

@@ -110,7 +110,9 @@ impl Directory {
     /// A peer can open a channel that names another's funding output, and update it too. So only the chain says
     /// whose an output is.
     pub async fn find(&self, operator: &Operator, name: ChannelRef) -> anyhow::Result<ChannelId> {
-        let named = self.0.get(&name).with_context(|| format!("the cluster has no channel {name}"))?;
+        let named = self.0.get(&name).with_context(|| {
+            format!("the cluster has no channel {name} for this node, and --node names another")
+        })?;
         if let ChannelRef::Id(id) = name {
             return Ok(id);
         }

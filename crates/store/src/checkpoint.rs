@@ -198,22 +198,25 @@ pub(crate) fn load(
     (position, meta, anchor, added_nodes): Head,
     threads: usize,
 ) -> Result<Loaded> {
-    // No key is as short as a border between two shares.
-    let border = |share: usize| match share {
-        0 => vec![CHANNEL],
-        _ if share == threads => vec![u8::MAX],
-        _ => vec![CHANNEL, (256 * share / threads) as u8],
-    };
-    let shares = parallel::map(threads, &Vec::from_iter(0..threads), |&share| {
+    // A border lacks most of an id, so it is no key. Each node's channels are cut into a part for each thread.
+    let mut borders = Vec::new();
+    for node in iter::once(&NodeId::FIRST).chain(added_nodes.keys()) {
+        let first = channel_key(*node.channels().start());
+        let prefix = &first[..first.len() - size_of::<u64>()];
+        borders.extend((0..threads).map(|part| [prefix, &[(256 * part / threads) as u8]].concat()));
+    }
+    borders.push(vec![u8::MAX]);
+    let parts = Vec::from_iter(borders.windows(2).enumerate().sorted_by_key(|(place, _)| place % threads));
+    let read = parallel::map(threads, &parts, |&(place, ends)| {
         let mut found = Vec::new();
-        records.scan(&border(share), &border(share + 1), Order::Ascending, &mut |key, value| {
+        records.scan(&ends[0], &ends[1], Order::Ascending, &mut |key, value| {
             found.push(decode_record(key, value)?);
             Ok(true)
         })?;
-        Ok(found)
+        Ok((place, found))
     })?;
-    let (image, values) =
-        image_of(meta, added_nodes, get(records, &DAMAGE_KEY, decode)?, shares.into_iter().flatten());
+    let found = read.into_iter().sorted_by_key(|(place, _)| *place).flat_map(|(_, found)| found);
+    let (image, values) = image_of(meta, added_nodes, get(records, &DAMAGE_KEY, decode)?, found);
     Ok(Loaded { position, anchor, head_is_newest: true, image, values, in_doubt: InDoubt::default() })
 }
 

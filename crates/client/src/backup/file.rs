@@ -136,7 +136,9 @@ impl BackupFile {
         let read = format::read(&self.path.clone(), |_, line| {
             match line {
                 Some(Line::Origin(origin)) if origin != self.origin => {
-                    return Err(io::Error::other("it is another cluster's backup, so move it away"));
+                    return Err(io::Error::other(
+                        "it is another cluster's backup, or another node's, so move it away",
+                    ));
                 }
                 Some(Line::Origin(_)) => has_origin = true,
                 Some(line) => {
@@ -151,7 +153,7 @@ impl BackupFile {
         obsolete.iter().for_each(|id| _ = self.held.remove(id));
         let needed = self.held.values().flat_map(|held| [held.funding, held.peer]).flatten().count();
         if damaged > 0 {
-            let aside = self.folder.join(format!("damaged-{}", self.origin.birth));
+            let aside = self.folder.join(self.origin.file_name().replacen(super::FILE_PREFIX, "damaged-", 1));
             fs::copy(&self.path, &aside)?;
             tracing::warn!(lines = damaged, kept_as = ?aside, "the backup was damaged, and is written anew");
         }

@@ -99,7 +99,15 @@ async fn weigh_cost(
     if statuses.iter().any(Status::only_salvages) {
         return Ok(());
     }
-    let Some(cost) = Cost::of(ids, channels, &statuses) else {
+    // Every node's closes draw on the one wallet.
+    let mut channels = channels.to_vec();
+    for (node, view) in super::status::nodes::gather(operator, &statuses).await {
+        if node != operator.node() && view.closing > 0 {
+            let theirs = all_channels(&operator.of_node(node)).await.context("nothing was closed")?;
+            channels.extend(theirs.into_iter().filter(|channel| channel.frozen));
+        }
+    }
+    let Some(cost) = Cost::of(ids, &channels, &statuses) else {
         output::note(
             "The cost is not known, since no replica that answered has read the chain and the fee wallet.",
         );

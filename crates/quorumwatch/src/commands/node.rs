@@ -71,7 +71,7 @@ async fn connect(dir: &Path) -> anyhow::Result<Operator> {
 
 async fn list(dir: &Path, json: bool) -> anyhow::Result<()> {
     let operator = connect(dir).await?;
-    let mut views = nodes::gather(&operator, &operator.status().await).await;
+    let mut views = nodes::gather(&operator, operator.status().await.iter().flatten()).await;
     if views.is_empty() {
         output::note("No replica answers, so only the names are known.");
     }
@@ -112,7 +112,7 @@ async fn remove(dir: &Path, name: NodeName, yes: bool) -> anyhow::Result<()> {
     let decision = Decision::RemoveNode(name.id());
     join_all(quorum::replicas().map(|replica| operator.decide(replica, decision))).await;
     ensure!(
-        nodes::gather(&operator, &operator.status().await)
+        nodes::gather(&operator, operator.status().await.iter().flatten())
             .await
             .get(&name.id())
             .is_some_and(|view| view.is_removed_for_good),

@@ -52,5 +52,7 @@ fn a_node_is_added_shown_and_removed_with_no_restart() {
     ));
     assert_eq!(listed(&site, "paris")["is_removed"], true);
     site.run(&format!("close --node paris {}", theirs[0])).output();
+    site.run("fee-wallet withdraw --yes --replica cluster/replica0 --dir cluster/node")
+        .fails_with("only the operator's");
     first.confirm().wait().unwrap();
 }

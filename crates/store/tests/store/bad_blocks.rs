@@ -206,3 +206,29 @@ fn on_real_files_every_record_outside_the_damage_is_current() {
     }
     assert!(confined >= 10, "{confined}");
 }
+
+#[test]
+fn an_added_nodes_promises_and_channels_outlast_the_log_a_checkpoint_and_a_neighbours_damage() {
+    let (machine, mut store, mut model) = filled();
+    let [paris, lyon] =
+        ["paris", "lyon"].map(|name| channel::NodeId::named(name).channel(channel::ChannelId(5)));
+    for name in [paris, lyon] {
+        let changes =
+            [Change::Promises(name.node, quorum::Promises::REMOVED), traffic::accept(&model.image, name)];
+        store.append(changes.map(|change| model.apply(change))).unwrap();
+    }
+    store.flush().unwrap();
+    machine.power_loss();
+    let mut opened = machine.open().unwrap();
+    assert_eq!((&opened.image.added_nodes, model.image.added_nodes.len()), (&model.image.added_nodes, 2));
+    (0..2).for_each(|_| checkpoint(&mut opened.store, &mut model, 1..30));
+    machine.power_loss();
+    assert!(machine.spoil_record(paris));
+    for _ in 0..2 {
+        let opened = machine.open().unwrap();
+        assert_eq!((lost_by(&opened), &opened.image.added_nodes), (Some(vec![]), &model.image.added_nodes));
+        let damage = opened.image.damage.as_ref().unwrap();
+        assert_eq!([paris, lyon].map(|name| damage.reaches(RecordId::Channel(name))), [true, false]);
+        assert_whole_elsewhere(&opened.image, &model.image);
+    }
+}

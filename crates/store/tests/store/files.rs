@@ -351,3 +351,19 @@ fn no_flipped_bit_in_a_file_s_footer_aborts_a_start() {
         assert_eq!(opened.store.upkeep().status().0.damaged, ["history"]);
     }
 }
+
+#[test]
+fn a_start_on_several_threads_reads_every_nodes_channels_whether_or_not_it_has_a_promise() {
+    let (folders, mut store, mut model) = Folders::filled(10);
+    for node in [1, 7, 1 << 63, u64::MAX].map(channel::NodeId) {
+        if node.0 != 7 {
+            store.append([model.apply(quorum::Change::Promises(node, quorum::Promises::REMOVED))]).unwrap();
+        }
+        for id in [0, 1 << 62, 1 << 63, u64::MAX].map(channel::ChannelId) {
+            store.append([model.apply(traffic::accept(&model.image, node.channel(id)))]).unwrap();
+        }
+    }
+    work(&mut store, &mut model, 50);
+    drop(store);
+    assert_eq!(open(&folders.config).unwrap().image, model.image);
+}

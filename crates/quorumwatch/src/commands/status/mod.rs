@@ -46,7 +46,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (config, operator) = args.bundle.connect().await?;
     let assess = async || {
         let mut statuses = operator.status().await;
-        let nodes = Vec::from_iter(nodes::gather(&operator, &statuses).await.into_values());
+        let nodes = Vec::from_iter(nodes::gather(&operator, statuses.iter().flatten()).await.into_values());
         nodes::judge_by_worst_placed(&mut statuses, &nodes);
         let clocks = vitals::clock_warnings(
             &Vec::from_iter(statuses.iter().flatten()),

@@ -31,9 +31,12 @@ pub struct NodeView {
 }
 
 /// A node's bundle learns only of itself.
-pub async fn gather(operator: &Operator, statuses: &[Option<Status>]) -> BTreeMap<NodeId, NodeView> {
+pub async fn gather(
+    operator: &Operator,
+    answered: impl IntoIterator<Item = &Status>,
+) -> BTreeMap<NodeId, NodeView> {
     // The answer follows a flush, so a hung disk would give none.
-    let able = statuses.iter().flatten().filter(|status| status.birth.is_some() && !status.disk.is_hung);
+    let able = answered.into_iter().filter(|status| status.birth.is_some() && !status.disk.is_hung);
     let asked = Vec::from_iter(able.map(|status| status.replica));
     let answers = join_all(asked.iter().map(|replica| operator.nodes_of(*replica))).await;
     let mut reports = BTreeMap::<_, Vec<_>>::new();
