@@ -12,8 +12,8 @@ from faults.rig.waiting import PATIENCE, until
 
 READ, PROVE, TIP, VERDICT = 9, 33, 14, 32
 CURRENT, NOT_OURS = 0, 1
-# With no birth and no epoch, and with both.
-CLIENTS_HEAD, REPLICAS_HEAD = 62, 90
+# With no birth, node or epoch, and with all three.
+CLIENTS_HEAD, REPLICAS_HEAD = 63, 99
 
 
 def ask(cluster: Cluster, replica: int, request: bytes) -> bytes:
