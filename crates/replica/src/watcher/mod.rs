@@ -73,6 +73,8 @@ impl Watcher {
         let tools = Arc::new(Tools { replica: replica.clone(), history, node, inbox: inbox.clone() });
         let thread = thread::Builder::new().name("watcher".to_owned()).spawn(move || {
             records.into_iter().for_each(|record| engine.changed(record));
+            // This delivers the notices of the start, so the first scan looks for every node's keys.
+            replica.drive(|_, _| ());
             watch(engine, &replica, [&urgent, &routine], &tools);
             drop(running);
         })?;
