@@ -33,6 +33,7 @@ MAX_HTLC_SAT = 40_000
 class Alarm:
     t: float
     replica: int
+    process: int
     text: str
 
     def __str__(self) -> str:
@@ -40,14 +41,15 @@ class Alarm:
 
 
 def check(record: Record, folder: Path, findings: Findings) -> None:
-    logs = [folder / "logs" / f"replica{replica}.log" for replica in sorted(REPLICAS)]
-    if not all(log.exists() for log in logs):
+    name = "process" if record.is_pool else "replica"
+    logs = {who: folder / "logs" / f"{name}{who.process}.log" for who in record.processes}
+    if not all(log.exists() for log in logs.values()):
         findings.figures["alarms"] = "not judged, for want of the replicas' logs"
         return
     start = next(read_lines(folder / "player.json"))["start_unix_ms"]
     alarms = [
-        Alarm(datetime.fromisoformat(stamp).timestamp() * 1000 - start, replica, text)
-        for replica, log in enumerate(logs)
+        Alarm(datetime.fromisoformat(stamp).timestamp() * 1000 - start, who.replica, who.process, text)
+        for who, log in logs.items()
         for stamp, text in WARNING.findall(log.read_text(errors="replace"))
     ]
     findings.checked[Promise.ALARMS] += len(logs)
@@ -62,7 +64,8 @@ def check(record: Record, folder: Path, findings: Findings) -> None:
 
 
 def _had_trusted_majority(record: Record, alarm: Alarm) -> bool:
-    return all(
+    own = record.at_best_for[alarm.process].during(alarm.t - TRUST_PATIENCE_MS, alarm.t)
+    return all(phase.peers(alarm.replica) for phase in own) and all(
         alarm.replica in phase.running and phase.has_majority(REPLICAS - phase.doubted, also=(alarm.replica,))
         for phase in record.at_worst.during(alarm.t - TRUST_PATIENCE_MS, alarm.t)
     )
@@ -107,6 +110,7 @@ def _coins_needed(chain: Chain, t: float) -> int:
     """The most that all claims together can want by `t`, with no further block."""
     record, cheats = chain.record, chain.record.cheats()
     ending = {spend.ch for tx in record.transactions.values() if (spend := record.funding_spend(tx))}
+    ending = {ch for ch in ending if record.cell_of(ch) == record.cell}
     claims = 0
     for ch in ending | {ch for ch in record.requests if record.lines(ch, "close")}:
         stakes = [line["stake"] for line in record.updates(ch) if "stake" in line][-2:]

@@ -5,7 +5,7 @@ import math
 from audit.findings import Findings, Promise
 from audit.htlcs import htlc_due
 from audit.record import FundingSpend, Record, Submission
-from audit.timeline import MAJORITY
+from audit.timeline import MAJORITY, Timeline
 from audit.transaction import ANCHOR_SAT
 
 # A transaction that a majority decided may leave this long after the majority was lost, pauses aside.
@@ -30,7 +30,7 @@ def check(record: Record, findings: Findings) -> None:
     }
     commitments: dict[int, str] = {}
     for submission in record.submissions:
-        if submission.replica is None:
+        if submission.replica is None or submission.process is None:
             continue
         tx = submission.tx
         if spend := record.funding_spend(tx):
@@ -52,23 +52,25 @@ def check(record: Record, findings: Findings) -> None:
             cause = max((first_confirmed.get(txid, -math.inf) for txid in theirs), default=-math.inf)
         if cause > submission.t:
             cause = -math.inf
-        _had_majority(record, submission.replica, submission, cause, findings)
+        _had_majority(
+            record, record.at_best_for[submission.process], submission.replica, submission, cause, findings
+        )
     findings.figures["channels whose commitment a replica submitted"] = len(commitments)
 
 
 def _had_majority(
-    record: Record, replica: int, submission: Submission, cause: float, findings: Findings
+    record: Record, timeline: Timeline, replica: int, submission: Submission, cause: float, findings: Findings
 ) -> None:
     # The chain stamps a transaction when it arrives, which can be after its sender has stopped.
-    sent = record.at_best.last_alive(replica, submission.t)
+    sent = timeline.last_alive(replica, submission.t)
     late = submission.t - sent
     if late > IN_FLIGHT_MS:
         arrival = (submission.tx.txid, "arrived", late, "ms after replica", replica, "stopped")
         findings.holds(Promise.MAJORITY_SENDS, False, *arrival)
         return
-    since = max(cause, record.at_best.running_back(replica, sent, IN_FLIGHT_MS - late))
+    since = max(cause, timeline.running_back(replica, sent, IN_FLIGHT_MS - late))
     is_commitment = record.funding_spend(submission.tx) is not None
-    answers = record.at_best.answers(replica, since, sent, trusted=is_commitment) if since <= sent else 0
+    answers = timeline.answers(replica, since, sent, trusted=is_commitment) if since <= sent else 0
     evidence = ("replica", replica, "sent", submission.tx.txid, "at", submission.t, "with", answers)
     findings.holds(Promise.MAJORITY_SENDS, answers >= MAJORITY, *evidence, "replicas since", since)
 

@@ -5,18 +5,26 @@ import gc
 from collections import Counter
 from pathlib import Path
 
-from audit import alarms, broadcasts, deadlines, stalls, updates
+from audit import alarms, broadcasts, deadlines, placement, stalls, updates
 from audit.findings import Findings, Promise
 from audit.record import Record, read_lines
 
 
 def judge(folder: Path, trace: Path | None = None) -> Findings:
     record, findings = Record(folder), Findings()
-    updates.check(record, findings)
-    stalls.check(record, findings)
-    broadcasts.check(record, findings)
-    deadlines.check(record, findings)
-    alarms.check(record, folder, findings)
+    cells = record.cells()
+    updates.check_secrets(record, findings)
+    for number, cell in enumerate(cells):
+        found = Findings()
+        updates.check(cell, found)
+        stalls.check(cell, found)
+        broadcasts.check(cell, found)
+        deadlines.check(cell, found)
+        alarms.check(cell, folder, found)
+        findings.absorb(found, f"cell {number}: " if record.is_pool else "")
+    if record.is_pool:
+        placement.check(record, cells, findings)
+    findings.figures["faults"] = dict(Counter(fault["op"] for fault in record.faults))
     if trace:
         offered = Counter(event["ch"] for event in read_lines(trace) if event.get("op") == "update")
         for ch, count in offered.items():

@@ -68,7 +68,7 @@ class Chain:
             for outpoint in tx.inputs:
                 del self.spenders[outpoint]
             if spend := self.record.funding_spend(tx):
-                del self.closes[spend.ch]
+                self.closes.pop(spend.ch, None)
         self._reorg_blocks_left = (self._reorg_blocks_left or 1) + 1
 
     def connect(self, block: Block) -> None:
@@ -76,7 +76,7 @@ class Chain:
         for tx in transactions:
             self.position[tx.txid] = len(self.links)
             self.spenders |= dict.fromkeys(tx.inputs, tx)
-            if spend := self.record.funding_spend(tx):
+            if (spend := self.record.funding_spend(tx)) and self.record.cell_of(spend.ch) == self.record.cell:
                 self.closes[spend.ch] = tx
         is_full = sum(tx.weight for tx in transactions) >= FULL_WEIGHT
         for_claims, for_closes, for_orders = (
@@ -256,7 +256,8 @@ def _balances_swept(chain: Chain, findings: Findings) -> None:
 
 
 def _second_stages_swept(chain: Chain, findings: Findings) -> None:
-    for txid in chain.position.keys() & chain.record.ours:
+    sent = {submission.tx.txid for submission in chain.record.submissions if submission.replica is not None}
+    for txid in chain.position.keys() & sent:
         for index in chain.record.second_stage_outputs(chain.record.transactions[txid]):
             swept = (txid, index) in chain.spenders
             findings.holds(Promise.PAID, swept, "output", index, "of our HTLC transaction", txid, "was left")

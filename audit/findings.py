@@ -25,6 +25,7 @@ class Promise(Enum):
     BUDGET = "a penalty pays no more than its budget"
     CARRIED_OUT = "a channel that was reported closing is closed"
     ALARMS = "an alarm about an unknown close or fee coins is true"
+    PLACED = "a pool places, repairs and retires its replicas by itself"
     ONE_WRITER = "an earlier writer gets nothing for a request sent after a later one connected"
     ONE_VERSION = "a stale or second node gets nothing for a number that is behind"
     REFUSED = "a refused request changed nothing"
@@ -45,6 +46,13 @@ class Findings:
         self.checked[promise] += 1
         if not condition:
             self.broken[promise].append(" ".join(map(str, evidence)))
+
+    def absorb(self, other: "Findings", label: str) -> None:
+        self.checked += other.checked
+        for ours, theirs in [(self.broken, other.broken), (self.stalled, other.stalled)]:
+            for promise, lines in theirs.items():
+                ours[promise] += [label + line for line in lines]
+        self.figures |= {label + name: figure for name, figure in other.figures.items()}
 
     def __str__(self) -> str:
         lines = []

@@ -10,11 +10,13 @@ import random
 from dataclasses import dataclass
 from typing import Any
 
+from audit.pool_storm import PoolStorm
 from audit.timeline import REPLICAS, Timeline
 
 CALM_MS = 4000.0
 LAST_BLOCKS = 9
 MAX_BAD_DISKS = 2
+REPAIR_AFTER_S = 4
 Event = dict[str, Any]
 
 
@@ -34,6 +36,9 @@ class Shape:
     mempools: bool = False
     nodes: int = 1
     first_node_channels: int = 0
+    # With any cells, the trace is for a pool.
+    cells: int = 0
+    hosts: int = 5
 
     @property
     def end_ms(self) -> float:
@@ -239,7 +244,12 @@ class Storm:
 
 def generate(seed: int, shape: Shape, has_outside_faults: bool = False) -> list[Event]:
     dice = random.Random(seed)
-    faults = Storm(dice, shape).draw(gap_ms=2500 if shape.siege else dice.choice([400, 900, 2000]))
+    header = {"trace": 1, "channels": shape.channels, "seed": seed, "nodes": shape.nodes}
+    header["first_node_channels"] = shape.first_node_channels
+    if shape.cells:
+        header |= {"cells": shape.cells, "hosts": shape.hosts, "repair_after_s": REPAIR_AFTER_S}
+    storm = PoolStorm(dice, header, shape.storm_ms) if shape.cells else Storm(dice, shape)
+    faults = storm.draw(gap_ms=2500 if shape.siege else dice.choice([400, 900, 2000]))
     if has_outside_faults:
         faults = [fault for fault in faults if fault["op"] == "restart_client"]
     ends = endings(dice, shape, faults)
@@ -247,8 +257,6 @@ def generate(seed: int, shape: Shape, has_outside_faults: bool = False) -> list[
     events = faults + traffic(dice, shape, ends) + ends + chain(dice, shape)
     events += bitcoin_nodes(dice, shape) if shape.mempools else []
     events.sort(key=lambda event: event["t"])
-    header = {"trace": 1, "channels": shape.channels, "seed": seed, "nodes": shape.nodes}
-    header["first_node_channels"] = shape.first_node_channels
     return [header, *(event | {"t": round(event["t"], 3)} for event in events)]
 
 
@@ -264,6 +272,8 @@ def main() -> None:
     parser.add_argument("--mempools", action="store_true", help="a Bitcoin node for each replica")
     parser.add_argument("--nodes", type=int, default=1, help="writers that share the channels")
     parser.add_argument("--first-node-channels", type=int, default=0, help="so many are all node 0's")
+    parser.add_argument("--cells", type=int, default=0, help="makes the trace for a pool")
+    parser.add_argument("--hosts", type=int, default=8, help="of that pool, at the start")
     args = parser.parse_args()
     size = (args.channels, args.rate, args.seconds * 1000, args.block_ms, args.scale)
     shape = Shape(
@@ -272,6 +282,8 @@ def main() -> None:
         mempools=args.mempools,
         nodes=args.nodes,
         first_node_channels=args.first_node_channels,
+        cells=args.cells,
+        hosts=args.hosts,
     )
     print("\n".join(map(json.dumps, generate(args.seed, shape))))
 

@@ -1,5 +1,6 @@
 """Loads the raw record of a run."""
 
+import copy
 import json
 from bisect import bisect_right
 from collections import defaultdict
@@ -9,6 +10,7 @@ from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
 
+from audit.pool import Pool, Process
 from audit.timeline import Phase, Timeline
 from audit.transaction import Outpoint, Transaction, decode
 
@@ -35,6 +37,8 @@ class Submission:
     replica: int | None
     tx: Transaction
     accepted: bool
+    # In a pool. Otherwise a replica is the process of its number.
+    process: int | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,6 +57,8 @@ class FundingSpend:
 
 
 class Record:
+    """The whole run, with the timelines and the wallet of cell 0. A cluster with no pool is that cell."""
+
     def __init__(self, folder: Path) -> None:
         self.funding: dict[Outpoint, tuple[int, int]] = {}
         for line in read_lines(folder / "channels.jsonl"):
@@ -63,6 +69,7 @@ class Record:
             self.requests[line["ch"]].append(line)
         for lines in self.requests.values():
             lines.sort(key=lambda line: (line["done"], line.get("state", 0)))
+        self._all_requests = self.requests
 
         self.submissions: list[Submission] = []
         self.blocks: list[Block] = []
@@ -79,13 +86,49 @@ class Record:
         self.nodes: int = self.header.get("nodes", 1)
 
         self.faults = list(read_lines(folder / "faults.jsonl"))
-        self.at_best = Timeline(self.faults, True, self.header.get("exclude_after_s"))
-        self.at_worst = Timeline(self.faults, False, self.header.get("exclude_after_s"))
+        self.is_pool = bool(self.header.keys() & {"cells", "hosts", "repair_after_s"})
+        self._placement = list(read_lines(folder / "placement.jsonl")) if self.is_pool else []
+        self._coins = list(read_lines(coins)) if coins.exists() else []
+        self._enter(0)
+
+    def pool(self) -> Pool:
+        return Pool(self.header, self.faults, self._placement)
+
+    def cells(self) -> list["Record"]:
+        """Each has its own requests and broadcasts, and shares the chain."""
+        if not self.is_pool:
+            return [self]
+        cells = [copy.copy(self) for _ in range(self.header.get("cells", 1))]
+        processes = self.pool().processes
+        for number, cell in enumerate(cells):
+            cell._enter(number)
+            cell.requests = {ch: lines for ch, lines in self.requests.items() if self.cell_of(ch) == number}
+            cell.submissions = [
+                sent
+                for sent in self.submissions
+                if sent.process is None or processes[sent.process].cell == number
+            ]
+        return cells
+
+    def _enter(self, cell: int) -> None:
+        self.cell, exclude_after_s = cell, self.header.get("exclude_after_s")
+        faults = self.pool().retell(cell) if self.is_pool else self.faults
+        self.at_best = Timeline(faults, True, exclude_after_s)
+        self.at_worst = Timeline(faults, False, exclude_after_s)
+        self.processes = [Process(replica, cell, replica, replica) for replica in range(5)]
+        # The hopeful timeline as each process met it.
+        self.at_best_for = dict.fromkeys(range(5), self.at_best)
+        if self.is_pool:
+            self.processes = [who for who in self.pool().processes.values() if who.cell == cell]
+            self.at_best_for = {
+                who.process: Timeline(self.pool().retell(cell, who), True, exclude_after_s)
+                for who in self.processes
+            }
         # For each node, the stretches in which one writer of its own had a trusted majority.
         able = self.at_worst.spells(Phase.can_save)
         self.writer_spells = [self._between_restarts(node, able) for node in range(self.nodes)]
 
-        wallet = list(read_lines(coins)) if coins.exists() else []
+        wallet = [coin for coin in self._coins if coin.get("cell", 0) == cell]
         self.fee_scripts = {coin["script"] for coin in wallet}
         self.fee_coins: dict[Outpoint, int] = {_outpoint(coin["outpoint"]): coin["sat"] for coin in wallet}
 
@@ -107,7 +150,8 @@ class Record:
             if line["hex"] not in decoded:
                 decoded[line["hex"]] = decode(bytes.fromhex(line["hex"]))
             replica = None if line["from"] == "counterparty" else int(line["from"].removeprefix("replica"))
-            self.submissions.append(Submission(line["t"], replica, decoded[line["hex"]], line["accepted"]))
+            tx, process = decoded[line["hex"]], line.get("process", replica)
+            self.submissions.append(Submission(line["t"], replica, tx, line["accepted"], process))
 
     def funding_spend(self, tx: Transaction) -> FundingSpend | None:
         for outpoint in tx.inputs:
@@ -119,8 +163,11 @@ class Record:
     def node_of(self, ch: int) -> int:
         return 0 if ch < self.header.get("first_node_channels", 0) else ch % self.nodes
 
+    def cell_of(self, ch: int) -> int:
+        return self.node_of(ch) % int(self.header.get("cells", 1))
+
     def lines(self, ch: int, *ops: str) -> list[Line]:
-        return [line for line in self.requests.get(ch, []) if line["op"] in ops]
+        return [line for line in self._all_requests.get(ch, []) if line["op"] in ops]
 
     def updates(self, ch: int) -> list[Line]:
         return self.lines(ch, "update", "resolve")
@@ -158,7 +205,7 @@ class Record:
         cheats = {}
         for txid, tx in self.transactions.items():
             spend = self.funding_spend(tx)
-            if not spend or spend.number is None or txid in self.ours:
+            if not spend or spend.number is None or txid in self.ours or self.cell_of(spend.ch) != self.cell:
                 continue
             # Their commitment n is signed only in a step that revokes n - 2. A fact may bring the secret sooner.
             times = [save["done"] for save in self.saves(spend.ch) if save["state"] == spend.number + 2]

@@ -14,11 +14,15 @@ from audit.transaction import child_secret, parent_secret_number
 NOTABLE_WAIT_MS = 100.0
 
 
-def check(record: Record, findings: Findings) -> None:
+def check_secrets(record: Record, findings: Findings) -> None:
     owners: dict[str, int] = {}
     for ch in record.requests:
+        _secrets(ch, record.saves(ch), owners, findings)
+
+
+def check(record: Record, findings: Findings) -> None:
+    for ch in record.requests:
         saves = record.saves(ch)
-        _secrets(ch, saves, owners, findings)
         _order(ch, saves, findings)
         _majority(record, ch, saves, findings)
         _kept(record, ch, saves, findings)
@@ -30,7 +34,6 @@ def check(record: Record, findings: Findings) -> None:
 
     lines = [line for lines in record.requests.values() for line in lines]
     findings.figures["requests"] = dict(Counter(f"{line['op']} {line['result']}" for line in lines))
-    findings.figures["faults"] = dict(Counter(fault["op"] for fault in record.faults))
     findings.figures["longest wait with a majority (ms, channel, end)"] = _longest_stall(record)
 
 

@@ -84,6 +84,10 @@ class Sample:
         self.feerates: list[Line] = []
         self.fee_coins = 10
         self.header: Line = {}
+        self.placement: list[Line] = []
+        self.moves_awaited: list[float] = []
+        # In a pool, the process behind each sender.
+        self.processes: dict[str, int] = {}
         self.alarms: list[tuple[float, str]] = []
         self.submitted = [(1010, "replica0", OURS), (1010, "counterparty", CHEAT)]
         self.submitted += [(2010, "replica1", PENALTY), (2010, "replica1", OUR_SWEEP)]
@@ -100,6 +104,7 @@ class Sample:
         """A block of None is a disconnection."""
         lines: list[Line] = [
             {"event": "submit", "t": t, "from": sender, "hex": raw, "accepted": False}
+            | ({"process": self.processes[sender]} if sender in self.processes else {})
             for t, sender, raw in self.submitted
         ]
         height = 200
@@ -120,11 +125,12 @@ class Sample:
     def judged(self, folder: Path) -> Findings:
         channels = [{"ch": ch, "funding": f"{ch:064x}:0", "obscure": OBSCURE} for ch in range(3)]
         files = {"channels": channels, "client": self.client, "chain": self._chain(), "faults": self.faults}
+        files["placement"] = self.placement
         coin: Line = {"sat": 250_000, "script": WALLET.hex()}
         files["coins"] = [coin | {"outpoint": f"{'f' * 64}:{vout}"} for vout in range(self.fee_coins)]
         for name, lines in files.items():
             (folder / f"{name}.jsonl").write_text("\n".join(map(json.dumps, lines)))
         run = {"sweep_script": SWEEP.hex(), "settled": True, "feerates": self.feerates, "header": self.header}
-        (folder / "run.json").write_text(json.dumps(run))
+        (folder / "run.json").write_text(json.dumps(run | {"moves_awaited": self.moves_awaited}))
         self._write_logs(folder)
         return judge(folder)

@@ -1,4 +1,4 @@
-//! A whole quorumwatch cluster on one machine, and the player that runs traces against a cluster.
+//! A whole quorumwatch cluster or pool on one machine, and the player that runs traces against a cluster.
 //!
 //! ```no_run
 //! use quorumwatch_lab::{Cluster, ClusterOptions};
@@ -13,10 +13,13 @@
 
 mod cluster;
 mod play;
+mod pool;
+mod rig;
 mod wallet;
 
 pub use cluster::{Cluster, ClusterOptions, Janitor, Ports, Process, fee_script, is_ready};
 pub use play::{News, Pulse, Replay, ReplayOptions, Target};
+pub use rig::{Rig, Struck};
 pub use wallet::top_up;
 
 use std::time::{Duration, Instant};

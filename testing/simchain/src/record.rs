@@ -37,7 +37,14 @@ impl Record {
     }
 
     pub fn submit(&mut self, from: &str, hex: String, reason: Option<String>) -> io::Result<()> {
-        self.append(&Event::Submit { t: now(), from: from.into(), hex, accepted: reason.is_none(), reason })
+        self.append(&Event::Submit {
+            process: None,
+            t: now(),
+            from: from.into(),
+            hex,
+            accepted: reason.is_none(),
+            reason,
+        })
     }
 
     pub fn connect(&mut self, height: u32, block: &Block) -> io::Result<()> {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 
 use crate::NodeChange;
 
@@ -111,16 +111,65 @@ pub enum Op {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         node: Option<u32>,
     },
+
+    ControlOff,
+    ControlOn,
+    /// Any line with `host`.
+    #[serde(skip)]
+    OnHost {
+        host: u8,
+        op: HostOp,
+    },
+    /// A replica's fault with `cell`. Without that field it strikes cell 0.
+    #[serde(skip)]
+    InCell {
+        cell: u8,
+        op: Box<Op>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HostOp {
+    Kill,
+    Start,
+    PowerOff,
+    Pause,
+    Resume,
+    Wipe,
+    ChainOff,
+    ChainOn,
+    Destroy,
+    AddHost,
+    Drain,
 }
 
 impl Op {
     /// From a line's fields other than `t`. One that the operation does not take is an error.
-    pub(crate) fn from_fields(fields: Map<String, Value>) -> serde_json::Result<Self> {
+    pub(crate) fn from_fields(mut fields: Map<String, Value>) -> serde_json::Result<Self> {
+        use serde_json::Error;
+        let name = fields.get("op").ok_or_else(|| Error::missing_field("op"))?;
+        if fields.contains_key("host") || matches!(name.as_str(), Some("destroy" | "add_host" | "drain")) {
+            #[derive(Deserialize)]
+            #[serde(deny_unknown_fields)]
+            struct OnHost {
+                op: HostOp,
+                host: u8,
+            }
+            return OnHost::deserialize(&fields).map(|OnHost { op, host }| Op::OnHost { host, op });
+        }
+        let cell = fields.remove("cell").map(u8::deserialize).transpose()?;
         let op = Self::deserialize(&fields)?;
-        match fields.keys().find(|name| *name != "op") {
-            // Serde lets a variant with no fields have any.
-            Some(name) if op == Op::Heal => Err(serde_json::Error::unknown_field(name, &[])),
-            _ => Ok(op),
+        // Serde lets a variant with no fields have any.
+        if let (Op::Heal | Op::ControlOff | Op::ControlOn, Some(name)) =
+            (&op, fields.keys().find(|name| *name != "op"))
+        {
+            return Err(Error::unknown_field(name, &[]));
+        }
+        match cell {
+            None => Ok(op),
+            Some(cell) if op.replica().is_some() => Ok(Op::InCell { cell, op: op.into() }),
+            Some(_) => Err(Error::custom("unknown field `cell`, which only a replica's fault takes")),
         }
     }
 }
@@ -133,7 +182,15 @@ impl<'de> Deserialize<'de> for Op {
 
 impl Serialize for Op {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Self::serialize(self, serializer)
+        match self {
+            Op::OnHost { host, op } => json!({"op": op, "host": host}).serialize(serializer),
+            Op::InCell { cell, op } => {
+                let mut fields = json!(op);
+                fields["cell"] = json!(cell);
+                fields.serialize(serializer)
+            }
+            _ => Self::serialize(self, serializer),
+        }
     }
 }
 
@@ -152,12 +209,27 @@ fn default_floor() -> f64 {
 impl Op {
     /// Whether this belongs in `faults.jsonl`.
     pub fn is_fault(&self) -> bool {
-        self.replica().is_some() || matches!(self, Op::Partition { .. } | Op::Heal | Op::RestartClient { .. })
+        self.replica().is_some()
+            || self.needs_pool()
+            || matches!(self, Op::Partition { .. } | Op::Heal | Op::RestartClient { .. })
+    }
+
+    pub fn needs_pool(&self) -> bool {
+        match self {
+            Op::OnHost { .. } | Op::InCell { cell: 1.., .. } | Op::ControlOff | Op::ControlOn => true,
+            Op::Partition { sides, .. } => sides.concat().contains(&Party::Control),
+            _ => false,
+        }
+    }
+
+    /// The cell that a replica's fault strikes, and the fault without it.
+    pub fn in_cell(&self) -> (u8, &Op) {
+        if let Op::InCell { cell, op } = self { (*cell, op) } else { (0, self) }
     }
 
     /// The replica that a fault hits, if it hits just one.
     pub fn replica(&self) -> Option<u8> {
-        match *self {
+        match *self.in_cell().1 {
             Op::Kill { replica }
             | Op::Start { replica }
             | Op::PowerOff { replica }
@@ -170,6 +242,11 @@ impl Op {
             | Op::ChainOn { replica } => Some(replica),
             _ => None,
         }
+    }
+
+    /// A replica's fault, if a host can have the same.
+    pub fn as_on_host(&self) -> Option<HostOp> {
+        self.replica().and_then(|_| HostOp::deserialize(&json!(self)["op"]).ok())
     }
 
     /// The channels that a traffic event names.
@@ -198,6 +275,8 @@ impl fmt::Display for Op {
                 let sides: Vec<_> = sides.iter().map(names).collect();
                 write!(f, " {}{}", sides.join(" | "), if *one_way { " (one way)" } else { "" })
             }
+            Op::OnHost { host, .. } => write!(f, " host {host}"),
+            Op::InCell { cell, op } => write!(f, " {} of cell {cell}", op.replica().unwrap_or_default()),
             Op::RestartClient { node: Some(node) } => write!(f, " {node}"),
             _ => self.replica().map_or(Ok(()), |replica| write!(f, " {replica}")),
         }
@@ -208,18 +287,23 @@ impl fmt::Display for Op {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "serde_json::Value", into = "serde_json::Value")]
 pub enum Party {
+    /// In a pool, a host.
     Replica(u8),
+    /// Every node.
     Client,
+    /// A pool's placement service.
+    Control,
 }
 
 impl TryFrom<serde_json::Value> for Party {
     type Error = String;
 
     fn try_from(value: serde_json::Value) -> Result<Self, String> {
-        match value.as_u64() {
-            Some(replica) if replica < REPLICAS as u64 => Ok(Party::Replica(replica as u8)),
+        match u8::deserialize(&value) {
+            Ok(number) => Ok(Party::Replica(number)),
+            _ if value == "control" => Ok(Party::Control),
             _ if value == "client" => Ok(Party::Client),
-            _ => Err(format!("a side holds replica numbers 0 to 4 and \"client\", not {value}")),
+            _ => Err(format!("a side holds numbers, \"client\" and \"control\", not {value}")),
         }
     }
 }
@@ -229,6 +313,7 @@ impl From<Party> for serde_json::Value {
         match party {
             Party::Replica(replica) => replica.into(),
             Party::Client => "client".into(),
+            Party::Control => "control".into(),
         }
     }
 }
@@ -238,6 +323,7 @@ impl fmt::Display for Party {
         match self {
             Party::Replica(replica) => write!(f, "{replica}"),
             Party::Client => f.write_str("client"),
+            Party::Control => f.write_str("control"),
         }
     }
 }

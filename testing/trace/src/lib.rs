@@ -5,6 +5,7 @@
 mod check;
 mod error;
 mod event;
+mod harm;
 mod header;
 mod html;
 mod lines;
@@ -17,10 +18,11 @@ mod traffic;
 
 use std::path::Path;
 
-pub use check::check;
+pub use check::{Duty, check, duties};
 pub use error::Error;
-pub use event::{Event, MAX_HTLCS, Op, Party, REPLICAS};
-pub use header::Header;
+pub use event::{Event, HostOp, MAX_HTLCS, Op, Party, REPLICAS};
+pub use harm::{Harm, Life};
+pub use header::{Header, zone_of};
 pub use lines::LineWriter;
 pub use node::{NodeChange, NodeSettings};
 pub use reader::{Reader, Summary, validate};

@@ -1,9 +1,11 @@
 //! Reads a trace one event at a time, refusing what could not be played.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
+use crate::header::MAX_HOSTS;
 use crate::lines::LineReader;
-use crate::{Error, Event, Header, MAX_HTLCS, Op, REPLICAS};
+use crate::{Error, Event, Header, HostOp, MAX_HTLCS, Op, Party, REPLICAS};
 
 /// Ten times the largest size that the cluster is built for.
 pub(crate) const MAX_CHANNELS: u32 = 10_000_000;
@@ -86,10 +88,19 @@ pub fn validate(path: &Path) -> Result<Summary, Error> {
 /// What earlier events allow the next one to be.
 pub(crate) struct Rules {
     channels: u32,
-    nodes: u32,
+    header: Header,
     t: f64,
-    stopped: [bool; REPLICAS],
-    has_snapshot: [bool; REPLICAS],
+    /// By cell and replica.
+    stopped: BTreeSet<(u8, u8)>,
+    has_snapshot: BTreeSet<(u8, u8)>,
+    hosts: Vec<HostState>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum HostState {
+    Up,
+    Stopped,
+    Destroyed,
 }
 
 impl Rules {
@@ -97,10 +108,11 @@ impl Rules {
         header.validate()?;
         Ok(Self {
             channels: header.channels,
-            nodes: header.nodes,
+            header: *header,
             t: 0.0,
-            stopped: [false; REPLICAS],
-            has_snapshot: [false; REPLICAS],
+            stopped: BTreeSet::new(),
+            has_snapshot: BTreeSet::new(),
+            hosts: vec![HostState::Up; header.host_count().into()],
         })
     }
 
@@ -119,29 +131,67 @@ impl Rules {
         if let Some(ch) = event.op.channels().iter().find(|ch| **ch >= self.channels) {
             return Err(format!("there is no channel {ch}: {} are open, numbered from 0", self.channels));
         }
-        if let Op::RestartClient { node: Some(node) } = event.op {
-            within("node", node, 0, self.nodes - 1)?;
+        if event.op.needs_pool() && !self.header.is_pool() {
+            return Err(format!("`{}` needs a pool: give `cells` or `hosts` in the header", event.op));
         }
-        if let Some(replica) = event.op.replica() {
-            within("replica", replica.into(), 0, REPLICAS - 1)?;
-            return self.admit_fault(&event.op, replica.into());
+        match event.op {
+            Op::RestartClient { node: Some(node) } => within("node", node, 0, self.header.nodes - 1)?,
+            Op::OnHost { host, op } => self.admit_on_host(op, host)?,
+            Op::Partition { ref sides, .. } => {
+                for party in sides.concat() {
+                    if let Party::Replica(number) = party {
+                        within("a number in sides", number.into(), 0, self.hosts.len() - 1)?;
+                    }
+                }
+            }
+            _ => {}
         }
-        fields_in_range(&event.op)
+        match event.op.replica() {
+            Some(replica) => self.admit_fault(&event.op, replica),
+            None => fields_in_range(&event.op),
+        }
     }
 
-    fn admit_fault(&mut self, op: &Op, replica: usize) -> Result<(), String> {
+    fn admit_fault(&mut self, op: &Op, replica: u8) -> Result<(), String> {
+        let (cell, op) = op.in_cell();
+        within("replica", replica.into(), 0, REPLICAS - 1)?;
+        within("cell", cell, 0, self.header.cell_count() - 1)?;
+        let slot = (cell, replica);
         match op {
-            Op::Kill { .. } | Op::PowerOff { .. } => self.stopped[replica] = true,
-            Op::Start { .. } => self.stopped[replica] = false,
-            Op::Snapshot { .. } => self.has_snapshot[replica] = true,
-            Op::Restore { .. } | Op::Wipe { .. } if !self.stopped[replica] => {
+            Op::Kill { .. } | Op::PowerOff { .. } => _ = self.stopped.insert(slot),
+            Op::Start { .. } => _ = self.stopped.remove(&slot),
+            Op::Snapshot { .. } => _ = self.has_snapshot.insert(slot),
+            Op::Restore { .. } | Op::Wipe { .. } if !self.stopped.contains(&slot) => {
                 return Err(format!("replica {replica} is running: kill it before changing its disk"));
             }
-            Op::Restore { .. } if !self.has_snapshot[replica] => {
+            Op::Restore { .. } if !self.has_snapshot.contains(&slot) => {
                 return Err(format!("replica {replica} has no snapshot to restore"));
             }
             _ => {}
         }
+        Ok(())
+    }
+
+    fn admit_on_host(&mut self, op: HostOp, host: u8) -> Result<(), String> {
+        if op == HostOp::AddHost {
+            if usize::from(host) != self.hosts.len() {
+                return Err(format!("the next unused host is {}, not {host}", self.hosts.len()));
+            }
+            within("host", host, 0, MAX_HOSTS - 1)?;
+            self.hosts.push(HostState::Up);
+        }
+        within("host", host.into(), 0, self.hosts.len() - 1)?;
+        let state = &mut self.hosts[usize::from(host)];
+        *state = match (*state, op) {
+            (HostState::Destroyed, HostOp::Start) => return Err(format!("host {host} is gone for good")),
+            (HostState::Destroyed, _) | (_, HostOp::Destroy) => HostState::Destroyed,
+            (HostState::Up, HostOp::Wipe) => {
+                return Err(format!("host {host} is running: kill it before changing its disk"));
+            }
+            (_, HostOp::Kill | HostOp::PowerOff) => HostState::Stopped,
+            (_, HostOp::Start) => HostState::Up,
+            (unchanged, _) => unchanged,
+        };
         Ok(())
     }
 }

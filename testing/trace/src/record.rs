@@ -14,6 +14,7 @@ pub const CHANNELS: &str = "channels.jsonl";
 pub const CLIENT: &str = "client.jsonl";
 pub const CHAIN: &str = "chain.jsonl";
 pub const FAULTS: &str = "faults.jsonl";
+pub const PLACEMENT: &str = "placement.jsonl";
 pub const COINS: &str = "coins.jsonl";
 pub const LAG: &str = "lag.jsonl";
 pub const RUN: &str = "run.json";
@@ -26,14 +27,51 @@ pub struct ChannelLine {
     pub obscure: u64,
     #[serde(default)]
     pub node: u32,
+    #[serde(default)]
+    pub cell: u8,
+}
+
+/// One replica of a pool on one host, over all of its starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    /// Counts from 0, in the order in which the agents first asked for them.
+    pub process: u32,
+    pub cell: u8,
+    pub replica: u8,
+    pub host: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlacementLine {
+    pub t: f64,
+    pub event: Milestone,
+    #[serde(flatten)]
+    pub who: Process,
+}
+
+/// A process is watched at intervals, so it gets the earliest possible time for what it gains and the latest for what it loses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Milestone {
+    Started,
+    /// Its peers have given it the slot, and it copies their data.
+    Joined,
+    /// It is trusted, and votes.
+    Began,
+    /// Its peers have given the slot to another.
+    Ceased,
+    Exited,
 }
 
 /// A line of [`FAULTS`].
-#[derive(Deserialize)]
-pub(crate) struct FaultLine {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FaultLine {
     /// Only the audit uses these bounds on its time.
-    #[serde(rename = "between")]
-    _between: Option<[f64; 2]>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub between: Option<[f64; 2]>,
+    /// Extra, in a pool: the process that a replica's fault struck.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub process: Option<u32>,
     #[serde(flatten)]
     pub event: Event,
 }
@@ -151,6 +189,9 @@ pub enum ChainLine {
         accepted: bool,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         reason: Option<String>,
+        /// In a pool. The line also has its `cell` and `host`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        process: Option<u32>,
     },
     Block {
         t: f64,
@@ -170,9 +211,11 @@ pub struct CoinLine {
     pub outpoint: OutPoint,
     pub sat: u64,
     pub script: ScriptBuf,
+    #[serde(default)]
+    pub cell: u8,
 }
 
-/// Extra: how many updates each replica lacked at one moment. `None` if it did not answer.
+/// Extra: how many updates each replica lacked at one moment, in all cells together. `None` if one did not answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LagLine {
     pub t: f64,
@@ -194,6 +237,8 @@ pub struct Run {
     /// Those steps are in the record like any others.
     pub settled: bool,
     pub catch_up_ms_max: Option<f64>,
+    /// When the player stopped waiting for a pool's moves. What was due by then counts as never done.
+    pub moves_awaited: Vec<f64>,
     pub replicas: Vec<Usage>,
     pub while_playing: Option<Effort>,
     /// Anything else that the player saw go wrong, such as a replica that exited by itself.
@@ -211,6 +256,9 @@ pub struct Feerate {
 /// What a replica used, over all of its processes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
+    /// In a pool.
+    #[serde(flatten)]
+    pub who: Option<Process>,
     pub cpu_s: f64,
     pub rss_max_mib: f64,
     pub disk_bytes: u64,
@@ -238,7 +286,7 @@ pub struct Recorder {
     pub client: LineWriter<ClientLine>,
     /// Write a fault that takes something away once it is in effect, and one that gives something
     /// back with the time just before it was made.
-    pub faults: LineWriter<Event>,
+    pub faults: LineWriter<FaultLine>,
     pub coins: LineWriter<CoinLine>,
     pub lag: LineWriter<LagLine>,
 }

@@ -29,6 +29,11 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub coins: Option<Coins>,
     pub catch_up_ms_max: f64,
+    /// In a pool: the longest time from a host's loss or drain until all that it held was ready elsewhere.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repair_ms_max: Option<f64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cells: Vec<Cell>,
     pub replicas: Vec<Usage>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub while_playing: Option<Effort>,
@@ -44,6 +49,11 @@ pub struct Report {
     pub(crate) faults: Vec<Event>,
     #[serde(skip)]
     pub(crate) lag: Vec<LagLine>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cell {
+    pub wait_ms: Waits,
 }
 
 impl Report {
@@ -121,7 +131,7 @@ pub struct Closes {
     pub blocks_max: u32,
     /// Paid by our confirmed commitments and their children.
     pub fees_sat: u64,
-    /// What they would have cost in the cheapest blocks with room before their deadlines.
+    /// What they would have cost with one smallest child each, just over the going rate, in the earliest blocks with room.
     pub least_fees_sat: u64,
 }
 
@@ -173,6 +183,7 @@ pub enum Promise {
     Punished,
     ClosesInTime,
     CoinsAddUp,
+    Placed,
 }
 
 impl Promise {
@@ -186,6 +197,7 @@ impl Promise {
             Promise::Punished => "Every cheat is punished within 3 blocks, on every output worth its fee",
             Promise::ClosesInTime => "Closes confirm in time",
             Promise::CoinsAddUp => "The coins add up",
+            Promise::Placed => "A pool places, repairs and retires its replicas by itself",
         }
     }
 }
@@ -281,6 +293,9 @@ impl Report {
         }
         if self.catch_up_ms_max > 0.0 {
             figures.push(("catch-up", format!("{:.0} ms at the longest", self.catch_up_ms_max)));
+        }
+        if let Some(ms) = self.repair_ms_max.filter(|ms| *ms > 0.0) {
+            figures.push(("repair", format!("{ms:.0} ms at the longest")));
         }
         figures
     }

@@ -2,9 +2,10 @@
 //!
 //! It is JSON Lines. Any value may be given as `{"ci": A, "full": B}`. Times are those of the full
 //! size, and shrink or stretch with the trace's length. An event may have `count` (that many channels
-//! from `ch` on), `spread` (milliseconds between them), and `repeat` with `every` (milliseconds).
+//! from `ch` on, or hosts from `host`, `stride` apart), `spread` (milliseconds between them), and `repeat` with `every` (milliseconds).
 
 use std::io::Write;
+use std::num::NonZero;
 use std::path::Path;
 
 use serde::Deserialize;
@@ -68,6 +69,7 @@ struct Heading {
 struct Line {
     t: f64,
     count: Option<u32>,
+    stride: Option<NonZero<usize>>,
     spread: Option<f64>,
     repeat: Option<u32>,
     every: Option<f64>,
@@ -101,11 +103,13 @@ impl Scenario {
     }
 
     fn expand(&mut self, line: Value, number: u64) -> Result<(), Box<dyn std::error::Error>> {
-        let Line { t, count, spread, repeat, every, mut fields } = serde_json::from_value(line)?;
+        let Line { t, count, stride, spread, repeat, every, mut fields } = serde_json::from_value(line)?;
         let (count, repeat) = (count.unwrap_or(1), repeat.unwrap_or(1));
         within("count times repeat", count as usize * repeat as usize, 0, MAX_EVENTS - self.steps.len())?;
-        let first = fields.remove("ch").map(u64::deserialize).transpose()?;
-        let channels = first.map(|first| first..first.saturating_add(count.into()));
+        let counted = if fields.contains_key("host") { "host" } else { "ch" };
+        let first = fields.remove(counted).map(u64::deserialize).transpose()?;
+        let channels = first
+            .map(|first| (first..=u64::MAX).step_by(stride.map_or(1, NonZero::get)).take(count as usize));
         let op = fields.get("op").and_then(Value::as_str).unwrap_or_default().to_owned();
 
         let mut actions = Vec::new();
@@ -117,12 +121,12 @@ impl Scenario {
             Some(channels) => {
                 for ch in channels {
                     let (name, value) =
-                        if op == "close" { ("chs", vec![ch].into()) } else { ("ch", ch.into()) };
+                        if op == "close" { ("chs", vec![ch].into()) } else { (counted, ch.into()) };
                     fields.insert(name.into(), value);
                     actions.push(Action::Play(Op::from_fields(fields.clone())?));
                 }
             }
-            None if count != 1 => return Err("count needs ch, the first channel".into()),
+            None if count != 1 => return Err("count needs ch or host, the first of them".into()),
             None if op == "rate" => {
                 let rate = fields.get("rate").and_then(Value::as_f64).ok_or("missing field `rate`")?;
                 within("rate", rate, 0.0, MAX_RATE)?;
@@ -142,7 +146,18 @@ impl Scenario {
 
     /// Makes the trace ready to write, or says which of the scenario's lines does not fit the load.
     pub fn prepare(&self) -> Result<Prepared, String> {
-        let Load { channels, seconds, huge, hot, nodes, first_node_channels, .. } = self.load;
+        let Load {
+            channels,
+            seconds,
+            huge,
+            hot,
+            nodes,
+            first_node_channels,
+            cells,
+            hosts,
+            repair_after_s,
+            ..
+        } = self.load;
         self.load.validate()?;
         within("huge times seconds", f64::from(huge) * seconds, 0.0, MAX_EVENTS as f64)?;
         within("the hot channels' updates", f64::from(hot) * HOT_RATE * seconds, 0.0, MAX_EVENTS as f64)?;
@@ -153,6 +168,9 @@ impl Scenario {
             nodes,
             first_node_channels,
             exclude_after_s,
+            cells,
+            hosts,
+            repair_after_s,
             ..Header::default()
         };
         let stretch = seconds / self.written_seconds;

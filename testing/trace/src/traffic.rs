@@ -44,6 +44,10 @@ pub struct Load {
     pub first_node_channels: u32,
     #[serde(default)]
     pub first_node_rate: f64,
+    /// For the header.
+    pub cells: Option<u8>,
+    pub hosts: Option<u8>,
+    pub repair_after_s: Option<f64>,
 }
 
 impl Load {
@@ -58,6 +62,9 @@ impl Load {
             nodes: 1,
             first_node_channels: 0,
             first_node_rate: 0.0,
+            cells: None,
+            hosts: None,
+            repair_after_s: None,
         }
     }
 

@@ -190,3 +190,35 @@ fn the_first_nodes_own_traffic_leaves_the_rest_alone() {
         generate(&scenario).0.into_iter().partition(|event| event.op.channels()[0] < 400);
     assert!(own.len().abs_diff(5000) < 300 && rest == calm);
 }
+
+#[test]
+fn a_pools_lines_are_read_and_written_alike_and_checked() {
+    let header = r#"{"trace": 1, "channels": 3, "seed": 7, "cells": 2}"#;
+    let lines = r#"{"t": 1, "op": "add_host", "host": 5}
+        {"t": 2, "op": "power_off", "host": 5}
+        {"t": 3, "op": "wipe", "host": 5}
+        {"t": 4, "op": "kill", "replica": 4, "cell": 1}
+        {"t": 5, "op": "partition", "sides": [[5, "control"], ["client"]]}
+        {"t": 6, "op": "control_off"}
+        {"t": 7, "op": "destroy", "host": 0}"#;
+    let events = read(format!("{header}\n{lines}")).unwrap();
+    let written: Vec<_> = events.iter().map(|event| serde_json::to_string(event).unwrap()).collect();
+    assert_eq!(read(format!("{header}\n{}", written.join("\n"))).unwrap(), events);
+    assert!(read(format!("{HEADER}\n{lines}")).unwrap_err().to_string().contains("needs a pool"));
+    for (fields, cause) in [
+        (r#""op": "add_host", "host": 7"#, "next unused host is 6"),
+        (r#""op": "drain", "host": 6"#, "host is 6"),
+        (r#""op": "drain""#, "missing field `host`"),
+        (r#""op": "start", "host": 0"#, "gone for good"),
+        (r#""op": "wipe", "host": 1"#, "host 1 is running"),
+        (r#""op": "wipe", "replica": 4"#, "replica 4 is running"),
+        (r#""op": "kill", "replica": 0, "cell": 2"#, "cell is 2"),
+        (r#""op": "kill", "replica": 0, "host": 2"#, "unknown field `replica`"),
+        (r#""op": "snapshot", "host": 2"#, "unknown variant `snapshot`"),
+        (r#""op": "mine", "cell": 1"#, "unknown field `cell`"),
+        (r#""op": "partition", "sides": [[6]]"#, "a number in sides is 6"),
+    ] {
+        let error = read(format!("{header}\n{lines}\n{{\"t\": 9, {fields}}}")).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}

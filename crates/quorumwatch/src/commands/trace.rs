@@ -58,6 +58,15 @@ struct Generate {
     /// Updates a second on those channels
     #[arg(long)]
     first_node_rate: Option<f64>,
+    /// Run on a pool of this many cells
+    #[arg(long)]
+    cells: Option<u8>,
+    /// Run on a pool that starts with this many hosts
+    #[arg(long)]
+    hosts: Option<u8>,
+    /// How long a pool's host may be silent before its replicas are made again elsewhere
+    #[arg(long)]
+    repair_after_s: Option<f64>,
     /// The same seed gives the same trace
     #[arg(long)]
     seed: Option<u64>,
@@ -87,6 +96,9 @@ fn generate(args: Generate) -> anyhow::Result<()> {
         nodes: args.nodes.unwrap_or(scenario.load.nodes),
         first_node_channels: args.first_node_channels.unwrap_or(scenario.load.first_node_channels),
         first_node_rate: args.first_node_rate.unwrap_or(scenario.load.first_node_rate),
+        cells: args.cells.or(scenario.load.cells),
+        hosts: args.hosts.or(scenario.load.hosts),
+        repair_after_s: args.repair_after_s.or(scenario.load.repair_after_s),
     };
     let prepared = scenario.prepare().map_err(|cause| anyhow!("cannot make this trace: {cause}"))?;
     let notes = match &args.out {

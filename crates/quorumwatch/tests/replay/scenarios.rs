@@ -167,6 +167,9 @@ scenarios! {
     overlapping_faults_excluded: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp], Played::saved_after_the_last_reboot;
     outage_backlog: [MinorityRefuses], |report| report.updates.refused_closing == 0;
     overload: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
+    pool: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp, Placed], |report| report.repair_ms_max > Some(3000.0) && report.replicas.len() > 12;
+    pool_mass_close: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp, Placed], |report| report.closes.unasked > 0 && report.cells.len() == 3;
+    pool_splits: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp, Placed], |report| report.repair_ms_max > Some(3000.0);
     reorgs: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     restart_in_mass_close: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     replica_faults: [], |report| report.updates.refused_closing == 0 && report.catch_up_ms_max > 0.0;

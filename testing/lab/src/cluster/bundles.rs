@@ -16,12 +16,15 @@ use super::{
 /// A replica's disk, inside its bundle.
 pub const DATA: &str = "data";
 
+/// Nobody has its key: what arrives there is only counted.
+pub fn sweep_address() -> Result<Address> {
+    Ok(Address::from_script(&ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(b"the operator")), Regtest)?)
+}
+
 pub fn layout(ports: &mut Ports, chain: SocketAddr, memory: &Path) -> Result<ClusterFile> {
     let addresses =
         [ports.reserve()?, ports.reserve()?, ports.reserve()?, ports.reserve()?, ports.reserve()?];
-    // Nobody has its key: what arrives there is only counted.
-    let sweep = ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(b"the operator"));
-    let mut layout = ClusterFile::regtest(addresses, &url(chain), Address::from_script(&sweep, Regtest)?);
+    let mut layout = ClusterFile::regtest(addresses, &url(chain), sweep_address()?);
     for (index, replica) in layout.replicas.iter_mut().enumerate() {
         replica.listen = Some(addresses[index]);
         replica.metrics = Some(ports.reserve()?);
@@ -62,6 +65,6 @@ pub fn fee_script(home: &Path) -> Result<ScriptBuf> {
     Ok(Signer::new(&Seed(replica.seed.0), 0, replica.cluster.sweep_script()).fee_script().to_owned())
 }
 
-fn url(address: SocketAddr) -> String {
+pub fn url(address: SocketAddr) -> String {
     format!("http://{address}")
 }

@@ -18,6 +18,34 @@ const WITNESS_BYTES: &str = "witness-bytes";
 
 pub struct Machine {
     pub process: Process,
+    pub disks: Disks,
+}
+
+impl Machine {
+    pub fn power_off(&mut self) -> Result<()> {
+        self.process.kill();
+        empty(&self.disks.witness)
+    }
+
+    /// A running replica is paused for the copy, which is what makes it the copy of one instant.
+    pub fn snapshot(&mut self, store_only: bool) -> Result<()> {
+        let was_paused = self.process.is_paused();
+        self.process.pause()?;
+        let copied = self.disks.snapshot(store_only);
+        if !was_paused {
+            self.process.resume()?;
+        }
+        copied
+    }
+
+    pub fn stopped_disks(&mut self) -> Result<&Disks> {
+        ensure!(!self.process.is_alive(), "the replica must be killed before its disk is changed");
+        Ok(&self.disks)
+    }
+}
+
+#[derive(Clone)]
+pub struct Disks {
     pub data: PathBuf,
     pub witness: PathBuf,
     pub durable_witness: PathBuf,
@@ -25,31 +53,18 @@ pub struct Machine {
     pub snapshot: PathBuf,
 }
 
-impl Machine {
-    pub fn power_off(&mut self) -> Result<()> {
-        self.process.kill();
-        empty(&self.witness)
-    }
-
-    /// A running replica is paused for the copy, which is what makes it the copy of one instant.
-    pub fn snapshot(&mut self, store_only: bool) -> Result<()> {
+impl Disks {
+    pub fn snapshot(&self, store_only: bool) -> Result<()> {
         empty(&self.snapshot)?;
-        let was_paused = self.process.is_paused();
-        self.process.pause()?;
-        let copied = copy(&self.data, &self.snapshot.join(STORE)).and_then(|()| {
-            if store_only || !self.durable_witness.exists() {
-                return Ok(());
-            }
-            link(&self.durable_witness, &self.snapshot.join(WITNESS_FILES))?;
-            copy(&self.durable_witness, &self.snapshot.join(WITNESS_BYTES))
-        });
-        if !was_paused {
-            self.process.resume()?;
+        copy(&self.data, &self.snapshot.join(STORE))?;
+        if store_only || !self.durable_witness.exists() {
+            return Ok(());
         }
-        copied
+        link(&self.durable_witness, &self.snapshot.join(WITNESS_FILES))?;
+        copy(&self.durable_witness, &self.snapshot.join(WITNESS_BYTES))
     }
 
-    pub fn restore(&mut self) -> Result<()> {
+    pub fn restore(&self) -> Result<()> {
         ensure!(self.snapshot.exists(), "the replica has no snapshot to restore");
         self.wipe()?;
         if self.snapshot.join(WITNESS_FILES).exists() {
@@ -60,8 +75,7 @@ impl Machine {
         copy(&self.snapshot.join(STORE), &self.data)
     }
 
-    pub fn wipe(&mut self) -> Result<()> {
-        ensure!(!self.process.is_alive(), "the replica must be killed before its disk is changed");
+    pub fn wipe(&self) -> Result<()> {
         empty(&self.data)
     }
 }
@@ -73,7 +87,7 @@ pub fn disk_bytes(folder: &Path) -> u64 {
     files.map(|file| file.blocks() * 512).sum()
 }
 
-fn empty(folder: &Path) -> Result<()> {
+pub fn empty(folder: &Path) -> Result<()> {
     match fs::remove_dir_all(folder) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         _ => fs::create_dir_all(folder),
@@ -110,10 +124,12 @@ mod tests {
         let process = Process::new("sleep".into(), vec!["60".into()], at("log"), 0);
         let mut machine = Machine {
             process,
-            data: at("data"),
-            witness: at("witness"),
-            durable_witness: at("durable"),
-            snapshot: at("copy"),
+            disks: Disks {
+                data: at("data"),
+                witness: at("witness"),
+                durable_witness: at("durable"),
+                snapshot: at("copy"),
+            },
         };
         fs::create_dir_all(at("data/log")).unwrap();
         fs::write(at("data/log/1"), "old").unwrap();
@@ -122,9 +138,9 @@ mod tests {
         assert!(!machine.process.is_paused());
         fs::write(at("data/log/1"), "new").unwrap();
         fs::write(at("data/log/2"), "new").unwrap();
-        assert!(machine.restore().is_err());
+        assert!(machine.stopped_disks().is_err());
         machine.process.kill();
-        machine.restore().unwrap();
+        machine.stopped_disks().unwrap().restore().unwrap();
         assert_eq!(fs::read_to_string(at("data/log/1")).unwrap(), "old");
         assert!(!at("data/log/2").exists());
     }

@@ -9,23 +9,45 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
 };
 
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, Shared, ready},
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
-        TcpListener, TcpStream,
+        TcpSocket, TcpStream,
         tcp::{ReadHalf, WriteHalf},
     },
     runtime::{Builder, Runtime},
     sync::watch,
 };
+use trace::Party;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Host {
+    /// In a pool, a host.
     Replica(u8),
     /// The node and the operator.
     Client,
+    Control,
+    /// A pool's replica, as it reaches the chain.
+    Process(u32),
     Chain,
 }
+
+impl From<Party> for Host {
+    fn from(party: Party) -> Self {
+        match party {
+            Party::Replica(replica) => Host::Replica(replica),
+            Party::Client => Host::Client,
+            Party::Control => Host::Control,
+        }
+    }
+}
+
+/// Every node may call at once.
+const BACKLOG: u32 = 4096;
 
 /// The (sender, receiver) pairs whose packets vanish.
 type Cuts = BTreeSet<(Host, Host)>;
@@ -45,24 +67,37 @@ impl Network {
 
     /// Returns the address at which `caller` reaches `server`, which really listens at `target`.
     pub fn link(&self, caller: Host, server: Host, target: SocketAddr) -> io::Result<SocketAddr> {
+        self.front((Ipv4Addr::LOCALHOST, 0).into(), server, target, move |_| ready(caller).boxed())
+    }
+
+    /// Listens at `address` for anyone who calls `server`. `identify` says who has a socket at the address given.
+    pub fn front(
+        &self,
+        address: SocketAddr,
+        server: Host,
+        target: SocketAddr,
+        identify: impl Fn(SocketAddr) -> BoxFuture<'static, Host> + Send + 'static,
+    ) -> io::Result<SocketAddr> {
         let runtime = self.runtime.as_ref().expect("present until dropped");
         let _context = runtime.enter();
-        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-        listener.set_nonblocking(true)?;
-        let listener = TcpListener::from_std(listener)?;
-        let address = listener.local_addr()?;
-        let gate = |path| Gate { cuts: self.cuts.subscribe(), path };
-        let (out, back) = (gate((caller, server)), gate((server, caller)));
+        let socket = TcpSocket::new_v4()?;
+        socket.bind(address)?;
+        let listener = socket.listen(BACKLOG)?;
+        let (address, cuts) = (listener.local_addr()?, self.cuts.subscribe());
         runtime.spawn(async move {
-            while let Ok((stream, _)) = listener.accept().await {
-                tokio::spawn(relay(stream, target, out.clone(), back.clone()));
+            while let Ok((stream, source)) = listener.accept().await {
+                let (caller, server) = (identify(source).shared(), ready(server).boxed().shared());
+                let out = Gate { cuts: cuts.clone(), path: [caller.clone(), server.clone()] };
+                tokio::spawn(relay(stream, target, out, Gate { cuts: cuts.clone(), path: [server, caller] }));
             }
         });
         Ok(address)
     }
 
     /// Replaces the partition. No sides is no partition.
-    pub fn partition(&self, sides: &[Vec<Host>], one_way: bool) {
+    pub fn partition(&self, sides: &[Vec<Party>], one_way: bool) {
+        let sides: Vec<Vec<_>> =
+            sides.iter().map(|side| side.iter().copied().map(Host::from).collect()).collect();
         self.cuts.send_modify(|cuts| {
             cuts.retain(|&(from, to)| from == Host::Chain || to == Host::Chain);
             for (index, side) in sides.iter().enumerate() {
@@ -76,8 +111,8 @@ impl Network {
         });
     }
 
-    pub fn connect_to_chain(&self, replica: u8, connected: bool) {
-        let paths = [(Host::Replica(replica), Host::Chain), (Host::Chain, Host::Replica(replica))];
+    pub fn connect_to_chain(&self, replica: Host, connected: bool) {
+        let paths = [(replica, Host::Chain), (Host::Chain, replica)];
         self.cuts.send_modify(|cuts| {
             cuts.retain(|path| !paths.contains(path));
             if !connected {
@@ -100,13 +135,18 @@ impl Drop for Network {
 #[derive(Clone)]
 struct Gate {
     cuts: watch::Receiver<Cuts>,
-    path: (Host, Host),
+    /// Finding out who called takes time, so only a cut waits for it.
+    path: [Shared<BoxFuture<'static, Host>>; 2],
 }
 
 impl Gate {
     async fn opened(&mut self) {
+        if self.cuts.borrow().is_empty() {
+            return;
+        }
+        let path = (self.path[0].clone().await, self.path[1].clone().await);
         // An error means that the network is being dropped, and this task with it.
-        let _ = self.cuts.wait_for(|cuts| !cuts.contains(&self.path)).await;
+        let _ = self.cuts.wait_for(|cuts| !cuts.contains(&path)).await;
     }
 }
 
@@ -115,6 +155,7 @@ async fn relay(mut caller: TcpStream, target: SocketAddr, mut out: Gate, mut bac
     out.opened().await;
     back.opened().await;
     let mut server = TcpStream::connect(target).await?;
+    tokio::spawn(out.path[0].clone());
     caller.set_nodelay(true)?;
     server.set_nodelay(true)?;
     let ((from_caller, to_caller), (from_server, to_server)) = (caller.split(), server.split());
@@ -168,7 +209,7 @@ mod tests {
     fn a_one_way_cut_silences_only_the_earlier_side() {
         let network = Network::new().unwrap();
         let (mut client, mut server) = connect(&network, Host::Client, SERVER);
-        network.partition(&[vec![Host::Client], vec![SERVER]], true);
+        network.partition(&[vec![Party::Client], vec![Party::Replica(0)]], true);
         client.write_all(b"a").unwrap();
         server.write_all(b"b").unwrap();
         assert_eq!(hears(&mut client), b"b");
@@ -181,10 +222,10 @@ mod tests {
     fn a_close_does_not_cross_a_cut() {
         let network = Network::new().unwrap();
         let (mut client, server) = connect(&network, Host::Client, SERVER);
-        network.partition(&[vec![Host::Client], vec![SERVER]], false);
+        network.partition(&[vec![Party::Client], vec![Party::Replica(0)]], false);
         drop(server);
         assert!(is_silent(&mut client));
-        network.partition(&[vec![Host::Replica(1)], vec![SERVER]], false);
+        network.partition(&[vec![Party::Replica(1)], vec![Party::Replica(0)]], false);
         assert_eq!(hears(&mut client), b"");
     }
 
@@ -192,11 +233,11 @@ mod tests {
     fn a_heal_leaves_the_chain_cut_off() {
         let network = Network::new().unwrap();
         let (mut replica, mut chain) = connect(&network, SERVER, Host::Chain);
-        network.connect_to_chain(0, false);
+        network.connect_to_chain(SERVER, false);
         network.partition(&[], false);
         replica.write_all(b"a").unwrap();
         assert!(is_silent(&mut chain));
-        network.connect_to_chain(0, true);
+        network.connect_to_chain(SERVER, true);
         assert_eq!(hears(&mut chain), b"a");
     }
 }

@@ -4,7 +4,7 @@ use std::{
     ffi::OsString,
     fs::File,
     os::unix::process::CommandExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
     time::Duration,
 };
@@ -17,6 +17,18 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 pub struct Usage {
     pub cpu: Duration,
     pub rss_max_bytes: u64,
+}
+
+impl Usage {
+    /// For the record, with the size of this data folder.
+    pub(crate) fn with_disk(self, data: &Path) -> trace::record::Usage {
+        trace::record::Usage {
+            who: None,
+            cpu_s: self.cpu.as_secs_f64(),
+            rss_max_mib: self.rss_max_bytes as f64 / f64::from(1 << 20),
+            disk_bytes: super::machine::disk_bytes(data),
+        }
+    }
 }
 
 pub struct Process {
@@ -111,8 +123,19 @@ impl Process {
         &self.crashes
     }
 
+    pub(crate) fn describe_crashes(&mut self) -> Vec<String> {
+        self.is_alive();
+        let name = self.log.file_stem().unwrap_or_default().display();
+        self.crashes
+            .iter()
+            .map(|status| format!("{name} ended by itself ({status}); see {}", self.log.display()))
+            .collect()
+    }
+
     pub fn usage(&mut self) -> Usage {
-        let now = self.child.as_ref().and_then(|child| usage_of(child.id()).ok()).unwrap_or_default();
+        let entry =
+            self.child.as_ref().and_then(|child| procfs::process::Process::new(child.id() as i32).ok());
+        let now = entry.and_then(|entry| usage_of(&entry).ok()).unwrap_or_default();
         // The kernel forgets the peak when a process dies, so keep the highest seen.
         self.earlier_lives.rss_max_bytes = self.earlier_lives.rss_max_bytes.max(now.rss_max_bytes);
         Usage { cpu: self.earlier_lives.cpu + now.cpu, ..self.earlier_lives }
@@ -139,8 +162,7 @@ impl Drop for Process {
     }
 }
 
-fn usage_of(pid: u32) -> procfs::ProcResult<Usage> {
-    let process = procfs::process::Process::new(pid as i32)?;
+pub fn usage_of(process: &procfs::process::Process) -> procfs::ProcResult<Usage> {
     let (stat, status) = (process.stat()?, process.status()?);
     Ok(Usage {
         cpu: Duration::from_secs_f64((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64),

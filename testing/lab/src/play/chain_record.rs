@@ -3,8 +3,11 @@
 use std::path::Path;
 
 use anyhow::Result;
+use serde_json::json;
 use simchain::{Control, Event};
 use trace::{LineWriter, record::CHAIN};
+
+use crate::pool::Pool;
 
 pub struct ChainRecord {
     cursor: u64,
@@ -24,12 +27,18 @@ impl ChainRecord {
         Ok(Self { cursor, last_block })
     }
 
-    pub fn write(self, chain: &Control, out: &Path, start_unix_ms: f64) -> Result<()> {
+    pub fn write(self, chain: &Control, out: &Path, start_unix_ms: f64, pool: Option<&Pool>) -> Result<()> {
         let mut file = LineWriter::create(&out.join(CHAIN))?;
         let mut write = |mut event: Event| {
             let (Event::Submit { t, .. } | Event::Block { t, .. } | Event::Disconnect { t, .. }) = &mut event;
             *t = ((*t - start_unix_ms) * 1000.0).round() / 1000.0;
-            Ok(file.write(&event)?)
+            let mut line = json!(event);
+            if let Some(who) = pool.and_then(|pool| pool.sender(line["from"].as_str()?)) {
+                line["from"] = json!(format!("replica{}", who.replica));
+                (line["cell"], line["host"], line["process"]) =
+                    (json!(who.cell), json!(who.host), json!(who.process));
+            }
+            Ok(file.write(&line)?)
         };
         self.last_block.into_iter().try_for_each(&mut write)?;
         read(chain, self.cursor, write)?;

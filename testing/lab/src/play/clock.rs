@@ -22,6 +22,13 @@ impl Clock {
         self.0.get().map_or(0.0, |(origin, _)| milliseconds(origin.elapsed()))
     }
 
+    /// Negative before the start.
+    pub fn time_of(&self, instant: Instant) -> f64 {
+        let origin = self.origin().0;
+        milliseconds(instant.saturating_duration_since(origin))
+            - milliseconds(origin.saturating_duration_since(instant))
+    }
+
     pub fn instant_of(&self, t: f64) -> Instant {
         self.origin().0 + Duration::from_secs_f64(t / 1000.0)
     }

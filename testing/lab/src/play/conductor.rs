@@ -16,8 +16,8 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::Serialize;
 use trace::{
-    Event, LineWriter, Op, Reader,
-    record::{ClientLine, Effort, LagLine, Outcome, Request},
+    LineWriter, Op, Reader,
+    record::{ClientLine, Effort, FaultLine, LagLine, Outcome, Request},
     report::Waits,
 };
 
@@ -26,7 +26,7 @@ use super::{
     catch_up::CatchUp,
     dispatch::Dispatcher,
     faults::{Faults, Hands},
-    feed,
+    feed, moves,
     planner::{Order, Planner},
     sampler::Sampler,
     script::Script,
@@ -35,7 +35,7 @@ use super::{
     stages,
     traffic::Traffic,
 };
-use crate::{Cluster, poll_until};
+use crate::{Rig, poll_until, pool::Pool};
 
 /// Requests in flight outside the trace: enough to keep the cluster busy, and too few to be refused.
 const IN_BULK: u64 = 2048;
@@ -62,7 +62,8 @@ impl Account {
 
 pub struct Conductor<'a> {
     pub options: &'a ReplayOptions,
-    pub cluster: Option<&'a Cluster>,
+    pub cluster: Option<&'a dyn Rig>,
+    pub pool: Option<&'a Pool>,
     pub stage: &'a Arc<Stage>,
     pub traffic: &'a Arc<Traffic>,
 }
@@ -72,7 +73,7 @@ impl Conductor<'_> {
         &self,
         script: Script,
         mut planner: Planner,
-        mut faults_file: LineWriter<Event>,
+        mut faults_file: LineWriter<FaultLine>,
         lag_file: LineWriter<LagLine>,
     ) -> Result<()> {
         let &Self { options, cluster, stage, .. } = self;
@@ -86,7 +87,8 @@ impl Conductor<'_> {
         self.fetch_points(&mut planner)?;
         let touched = script.touched();
 
-        let (catch_up, stop) = (Mutex::<CatchUp>::default(), AtomicBool::new(false));
+        let catch_up = Vec::from_iter(stage.observers.iter().map(|_| Mutex::default()));
+        let stop = AtomicBool::new(false);
         let faults = Faults::new(stage, cluster, &catch_up);
         let sampler = Sampler { stage, cluster, catch_up: &catch_up, stop: &stop };
         thread::scope(|scope| {
@@ -181,7 +183,9 @@ impl Conductor<'_> {
 
             stage.workers.timed.store(true, SeqCst);
             waits_before = stage.nodes.stage_waits();
-            let cpu_before = self.cluster.map(Cluster::cpu_s);
+            let cpu_s =
+                || self.cluster.map(|cluster| cluster.usages().iter().map(|usage| usage.cpu_s).sum::<f64>());
+            let cpu_before = cpu_s();
             let dispatcher = scope.spawn(move || Dispatcher { stage, traffic, hands }.run(cues, batches));
             poll_until(Duration::MAX, || stage.clock.is_started());
             account.start_unix_ms = stage.clock.start_unix_ms();
@@ -190,13 +194,14 @@ impl Conductor<'_> {
                 thread::sleep(Duration::from_millis(50));
             }
             let mut drained = self.drains(|| dispatcher.is_finished());
-            stage.run.lock().while_playing = self.cluster.zip(cpu_before).map(|(cluster, before)| Effort {
-                seconds: stage.clock.now() / 1000.0,
-                cpu_s: cluster.cpu_s() - before,
-            });
+            stage.run.lock().while_playing = cpu_s()
+                .zip(cpu_before)
+                .map(|(after, before)| Effort { seconds: stage.clock.now() / 1000.0, cpu_s: after - before });
+            self.await_moves(hands);
             if options.settle {
                 hands.end_all();
                 drained = self.drains(|| dispatcher.is_finished());
+                self.await_moves(hands);
             }
             if !drained {
                 self.say("giving up on the requests that are still waiting");
@@ -214,13 +219,25 @@ impl Conductor<'_> {
         }
     }
 
-    fn wait_for_catch_up(&self, catch_up: &Mutex<CatchUp>) {
+    fn await_moves(&self, hands: &Hands) {
+        if let Some(pool) = self.pool {
+            self.stage.fail_on(moves::await_all(self.stage, pool, hands.faults));
+        }
+    }
+
+    fn wait_for_catch_up(&self, cells: &[Mutex<CatchUp>]) {
         let stage = self.stage;
-        poll_until(self.options.patience, || stage.nodes.is_over() || !catch_up.lock().is_pending());
-        let (longest_ms, behind) = catch_up.lock().finish(stage.clock.now());
-        stage.run.lock().catch_up_ms_max = longest_ms;
-        for replica in behind {
-            stage.note(format!("Replica {replica} had not caught up when the run ended."));
+        poll_until(self.options.patience, || {
+            stage.nodes.is_over() || !cells.iter().any(|cell| cell.lock().is_pending())
+        });
+        let (longest_ms, behind): (Vec<_>, Vec<_>) =
+            cells.iter().map(|cell| cell.lock().finish(stage.clock.now())).unzip();
+        stage.run.lock().catch_up_ms_max = longest_ms.into_iter().flatten().reduce(f64::max);
+        for (cell, behind) in behind.iter().enumerate() {
+            let whose = self.pool.map(|_| format!(" of cell {cell}")).unwrap_or_default();
+            for replica in behind {
+                stage.note(format!("Replica {replica}{whose} had not caught up when the run ended."));
+            }
         }
     }
 
@@ -232,7 +249,11 @@ impl Conductor<'_> {
         let read = async |ch: u32| {
             let (t, id, began) = (stage.clock.now(), self.traffic.saved(ch)?.0, Instant::now());
             let record = loop {
-                match stage.observer.of_node(stage.nodes.owner_of(ch).node).read(id).await {
+                match stage.observers[stage.nodes.cell_of(ch)]
+                    .of_node(stage.nodes.owner_of(ch).node)
+                    .read(id)
+                    .await
+                {
                     Err(error)
                         if error.is_transient() && !stage.has_failed() && began.elapsed() < patience =>
                     {

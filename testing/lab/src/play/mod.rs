@@ -18,6 +18,7 @@ mod faults;
 mod feed;
 mod holdings;
 mod miner;
+mod moves;
 mod news;
 mod node_bundles;
 mod nodes;
@@ -40,10 +41,10 @@ pub use news::{News, Pulse};
 use trace::{Report, record::Recorder};
 
 use self::{script::Script, venue::Venue};
-use crate::Cluster;
+use crate::Rig;
 
 pub enum Target {
-    /// A fresh cluster on this machine, run from this `quorumwatch` program.
+    /// A fresh cluster or pool on this machine, run from this `quorumwatch` program.
     Local { binary: PathBuf, keep: bool },
     /// A running cluster on the simulated chain: its node's bundle, or a cluster file in or beside that.
     Running(PathBuf),
@@ -94,8 +95,8 @@ impl Replay {
         Ok(Self { options, script, recorder, venue })
     }
 
-    /// The local cluster, for a signal handler to stop.
-    pub fn cluster(&self) -> Option<Arc<Cluster>> {
+    /// The local cluster or pool, for a signal handler to stop.
+    pub fn cluster(&self) -> Option<Arc<dyn Rig>> {
         self.venue.cluster.clone()
     }
 

@@ -19,7 +19,7 @@ pub struct Pulse {
     pub saved: u64,
     /// Of the updates saved since the last pulse.
     pub wait_ms: Waits,
-    /// `None` for a replica that does not answer.
+    /// `None` for a replica that does not answer. In a pool, the worst of that number in any cell.
     pub trusted: [Option<bool>; REPLICAS],
 }
 

@@ -37,6 +37,10 @@ impl Nodes {
         &self.sessions[self.header.node_of(ch) as usize]
     }
 
+    pub fn cell_of(&self, ch: u32) -> usize {
+        self.header.cell_of(ch).into()
+    }
+
     /// Ends every request, now and for good.
     pub fn give_up(&self) {
         self.sessions.iter().for_each(Session::give_up);

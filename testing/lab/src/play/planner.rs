@@ -147,6 +147,7 @@ impl Planner {
                 funding,
                 obscure,
                 node: self.header.node_of(order.ch),
+                cell: self.header.cell_of(order.ch),
             })?;
             self.plans.push(Plan { state, points: keys.points.into() });
         }

@@ -12,16 +12,14 @@ use std::{
 use anyhow::Result;
 use crossbeam_channel::unbounded;
 use parking_lot::Mutex;
-use trace::{
-    REPLICAS,
-    record::{CoinLine, Recorder, Run},
-};
+use trace::record::{CoinLine, Recorder, Run};
 
 use super::{
     News, ReplayOptions, audit,
     chain_record::ChainRecord,
     conductor::Conductor,
     miner::{self, Task},
+    moves,
     nodes::Nodes,
     planner::Planner,
     script::Script,
@@ -43,8 +41,10 @@ pub fn play(
     news: Box<dyn Fn(News) + Send + Sync>,
 ) -> Result<()> {
     let Recorder { channels, client, faults, mut coins, lag } = recorder;
-    for (outpoint, sat) in wallet::coins(&venue.chain, &venue.fee_script)? {
-        coins.write(&CoinLine { outpoint, sat, script: venue.fee_script.clone() })?;
+    for (cell, script) in (0..).zip(&venue.fee_scripts) {
+        for (outpoint, sat) in wallet::coins(&venue.chain, script)? {
+            coins.write(&CoinLine { outpoint, sat, script: script.clone(), cell })?;
+        }
     }
     coins.flush()?;
     let chain_record = ChainRecord::from_now_on(&venue.chain)?;
@@ -59,7 +59,7 @@ pub fn play(
         clock: Default::default(),
         nodes: runtime.block_on(Nodes::connect(script.header, &venue.nodes))?,
         chain: venue.chain.clone(),
-        observer: venue.observer.clone(),
+        observers: venue.observers.clone(),
         runtime: runtime.handle().clone(),
         window: Window::new(options.window_bytes),
         workers: Workers::new()?,
@@ -79,11 +79,12 @@ pub fn play(
     let traffic = Arc::new(Traffic::new(Arc::clone(&stage), &script, miner, sweep_script));
     let planner = Planner::new(script.header, script.states.clone(), channels);
 
+    let pool = venue.pool.as_deref();
     thread::scope(|scope| {
         scope.spawn(|| audit::run(&stage, &entries, client));
         scope.spawn(|| miner::run(&stage, &traffic, tasks));
         let conductor =
-            Conductor { options, cluster: venue.cluster.as_deref(), stage: &stage, traffic: &traffic };
+            Conductor { options, cluster: venue.cluster.as_deref(), pool, stage: &stage, traffic: &traffic };
         stage.fail_on(conductor.conduct(script, planner, faults, lag));
         stage.nodes.give_up();
         poll_until(Duration::MAX, || stage.tally.outstanding() == 0);
@@ -92,10 +93,11 @@ pub fn play(
         stage.audit_on_hold.store(false, SeqCst);
         let _ = stage.audit.send(None);
         if stage.clock.is_started() {
-            stage.fail_on(chain_record.write(&stage.chain, &options.out, stage.clock.start_unix_ms()));
+            stage.fail_on(chain_record.write(&stage.chain, &options.out, stage.clock.start_unix_ms(), pool));
+            pool.iter().for_each(|pool| stage.fail_on(moves::write(&stage, pool, &options.out)));
         }
         if let Some(cluster) = &venue.cluster {
-            stage.run.lock().replicas = (0..REPLICAS as u8).map(|replica| cluster.usage(replica)).collect();
+            stage.run.lock().replicas = cluster.usages();
             stage.run.lock().violations.extend(cluster.crashes());
             cluster.stop();
         }

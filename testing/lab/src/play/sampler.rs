@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
-use client::{Decision, Status};
+use client::{Decision, Operator, Status};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use quorum::Trust;
@@ -22,7 +22,7 @@ use super::{
     catch_up::{CatchUp, Sighting},
     stage::Stage,
 };
-use crate::Cluster;
+use crate::Rig;
 
 const SAMPLES: &str = "samples.jsonl";
 const PAUSE: Duration = Duration::from_millis(20);
@@ -31,10 +31,14 @@ const PULSE_EVERY_MS: f64 = 1000.0;
 /// A replica that is slower than this counts as silent in that sample.
 const STATUS_PATIENCE: Duration = Duration::from_millis(150);
 
+/// Of one cell.
+type Statuses = [Option<Status>; REPLICAS];
+
 #[derive(Serialize)]
 struct SampleLine {
     t: f64,
-    replicas: [Sample; REPLICAS],
+    /// Five for each cell.
+    replicas: Vec<Sample>,
 }
 
 #[derive(Serialize)]
@@ -46,8 +50,8 @@ struct Sample {
 
 pub struct Sampler<'a> {
     pub stage: &'a Stage,
-    pub cluster: Option<&'a Cluster>,
-    pub catch_up: &'a Mutex<CatchUp>,
+    pub cluster: Option<&'a dyn Rig>,
+    pub catch_up: &'a [Mutex<CatchUp>],
     pub stop: &'a AtomicBool,
 }
 
@@ -58,11 +62,16 @@ impl Sampler<'_> {
         while !self.stop.load(SeqCst) {
             std::thread::sleep(PAUSE);
             let t = self.stage.clock.now();
-            if !self.stage.clock.is_started() || (t < next_lag && !self.catch_up.lock().is_pending()) {
+            if !self.stage.clock.is_started()
+                || (t < next_lag && !self.catch_up.iter().any(|cell| cell.lock().is_pending()))
+            {
                 continue;
             }
-            let statuses = self.ask(t);
-            self.replace_lost_stores(&statuses);
+            let cells = self.stage.observers.iter().zip(self.catch_up);
+            let statuses = self.stage.runtime.block_on(join_all(cells.map(|cell| self.ask(cell, t))));
+            if self.cluster.is_some() {
+                self.stage.observers.iter().zip(&statuses).for_each(replace_lost_stores);
+            }
             if t >= next_lag {
                 next_lag = following(t, LAG_EVERY_MS);
                 lag_file.write(&LagLine { t, behind: behind(&statuses) })?;
@@ -72,10 +81,15 @@ impl Sampler<'_> {
                 if self.stage.workers.is_timed() {
                     (self.stage.news)(News::Pulse(&self.pulse(t, &statuses)));
                 }
-                let replicas = std::array::from_fn(|replica| Sample {
-                    usage: self.cluster.map(|cluster| cluster.usage(replica as u8)),
-                    status: statuses[replica].clone(),
-                });
+                let mut replicas = Vec::from_iter(
+                    statuses.into_iter().flatten().map(|status| Sample { usage: None, status }),
+                );
+                // In a pool, a slot shows its newest process.
+                for (index, usage) in self.cluster.into_iter().flat_map(Rig::usages).enumerate() {
+                    let slot =
+                        usage.who.map(|who| usize::from(who.cell) * REPLICAS + usize::from(who.replica));
+                    replicas[slot.unwrap_or(index)].usage = Some(usage);
+                }
                 samples_file.write(&SampleLine { t, replicas })?;
             }
         }
@@ -83,13 +97,13 @@ impl Sampler<'_> {
         Ok(lag_file.flush()?)
     }
 
-    fn ask(&self, asked: f64) -> [Option<Status>; REPLICAS] {
+    async fn ask(&self, (observer, catch_up): (&Operator, &Mutex<CatchUp>), asked: f64) -> Statuses {
         let ask = async |replica| {
-            let status = tokio::time::timeout(STATUS_PATIENCE, self.stage.observer.status_of(replica)).await;
+            let status = tokio::time::timeout(STATUS_PATIENCE, observer.status_of(replica)).await;
             Some((status.ok()?.ok()?, self.stage.clock.now()))
         };
-        let mut answers = self.stage.runtime.block_on(join_all((0..REPLICAS as u8).map(ask)));
-        self.catch_up.lock().sighted(std::array::from_fn(|replica| {
+        let mut answers = join_all((0..REPLICAS as u8).map(ask)).await;
+        catch_up.lock().sighted(std::array::from_fn(|replica| {
             answers[replica].as_ref().map(|&(ref status, answered)| Sighting {
                 asked,
                 answered,
@@ -101,24 +115,16 @@ impl Sampler<'_> {
         std::array::from_fn(|replica| answers[replica].take().map(|(status, _)| status))
     }
 
-    /// Plays the operator of a cluster that is the player's own, whose lost disks never return.
-    fn replace_lost_stores(&self, statuses: &[Option<Status>; REPLICAS]) {
-        let Some(cluster) = self.cluster else { return };
-        for Status { replica, recovery, .. } in statuses.iter().flatten() {
-            if let Some(run) = recovery.run.filter(|_| recovery.awaits_replace) {
-                // If it is lost on the way, the next sample shows that.
-                drop(cluster.observer().decide(*replica, Decision::Replace { run }).wait());
-            }
-        }
-    }
-
-    fn pulse(&self, t: f64, statuses: &[Option<Status>; REPLICAS]) -> Pulse {
+    fn pulse(&self, t: f64, cells: &[Statuses]) -> Pulse {
+        let trust = |status: &Option<Status>| Some(status.as_ref()?.trust == Trust::Trusted);
         let tally = &self.stage.tally;
         Pulse {
             t,
             saved: tally.saved.load(SeqCst),
             wait_ms: std::mem::take(&mut *tally.recent_waits.lock()).summary(),
-            trusted: statuses.each_ref().map(|status| Some(status.as_ref()?.trust == Trust::Trusted)),
+            trusted: std::array::from_fn(|replica| {
+                cells.iter().map(|cell| trust(&cell[replica])).min().flatten()
+            }),
         }
     }
 }
@@ -127,8 +133,20 @@ fn following(t: f64, period: f64) -> f64 {
     ((t / period).floor() + 1.0) * period
 }
 
-fn behind(statuses: &[Option<Status>; REPLICAS]) -> [Option<u64>; REPLICAS] {
-    let saved = statuses.each_ref().map(|status| Some(status.as_ref()?.updates_saved));
-    let most = saved.into_iter().flatten().max().unwrap_or(0);
-    saved.map(|saved| Some(most - saved?))
+/// Plays the operator of a cluster that is the player's own, whose lost disks never return.
+fn replace_lost_stores((observer, statuses): (&Operator, &Statuses)) {
+    for Status { replica, recovery, .. } in statuses.iter().flatten() {
+        if let Some(run) = recovery.run.filter(|_| recovery.awaits_replace) {
+            // If it is lost on the way, the next sample shows that.
+            drop(observer.decide(*replica, Decision::Replace { run }).wait());
+        }
+    }
+}
+
+fn behind(cells: &[Statuses]) -> [Option<u64>; REPLICAS] {
+    let in_cell = |statuses: &Statuses, replica: usize| {
+        let most = statuses.iter().flatten().map(|status| status.updates_saved).max()?;
+        Some(most - statuses[replica].as_ref()?.updates_saved)
+    };
+    std::array::from_fn(|replica| cells.iter().map(|cell| in_cell(cell, replica)).sum())
 }

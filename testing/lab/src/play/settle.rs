@@ -62,8 +62,12 @@ pub fn mine_until_resolved(
             break;
         }
         let is_calm = claims_are_out()? & (settled_mempool(stage)? == 0);
-        let pending =
-            statuses(&stage.observer).map(|status| status.sealed + status.chain.claims_pending).max();
+        let pending = stage
+            .observers
+            .iter()
+            .flat_map(statuses)
+            .map(|status| status.sealed + status.chain.claims_pending)
+            .max();
         idle_rounds = if is_calm && pending == Some(0) { idle_rounds + 1 } else { 0 };
         // One idle round could be the moment between a block and the claims that it calls for.
         if idle_rounds == 2 || height >= last_height {
@@ -78,10 +82,10 @@ pub fn mine_until_resolved(
     Ok(())
 }
 
-/// Replicas that are too slow to answer say nothing, so it takes a majority of answers.
+/// Replicas that are too slow to answer say nothing, so it takes a majority of answers in each cell.
 fn all_say(stage: &Stage, holds: impl Fn(&Status) -> bool) -> bool {
-    let answers = Vec::from_iter(statuses(&stage.observer));
-    answers.len() >= MAJORITY && answers.iter().all(holds)
+    let mut cells = stage.observers.iter().map(|observer| Vec::from_iter(statuses(observer)));
+    cells.all(|answers| answers.len() >= MAJORITY && answers.iter().all(&holds))
 }
 
 /// Whether every freeze came to its end, and the mempool to hold a spend of every output that is due, and something

@@ -32,8 +32,8 @@ pub struct Stage {
     pub clock: Clock,
     pub nodes: Nodes,
     pub chain: Control,
-    /// Reaches the replicas whatever happens to the client.
-    pub observer: Operator,
+    /// For each cell.
+    pub observers: Vec<Operator>,
     pub runtime: Handle,
     pub window: Window,
     pub workers: Workers,

@@ -2,25 +2,28 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{Network, ScriptBuf};
 use client::{ClientConfig, Operator, Status};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use simchain::Control;
-use trace::{Op, REPLICAS};
+use trace::{Header, HostOp, Op, REPLICAS};
 use wire::{ClusterFile, Member};
 
 use super::{ReplayOptions, Target, node_bundles::NodeBundles, script::Script};
-use crate::{Cluster, ClusterOptions, poll_until, wallet};
+use crate::{Cluster, ClusterOptions, Rig, poll_until, pool::Pool, wallet};
 
 const REACH_PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct Venue {
-    pub cluster: Option<Arc<Cluster>>,
+    pub cluster: Option<Arc<dyn Rig>>,
+    /// The same, if it is a pool.
+    pub pool: Option<Arc<Pool>>,
     pub nodes: Vec<ClientConfig>,
-    pub observer: Operator,
     pub chain: Control,
-    pub fee_script: ScriptBuf,
+    /// These two have one for each cell.
+    pub observers: Vec<Operator>,
+    pub fee_scripts: Vec<ScriptBuf>,
 }
 
 impl Venue {
@@ -28,25 +31,61 @@ impl Venue {
         let (channels, nodes) = (script.states.len() as u32, script.header.nodes);
         allow_all_open_files()?;
         match &options.target {
+            Target::Running(_) if script.header.is_pool() => {
+                bail!("this trace is for a pool, and --cluster names one cell: leave `cells` and `hosts` out")
+            }
             Target::Running(path) => Self::running(path, channels, nodes),
             &Target::Local { ref binary, keep } => {
-                let cluster = Cluster::start(&ClusterOptions {
+                let options = ClusterOptions {
                     channels,
                     partitions: script.has(|op| matches!(op, Op::Partition { .. })),
-                    chain_cuts: script.has(|op| matches!(op, Op::ChainOff { .. })),
+                    chain_cuts: script.has(|op| {
+                        matches!(
+                            op.in_cell().1,
+                            Op::ChainOff { .. } | Op::OnHost { op: HostOp::ChainOff, .. }
+                        )
+                    }),
                     exclude_after: script.header.exclude_after_s.map(Duration::from_secs_f64),
                     keep,
                     ..ClusterOptions::new(binary, &options.out)
-                })?;
-                Ok(Self {
-                    nodes: NodeBundles::at(&cluster.bundle(Member::Node))?.provide(nodes)?,
-                    observer: cluster.observer().clone(),
-                    chain: cluster.chain().clone(),
-                    fee_script: cluster.fee_script().clone(),
-                    cluster: Some(Arc::new(cluster)),
-                })
+                };
+                if script.header.is_pool() {
+                    Self::pool(&options, script.header)
+                } else {
+                    Self::cluster(&options, nodes)
+                }
             }
         }
+    }
+
+    fn cluster(options: &ClusterOptions, nodes: u32) -> Result<Self> {
+        let cluster = Cluster::start(options)?;
+        Ok(Self {
+            nodes: NodeBundles::at(&cluster.bundle(Member::Node))?.provide(nodes)?,
+            chain: cluster.chain().clone(),
+            observers: vec![cluster.observer().clone()],
+            fee_scripts: vec![cluster.fee_script().clone()],
+            cluster: Some(Arc::new(cluster)),
+            pool: None,
+        })
+    }
+
+    fn pool(options: &ClusterOptions, header: Header) -> Result<Self> {
+        let pool = Arc::new(Pool::start(options, header)?);
+        let mut nodes = Vec::new();
+        for (number, cell) in (0..).zip(&pool.cells) {
+            let own = Vec::from_iter((0..header.nodes).filter(|node| header.cell_of_node(*node) == number));
+            nodes.extend(NodeBundles::at(&cell.folder)?.provide(own.len() as u32)?.into_iter().zip(own));
+        }
+        nodes.sort_by_key(|(_, node)| *node);
+        Ok(Self {
+            nodes: nodes.into_iter().map(|(config, _)| config).collect(),
+            chain: pool.chain().clone(),
+            observers: pool.cells.iter().map(|cell| cell.observer.clone()).collect(),
+            fee_scripts: pool.cells.iter().map(|cell| cell.fee_script.clone()).collect(),
+            cluster: Some(pool.clone()),
+            pool: Some(pool),
+        })
     }
 
     fn running(path: &Path, channels: u32, nodes: u32) -> Result<Self> {
@@ -79,7 +118,14 @@ impl Venue {
         let height = chain.tip()?.height;
         // One that is still behind after this is the run's business, like any that falls behind later.
         poll_until(REACH_PATIENCE, || statuses(&observer).all(|status| status.chain.height >= Some(height)));
-        Ok(Self { cluster: None, nodes, observer, chain, fee_script })
+        Ok(Self {
+            cluster: None,
+            pool: None,
+            nodes,
+            chain,
+            observers: vec![observer],
+            fee_scripts: vec![fee_script],
+        })
     }
 }
 

@@ -42,7 +42,7 @@ pub async fn serve(listener: TcpListener, record: Option<&Path>) -> io::Result<(
 }
 
 /// The same, with nodes of their own for some replicas. The users `replica0` to `replica4` reach
-/// those, and any other user reaches the miner's.
+/// those, also with a hyphen and more after the name, and any other user reaches the miner's.
 pub async fn serve_nodes(
     listener: TcpListener,
     record: Option<&Path>,
@@ -110,6 +110,7 @@ impl Server {
 }
 
 fn place_of(user: &str) -> Place {
+    let user = user.split_once('-').map_or(user, |(replica, _)| replica);
     user.strip_prefix("replica").and_then(|number| number.parse().ok()).map_or(Place::Miner, Place::Replica)
 }
 

@@ -14,11 +14,14 @@ const RECEIVED_MARGIN: u32 = 18;
 
 /// Returns how many channels we closed unasked, and how many of those needlessly.
 pub fn judge(evidence: &Evidence, findings: &mut Findings) -> (u64, u64) {
-    let Evidence { ledger, timeline, .. } = evidence;
+    let Evidence { ledger, timelines, .. } = evidence;
     let mut commitments_sent = 0;
-    for Broadcast { t, replica, txid } in &ledger.broadcasts {
+    for broadcast @ Broadcast { t, replica, txid, .. } in &ledger.broadcasts {
         let tx = &ledger.txs[txid];
-        if !timeline.could_broadcast(*replica, earliest_cause(evidence, tx), *t) {
+        let timeline = timelines.of_sender(broadcast);
+        if !timeline
+            .is_some_and(|timeline| timeline.could_broadcast(*replica, earliest_cause(evidence, tx), *t))
+        {
             let how = format!("replica {replica} sent {txid} at {t:.0} ms with no majority behind it");
             findings.broken(Promise::MinorityRefuses, how);
         }
@@ -74,7 +77,7 @@ fn earliest_cause(evidence: &Evidence, tx: &Tx) -> f64 {
 
 /// Whether the chain gave a reason to close by `t`, as far as the record can tell.
 fn has_own_reason(evidence: &Evidence, ch: u32, t: f64) -> bool {
-    let Evidence { ledger, requests, timeline, .. } = evidence;
+    let (Evidence { ledger, requests, .. }, timeline) = (evidence, evidence.timeline_of(ch));
     let history = &requests.histories[&ch];
     // Updates that were queued may settle an overdue HTLC between the decision to close and the seal.
     let was_just_due = history

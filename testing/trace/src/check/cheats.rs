@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::OutPoint;
 
 use super::Evidence;
-use super::faults::Conditions;
+use super::faults::{Conditions, Timeline};
 use super::fees::market_rate;
 use super::findings::Findings;
 use super::ledger::{ANCHOR_SAT, Chain, MAX_HTLC_SAT, Tx};
@@ -90,23 +90,25 @@ struct Chance<'a> {
     sat_vb: f64,
 }
 
-fn chances<'a>(evidence: &'a Evidence, chain: &Chain) -> Vec<Chance<'a>> {
+fn chances<'a>(evidence: &Evidence, timeline: &'a Timeline, chain: &Chain) -> Vec<Chance<'a>> {
     let chance = |block: usize| {
         let (since, t) = (chain.blocks[block.saturating_sub(1)].t, chain.blocks[block].t);
         let changes = evidence.run.feerates.iter().filter(|change| (since..=t).contains(&change.t));
         let going_rate = changes.map(|change| change.sat_vb).fold(market_rate(evidence, since), f64::max);
-        Chance { block, conditions: evidence.timeline.at(t), sat_vb: going_rate + 1.0 }
+        Chance { block, conditions: timeline.at(t), sat_vb: going_rate + 1.0 }
     };
     let chances = (0..chain.blocks.len()).filter(|block| !chain.blocks[*block].is_filler).map(chance);
     chances.filter(|chance| chance.conditions.has_majority()).collect()
 }
 
 fn judge_chain(evidence: &Evidence, chain: &Chain, faults: &mut Faults) -> Cheats {
-    let all_chances = chances(evidence, chain);
+    let by_cell: Vec<_> =
+        evidence.timelines.cells.iter().map(|timeline| chances(evidence, timeline, chain)).collect();
     let (mut cheats, mut penalties) = (Cheats::default(), BTreeSet::new());
     for (ch, block, tx) in chain.closings() {
         let Some(revoked_at) = evidence.requests.revoked_at.get(&tx.id) else { continue };
         let start = chain.first_after(*revoked_at).max(block + 1);
+        let all_chances = &by_cell[evidence.cell_of(ch)];
         let chances = &all_chances[all_chances.partition_point(|chance| chance.block < start)..];
         let mut is_punished = true;
         for (outpoint, sat) in revocable_outputs(chain, tx) {

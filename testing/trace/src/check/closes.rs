@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::broadcasts::OFFERED_GRACE;
-use super::faults::IN_FLIGHT_MS;
+use super::faults::{IN_FLIGHT_MS, Timeline};
 use super::findings::Findings;
 use super::ledger::{BLOCK_WEIGHT, Chain, Tx};
 use super::requests::CloseRequest;
@@ -40,11 +40,14 @@ impl Close<'_> {
 
 pub fn judge(evidence: &Evidence, findings: &mut Findings) -> Closes {
     let chain = evidence.ledger.last_chain();
-    let counts: Vec<Counts> = chain.blocks.iter().map(|block| Counts::of(evidence, block)).collect();
+    let counts_in = |timeline| chain.blocks.iter().map(|block| Counts::of(timeline, block)).collect();
+    let by_cell: Vec<Vec<Counts>> = evidence.timelines.cells.iter().map(counts_in).collect();
     let mut report = Closes::default();
     let mut closes = Vec::new();
     for (ch, requests) in &evidence.requests.closes {
-        let tightest = requests.iter().map(|request| measure(evidence, &chain, &counts, *ch, request));
+        let tightest = requests
+            .iter()
+            .map(|request| measure(evidence, &chain, &by_cell[evidence.cell_of(*ch)], *ch, request));
         let close = tightest.min_by_key(|close| close.deadline).expect("a channel is listed by its request");
         let freezes = || requests.iter().filter_map(|request| Some(request.frozen_at? - request.t));
         report.asked += 1;
@@ -57,7 +60,7 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) -> Closes {
         closes.push(close);
     }
 
-    let space = Space::new(evidence, &chain, &counts, &closes);
+    let space = Space::new(evidence, &chain, &by_cell, &closes);
     let mut overfull = BTreeMap::new();
     for close in closes.iter().filter(|close| close.is_late(&chain)) {
         let Close { ch, first, deadline, waited, .. } = *close;
@@ -82,7 +85,7 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) -> Closes {
         findings.note(format!("{} closes {how}", report.did_not_fit));
     }
     findings.examined(Promise::ClosesInTime, "closes confirmed", report.confirmed);
-    judge_expired_htlcs(evidence, &chain, &counts, findings);
+    judge_expired_htlcs(evidence, &chain, &by_cell, findings);
     (report.fees_sat, report.least_fees_sat) = fees::paid_and_least(evidence, &chain, &closes);
     report
 }
@@ -98,8 +101,8 @@ struct Counts {
 }
 
 impl Counts {
-    fn of(evidence: &Evidence, block: &super::ledger::Block) -> Self {
-        let conditions = evidence.timeline.at(block.t);
+    fn of(timeline: &Timeline, block: &super::ledger::Block) -> Self {
+        let conditions = timeline.at(block.t);
         Self {
             once_taken: !block.is_filler && conditions.must_close(),
             before_taken: !block.is_filler && conditions.must_take_requests(),
@@ -154,9 +157,10 @@ struct Space {
 }
 
 impl Space {
-    fn new(evidence: &Evidence, chain: &Chain, counts: &[Counts], closes: &[Close]) -> Self {
+    fn new(evidence: &Evidence, chain: &Chain, by_cell: &[Vec<Counts>], closes: &[Close]) -> Self {
+        let counts = |block: usize| by_cell.iter().any(|counts| counts[block].once_taken);
         let room =
-            counts.iter().map(|counts| if counts.once_taken { BLOCK_WEIGHT - PACKING_LOSS } else { 0 });
+            (0..chain.blocks.len()).map(|block| if counts(block) { BLOCK_WEIGHT - PACKING_LOSS } else { 0 });
         let mut space = Self { room: room.collect(), demand: BTreeMap::new(), served: BTreeMap::new() };
         for (block, tx) in &chain.confirmed {
             let is_penalty =
@@ -192,22 +196,22 @@ impl Space {
 }
 
 /// An HTLC that we offered and that has expired must make us close with no request.
-fn judge_expired_htlcs(evidence: &Evidence, chain: &Chain, counts: &[Counts], findings: &mut Findings) {
-    let Some(last) = counts.iter().rposition(|counts| counts.once_taken).map(|last| chain.blocks[last])
-    else {
-        return;
-    };
-    let able_since = evidence.timeline.at(last.t).since;
+fn judge_expired_htlcs(evidence: &Evidence, chain: &Chain, by_cell: &[Vec<Counts>], findings: &mut Findings) {
+    let lasts: Vec<_> =
+        by_cell.iter().map(|counts| counts.iter().rposition(|counts| counts.once_taken)).collect();
     let mut expired = 0;
     for (ch, history) in &evidence.requests.histories {
         let Some(expiry) = history.current.and_then(|stake| stake.offered_expiry) else { continue };
         let due = chain.blocks.partition_point(|block| block.height < expiry.saturating_add(OFFERED_GRACE));
         let Some(due) = chain.blocks.get(due) else { continue };
+        let Some(last) = lasts[evidence.cell_of(*ch)].map(|last| chain.blocks[last]) else { continue };
+        let timeline = evidence.timeline_of(*ch);
+        let able_since = timeline.at(last.t).since;
         if evidence.ledger.closings.contains_key(ch) {
             let we_closed = evidence.ledger.closings_of(*ch).next().is_some_and(Tx::is_our_commitment);
             expired += u64::from(we_closed && !evidence.requests.asked_at.contains_key(ch));
         } else if last.t - due.t.max(history.saved_at).max(able_since) > IN_FLIGHT_MS
-            && !evidence.timeline.awaits_proof(last.t - IN_FLIGHT_MS)
+            && !timeline.awaits_proof(last.t - IN_FLIGHT_MS)
         {
             let how = format!(
                 "channel {ch}: an HTLC that we offered expired at height {expiry}, and we never closed"

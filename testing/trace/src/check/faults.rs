@@ -42,6 +42,7 @@ fn index(party: Party) -> usize {
     match party {
         Party::Replica(replica) => replica.into(),
         Party::Client => CLIENT,
+        Party::Control => unreachable!("a cell's timeline leaves the placement service out"),
     }
 }
 
@@ -279,6 +280,11 @@ impl Conditions {
         self.majorities().any(|three| three & self.doubted == 0)
     }
 
+    /// Whether the other replicas hold a trusted majority, from which this one can be made again.
+    pub fn can_rebuild(&self, replica: u8) -> bool {
+        self.has_majority_among(!self.doubted & !(1 << replica))
+    }
+
     pub fn must_take_requests(&self) -> bool {
         self.majorities().any(|three| three & !self.serving() == 0)
     }
@@ -323,8 +329,13 @@ impl Timeline {
         let mut timeline =
             Self { phases: vec![Conditions { exclude_after_ms, ..Conditions::CALM }], restarts: Vec::new() };
         for fault in faults {
-            if let Some(replica) = fault.op.replica().filter(|replica| usize::from(*replica) >= REPLICAS) {
-                return Err(format!("the fault at {} ms names replica {replica}", fault.t));
+            let parties =
+                if let Op::Partition { sides, .. } = &fault.op { sides.concat() } else { Vec::new() };
+            let mut parties = parties.into_iter().chain(fault.op.replica().map(Party::Replica));
+            if fault.op.needs_pool()
+                || parties.any(|party| party != Party::Client && index(party) >= REPLICAS)
+            {
+                return Err(format!("`{}` at {} ms is no fault of five replicas", fault.op, fault.t));
             }
             if let Op::RestartClient { node } = fault.op {
                 timeline.restarts.push((fault.t, node));

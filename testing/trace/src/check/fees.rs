@@ -17,8 +17,8 @@ pub fn market_rate(evidence: &Evidence, t: f64) -> f64 {
     evidence.run.feerates.iter().rfind(|change| change.t <= t).map_or(STARTING_SAT_VB, |change| change.sat_vb)
 }
 
-/// The least is what someone who knew every future fee rate would pay: each commitment, most urgent
-/// first, goes in the cheapest block with room between its request and its deadline.
+/// For the least, each commitment, most urgent first, goes in the earliest block with room after its request, just
+/// over the going rate. It has one smallest child, unless its own fee is enough.
 pub fn paid_and_least(evidence: &Evidence, chain: &Chain, asked: &[Close]) -> (u64, u64) {
     let ledger = &evidence.ledger;
     let windows: FxHashMap<_, _> = asked
@@ -37,7 +37,7 @@ pub fn paid_and_least(evidence: &Evidence, chain: &Chain, asked: &[Close]) -> (u
         chain.blocks.iter().map(|block| if block.is_filler { 0 } else { BLOCK_WEIGHT }).collect();
     let mut children = FxHashSet::default();
     let (mut paid, mut least) = (0, 0);
-    for ((first, deadline), confirmed, tx) in commitments {
+    for ((first, _), confirmed, tx) in commitments {
         let own_fee = ledger.fee_of(tx).unwrap_or_default();
         paid += own_fee;
         for (anchor, _) in tx.outpoints().filter(|(_, sat)| *sat == ANCHOR_SAT) {
@@ -49,11 +49,9 @@ pub fn paid_and_least(evidence: &Evidence, chain: &Chain, asked: &[Close]) -> (u
 
         let weight_in =
             |block: usize| tx.weight + if rates[block] < COMMITMENT_SAT_VB { 0 } else { CHILD_WEIGHT };
-        let candidates =
-            (first..room.len().min(deadline + 1)).filter(|block| room[*block] >= weight_in(*block));
-        let block = candidates.min_by(|a, b| rates[*a].total_cmp(&rates[*b])).unwrap_or(confirmed);
+        let block = (first..room.len()).find(|block| room[*block] >= weight_in(*block)).unwrap_or(confirmed);
         room[block] = room[block].saturating_sub(weight_in(block));
-        least += own_fee.max((weight_in(block).div_ceil(4) as f64 * rates[block]) as u64);
+        least += own_fee.max((weight_in(block).div_ceil(4) as f64 * rates[block]) as u64 + 1);
     }
     (paid, least)
 }

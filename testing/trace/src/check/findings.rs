@@ -64,7 +64,7 @@ impl Findings {
 
     pub fn conclude(mut self, report: &mut Report) {
         report.notes.append(&mut self.notes);
-        for id in PROMISES {
+        for id in PROMISES.into_iter().chain(report.repair_ms_max.map(|_| Promise::Placed)) {
             let Case { breaches, mut listed, stalls, mut evidence } =
                 self.cases.remove(&id).unwrap_or_default();
             report.violations.append(&mut listed);

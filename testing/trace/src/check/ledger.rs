@@ -68,6 +68,7 @@ impl Tx {
 pub struct Broadcast {
     pub t: f64,
     pub replica: u8,
+    pub process: Option<u32>,
     pub txid: Txid,
 }
 
@@ -111,7 +112,9 @@ impl Ledger {
         let mut fillers_due = 0;
         for_each(&dir.join(record::CHAIN), |line| {
             match line {
-                ChainLine::Submit { t, from, hex, .. } => return ledger.submit(t, &from, &hex),
+                ChainLine::Submit { t, from, hex, process, .. } => {
+                    return ledger.submit(t, &from, process, &hex);
+                }
                 ChainLine::Block { t, height, txids } => {
                     let is_filler = fillers_due > 0 && txids.is_empty();
                     fillers_due = if is_filler { fillers_due - 1 } else { 0 };
@@ -133,14 +136,14 @@ impl Ledger {
         Ok(ledger)
     }
 
-    fn submit(&mut self, t: f64, from: &str, hex: &str) -> Result<(), String> {
+    fn submit(&mut self, t: f64, from: &str, process: Option<u32>, hex: &str) -> Result<(), String> {
         let replica = (0..REPLICAS as u8).find(|replica| from == format!("replica{replica}"));
         if replica.is_none() && from != "counterparty" {
             return Err(format!("from is {from:?}, not replica0 to replica4 or counterparty"));
         }
         let tx: Transaction = deserialize_hex(hex).map_err(|cause| format!("not a transaction: {cause}"))?;
         let id = tx.compute_txid();
-        self.broadcasts.extend(replica.map(|replica| Broadcast { t, replica, txid: id }));
+        self.broadcasts.extend(replica.map(|replica| Broadcast { t, replica, process, txid: id }));
         if self.txs.contains_key(&id) {
             return Ok(());
         }

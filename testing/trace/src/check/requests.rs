@@ -74,12 +74,12 @@ impl Requests {
         path: &Path,
         header: &Header,
         ledger: &Ledger,
-        timeline: &Timeline,
+        cells: &[Timeline],
         findings: &mut Findings,
     ) -> Result<Self, Error> {
         let requests = Requests {
             updates: Updates::default(),
-            waits: WaitStatistics::new(header.nodes),
+            waits: WaitStatistics::new(*header),
             progress: (0..header.nodes).map(|_| Progress::default()).collect(),
             histories: ledger.channels.keys().map(|ch| (*ch, History::default())).collect(),
             closes: BTreeMap::new(),
@@ -89,7 +89,7 @@ impl Requests {
         let (early, first_secrets, ends) =
             (BTreeMap::new(), FxHashMap::default(), vec![End::default(); header.nodes as usize]);
         let mut pass =
-            Pass { requests, header, ledger, timeline, findings, early, first_secrets, ends, saves: 0 };
+            Pass { requests, header, ledger, cells, findings, early, first_secrets, ends, saves: 0 };
         for_each(path, |line| pass.take(line))?;
         Ok(pass.finish())
     }
@@ -99,7 +99,7 @@ struct Pass<'a> {
     requests: Requests,
     header: &'a Header,
     ledger: &'a Ledger,
-    timeline: &'a Timeline,
+    cells: &'a [Timeline],
     findings: &'a mut Findings,
     early: BTreeMap<(u32, u64), ClientLine>,
     /// The channel of each secret of a state 0.
@@ -259,7 +259,7 @@ impl Pass<'_> {
         };
 
         let sent = t.max(history.saved_at - IN_FLIGHT_MS);
-        if !self.timeline.could_save(sent, done) {
+        if !self.cells[usize::from(self.header.cell_of(ch))].could_save(sent, done) {
             broken(Promise::Durable, "cannot have been stored by three replicas");
             broken(Promise::MinorityRefuses, "was taken by a minority");
         }
@@ -309,8 +309,9 @@ impl Pass<'_> {
         // Under too much load a run may end with work still moving. Work that stands still is lost.
         for (node, End { unfinished, last_done }) in (0..).zip(&self.ends) {
             let Some(ClientLine { ch, t, done, .. }) = *unfinished else { continue };
-            let conditions = self.timeline.at(done);
-            let restarts = self.timeline.restarts_of(node).filter(|restart| *restart <= done);
+            let timeline = &self.cells[usize::from(self.header.cell_of(ch))];
+            let conditions = timeline.at(done);
+            let restarts = timeline.restarts_of(node).filter(|restart| *restart <= done);
             let idle = done - restarts.fold(t.max(*last_done).max(conditions.since), f64::max);
             if conditions.must_take_requests() && idle > IN_FLIGHT_MS {
                 let how = format!("a connected majority did nothing about it for the last {idle:.0} ms");
@@ -325,7 +326,7 @@ impl Pass<'_> {
         self.findings.examined(
             Promise::MinorityRefuses,
             "spells with a minority",
-            self.timeline.minority_spells(),
+            self.cells.iter().map(Timeline::minority_spells).sum(),
         );
         self.requests
     }

@@ -60,9 +60,14 @@ impl Progress {
 
 /// Every stall is reported. One breaks the promise if three replicas that needed no rejoin let it go on.
 pub fn judge(evidence: &Evidence, findings: &mut Findings) -> Vec<Stall> {
-    let Evidence { timeline, requests, .. } = evidence;
+    (0..evidence.run.header.cell_count()).flat_map(|cell| judge_cell(evidence, cell, findings)).collect()
+}
+
+fn judge_cell(evidence: &Evidence, cell: u8, findings: &mut Findings) -> Vec<Stall> {
+    let timeline = &evidence.timelines.cells[usize::from(cell)];
+    let nodes = (0..).zip(&evidence.requests.progress);
     let mut spans = Vec::new();
-    for (node, progress) in (0..).zip(&requests.progress) {
+    for (node, progress) in nodes.filter(|(node, _)| evidence.run.header.cell_of_node(*node) == cell) {
         let standstills = progress.standstills().into_iter();
         let spells =
             standstills.flat_map(|(from, to)| timeline.spells(Conditions::client_has_majority, from, to));
@@ -94,7 +99,7 @@ struct Span {
     unexcused: f64,
 }
 
-/// A stall of the whole cluster is one stall, however many nodes it holds up.
+/// A stall of a whole cell is one stall, however many nodes it holds up.
 fn merged(mut spans: Vec<Span>) -> Vec<Span> {
     spans.sort_by(|a, b| a.from.total_cmp(&b.from));
     spans.dedup_by(|later, earlier| {

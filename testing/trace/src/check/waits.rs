@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use hdrhistogram::Histogram;
 
-use crate::report::{Period, Waits};
+use crate::Header;
+use crate::report::{Cell, Period, Waits};
 
 /// Past this many, periods are merged in pairs.
 const MAX_PERIODS: usize = 4096;
@@ -48,17 +49,21 @@ pub struct WaitStatistics {
     ordinary: Distribution,
     other_nodes: Distribution,
     nodes: Vec<Distribution>,
+    cells: Vec<Distribution>,
+    header: Header,
     period_seconds: u64,
     periods: BTreeMap<u64, Distribution>,
 }
 
 impl WaitStatistics {
-    pub fn new(nodes: u32) -> Self {
+    pub fn new(header: Header) -> Self {
         Self {
             all: Distribution::new(4),
             ordinary: Distribution::new(4),
             other_nodes: Distribution::new(4),
-            nodes: (0..nodes).map(|_| Distribution::new(2)).collect(),
+            header,
+            cells: (0..header.cell_count()).map(|_| Distribution::new(3)).collect(),
+            nodes: (0..header.nodes).map(|_| Distribution::new(2)).collect(),
             period_seconds: 1,
             periods: BTreeMap::new(),
         }
@@ -69,6 +74,7 @@ impl WaitStatistics {
         let micros = ((done - t) * 1000.0).round().min(1e12) as u64;
         self.all.add(micros);
         self.nodes[node as usize].add(micros);
+        self.cells[usize::from(self.header.cell_of_node(node))].add(micros);
         if node > 0 {
             self.other_nodes.add(micros);
         }
@@ -104,6 +110,10 @@ impl WaitStatistics {
         self.nodes.iter().map(Distribution::waits).collect()
     }
 
+    pub fn by_cell(&self) -> impl Iterator<Item = Cell> {
+        self.cells.iter().map(|cell| Cell { wait_ms: cell.waits() })
+    }
+
     pub fn periods(&self) -> Vec<Period> {
         self.periods.iter().map(|(second, waits)| waits.period(*second, self.period_seconds)).collect()
     }
@@ -126,7 +136,7 @@ mod tests {
 
     #[test]
     fn a_long_run_shows_its_trend_in_ten_stretches() {
-        let mut waits = WaitStatistics::new(1);
+        let mut waits = WaitStatistics::new(Header::default());
         for second in 0..1000 {
             assert_eq!(waits.stretches().is_empty(), second < 300);
             let t = f64::from(second) * 1000.0;

@@ -117,7 +117,10 @@ fn usage(report: &Report) -> Markup {
                 tr { th { "replica" } th { "CPU, s" } th { "peak memory, MiB" } th { "disk, MiB" } }
                 @for (replica, usage) in report.replicas.iter().enumerate() {
                     tr {
-                        td { (replica) }
+                        td { @match usage.who {
+                            Some(who) => { (who.replica) " of cell " (who.cell) " on host " (who.host) }
+                            None => { (replica) }
+                        } }
                         td { (format!("{:.1}", usage.cpu_s)) }
                         td { (format!("{:.0}", usage.rss_max_mib)) }
                         td { (usage.disk_bytes >> 20) }

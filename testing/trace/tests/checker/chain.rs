@@ -216,7 +216,7 @@ fn closes_that_cannot_fit_must_go_in_order_of_deadline() {
 }
 
 #[test]
-fn fees_are_set_against_the_cheapest_block_before_the_deadline() {
+fn fees_are_set_against_the_earliest_block() {
     let mut record = busy();
     record.run.feerates = vec![Feerate { t: 0.0, sat_vb: 50.0 }, Feerate { t: 1500.0, sat_vb: 80.0 }];
     record.request(Request::Close, 0, 900.0, Outcome::Frozen);
@@ -227,7 +227,7 @@ fn fees_are_set_against_the_cheapest_block_before_the_deadline() {
     record.mine(2000.0, 1);
     let closes = record.breaks(&[]).closes;
     assert_eq!(closes.fees_sat, 100_000_000 - OURS - THEIRS - HTLC + 30_000);
-    assert_eq!(closes.least_fees_sat, (ours.weight().to_wu() + 720).div_ceil(4) * 50);
+    assert_eq!(closes.least_fees_sat, (ours.weight().to_wu() + 720).div_ceil(4) * 50 + 1);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod chain;
 mod nodes;
+mod pool;
 mod record;
 mod stalls;
 

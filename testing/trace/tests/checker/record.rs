@@ -7,7 +7,7 @@ use bitcoin::transaction::Version;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid, Witness};
 use quorumwatch_trace::record::*;
 use quorumwatch_trace::report::{Promise, Status};
-use quorumwatch_trace::{Event, LineWriter, Report};
+use quorumwatch_trace::{LineWriter, Report};
 
 const OBSCURE: u64 = 0x2bb0_3852_1914;
 pub const OURS: u64 = 49_960_000;
@@ -23,7 +23,8 @@ pub struct Record {
     channels: u32,
     pub client: Vec<ClientLine>,
     pub chain: Vec<ChainLine>,
-    faults: Vec<Event>,
+    pub faults: Vec<FaultLine>,
+    pub placement: Vec<PlacementLine>,
     pub lag: Vec<LagLine>,
     pub run: Run,
     height: u32,
@@ -39,6 +40,7 @@ impl Record {
             client: vec![],
             chain,
             faults: vec![],
+            placement: vec![],
             lag: vec![],
             run,
             height: 200,
@@ -80,6 +82,7 @@ impl Record {
             hex: serialize_hex(tx),
             accepted: false,
             reason: None,
+            process: None,
         });
     }
 
@@ -91,6 +94,7 @@ impl Record {
             hex: serialize_hex(tx),
             accepted: true,
             reason: None,
+            process: None,
         });
         self.mempool.push(tx.compute_txid());
         tx.compute_txid()
@@ -119,6 +123,7 @@ impl Record {
     pub fn write(&self, dir: &std::path::Path) {
         let mut files = Recorder::create(dir).unwrap();
         for ch in 0..self.channels {
+            let cell = self.run.header.cell_of(ch);
             files
                 .channels
                 .write(&ChannelLine {
@@ -126,9 +131,13 @@ impl Record {
                     funding: funding(ch),
                     obscure: OBSCURE,
                     node: self.run.header.node_of(ch),
+                    cell,
                 })
                 .unwrap();
-            files.coins.write(&CoinLine { outpoint: coin(ch), sat: COIN, script: script(WALLET) }).unwrap();
+            files
+                .coins
+                .write(&CoinLine { outpoint: coin(ch), sat: COIN, script: script(WALLET), cell })
+                .unwrap();
         }
         self.client.iter().for_each(|line| files.client.write(line).unwrap());
         self.faults.iter().for_each(|line| files.faults.write(line).unwrap());
@@ -137,6 +146,9 @@ impl Record {
         let mut chain = LineWriter::create(&dir.join(CHAIN)).unwrap();
         self.chain.iter().for_each(|line| chain.write(line).unwrap());
         chain.flush().unwrap();
+        let mut placement = LineWriter::create(&dir.join(PLACEMENT)).unwrap();
+        self.placement.iter().for_each(|line| placement.write(line).unwrap());
+        placement.flush().unwrap();
         self.run.write(dir).unwrap();
     }
 
