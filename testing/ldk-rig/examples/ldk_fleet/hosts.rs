@@ -74,12 +74,12 @@ pub struct Replicas {
 impl Replicas {
     pub fn start(plan: &Plan, machine: usize, janitor: &Janitor) -> Result<Self> {
         ensure!(machine < REPLICAS, "the replicas' machines are numbered 0 to 4");
-        let all = (0..plan.routers.len()).map(|router| {
-            let bundle = plan.bundle(router, Member::Replica(machine as u8));
+        let all = (0..plan.clusters).map(|cluster| {
+            let bundle = plan.bundle(cluster, Member::Replica(machine as u8));
             let metrics =
                 ReplicaConfig::load(&bundle)?.entry().metrics.context("a replica has no metrics")?;
             let arguments = vec!["replica".into(), bundle.into()];
-            let process = start(plan, format!("cluster{router}-replica{machine}"), arguments, janitor)?;
+            let process = start(plan, format!("cluster{cluster}-replica{machine}"), arguments, janitor)?;
             Ok(Replica { process, metrics, meters: <_>::default() })
         });
         let (device, written) = (fs::metadata(&plan.dir)?.dev(), Meter::default());

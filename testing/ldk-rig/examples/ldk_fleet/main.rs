@@ -1,4 +1,4 @@
-//! Many LDK routers with no disks, each with a cluster of its own, between stock peers. See docs/fleet.md.
+//! Many LDK routers with no disks, on one cluster or on one each, between stock peers. See docs/fleet.md.
 
 mod account;
 mod hosts;
@@ -61,7 +61,7 @@ struct Place {
 
 #[derive(Subcommand)]
 enum Role {
-    /// Makes a folder with every cluster's bundles, to be copied to each machine
+    /// Makes a folder with all the bundles, to be copied to each machine
     Plan {
         #[arg(long)]
         dir: PathBuf,

@@ -54,6 +54,8 @@ pub struct Load {
 
 struct Neighbours {
     router: usize,
+    /// Of those that share a chain, one serves it and mines its regular blocks.
+    keeps_chain: bool,
     peers: Vec<Arc<Peer>>,
     chain: Arc<Control>,
     account: Arc<Mutex<Account>>,
@@ -65,21 +67,24 @@ struct Neighbours {
 pub fn run(plan: Plan, machine: usize, load: Load, half_way: impl FnOnce() + Send + 'static) -> Result<()> {
     node::exit_on_panic();
     let routers: Vec<_> = plan.share(machine, plan.peer_machines)?.collect();
-    let (runtime, all_open) = (tokio::runtime::Runtime::new()?, Arc::new(Barrier::new(routers.len() + 1)));
+    let (runtime, together) = (tokio::runtime::Runtime::new()?, Arc::new(Barrier::new(routers.len() + 1)));
     let (plan, (finished, outcomes)) = (Arc::new(plan), mpsc::channel());
     for &router in &routers {
-        let (plan, all_open, finished) = (plan.clone(), all_open.clone(), finished.clone());
+        let (plan, together, finished) = (plan.clone(), together.clone(), finished.clone());
         let runtime = runtime.handle().clone();
         std::thread::spawn(move || {
-            let outcome = runtime.block_on(attend(&plan, router, load, &all_open));
+            let outcome = runtime.block_on(attend(&plan, router, load, &together));
             finished.send(outcome.with_context(|| format!("router {router}"))).is_ok()
         });
     }
     runtime.spawn(async move {
-        all_open.wait().await;
+        // Once for the opening, and once for the blocks.
+        together.wait().await;
+        together.wait().await;
         println!("Every channel is open, and the payments begin.");
         sleep(Duration::from_secs(WARM_UP_S) + Duration::from_secs(load.seconds.into()) / 2).await;
         half_way();
+        together.wait().await;
     });
     let outcome: Result<()> = outcomes.iter().take(routers.len()).collect();
     match outcome {
@@ -90,13 +95,18 @@ pub fn run(plan: Plan, machine: usize, load: Load, half_way: impl FnOnce() + Sen
     samples::flush().and(outcome)
 }
 
-async fn attend(plan: &Plan, router: usize, load: Load, all_open: &Barrier) -> Result<()> {
+async fn attend(plan: &Plan, router: usize, load: Load, together: &Barrier) -> Result<()> {
     let mut neighbours = Neighbours::start(plan, router).await?;
     neighbours.open(plan.channels).await?;
-    all_open.wait().await;
+    together.wait().await;
+    neighbours.confirm(plan.channels).await?;
+    together.wait().await;
     samples::note(Metric::Began, router, plan.routers.len() as u64);
     neighbours.pay(load, f64::from(load.rate) / plan.routers.len() as f64).await?;
     samples::note(Metric::Ended, router, 0);
+    // The closes' blocks must not bring another router's HTLCs near their expiry.
+    neighbours.until("the last payments", || Ok(neighbours.account.lock().under_way() == 0)).await?;
+    together.wait().await;
     neighbours.close().await?;
     block_in_place(|| neighbours.count_coins())?;
     samples::note(Metric::Counted, router, plan.channels.into());
@@ -106,16 +116,26 @@ async fn attend(plan: &Plan, router: usize, load: Load, all_open: &Barrier) -> R
 impl Neighbours {
     async fn start(plan: &Plan, router: usize) -> Result<Self> {
         let (surroundings, account) = (&plan.routers[router], Arc::new(Mutex::new(Account::of(router))));
-        tokio::spawn(simchain::serve(TcpListener::bind(plan::to_bind(surroundings.chain)).await?, None));
-        let (url, mut peers) = (surroundings.chain_url(), Vec::new());
+        let (url, keeps_chain) = (surroundings.chain_url(), router < plan.clusters);
         let chain = Arc::new(block_in_place(|| Control::new(&url))?);
-        block_in_place(|| {
-            lab::top_up(&chain, &lab::fee_script(&plan.cluster(router))?, plan.channels.into())
-        })?;
-        for (name, &address) in (1..).zip(&surroundings.peers) {
-            peers.push(Peer::start(name, address, (&url, chain.clone()), account.clone()).await?);
+        let mut neighbours = Self {
+            router,
+            keeps_chain,
+            peers: Vec::new(),
+            chain: chain.clone(),
+            account: account.clone(),
+            channels: Vec::new(),
+        };
+        if keeps_chain {
+            tokio::spawn(simchain::serve(TcpListener::bind(plan::to_bind(surroundings.chain)).await?, None));
+            let channels = u32::from(plan.channels) * (plan.routers.len() / plan.clusters) as u32;
+            block_in_place(|| lab::top_up(&chain, &lab::fee_script(&plan.cluster(router))?, channels))?;
         }
-        Ok(Self { router, peers, chain, account, channels: Vec::new() })
+        neighbours.until("the chain to answer", || Ok(chain.tip().is_ok())).await?;
+        for (name, &address) in (1..).zip(&surroundings.peers) {
+            neighbours.peers.push(Peer::start(name, address, (&url, chain.clone()), account.clone()).await?);
+        }
+        Ok(neighbours)
     }
 
     fn check(&self) -> Result<()> {
@@ -151,8 +171,17 @@ impl Neighbours {
         for (place, peer) in (0..).zip(&self.peers) {
             peer.open((count + place) / self.peers.len() as u16)?;
         }
-        self.until_all("the channels to open", count.into(), |channel| channel.is_usable).await?;
-        block_in_place(|| self.chain.mine(1))?;
+        self.until_all("the channels to open", count.into(), |channel| channel.is_usable).await
+    }
+
+    async fn confirm(&mut self, count: u16) -> Result<()> {
+        // A fleet's fundings may fill several blocks.
+        let mine = || {
+            let is_empty = self.chain.node(async |node| node.mempool_info().await)?.transactions == 0;
+            self.chain.mine(u32::from(!is_empty))?;
+            Ok(is_empty)
+        };
+        self.until("a block for every funding", mine).await?;
         self.until_all("the fundings to confirm", count.into(), |channel| channel.confirmations > Some(0))
             .await?;
         sleep(SETTLING_PER_CHANNEL * count.into()).await;
@@ -181,7 +210,7 @@ impl Neighbours {
             let to = (&*self.peers[*payee], outgoing.inbound_scid_alias.context("no alias")?);
             peer::pay(from, to, rng.random_range(PAYMENT_SAT))?;
             self.check()?;
-            if next > next_block {
+            if self.keeps_chain && next > next_block {
                 next_block += BLOCK_EVERY;
                 block_in_place(|| self.chain.mine(1))?;
             }
@@ -192,7 +221,6 @@ impl Neighbours {
     }
 
     async fn close(&self) -> Result<()> {
-        self.until("the last payments", || Ok(self.account.lock().under_way() == 0)).await?;
         let is_quiet = |channel: &ChannelDetails| {
             channel.is_usable
                 && channel.pending_inbound_htlcs.len() + channel.pending_outbound_htlcs.len() == 0

@@ -3,6 +3,7 @@
 use std::{
     fs,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    num::NonZeroU8,
     path::{Path, PathBuf},
 };
 
@@ -29,9 +30,12 @@ pub struct Size {
     /// Of each router. LDK has no aliases for more on a young chain
     #[arg(long, default_value_t = 100, value_parser = value_parser!(u16).range(2..=2000))]
     pub channels: u16,
-    /// Of each replica, since many share a machine
-    #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
-    pub workers: u8,
+    /// Give each router a cluster and a chain of its own
+    #[arg(long)]
+    pub cluster_each: bool,
+    /// Of each replica [default: a replica's own, or 2 with --cluster-each]
+    #[arg(long)]
+    pub workers: Option<NonZeroU8>,
 }
 
 #[derive(Args)]
@@ -57,12 +61,13 @@ pub struct Plan {
     /// Tells this run's witnesses from another's.
     id: u64,
     pub channels: u16,
+    /// Router `r` uses cluster `r % clusters`, and its chain.
+    pub clusters: usize,
     pub router_machines: usize,
     pub peer_machines: usize,
     pub routers: Vec<Surroundings>,
 }
 
-/// Each router has a chain of its own, because LDK shows every transaction of a block to every monitor.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Surroundings {
     pub chain: SocketAddr,
@@ -116,13 +121,20 @@ impl Plan {
             dir: dir.to_owned(),
             id: rand::random(),
             channels: size.channels,
+            clusters: if size.cluster_each { size.routers.into() } else { 1 },
             router_machines: machines.router_machines.into(),
             peer_machines: machines.peers.len(),
             routers: Vec::new(),
         };
         for (number, &ip) in (0..size.routers.into()).zip(machines.peers.iter().cycle()) {
             let peers = (0..(size.channels / CHANNELS_PER_PEER).max(2)).map(|_| place(ip));
-            let surroundings = Surroundings { peers: peers.collect::<Result<_>>()?, chain: place(ip)? };
+            let peers = peers.collect::<Result<_>>()?;
+            if let Member::AddedNode(name) = plan.node(number) {
+                wire::add_node(&plan.cluster(number), name)?;
+                plan.routers.push(Surroundings { peers, chain: plan.routers[0].chain });
+                continue;
+            }
+            let surroundings = Surroundings { peers, chain: place(ip)? };
             let addresses = machines.replicas.iter().map(|ip| place(*ip)).collect::<Result<Vec<_>>>()?;
             let sweep = Address::from_script(&sweep_script(), Network::Regtest)?;
             let mut layout =
@@ -131,12 +143,12 @@ impl Plan {
                 replica.listen = Some(to_bind(address));
                 replica.metrics = Some(place(Ipv4Addr::LOCALHOST.into())?);
                 replica.witness = Some(plan.witnesses().join(format!("{number}-{index}")));
-                replica.workers = size.workers.try_into().ok();
+                replica.workers = size.workers.or(NonZeroU8::new(2).filter(|_| size.cluster_each));
             }
             wire::provision(&layout, &plan.cluster(number))?;
             plan.routers.push(surroundings);
         }
-        let clusters = Vec::from_iter((0..plan.routers.len()).map(|router| plan.cluster(router)));
+        let clusters = Vec::from_iter((0..plan.clusters).map(|router| plan.cluster(router)));
         wire::make_siblings(&clusters, |seed| {
             Signer::new(&Seed(seed.0), 0, sweep_script()).fee_script().into()
         })?;
@@ -160,7 +172,14 @@ impl Plan {
     }
 
     pub fn cluster(&self, router: usize) -> PathBuf {
-        self.dir.join(format!("cluster{router}"))
+        self.dir.join(format!("cluster{}", router % self.clusters))
+    }
+
+    pub fn node(&self, router: usize) -> Member {
+        match router < self.clusters {
+            true => Member::Node,
+            false => Member::AddedNode(format!("router{router}").parse().expect("it is a valid name")),
+        }
     }
 
     pub fn bundle(&self, router: usize, member: Member) -> PathBuf {

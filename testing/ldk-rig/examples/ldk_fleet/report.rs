@@ -99,6 +99,12 @@ impl<'a> Period<'a> {
             per_second(Metric::RouterCpu),
             peak_mb(Metric::RouterMemory),
         );
+        let micros = self.values(Metric::ReplicaCpu, |_| true).iter().sum::<u64>() as f64;
+        println!(
+            "  All replicas: {:.2} cores, {:.2} ms of CPU for a payment.",
+            micros / self.seconds / 1e6,
+            micros / count / 1e3
+        );
         println!(
             "  The busiest replicas' machine: {:.1} KB logged for a payment, {:.1} MB/s written to disk, {:.2} cores, \
              {:.0} MB of memory, {:.0} MB of the routers' values.",

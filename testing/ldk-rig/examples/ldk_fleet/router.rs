@@ -16,7 +16,6 @@ use tracing::{
     field::{Field, Visit},
 };
 use tracing_subscriber::{Layer, filter::Targets, fmt, layer::Context, prelude::*};
-use wire::Member;
 
 use crate::{
     peer,
@@ -33,7 +32,8 @@ pub fn run(plan: &Plan, number: usize) -> Result<()> {
         .with(Timings(number).with_filter(Targets::new().with_target(TIMINGS, Level::TRACE)))
         .init();
     let (basics, mut stages) = (peer::basics(ROUTER), Stages::begin());
-    let stored = storage::cluster(&plan.bundle(number, Member::Node), &basics.0, &basics.1, &mut stages)?;
+    let stored =
+        storage::cluster(&plan.bundle(number, plan.node(number)), &basics.0, &basics.1, &mut stages)?;
     // The worker has the sockets, and this thread the loop.
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     runtime.block_on(async {
