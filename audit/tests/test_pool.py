@@ -94,6 +94,13 @@ def a_repair_too_soon_after_control_on(run: Run) -> None:
     run.faults += [{"t": 31_000, "op": "control_off"}, {"t": 35_000, "op": "control_on"}]
 
 
+@breaks()
+def a_repair_that_was_due_before_control_off(run: Run) -> None:
+    run.replaces_host_0()
+    run.faults[0]["t"] = 21_000
+    run.faults += [{"t": 31_100, "op": "control_off"}, {"t": 39_000, "op": "control_on"}]
+
+
 @breaks(Promise.PLACED)
 def a_drain_that_never_ends(run: Run) -> None:
     run.on_hosts(30_000, "drain", 4)

@@ -114,6 +114,9 @@ pub enum Op {
 
     ControlOff,
     ControlOn,
+    Map {
+        action: MapAction,
+    },
     /// Any line with `host`.
     #[serde(skip)]
     OnHost {
@@ -126,6 +129,17 @@ pub enum Op {
         cell: u8,
         op: Box<Op>,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MapAction {
+    /// Copies etcd's data folder, as of one instant.
+    Snapshot,
+    /// Starts etcd again on that copy.
+    Restore,
+    /// Gives every slot to a random host of its zone, under a higher generation.
+    Scramble,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -216,7 +230,11 @@ impl Op {
 
     pub fn needs_pool(&self) -> bool {
         match self {
-            Op::OnHost { .. } | Op::InCell { cell: 1.., .. } | Op::ControlOff | Op::ControlOn => true,
+            Op::OnHost { .. }
+            | Op::InCell { cell: 1.., .. }
+            | Op::ControlOff
+            | Op::ControlOn
+            | Op::Map { .. } => true,
             Op::Partition { sides, .. } => sides.concat().contains(&Party::Control),
             _ => false,
         }

@@ -20,7 +20,7 @@ use std::path::Path;
 
 pub use check::{Duty, check, duties};
 pub use error::Error;
-pub use event::{Event, HostOp, MAX_HTLCS, Op, Party, REPLICAS};
+pub use event::{Event, HostOp, MAX_HTLCS, MapAction, Op, Party, REPLICAS};
 pub use harm::{Harm, Life};
 pub use header::{Header, zone_of};
 pub use lines::LineWriter;

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use crate::header::MAX_HOSTS;
 use crate::lines::LineReader;
-use crate::{Error, Event, Header, HostOp, MAX_HTLCS, Op, Party, REPLICAS};
+use crate::{Error, Event, Header, HostOp, MAX_HTLCS, MapAction, Op, Party, REPLICAS};
 
 /// Ten times the largest size that the cluster is built for.
 pub(crate) const MAX_CHANNELS: u32 = 10_000_000;
@@ -94,6 +94,8 @@ pub(crate) struct Rules {
     stopped: BTreeSet<(u8, u8)>,
     has_snapshot: BTreeSet<(u8, u8)>,
     hosts: Vec<HostState>,
+    control: HostState,
+    has_map_snapshot: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -112,6 +114,8 @@ impl Rules {
             t: 0.0,
             stopped: BTreeSet::new(),
             has_snapshot: BTreeSet::new(),
+            control: HostState::Up,
+            has_map_snapshot: false,
             hosts: vec![HostState::Up; header.host_count().into()],
         })
     }
@@ -136,6 +140,15 @@ impl Rules {
         }
         match event.op {
             Op::RestartClient { node: Some(node) } => within("node", node, 0, self.header.nodes - 1)?,
+            Op::ControlOff => self.control = HostState::Stopped,
+            Op::ControlOn => self.control = HostState::Up,
+            Op::Map { action: MapAction::Snapshot } => self.has_map_snapshot = true,
+            Op::Map { action: MapAction::Restore } if !self.has_map_snapshot => {
+                return Err("the map has no snapshot to restore".into());
+            }
+            Op::Map { action: MapAction::Scramble } if self.control != HostState::Up => {
+                return Err("the map cannot be written while control is off".into());
+            }
             Op::OnHost { host, op } => self.admit_on_host(op, host)?,
             Op::Partition { ref sides, .. } => {
                 for party in sides.concat() {

@@ -95,7 +95,7 @@ pub fn empty(folder: &Path) -> Result<()> {
     .with_context(|| format!("emptying {}", folder.display()))
 }
 
-fn copy(from: &Path, to: &Path) -> Result<()> {
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
     mirror(from, to, |file, target| fs::copy(file, target).map(drop))
 }
 

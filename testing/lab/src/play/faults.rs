@@ -146,7 +146,7 @@ impl Hands<'_> {
         let lane = match *fault.in_cell().1 {
             Op::ChainOff { .. } | Op::ChainOn { .. } | Op::OnHost { op: HostOp::AddHost, .. } => None,
             Op::OnHost { host, .. } => Some(REPLICAS + usize::from(host) % HOST_LANES),
-            Op::ControlOff | Op::ControlOn => Some(LANES - 1),
+            Op::ControlOff | Op::ControlOn | Op::Map { .. } => Some(LANES - 1),
             _ => fault.replica().map(usize::from),
         };
         match lane {

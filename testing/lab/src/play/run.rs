@@ -12,7 +12,10 @@ use std::{
 use anyhow::Result;
 use crossbeam_channel::unbounded;
 use parking_lot::Mutex;
-use trace::record::{CoinLine, Recorder, Run};
+use trace::{
+    Header,
+    record::{CoinLine, Recorder, Run},
+};
 
 use super::{
     News, ReplayOptions, audit,
@@ -67,7 +70,11 @@ pub fn play(
         run: Mutex::new(Run {
             name,
             sweep_script: Some(sweep_script.clone()),
-            header: script.header,
+            // Where a running pool keeps its replicas is not known, so it is judged as one cluster.
+            header: match venue.pool {
+                Some(_) => script.header,
+                None => Header { cells: None, hosts: None, repair_after_s: None, ..script.header },
+            },
             ..Run::default()
         }),
         dues: Mutex::default(),

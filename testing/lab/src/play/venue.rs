@@ -2,7 +2,7 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bitcoin::{Network, ScriptBuf};
 use client::{ClientConfig, Operator, Status};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -11,7 +11,11 @@ use trace::{Header, HostOp, Op, REPLICAS};
 use wire::{ClusterFile, Member};
 
 use super::{ReplayOptions, Target, node_bundles::NodeBundles, script::Script};
-use crate::{Cluster, ClusterOptions, Rig, poll_until, pool::Pool, wallet};
+use crate::{
+    Cluster, ClusterOptions, Rig, poll_until,
+    pool::{Cell, Pool},
+    wallet,
+};
 
 const REACH_PATIENCE: Duration = Duration::from_secs(15);
 
@@ -31,8 +35,8 @@ impl Venue {
         let (channels, nodes) = (script.states.len() as u32, script.header.nodes);
         allow_all_open_files()?;
         match &options.target {
-            Target::Running(_) if script.header.is_pool() => {
-                bail!("this trace is for a pool, and --cluster names one cell: leave `cells` and `hosts` out")
+            Target::Running(path) if script.header.is_pool() => {
+                Self::running_pool(path, channels, script.header)
             }
             Target::Running(path) => Self::running(path, channels, nodes),
             &Target::Local { ref binary, keep } => {
@@ -72,19 +76,33 @@ impl Venue {
 
     fn pool(options: &ClusterOptions, header: Header) -> Result<Self> {
         let pool = Arc::new(Pool::start(options, header)?);
-        let mut nodes = Vec::new();
-        for (number, cell) in (0..).zip(&pool.cells) {
-            let own = Vec::from_iter((0..header.nodes).filter(|node| header.cell_of_node(*node) == number));
-            nodes.extend(NodeBundles::at(&cell.folder)?.provide(own.len() as u32)?.into_iter().zip(own));
-        }
-        nodes.sort_by_key(|(_, node)| *node);
+        let of_cell =
+            |(number, cell): (u8, &Cell)| NodeBundles::at(&cell.folder)?.provide(nodes_in(number, header));
         Ok(Self {
-            nodes: nodes.into_iter().map(|(config, _)| config).collect(),
+            nodes: in_turn((0..).zip(&pool.cells).map(of_cell).collect::<Result<_>>()?, header),
             chain: pool.chain().clone(),
             observers: pool.cells.iter().map(|cell| cell.observer.clone()).collect(),
             fee_scripts: pool.cells.iter().map(|cell| cell.fee_script.clone()).collect(),
             cluster: Some(pool.clone()),
             pool: Some(pool),
+        })
+    }
+
+    fn running_pool(folder: &Path, channels: u32, header: Header) -> Result<Self> {
+        let reach = |cell| {
+            let channels = (0..channels).filter(|ch| header.cell_of(*ch) == cell).count() as u32;
+            let venue =
+                Self::running(&folder.join(format!("cells/cell{cell}")), channels, nodes_in(cell, header));
+            venue.with_context(|| format!("reaching cell {cell} of the pool whose folder --cluster names"))
+        };
+        let cells = (0..header.cell_count()).map(reach).collect::<Result<Vec<_>>>()?;
+        Ok(Self {
+            cluster: None,
+            pool: None,
+            chain: cells[0].chain.clone(),
+            observers: cells.iter().flat_map(|cell| cell.observers.clone()).collect(),
+            fee_scripts: cells.iter().flat_map(|cell| cell.fee_scripts.clone()).collect(),
+            nodes: in_turn(cells.into_iter().map(|cell| cell.nodes).collect(), header),
         })
     }
 
@@ -127,6 +145,16 @@ impl Venue {
             fee_scripts: vec![fee_script],
         })
     }
+}
+
+fn nodes_in(cell: u8, header: Header) -> u32 {
+    (0..header.nodes).filter(|node| header.cell_of_node(*node) == cell).count() as u32
+}
+
+/// The nodes of all cells, in the order of their numbers.
+fn in_turn(cells: Vec<Vec<ClientConfig>>, header: Header) -> Vec<ClientConfig> {
+    let mut cells = Vec::from_iter(cells.into_iter().map(Vec::into_iter));
+    (0..header.nodes).filter_map(|node| cells[usize::from(header.cell_of_node(node))].next()).collect()
 }
 
 /// The chain's record names a sender by its RPC user, and a broadcast is judged by who sent it.

@@ -23,6 +23,7 @@ impl Parts {
             Op::Heal => self.network.partition(&[], false),
             Op::ControlOff => self.control.lock().iter_mut().rev().for_each(|process| process.kill()),
             Op::ControlOn => self.control.lock().iter_mut().try_for_each(|process| process.start())?,
+            &Op::Map { action } => self.strike_map(action)?,
             _ => process = Some(self.strike_replica(fault.in_cell())? as u32),
         }
         self.is_stirred.get_or_init(|| ());
@@ -36,7 +37,10 @@ impl Parts {
                 roster.machines.push(Machine { harm: Default::default(), agent: None });
                 self.orders.lock().push_back(Order::AddHost(host, toml::to_string(&self.wire_up(host)?)?));
             }
-            HostOp::Drain => self.orders.lock().push_back(Order::Drain(host)),
+            HostOp::Drain => {
+                self.drained.lock().push(host);
+                self.orders.lock().push_back(Order::Drain(host))
+            }
             _ => {}
         }
         let Machine { harm, agent } = &mut roster.machines[usize::from(host)];

@@ -61,6 +61,14 @@ impl Parts {
         self.site.memory.join(host_name(host))
     }
 
+    pub fn etcd_data(&self) -> PathBuf {
+        self.site.home.join("etcd")
+    }
+
+    pub fn etcd_address(&self) -> SocketAddr {
+        SocketAddr::from((self.addresses.real(CONTROL), ETCD_PORT))
+    }
+
     pub fn layout(&self) -> Result<String> {
         let slot =
             |replica| json!({"zone": zone_of(replica), "chain": {"url": url(self.site.chain_address)}});
@@ -74,7 +82,7 @@ impl Parts {
                 "port": ETCD_PORT,
                 "peer_port": ETCD_PORT + 1,
                 "metrics_port": ETCD_PORT + 2,
-                "data": self.site.home.join("etcd"),
+                "data": self.etcd_data(),
             }],
             "host": (0..self.header.host_count()).map(|host| self.wire_up(host)).collect::<Result<Vec<_>>>()?,
         });
@@ -113,11 +121,7 @@ impl Parts {
                     .front(front, own, (real, port).into(), move |source| callers.identify(source, front))?;
             }
             table["address"] = json!(proxied);
-            table["etcd"] = json!([self.network.link(
-                own,
-                Host::Control,
-                (self.addresses.real(CONTROL), ETCD_PORT).into()
-            )?]);
+            table["etcd"] = json!([self.network.link(own, Host::Control, self.etcd_address())?]);
         }
         Ok(table)
     }

@@ -4,6 +4,7 @@ mod callers;
 mod faults;
 mod launcher;
 mod layout;
+mod map;
 mod operator;
 mod roster;
 mod task;
@@ -71,6 +72,7 @@ struct Parts {
     /// etcd and the placer.
     control: Mutex<Vec<Process>>,
     orders: Mutex<VecDeque<Order>>,
+    drained: Mutex<Vec<u8>>,
     last_refusal: Mutex<Option<String>>,
     /// What went wrong in the pool's own threads.
     failures: Mutex<Vec<String>>,
@@ -111,6 +113,7 @@ impl Pool {
             roster: Mutex::new(roster),
             control: Mutex::default(),
             orders: Mutex::default(),
+            drained: Mutex::default(),
             last_refusal: Mutex::default(),
             failures: Mutex::default(),
             is_stirred: OnceLock::new(),
@@ -271,6 +274,7 @@ impl Rig for Pool {
     fn stop(&self) {
         let (parts, mut threads) = (&self.parts, self.threads.lock());
         parts.is_over.get_or_init(|| ());
+        self.cells.iter().for_each(|cell| cell.observer.shutdown());
         parts.requests.end();
         threads.drain(..).for_each(|thread| drop(thread.join()));
         for machine in &mut parts.roster.lock().machines {

@@ -128,6 +128,12 @@ fn a_repair_must_wait_for_its_delay_which_starts_again_with_the_placement_servic
     record.fault(2000.0, r#""op": "control_off""#);
     record.fault(5000.0, r#""op": "control_on""#);
     record.is_misplaced("not yet given up");
+
+    let mut decided_before = after("destroy", &[0]);
+    decided_before.fault(11_100.0, r#""op": "control_off""#);
+    decided_before.fault(15_000.0, r#""op": "control_on""#);
+    decided_before.succeeds(16_000.0, HEIR);
+    decided_before.breaks(&[]);
 }
 
 #[test]
