@@ -111,7 +111,12 @@ class Pool:
 
     def start_agents(self, *hosts: int) -> None:
         for host in hosts:
-            self.spawn(f"host{host}", PROGRAM, "pool", "agent", "--dir", self.home / "hosts" / f"host{host}")
+            # A plain folder stands in for the control group.
+            places = ("--dir", self.host(host), "--cgroup", self.memory / f"host{host}" / "cgroup")
+            self.spawn(f"host{host}", PROGRAM, "pool", "agent", *places)
+
+    def host(self, host: int) -> Path:
+        return self.home / "hosts" / f"host{host}"
 
     def add_host(self, host: int) -> None:
         (self.folder / "host.toml").write_text(self.host_table(host))
@@ -191,7 +196,6 @@ class Cell(Cluster):
         self.cleanup, self.chain, self.folder = pool.cleanup, pool.chain, pool.home / "cells" / name
         self.processes, self.env = {}, {}
         self.node, self.gateway, self.gateway_address = NODE, "gateway", self.free_address()
-        self.gateway_address = self.free_address()
         self.fee_script = script_of(until(lambda: self.status()["chain"], "the chain")["fee_address"])
         self.chain.deposit([250_000] * 130, self.fee_script)
         self.chain.mine()

@@ -95,7 +95,7 @@ impl<'a> Seating<'a> {
         self.open_in(zone).filter(move |host| !self.seats[cell].contains(&&host.name))
     }
 
-    fn can_run(&self, host: &Host, cell: &Name) -> bool {
+    pub fn can_run(&self, host: &Host, cell: &Name) -> bool {
         self.open[&host.name].contains(cell)
     }
 }

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use quorum::{SlotReport, Tenancy};
 use tokio::{sync::watch, time::sleep};
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 use wire::{EXIT_REFUSED, EXIT_SUPERSEDED, REPLICAS};
 
 pub use self::replica::Id;
@@ -72,13 +72,15 @@ async fn correspond(
     mut etcd: Etcd,
     host: &Name,
     map: &watch::Sender<Map>,
-    report: &watch::Sender<Report>,
+    report: &watch::Sender<Option<Report>>,
 ) -> Infallible {
     let (mut sent, mut sent_at) = (None, Instant::now());
     loop {
         let exchange = async {
             let newest = report.borrow().clone();
-            if sent.as_ref() != Some(&newest) || sent_at.elapsed() >= BEAT_EVERY {
+            if let Some(newest) = newest
+                && (sent.as_ref() != Some(&newest) || sent_at.elapsed() >= BEAT_EVERY)
+            {
                 etcd.report(host, &Report { beat: rand::random(), ..newest.clone() }).await?;
                 (sent, sent_at) = (Some(newest), Instant::now());
             }
@@ -97,7 +99,11 @@ struct Agent {
 }
 
 impl Agent {
-    async fn supervise(&mut self, map: &watch::Sender<Map>, report: &watch::Sender<Report>) -> Infallible {
+    async fn supervise(
+        &mut self,
+        map: &watch::Sender<Map>,
+        report: &watch::Sender<Option<Report>>,
+    ) -> Infallible {
         loop {
             match Site::load(&self.site.bundle) {
                 Ok(newer) => self.site = newer.with_folders_of(&self.site),
@@ -131,16 +137,15 @@ impl Agent {
                 && moving.reason != Reason::Repair
                 && moving.to.generation > replica.id.generation);
             complain(&replica, replica.set_draining(is_leaving));
-            if work == Some(&Work::Restart { slot: replica.id.slot })
-                && process::freshness(&replica).0 != Freshness::Current
-                && ask_own(&self.http, &replica).await.is_some_and(|says| says.ready.len() == REPLICAS)
-            {
+            if needs_restart(&self.http, &replica, map).await {
                 complain(&replica, process.restart(&replica).await);
             }
         }
     }
 
-    async fn report(&self) -> Report {
+    /// A host whose disk has failed says nothing, and so is replaced like a dead one.
+    async fn report(&self) -> Option<Report> {
+        self.site.probe_disk().inspect_err(|cause| error!("the disk has failed: {cause:#}")).ok()?;
         let replicas = self.site.live().map(async |replica| {
             // In this order, what a stopped process said is never credited to its replacement.
             let ((freshness, siblings), pid) = (process::freshness(&replica), process::pid(&replica));
@@ -148,12 +153,12 @@ impl Agent {
             let Id { cell, slot, generation } = replica.id;
             (cell, Running { slot, generation, pid, freshness, siblings, says })
         });
-        Report {
+        Some(Report {
             beat: 0,
             bundles: self.site.bundles(),
             replicas: join_all(replicas).await.into_iter().collect(),
             old_stores: self.site.known().filter(|replica| replica.stage() == Stage::Retired).count(),
-        }
+        })
     }
 
     /// The map only suggests this. The host's own clock and the slot's holder must agree.
@@ -193,6 +198,19 @@ fn keep_running(replica: &Replica, process: &mut Process, cgroup: Option<&Path>)
     }
     let started = process.start(replica)?;
     started.zip(cgroup).map_or(Ok(()), |(pid, parent)| cgroup::enter(parent, &replica.id, pid))
+}
+
+/// The map alone is never a reason: something must have changed on this host, and the replica must be spare.
+async fn needs_restart(http: &reqwest::Client, replica: &Replica<'_>, map: &Map) -> bool {
+    let Some(mapped) = map.cells.get(&replica.id.cell) else { return false };
+    let sees_ready = async |count| ask_own(http, replica).await.is_some_and(|says| says.ready.len() == count);
+    if mapped.slots[replica.id.slot].generation > replica.id.generation {
+        // Its peers may all have left for hosts that it has not heard of, so that none can tell it of its successor.
+        return process::has_new_candidates(replica) && sees_ready(0).await;
+    }
+    mapped.work == Some(Work::Restart { slot: replica.id.slot })
+        && process::freshness(replica).0 != Freshness::Current
+        && sees_ready(REPLICAS).await
 }
 
 async fn ask_own(http: &reqwest::Client, replica: &Replica<'_>) -> Option<SlotReport> {

@@ -87,14 +87,17 @@ pub(super) fn pid(replica: &Replica) -> Option<u32> {
 
 /// With the number of siblings that it knows.
 pub(super) fn freshness(replica: &Replica) -> (Freshness, usize) {
-    let text = fs::read(replica.run_folder().join(STARTED_WITH)).unwrap_or_default();
-    let then: Inputs = serde_json::from_slice(&text).unwrap_or_default();
+    let then = Inputs::at_start(replica);
     let freshness = match Inputs::of(replica) {
         Ok(now) if now.siblings > then.siblings => Freshness::LacksSibling,
-        Ok(now) if now != then => Freshness::Outdated,
+        Ok(now) if now.build != then.build => Freshness::Outdated,
         _ => Freshness::Current,
     };
     (freshness, then.siblings)
+}
+
+pub(super) fn has_new_candidates(replica: &Replica) -> bool {
+    Inputs::of(replica).is_ok_and(|now| now.candidates > Inputs::at_start(replica).candidates)
 }
 
 fn command(replica: &Replica, cluster_file: &Path) -> Result<Command> {
@@ -118,28 +121,31 @@ fn command(replica: &Replica, cluster_file: &Path) -> Result<Command> {
 }
 
 /// What a replica reads only at its start.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Inputs {
-    command: Vec<String>,
-    /// The program's length and the time when it was written.
-    program: Option<(u64, std::time::SystemTime)>,
-    settings: String,
+    /// Changes with the command, the program and the settings.
+    build: String,
     siblings: usize,
+    candidates: usize,
 }
 
 impl Inputs {
     fn of(replica: &Replica) -> Result<Self> {
-        let command = replica.site.host.command.clone();
+        let command = &replica.site.host.command;
         let program = fs::metadata(&command[0]).with_context(|| command[0].clone())?;
         let mut file = replica.cluster_file()?;
-        // They are only hints, and not worth a restart.
-        file.replicas.iter_mut().for_each(|entry| entry.candidates.clear());
+        let candidates = file.replicas.iter_mut().flat_map(|entry| entry.candidates.drain(..)).count();
+        let settings = file.to_toml().map_err(|cause| anyhow!(cause))?;
         let siblings = wire::read_text(&replica.bundle().join(SIBLINGS_FILE))?;
         Ok(Self {
-            command,
-            program: Some((program.len(), program.modified()?)),
-            settings: file.to_toml().map_err(|cause| anyhow!(cause))?,
+            build: serde_json::to_string(&(command, program.len(), program.modified()?, settings))?,
             siblings: siblings.lines().filter(|line| line.starts_with(char::is_alphanumeric)).count(),
+            candidates,
         })
+    }
+
+    fn at_start(replica: &Replica) -> Self {
+        let text = fs::read(replica.run_folder().join(STARTED_WITH)).unwrap_or_default();
+        serde_json::from_slice(&text).unwrap_or_default()
     }
 }

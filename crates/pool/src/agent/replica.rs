@@ -68,6 +68,15 @@ impl Site {
         self
     }
 
+    /// A full disk is no failure, since a successor would bring the same data to another.
+    pub fn probe_disk(&self) -> Result<()> {
+        wire::create_private_folder(&self.host.data)?;
+        match fs::File::create(self.host.data.join("probe")) {
+            Err(cause) if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Ok(()),
+            probed => probed.map(drop).with_context(|| self.host.data.display().to_string()),
+        }
+    }
+
     pub fn replica(&self, id: Id) -> Result<Replica<'_>> {
         Ok(Replica { site: self, cell: self.layout.cell(&id.cell)?, id })
     }
@@ -204,7 +213,9 @@ impl Replica<'_> {
 
     pub fn create(&self) -> Result<()> {
         wire::create_private_folder(&self.home())?;
-        Ok(fs::File::open(&self.site.host.data)?.sync_all()?)
+        fs::File::open(&self.site.host.data)?.sync_all()?;
+        // It has run here before, so its store may be on a disk that is not mounted, and will need that witness.
+        if self.witnesses().iter().any(|witness| witness.exists()) { self.keep() } else { Ok(()) }
     }
 
     /// From now on its store may count, so a refusal does not remove it.

@@ -7,7 +7,8 @@ use bitcoin::ScriptBuf;
 use hex::FromHex;
 use signer::{Seed, Signer};
 use wire::{
-    BIRTH_FILE, CLUSTER_FILE, ClusterFile, Identity, Member, NO_BIRTH_YET, REPLICAS, SeedBytes, read_text,
+    BIRTH_FILE, CLUSTER_FILE, ClusterFile, Identity, Member, NO_BIRTH_YET, REPLICAS, ReplicaEntry, SeedBytes,
+    read_text,
 };
 
 use super::{CELLS, Folder, MASTER_SEED, OPERATOR, put, standbys};
@@ -80,6 +81,18 @@ impl Folder {
             .iter()
             .try_for_each(|(member, file)| file.save(&home.join(member.to_string()).join(CLUSTER_FILE)))?;
         self.enter(cell)
+    }
+
+    /// The replicas that were adopted on that host, whose folders lie outside the agent's.
+    pub fn adopted_on(&self, host: &Name) -> Result<Vec<ReplicaEntry>> {
+        let mut entries = Vec::new();
+        for cell in &self.layout.cells {
+            let Some(slot) = cell.first.iter().position(|first| first == host) else { continue };
+            let bundle = self.cell(&cell.name).join(Member::Replica(slot as u8).to_string());
+            entries.push(ClusterFile::load(&bundle.join(CLUSTER_FILE))?.replicas[slot].clone());
+        }
+        entries.retain(|entry| entry.data.is_some());
+        Ok(entries)
     }
 
     /// Whether it has been bootstrapped with this folder's operator's bundle.

@@ -20,6 +20,7 @@ use crate::{Host, LAYOUT_FILE, Layout, Name, Overview, layout::NAME_FILE};
 pub const CELLS: &str = "cells";
 pub const OPERATOR: &str = "operator";
 const AUTHORITY: &str = "authority";
+const ETCD_FILE: &str = "etcd.json";
 const MASTER_SEED: &str = "authority/master-seed";
 
 /// A change is written by [`save`](Self::save).
@@ -107,7 +108,11 @@ impl Folder {
         for (name, member) in self.layout.named_controls() {
             let (bundle, settings) =
                 (self.control(&name), control::etcd_settings(&self.layout, &name, member));
-            if put(&bundle.join("etcd.json"), &settings)? | common(&bundle, &name, Some(member))? {
+            if read_text(&bundle.join(ETCD_FILE)).is_ok_and(|old| old != settings) {
+                // Its certificate names its address.
+                _ = fs::remove_file(bundle.join(IDENTITY_FILE));
+            }
+            if put(&bundle.join(ETCD_FILE), &settings)? | common(&bundle, &name, Some(member))? {
                 changed.insert(name);
             }
         }

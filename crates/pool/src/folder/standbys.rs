@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use wire::REPLICAS;
 
-use crate::{Cell, Host, HostState, Layout, Name, Overview, seating::Seating};
+use crate::{
+    Cell, Host, HostState, Layout, Name, Overview,
+    seating::{Seating, Step},
+};
 
 /// The emptiest hosts for a new cell. `running` is `None` for a pool that has never run.
 pub fn first_hosts(layout: &Layout, running: Option<&Overview>) -> Result<[Name; REPLICAS]> {
@@ -27,6 +30,7 @@ pub fn renew(layout: &mut Layout, running: Option<&Overview>) {
     let mut now = seating(&before, running);
     for zone in before.zones() {
         let mut even = now.clone();
+        vacate(&mut even, zone);
         loop {
             let mut steps = even.spreading(zone);
             if steps.is_empty() {
@@ -36,8 +40,7 @@ pub fn renew(layout: &mut Layout, running: Option<&Overview>) {
             }
             let exposure = |cell| even.open.values().filter(|cells| cells.contains(cell)).count();
             let Some(step) = steps.into_iter().min_by_key(|step| exposure(step.cell)) else { break };
-            even.open.entry(&step.to.name).or_default().insert(step.cell);
-            even.take(step);
+            hand_over(&mut even, step);
         }
         add_standbys(&mut even, zone);
         // A repair cannot wait for the spreading, which may be waiting for the repair.
@@ -48,6 +51,24 @@ pub fn renew(layout: &mut Layout, running: Option<&Overview>) {
         let hosts = now.open.iter().filter(|(_, cells)| cells.contains(&cell.name));
         cell.hosts.extend(hosts.map(|(&host, _)| host.clone()));
     }
+}
+
+/// Finds a place for every replica on a host that is lost or draining, which may be both of a cell's in the zone.
+fn vacate(seating: &mut Seating, zone: &Name) {
+    for (cell, seats) in seating.seats.clone() {
+        for (slot, _) in seating.layout.slots.iter().enumerate().filter(|(_, slot)| slot.zone == *zone) {
+            let rank = |host: &&Host| (!seating.can_run(host, cell), seating.load(host));
+            let best = seating.spare(cell, zone).min_by_key(rank);
+            if let Some(to) = best.filter(|_| !seating.open.contains_key(seats[slot])) {
+                hand_over(seating, Step { cell, slot, to });
+            }
+        }
+    }
+}
+
+fn hand_over<'a>(seating: &mut Seating<'a>, step: Step<'a>) {
+    seating.open.entry(&step.to.name).or_default().insert(step.cell);
+    seating.take(step);
 }
 
 fn add_standbys(seating: &mut Seating, zone: &Name) {

@@ -135,7 +135,9 @@ impl<'a> Plan<'a> {
         let is_pin = |host: &Host| self.view.pin(cell, slot) == Some(&host.name);
         let standbys = self.seating.standbys(cell, &self.view.layout.slots[slot].zone);
         let allowed = standbys.filter(|host| reason != Reason::Order || is_pin(host));
-        let best = allowed.min_by_key(|host| (!is_pin(host), self.seating.load(host))).ok_or(Wait::NoRoom)?;
+        let best = allowed
+            .min_by_key(|host| (self.has_leftover(host, cell), !is_pin(host), self.seating.load(host)))
+            .ok_or(Wait::NoRoom)?;
         Ok(self.can_receive(best, cell, reason).then_some(best))
     }
 
@@ -158,7 +160,12 @@ impl<'a> Plan<'a> {
             cells().filter(|mapped| is_coming(mapped) || mapped.slots.iter().any(|at| at.host == host.name));
         present.count() < host.max_replicas.get().into()
             && (reason == Reason::Repair || !cells().any(is_coming))
-            && self.view.report(&host.name).is_some_and(|report| !report.replicas.contains_key(cell))
+            && !self.has_leftover(host, cell)
+    }
+
+    /// An agent runs one replica of a cell at a time.
+    fn has_leftover(&self, host: &Host, cell: &Name) -> bool {
+        self.view.report(&host.name).is_some_and(|report| report.replicas.contains_key(cell))
     }
 
     fn spread(&mut self, zone: &Name) {

@@ -79,10 +79,8 @@ fn calm_down(world: &mut World) {
     };
     while is_stuck(world) && world.down.pop_first().is_some() {}
     world.run(3 * REPAIR_AFTER + 5);
-    for _ in 0..3 {
-        world.renew();
-        world.run(2 * REPAIR_AFTER);
-    }
+    world.renew();
+    world.run(6 * REPAIR_AFTER);
 }
 
 fn judge_rest(world: &mut World) {

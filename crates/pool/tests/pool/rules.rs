@@ -245,3 +245,12 @@ fn a_zone_is_evened_out_through_a_third_host_where_the_seeds_allow_nothing_else(
     world.run(LONG);
     assert_eq!((loads(&world), world.moves.len()), (vec![1; 15], 2));
 }
+
+#[test]
+fn one_renewal_is_enough_to_drain_both_of_a_cells_hosts_in_a_zone() {
+    let mut world = World::new(10, 1);
+    world.etcd.orders.draining.extend([2, 3].map(host));
+    world.renew();
+    world.run(LONG);
+    assert!(world.overview().settled);
+}

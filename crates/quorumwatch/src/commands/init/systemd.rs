@@ -55,15 +55,17 @@ pub fn place_folders(entry: &mut ReplicaEntry, member: Member) {
 
 pub fn replica_unit(entry: &ReplicaEntry, member: Member) -> anyhow::Result<String> {
     let bundle = bundle(member);
-    let [data, witness] = [&entry.data, &entry.witness].map(|at| at.as_ref().map(|at| bundle.join(at)));
-    let mut lines = folders(data.as_deref(), witness.as_deref(), &entry.durable_witness_in(&bundle))?;
+    let mut lines = folders_of(entry, &bundle)?;
     lines +=
         &format!("# It has moved to another host.\nRestartPreventExitStatus={}\n", wire::EXIT_SUPERSEDED);
     Ok(unit(&member.to_string(), &ours("quorumwatch-server", &bundle), &lines))
 }
 
-pub fn agent_unit(host: &pool::Host) -> anyhow::Result<String> {
+pub fn agent_unit(host: &pool::Host, adopted: &[ReplicaEntry]) -> anyhow::Result<String> {
     let mut lines = folders(Some(&host.data), Some(&host.witness), &host.durable_witness)?;
+    for entry in adopted {
+        lines += &folders_of(entry, HOST_BUNDLE.as_ref())?;
+    }
     if let Some(logs) = host.logs.as_deref().map(plain).transpose()? {
         lines += &(create(&logs) + &writable(&logs, ""));
     }
@@ -81,6 +83,11 @@ pub fn etcd_unit(control: &pool::Control) -> anyhow::Result<String> {
     let data = plain(&control.data)?;
     let lines = format!("WorkingDirectory={CONTROL_BUNDLE}\n") + &mount(&data) + &create(&data);
     Ok(unit("etcd", "etcd --config-file etcd.json", &(lines + &writable(&data, ""))))
+}
+
+fn folders_of(entry: &ReplicaEntry, bundle: &Path) -> anyhow::Result<String> {
+    let [data, witness] = [&entry.data, &entry.witness].map(|at| at.as_ref().map(|at| bundle.join(at)));
+    folders(data.as_deref(), witness.as_deref(), &entry.durable_witness_in(bundle))
 }
 
 /// The unit names no disk as a dependency, which `StateDirectory=` would too: systemd never tries again to start

@@ -102,13 +102,15 @@ pub async fn run(action: Action) -> Result<()> {
         Action::Adopt { cluster, installed, at } => {
             let installed = std::path::absolute(installed)?;
             let cell = at.change(|folder, _| folder.adopt(&cluster, &installed)).await?;
-            say!("It is {cell}. When the agents have their bundles, disable its old units one at a time,")?;
-            say!("and run `quorumwatch status --cell {cell} --wait 600` after each.")?;
+            say!(
+                "It is {cell}. On each of its hosts in turn, install the agent's new unit and restart the agent,"
+            )?;
+            say!("disable the replica's old unit, and run `quorumwatch status --cell {cell} --wait 600`.")?;
             Ok(())
         }
         Action::Host(HostAction::Add { file, at }) => {
             let host = Host::load(&file)?;
-            systemd::agent_unit(&host)?;
+            systemd::agent_unit(&host, &[])?;
             at.change(|folder, _| folder.add_host(host)).await
         }
         Action::Cell(CellAction::Add { reserve, at }) => {
@@ -175,7 +177,7 @@ impl At {
         write_units(&folder)?;
         match changed.is_empty() {
             true => say!("Every bundle was up to date.")?,
-            false => say!("Copy the {} to their machines. No restart is needed.", named("bundle", &changed))?,
+            false => say!("Copy the {} to their machines.", named("bundle", &changed))?,
         };
         Ok(outcome)
     }
@@ -211,7 +213,8 @@ impl At {
 fn write_units(folder: &Folder) -> Result<()> {
     let layout = folder.layout();
     for host in &layout.hosts {
-        pool::put(&folder.host(&host.name).join("quorumwatch-agent.service"), &systemd::agent_unit(host)?)?;
+        let unit = systemd::agent_unit(host, &folder.adopted_on(&host.name)?)?;
+        pool::put(&folder.host(&host.name).join("quorumwatch-agent.service"), &unit)?;
     }
     for (name, control) in layout.named_controls() {
         pool::put(&folder.control(&name).join("quorumwatch-etcd.service"), &systemd::etcd_unit(control)?)?;
