@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use quorum::{Answer, Change, Head, Meta, Setback};
 
-use super::{Replica, exclusion::Exclusion, fetcher::Fetched, merge::Merge, missed, rejoin::Rejoin};
+use super::{
+    Replica, exclusion::Exclusion, fetcher::Fetched, merge::Merge, missed, rejoin::Rejoin, shipping,
+};
 
 impl Replica {
     pub(super) fn hear(&mut self, peer: u8, id: u64, head: &Head, answer: Answer) {
@@ -48,6 +50,7 @@ impl Replica {
             Answer::Stance(stance) => self.hear_stance(peer, id, *stance),
             Answer::Roster(theirs) => self.moves.learn(core, *theirs),
             Answer::Lineage(theirs) => self.origins.hear(core, peer, &theirs),
+            answer if shipping::awaits(core, peer, id) => shipping::hear(core, peer, id, answer),
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
             Answer::Copies { values, covered, .. } if self.value_mender.awaits(peer, id) => {
                 self.mend_values(peer, values, covered)

@@ -4,14 +4,14 @@ mod frees;
 
 use std::{mem, time::Duration};
 
-use quorum::{Cursor, Listing, MAJORITY, REPLICAS, Request, Time, doubled};
+use quorum::{Cursor, Listing, MAJORITY, REPLICAS, RecordId, Request, Time, doubled};
 
 use self::frees::Frees;
 use super::{
     Replica,
     change_log::HELD_BACK,
     core::Core,
-    fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher},
+    fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher, Want},
 };
 
 /// With this replica they are a majority, so between them they hold everything saved.
@@ -47,6 +47,8 @@ pub(super) struct CatchUp {
     urgent_turn: usize,
     frees: Frees,
     backlog_since: Option<Time>,
+    /// False while a rejoin is getting on.
+    follows_peers: bool,
 }
 
 impl Default for CatchUp {
@@ -58,8 +60,14 @@ impl Default for CatchUp {
             urgent_turn: 0,
             frees: Frees::default(),
             backlog_since: None,
+            follows_peers: true,
         }
     }
+}
+
+fn is_left_to_rejoin(core: &Core, want: &Want) -> bool {
+    let RecordId::Channel(id) = want.summary.id() else { return false };
+    core.image.meta.blank && !core.trusted.channel(id) && core.summary(id).saved_count() == 0
 }
 
 impl Replica {
@@ -80,6 +88,7 @@ impl CatchUp {
 
     pub fn tick(&mut self, core: &mut Core, follow_peers: bool) {
         self.urgent.pump(core);
+        self.follows_peers = follow_peers;
         if follow_peers {
             self.follow(core);
         }
@@ -116,6 +125,12 @@ impl CatchUp {
     pub fn fetch_urgent(&mut self, core: &mut Core) {
         if core.spares_reserve() {
             core.lacking.clear();
+        }
+        if !self.follows_peers {
+            // The rejoin ships such a channel's history, which a fetch would bring row by row.
+            let mut lacking = mem::take(&mut core.lacking);
+            lacking.retain(|(_, want)| !is_left_to_rejoin(core, want));
+            core.lacking = lacking;
         }
         if core.lacking.is_empty() {
             return;

@@ -27,6 +27,7 @@ use super::{
     missed::Missed,
     rejoin_quorum::Lack,
     reserve::{self, NoRoom, Reserve, Room},
+    shipping::Shipping,
     suspicions::Suspicions,
     trusted::Trusted,
     turn::Turn,
@@ -87,6 +88,7 @@ pub(super) struct Core {
     pub lacking: Vec<(Option<u8>, Want)>,
     /// For each copy under way, the count of updates whose history has come ahead of their state.
     pub copied_ahead: FxHashMap<ChannelName, u64>,
+    pub shipping: Shipping,
     pub turn: Turn,
     /// Every channel's, at its place in the image. Working one out again takes five cache misses.
     summaries: Chunked<Summary>,
@@ -136,6 +138,7 @@ impl Core {
             lacking: Vec::new(),
             disk: DiskStatus::default(),
             copied_ahead: FxHashMap::default(),
+            shipping: Shipping::default(),
             turn: Turn::default(),
             unflushed_receipt: None,
             // A late answer to an earlier run must match no request of this one.
@@ -302,6 +305,7 @@ impl Core {
 
     pub fn prune(&mut self, id: ChannelName, story: Option<&quorum::Story>) {
         if !self.record(id).pruned {
+            self.shipping.forget(id);
             let story = story.map(quorum::PackedStory::of).unwrap_or_default();
             let record = Arc::new(Channel { story, ..Channel::tombstone(id) });
             self.commit(Change::Merge { record, history: Vec::new() });
@@ -343,6 +347,10 @@ impl Core {
         let ahead = self.copied_ahead.remove(&record.id).max(history.last().map(|row| row.seq + 1));
         let saved_count = record.saved_count().max(self.record(record.id).saved_count());
         self.copied_ahead.extend(ahead.filter(|ahead| *ahead > saved_count).map(|ahead| (record.id, ahead)));
+        match more_from {
+            Some(place) => self.shipping.go_on_from(record.id, place),
+            None => self.shipping.forget(record.id),
+        }
         self.commit(Change::Merge { record, history });
         more_from.map(|from| Want { summary: RecordSummary::Channel(summary), history_from: from })
     }

@@ -14,6 +14,7 @@ use super::{
     Replica,
     core::Core,
     reserve::{self, NoRoom, Room},
+    shipping,
     turn::{ASKING_WORK, MERGING_WORK, ROW_WORK},
     values,
 };
@@ -84,6 +85,8 @@ struct Source {
     queue: VecDeque<Want>,
     /// Those that wait for some flight to end.
     put_off: Vec<Want>,
+    /// Those that wait for shipments of their history.
+    held_back: Vec<Want>,
     next_batch: Batch,
     flight: Option<Flight>,
     arrived: VecDeque<Arrival>,
@@ -106,13 +109,15 @@ impl Source {
 
     /// Every record that is wanted and has not been asked for.
     fn unasked(&self) -> impl Iterator<Item = &RecordSummary> {
-        let wants = self.queue.iter().chain(&self.put_off).chain(&self.next_batch.wants);
+        let wants =
+            self.queue.iter().chain(&self.put_off).chain(&self.held_back).chain(&self.next_batch.wants);
         self.listed.iter().chain(wants.map(|want| &want.summary))
     }
 
     /// Puts all of those but the listed ones back in the queue.
     fn regroup(&mut self) {
         self.queue.extend(mem::take(&mut self.next_batch).wants.into_iter().chain(self.put_off.drain(..)));
+        self.queue.extend(self.held_back.drain(..));
     }
 
     /// Returns whether all that has come is merged.
@@ -164,6 +169,8 @@ pub(super) struct Fetcher {
     sources: [Source; REPLICAS],
     stalls: Stalls,
     is_urgent: bool,
+    /// The count of releases when the wants that were held back were last looked at.
+    releases: u64,
 }
 
 impl Replica {
@@ -191,8 +198,8 @@ impl Fetcher {
     }
 
     pub fn queued(&self, peer: u8) -> usize {
-        let Source { listed, queue, put_off, next_batch, .. } = &self.sources[usize::from(peer)];
-        listed.len() + queue.len() + put_off.len() + next_batch.wants.len()
+        let Source { listed, queue, put_off, held_back, next_batch, .. } = &self.sources[usize::from(peer)];
+        listed.len() + queue.len() + put_off.len() + held_back.len() + next_batch.wants.len()
     }
 
     /// How many batches have timed out since this peer last answered one quickly.
@@ -265,6 +272,9 @@ impl Fetcher {
                 self.land(peer, flight);
             }
         }
+        if mem::replace(&mut self.releases, core.shipping.releases) != self.releases {
+            self.sources.iter_mut().for_each(|source| source.queue.extend(source.held_back.drain(..)));
+        }
         if core.disk.is_behind && !self.is_urgent {
             return;
         }
@@ -278,6 +288,7 @@ impl Fetcher {
                 }
             }
         }
+        shipping::pump(core);
     }
 
     pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, fetched: Fetched) {
@@ -334,6 +345,10 @@ impl Fetcher {
             let Some(want) = self.sources[at].next_want().filter(|want| core.lacks(&want.summary)) else {
                 continue;
             };
+            if shipping::holds_back(core, &want.summary) {
+                self.sources[at].held_back.push(want);
+                continue;
+            }
             let id = want.summary.id();
             // A copy that is on its way will most likely make this one needless.
             let is_on_its_way = self.waits_for(id);
@@ -372,7 +387,10 @@ fn request_for(core: &Core, wants: &[Want]) -> Request {
         match &want.summary {
             RecordSummary::Channel(wanted) => {
                 let have = Have::of(&core.record(wanted.id));
-                let history_from = have.history_from.max(Some(want.history_from));
+                let history_from = have
+                    .history_from
+                    .max(Some(want.history_from))
+                    .max(core.shipping.stored_before(wanted.id));
                 haves.push((Have { history_from, ..have }, wanted.update_count()));
             }
             RecordSummary::Value(wanted) => values.push(wanted.id),

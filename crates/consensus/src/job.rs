@@ -11,8 +11,8 @@ use channel::{
 };
 use quorum::{
     Address, Answer, Birth, Body, Channel, ChannelBrief, CloseStatus, ConfirmedClose, Epoch, Gap,
-    GivenShares, HEAVY_SIGNATURES, Head, History, Message, Place, Position, RecordCopy, Refusal, Rows, Stamp,
-    ValueName, Vector,
+    GivenShares, HEAVY_SIGNATURES, Head, History, Message, Place, Position, RecordCopy, Refusal, Rows,
+    Shipment, Stamp, ValueName, Vector,
 };
 use signer::{Attempt, Signer};
 
@@ -21,6 +21,8 @@ use crate::offered::Offered;
 
 /// Keeps an answer to a fetch near a megabyte, so that it does not block its stream for long.
 const HTLCS_PER_ANSWER: usize = 16_384;
+/// For the same reason.
+pub(crate) const SHIPMENT_BYTES: usize = 1 << 20;
 
 /// Where an answer goes, and the vector that the replica held when it took the request.
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +77,9 @@ pub(crate) enum Work {
     },
     CountRows(Box<RowCount>),
     Values(Vec<ValueName>),
+    Ship(Gap),
+    /// Stores shipments, and answers nobody.
+    Adopt(Arc<[Shipment]>),
     /// Does nothing but come back, which gives the replica another turn after those who wait for it.
     NextTurn,
     /// Tells the store, and answers nobody.
@@ -132,6 +137,11 @@ pub(crate) enum Finding {
     Facts(Vec<Offered>),
     Rows(ReplyTo, ChannelName, Rows),
     Counted(Box<RowCount>),
+    Packed(ReplyTo, Option<Shipment>),
+    Adopted {
+        id: u64,
+        is_stored: bool,
+    },
     NextTurn,
 }
 
@@ -169,7 +179,7 @@ impl Job {
                 exports.len() > HEAVY_SIGNATURES
                     || exports.iter().any(|(_, export)| has_large_tail(&export.record))
             }
-            Work::Rows { .. } | Work::CountRows(_) | Work::Values(_) => true,
+            Work::Rows { .. } | Work::CountRows(_) | Work::Values(_) | Work::Ship(_) | Work::Adopt(_) => true,
             Work::CheckFacts(_)
             | Work::Vouch(_)
             | Work::SignClosing { .. }
@@ -187,12 +197,17 @@ impl Job {
         )
     }
 
-    /// Whether it copies values or records, with no large tail to check.
+    /// Whether it copies values, history or records, with no large tail to check.
     pub fn is_plain_copying(&self) -> bool {
         match &self.work {
             Work::Copies { exports, .. } => !exports.iter().any(|(_, export)| has_large_tail(&export.record)),
-            work => matches!(work, Work::Values(_)),
+            work => matches!(work, Work::Values(_) | Work::Ship(_) | Work::Adopt(_)),
         }
+    }
+
+    /// Whether it writes shipments to the disk, which can take a second.
+    pub fn is_adoption(&self) -> bool {
+        matches!(self.work, Work::Adopt(_))
     }
 
     /// Whether it only lets the replica go on with work that did not fit in its last turn.
@@ -301,6 +316,16 @@ impl Job {
                     crate::values::read(history, self.reply, &names).map(|answer| self.reply.with(answer)),
                     None,
                 );
+            }
+            Work::Ship(wanted) => {
+                return (
+                    None,
+                    Some(Outcome(Finding::Packed(self.reply, history.pack(wanted, SHIPMENT_BYTES)))),
+                );
+            }
+            Work::Adopt(shipments) => {
+                let is_stored = history.adopt(&shipments);
+                return (None, Some(Outcome(Finding::Adopted { id: self.reply.id, is_stored })));
             }
             Work::Mended { era, gap } => {
                 history.mended(era, gap);

@@ -46,6 +46,7 @@ mod reserve;
 mod rota;
 mod rounds;
 mod saving;
+mod shipping;
 mod source;
 mod status;
 mod surroundings;
@@ -92,6 +93,7 @@ pub use self::{
     job::{Job, Outcome},
     moves::{Fitness, REVIEW_MOVES_EVERY},
     pages::SCAN_CHANNELS,
+    shipping::LeastShipped,
     trust_log::TrustState,
     turn::TURN_WORK,
 };
@@ -307,6 +309,11 @@ impl Replica {
             Finding::Facts(offered) => self.facts.checked.extend(offered),
             Finding::Rows(reply, channel, rows) => mender::send(&mut self.core, reply, channel, rows),
             Finding::Counted(count) => self.mender.counted(&mut self.core, *count),
+            Finding::Packed(reply, shipment) => shipping::send(&mut self.core, reply, shipment),
+            Finding::Adopted { id, is_stored } => {
+                shipping::adopted(&mut self.core, id, is_stored);
+                self.turn_pages();
+            }
             Finding::NextTurn => self.next_turn(),
         }
         self.follow_up();

@@ -98,6 +98,7 @@ impl Replica {
             Request::Rows { wanted, least_saved, receipt } => {
                 mender::serve(core, reply, wanted, least_saved, receipt)
             }
+            Request::Ship { channel, from } => super::shipping::serve(core, reply, channel, from),
             Request::Page { scope, rejoined, readmit } => {
                 let Address::Replica(peer) = reply.to else { return };
                 if readmit {

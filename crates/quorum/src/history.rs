@@ -38,10 +38,31 @@ pub trait History {
     /// Every row of `gap` has been written again, unless there has been more damage since `era`.
     fn mended(&self, _era: u64, _gap: Gap) {}
 
+    /// About that many bytes from the start of `wanted`, which lies in one channel. `None` if there is a gap there, or if
+    /// those rows are not packed yet.
+    fn pack(&self, _wanted: Gap, _bytes: usize) -> Option<Shipment> {
+        None
+    }
+
+    /// Stores a peer's shipments, which are in the order of their rows. Returns whether all are durable.
+    fn adopt(&self, _shipments: &[Shipment]) -> bool {
+        false
+    }
+
     /// The newest put that was flushed, or a later one.
     fn value(&self, _name: ValueName) -> Result<Option<Value>, Unreadable> {
         Err(Unreadable)
     }
+}
+
+/// Every row of a channel from `from` up to but not including `end`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Shipment {
+    pub channel: ChannelName,
+    pub from: Place,
+    pub end: Place,
+    /// As the store packs them.
+    pub pages: Vec<u8>,
 }
 
 /// Rows from `first` up to but not including `end` may be missing. No row has the highest key.

@@ -18,8 +18,8 @@ use signer::{
 use crate::{
     Ballot, Birth, Channel, ChannelBrief, CloseKind, Damage, Epoch, Event, Fact, Gap, GivenShares, Inquiry,
     Insight, Intent, Lineage, Loss, NodeReport, OnChain, PromisesByNode, Proof, RecordId, RecordSummary,
-    ReplicaSet, Rows, Stamp, Status, Summary, Value, ValueName, ValueQuota, ValueSummary, Vector, Verdict,
-    extensible,
+    ReplicaSet, Rows, Shipment, Stamp, Status, Summary, Value, ValueName, ValueQuota, ValueSummary, Vector,
+    Verdict, extensible,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -205,6 +205,11 @@ pub enum Request {
         /// `None` for a channel that is not open.
         tip: Option<Box<Position>>,
     } = 53,
+    /// A stretch of a channel's history in bulk. Any answer but a shipment declines.
+    Ship {
+        channel: ChannelName,
+        from: crate::Place,
+    } = 55,
     /// A node is told only of itself.
     Nodes = 70,
 }
@@ -340,6 +345,7 @@ pub enum Answer {
     Insight(Insight) = 48,
     /// The veto is flushed here.
     Vetoed = 53,
+    Shipment(Shipment) = 55,
     Nodes(Vec<NodeReport>) = 70,
 }
 

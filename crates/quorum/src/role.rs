@@ -70,6 +70,7 @@ impl Request {
             | Self::Changes(_)
             | Self::Fetch(_)
             | Self::Rows { .. }
+            | Self::Ship { .. }
             | Self::Page { .. }
             | Self::Rejoined(_)
             | Self::Stance

@@ -81,6 +81,10 @@ impl Summary {
         self.saved_count.saturating_add(self.tail.is_some().into())
     }
 
+    pub fn saved_count(&self) -> u64 {
+        self.saved_count
+    }
+
     /// Whether the record summarised may hold something that `mine` lacks. It errs only towards yes.
     pub fn adds_to(&self, mine: &Self) -> bool {
         let seal_adds = match (&self.seal, &mine.seal) {

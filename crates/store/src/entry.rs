@@ -16,6 +16,16 @@ pub(crate) const OPENED: u8 = 0;
 pub(crate) const CHANGE: u8 = 1;
 pub(crate) const ABRIDGED_CHANGE: u8 = 2;
 pub(crate) const NEW_WITNESS: u8 = 3;
+pub(crate) const SHIPPED: u8 = 4;
+
+/// What the log says of the store's other parts.
+#[derive(Default)]
+pub(crate) struct Named {
+    /// The last one.
+    pub witness: Option<WitnessId>,
+    /// Its changes rely on rows that were shipped into this generation of the history, and are in no log.
+    pub history_generation: u64,
+}
 
 /// What was left out of a change, because the record that it was made to holds it.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -31,8 +41,7 @@ pub(crate) struct Entry {
     left_out: Option<Box<LeftOut>>,
 }
 
-/// Also notes the last witness that is named.
-pub(crate) fn decode_all(mut payload: &[u8], witness: &mut Option<WitnessId>) -> io::Result<Vec<Entry>> {
+pub(crate) fn decode_all(mut payload: &[u8], named: &mut Named) -> io::Result<Vec<Entry>> {
     let mut entries = Vec::new();
     while let Some(&kind) = payload.split_off_first() {
         let left_out = match kind {
@@ -41,7 +50,11 @@ pub(crate) fn decode_all(mut payload: &[u8], witness: &mut Option<WitnessId>) ->
                 continue;
             }
             NEW_WITNESS => {
-                *witness = Some(WitnessId::deserialize(&mut payload)?);
+                named.witness = Some(WitnessId::deserialize(&mut payload)?);
+                continue;
+            }
+            SHIPPED => {
+                named.history_generation = named.history_generation.max(u64::deserialize(&mut payload)?);
                 continue;
             }
             CHANGE => None,

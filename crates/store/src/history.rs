@@ -1,10 +1,13 @@
 //! Reads history: the table, under the rows that no checkpoint has reached yet.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+};
 
 use channel::{ChannelName, HistoryRow};
 use parking_lot::RwLock;
-use quorum::{Gap, History, HistoryPage, Unreadable, Value, ValueName};
+use quorum::{Gap, History, HistoryPage, Shipment, Unreadable, Value, ValueName};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -227,6 +230,30 @@ impl History for HistoryReader {
     fn page_for_mending(&self, channel: ChannelName, from: Place, max_htlcs: usize) -> (HistoryPage, bool) {
         self.read_around_damage(channel, (from, LAST), Order::Ascending, max_htlcs)
             .unwrap_or_else(|error| end_process(&error))
+    }
+
+    fn pack(&self, wanted: Gap, bytes: usize) -> Option<Shipment> {
+        let (channel, from) = wanted.first;
+        // In the order of a read: the gaps, then memory, then the table.
+        let (era, gap) =
+            self.stored.with_missing(|missing| (missing.gaps().era, missing.gaps().first_within(wanted)));
+        let mut end = gap.map_or(wanted.end, |gap| gap.first).1;
+        let recent = self.recent.read();
+        for layer in recent.frozen.as_deref().into_iter().chain([&recent.growing]) {
+            end = layer.of(channel, from, end).next().map_or(end, |row| rows::place(&row));
+        }
+        drop(recent);
+        let shipment = self
+            .stored
+            .unless_failed((from < end).then(|| self.stored.table.pack(channel, from..end, bytes))?);
+        shipment.filter(|_| self.stored.with_missing(|missing| missing.gaps().era) == era)
+    }
+
+    fn adopt(&self, shipments: &[Shipment]) -> bool {
+        let generation = self.stored.unless_failed(self.stored.table.adopt(shipments));
+        generation
+            .inspect(|generation| _ = self.stored.adopted.fetch_max(*generation, Ordering::AcqRel))
+            .is_some()
     }
 
     fn mended(&self, era: u64, gap: Gap) {

@@ -10,7 +10,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelName;
-use quorum::Place;
+use quorum::{Place, Shipment};
 
 use crate::{Result, witness::StoreName};
 
@@ -281,6 +281,19 @@ pub trait Table: Send + Sync {
     fn rewrite_files(&self, _files: &[u64]) -> Result<()> {
         Ok(())
     }
+
+    /// About that many bytes of a channel's history, from the start of `wanted`. It fails rather than skip a row.
+    fn pack(&self, _channel: ChannelName, _wanted: Range<Place>, _bytes: usize) -> Result<Shipment> {
+        unreachable!("only history is shipped")
+    }
+
+    /// Adds the rows that [`Table::pack`] made elsewhere, durably. Returns the table's generation, which has them.
+    fn adopt(&self, _shipments: &[Shipment]) -> Result<u64> {
+        unreachable!("only history is shipped")
+    }
+
+    /// Notes a flaw if the table is older than this generation.
+    fn expect_generation(&self, _generation: u64) {}
 
     /// Hides these channels' history, for `free_pruned` and `compact` to delete. It writes nothing, so each start must say it again.
     fn prune(&self, _channels: &[ChannelName]) {}

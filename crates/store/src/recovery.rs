@@ -280,6 +280,7 @@ fn recover(disk: &Arc<dyn Disk>, salt: Salt, testimony: Option<Testimony>) -> Re
     };
     let (table, ((loaded, mut trail), in_records)) =
         parallel::join(disk.threads(), || disk.open_table(TableKind::History), read_checkpoint_and_log)?;
+    table.expect_generation(trail.named.history_generation);
     let (history, history_is_ahead) = StoredHistory::open(table, &trail.chain)?;
     let other_signs = [
         (trail.may_go_on && !is_witnessed(&trail), "a sector at the end of the log is unreadable"),
@@ -293,7 +294,7 @@ fn recover(disk: &Arc<dyn Disk>, salt: Salt, testimony: Option<Testimony>) -> Re
     let Loaded { mut image, position, anchor, mut in_doubt, values, .. } = loaded;
     let damaged_ranges = in_doubt.ranges.take().filter(|_| in_log.is_none() && !trail.may_go_on);
     let damage = in_records.or(in_log);
-    let anchor = Anchor { id: trail.witness.unwrap_or(anchor.id), ..anchor };
+    let anchor = Anchor { id: trail.named.witness.unwrap_or(anchor.id), ..anchor };
     let pruned = image.channels.values().filter(|record| record.pruned);
     history.table.prune(&Vec::from_iter(pruned.map(|record| record.id)));
     let history = Arc::new(history);

@@ -1,6 +1,6 @@
 //! Appending and flushing.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use quorum::{Change, Meta, Record, Write};
 
@@ -8,7 +8,7 @@ use crate::{
     Chore, Error, HistoryReader, Result, Upkeep,
     backlog::Backlog,
     checkpoint::{Checkpoint, with_room_of},
-    entry::{ABRIDGED_CHANGE, CHANGE, NEW_WITNESS, OPENED, abridge},
+    entry::{ABRIDGED_CHANGE, CHANGE, NEW_WITNESS, OPENED, SHIPPED, abridge},
     health::{Lag, Writer},
     log::Log,
     witnesses::Witnesses,
@@ -102,6 +102,9 @@ impl Store {
     pub fn append(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<()> {
         let mut is_overdue =
             self.backlog.weight() >= 4 * self.checkpoint_bytes && !self.upkeep.health.any_out_of_room();
+        if let generation @ 1.. = self.upkeep.stored_history.adopted.swap(0, Ordering::AcqRel) {
+            self.log.push(&(SHIPPED, generation));
+        }
         for write in writes {
             if is_turned_away_by_lag(&write.change) && std::mem::take(&mut is_overdue) {
                 self.upkeep.run(Chore::Checkpoint)?;

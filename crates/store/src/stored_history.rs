@@ -3,7 +3,11 @@
 //! A row is lost in only one way: its file is discarded. A head that lists the gap is durable before that. A part
 //! that could not be read is kept until it can be, or until a checkpoint holds its rows from elsewhere.
 
-use std::{collections::BTreeMap, iter, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    iter,
+    sync::{Arc, OnceLock, atomic::AtomicU64},
+};
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
@@ -26,6 +30,10 @@ const BYTES_AT_A_TIME: usize = 32 << 20;
 
 pub(crate) struct StoredHistory {
     pub table: Arc<dyn Table>,
+    /// The table's generation after the last shipments, or 0 once the log names it.
+    pub adopted: AtomicU64,
+    /// What stops the whole store.
+    pub failure: OnceLock<String>,
     /// The frame in the head. Held while the head is written.
     link: Mutex<Link>,
     missing: Mutex<Lists>,
@@ -82,7 +90,21 @@ impl StoredHistory {
             chain[0]
         });
         let lists = Lists { at_last_freeze: now.clone(), in_head: now.clone(), now };
-        Ok((Self { table, link: Mutex::new(link), missing: Mutex::new(lists) }, is_ahead))
+        Ok((
+            Self {
+                table,
+                adopted: AtomicU64::new(0),
+                failure: OnceLock::new(),
+                link: Mutex::new(link),
+                missing: Mutex::new(lists),
+            },
+            is_ahead,
+        ))
+    }
+
+    /// For work on shipments. Their rows then go with the record, and meet any damage or full disk in the usual way.
+    pub fn unless_failed<T>(&self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| error.is_fatal().then(|| self.failure.set(error.to_string()))).ok()
     }
 
     pub fn with_missing<T>(&self, read: impl FnOnce(&Missing) -> T) -> T {

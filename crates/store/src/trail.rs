@@ -4,7 +4,6 @@ use std::fmt::Display;
 
 use crate::{
     Error, Result,
-    durable_witness::WitnessId,
     entry::{self, Entry},
     frame::{self, HEADER_LEN, Link},
     identity::Salt,
@@ -21,7 +20,7 @@ pub(crate) struct Trail {
     /// What each of the later ones holds, by its number.
     pub frames: Vec<(u64, Vec<Entry>)>,
     /// The last durable witness that they name.
-    pub witness: Option<WitnessId>,
+    pub named: entry::Named,
     pub bytes: u64,
     pub end: Position,
     /// Empty if it is the checkpoint's.
@@ -81,7 +80,7 @@ impl Trail {
         'segments: loop {
             while let Some(frame) = frame::parse(&read.bytes[newest.end..], salt, &trail.end.link) {
                 let (link, segment) = (frame.link, trail.live[trail.live.len() - 1]);
-                let entries = entry::decode_all(frame.payload, &mut trail.witness)
+                let entries = entry::decode_all(frame.payload, &mut trail.named)
                     .map_err(|cause| undecodable(link.number, &cause))?;
                 trail.chain.push(link);
                 trail.frames.push((link.number, entries));

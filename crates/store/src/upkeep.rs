@@ -1,7 +1,7 @@
 //! The store's background work, as calls that any thread, or a simulator, can make at any time.
 
 use std::sync::{
-    Arc, OnceLock,
+    Arc,
     atomic::{AtomicBool, Ordering},
 };
 
@@ -78,7 +78,6 @@ pub struct Upkeep {
     pub(crate) reclaim: Mutex<Reclaim>,
     checkpoint_due: AtomicBool,
     pub(crate) compaction_due: AtomicBool,
-    failure: OnceLock<String>,
 }
 
 impl Upkeep {
@@ -109,7 +108,6 @@ impl Upkeep {
             replacing_records: FairMutex::default(),
             checkpoint_due: AtomicBool::new(false),
             compaction_due: AtomicBool::new(true),
-            failure: OnceLock::new(),
         }
     }
 
@@ -296,12 +294,12 @@ impl Upkeep {
 
     /// Runs `work` unless something has failed for good. A retry could succeed while the first write stays lost.
     pub(crate) fn guarded(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        if let Some(failure) = self.failure.get() {
+        if let Some(failure) = self.stored_history.failure.get() {
             return Err(Error::Stopped(failure.clone()));
         }
         work().inspect_err(|error| {
             if !error.is_passing() {
-                _ = self.failure.set(error.to_string());
+                _ = self.stored_history.failure.set(error.to_string());
             }
         })
     }

@@ -58,7 +58,8 @@ impl Kind {
             Answer(A::Vote(_)) => Self::Vote,
             Request(R::Certify { .. }) => Self::Certify,
             Request(R::Changes(_)) | Answer(A::Changes(_)) => Self::Changes,
-            Request(R::Fetch(_) | R::FetchValues(_)) | Answer(A::Copies { .. }) => Self::Copies,
+            Request(R::Fetch(_) | R::FetchValues(_) | R::Ship { .. })
+            | Answer(A::Copies { .. } | A::Shipment(_)) => Self::Copies,
             Request(R::Page { .. }) | Answer(A::Page(_)) => Self::Page,
             _ => Self::Other,
         }
@@ -71,6 +72,7 @@ pub fn rarity(message: &Message) -> Option<&'static str> {
         Body::Answer(Answer::Doubted) => "doubted",
         Body::Answer(Answer::Behind) => "behind",
         Body::Answer(Answer::Sealed) => "sealed",
+        Body::Answer(Answer::Shipment(_)) => "shipment",
         Body::Answer(Answer::Superseded { .. }) => "superseded",
         Body::Answer(Answer::Outbid(_)) => "outbid",
         Body::Answer(Answer::Refused(Refusal::Invalid(_))) => "invalid",

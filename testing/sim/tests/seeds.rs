@@ -33,6 +33,7 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("path", "two are excluded"),
         ("path", "a rejoin beside just two excluders"),
         ("message", "readmission"),
+        ("message", "shipment"),
         ("path", "back within the fault model"),
         ("path", "death between a write and its flush"),
         ("path", "an invalid tail is dropped"),

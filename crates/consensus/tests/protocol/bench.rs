@@ -40,6 +40,7 @@ pub struct Disk {
     /// While it is set, no row can be read.
     pub reads_fail: bool,
     pub rows_written: usize,
+    pub adopted: Adopted,
 }
 
 /// Jobs close gaps through a shared reference.
@@ -58,7 +59,40 @@ impl Clone for GapList {
     }
 }
 
+/// Shipments that a job has stored, and that the bench has yet to move into the history.
+#[derive(Default)]
+pub struct Adopted {
+    shipments: Mutex<Vec<Shipment>>,
+    pub rows: usize,
+    pub fails: bool,
+}
+
+impl Clone for Adopted {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
 impl History for Disk {
+    /// A hundred HTLCs at a time, so that a short history takes several shipments.
+    fn pack(&self, wanted: Gap, _: usize) -> Option<Shipment> {
+        let (channel, from) = wanted.first;
+        let (mut rows, gap) = self.page_from(channel, from, 100);
+        let after_last = rows.last().map(|row| (row.number, row.seq + 1))?;
+        let end = gap.map_or(wanted.end, |gap| gap.first.min(wanted.end)).1.min(after_last);
+        rows.retain(|row| (row.number, row.seq) < end);
+        Some(Shipment { channel, from, end, pages: borsh::to_vec(&rows).unwrap() })
+    }
+
+    fn adopt(&self, shipments: &[Shipment]) -> bool {
+        self.adopted
+            .shipments
+            .lock()
+            .unwrap()
+            .extend(shipments.iter().filter(|_| !self.adopted.fails).cloned());
+        !self.adopted.fails
+    }
+
     fn page_from(&self, id: ChannelName, from: Place, max_htlcs: usize) -> HistoryPage {
         match self.reads_fail {
             true => (Vec::new(), Some(Gap::rest_of(id, from))),
@@ -447,6 +481,11 @@ impl Bench {
                     }
                     Action::Notify(_) => (None, None),
                 };
+                for Shipment { channel, pages, .. } in disk.adopted.shipments.get_mut().unwrap().drain(..) {
+                    let rows: Vec<HistoryRow> = borsh::from_slice(&pages).unwrap();
+                    disk.adopted.rows += rows.len();
+                    disk.history.extend(rows.into_iter().map(|row| ((channel, row.number, row.seq), row)));
+                }
                 self.flying.extend(send.map(|(to, message)| (Address::Replica(index), to, message)));
                 outcome.into_iter().for_each(|outcome| replica.finished(self.now, outcome));
             }

@@ -35,6 +35,7 @@ mod recording;
 mod rejoining;
 mod replacing;
 mod reserve;
+mod shipping;
 mod slowness;
 mod stalls;
 mod turns;

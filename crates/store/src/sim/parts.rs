@@ -1,7 +1,7 @@
 //! The store's view of a fake machine.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io::ErrorKind,
     ops::{Bound::Included, Range},
     sync::Arc,
@@ -9,6 +9,7 @@ use std::{
 
 use channel::ChannelName;
 use parking_lot::Mutex;
+use quorum::{Place, Shipment};
 use rand::Rng;
 
 use super::state::{FakeTable, Files, SECTOR, State, failed};
@@ -20,6 +21,7 @@ use crate::{
         Visitor, WitnessMemory,
     },
     rows,
+    sealed::encode,
 };
 
 #[derive(Clone)]
@@ -266,6 +268,27 @@ impl Table for TableHandle {
         })?;
         noted.clear();
         Ok(())
+    }
+
+    /// A few rows at a time, so that short histories take several shipments.
+    fn pack(&self, channel: ChannelName, wanted: Range<Place>, _: usize) -> Result<Shipment> {
+        let (mut packed, mut end) = (Vec::new(), wanted.end);
+        let [first, last] = [wanted.start, wanted.end].map(|place| rows::key(channel, place));
+        self.scan(&first, &last, Order::Ascending, &mut |key, row| {
+            match rows::parse_key(key).filter(|(_, place)| *place < end && packed.len() < 3) {
+                Some(_) => packed.push((key.to_vec(), Some(row.to_vec()))),
+                None => end = rows::parse_key(key).map_or(end, |(_, place)| place.min(end)),
+            }
+            Ok(true)
+        })?;
+        Ok(Shipment { channel, from: wanted.start, end, pages: encode(&packed) })
+    }
+
+    fn adopt(&self, shipments: &[Shipment]) -> Result<u64> {
+        let unpack =
+            |shipment: &Shipment| borsh::from_slice::<Vec<Edit>>(&shipment.pages).unwrap_or_default();
+        let edits = BTreeMap::from_iter(shipments.iter().flat_map(unpack));
+        self.commit(&mut edits.into_iter().map(Ok)).map(|()| 0)
     }
 
     fn prune(&self, channels: &[ChannelName]) {

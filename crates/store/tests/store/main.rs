@@ -14,6 +14,7 @@ mod read_errors;
 mod releases;
 mod scrub;
 mod sectors;
+mod shipping;
 mod threads;
 mod traffic;
 mod upgrades;

@@ -12,10 +12,12 @@ mod mover;
 mod moving;
 mod page;
 mod runs;
+mod shipping;
 
 use std::{
     collections::BTreeMap,
     io, iter,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -25,6 +27,7 @@ use std::{
 
 use channel::ChannelName;
 use parking_lot::Mutex;
+use quorum::{Place, Shipment};
 
 pub(super) use self::earlier::ON_THE_WAY;
 use self::{
@@ -171,6 +174,22 @@ impl HistoryTable {
     /// The sources of one channel's rows, taken in the order in which rows move.
     fn sources(
         &self,
+        channel: ChannelName,
+        (from, through): (Place, Place),
+        order: Order,
+    ) -> Vec<Box<dyn Iterator<Item = Result<Row>> + '_>> {
+        if self.archive.is_pruned(channel) {
+            return Vec::new();
+        }
+        let mut sources = self.tables(&rows::key(channel, from), &rows::key(channel, through), order);
+        let runs = self.archive.readers(channel, from..=through, order);
+        sources.extend(runs.into_iter().map(|run| Box::new(run) as Box<dyn Iterator<Item = _>>));
+        sources
+    }
+
+    /// Those that come before the archive.
+    fn tables(
+        &self,
         first: &[u8],
         last: &[u8],
         order: Order,
@@ -186,13 +205,7 @@ impl HistoryTable {
                 row.map_or_else(|| damaged("a history row is malformed"), Ok)
             }))
         }
-        let (Some((channel, from)), Some((_, through))) = (rows::parse_key(first), rows::parse_key(last))
-        else {
-            unreachable!("history is read a channel at a time")
-        };
-        if self.archive.is_pruned(channel) {
-            return Vec::new();
-        }
+
         let mut sources = vec![of(&self.young, (first, last), order)];
         if let Some(unmoved) = self.archive.catalog().unmoved.as_deref().filter(|unmoved| *unmoved <= last) {
             // A copy for a peer can come from another, and would hold up a worker. A penalty, which reads back, waits.
@@ -208,8 +221,7 @@ impl HistoryTable {
         if self.has_lost_part.load(Relaxed) {
             sources.push(Box::new(iter::once(damaged("a part of the history is gone"))));
         }
-        let readers = self.archive.readers(channel, from..=through, order);
-        sources.extend(readers.into_iter().map(|reader| Box::new(reader) as Box<dyn Iterator<Item = _>>));
+
         sources
     }
 
@@ -251,11 +263,12 @@ impl Table for HistoryTable {
 
     /// It shows the rows that lie beyond damage too, and fails afterwards. A penalty can use them.
     fn scan(&self, first: &[u8], last: &[u8], order: Order, visit: &mut Visitor<'_>) -> Result<()> {
-        let Some((channel, _)) = rows::parse_key(first) else {
+        let Some((channel, from)) = rows::parse_key(first) else {
             return self.head()?.map_or(Ok(()), |head| visit(HEAD, &head).map(drop));
         };
+        let (_, through) = rows::parse_key(last).expect("history is read a channel at a time");
         let mut outcome = Ok(());
-        for row in runs::merged(self.sources(first, last, order), order) {
+        for row in runs::merged(self.sources(channel, (from, through), order), order) {
             match row {
                 Ok((place, htlcs)) if visit(&rows::key(channel, place), &htlcs)? => {}
                 Ok(_) => break,
@@ -356,6 +369,18 @@ impl Table for HistoryTable {
 
     fn bytes(&self) -> u64 {
         self.young.bytes() + self.archive.bytes() + self.earlier_in_use().map_or(0, Table::bytes)
+    }
+
+    fn pack(&self, channel: ChannelName, wanted: Range<Place>, bytes: usize) -> Result<Shipment> {
+        self.pack_rows(channel, wanted, bytes)
+    }
+
+    fn adopt(&self, shipments: &[Shipment]) -> Result<u64> {
+        self.adopt_rows(shipments)
+    }
+
+    fn expect_generation(&self, generation: u64) {
+        self.expect_catalog(generation);
     }
 
     fn prune(&self, channels: &[ChannelName]) {

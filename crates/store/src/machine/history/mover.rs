@@ -16,6 +16,7 @@ use super::{
     catalog::Run,
     page::{Address, Draft, HTLC_BYTES, PAGE},
     runs::{Row, merged},
+    shipping::Stretch,
 };
 use crate::{
     Result,
@@ -26,6 +27,10 @@ use crate::{
 
 /// Most files get a page or two at a time. A log flush may find this many ahead of it.
 const FILES_FLUSHED_TOGETHER: usize = 16;
+
+/// In a hurry: that many files, or these bytes. A slow disk writes those of four movers in half a second.
+const FILES_FLUSHED_IN_A_HURRY: usize = 32;
+const BYTES_FLUSHED_IN_A_HURRY: usize = 4 << 20;
 
 /// What becomes of a channel's last rows, which do not fill a page.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,6 +44,7 @@ pub(super) enum Remainder {
 pub(super) struct Mover<'a> {
     archive: &'a Archive,
     remainder: Remainder,
+    is_hurried: bool,
     filling: Option<Filling<'a>>,
     /// Not yet in the catalog.
     added: Vec<(ChannelName, Run)>,
@@ -64,7 +70,56 @@ struct Filling<'a> {
 impl<'a> Mover<'a> {
     pub fn new(archive: &'a Archive, remainder: Remainder) -> Self {
         let (filling, added, unflushed, kept) = Default::default();
-        Self { archive, remainder, filling, added, unflushed, unflushed_bytes: 0, kept, kept_bytes: 0 }
+        Self {
+            archive,
+            remainder,
+            is_hurried: false,
+            filling,
+            added,
+            unflushed,
+            unflushed_bytes: 0,
+            kept,
+            kept_bytes: 0,
+        }
+    }
+
+    /// Takes the whole disk. A replica that lacks this much is of little use to updates until it has it.
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
+    /// Adds pages as they are. It adds none, and returns false, if the channel has rows from their first on.
+    pub fn push_pages(&mut self, channel: ChannelName, stretch: Stretch<&[[u8; PAGE]]>) -> Result<bool> {
+        let archive = self.archive;
+        let Some(filling) = self.filling_of(channel, stretch.first)? else { return Ok(true) };
+        if archive.shelf(channel).runs.iter().any(|run| run.last >= stretch.first) {
+            return Ok(false);
+        }
+        if !filling.draft.is_empty() {
+            filling.seal_page();
+        }
+        let run = filling.run.get_or_insert_with(|| archive.shelf(channel).room_for(stretch.first));
+        if !run.pages.is_empty() && run.last >= stretch.first {
+            return damaged("shipments overlap");
+        }
+        let start = filling.unwritten.len();
+        filling.unwritten.extend_from_slice(stretch.pages.as_flattened());
+        for page in filling.unwritten[start..].chunks_mut(PAGE) {
+            Address { channel, file: run.file, page: run.pages.end }.seal(page);
+            run.pages.end += 1;
+        }
+        run.last = stretch.last;
+        self.write().map(|()| true)
+    }
+
+    /// `None` for a channel that is pruned.
+    fn filling_of(&mut self, channel: ChannelName, from: Place) -> Result<Option<&mut Filling<'a>>> {
+        if self.filling.as_ref().is_none_or(|filling| filling.channel != channel) {
+            self.end_channel()?;
+            self.filling =
+                (!self.archive.is_pruned(channel)).then(|| Filling::new(self.archive, channel, from));
+        }
+        Ok(self.filling.as_mut())
     }
 
     pub fn push(&mut self, key: &[u8], row: &[u8]) -> Result<()> {
@@ -72,14 +127,9 @@ impl<'a> Mover<'a> {
         else {
             return damaged("a history row is malformed");
         };
-        if self.filling.as_ref().is_none_or(|filling| filling.channel != channel) {
-            self.end_channel()?;
-            if self.archive.is_pruned(channel) {
-                return Ok(());
-            }
-        }
-        let archive = self.archive;
-        let filling = self.filling.get_or_insert_with(|| Filling::new(archive, channel, place));
+        let (archive, remainder) = (self.archive, self.remainder);
+        let Some(filling) = self.filling_of(channel, place)? else { return Ok(()) };
+
         if filling.holds(place)? {
             return Ok(());
         }
@@ -89,7 +139,7 @@ impl<'a> Mover<'a> {
             filling.seal_page();
             done = more;
         }
-        if self.remainder == Remainder::Kept {
+        if remainder == Remainder::Kept {
             filling.drafted.push((key.to_vec(), Some(row.to_vec())));
         }
         if filling.unwritten.len() >= archive.pace.chunk() { self.write() } else { Ok(()) }
@@ -116,9 +166,11 @@ impl<'a> Mover<'a> {
         self.unflushed_bytes += unwritten.len();
         unwritten.clear();
         self.unflushed.push(file);
-        let is_batch = self.unflushed.len() == FILES_FLUSHED_TOGETHER
-            || self.unflushed_bytes >= self.archive.pace.chunk();
-        if is_batch { self.flush() } else { Ok(()) }
+        let (files, bytes) = match self.is_hurried {
+            true => (FILES_FLUSHED_IN_A_HURRY, BYTES_FLUSHED_IN_A_HURRY),
+            false => (FILES_FLUSHED_TOGETHER, self.archive.pace.chunk()),
+        };
+        if self.unflushed.len() >= files || self.unflushed_bytes >= bytes { self.flush() } else { Ok(()) }
     }
 
     fn flush(&mut self) -> Result<()> {
@@ -126,8 +178,9 @@ impl<'a> Mover<'a> {
             return Ok(());
         }
         self.unflushed_bytes = 0;
-        let flushed =
-            self.archive.pace.flush(|| self.unflushed.drain(..).try_for_each(|file| file.sync_data()));
+        let mut flush = || self.unflushed.drain(..).try_for_each(|file| file.sync_data());
+        let flushed = if self.is_hurried { flush() } else { self.archive.pace.flush(flush) };
+
         flushed.doing("flush a file in", &self.archive.root.pinned(FOLDER))
     }
 
@@ -146,6 +199,16 @@ impl<'a> Mover<'a> {
         self.write()?;
         self.filling = None;
         Ok(())
+    }
+
+    /// Flushes the new pages, and leaves them for another mover to [publish with its own](Self::take_over).
+    pub fn hand_over(&mut self) -> Result<Vec<(ChannelName, Run)>> {
+        self.end_channel()?;
+        self.flush().map(|()| std::mem::take(&mut self.added))
+    }
+
+    pub fn take_over(&mut self, added: Vec<(ChannelName, Run)>) {
+        self.added.extend(added);
     }
 
     /// Lists the new pages in the catalog, with whatever else `unmoved` says there.

@@ -137,11 +137,11 @@ impl HistoryTable {
         self.young.has_flaws() || self.has_lost_part.load(Relaxed)
     }
 
-    fn with_mover(
+    pub(super) fn with_mover<T>(
         &self,
         remainder: Remainder,
-        work: impl FnOnce(&mut Mover<'_>) -> Result<()>,
-    ) -> Result<()> {
+        work: impl FnOnce(&mut Mover<'_>) -> Result<T>,
+    ) -> Result<T> {
         let mut mover = Mover::new(&self.archive, remainder);
         work(&mut mover).inspect_err(|_| mover.take_back())
     }

@@ -42,9 +42,16 @@ impl Address {
     pub fn holds(self, page: &[u8]) -> bool {
         page.len() == PAGE && page[..8] == self.checksum(&page[8..])
     }
+
+    /// Makes the page belong here.
+    pub fn seal(self, page: &mut [u8]) {
+        let checksum = self.checksum(&page[8..]);
+        page[..8].copy_from_slice(&checksum);
+    }
 }
 
 /// The part of a row that lies in one page.
+#[derive(Clone)]
 pub(super) struct Piece {
     pub place: Place,
     pub htlcs: Vec<u8>,
@@ -132,15 +139,19 @@ impl Draft {
         self.bytes.resize(PAGE, 0);
         self.bytes[8] = self.flags;
         self.bytes[9..HEADER].copy_from_slice(&self.rows.to_le_bytes());
-        let checksum = address.checksum(&self.bytes[8..]);
-        self.bytes[..8].copy_from_slice(&checksum);
+        address.seal(&mut self.bytes);
         self.bytes
     }
 }
 
 /// `None` if the page is damaged. A sound one is never empty.
 pub(super) fn decode(address: Address, page: &[u8]) -> Option<Vec<Piece>> {
-    let (header, mut body) = page.split_first_chunk::<HEADER>().filter(|_| address.holds(page))?;
+    address.holds(page).then(|| pieces(page))?
+}
+
+/// The same, whatever its checksum.
+pub(super) fn pieces(page: &[u8]) -> Option<Vec<Piece>> {
+    let (header, mut body) = page.split_first_chunk::<HEADER>()?;
     let (flags, rows) = (header[8], u16::from_le_bytes([header[9], header[10]]));
     let (mut place, mut expiry, mut pieces) = ((0u64, 0u64), 0u32, Vec::with_capacity(rows.into()));
     for index in 0..rows {

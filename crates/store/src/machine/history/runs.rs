@@ -68,12 +68,16 @@ impl Archive {
 }
 
 impl RunReader<'_> {
+    pub fn run(&self) -> &Run {
+        &self.run
+    }
+
     fn decode(&self, pages: Range<u64>) -> Result<Vec<Option<Vec<Piece>>>> {
         self.archive.decode((self.channel, self.run.file), pages)
     }
 
     /// Leaves out the pages that come before the wanted rows. At a bad page it leaves out less than it might.
-    fn seek(&mut self) -> Result<()> {
+    pub fn seek(&mut self) -> Result<()> {
         let (from, through) = (*self.wanted.start(), *self.wanted.end());
         let mut unknown = match self.order {
             Order::Ascending if from <= self.run.first => return Ok(()),
