@@ -49,7 +49,7 @@ def test_status_says_when_no_channel_can_be_frozen(cleanup: ExitStack) -> None:
     assert closed.returncode == 0 or status["closes_held"] or not status["serving"]
 
 
-def test_a_replica_is_not_ready_before_it_has_scanned_the_wallet(cleanup: ExitStack) -> None:
+def test_a_replica_is_ready_only_with_a_scan_or_a_hint_of_the_wallet(cleanup: ExitStack) -> None:
     may_scan = threading.Event()
     may_scan.set()
 
@@ -61,8 +61,18 @@ def test_a_replica_is_not_ready_before_it_has_scanned_the_wallet(cleanup: ExitSt
     cluster = Cluster(cleanup, node_hook=hook)
     cleanup.callback(may_scan.set)
     may_scan.clear()
-    cluster.kill(0)
-    cluster.start(0)
+    hints = [cluster.data(replica) / "fee-coins" for replica in ALL]
+    until(lambda: all(hint.exists() for hint in hints), "the lists of fee coins")
+    cluster.kill(*ALL)
+    for hint in hints[1:]:
+        hint.write_bytes(hint.read_bytes()[:-1])
+    cluster.start(*ALL)
+    cluster.must("status", "--wait", "15")
+
+    cluster.kill(*ALL)
+    for hint in hints:
+        hint.unlink()
+    cluster.start(*ALL)
     is_ready = cluster.command("status", "--wait", "15").returncode == 0
     require(not is_ready, "`status --wait` passes while replica 0 can pay no fee")
     may_scan.set()

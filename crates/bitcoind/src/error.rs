@@ -45,6 +45,10 @@ impl Error {
         matches!(self, Self::Unauthorized | Self::Forbidden | Self::Rpc(_))
     }
 
+    pub fn is_scan_in_progress(&self) -> bool {
+        matches!(self, Self::Rpc(error) if error.message.starts_with("Scan already in progress"))
+    }
+
     pub(crate) fn malformed(cause: impl ToString) -> Self {
         Self::Malformed(cause.to_string())
     }

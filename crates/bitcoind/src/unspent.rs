@@ -15,11 +15,13 @@ const INCLUDE_MEMPOOL: bool = false;
 pub struct Unspent {
     pub output: TxOut,
     pub confirmations: u32,
+    pub coinbase: bool,
 }
 
 #[derive(Deserialize)]
 struct Reply {
     confirmations: u32,
+    coinbase: bool,
     #[serde(with = "as_btc")]
     value: Amount,
     #[serde(rename = "scriptPubKey")]
@@ -40,6 +42,7 @@ impl Client {
             found.push(parse::<Option<Reply>>(outcome?)?.map(|reply| Unspent {
                 output: TxOut { value: reply.value, script_pubkey: reply.script.hex },
                 confirmations: reply.confirmations,
+                coinbase: reply.coinbase,
             }));
         }
         Ok(found)

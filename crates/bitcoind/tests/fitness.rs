@@ -77,7 +77,8 @@ async fn a_node_that_refuses_a_look_up_fails_the_check_whatever_it_says_of_itsel
 
 #[tokio::test]
 async fn an_unspent_output_is_read_exactly() {
-    let reply = json!({"confirmations": 7, "value": 0.099_999_99, "scriptPubKey": {"asm": "1", "hex": "51"}});
+    let script = json!({"asm": "1", "hex": "51"});
+    let reply = json!({"confirmations": 7, "coinbase": false, "value": 0.099_999_99, "scriptPubKey": script});
     let client = node(|results| results["gettxout"] = reply.clone()).await;
     let found = client.unspent_outputs(&[OutPoint::null()]).await.unwrap().remove(0).unwrap();
     assert_eq!((found.confirmations, found.output.value), (7, Amount::from_sat(9_999_999)));

@@ -38,6 +38,7 @@ pub enum Command {
     Beat(Heartbeat),
     /// For the other replicas' engines.
     Tell(Vec<u8>),
+    TellOne(u8, Vec<u8>),
     Publish(Event),
     SetStatus(ChainStatus),
 }
@@ -68,6 +69,7 @@ impl Command {
             Self::Publish(event) => replica.publish(event),
             Self::SetStatus(status) => replica.set_chain(status),
             Self::Tell(news) => tell_peers(replica, now, &news),
+            Self::TellOne(peer, news) => replica.gossip(peer, news),
             Self::Beat(mut beat) => {
                 replica.hear_watcher(now);
                 // Only the replica knows whether a majority answers it, and whether it has its channels and hears of freezes.

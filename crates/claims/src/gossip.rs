@@ -20,6 +20,11 @@ pub(crate) enum Gossip {
     Divided(ChannelName, Vec<Spent>),
     /// From a replica that has found the reason on three trusted peers, and may not freeze by itself.
     Freeze(ChannelName, Intent),
+    /// From a replica whose scan for the fee coins has not ended.
+    WantCoins {
+        height: u32,
+    },
+    Coins(Vec<Spent>),
 }
 
 impl Gossip {
@@ -44,6 +49,8 @@ impl Engine {
                     self.retry_claims();
                 }
             }
+            Gossip::WantCoins { height } => self.tell_coins(from, height),
+            Gossip::Coins(coins) => self.hear_coins(&coins),
             Gossip::Opinion(opinion) => self.hear_opinion(from, opinion),
             Gossip::Sent(sent) => sent.iter().for_each(|sent| self.hear_of(sent)),
             Gossip::Preimages(channel, preimages) => drop(self.take_preimages(channel, &preimages)),

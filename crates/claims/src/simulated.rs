@@ -76,7 +76,11 @@ impl Node for SimulatedNode<'_> {
     fn unspent_outputs(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Unspent>>, Error> {
         self.each(outpoints, |chain, outpoint| {
             let (output, height) = chain.unspent_output(*outpoint)?;
-            Some(Unspent { output: output.clone(), confirmations: chain.tip().height + 1 - height })
+            Some(Unspent {
+                output: output.clone(),
+                confirmations: chain.tip().height + 1 - height,
+                coinbase: false,
+            })
         })
     }
 

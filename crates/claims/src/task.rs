@@ -23,6 +23,7 @@ use crate::resolver::outlay::{Unpriced, read_fees};
 use crate::resolver::wallet::CoinUse;
 use crate::resolver::withdrawal::leaving;
 use crate::tracker::agreement::Lead;
+use crate::tracker::coin_hint;
 use crate::tracker::fitness::{self, Checkup};
 use crate::tracker::follow::{self, Spend, Step};
 use crate::tracker::identify::{Closure, Unidentified, identify_around_gaps};
@@ -46,6 +47,7 @@ pub(crate) enum Work {
     ReadPastRates(Vec<Arc<Block>>, Siblings),
     ReadFees(Vec<Unpriced>),
     ScanWallet { era: u64, strays: Arc<PaymentScripts> },
+    CheckHint { era: u64, hint: Vec<OutPoint> },
     CheckCoins(Vec<OutPoint>),
     FindLeaving(Vec<OutPoint>),
     Check { era: u64, tips: Vec<Tip>, lead: Option<Lead> },
@@ -63,6 +65,7 @@ pub(crate) enum Finding {
     PastRatesRead(Vec<(Arc<Block>, Paid, Vec<bool>)>),
     FeesRead(Vec<Unpriced>, Vec<Option<Amount>>),
     WalletScanned { era: u64, coins: Result<Vec<Coin>, Error> },
+    HintChecked { era: u64, hint: Vec<OutPoint>, coins: Result<Vec<Coin>, Error> },
     CoinsChecked(Vec<OutPoint>, Result<Vec<Option<CoinUse>>, Error>),
     FoundLeaving(Result<Vec<OutPoint>, Error>),
     Checked(Checkup),
@@ -75,7 +78,7 @@ pub(crate) enum Finding {
 }
 
 // How many tasks of each kind may be out. Following, reading recent blocks, their rates or old fees, scanning, checking the
-// node, checking coins and the two watches of the mempool have one each. The last three are for each priority.
+// node, a hint or coins, and the two watches of the mempool have one each. The last three are for each priority.
 pub(crate) const MAX_LOOK_UPS: usize = 4;
 pub(crate) const MAX_IDENTIFIES: usize = 2;
 pub(crate) const MAX_SURVEYS: usize = 2;
@@ -83,7 +86,7 @@ pub(crate) const MAX_SENDS: usize = 3;
 
 impl Task {
     pub const MAX_AT_ONCE: usize =
-        9 + MAX_LOOK_UPS + Priority::COUNT * (MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS);
+        10 + MAX_LOOK_UPS + Priority::COUNT * (MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS);
 
     /// Whether a penalty, or a claim near its deadline, may be waiting for it. The others can give way to updates.
     pub fn is_urgent(&self) -> bool {
@@ -92,6 +95,7 @@ impl Task {
             | Work::ReadCloses { .. }
             | Work::ReadPastRates(..)
             | Work::ScanWallet { .. }
+            | Work::CheckHint { .. }
             | Work::Check { .. }
             | Work::Probe(_)
             | Work::ReadSpenders(_) => true,
@@ -101,6 +105,11 @@ impl Task {
                 *priority != Priority::Routine
             }
         }
+    }
+
+    /// Whether it takes minutes on the real chain.
+    pub fn is_scan(&self) -> bool {
+        matches!(self.0, Work::ScanWallet { .. })
     }
 
     pub fn run(self, signer: &Signer, history: &dyn History, node: &dyn Node) -> Report {
@@ -117,6 +126,10 @@ impl Task {
             Work::ScanWallet { era, strays } => {
                 let scripts = [signer.fee_script().to_owned()].into_iter().chain(strays.keys().cloned());
                 Finding::WalletScanned { era, coins: node.scan(&Vec::from_iter(scripts)) }
+            }
+            Work::CheckHint { era, hint } => {
+                let coins = coin_hint::check(node, signer.fee_script(), &hint);
+                Finding::HintChecked { era, hint, coins }
             }
             Work::CheckCoins(coins) => {
                 let uses = check_coins(node, signer, &coins);

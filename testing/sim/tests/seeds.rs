@@ -39,6 +39,7 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("path", "an invalid tail is dropped"),
         ("path", "settled by three replicas"),
         ("path", "a close for a deadline"),
+        ("path", "a hint stands in for a scan"),
         ("chain", "penalty timed"),
         ("chain", "their second stage sent"),
         ("chain", "Reorg"),

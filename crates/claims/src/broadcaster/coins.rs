@@ -67,7 +67,7 @@ impl Engine {
     /// A plan that counted a withdrawal's coins would see enough for all, and take none back for urgent claims.
     /// Forwards would be admitted that the rest of the wallet cannot defend.
     pub(super) fn start_withdrawal_search(&mut self) {
-        if self.wallet.leaving.is_asking() || !self.wallet.is_ready() {
+        if self.wallet.leaving.is_asking() || !self.wallet.is_usable() {
             return;
         }
         let ran_short = std::mem::take(&mut self.attempts.ran_short);

@@ -25,6 +25,7 @@ use crate::resolver::wallet::Wallet;
 use crate::task::{Finding, Work};
 use crate::tracker::Tracker;
 use crate::tracker::channels::Channels;
+use crate::tracker::coin_hint::CoinHints;
 use crate::tracker::strays::Strays;
 use crate::{Command, Report, Task};
 
@@ -46,6 +47,7 @@ pub struct Engine {
     pub(crate) forecast: Forecast,
     pub(crate) gauge: Gauge,
     pub(crate) wallet: Wallet,
+    pub(crate) coin_hints: CoinHints,
     pub(crate) outlays: Outlays,
     pub(crate) pending: Pending,
     pub(crate) attempts: Attempts,
@@ -103,6 +105,7 @@ impl Engine {
             forecast: Forecast::default(),
             gauge: Gauge::default(),
             wallet: Wallet::default(),
+            coin_hints: CoinHints::default(),
             outlays: Outlays::default(),
             pending: Pending::default(),
             attempts: Attempts::default(),
@@ -175,6 +178,7 @@ impl Engine {
             Finding::PastRatesRead(blocks) => self.past_rates_read(blocks),
             Finding::FeesRead(asked, fees) => self.fees_read(asked, fees),
             Finding::WalletScanned { era, coins } => self.wallet_scanned(era, coins),
+            Finding::HintChecked { era, hint, coins } => self.hint_checked(era, hint, coins),
             Finding::CoinsChecked(coins, taken) => self.coins_checked(coins, taken),
             Finding::FoundLeaving(coins) => self.found_leaving(coins),
             Finding::Checked(checkup) => self.checked(checkup),
@@ -197,7 +201,7 @@ impl Engine {
             self.command(Command::Beat(Heartbeat {
                 height: self.tracker.height(),
                 able: self.is_able_to_send(),
-                has_wallet: self.wallet.is_ready(),
+                has_wallet: self.wallet.is_usable(),
                 quote: if self.tracker.has_say_on_fees(now) { self.gauge.quote } else { Default::default() },
                 sending,
                 punishing: self.attempts.plan().is_punishing,

@@ -64,7 +64,7 @@ impl Engine {
             is_height_doubted,
             reachable: self.tracker.is_ready(self.now),
             feerate_sat_vb: rate.map_or(self.reporter.last.feerate_sat_vb, |rate| rate.to_sat_per_vb_floor()),
-            awaits_wallet: !self.wallet.is_ready(),
+            awaits_wallet: !self.wallet.is_usable(),
             fee_coins: self.wallet.unspent().count() as u64,
             fee_reserve_sat: self.wallet.unspent().map(|coin| coin.value).sum::<Amount>().to_sat(),
             fee_coin_sizes: self.wallet.sizes(),

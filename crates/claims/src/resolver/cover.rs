@@ -30,7 +30,7 @@ impl CoverReport {
 
 impl Engine {
     pub(crate) fn report_cover(&mut self) {
-        let as_of = self.forecast.as_of.filter(|_| self.knows_open_channels() && self.wallet.is_ready());
+        let as_of = self.forecast.as_of.filter(|_| self.knows_open_channels() && self.wallet.is_usable());
         let report = &mut self.forecast.cover;
         let was_known = std::mem::replace(&mut report.was_known, as_of.is_some());
         if was_known == as_of.is_some() && (!was_known || self.now < report.next_report) {

@@ -83,6 +83,8 @@ pub(crate) struct Wallet {
     scanned: Option<u32>,
     /// Blocks have gone by unread since that scan, and may have made further coins.
     may_lack_coins: bool,
+    /// A hint has named coins, which serve until a scan has ended.
+    pub is_hinted: bool,
     unverified: usize,
     /// Miners' rewards that cannot be spent yet, with their heights.
     immature: BTreeMap<OutPoint, (Amount, u32)>,
@@ -102,6 +104,12 @@ impl Wallet {
         !self.is_scanned() || self.may_lack_coins
     }
 
+    /// Whether fees can be paid from it. It may be larger than it looks.
+    pub fn is_usable(&self) -> bool {
+        (self.is_scanned() || self.is_hinted) && self.unverified == 0
+    }
+
+    /// Whether all of it is known.
     pub fn is_ready(&self) -> bool {
         self.is_scanned() && self.unverified == 0
     }
@@ -109,6 +117,17 @@ impl Wallet {
     /// Returns the coins that have to be looked up.
     pub fn add_scan(&mut self, found: &[bitcoind::Coin], height: u32) -> Vec<OutPoint> {
         (self.scanned, self.may_lack_coins) = (Some(height), false);
+        self.add_found(found, height)
+    }
+
+    /// The same for some of the coins.
+    pub fn add_hinted(&mut self, found: &[bitcoind::Coin], height: u32) -> Vec<OutPoint> {
+        let new = self.add_found(found, height);
+        self.is_hinted |= !new.is_empty();
+        new
+    }
+
+    fn add_found(&mut self, found: &[bitcoind::Coin], height: u32) -> Vec<OutPoint> {
         let (rewards, others): (Vec<_>, Vec<_>) = found.iter().partition(|coin| coin.coinbase);
         rewards.into_iter().for_each(|coin| self.add_reward(coin.outpoint(), coin.value, coin.height));
         let mut new =

@@ -70,6 +70,7 @@ impl Engine {
                 }
                 self.look_up_everything();
                 self.forget_strays();
+                self.ask_for_coins_again();
             }
         }
         self.tracker.recent.is_unread |=

@@ -171,6 +171,7 @@ impl Engine {
             look_ups.scanning = true;
             self.start(Work::ScanWallet { era, strays: self.strays.scripts.clone() });
         }
+        self.follow_coin_hints(era);
         // A batch that began now would hold the node until long after those blocks had shown a cheat.
         let is_answering_cheats = self.tracker.recent.has_head_start(self.now) || self.is_answering_cheats();
         while let Some(batch) = self.tracker.look_ups.next_batch(self.now, is_answering_cheats) {
@@ -221,7 +222,9 @@ impl Engine {
         let lasts = |error: &&Error| {
             since.is_some_and(|since| error.is_refusal() || self.now >= since + PASSING_FAILURE)
         };
-        look_ups.scan_failure = coins.as_ref().err().filter(lasts).map(Error::to_string);
+        // Replicas that share a node take turns, and one that has a hint can wait for its own.
+        let matters = |error: &&Error| !error.is_scan_in_progress() || !self.wallet.is_hinted;
+        look_ups.scan_failure = coins.as_ref().err().filter(lasts).filter(matters).map(Error::to_string);
         look_ups.scans_failing_since = coins.is_err().then(|| since.unwrap_or(self.now));
         match coins {
             Ok(coins) if era == self.tracker.follower.era => {

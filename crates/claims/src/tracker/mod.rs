@@ -7,6 +7,7 @@ pub(crate) mod agreement;
 mod alarms;
 mod blocks;
 pub(crate) mod channels;
+pub(crate) mod coin_hint;
 pub(crate) mod deadlines;
 pub(crate) mod expiries;
 pub(crate) mod fitness;

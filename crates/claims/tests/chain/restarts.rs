@@ -280,8 +280,8 @@ fn two_scans_that_time_out_raise_no_alarm_and_more_do() {
 fn a_scan_that_has_to_wait_is_not_blamed_on_the_index() {
     let mut world = World::new();
     world.open();
-    world.machine(0).is_scanning = true;
-    world.start(0, Condition::Witnessed);
+    world.machines.iter_mut().for_each(|machine| machine.is_scanning = true);
+    world.restart_all();
     world.wait(2000);
     let [alarm] = &world.status(0).alarms[..] else { panic!("{:?}", world.status(0)) };
     assert!(alarm.starts_with("cannot scan for the fee wallet's coins"), "{alarm}");

@@ -4,6 +4,7 @@
 //! and calls to the Bitcoin node happen on other threads, which give way to updates unless a penalty may be
 //! waiting for them.
 
+mod coin_file;
 mod inbox;
 mod node;
 mod story;
@@ -24,6 +25,7 @@ use tokio::{
 use tracing::{debug, warn};
 use wire::ReplicaConfig;
 
+use self::coin_file::CoinFile;
 pub(crate) use self::inbox::Inbox;
 pub use self::{node::RpcNode, story::log as log_milestone};
 use crate::{Error, Handle, workers::lower_priority};
@@ -70,12 +72,13 @@ impl Watcher {
         let mut engine = Engine::new(config.index, &replica.signer(), Duration::ZERO);
         engine.set_siblings(config.siblings.iter().cloned());
         engine.set_mass_close(config.cluster.mass_close);
+        let coins = CoinFile::load(&config.data, &mut engine)?;
         let tools = Arc::new(Tools { replica: replica.clone(), history, node, inbox: inbox.clone() });
         let thread = thread::Builder::new().name("watcher".to_owned()).spawn(move || {
             records.into_iter().for_each(|record| engine.changed(record));
             // This delivers the notices of the start, so the first scan looks for every node's keys.
             replica.drive(|_, _| ());
-            watch(engine, &replica, [&urgent, &routine], &tools);
+            watch(engine, coins, &replica, [&urgent, &routine], &tools);
             drop(running);
         })?;
         Ok(Self { inbox, thread: Some(thread) })
@@ -91,7 +94,13 @@ impl Drop for Watcher {
     }
 }
 
-fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2], tools: &Arc<Tools>) {
+fn watch(
+    mut engine: Engine,
+    mut coins: CoinFile,
+    replica: &Handle,
+    [urgent, routine]: [&Runtime; 2],
+    tools: &Arc<Tools>,
+) {
     let started = Instant::now();
     loop {
         let mail = tools.inbox.take(TICK);
@@ -104,6 +113,7 @@ fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2],
         mail.notices.into_iter().for_each(|notice| engine.notice(now, notice));
         mail.reports.into_iter().for_each(|report| engine.finished(now, report));
         engine.tick(now);
+        coins.follow(&engine, now, routine);
 
         let Effects { commands, tasks, milestones } = engine.take_effects();
         for task in tasks {

@@ -1,0 +1,80 @@
+//! A replica whose scan for the fee coins has to wait goes by a list of them.
+
+use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut, Txid, hashes::Hash};
+use quorum::{Condition, replicas};
+
+use crate::world::World;
+
+const COIN: u64 = quorumwatch_claims::Reserve::COIN_SAT;
+
+fn hint_of(world: &mut World, replica: u8) -> Vec<u8> {
+    world.machine(replica).running.as_ref().unwrap().1.coin_hint().unwrap()
+}
+
+fn start_unscanned(world: &mut World, replica: u8, hint: &[u8]) {
+    world.machine(replica).is_scanning = true;
+    world.start(replica, Condition::Witnessed);
+    world.machine(replica).running.as_mut().unwrap().1.take_coin_hint(hint);
+}
+
+fn wallet(world: &World, replica: u8) -> Option<u64> {
+    let status = world.status(replica);
+    (!status.awaits_wallet).then_some(status.fee_reserve_sat)
+}
+
+#[test]
+fn a_replica_with_no_list_takes_its_peers() {
+    let mut world = World::with_wallet(&[COIN; 7]);
+    start_unscanned(&mut world, 0, b"not a list");
+    world.wait(1500);
+    assert_eq!(wallet(&world, 0), Some(7 * COIN));
+    assert!(!world.has_alarm("cannot scan"));
+}
+
+#[test]
+fn after_a_restart_of_all_one_list_pays_for_a_close_with_no_scan() {
+    let mut world = World::with_wallet(&[COIN; 7]);
+    let (id, hint) = (world.open(), hint_of(&mut world, 3));
+    replicas()
+        .for_each(|replica| start_unscanned(&mut world, replica, if replica == 3 { &hint } else { &[] }));
+    world.set_fees(50, 10);
+    world.wait(3000);
+    assert!(replicas().all(|replica| wallet(&world, replica) == Some(7 * COIN)));
+    world.close(&[id], 1);
+    world.wait(2000);
+    world.mine(1);
+    assert!(world.status(0).fee_reserve_sat < 7 * COIN);
+    world.assert_coins_add_up(world.balances(&[id]));
+}
+
+#[test]
+fn a_wrong_list_adds_nothing_and_the_scan_finds_what_it_left_out() {
+    let mut world = World::with_wallet(&[COIN; 7]);
+    let id = world.open();
+    let mut list: Vec<([u8; 32], u32)> = borsh::from_slice(&hint_of(&mut world, 0)).unwrap();
+    let strangers = OutPoint::new(Txid::from_byte_array([8; 32]), 0);
+    world.mint(strangers, TxOut { value: Amount::ONE_BTC, script_pubkey: ScriptBuf::new().to_p2wsh() });
+    list.extend([([8; 32], 0), ([9; 32], 0), list[0]]);
+    world.set_fees(50, 10);
+    world.close(&[id], 1);
+    world.wait(2000);
+    world.mine(1);
+    let real = wallet(&world, 0).unwrap();
+
+    replicas().for_each(|replica| start_unscanned(&mut world, replica, &borsh::to_vec(&list).unwrap()));
+    world.wait(3000);
+    assert!((6 * COIN + 1..7 * COIN).contains(&real), "the close has left {real}");
+    replicas().for_each(|replica| assert_eq!(wallet(&world, replica), Some(6 * COIN)));
+    replicas().for_each(|replica| world.machine(replica).is_scanning = false);
+    world.wait(2000);
+    assert!(replicas().all(|replica| wallet(&world, replica) == Some(real)));
+}
+
+#[test]
+fn a_list_of_nothing_that_is_there_makes_no_wallet() {
+    let mut world = World::with_wallet(&[COIN; 7]);
+    let hint = borsh::to_vec(&vec![([9u8; 32], 0u32)]).unwrap();
+    replicas().for_each(|replica| start_unscanned(&mut world, replica, &hint));
+    world.wait(3000);
+    assert!(replicas().all(|replica| wallet(&world, replica).is_none()));
+}
