@@ -54,6 +54,10 @@ fn child() {
         return println!("\nthe start still waits");
     };
     let opened = opened.unwrap();
+    if let Some(file) = env::var_os("STORE_SHIPMENTS") {
+        let shipments: Vec<_> = borsh::from_slice(&std::fs::read(file).unwrap()).unwrap();
+        return assert!(shipments.chunks(4).all(|batch| opened.store.history().adopt(batch)));
+    }
     let upkeep = opened.store.upkeep();
     assert!(upkeep.scrub(&mut |_| Ok(())).err().is_none_or(|error| error.is_passing()));
     println!("\n{:?} with damage in {:?}", opened.condition, upkeep.status().0.damaged);

@@ -9,6 +9,7 @@ use quorumwatch_store::{Chore, Store, open};
 use crate::{
     ageing::Aged,
     files::{copy_folder, files_in},
+    read_errors::{child_of, preloadable},
     scrub::{flip, len},
 };
 
@@ -153,4 +154,30 @@ fn rows_that_came_late_are_shipped_among_the_pages_that_lack_them() {
     let (_taker, taken) = Aged::new(0);
     assert!(taken.history().adopt(&pack_all(&[&store], id, Gap::FIRST_PLACE, 4 * PAGE)));
     assert!(taken.history().rows_from(id, Gap::FIRST_PLACE, usize::MAX) == *rows);
+}
+
+#[test]
+fn a_taker_that_is_killed_at_any_write_has_no_damage_and_takes_the_rest() {
+    let (mut source, mut store) = Aged::new(7);
+    source.grow(&mut store, 9);
+    let [shipments, again] = [4, 5].map(|pages| pack_all(&[&store], BUSIEST, Gap::FIRST_PLACE, pages * PAGE));
+    let (file, library) = (source.path("../shipments"), preloadable("killed_writes"));
+    fs::write(&file, borsh::to_vec(&shipments).unwrap()).unwrap();
+    for writes in 0.. {
+        let (taker, _) = Aged::new(0);
+        let mut child = child_of(&taker.folders.config, &library);
+        let ended =
+            child.env("STORE_SHIPMENTS", &file).env("KILL_AT", writes.to_string()).output().unwrap().status;
+        let taken = open(&taker.folders.config).unwrap().store;
+        let rows = || taken.history().rows_from(BUSIEST, Gap::FIRST_PLACE, usize::MAX);
+        assert!(source.model.rows[&BUSIEST].starts_with(&rows()), "after {writes} writes");
+        assert!(
+            taken.history().adopt(&again) && rows() == source.model.rows[&BUSIEST],
+            "after {writes} writes"
+        );
+        assert_eq!(crate::scrub::scrub(&taken), [""; 0], "after {writes} writes");
+        if ended.code().is_some() {
+            return assert!(ended.success() && writes > 15);
+        }
+    }
 }
