@@ -1,6 +1,7 @@
 """The asyncio writer against a real gateway and five replicas."""
 
 import asyncio
+import os
 import signal
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
@@ -46,6 +47,8 @@ async def opened(writer: aio.Writer, *steps: int) -> list[Script]:
 @contextmanager
 def paused_gateway(cluster: Cluster) -> Iterator[None]:
     cluster.gateway.send_signal(signal.SIGSTOP)
+    # Its other threads go on answering until one has taken the signal.
+    os.waitid(os.P_PID, cluster.gateway.pid, os.WSTOPPED)
     try:
         yield
     finally:
