@@ -5,7 +5,8 @@ use std::sync::Arc;
 use channel::{ChannelName, Preimage};
 use consensus::Replica;
 use quorum::{
-    ChainStatus, CloseStatus, Cover, Event, FirstBids, Intent, MAJORITY, Story, Time, Trust, Unpaid, replicas,
+    ChainStatus, CloseStatus, Event, FirstBids, Intent, MAJORITY, Story, Time, Trust, Unpaid, WalletMeasure,
+    replicas,
 };
 
 use crate::Heartbeat;
@@ -29,7 +30,7 @@ pub enum Command {
     Prune(ChannelName),
     FlagMisfunded(ChannelName),
     FlagSpent(ChannelName),
-    SetCover(Option<Cover>),
+    SetCover(Option<WalletMeasure>),
     ReportFinalClose(ChannelName, Unpaid),
     SetRead(ChannelName, bool),
     SetClose(ChannelName, CloseStatus<Arc<Story>>),

@@ -53,7 +53,7 @@ pub(crate) enum Work {
     Check { era: u64, tips: Vec<Tip>, lead: Option<Lead> },
     LookUp { era: u64, tip: Tip, batch: Batch },
     Identify(Priority, Vec<Unidentified>),
-    Survey(Priority, Vec<Arc<Claim>>),
+    Survey(Priority, Vec<Arc<Claim>>, Siblings),
     Send(Priority, Vec<Order>),
     Probe(Vec<(Key, Probe)>),
     ReadSpenders(Vec<Offered>),
@@ -101,7 +101,7 @@ impl Task {
             | Work::ReadSpenders(_) => true,
             Work::ReadFees(_) | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
             Work::LookUp { batch, .. } => batch.lane != Lane::Routine,
-            Work::Identify(priority, _) | Work::Survey(priority, _) | Work::Send(priority, _) => {
+            Work::Identify(priority, _) | Work::Survey(priority, ..) | Work::Send(priority, _) => {
                 *priority != Priority::Routine
             }
         }
@@ -153,9 +153,9 @@ impl Task {
                 });
                 Finding::Identified(priority, identified.collect())
             }
-            Work::Survey(priority, claims) => {
+            Work::Survey(priority, claims, siblings) => {
                 let (market, _) = Market::read_what_there_is(node);
-                let standings = survey(node, signer, &claims).map(|survey| (market, survey));
+                let standings = survey(node, signer, &siblings, &claims).map(|survey| (market, survey));
                 Finding::Surveyed(priority, claims, standings)
             }
             Work::Probe(probes) => Finding::Probed(probe(node, probes)),

@@ -8,7 +8,7 @@ use quorum::{
     Advice, Answer, Channel, Cover, DiskStatus, HistoryReport, Image, Inquiry, Insight, Outlook, Time,
 };
 
-use super::{core::Core, hashes::received_by, rota::Rota};
+use super::{census::Census, core::Core, covers::Covers, hashes::received_by, rota::Rota};
 use crate::job::ReplyTo;
 
 /// The closed channels in one outlook, and their hashes. Either takes about 100 µs.
@@ -27,13 +27,13 @@ pub(super) struct Adviser {
     /// The open channels that had half of their limit of HTLCs when they last changed, and how many.
     nearly_full: BTreeMap<ChannelName, u64>,
     pub unfunded_channels: BTreeMap<NodeId, u64>,
-    /// The watcher's last report, and when it came.
-    cover: Option<(Time, Cover)>,
+    /// The watcher's last report, with when it came and how far the records were behind then.
+    covers: Option<(Time, Duration, Covers)>,
     misfunded: Rota,
-    closed: ClosedList,
+    closed: BTreeMap<NodeId, ClosedList>,
 }
 
-/// The unpruned channels that are not known to be open, in the order in which that was learned.
+/// One node's unpruned channels that are not known to be open, in the order in which that was learned.
 #[derive(Default)]
 struct ClosedList {
     by_place: BTreeMap<u64, ChannelName>,
@@ -87,13 +87,9 @@ impl Adviser {
     }
 
     /// The watcher counts the HTLCs in this replica's records, so its report is no newer than those.
-    pub fn set_cover(&mut self, now: Time, cover: Option<Cover>, behind_by: Option<Duration>) {
+    pub fn set_covers(&mut self, now: Time, covers: Option<Covers>, behind_by: Option<Duration>) {
         let lag = behind_by.filter(|lag| *lag < COVER_LASTS).map(|lag| lag.saturating_sub(USUALLY_BEHIND_BY));
-        let aged = |(cover, lag): (Cover, Duration)| Cover {
-            age_ms: cover.age_ms + lag.as_millis() as u64,
-            ..cover
-        };
-        self.cover = cover.zip(lag).map(|both| (now, aged(both)));
+        self.covers = covers.zip(lag).map(|(covers, lag)| (now, lag, covers));
     }
 
     pub fn history_report(&self, names: RangeInclusive<ChannelName>) -> HistoryReport {
@@ -117,7 +113,8 @@ impl Adviser {
         if record.is_closing() {
             self.misfunded.channels.remove(&record.id);
         }
-        if record.is_closing() || self.closed.places.contains_key(&record.id) {
+        let is_listed = |list: &ClosedList| list.places.contains_key(&record.id);
+        if record.is_closing() || self.closed.get(&record.id.node).is_some_and(is_listed) {
             self.note_closed(record);
         }
     }
@@ -130,20 +127,23 @@ impl Adviser {
     }
 
     pub fn note_closed(&mut self, record: &Channel) {
-        if record.pruned { self.closed.remove(record.id) } else { self.closed.list(record) }
+        let closed = self.closed.entry(record.id.node).or_default();
+        if record.pruned { closed.remove(record.id) } else { closed.list(record) }
     }
 
     pub fn next_advice(
         &mut self,
         node: NodeId,
+        census: &Census,
         (value_bytes, value_quota): (u64, quorum::ValueQuota),
     ) -> Advice {
+        let own_part = |rate| policy::in_proportion(rate, census.of(node).open, census.all.open);
         Advice {
             limits: self.limits(),
             unfunded_channels: self.unfunded_channels.get(&node).copied().unwrap_or(0),
             value_bytes,
             value_quota,
-            unpaid_htlcs_an_hour: self.unpaid_htlcs_an_hour,
+            unpaid_htlcs_an_hour: self.unpaid_htlcs_an_hour.map(own_part),
             misfunded: self.misfunded.next_page(node),
         }
     }
@@ -152,19 +152,21 @@ impl Adviser {
 pub(super) fn answer(core: &mut Core, reply: ReplyTo, inquiry: Inquiry) {
     let answer = match inquiry {
         Inquiry::Outlook { run, read } => {
-            Answer::Insight(Insight::Outlook(outlook(core, if run == core.run { read } else { 0 }).into()))
+            let after = if run == core.run { read } else { 0 };
+            Answer::Insight(Insight::Outlook(outlook(core, reply.node, after).into()))
         }
         // A saved HTLC is on a majority, but only of disks that are current.
         Inquiry::Incoming(_) if !core.trusted.every_channel() => Answer::Doubted,
         Inquiry::Incoming(hashes) => Answer::Insight(Insight::Incoming(
-            hashes.iter().map(|hash| core.hashes.is_received(*hash)).collect(),
+            hashes.iter().map(|hash| core.hashes.is_received(reply.node, *hash)).collect(),
         )),
     };
     core.answer_now(reply, answer);
 }
 
-fn outlook(core: &Core, after: u64) -> Outlook {
-    let Adviser { cover, closed: list, .. } = &core.adviser;
+fn outlook(core: &Core, node: NodeId, after: u64) -> Outlook {
+    let (Adviser { covers, closed: lists, .. }, none) = (&core.adviser, ClosedList::default());
+    let list = lists.get(&node).unwrap_or(&none);
     let (mut closed, mut hashes, mut read) = (Vec::new(), 0, list.end);
     for (place, id) in list.by_place.range(after.saturating_add(1)..) {
         if closed.len() == CLOSED_PER_PAGE || hashes >= HASHES_PER_PAGE {
@@ -175,10 +177,11 @@ fn outlook(core: &Core, after: u64) -> Outlook {
         hashes += received.len();
         closed.push((*id, received));
     }
-    let cover = cover.filter(|(at, _)| core.now < *at + COVER_LASTS && core.trusted.every_channel());
-    let aged = |(at, cover): (Time, Cover)| Cover {
-        age_ms: cover.age_ms + core.now.saturating_sub(at).as_millis() as u64,
-        ..cover
+    let cover =
+        covers.as_ref().filter(|(at, ..)| core.now < *at + COVER_LASTS && core.trusted.every_channel());
+    let aged = |(at, lag, covers): &(Time, Duration, Covers)| {
+        let cover = covers.of(node);
+        Cover { age_ms: cover.age_ms + (*lag + core.now.saturating_sub(*at)).as_millis() as u64, ..cover }
     };
     let closed_channels = list.places.len() as u64;
     Outlook { run: core.run, cover: cover.map(aged), closed, after, read, end: list.end, closed_channels }

@@ -1,5 +1,8 @@
 //! Payment hashes across channels: who has received or offered each, and which have a saved preimage.
 //!
+//! One payment may cross several of our nodes. Its preimage goes to every channel that has received its hash, and to
+//! the offered HTLCs of each node that holds it. All else goes by node and hash.
+//!
 //! None of this is stored. A restart finds the hashes and preimages in the records again, and forgets only
 //! which HTLCs came late, so that they all count.
 
@@ -8,10 +11,11 @@ mod order;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
-use channel::{ChannelName, Direction, HistoryRow, Htlc, PaymentHash, Preimage};
+use channel::{ChannelName, Direction, HistoryRow, Htlc, NodeId, PaymentHash, Preimage};
 use quorum::{Change, Channel, Event, Fact, HashPrefix, Time, prefix};
 use smallvec::SmallVec;
 
@@ -19,14 +23,31 @@ use self::{index::HashIndex, order::Order};
 use super::{Replica, facts};
 use crate::{Action, Notice};
 
+const EVERY_NODES: RangeInclusive<ChannelName> = ChannelName::MIN..=ChannelName::MAX;
+
 struct Known {
     preimage: Preimage,
     /// Or when the node last saved it again, or a copy last showed a forward, whose incoming HTLC may be among the copies still to come.
     learned_at: Time,
-    /// The records that hold it, tombstones aside.
-    channels: usize,
+    nodes: SmallVec<[KnownTo; 1]>,
+}
+
+struct KnownTo {
+    node: NodeId,
+    /// Its records that hold the preimage, tombstones aside.
+    channels: u32,
     /// The node has offered an HTLC with this hash since. Its incoming one may not have reached us yet.
     is_forwarded_again: bool,
+}
+
+impl Known {
+    fn to(&mut self, node: NodeId) -> &mut KnownTo {
+        let place = self.nodes.iter().position(|one| one.node == node).unwrap_or_else(|| {
+            self.nodes.push(KnownTo { node, channels: 0, is_forwarded_again: false });
+            self.nodes.len() - 1
+        });
+        &mut self.nodes[place]
+    }
 }
 
 #[derive(Default)]
@@ -58,12 +79,13 @@ impl Hashes {
         hashes
     }
 
-    pub fn is_received(&self, hash: HashPrefix) -> bool {
-        self.received.channels(hash).next().is_some()
+    pub fn is_received(&self, node: NodeId, hash: HashPrefix) -> bool {
+        self.received.channels(hash, node.channels()).next().is_some()
     }
 
-    pub fn has_preimage(&self, hash: &PaymentHash) -> bool {
-        self.known.contains_key(hash)
+    pub fn has_preimage(&self, node: NodeId, hash: &PaymentHash) -> bool {
+        let mut nodes = self.known.get(hash).into_iter().flat_map(|known| &known.nodes);
+        nodes.any(|one| one.node == node && one.channels > 0)
     }
 
     /// Follows a change to a record. No HTLC is late unless the replica `is_trusted` for every channel.
@@ -71,7 +93,7 @@ impl Hashes {
         self.now = now;
         if let Change::Merge { history, .. } = change {
             self.order.break_at(now);
-            self.note_missed_forwards(history);
+            self.note_missed_forwards(after.id.node, history);
         }
         self.note_record(before, after, is_trusted);
     }
@@ -108,12 +130,12 @@ impl Hashes {
     }
 
     /// A forward that came and went while this replica was away shows only in the history.
-    fn note_missed_forwards(&mut self, history: &[HistoryRow]) {
+    fn note_missed_forwards(&mut self, node: NodeId, history: &[HistoryRow]) {
         let htlcs = history.iter().flat_map(|row| &row.htlcs);
         for htlc in htlcs.filter(|htlc| htlc.direction == Direction::Offered) {
             if let Some(known) = self.known.get_mut(&htlc.payment_hash) {
                 known.learned_at = self.now;
-                self.count_in(&htlc.payment_hash);
+                self.count_in(node.channels(), &htlc.payment_hash);
             }
         }
     }
@@ -130,12 +152,13 @@ impl Hashes {
         for (key, (htlc, count)) in &new {
             let had = old.get(key).map_or(0, |(_, count)| *count);
             let Some(known) = self.known.get_mut(&htlc.payment_hash) else { continue };
-            self.to_share.extend((had == 0).then_some((id, known.preimage)));
+            let is_for_it = htlc.direction == Direction::Received || known.to(id.node).channels > 0;
+            self.to_share.extend((had == 0 && is_for_it).then_some((id, known.preimage)));
             match htlc.direction {
                 // Even one that was there before may be a new forward, in the place of a twin that has just gone.
                 Direction::Offered => {
                     if *count > had && self.order.is_whole_until(self.now) {
-                        known.is_forwarded_again = true;
+                        known.to(id.node).is_forwarded_again = true;
                     } else if *count > had {
                         known.learned_at = self.now;
                         self.order.break_at(self.now);
@@ -145,7 +168,7 @@ impl Hashes {
                 // A twin of an HTLC that came in time cannot be told from it.
                 Direction::Received if had == 0 => {
                     let in_order = may_be_late && self.order.is_whole_until(known.learned_at);
-                    late.extend((in_order && !known.is_forwarded_again).then_some(*htlc));
+                    late.extend((in_order && !known.to(id.node).is_forwarded_again).then_some(*htlc));
                 }
                 Direction::Received => {}
             }
@@ -153,29 +176,29 @@ impl Hashes {
         self.retold.extend((late != told).then_some(id));
         self.late.extend((!late.is_empty()).then_some((id, late)));
         if self.has_late_htlcs() {
-            forwarded.iter().for_each(|hash| self.count_in(hash));
+            forwarded.iter().for_each(|hash| self.count_in(id.node.channels(), hash));
         }
     }
 
     fn note_preimages(&mut self, before: &Channel, after: &Channel) {
         for preimage in after.preimages().filter(|preimage| lacks(before, *preimage)) {
             let hash = preimage.hash();
-            if !self.has_preimage(&hash) {
+            if !self.has_preimage(after.id.node, &hash) {
                 self.share(after.id, preimage);
             }
             // Tombstones stay for ever, so theirs are not counted.
             if !after.pruned {
-                let new = Known { preimage, learned_at: self.now, channels: 0, is_forwarded_again: false };
-                self.known.entry(hash).or_insert(new).channels += 1;
+                let new = Known { preimage, learned_at: self.now, nodes: SmallVec::new() };
+                self.known.entry(hash).or_insert(new).to(after.id.node).channels += 1;
             }
         }
         let is_gone = |preimage: &Preimage| !before.pruned && (after.pruned || lacks(after, *preimage));
         for hash in before.preimages().filter(is_gone).map(|gone| gone.hash()) {
             let known = self.known.get_mut(&hash).expect("every record's preimages are counted");
-            known.channels -= 1;
-            if known.channels == 0 {
+            known.to(after.id.node).channels -= 1;
+            if known.nodes.iter().all(|one| one.channels == 0) {
                 self.known.remove(&hash);
-                self.count_in(&hash);
+                self.count_in(EVERY_NODES, &hash);
             }
         }
     }
@@ -184,10 +207,11 @@ impl Hashes {
     /// may be trimmed, and settling it still gives the payer the preimage for every other part.
     pub fn note_settling(&mut self, id: ChannelName, preimage: Preimage) {
         let hash = preimage.hash();
-        if !self.has_preimage(&hash) {
+        if !self.has_preimage(id.node, &hash) {
             self.share(id, preimage);
-        } else if self.has_late_htlcs() {
-            self.count_in(&hash);
+        }
+        if self.has_late_htlcs() {
+            self.count_in(id.node.channels(), &hash);
         }
         // It may have overtaken its HTLC, which is then among the copies still to come. It has if there is none.
         self.known.entry(hash).and_modify(|known| known.learned_at = self.now);
@@ -197,15 +221,18 @@ impl Hashes {
     }
 
     fn share(&mut self, from: ChannelName, preimage: Preimage) {
-        let hash = prefix(&preimage.hash());
-        let others = self.received.channels(hash).chain(self.offered.channels(hash)).filter(|id| *id != from);
+        let (hash, own) = (preimage.hash(), from.node.channels());
+        // The other nodes were given it when it first became known.
+        let receivers = if self.known.contains_key(&hash) { own.clone() } else { EVERY_NODES };
+        let received = self.received.channels(prefix(&hash), receivers);
+        let others = received.chain(self.offered.channels(prefix(&hash), own)).filter(|id| *id != from);
         self.to_share.extend(others.map(|id| (id, preimage)));
     }
 
     /// Has every HTLC with this hash set its deadline: we may have paid for any of them.
-    fn count_in(&mut self, hash: &PaymentHash) {
+    fn count_in(&mut self, among: RangeInclusive<ChannelName>, hash: &PaymentHash) {
         let channels: Vec<_> =
-            self.received.channels(prefix(hash)).filter(|id| self.late.contains_key(id)).collect();
+            self.received.channels(prefix(hash), among).filter(|id| self.late.contains_key(id)).collect();
         for id in channels {
             let late = self.late.entry(id).or_default();
             late.retain(|htlc| htlc.payment_hash != *hash);

@@ -12,6 +12,7 @@ mod census;
 mod change_log;
 mod contacts;
 mod core;
+mod covers;
 mod decisions;
 mod demand;
 mod displaced_tails;

@@ -35,8 +35,8 @@ pub(super) struct Findings {
 impl Findings {
     pub fn of(&self, core: &Core, chain: &ChainStatus, id: ChannelName) -> OnChain {
         let mut found = self.told.get(&id).cloned().unwrap_or_default();
-        found.failed_htlcs.retain(|htlc| !core.hashes.has_preimage(&htlc.payment_hash));
-        found.unclaimed_htlcs.retain(|htlc| !core.hashes.has_preimage(&htlc.payment_hash));
+        found.failed_htlcs.retain(|htlc| !core.hashes.has_preimage(id.node, &htlc.payment_hash));
+        found.unclaimed_htlcs.retain(|htlc| !core.hashes.has_preimage(id.node, &htlc.payment_hash));
         if found.is_close_final {
             found.preimages.extend(core.record(id).preimages());
         }
@@ -163,8 +163,8 @@ impl Replica {
     /// What a client that has come this far is sent next. It leaves out the failures that a preimage has overtaken.
     pub fn events_after(&self, node: NodeId, cursor: Cursor) -> Answer {
         self.events.after(node, cursor, |event| match event {
-            Event::HtlcFailed { htlc, .. } => !self.core.hashes.has_preimage(&htlc.payment_hash),
-            Event::HtlcUnclaimed { htlc, .. } => !self.core.hashes.has_preimage(&htlc.payment_hash),
+            Event::HtlcFailed { htlc, .. } => !self.core.hashes.has_preimage(node, &htlc.payment_hash),
+            Event::HtlcUnclaimed { htlc, .. } => !self.core.hashes.has_preimage(node, &htlc.payment_hash),
             _ => true,
         })
     }
@@ -178,9 +178,9 @@ fn surely_unpaid(core: &Core, channel: ChannelName, mut unpaid: Unpaid) -> Unpai
     let htlcs = unrevoked.flat_map(|commitment| commitment.htlcs.iter());
     let pending: BTreeSet<_> = htlcs.map(|htlc| (htlc.payment_hash, htlc.cltv_expiry)).collect();
     let is_sure = |payment_hash, cltv_expiry| {
-        !core.hashes.has_preimage(&payment_hash)
+        !core.hashes.has_preimage(channel.node, &payment_hash)
             && (pending.contains(&(payment_hash, cltv_expiry))
-                || core.hashes.is_received(prefix(&payment_hash)))
+                || core.hashes.is_received(channel.node, prefix(&payment_hash)))
     };
     unpaid.failed.retain(|htlc| is_sure(htlc.payment_hash, htlc.cltv_expiry));
     unpaid.unclaimed.retain(|htlc| is_sure(htlc.payment_hash, htlc.cltv_expiry));

@@ -4,11 +4,13 @@
 mod admission;
 mod ledger;
 mod mass_close;
+mod parts;
 mod prices;
 mod rations;
 
 pub use admission::{BYTES_PER_PAST_HTLC, Limits, Node, OverLimit, Undefended};
 pub use ledger::Ledger;
 pub use mass_close::MassClose;
+pub use parts::{Demand, Draw, allot, guaranteed_sat, in_proportion, max_min_parts};
 pub use prices::{HtlcBatch, Prices};
 pub use rations::Rations;

@@ -1,9 +1,9 @@
 //! What the writer asks the replicas, to decide whether a forward could be defended on chain.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelName, DUST_SAT, Direction, Htlc, PaymentHash};
+use channel::{ChannelName, DUST_SAT, Direction, Htlc, NodeId, PaymentHash};
 use policy::{HtlcBatch, Prices};
 use smallvec::SmallVec;
 
@@ -18,7 +18,7 @@ pub fn prefix(hash: &PaymentHash) -> HashPrefix {
 pub enum Inquiry {
     /// With how far the asker has read the list of closed channels of this run of the replica.
     Outlook { run: u64, read: u64 },
-    /// Whether any channel has received an HTLC with one of these hashes.
+    /// Whether any channel of the asker's has received an HTLC with one of these hashes.
     Incoming(Vec<HashPrefix>),
 }
 
@@ -34,7 +34,7 @@ pub struct Outlook {
     pub run: u64,
     /// `None` unless the replica knows which channels are open and what the fee wallet holds.
     pub cover: Option<Cover>,
-    /// The next of the channels that are closed or closing, with the hashes of the HTLCs that they received.
+    /// The next of the asker's channels that are closed or closing, with the hashes of the HTLCs that they received.
     pub closed: Vec<(ChannelName, Vec<HashPrefix>)>,
     /// The places in the list that those follow and reach.
     pub after: u64,
@@ -44,7 +44,28 @@ pub struct Outlook {
     pub closed_channels: u64,
 }
 
-/// How the fee wallet stands against what it may have to pay for.
+/// How the whole fee wallet stands, before it is divided among the nodes.
+#[derive(Clone, Debug)]
+pub struct WalletMeasure {
+    /// Its need is that of the promised closes alone.
+    pub common: Cover,
+    pub needs: BTreeMap<NodeId, NodeNeed>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NodeNeed {
+    pub htlcs_sat: u64,
+    /// Its part of what the pending closes cost beyond the promised ones.
+    pub closes_sat: u64,
+}
+
+impl NodeNeed {
+    pub fn total_sat(self) -> u64 {
+        self.htlcs_sat + self.closes_sat
+    }
+}
+
+/// How the fee wallet stands for one node. The other nodes' parts and needs are left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cover {
     pub held_sat: u64,

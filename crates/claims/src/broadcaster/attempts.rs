@@ -212,8 +212,8 @@ impl Engine {
         self.update_ledger(market);
         let grants = Grants::new(&self.forecast.ledger, self.reserved_for_split());
         let (wallet, peers, height) = (&self.wallet, &self.peers, self.tracker.height());
-        let planner =
-            Planner { wallet, peers, market, exposure: &self.forecast.exposure, height, now: self.now };
+        let (exposure, charges) = (&self.forecast.exposure, &self.forecast.charges);
+        let planner = Planner { wallet, peers, market, exposure, charges, height, now: self.now };
         self.attempts.plan = planner.plan(&mut self.pending, grants);
         self.split_for_claims();
         self.gauge.note_own_bids(self.attempts.plan.crowd_rate);
@@ -252,7 +252,7 @@ impl Engine {
         if !batch.is_empty() {
             let load = &mut self.attempts.loads[priority];
             (load.claims, load.surveys) = (load.claims + batch.len(), load.surveys + 1);
-            self.start(Work::Survey(priority, batch));
+            self.start(Work::Survey(priority, batch, self.tracker.siblings.clone()));
         }
         true
     }
@@ -277,6 +277,7 @@ impl Engine {
             let sighting = sightings.next();
             if let Some((id, sighting)) = claim.key.channel.zip(sighting.as_ref()) {
                 self.saw_preimages(id, &sighting.shown);
+                self.cede_htlcs(id, sighting);
             }
             let draft = if let Some((sighting, market)) = sighting.zip(market) {
                 self.judge(&claim, &sighting, &market)
@@ -456,7 +457,12 @@ impl Engine {
             height < *until && claim.stake.contested.iter().all(|htlc| *until + PROMPT <= htlc.due)
         });
         let has_time = can_wait && height + RIVAL_PATIENCE < claim.deadline || is_left_to_reconfirm;
-        claim.is_commitment() && sighting.is_contested() && has_time
+        // The other end raises its own bid, and a second child would pay for the whole commitment again.
+        let is_paid_for = sighting.paid_by_other_end.is_some_and(|rate| {
+            rate > draft.bid.to_beat
+                && rate.to_sat_per_kwu() >= draft.bid.opening_rate.to_sat_per_kwu() / 10 * 9
+        });
+        is_paid_for || claim.is_commitment() && sighting.is_contested() && has_time
     }
 
     pub(crate) fn cleared(&mut self, cleared: Cleared, by_majority: bool) {

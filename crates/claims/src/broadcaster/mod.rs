@@ -9,6 +9,7 @@ pub(crate) mod coins;
 mod draft;
 mod draws;
 mod echoes;
+mod fairness;
 pub(crate) mod mempool_watch;
 pub(crate) mod misses;
 mod orders;

@@ -7,17 +7,19 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{Amount, FeeRate, SignedAmount, Weight};
-use channel::ChannelName;
+use channel::{ChannelName, NodeId};
 use quorum::{REPLICAS, Time};
 use signer::onchain::FeeCoin;
 
 use crate::alarm::Tally;
 use crate::broadcaster::attempts::SKIPS_BEFORE_OUTBIDDING_SPLIT;
+use crate::broadcaster::fairness::share_among_nodes;
 use crate::broadcaster::peers::Peers;
 use crate::broadcaster::pending::{Entry, Pending};
 use crate::broadcaster::shares::{Funding, Shares};
 use crate::broadcaster::turns::{PATIENCE, Turns};
 use crate::plan::bids::{Bidder, bids};
+use crate::plan::charges::Charges;
 use crate::plan::exposure::{Exposure, RESERVED_PERCENT};
 use crate::plan::grants::Grants;
 use crate::plan::holdings::{Funds, Holder, holdings};
@@ -53,6 +55,7 @@ pub(crate) struct Plan {
     pub split: Option<Split>,
     /// What the closes with no HTLC of ours will take from the wallet, at the going rate.
     pub idle_cost: Amount,
+    pub idle_cost_by_node: BTreeMap<NodeId, Amount>,
     /// Claims that the wallet is known to have too few coins for, and the fees that they need.
     pub short_of_coins: Option<Tally>,
     /// Claims whose limit is below the going rate, and what they would bring.
@@ -68,6 +71,7 @@ pub(crate) struct Planner<'a> {
     pub peers: &'a Peers,
     pub market: &'a Market,
     pub exposure: &'a Exposure,
+    pub charges: &'a Charges,
     pub height: u32,
     pub now: Time,
 }
@@ -136,10 +140,11 @@ impl Planner<'_> {
         let mut ranked: Vec<&mut Entry> = pending.entries.values_mut().collect();
         ranked.sort_by_cached_key(|entry| (!entry.claim.is_penalty, entry.deadline(self.height)));
         let (going_rate, spenders) = (self.market.planning_rate(), self.peers.spenders(self.now));
-        let [idle_cost, idle_doubled] = self.idle_costs(&ranked);
+        let (idle_cost_by_node, idle_doubled) = self.idle_costs(&ranked);
+        let idle_cost = idle_cost_by_node.values().copied().sum();
         let for_htlcs = Amount::from_sat(self.exposure.sums().reserved_sat) * 100 / RESERVED_PERCENT;
         let (cost, doubled) = (idle_cost + for_htlcs, idle_doubled + for_htlcs * 2);
-        let mut plan = Plan { height: self.height, idle_cost, ..Plan::default() };
+        let mut plan = Plan { height: self.height, idle_cost, idle_cost_by_node, ..Plan::default() };
         let mut shares = Shares::default();
         if ranked.iter().any(|entry| entry.claim.takes_coins()) {
             let held = ranked.iter().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect();
@@ -160,6 +165,7 @@ impl Planner<'_> {
         ranked
             .iter_mut()
             .for_each(|entry| entry.grant = grants.open(&entry.claim, entry.fee_out(going_rate)));
+        share_among_nodes(&mut ranked, &shares, grants.ledger, self.charges, self.height);
 
         let least_rate = FeeRate::from_sat_per_kwu(self.exposure.rates().least.sat_per_kwu);
         if grants.ledger.reserved_sat > 0 {
@@ -283,17 +289,22 @@ impl Planner<'_> {
         (plan.is_any_left_out, plan.split) = (holdings.left_out.is_some(), holdings.split);
     }
 
-    /// At the going rate, and at twice that. A close that is not worth the first takes nothing.
-    fn idle_costs(&self, entries: &[&mut Entry]) -> [Amount; 2] {
+    /// Each node's at the going rate, and all at twice that. A close that is not worth the first takes nothing.
+    fn idle_costs(&self, entries: &[&mut Entry]) -> (BTreeMap<NodeId, Amount>, Amount) {
         let rate = self.market.planning_rate();
         let claims = entries.iter().filter(|entry| !entry.spends_nothing).map(|entry| &entry.claim);
         let costs =
             claims.filter(|claim| claim.has_anchor && claim.stake.contested.is_empty()).filter_map(|claim| {
                 let costs =
                     [1, 2].map(|times| less(fee_at(rate, claim.weight_with(0)) * times, claim.parent.fee));
-                (costs[0] <= claim.limit(self.height, rate, rate)).then_some(costs)
+                (costs[0] <= claim.limit(self.height, rate, rate)).then_some((claim.key.channel?.node, costs))
             });
-        costs.fold([Amount::ZERO; 2], |sum, each| [sum[0] + each[0], sum[1] + each[1]])
+        let (mut by_node, mut all_doubled) = (BTreeMap::new(), Amount::ZERO);
+        for (node, [cost, doubled]) in costs {
+            *by_node.entry(node).or_default() += cost;
+            all_doubled += doubled;
+        }
+        (by_node, all_doubled)
     }
 
     /// Whether a claim gets no further until the wallet's only coin has been split. Either it has no coin, and blocks

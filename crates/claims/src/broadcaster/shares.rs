@@ -80,6 +80,10 @@ impl Shares {
         self.0.iter().flat_map(|share| &share.left).copied().sum()
     }
 
+    pub fn coins(&self) -> u64 {
+        self.0.iter().map(|share| share.left.len() as u64).sum()
+    }
+
     pub fn free(&self) -> impl Iterator<Item = FeeCoin> {
         self.0.iter().flat_map(|share| &share.free).copied()
     }

@@ -16,6 +16,7 @@ use crate::broadcaster::preimages::shown_by;
 use crate::node::Node;
 use crate::resolver::claim::{Claim, Parent, Recipe};
 use crate::tracker::identify::holder_commitment;
+use crate::tracker::siblings::Siblings;
 
 /// What a new transaction is up against.
 #[derive(Clone, Copy, Debug, Default)]
@@ -79,6 +80,10 @@ pub(crate) struct Sighting {
     pub standing: Standing,
     pub spends: Vec<MempoolSpend>,
     pub theirs: Option<TheirCommitment>,
+    /// The rate of their commitment with a child that this cluster or a sibling has paid for.
+    pub paid_by_other_end: Option<FeeRate>,
+    /// The outputs that a sibling seems to be claiming with a preimage.
+    pub taken_by_sibling: Vec<OutPoint>,
     /// The inputs of our transactions. The fee coins among them stay with the claim.
     pub inputs: Vec<OutPoint>,
     /// What rivals show that may be a preimage.
@@ -122,11 +127,11 @@ impl Spenders {
         self.transactions.get(txid).map(|(transaction, entry)| (*txid, transaction, entry))
     }
 
-    /// Our anchor on whichever commitment spends the claim's funding output.
-    fn anchor(&self, claim: &Claim) -> Option<OutPoint> {
+    /// That side's anchor on whichever commitment spends the claim's funding output.
+    fn anchor(&self, claim: &Claim, side: Side) -> Option<OutPoint> {
         let Recipe::Commitment { state, .. } = &claim.recipe else { return None };
         let (txid, commitment, _) = self.of(claim.outpoints[0])?;
-        let script = tx::anchor_script(&state.params, Side::Holder).to_p2wsh();
+        let script = tx::anchor_script(&state.params, side).to_p2wsh();
         let (vout, _) = (0..).zip(&commitment.output).find(|(_, output)| output.script_pubkey == script)?;
         Some(OutPoint { txid, vout })
     }
@@ -169,7 +174,7 @@ impl Sighting {
             probes: vec![Probe { outpoint: funding, spender: Some(txid) }],
             ..Self::default()
         };
-        let (anchor, mut on_anchor) = (spenders.anchor(claim), Standing::UNPAID);
+        let (anchor, mut on_anchor) = (spenders.anchor(claim, Side::Holder), Standing::UNPAID);
         if let Some((outpoint, (txid, child, entry))) = anchor.zip(anchor.and_then(|at| spenders.of(at))) {
             on_anchor.add(entry, true);
             sighting.add_inputs(child);
@@ -187,7 +192,7 @@ impl Sighting {
         sighting
     }
 
-    fn of_outputs(signer: &Signer, claim: &Claim, spenders: &Spenders) -> Self {
+    fn of_outputs(signer: &Signer, siblings: &Siblings, claim: &Claim, spenders: &Spenders) -> Self {
         let mut sighting = Self { standing: Standing::UNPAID, ..Self::default() };
         for &outpoint in &claim.outpoints {
             let Some((txid, transaction, entry)) = spenders.of(outpoint) else {
@@ -209,21 +214,50 @@ impl Sighting {
                 sighting.shown.extend(shown_by(transaction));
             }
         }
+        for rival in sighting.spends.iter().filter(|spend| !spend.is_ours && siblings.clusters() > 1) {
+            let (transaction, _) = &spenders.transactions[&rival.txid];
+            if siblings.seeming_coin(transaction, signer.fee_script()).is_some()
+                || transaction.output.iter().all(|output| *output.script_pubkey == *signer.sweep_script())
+            {
+                sighting.taken_by_sibling.extend(&rival.outpoints);
+            }
+        }
         sighting
     }
 }
 
-pub(crate) fn survey(node: &dyn Node, signer: &Signer, claims: &[Arc<Claim>]) -> Result<Survey, Error> {
+pub(crate) fn survey(
+    node: &dyn Node,
+    signer: &Signer,
+    siblings: &Siblings,
+    claims: &[Arc<Claim>],
+) -> Result<Survey, Error> {
     let mut spenders = Spenders::default();
     let outpoints: Vec<_> = claims.iter().flat_map(|claim| &claim.outpoints).copied().collect();
     spenders.read(node, &outpoints)?;
-    let anchors: Vec<_> = claims.iter().filter_map(|claim| spenders.anchor(claim)).collect();
+    let anchors: Vec<_> = claims.iter().filter_map(|claim| spenders.anchor(claim, Side::Holder)).collect();
     spenders.read(node, &anchors)?;
     let sightings = claims.iter().map(|claim| match &claim.recipe {
         Recipe::Commitment { state, .. } => Sighting::of_commitment(signer, claim, state, &spenders),
-        _ => Sighting::of_outputs(signer, claim, &spenders),
+        _ => Sighting::of_outputs(signer, siblings, claim, &spenders),
     });
-    Ok(Survey { tip: node.tip()?, sightings: sightings.collect() })
+    let mut sightings = Vec::from_iter(sightings);
+    let on_theirs = claims.iter().zip(&mut sightings).filter(|(_, sighting)| sighting.is_contested());
+    let (anchors, on_theirs): (Vec<_>, Vec<_>) = on_theirs
+        .filter_map(|(claim, sighting)| Some((spenders.anchor(claim, Side::Counterparty)?, sighting)))
+        .unzip();
+    if !anchors.is_empty() {
+        spenders.read(node, &anchors)?;
+    }
+    for (anchor, sighting) in anchors.into_iter().zip(on_theirs) {
+        let child =
+            spenders.of(anchor).filter(|(_, child, _)| siblings.pay_for(child, signer.fee_script(), node));
+        let close = &sighting.spends[0];
+        sighting.paid_by_other_end = child.map(|(.., child)| {
+            (close.fee + child.fees.base) / (close.weight + Weight::from_wu(child.weight))
+        });
+    }
+    Ok(Survey { tip: node.tip()?, sightings })
 }
 
 /// For a transaction that spends an output of any claim but a commitment.

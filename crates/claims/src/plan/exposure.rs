@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use channel::ChannelName;
+use channel::{ChannelName, NodeId};
 use policy::Prices;
 use quorum::Cover;
 
@@ -55,9 +55,16 @@ pub(crate) struct Exposure {
     closing: BTreeSet<ChannelName>,
     rates: Rates,
     sums: Sums,
+    /// Only those that have HTLCs.
+    nodes: BTreeMap<NodeId, NodeExposure>,
+    pub crowd: Crowd,
+}
+
+#[derive(Default)]
+pub(crate) struct NodeExposure {
+    pub sums: Sums,
     /// How many open channels have so many HTLCs, none of which is ours yet.
     upstream: BTreeMap<usize, u64>,
-    pub crowd: Crowd,
 }
 
 impl Sums {
@@ -99,6 +106,10 @@ impl Exposure {
         self.sums
     }
 
+    pub fn nodes(&self) -> &BTreeMap<NodeId, NodeExposure> {
+        &self.nodes
+    }
+
     pub fn channels(&self) -> impl Iterator<Item = (ChannelName, &Obligations)> {
         self.channels.iter().map(|(id, channel)| (*id, channel))
     }
@@ -125,22 +136,27 @@ impl Exposure {
             return has_moved;
         }
         if let Some(old) = self.channels.remove(&id) {
-            self.count(&old, |sum, part| sum - part);
+            self.count(id.node, &old, |sum, part| sum - part);
         }
         if let Some(new) = new {
-            self.count(&new, |sum, part| sum + part);
+            self.count(id.node, &new, |sum, part| sum + part);
             self.channels.insert(id, new);
         }
         true
     }
 
-    fn count(&mut self, channel: &Obligations, change: fn(u64, u64) -> u64) {
+    fn count(&mut self, node: NodeId, channel: &Obligations, change: fn(u64, u64) -> u64) {
         let sums = Sums::of(channel, self.rates);
         self.sums.apply(change, sums);
         self.crowd.count(channel, change);
+        let own = self.nodes.entry(node).or_default();
+        own.sums.apply(change, sums);
         if let (Close::Unconfirmed { outputs, .. }, 0) = (channel.close, sums.closes) {
-            let channels = self.upstream.entry(outputs).or_default();
+            let channels = own.upstream.entry(outputs).or_default();
             *channels = change(*channels, 1);
+        }
+        if own.sums.htlcs == 0 {
+            self.nodes.remove(&node);
         }
     }
 
@@ -150,19 +166,34 @@ impl Exposure {
             return false;
         }
         self.sums = Sums::default();
-        for channel in self.channels.values() {
-            self.sums.apply(|sum, part| sum + part, Sums::of(channel, rates));
+        for (node, own) in &mut self.nodes {
+            own.sums = Sums::default();
+            for (_, channel) in self.channels.range(node.channels()) {
+                own.sums.apply(|sum, part| sum + part, Sums::of(channel, rates));
+            }
+            self.sums.apply(|sum, part| sum + part, own.sums);
         }
         true
     }
 
-    /// The closes of the channels that our offered HTLCs came in on. Those are not known, so the dearest count.
+    pub fn upstream_sat(&self, prices: Prices) -> u64 {
+        self.nodes.values().map(|node| node.upstream_sat(prices)).sum()
+    }
+}
+
+impl NodeExposure {
+    /// The closes of the channels that its offered HTLCs came in on. Those are not known, so the dearest count.
     pub fn upstream_sat(&self, prices: Prices) -> u64 {
         self.upstream_closes().map(|(outputs, channels)| channels * prices.close_sat(outputs)).sum()
     }
 
-    /// How many of those have so many HTLC outputs.
-    pub fn upstream_closes(&self) -> impl Iterator<Item = (usize, u64)> {
+    /// With those that its own HTLCs take.
+    pub fn closes(&self) -> u64 {
+        self.sums.closes + self.upstream_closes().map(|(_, closes)| closes).sum::<u64>()
+    }
+
+    /// How many upstream closes have so many HTLC outputs.
+    fn upstream_closes(&self) -> impl Iterator<Item = (usize, u64)> {
         self.upstream.iter().rev().scan(self.sums.offered, |left, (outputs, channels)| {
             let counted = u64::min(*channels, *left);
             *left -= counted;

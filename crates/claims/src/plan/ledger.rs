@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use channel::ChannelName;
 use policy::{HtlcBatch, Prices};
 
+use crate::plan::charges::Charges;
 use crate::plan::exposure::{Exposure, RESERVED_PERCENT, Rates};
 use crate::plan::obligations::{Obligation, Obligations, value_sat};
 
@@ -132,11 +133,11 @@ fn steps_up(Rates { going, least }: Rates, merit: u64) -> [(Prices, u64); 4] {
 }
 
 impl Ledger {
-    pub fn reserve(exposure: &Exposure, held_sat: u64, height: u32) -> Self {
+    pub fn reserve(exposure: &Exposure, charges: &Charges, held_sat: u64, height: u32) -> Self {
         let (rates, wanted_sat) = (exposure.rates(), exposure.sums().reserved_sat);
         let (reservations, left_sat) = match held_sat.checked_sub(wanted_sat) {
             Some(left_sat) => (Self::in_full(exposure), left_sat),
-            None => Self::ration(exposure, held_sat, height),
+            None => Self::ration(exposure, charges, held_sat, height),
         };
         let at_stress_sat =
             wanted_sat.saturating_mul(rates.stress().sat_per_kwu) / rates.reserved().sat_per_kwu.max(1);
@@ -162,9 +163,10 @@ impl Ledger {
         exposure.closing().map(reserve).collect()
     }
 
-    /// Greedily, by value over cost. Returns what is left too.
+    /// Greedily, by value over cost: first within each node's share, and then with what they all leave. Returns what is left too.
     fn ration(
         exposure: &Exposure,
+        charges: &Charges,
         mut left_sat: u64,
         height: u32,
     ) -> (BTreeMap<ChannelName, Reservation>, u64) {
@@ -180,6 +182,17 @@ impl Ledger {
             }
         }
         steps.sort_unstable();
+        let nodes = exposure.nodes();
+        if nodes.len() > 1 {
+            let mut parts = charges
+                .divide(left_sat, nodes.iter().map(|(id, node)| (*id, node.sums.reserved_sat)).collect());
+            left_sat -= parts.values().sum::<u64>();
+            for &(_, prices, number, place) in &steps {
+                let (id, account) = &mut accounts[number];
+                account.raise(place, prices, parts.entry(id.node).or_default());
+            }
+            left_sat += parts.values().sum::<u64>();
+        }
         for (_, prices, number, place) in steps {
             accounts[number].1.raise(place, prices, &mut left_sat);
         }

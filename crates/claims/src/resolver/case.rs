@@ -13,6 +13,7 @@ use crate::plan::market::Market;
 use crate::resolver::batches::{Claimable, Path, Spends, batches};
 use crate::resolver::budget::{Contested, DELAYED_INPUT_WEIGHT, FeesPaid, Stake};
 use crate::resolver::claim::{Claim, Key, Keys, Recipe};
+use crate::tracker::channels::shown::Shown;
 use crate::tracker::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT, timeout_due};
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::{Closure, Kind, Output, Role};
@@ -49,6 +50,8 @@ pub(crate) struct Case {
     pub announced: Option<Spender>,
     /// The hashes whose preimages this channel brought to light.
     pub revealed: BTreeSet<PaymentHash>,
+    /// The outputs that a sibling cluster was seen claiming, each with the height until which it is left to do so.
+    pub ceded: BTreeMap<OutPoint, u32>,
     /// Everything of ours is claimed and buried.
     pub resolved: bool,
     /// Something of ours cannot be claimed yet.
@@ -96,8 +99,9 @@ pub(crate) struct Circumstances<'a> {
     pub params: &'a Arc<ChannelParams>,
     pub height: u32,
     pub sweep_script: &'a Script,
-    /// Preimages that any channel has shown on the chain.
-    pub preimages: &'a BTreeMap<PaymentHash, Preimage>,
+    pub preimages: &'a Shown,
+    /// The record of the channel's other end, if that is ours too.
+    pub other_end: Option<&'a Channel>,
     /// `None` until the node has first answered.
     pub market: Option<Market>,
     pub fees_paid: FeesPaid,
@@ -124,6 +128,7 @@ impl Case {
             identifying: false,
             announced: None,
             revealed: BTreeSet::new(),
+            ceded: BTreeMap::new(),
             resolved: false,
             waiting: true,
             is_partial: true,
@@ -187,6 +192,12 @@ impl Case {
             circumstances,
             basis,
             facts: circumstances.record.preimages().map(|preimage| (preimage.hash(), preimage)).collect(),
+            known_to_other_end: circumstances
+                .other_end
+                .into_iter()
+                .flat_map(Channel::preimages)
+                .map(|preimage| preimage.hash())
+                .collect(),
             claimable: Vec::new(),
             waiting_htlcs: Amount::ZERO,
             buried_at: self.spend.height + BURIED,
@@ -208,6 +219,7 @@ struct Assessor<'a> {
     circumstances: &'a Circumstances<'a>,
     basis: Basis,
     facts: BTreeMap<PaymentHash, Preimage>,
+    known_to_other_end: BTreeSet<PaymentHash>,
     claimable: Vec<Claimable>,
     /// The HTLCs that we offered and that have yet to expire.
     waiting_htlcs: Amount,
@@ -294,7 +306,10 @@ impl<'a> Assessor<'a> {
             return self.add((path, outpoint.vout), swept(None), confirmed + PENALTY, None);
         }
         let hash = &htlc.payment_hash;
-        match (htlc.direction, self.facts.get(hash).or(self.circumstances.preimages.get(hash)).copied()) {
+        match (
+            htlc.direction,
+            self.facts.get(hash).or(self.circumstances.preimages.by_any_channel(*hash)).copied(),
+        ) {
             (Direction::Received, Some(preimage)) => {
                 let due = expiry.saturating_sub(PREIMAGE_MARGIN);
                 self.add(
@@ -308,6 +323,7 @@ impl<'a> Assessor<'a> {
             (Direction::Received, None) => {
                 self.buried_at = self.buried_at.max(self.last_expiry(htlc).saturating_add(BURIED));
             }
+            (Direction::Offered, preimage) if self.is_left_to_other_end(outpoint, hash, preimage) => {}
             (Direction::Offered, _) if self.has_reached(expiry) => {
                 // After a slow commitment it has one block to go by the estimate, and then one to follow the blocks.
                 let deadline = (expiry + PROMPT).max(confirmed + 2);
@@ -316,6 +332,17 @@ impl<'a> Assessor<'a> {
             }
             (Direction::Offered, _) => self.waiting_htlcs += value,
         }
+    }
+
+    /// An offered HTLC whose preimage is known can be settled upstream, so only the operator's other end could lose by a race for it.
+    fn is_left_to_other_end(
+        &mut self,
+        outpoint: OutPoint,
+        hash: &PaymentHash,
+        preimage: Option<Preimage>,
+    ) -> bool {
+        let ceded_until = self.case.ceded.get(&outpoint).filter(|_| preimage.is_some());
+        self.known_to_other_end.contains(hash) || ceded_until.is_some_and(|until| !self.has_reached(*until))
     }
 
     /// On their commitment, twins that we received share a script, and all bear the earliest expiry.

@@ -8,6 +8,7 @@ use policy::MassClose;
 use quorum::{Cover, Time};
 
 use crate::engine::Engine;
+use crate::plan::charges::Charges;
 use crate::plan::exposure::{Exposure, Rates};
 use crate::plan::grants::reserved_for_split;
 use crate::plan::ledger::Ledger;
@@ -24,13 +25,14 @@ use crate::tracker::deadlines::BURIED;
 const ROUND_EVERY: Duration = Duration::from_millis(500);
 const STEP_EVERY: Duration = Duration::from_millis(20);
 const CHANNELS_PER_STEP: usize = 500;
-/// A new writer waits for a whole round, so with many channels the steps grow.
-const MOST_STEPS: usize = 50;
+/// A new writer waits for up to two rounds, so with many channels the steps grow.
+const MOST_STEPS: usize = 30;
 
 #[derive(Default)]
 pub(crate) struct Forecast {
     pub mass_close: MassClose,
     pub exposure: Exposure,
+    pub charges: Charges,
     pub ledger: Ledger,
     is_ledger_outdated: bool,
     pub rush: Option<Rush>,
@@ -78,7 +80,7 @@ impl Engine {
 
     fn end_round(&mut self, began: Time) {
         let forecast = &mut self.forecast;
-        (forecast.as_of, forecast.next_step) = (Some(began), self.now + ROUND_EVERY);
+        (forecast.as_of, forecast.next_step) = (Some(began), began + ROUND_EVERY);
         forecast.cover.report_at_once();
         let rush = forecast.exposure.crowd.rush(self.tracker.height(), self.tracker.siblings.clusters());
         if std::mem::replace(&mut forecast.rush, rush) != rush {
@@ -125,8 +127,11 @@ impl Engine {
             return;
         }
         let held = less(self.wallet.can_pay(market.planning_rate()), self.reserved_for_split());
-        let Forecast { exposure, ledger, .. } = &mut self.forecast;
-        let old = std::mem::replace(ledger, Ledger::reserve(exposure, held.to_sat(), self.tracker.height()));
+        let Forecast { exposure, charges, ledger, .. } = &mut self.forecast;
+        let old = std::mem::replace(
+            ledger,
+            Ledger::reserve(exposure, charges, held.to_sat(), self.tracker.height()),
+        );
         let closing = exposure.closing().map(|(id, _)| id);
         let regrouped = Vec::from_iter(closing.filter(|id| old.rationed(*id) != ledger.rationed(*id)));
         regrouped.into_iter().for_each(|id| self.refresh(id));

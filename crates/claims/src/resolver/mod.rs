@@ -2,6 +2,7 @@
 
 mod alarms;
 pub(crate) mod batches;
+mod both_ends;
 pub(crate) mod budget;
 pub(crate) mod case;
 pub(crate) mod claim;

@@ -17,13 +17,20 @@ impl Engine {
     pub(crate) fn reveal(&mut self, id: ChannelName, preimage: Preimage) {
         let (channels, hash) = (&mut self.channels, preimage.hash());
         if channels.cases.get_mut(&id).is_some_and(|case| case.revealed.insert(hash)) {
-            channels.preimages.insert(hash, preimage);
+            channels.preimages.insert(id, preimage);
             channels.unsaved_preimages.push((id, preimage));
             self.command(Command::Publish(Event::Preimage { channel: id, preimage }));
         }
     }
 
     pub(crate) fn refresh(&mut self, id: ChannelName) {
+        self.refresh_end(id);
+        if let Some(other) = self.other_end(id).map(|other| other.id) {
+            self.refresh_end(other);
+        }
+    }
+
+    fn refresh_end(&mut self, id: ChannelName) {
         let Some(record) = self.channels.index.get(id).cloned() else { return };
         let claims = if self.channels.cases.contains_key(&id) {
             if !record.is_closing() {
@@ -32,7 +39,7 @@ impl Engine {
             self.assess_case(&record)
         } else {
             self.watch_deadlines(&record);
-            Some(self.commitment_claim(&record).into_iter().collect())
+            Some(self.close_to_send(&record).into_iter().collect())
         };
         self.count_obligations(id);
         let has_penalty = claims.iter().flatten().any(|claim| claim.is_penalty);
@@ -52,7 +59,7 @@ impl Engine {
         }
     }
 
-    fn commitment_claim(&self, record: &Channel) -> Option<Claim> {
+    pub(super) fn commitment_claim(&self, record: &Channel) -> Option<Claim> {
         let (state, certificate) =
             record.frozen().filter(|_| !self.is_cluster_behind && !record.is_outdated())?;
         let intent = record.seal.as_ref()?.intent;
@@ -76,7 +83,9 @@ impl Engine {
 
     /// `None` until every output is looked up: a claim on some of them would only get in the way.
     fn assess_case(&mut self, record: &Channel) -> Option<Vec<Claim>> {
-        let id = record.id;
+        let can_claim =
+            |end: &Channel| self.channels.cases.get(&end.id).is_none_or(|case| !case.is_incomplete());
+        let (id, other_end) = (record.id, self.other_end(record.id).filter(|end| can_claim(end)).cloned());
         let Channels { index, cases, incomplete, watched, unread, preimages, .. } = &mut self.channels;
         let (case, params) = (cases.get_mut(&id)?, params(record)?);
         let may_be_cheat = is_suspect(record, &case.spend);
@@ -93,6 +102,7 @@ impl Engine {
             height,
             sweep_script,
             preimages,
+            other_end: other_end.as_deref(),
             market,
             fees_paid,
             reserved: self.forecast.ledger.rationed(id),

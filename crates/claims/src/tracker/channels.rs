@@ -2,12 +2,13 @@
 
 mod missed;
 mod openness;
+pub(crate) mod shown;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
-use channel::{ChannelName, ChannelState, PaymentHash, Preimage, tx};
+use channel::{ChannelName, ChannelState, Preimage, tx};
 use quorum::{Channel, Event};
 use rustc_hash::FxHashMap;
 
@@ -35,8 +36,7 @@ pub(crate) struct Channels {
     /// Those whose claims have to be worked out again.
     pub stale: BTreeSet<ChannelName>,
     pub unread: Unread,
-    /// Seen on the chain, and kept as long as the channel that showed them.
-    pub preimages: BTreeMap<PaymentHash, Preimage>,
+    pub preimages: shown::Shown,
     /// Those that go to the replica with the next effects.
     pub unsaved_preimages: Vec<(ChannelName, Preimage)>,
     pub missed: missed::Missed,
@@ -272,8 +272,9 @@ impl Engine {
     fn lacked_preimages(&self, record: &Channel) -> impl Iterator<Item = Preimage> {
         let seen = &self.channels.preimages;
         let states = record.states().take_while(|_| !seen.is_empty());
-        let useful =
-            states.flat_map(|state| state.live_htlcs()).filter_map(|htlc| seen.get(&htlc.payment_hash));
+        let useful = states
+            .flat_map(|state| state.live_htlcs())
+            .filter_map(|htlc| seen.for_htlc(record.id.node, htlc));
         useful
             .copied()
             .filter(|preimage| record.facts.binary_search(&quorum::Fact::Preimage(*preimage)).is_err())
@@ -288,11 +289,12 @@ impl Engine {
     fn drop_case(&mut self, id: ChannelName) {
         let Some(case) = self.channels.cases.remove(&id) else { return };
         self.channels.incomplete.remove(&id);
+        self.forecast.charges.replace(id.node, case.story.as_deref(), None);
         for outpoint in case.fates.keys() {
             self.channels.watched.remove(*outpoint, id);
         }
         for hash in &case.revealed {
-            self.channels.preimages.remove(hash);
+            self.channels.preimages.remove(id, *hash);
         }
     }
 

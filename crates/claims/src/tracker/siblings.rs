@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
-use bitcoin::{Block, ScriptBuf, Transaction, TxIn, WPubkeyHash, Weight};
+use bitcoin::{Block, Script, ScriptBuf, Transaction, TxIn, WPubkeyHash, Weight};
 use bitcoind::Error;
 use rustc_hash::FxHashSet;
 
@@ -29,6 +29,20 @@ impl Siblings {
     /// This one included.
     pub fn clusters(&self) -> u64 {
         1 + self.0.len() as u64
+    }
+
+    /// Its first input that looks like a sibling's coin, or one of our `own`. Anyone can forge that.
+    pub fn seeming_coin<'a>(&self, transaction: &'a Transaction, own: &Script) -> Option<&'a TxIn> {
+        let is_theirs = |script: ScriptBuf| *script == *own || self.0.contains(&script);
+        transaction.input.iter().find(|input| script_by_witness(input).is_some_and(is_theirs))
+    }
+
+    /// Whether it really spends such a coin.
+    pub fn pay_for(&self, transaction: &Transaction, own: &Script, node: &dyn Node) -> bool {
+        self.seeming_coin(transaction, own).is_some_and(|input| {
+            let mut found = node.unspent_outputs(&[input.previous_output]).into_iter().flatten().flatten();
+            found.next().map(|coin| coin.output.script_pubkey) == script_by_witness(input)
+        })
     }
 
     /// For each transaction, whether it spends a sibling's coin or is the parent of one that does. Empty if few do.

@@ -19,7 +19,9 @@ use crate::tracker::identify::{Closure, Kind, Role};
 impl Engine {
     pub(crate) fn read_story(&mut self, record: &Channel, params: &ChannelParams) {
         let Some(case) = self.channels.cases.get_mut(&record.id) else { return };
-        case.story = read(case, params, &self.wallet, &self.fee_script).map(Arc::new);
+        let story = read(record, case, params, &self.wallet, &self.fee_script);
+        self.forecast.charges.replace(record.id.node, case.story.as_deref(), story.as_ref());
+        case.story = story.map(Arc::new);
         let awaits_fee = self.outlays.price_story(record.id, case, self.tracker.height());
         // Nothing is added to a tombstone's story.
         case.resolved &= !awaits_fee && !case.fates.values().any(|fate| matches!(fate, Fate::Unknown));
@@ -40,7 +42,13 @@ impl Engine {
 }
 
 /// `None` until it is known whose the close is.
-fn read(case: &Case, params: &ChannelParams, wallet: &Wallet, fee_script: &Script) -> Option<Story> {
+fn read(
+    record: &Channel,
+    case: &Case,
+    params: &ChannelParams,
+    wallet: &Wallet,
+    fee_script: &Script,
+) -> Option<Story> {
     let (by, closure, close) = (case.announced?, case.closure.as_ref()?, &case.spend);
     let (own_close, number) = match &closure.kind {
         Kind::Holder(state) => (Some(TransactionKind::Commitment), state.holder_number()),
@@ -83,8 +91,8 @@ fn read(case: &Case, params: &ChannelParams, wallet: &Wallet, fee_script: &Scrip
         let inputs = || spend.transaction.input.iter().map(|input| input.previous_output);
         let outputs = || spend.transaction.output.iter();
         let has_change = inputs().any(|outpoint| claimed(outpoint).is_none());
-        let is_payout = |TxOut { script_pubkey: script, .. }: &&TxOut| match &closure.kind {
-            Kind::Cooperative { paid } => script == paid,
+        let is_payout = |(vout, TxOut { script_pubkey: script, .. }): &(usize, &TxOut)| match &closure.kind {
+            Kind::Cooperative { paid } => script == paid && !is_other_ends(record, close, *vout),
             _ if matches!(kind, TransactionKind::Commitment | TransactionKind::Anchor) => false,
             _ => *script != closure.delayed_script && !(has_change && **script == *fee_script),
         };
@@ -95,7 +103,7 @@ fn read(case: &Case, params: &ChannelParams, wallet: &Wallet, fee_script: &Scrip
             txid: spend.txid.to_byte_array(),
             height: spend.height,
             claimed_sat: inputs().filter_map(claimed).map(Amount::to_sat).sum(),
-            swept_sat: outputs().filter(is_payout).map(|output| output.value.to_sat()).sum(),
+            swept_sat: outputs().enumerate().filter(is_payout).map(|(_, output)| output.value.to_sat()).sum(),
             fee_sat: fee.or_else(|| *case.fees_asked.get(&spend.txid)?).map(Amount::to_sat),
         }
     };
@@ -112,6 +120,21 @@ fn read(case: &Case, params: &ChannelParams, wallet: &Wallet, fee_script: &Scrip
         funding: params.funding,
     };
     Some(Story { close, transactions })
+}
+
+/// If both ends are the operator's, a cooperative close pays one address twice. The funder usually bears the fee, so the
+/// output that is nearer to the other side's balance is that side's.
+fn is_other_ends(record: &Channel, close: &Spend, vout: usize) -> bool {
+    let state =
+        record.current().and_then(|state| Some((state.params.holder_is_funder, state.holder.as_ref()?)));
+    let (Some((is_funder, ours)), [first, second]) = (state, close.transaction.output.as_slice()) else {
+        return false;
+    };
+    let fundees_sat =
+        if is_funder { ours.commitment.to_counterparty_sat } else { ours.commitment.to_holder_sat };
+    let gap = |output: &TxOut| output.value.to_sat().abs_diff(fundees_sat);
+    let is_fundees = vout == usize::from(gap(second) < gap(first));
+    first.script_pubkey == second.script_pubkey && is_fundees == is_funder
 }
 
 fn role(close: &Spend, closure: &Closure, outpoint: OutPoint) -> Option<Role> {

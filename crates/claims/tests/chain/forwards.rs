@@ -23,7 +23,7 @@ fn cause<T>(result: Result<T, Error>) -> Option<Undefended> {
     }
 }
 
-fn is_short(cause: Option<Undefended>) -> bool {
+pub fn is_short(cause: Option<Undefended>) -> bool {
     matches!(cause, Some(Undefended::FeeWallet { needed_sat, held_sat }) if needed_sat > held_sat)
 }
 
@@ -54,7 +54,7 @@ impl World {
         saved.map(drop)
     }
 
-    fn receive(&mut self, id: ChannelName, payments: Range<u32>) {
+    pub fn receive(&mut self, id: ChannelName, payments: Range<u32>) {
         let htlcs = Vec::from_iter(payments.map(|payment| self.htlc(Received, payment, SAT, 40)));
         self.carry(id, &htlcs).unwrap();
     }
@@ -63,16 +63,16 @@ impl World {
         payments.map(|payment| self.htlc(Offered, payment, SAT, 30)).collect()
     }
 
-    fn offer(&mut self, id: ChannelName, payments: Range<u32>) -> Option<Undefended> {
+    pub fn offer(&mut self, id: ChannelName, payments: Range<u32>) -> Option<Undefended> {
         cause(self.carry(id, &self.onward(payments)))
     }
 
-    fn ask(&mut self, payments: Range<u32>) -> Option<Undefended> {
+    pub fn ask(&mut self, payments: Range<u32>) -> Option<Undefended> {
         cause(self.run(Operation::MayForward(self.onward(payments))))
     }
 
     /// A wallet of 1,500,000 sat at 50 sat/vB. Each HTLC takes about 10,000 sat of it.
-    fn with_small_wallet() -> Self {
+    pub fn with_small_wallet() -> Self {
         let mut world = Self::with_wallet(&[Reserve::COIN_SAT / 5; 30]);
         world.set_fees(50, 1);
         world.mine(1);
@@ -836,28 +836,60 @@ fn one_payer_that_holds_its_forwards_stops_no_other() {
     assert_eq!(world.ask(1000..1020), None);
 }
 
+/// Gives one replica's engine so many more channels like this one. Only that replica knows the chain.
+fn with_copies(world: &mut World, of: ChannelName, count: u64) -> Vec<Arc<Channel>> {
+    world.wait(100);
+    let model = world.machines[0].disk.image.channels[&of].newest().unwrap().clone();
+    let copies =
+        Vec::from_iter((100..100 + count).map(|id| of.node.channel(channel::ChannelId(id))).map(|id| {
+            Arc::new(Channel {
+                saved: Some(Arc::new(ChannelState { id, ..ChannelState::clone(&model) })),
+                ..Channel::empty(id)
+            })
+        }));
+    (1..5).for_each(|replica| world.machine(replica).look_up_error = Some(|| bitcoind::Error::Timeout));
+    world.restart_all();
+    world.machine(0).running.as_mut().unwrap().1.changed_all(&copies);
+    world.wait(4000);
+    while world.ask(0..0).is_some() {
+        world.wait(500);
+    }
+    copies
+}
+
 #[test]
 fn a_new_writer_waits_for_no_walk_over_the_idle_channels() {
     let mut world = World::new();
     let [incoming, onward] = [world.open(), world.open()];
-    world.wait(100);
-    let model = world.machines[0].disk.image.channels[&onward].newest().unwrap().clone();
-    let idle = Vec::from_iter((100..110_000).map(ChannelName::of_first_node).map(|id| {
-        Arc::new(Channel {
-            saved: Some(Arc::new(ChannelState { id, ..ChannelState::clone(&model) })),
-            ..Channel::empty(id)
-        })
-    }));
-    // Only the replica that has them knows the chain.
-    (1..5).for_each(|replica| world.machine(replica).look_up_error = Some(|| bitcoind::Error::Timeout));
-    world.restart_all();
-    world.machine(0).running.as_mut().unwrap().1.changed_all(&idle);
+    with_copies(&mut world, onward, 110_000);
     world.receive(incoming, 0..1);
-    while world.ask(0..0).is_some() {
-        world.wait(500);
-    }
     world.new_writer();
     let began = world.now;
     assert_eq!(world.offer(onward, 0..1), None);
     assert!(world.now < began + Duration::from_secs(2));
+}
+
+/// Whenever in a round of the measure it takes over.
+#[test]
+fn a_new_writer_forwards_within_two_seconds_however_many_channels_are_changing() {
+    let mut world = World::new();
+    world.act_as(crate::sharing::PARIS);
+    let [incoming, onward] = [world.open(), world.open()];
+    let busy = with_copies(&mut world, onward, 30_000);
+    world.receive(incoming, 0..1);
+    for pause_ms in [0, 100, 200, 300, 400, 500, 600] {
+        let pass = |world: &mut World| {
+            world.machine(0).running.as_mut().unwrap().1.changed_all(&busy);
+            world.wait(100);
+        };
+        (0..pause_ms / 100).for_each(|_| pass(&mut world));
+        let began = world.now;
+        world.new_writer();
+        let ticket = world.submit(Operation::MayForward(world.onward(0..1)));
+        while !world.has_succeeded(ticket) {
+            assert!(world.now < began + Duration::from_secs(2), "after a pause of {pause_ms} ms");
+            pass(&mut world);
+        }
+        println!("{:?}", world.now - began);
+    }
 }

@@ -9,7 +9,7 @@ use crate::world::{World, payments::preimage};
 
 const SAT: u64 = 1_000_000;
 
-fn on_chain(world: &mut World, channel: ChannelName) -> OnChain {
+pub fn on_chain(world: &mut World, channel: ChannelName) -> OnChain {
     let Ok(Reply::OnChain(found)) = world.run(Operation::OnChain { channel }) else { panic!("no answer") };
     found
 }

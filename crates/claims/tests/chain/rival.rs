@@ -38,7 +38,7 @@ fn new_coin(world: &mut World) -> Target {
 }
 
 /// Each output past the first pads it by 43 vB.
-fn spending(targets: &[Target], fee_sat: u64, outputs: u64) -> Transaction {
+pub fn spending(targets: &[Target], fee_sat: u64, outputs: u64) -> Transaction {
     let input = |target: &Target| {
         let shown = target.preimage.map_or(Vec::new(), |preimage| preimage.0.to_vec());
         let witness = Witness::from_slice(&[vec![1; 72], shown, script().into_bytes()]);

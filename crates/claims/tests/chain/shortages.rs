@@ -21,7 +21,7 @@ fn with_two_coins(sat_vb: u32) -> World {
 }
 
 /// A channel whose silent peer owes us so many HTLCs.
-fn owing(world: &mut World, count: usize, sat: u64, expiry: u32) -> ChannelName {
+pub fn owing(world: &mut World, count: usize, sat: u64, expiry: u32) -> ChannelName {
     owing_each(world, &vec![sat; count], expiry)
 }
 
@@ -35,7 +35,7 @@ fn owing_each(world: &mut World, sats: &[u64], expiry: u32) -> ChannelName {
 }
 
 /// How many of its HTLCs of this value are ours by their expiry.
-fn won(world: &mut World, id: ChannelName, sat: u64, expiry: u32) -> usize {
+pub fn won(world: &mut World, id: ChannelName, sat: u64, expiry: u32) -> usize {
     while world.height() < expiry {
         world.wait(1_000);
         world.mine(1);

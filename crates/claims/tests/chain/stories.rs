@@ -16,7 +16,7 @@ fn story(world: &World, replica: usize, id: ChannelName) -> impl Iterator<Item =
     told.filter(move |(channel, _)| *channel == id).map(|(_, milestone)| milestone)
 }
 
-fn outline(world: &World, replica: usize, id: ChannelName) -> Vec<String> {
+pub fn outline(world: &World, replica: usize, id: ChannelName) -> Vec<String> {
     let line = |milestone: &Milestone| match milestone {
         Milestone::Frozen { holder_number, .. } => format!("frozen at {}", holder_number.unwrap()),
         Milestone::FundingSpent { by, number, .. } => format!("{by:?} {}", number.unwrap()),
@@ -162,7 +162,7 @@ fn the_fee_of_an_anchors_child_outlasts_a_restart() {
 }
 
 /// As a read tells it, which must be what the list does.
-fn shown(world: &mut World, channel: ChannelName) -> CloseStatus<quorum::ConfirmedClose> {
+pub fn shown(world: &mut World, channel: ChannelName) -> CloseStatus<quorum::ConfirmedClose> {
     let Ok(Reply::OnChain(found)) = world.run(Operation::OnChain { channel }) else { panic!("no answer") };
     let Ok(Reply::List(page)) = world.run(Operation::List { from: channel, limit: 1 }) else {
         panic!("no list")

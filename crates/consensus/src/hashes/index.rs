@@ -1,6 +1,6 @@
 //! The channels that have an HTLC with a given hash, in one direction.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use channel::{ChannelName, Direction, Htlc};
 use quorum::{HashPrefix, prefix};
@@ -10,8 +10,12 @@ use smallvec::SmallVec;
 pub(super) struct HashIndex(BTreeSet<(HashPrefix, ChannelName)>);
 
 impl HashIndex {
-    pub fn channels(&self, hash: HashPrefix) -> impl Iterator<Item = ChannelName> {
-        self.0.range((hash, ChannelName::MIN)..=(hash, ChannelName::MAX)).map(|(_, id)| *id)
+    pub fn channels(
+        &self,
+        hash: HashPrefix,
+        among: RangeInclusive<ChannelName>,
+    ) -> impl Iterator<Item = ChannelName> {
+        self.0.range((hash, *among.start())..=(hash, *among.end())).map(|(_, id)| *id)
     }
 
     pub fn has(&self, hash: HashPrefix, id: ChannelName) -> bool {

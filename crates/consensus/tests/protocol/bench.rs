@@ -394,7 +394,8 @@ impl Bench {
 
     pub fn step(&mut self, time: Duration) {
         self.now += time;
-        self.replicas.iter_mut().flatten().for_each(|replica| replica.set_cover(self.now, Some(COVER)));
+        let measure = || Some(quorum::WalletMeasure { common: COVER, needs: Default::default() });
+        self.replicas.iter_mut().flatten().for_each(|replica| replica.set_cover(self.now, measure()));
         self.replicas.iter_mut().flatten().for_each(|replica| replica.tick(self.now));
         let due = self.writers.iter_mut().filter(|writer| writer.poll_timeout() <= self.now);
         due.for_each(|writer| writer.tick(self.now));

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use channel::{ChannelName, Direction};
+use channel::{ChannelId, ChannelName, Direction, NodeId};
 use counterparty::{Routed, State};
 use policy::BYTES_PER_PAST_HTLC;
 
@@ -42,7 +42,9 @@ impl Disks {
         let htlc =
             |payment| Routed { payment, direction: Direction::Received, amount_sat: 1_000, expiry: 1_000 };
         let next = state.next_holding(&Vec::from_iter((first..first + count).map(htlc)), 0);
-        match self.bench.save(0, id, next.step(self.bench.signer().commitment_point(id, next.number()))) {
+        let writer = usize::from(id.node != NodeId::FIRST);
+        match self.bench.save(writer, id, next.step(self.bench.signer().commitment_point(id, next.number())))
+        {
             Ok(_) => self.states.insert(id, next).is_some(),
             Err(Error::Refused(Refusal::DisksFull)) => false,
             Err(other) => panic!("{other}"),
@@ -95,6 +97,25 @@ fn a_channel_waits_only_while_three_disks_are_half_full_and_only_for_its_share()
     assert!((4..=5).contains(&(0..25).take_while(|_| disks.receive(A, 50)).count()));
     disks.measure(&[2], 0);
     assert!((0..25).all(|_| disks.receive(A, 50)));
+}
+
+#[test]
+fn the_nodes_divide_the_ration_by_their_open_channels() {
+    let mut disks = Disks::new(100 << 30, &[]);
+    let (paris, writer) = (NodeId(0x9a), disks.bench.writer_of(NodeId(0x9a)).unwrap());
+    for id in (1..=6).map(|id| paris.channel(ChannelId(id))) {
+        let step = disks.bench.opening(id);
+        disks.bench.save(writer, id, step).unwrap();
+        disks.states.insert(id, disks.bench.peers[&id].state());
+    }
+    // About 22 HTLCs a second.
+    disks.measure(ALL, 70 << 30);
+    let flood = |disks: &mut Disks| {
+        [A, paris.channel(ChannelId(1))].map(|id| (0..25).take_while(|_| disks.receive(id, 50)).count())
+    };
+    assert_eq!(flood(&mut disks), [20, 20]);
+    disks.bench.idle(Duration::from_secs(36));
+    assert_eq!(flood(&mut disks), [4, 12]);
 }
 
 /// Three full commitments of payments that fail, as any payer can send through an honest peer.

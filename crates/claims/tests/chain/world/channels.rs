@@ -27,7 +27,7 @@ pub fn without_anchors(commitment: &Transaction) -> u64 {
 
 impl World {
     pub fn open(&mut self) -> ChannelName {
-        let id = ChannelName::of_first_node(self.remotes.len() as u64 + 1);
+        let id = self.node.channel(channel::ChannelId(self.remotes.len() as u64 + 1));
         self.open_with(Peer::named(id.id.0, id, self.signer().basepoints(id), id.id.0.is_multiple_of(2)))
     }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid, WPubkeyHash};
 use bitcoind::Rejection;
-use channel::ChannelName;
+use channel::{ChannelName, NodeId};
 use policy::MassClose;
 use quorum::{Address, ChainStatus, Condition, Event, Message, Role, Time, replicas};
 use quorumwatch_claims::Reserve;
@@ -38,6 +38,11 @@ pub struct World {
     pub sent: Vec<Sent>,
     /// What the newest writer was told.
     pub events: Vec<Event>,
+    /// The same, with the node that was told.
+    pub told: Vec<(NodeId, Event)>,
+    /// The node that calls are made for, and that of each writer.
+    node: NodeId,
+    writers_nodes: Vec<NodeId>,
     /// Replicas reach each other, and writers reach them, only within this set.
     pub connected: Vec<u8>,
     /// The messages that are lost even so.
@@ -80,6 +85,9 @@ impl World {
             remotes: BTreeMap::new(),
             sent: Vec::new(),
             events: Vec::new(),
+            told: Vec::new(),
+            node: NodeId::FIRST,
+            writers_nodes: Vec::new(),
             connected: replicas().collect(),
             drops: |_| false,
             minted: BTreeMap::new(),
@@ -143,11 +151,21 @@ impl World {
 
     pub fn new_writer(&mut self) -> usize {
         self.starts += 1;
-        let mut writer = Writer::new(Role::FIRST_NODE, self.starts, self.now);
+        let mut writer = Writer::new(Role::Node(self.node), self.starts, self.now);
         writer.subscribe();
+        self.writers_nodes.truncate(self.writers.len());
+        self.writers_nodes.push(self.node);
         self.writers.push(writer);
         self.run(Operation::Connect).unwrap();
         self.writers.len() - 1
+    }
+
+    /// From now on, channels are opened and calls are made for this node.
+    pub fn act_as(&mut self, node: NodeId) {
+        self.node = node;
+        if !self.writers_nodes.contains(&node) {
+            self.new_writer();
+        }
     }
 
     pub fn state_delta(&mut self, blocks: u16) {
@@ -156,7 +174,7 @@ impl World {
 
     /// By the newest writer.
     pub fn submit(&mut self, operation: Operation) -> (usize, Ticket) {
-        let writer = self.writers.len() - 1;
+        let writer = self.writers_nodes.iter().rposition(|node| *node == self.node).unwrap();
         (writer, self.writers[writer].submit(self.now, operation))
     }
 
@@ -174,6 +192,10 @@ impl World {
             self.step();
         }
         panic!("the operation never ended");
+    }
+
+    pub fn has_succeeded(&self, ticket: (usize, Ticket)) -> bool {
+        self.results.get(&ticket).is_some_and(Result::is_ok)
     }
 
     pub fn height(&self) -> u32 {
@@ -235,7 +257,10 @@ impl World {
             for (number, writer) in self.writers.iter_mut().enumerate() {
                 let results = writer.take_results().into_iter();
                 self.results.extend(results.map(|(ticket, result)| ((number, ticket), result)));
-                self.events.extend(writer.take_events());
+                for event in writer.take_events() {
+                    self.told.push((self.writers_nodes[number], event.clone()));
+                    self.events.push(event);
+                }
                 for (set, message) in writer.take_sends() {
                     let from = Address::Client(number as u64);
                     self.flying.extend(set.iter().map(|to| (from, Address::Replica(to), message.clone())));

@@ -1,0 +1,166 @@
+//! One payment crosses two of our nodes. They share its preimage, and each has its own HTLCs' fates.
+
+use channel::Direction::{Offered, Received};
+use channel::{ChannelName, Direction, NodeId};
+use policy::Undefended;
+use quorum::Event;
+use quorumwatch_claims::Reserve;
+use simchain::Chain;
+
+use crate::forwards::is_short;
+use crate::mempool::{Close, closed, is_saved_everywhere};
+use crate::refunds::on_chain;
+use crate::rival;
+use crate::sharing::{OSLO, PARIS, ROME};
+use crate::world::World;
+use crate::world::payments::preimage;
+
+/// A new channel of this node, with an HTLC of payment 0 that expires in so many blocks.
+fn carrying(world: &mut World, node: NodeId, direction: Direction, blocks: u32) -> ChannelName {
+    world.act_as(node);
+    let id = world.open();
+    world.carry(id, &[world.htlc(direction, 0, 1_000_000, blocks)]).unwrap();
+    id
+}
+
+fn settle(world: &mut World, node: NodeId) {
+    let id = carrying(world, node, Received, 500);
+    world.save_preimages(id, [0]);
+}
+
+fn holds_no_preimage(world: &World, id: ChannelName) -> bool {
+    is_saved_everywhere(world, id, 0)
+}
+
+#[test]
+fn a_preimage_that_one_node_saves_defends_the_htlc_of_another() {
+    let mut world = World::new();
+    let [paris, rome, oslo] = [(PARIS, 0), (ROME, 0), (OSLO, 1)].map(|(node, payment)| {
+        world.act_as(node);
+        let id = world.open();
+        world.carry(id, &[world.htlc(Received, payment, 2_000_000, 40)]).unwrap();
+        id
+    });
+    world.act_as(PARIS);
+    world.save_preimages(paris, [0]);
+    world.mine(30);
+    let close = world.chain.spender(world.funding(rome)).unwrap().transaction;
+    let vout = close.output.iter().position(|output| output.value.to_sat() == 2_000_000).unwrap() as u32;
+    let claim = world.chain.spender(bitcoin::OutPoint::new(close.compute_txid(), vout)).unwrap();
+    assert!(
+        claim.block.is_some() && claim.transaction.input[0].witness.iter().any(|item| item == preimage(0).0)
+    );
+    assert!(holds_no_preimage(&world, oslo) && !world.is_closed(oslo));
+    assert!(!world.told.iter().any(|(node, event)| *node == OSLO && matches!(event, Event::Preimage { .. })));
+}
+
+#[test]
+fn a_preimage_in_the_mempool_reaches_only_the_nodes_that_have_its_hash() {
+    let mut world = World::on(Chain::without_script_checks(), &[Reserve::COIN_SAT; 60]);
+    let [rome, oslo] = [(ROME, 0), (OSLO, 1)].map(|(node, number)| {
+        world.act_as(node);
+        let id = world.open();
+        world.carry(id, &[crate::budgets::htlc(Received, number, 2_000_000, world.height() + 90)]).unwrap();
+        id
+    });
+    world.act_as(PARIS);
+    let closed = closed(&mut world, Close::Ours, Offered, &[2_000_000]);
+    let theirs = rival::claim(&mut world, &closed.targets, 1_000, 1);
+    world.chain.broadcast(&[theirs]).unwrap();
+    world.wait(2000);
+    assert!(is_saved_everywhere(&world, rome, 1) && holds_no_preimage(&world, oslo));
+    let told = world.told.iter().filter(|(_, event)| matches!(event, Event::Preimage { .. }));
+    assert_eq!(Vec::from_iter(told.map(|(node, _)| *node)), [PARIS]);
+}
+
+#[test]
+fn a_payment_to_another_of_our_nodes_is_no_forward() {
+    let mut world = World::with_wallet(&[10_000]);
+    carrying(&mut world, ROME, Received, 40);
+    let onward = world.open();
+    assert!(is_short(world.offer(onward, 0..1)));
+    world.act_as(PARIS);
+    let own = world.open();
+    assert_eq!(world.offer(own, 0..1), None);
+}
+
+#[test]
+fn a_closed_channel_stops_only_its_own_nodes_forwards_of_a_payment() {
+    let mut world = World::new();
+    let closing = carrying(&mut world, ROME, Received, 40);
+    world.close(&[closing], 6);
+    world.mine(4);
+    assert_eq!(world.ask(0..1), Some(Undefended::IncomingClosed));
+    carrying(&mut world, PARIS, Received, 80);
+    let onward = world.open();
+    assert_eq!(world.offer(onward, 0..1), None);
+}
+
+#[test]
+fn a_payment_that_failed_for_one_node_stays_failed_when_it_succeeds_for_another() {
+    for is_paid_first in [true, false] {
+        let mut world = World::new();
+        let id = carrying(&mut world, PARIS, Offered, 5);
+        world.mine(if is_paid_first { 0 } else { 20 });
+        settle(&mut world, ROME);
+        world.mine(20);
+        world.restart_all();
+        world.told.clear();
+        world.act_as(PARIS);
+        world.new_writer();
+        world.wait(3000);
+        let found = on_chain(&mut world, id);
+        assert_eq!((found.failed_htlcs.len(), found.preimages.len()), (1, 0));
+        assert!(
+            world
+                .told
+                .iter()
+                .any(|(node, event)| *node == PARIS && matches!(event, Event::HtlcFailed { .. }))
+        );
+    }
+}
+
+#[test]
+fn a_node_cannot_read_anothers_preimage_by_offering_its_hash() {
+    let mut world = rival::world();
+    world.act_as(ROME);
+    let closed = closed(&mut world, Close::Ours, Offered, &[2_000_000]);
+    let theirs = rival::claim(&mut world, &closed.targets, 10_000, 1);
+    world.give_to_miner([theirs]);
+    world.mine(2);
+    assert!(is_saved_everywhere(&world, closed.id, 1));
+    world.act_as(PARIS);
+    let id = world.open();
+    world.carry(id, &[crate::budgets::htlc(Offered, 0, 100_000, world.height() + 90)]).unwrap();
+    world.wait(1000);
+    assert!(holds_no_preimage(&world, id));
+}
+
+#[test]
+fn a_forwarder_is_told_the_preimage_that_a_later_node_has_saved() {
+    let mut world = World::new();
+    carrying(&mut world, PARIS, Received, 90);
+    let channel = carrying(&mut world, PARIS, Offered, 50);
+    world.close(&[channel], 6);
+    settle(&mut world, ROME);
+    world.wait(1000);
+    assert!(world.told.contains(&(PARIS, Event::Preimage { channel, preimage: preimage(0) })));
+}
+
+#[test]
+fn an_htlc_that_came_after_its_preimage_sets_a_deadline_only_once_its_own_node_pays_for_it() {
+    let deeds: [fn(&mut World, NodeId); 2] = [settle, |world, node| _ = carrying(world, node, Offered, 100)];
+    for deed in deeds {
+        let mut world = World::new();
+        settle(&mut world, OSLO);
+        deed(&mut world, ROME);
+        world.wait(1000);
+        let late = carrying(&mut world, PARIS, Received, 15);
+        deed(&mut world, ROME);
+        world.mine(4);
+        assert!(!world.is_sealed_anywhere(late));
+        deed(&mut world, PARIS);
+        world.mine(5);
+        assert!(world.is_closed(late));
+    }
+}
