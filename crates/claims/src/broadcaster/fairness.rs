@@ -1,6 +1,6 @@
 //! Keeping one node's claims from taking the coins and the surplus that other nodes' claims need.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem::discriminant;
 
 use bitcoin::Amount;
@@ -10,10 +10,17 @@ use crate::broadcaster::pending::Entry;
 use crate::broadcaster::shares::Shares;
 use crate::plan::charges::Charges;
 use crate::plan::ledger::Ledger;
-use crate::resolver::budget::less;
-use crate::resolver::claim::Key;
 
-/// Among claims of equal need, moves those that pass their node's share to the end.
+fn node_of(entry: &Entry) -> Option<NodeId> {
+    Some(entry.claim.key.channel?.node)
+}
+
+fn fee_sat(entry: &Entry) -> u64 {
+    entry.bid.and_then(|bid| entry.fee_from_coins(bid)).map_or(0, Amount::to_sat)
+}
+
+/// Where the wallet cannot serve all claims of equal need at once, the node that has drawn the least goes next. That is
+/// max-min fair wherever the wallet runs out.
 pub(super) fn share_among_nodes(
     ranked: &mut [&mut Entry],
     shares: &Shares,
@@ -21,57 +28,38 @@ pub(super) fn share_among_nodes(
     charges: &Charges,
     height: u32,
 ) {
-    let mut nodes = ranked.iter().filter_map(|entry| Some(entry.claim.key.channel?.node));
+    let mut nodes = ranked.iter().filter_map(|entry| node_of(entry));
     if nodes.next().is_none_or(|first| nodes.all(|node| node == first)) {
         return;
     }
     let (mut coins, mut surplus_sat) =
         (shares.coins(), ledger.surplus_sat.saturating_sub(ledger.cushion_sat));
     let coin_sat = (shares.worth().to_sat() / coins.max(1)).max(1);
+    let coins_of = |entry: &Entry| fee_sat(entry).div_ceil(coin_sat);
     let class = |entry: &Entry| discriminant(&entry.need(height));
     for equals in ranked.chunk_by_mut(|one, next| class(one) == class(next)) {
-        let fees = Draws::of(equals, |entry, fee| less(fee, entry.grant.reserved).to_sat());
-        // A bid rises towards its deadline, and holds a whole coin.
-        let with_margins = fees.by_node.iter().map(|(node, sat)| (*node, 2 * sat + coin_sat)).collect();
-        let parts = charges.divide(surplus_sat, with_margins);
-        let margins_sat = parts.iter().map(|(node, part)| part.saturating_sub(fees.by_node[node])).sum();
-        let too_dear = fees.excess(&parts, &mut surplus_sat);
-
-        // A coin comes back as change, so none counts as spent.
-        let counts = Draws::of(equals, |_, fee| fee.to_sat().div_ceil(coin_sat));
-        let too_many = counts.excess(&Charges::default().divide(coins, counts.by_node.clone()), &mut coins);
-
-        for entry in equals.iter_mut().filter(|entry| too_dear.contains(&entry.claim.key)) {
-            entry.grant.for_other_nodes = Amount::from_sat(margins_sat);
+        let unreserved_sat = |draw: &dyn Fn(&Entry) -> u64| -> u64 {
+            equals.iter().map(|entry| draw(entry).saturating_sub(entry.grant.reserved.to_sat())).sum()
+        };
+        let (fees_sat, held_sat) =
+            (unreserved_sat(&fee_sat), unreserved_sat(&|entry| coins_of(entry) * coin_sat));
+        let coins_wanted = equals.iter().map(|entry| coins_of(entry)).sum();
+        if fees_sat > surplus_sat {
+            take_turns(equals, charges);
+        } else if coins_wanted > coins || held_sat > surplus_sat {
+            // A coin comes back as change, so earlier fees take nothing from the others.
+            take_turns(equals, &Charges::default());
         }
-        equals.sort_by_cached_key(|entry| {
-            too_dear.contains(&entry.claim.key) || too_many.contains(&entry.claim.key)
-        });
+        (coins, surplus_sat) = (coins.saturating_sub(coins_wanted), surplus_sat.saturating_sub(fees_sat));
     }
 }
 
-struct Draws {
-    by_node: BTreeMap<NodeId, u64>,
-    /// Each claim, with what its node has drawn once that is paid.
-    so_far: Vec<(Key, NodeId, u64)>,
-}
-
-impl Draws {
-    fn of(entries: &[&mut Entry], draw: impl Fn(&Entry, Amount) -> u64) -> Self {
-        let mut by_node = BTreeMap::new();
-        let so_far = Vec::from_iter(entries.iter().filter_map(|entry| {
-            let (node, drawn) =
-                (entry.claim.key.channel?.node, draw(entry, entry.fee_from_coins(entry.bid?)?));
-            (drawn > 0).then(|| {
-                (entry.claim.key, node, *by_node.entry(node).and_modify(|sum| *sum += drawn).or_insert(drawn))
-            })
-        }));
-        Self { by_node, so_far }
-    }
-
-    /// The claims that pass their node's part. Also takes all from the supply.
-    fn excess(&self, parts: &BTreeMap<NodeId, u64>, supply: &mut u64) -> BTreeSet<Key> {
-        *supply = supply.saturating_sub(self.by_node.values().sum());
-        self.so_far.iter().filter(|(_, node, sum)| *sum > parts[node]).map(|(key, ..)| *key).collect()
-    }
+fn take_turns(entries: &mut [&mut Entry], charges: &Charges) {
+    let mut drawn_sat = BTreeMap::new();
+    let turns = BTreeMap::from_iter(entries.iter().filter_map(|entry| {
+        let drawn_sat = drawn_sat.entry(node_of(entry)?).or_insert_with_key(|node| charges.of(*node));
+        *drawn_sat += fee_sat(entry);
+        Some((entry.claim.key, *drawn_sat))
+    }));
+    entries.sort_by_cached_key(|entry| turns.get(&entry.claim.key));
 }

@@ -16,12 +16,13 @@ impl Charges {
         *spent_sat = *spent_sat - old.map_or(0, paid_by_wallet_sat) + new.map_or(0, paid_by_wallet_sat);
     }
 
+    pub fn of(&self, node: NodeId) -> u64 {
+        self.0.get(&node).copied().unwrap_or(0)
+    }
+
     /// Each node's part of what is left.
     pub fn divide(&self, supply: u64, mut wants: BTreeMap<NodeId, u64>) -> BTreeMap<NodeId, u64> {
-        let draw = |(node, wanted): (&NodeId, &u64)| Draw {
-            spent: self.0.get(node).copied().unwrap_or(0),
-            wanted: *wanted,
-        };
+        let draw = |(node, wanted): (&NodeId, &u64)| Draw { spent: self.of(*node), wanted: *wanted };
         let draws = Vec::from_iter(wants.iter().map(draw));
         wants.values_mut().zip(max_min_parts(supply, &draws)).for_each(|(wanted, part)| *wanted = part);
         wants

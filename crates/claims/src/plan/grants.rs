@@ -19,8 +19,6 @@ pub(crate) struct Grant {
     pub for_later: Amount,
     /// The most that it may pay: its reservation, and its part of the surplus.
     pub most: Amount,
-    /// What it must leave of the surplus for other nodes' claims to raise their bids.
-    pub for_other_nodes: Amount,
     pub holding: Holding,
 }
 
@@ -55,7 +53,7 @@ impl<'a> Grants<'a> {
         let closed = claim.key.channel.filter(|_| claim.is_commitment());
         let later = closed.and_then(|id| self.ledger.reservations.get(&id));
         let for_later = Amount::from_sat(later.map_or(0, |reservation| reservation.claims_sat));
-        Grant { reserved, for_later, most: reserved.max(out), holding: Holding::ANY, ..Grant::default() }
+        Grant { reserved, for_later, most: reserved.max(out), holding: Holding::ANY }
     }
 
     fn take_reservation(&mut self, claim: &Claim) -> Amount {
@@ -83,7 +81,7 @@ impl<'a> Grants<'a> {
     pub fn within(&self, claim: &Claim, grant: Grant, wanted: Amount, least: Amount) -> Option<Amount> {
         // A close with no HTLC loses nothing by waiting for a top-up.
         let left_sat = if claim.stake.contested.is_empty() { self.ledger.cushion_sat } else { 0 };
-        let most = grant.most + less(self.surplus, Amount::from_sat(left_sat) + grant.for_other_nodes);
+        let most = grant.most + less(self.surplus, Amount::from_sat(left_sat));
         Some(wanted.min(most)).filter(|fee| *fee >= least.min(wanted))
     }
 
