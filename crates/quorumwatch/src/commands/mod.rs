@@ -44,7 +44,6 @@ pub enum Command {
     /// Show each replica, the fee reserve, and what the cluster is waiting for
     Status(status::Args),
     /// Add, list or remove the nodes that the cluster guards
-    #[command(hide = true)]
     Node(node::Args),
     /// Run many clusters on a pool of hosts that repairs itself
     #[command(hide = true)]
