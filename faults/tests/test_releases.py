@@ -15,6 +15,7 @@ from faults.rig.backups import Ruin
 from faults.rig.bolt3 import point_of
 from faults.rig.chain import Parsed
 from faults.rig.cluster import ALL, PROGRAM, SWEEP, Cluster
+from faults.rig.moves import SUPERSEDED, first_hosts
 from faults.rig.transaction import Outpoint, decode
 from faults.rig.verdict import require
 
@@ -114,3 +115,11 @@ def test_a_releases_ids_and_its_store_are_enough_to_recover(cleanup: ExitStack, 
     cluster.end("recover")
     ruin.recover("--store", cluster.folder / "untouched/replica4/data")
     ruin.require_swept(owed(*cluster.scene["revoked"]))
+
+
+def test_the_last_releases_bundles_are_generation_0_and_a_replica_can_move(cleanup: ExitStack) -> None:
+    cluster = Upgraded(cleanup, ARCHIVES[-1])
+    old = first_hosts(cluster)[2]
+    old.move_by_hand().start().wait_for_five()
+    require(old.exit_status() == SUPERSEDED, "the old process goes on")
+    require_penalties(cluster, owed(cluster.scene["mined_cheat"]))
