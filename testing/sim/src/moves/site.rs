@@ -14,6 +14,7 @@ use crate::{
     host::new_signer,
     network::{Network, Weather},
     record::Record,
+    traffic::{self, Kind},
 };
 
 pub const TICK: Duration = ms(20);
@@ -145,6 +146,7 @@ impl Site {
         let end = self.now + TICK;
         while let Some((at, event)) = self.agenda.next_until(end) {
             self.now = at;
+            self.record.now.set(at);
             self.handle(event);
         }
         self.now = end;
@@ -275,6 +277,10 @@ impl Site {
             }
         }
         self.last_heard.insert((from, to), self.now);
+        if self.record.verbose && !matches!(Kind::of(&message), Kind::Ping | Kind::Changes) {
+            let [from, to] = [from, to].map(|end| traffic::name(self.address(end)));
+            note!(self.record, "{from} > {to} {}", traffic::describe(&message));
+        }
         match (self.address(from), self.host_of(to), &message.body) {
             (from, Some(at), _) => self.drive(at, |replica, now| replica.receive(now, from, message)),
             (_, None, Body::Answer(Answer::Roster(roster))) => _ = self.writers_roster.merge(roster),
