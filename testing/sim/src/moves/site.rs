@@ -277,6 +277,9 @@ impl Site {
             }
         }
         self.last_heard.insert((from, to), self.now);
+        if let (false, Address::Replica(slot), End::Node) = (is_connected, self.address(from), to) {
+            self.drive_node(|writer, now| writer.connected(now, slot));
+        }
         if self.record.verbose && !matches!(Kind::of(&message), Kind::Ping | Kind::Changes) {
             let [from, to] = [from, to].map(|end| traffic::name(self.address(end)));
             note!(self.record, "{from} > {to} {}", traffic::describe(&message));
