@@ -82,3 +82,14 @@ fn a_bad_line_is_named_before_anything_starts() {
     assert!(!output.status.success() && error.contains("line 2: there is no channel 2"), "{error}");
     assert!(!bench.path("out").exists());
 }
+
+#[test]
+fn the_updates_of_settling_are_timed_from_when_they_are_sent() {
+    let bench = Bench::new();
+    let update = |ch| format!(r#"{{"t": 0, "op": "update", "ch": {ch}, "htlcs": 1}}"#);
+    bench.write_trace(50, &Vec::from_iter((0..50).map(update)).join("\n"));
+    bench.replay(&["--settle"]);
+    let lines: Vec<ClientLine> = bench.lines(CLIENT);
+    let sent = |ch| lines.iter().find(|line| line.op == Request::Resolve && line.ch == ch).unwrap().t;
+    assert!(sent(0) < sent(49));
+}

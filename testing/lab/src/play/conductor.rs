@@ -139,7 +139,7 @@ impl Conductor<'_> {
         })
     }
 
-    /// Carries out orders as fast as the cluster takes them, and checks the answers.
+    /// Carries out orders as fast as the cluster takes them, and checks the answers. Each is timed from when it is sent.
     fn in_bulk(&self, planner: &mut Planner, orders: impl Iterator<Item = Order> + Send) {
         let stage = self.stage;
         thread::scope(|scope| {
@@ -147,7 +147,10 @@ impl Conductor<'_> {
                 let mut orders = orders.peekable();
                 while let Some(jobs) = feed::next_batch(stage, planner, &mut orders, || ()) {
                     poll_until(Duration::MAX, || stage.tally.outstanding() < IN_BULK);
-                    jobs.into_iter().for_each(|job| self.traffic.offer(job));
+                    for mut job in jobs {
+                        job.order.t = stage.clock.now();
+                        self.traffic.offer(job);
+                    }
                 }
             });
             self.drain_or_give_up(|| feeder.is_finished());
