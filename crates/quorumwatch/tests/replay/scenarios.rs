@@ -8,7 +8,7 @@ use std::{
 
 use trace::{
     Event, Op, Reader, Report, Scenario, Size,
-    record::{CLIENT, ClientLine, FAULTS, Outcome},
+    record::{CLIENT, ClientLine, FAULTS, FaultLine, Outcome},
     report::{Promise, Promise::*, StallCause, Status},
 };
 
@@ -92,7 +92,8 @@ fn play(test: &str, tested: &[Promise]) -> Played {
         assert_eq!(verdict.status, Status::Kept, "{verdict:?}");
     }
     assert!(!report.notes.iter().any(|note| note.contains("had not caught up")), "{:?}", report.notes);
-    Played { report, requests, faults: bench.lines(FAULTS) }
+    let faults = bench.lines(FAULTS).into_iter().map(|line: FaultLine| line.event).collect();
+    Played { report, requests, faults }
 }
 
 /// With blocks 1.25 s apart, where its own test has 4.5.
