@@ -100,8 +100,14 @@ def test_a_host_that_wakes_after_its_peers_have_all_left_retires_its_replica(cle
     pool.settle()
     assert pool.loads(*range(5)) == [0] * 5
 
+    # A member that is still looking for a moved replica asks at its first address too, and would tell it.
+    pool.nodes[0].rest()
+    pool.nodes[0].cluster.end("gateway")
+    time.sleep(REPAIR_AFTER)
     pool.signal(0, signal.SIGCONT)
     until(lambda: pool.status()["hosts"][0]["old_stores"], "the replica to be retired")
+    pool.nodes[0].cluster.start_gateway()
+    pool.nodes[0].resume()
     pool.judge()
 
 

@@ -46,7 +46,6 @@ pub enum Command {
     /// Add, list or remove the nodes that the cluster guards
     Node(node::Args),
     /// Run many clusters on a pool of hosts that repairs itself
-    #[command(hide = true)]
     Pool(pool::Args),
     /// List channels, or show one
     Channel(channel::Args),

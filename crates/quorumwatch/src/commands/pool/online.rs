@@ -18,6 +18,7 @@ use crate::{
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
+const CLEAR_WITHIN_S: u32 = 2;
 /// For every agent to report a program that has just been installed.
 const NOTICE_WITHIN: Duration = Duration::from_secs(3);
 
@@ -174,7 +175,17 @@ impl Pool {
     }
 
     pub async fn status(&mut self, json: bool, wait: Option<u32>) -> Result<()> {
-        let overview = self.watch(wait.unwrap_or(0), |overview| overview.settled).await;
+        // Just after a cell has accepted a successor, its replicas vouch for nobody.
+        let is_clear = |cell: &pool::CellView| cell.moving.is_none() || cell.ready >= quorum::MAJORITY;
+        let overview = match wait {
+            Some(seconds) => self.watch(seconds, |overview| overview.settled).await,
+            None => match self.overview().await {
+                Ok(unclear) if !unclear.cells.iter().all(is_clear) => {
+                    self.watch(CLEAR_WITHIN_S, |overview| overview.cells.iter().all(is_clear)).await
+                }
+                overview => overview,
+            },
+        };
         let overview =
             overview.context("the cells need no map to serve, so ask each with `status --cell`")?;
         output::print(if json { serde_json::to_string(&overview)? } else { screen::render(&overview) })?;
