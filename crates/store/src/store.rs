@@ -250,7 +250,9 @@ impl Store {
                 }
             });
         }
-        upkeep.disk.hurry(upkeep.is_due(Chore::Checkpoint) && backlog.weight() >= self.checkpoint_bytes);
+        // Until a lost store is rebuilt, the cluster can bear one failure less.
+        let is_pressed = backlog.weight() >= self.checkpoint_bytes || backlog.meta.blank;
+        upkeep.disk.hurry(upkeep.is_due(Chore::Checkpoint) && is_pressed);
         Ok(())
     }
 

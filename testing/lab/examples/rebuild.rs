@@ -5,7 +5,9 @@
 
 use std::{
     fs,
-    path::PathBuf,
+    os::unix::fs::{MetadataExt, symlink},
+    path::{Path, PathBuf},
+    process::Command,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -29,7 +31,10 @@ use wire::{Member, ReplicaConfig};
 
 const REBUILT: u8 = 0;
 const VALUE_BYTES: usize = 64 << 10;
+const VALUES_IN_A_FILE: usize = 128;
 const BYTES_PER_ROW: f64 = 34.2;
+/// The stores are filled side by side, and their files are linked after each part.
+const PARTS: usize = 8;
 const LOAD_THREADS: u32 = 32;
 
 #[derive(Parser)]
@@ -39,6 +44,9 @@ struct Options {
     /// Where the stores lie.
     #[arg(long, default_value = "target")]
     folder: PathBuf,
+    /// Where the rebuilt one lies, if it is to have a disk of its own.
+    #[arg(long)]
+    rebuilt_folder: Option<PathBuf>,
     #[arg(long, default_value_t = 0.0)]
     values_gb: f64,
     #[arg(long, default_value_t = 0.0)]
@@ -129,19 +137,23 @@ impl Filling {
         Value { id: ValueId(id).into(), stamp: Stamp { attempt: 1, ..Stamp::default() }, bytes }
     }
 
-    fn fill(&self, Opened { mut store, mut image, .. }: Opened) -> Result<()> {
+    fn fill(&self, Opened { mut store, mut image, .. }: Opened, part: usize) -> Result<()> {
+        let within = |count: usize| count * part / PARTS..count * (part + 1) / PARTS;
         let (history, opened) = (store.history(), image.channels.clone());
         let mut commit = |changes: &mut dyn Iterator<Item = Change>| {
-            store.append(changes.map(|change| image.apply(change)))?;
-            store.flush()?;
+            // The second flush finds a checkpoint waiting, which then makes no pauses.
+            for some in Vec::from_iter(changes).chunks(VALUES_IN_A_FILE) {
+                store.append(some.iter().map(|change| image.apply(change.clone())))?;
+                store.flush()?;
+            }
             store.upkeep().run(Chore::Checkpoint)
         };
-        for first in (0..self.values).step_by(128) {
-            commit(&mut (first..self.values.min(first + 128)).map(|id| Change::CopyValue(self.value(id))))?;
+        for ids in Vec::from_iter(within(self.values as usize)).chunks(4 * VALUES_IN_A_FILE) {
+            commit(&mut ids.iter().map(|id| Change::CopyValue(self.value(*id as u32))))?;
         }
         let Some(&first) = self.channels.first() else { return Ok(()) };
         let packed = self.packed(first)?;
-        for some in self.channels.chunks(1 + (256 << 20) / packed.pages.len()) {
+        for some in self.channels[within(self.channels.len())].chunks(1 + (256 << 20) / packed.pages.len()) {
             let shipments =
                 Vec::from_iter(some.iter().map(|&channel| Shipment { channel, ..packed.clone() }));
             ensure!(history.adopt(&shipments), "the history was not stored");
@@ -185,18 +197,18 @@ impl Filling {
 
 fn open_store(cluster: &Cluster, replica: u8) -> Result<(Opened, PathBuf)> {
     let mut config = replica::store_config(&ReplicaConfig::load(&cluster.bundle(Member::Replica(replica)))?);
-    // Every flush of values then makes one file, alike in all stores.
+    // The files of values are then alike in all stores.
     config.sizes.checkpoint_bytes = 4 << 20;
     Ok((store::open(&config)?, config.data))
 }
 
 /// Only files that are never written again.
-fn link_equal_files(kept: &std::path::Path, copy: &std::path::Path) -> Result<()> {
+fn link_equal_files(kept: &Path, copy: &Path) -> Result<()> {
     for folder in ["values", "history/channels"] {
         for entry in fs::read_dir(copy.join(folder)).into_iter().flatten() {
             let name = entry?.file_name();
             let [kept, copy] = [kept, copy].map(|data| data.join(folder).join(&name));
-            if kept.exists() && fs::read(&kept)? == fs::read(&copy)? {
+            if copy.metadata()?.nlink() == 1 && kept.exists() && fs::read(&kept)? == fs::read(&copy)? {
                 fs::remove_file(&copy)?;
                 fs::hard_link(kept, copy)?;
             }
@@ -228,14 +240,13 @@ fn main() -> Result<()> {
     println!("before the filling: {:.0} MiB of memory", cluster.usage(1).rss_max_mib);
 
     (0..5).try_for_each(|replica| cluster.apply(&Op::Kill { replica }))?;
-    let mut first = None::<PathBuf>;
-    for replica in 1..5 {
-        let (opened, data) = open_store(&cluster, replica)?;
-        filling.fill(opened)?;
-        match &first {
-            Some(first) => link_equal_files(first, &data)?,
-            None => first = Some(data),
-        }
+    for part in 0..PARTS {
+        let fill = |replica| {
+            let (opened, data) = open_store(&cluster, replica)?;
+            filling.fill(opened, part).map(|()| data)
+        };
+        let folders = (1..5u8).into_par_iter().map(fill).collect::<Result<Vec<_>>>()?;
+        folders[1..].par_iter().try_for_each(|data| link_equal_files(&folders[0], data))?;
     }
     for replica in 1..5 {
         let took = start(&cluster, replica)?;
@@ -250,6 +261,12 @@ fn main() -> Result<()> {
         Ok(())
     })?;
     cluster.apply(&Op::Wipe { replica: REBUILT })?;
+    let own_disk = options.rebuilt_folder.as_ref().map(tempfile::tempdir_in).transpose()?;
+    if let Some(folder) = &own_disk {
+        let (bundle, moved) = (cluster.bundle(Member::Replica(REBUILT)), folder.path().join("bundle"));
+        ensure!(Command::new("mv").args([&bundle, &moved]).status()?.success(), "the bundle was not moved");
+        symlink(moved, bundle)?;
+    }
     let mut took = Duration::ZERO;
     under_load(&writer, options.rate, "during the rebuilding", || {
         start(&cluster, REBUILT).map(|time| took = time)

@@ -15,6 +15,8 @@ use std::{
 pub(super) const LEAST_CHUNK: usize = 256 << 10;
 const MOST_CHUNK: usize = 8 << 20;
 
+const BULK_CHUNK_IN_A_HURRY: usize = 2 << 20;
+
 const CHUNKS_FREED_AT_A_TIME: u64 = 16;
 
 /// With the least chunk, about 90 MB/s: three times what checkpoints write at 30,000 updates a second.
@@ -56,6 +58,11 @@ impl Pace {
     /// How much to write before the next flush.
     pub fn chunk(&self) -> usize {
         self.0.chunk.load(Relaxed).max(LEAST_CHUNK)
+    }
+
+    /// The same for values, which can come faster than small chunks are flushed.
+    pub fn bulk_chunk(&self) -> usize {
+        if self.0.hurry.load(Relaxed) { self.chunk().max(BULK_CHUNK_IN_A_HURRY) } else { self.chunk() }
     }
 
     /// Flushes a chunk, and leaves the disk to the log for a moment.

@@ -55,7 +55,7 @@ pub(super) fn write(root: &Root, pace: &Pace, file: u64, values: &[&[u8]]) -> Re
         let mut chunk = Vec::new();
         for bytes in values {
             chunk.extend_from_slice(bytes);
-            if chunk.len() >= pace.chunk() {
+            if chunk.len() >= pace.bulk_chunk() {
                 file.write_all(&chunk)?;
                 pace.flush(|| file.sync_data())?;
                 chunk.clear();
