@@ -38,8 +38,8 @@ impl World {
             Client { role, books, fenced: false, waiting: BTreeMap::new(), writer, clock, tick_at: self.now },
         );
         self.after(Duration::ZERO, Event::ClientTick(number));
-        if role == Role::FIRST_NODE {
-            self.oracle.node_started(number);
+        if let Role::Node(node) = role {
+            self.oracle.node_started(number, node);
             self.submit(number, Operation::Connect);
         }
     }
@@ -83,6 +83,7 @@ impl World {
                 messages.into_iter().for_each(|message| self.send(from, Address::Replica(to), message));
             }
         }
+        sends.iter().for_each(|(_, message)| self.maybe_trespass(message));
         self.plan_tick(number, false);
     }
 

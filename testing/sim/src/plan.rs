@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use channel::NodeId;
 use consensus::{EXCLUDE_AFTER, SCAN_CHANNELS};
 
 use crate::{
@@ -51,6 +52,8 @@ pub struct Plan {
     /// A chain costs several times as much as the rest, so most runs have none.
     pub chain: Option<ChainPlan>,
     pub values: Option<ValuePlan>,
+    /// The first node, and any that are added.
+    pub nodes: Vec<NodeId>,
 }
 
 impl Plan {
@@ -91,7 +94,8 @@ impl Plan {
         let shortest = if chain.is_some() { ms(2_000) } else { ms(400) };
         // The longest outlasts every timeout of the protocol.
         let storm = if dice.percent(3) { ms(14_000) } else { dice.span(shortest, ms(5_000)) };
-        let mut deeds = dice.swarm(Deed::WEIGHTS);
+        let usual = Vec::from_iter(Deed::WEIGHTS.iter().copied().filter(|(_, weight)| *weight > 0));
+        let mut deeds = dice.swarm(&usual);
         deeds.0.push((Deed::Update, 20));
         Self {
             storm,
@@ -116,6 +120,7 @@ impl Plan {
             past_fault_model: false,
             chain,
             values: None,
+            nodes: vec![NodeId::FIRST],
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use channel::NodeId;
 use quorum::{Address, MAX_VALUE_BYTES, ValueId};
 use writer::Operation;
 
@@ -62,7 +63,7 @@ impl World {
 
     /// Has the first node put the next large value. They go one at a time, as the writer's queue is short.
     pub fn has_large_values(&mut self) -> Pending {
-        let (node, saved) = (self.clients_started - 1, self.oracle.values_saved());
+        let (node, saved) = (self.newest_writer(NodeId::FIRST), self.oracle.values_saved());
         if saved >= LARGE_VALUES {
             return Ok(());
         }
@@ -72,9 +73,9 @@ impl World {
         Err(format!("only {saved} values are saved"))
     }
 
-    /// Has the newest node save one more value, and read them all.
+    /// Has the first node save one more value, and read them all.
     pub fn values_move_on(&mut self, before: &mut Option<(usize, usize)>) -> Pending {
-        let (node, (puts, reads)) = (self.clients_started - 1, self.oracle.value_successes());
+        let (node, (puts, reads)) = (self.newest_writer(NodeId::FIRST), self.oracle.value_successes());
         let (puts_before, reads_before) = *before.get_or_insert((puts, reads));
         if puts > puts_before && reads > reads_before {
             return Ok(());

@@ -38,6 +38,9 @@ weighted!(Deed {
     /// Several replicas freeze a channel on their own account.
     RivalFreezes = 1,
     Look = 2,
+    /// Only where there are several nodes.
+    Pry = 0,
+    RemoveNode = 0,
 });
 
 /// What a node knows of its channels.
@@ -94,11 +97,18 @@ impl World {
         }
         let place = channel.unwrap_or_else(|| self.pick_channel());
         let channel = self.channels[place].name();
+        let node =
+            if self.is_writer_of(node, channel.node) { node } else { self.newest_writer(channel.node) };
+        if self.wakes_at(Address::Client(node)).is_some() {
+            return;
+        }
         let anyone = self.dice.pick(&[node, OPERATOR]);
         let within_blocks = self.dice.within(2..12);
         self.record.hit("deed", deed.name());
         match deed {
             Deed::Update | Deed::UpdateInHalves | Deed::TwoUpdates => self.update(node, place, deed),
+            Deed::Pry => self.pry(),
+            Deed::RemoveNode => self.remove_a_node(),
             Deed::Junk => self.send_junk(node, place),
             Deed::Facts => self.send_facts(node, channel),
             Deed::FalseFact => {
@@ -151,7 +161,7 @@ impl World {
             (0..self.channels.len()).filter(|at| self.oracle.frozen(self.channels[*at].name()).is_none());
         let open = Vec::from_iter(open);
         if open.len() < self.plan.open_channels && self.channels.len() < MOST_CHANNELS {
-            let id = ChannelName::of_first_node(self.dice.bits());
+            let id = self.new_channel_name();
             let peer = Peer::named(self.dice.bits(), id, self.signer.basepoints(id), self.dice.percent(50));
             if let Some(on_chain) = &mut self.chain {
                 on_chain.chain.fund([(chain::funding(&peer.state()), peer.funding_output())]);

@@ -30,6 +30,9 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("path", "a rejoin beside three damaged stores"),
         ("fault", "ZeroBlock"),
         ("path", "a second birth"),
+        ("path", "two nodes use one id"),
+        ("path", "a node names another's channel"),
+        ("path", "a node is removed"),
         ("path", "two are excluded"),
         ("path", "a rejoin beside just two excluders"),
         ("message", "readmission"),
@@ -120,6 +123,7 @@ fn the_first_restores_sign_nothing_revoked_and_end_by_the_runbook() {
     let paths = [
         "a channel has forked",
         "a second loss",
+        "several nodes",
         "real disks return with no proof",
         "a tripped store comes back",
         "a blackout on the way back",

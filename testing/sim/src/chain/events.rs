@@ -3,18 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid, hashes::Hash};
-use channel::{ChannelName, Direction, Htlc, PaymentHash, Preimage, tx::funding_outpoint};
-use quorum::{Answer, Cursor, Event, FailedHtlc, REPLICAS};
+use channel::{ChannelName, Direction, Htlc, NodeId, PaymentHash, Preimage, tx::funding_outpoint};
+use quorum::{Answer, Cursor, Event, FailedHtlc};
 
 use super::OnChain;
-use crate::world::World;
+use crate::{oracle::channel_of, world::World};
 
 /// A refund cannot be taken back.
 const FINAL_DEPTH: u32 = 6;
 
 #[derive(Default)]
 pub struct Told {
-    cursors: [Cursor; REPLICAS],
+    cursors: BTreeMap<(u8, NodeId), Cursor>,
     failed: BTreeSet<(ChannelName, PaymentHash, u32)>,
     paid: BTreeSet<(ChannelName, PaymentHash)>,
     /// The first block that came after a preimage for a frozen channel was acknowledged, on whichever channel.
@@ -35,15 +35,22 @@ enum Fate {
 
 impl World {
     pub fn judge_events(&mut self, index: u8) {
-        let at = usize::from(index);
-        let (Some(on_chain), Some(process)) = (&mut self.chain, &self.hosts[at].process) else { return };
-        let Answer::Events { events, next } =
-            process.replica.events_after(channel::NodeId::FIRST, on_chain.told.cursors[at])
-        else {
-            unreachable!("events are answered with events")
-        };
-        on_chain.told.cursors[at] = next;
-        events.into_iter().for_each(|event| self.judge_event(event));
+        for node in self.plan.nodes.clone() {
+            let (Some(on_chain), Some(process)) = (&mut self.chain, &self.hosts[usize::from(index)].process)
+            else {
+                return;
+            };
+            let cursor = on_chain.told.cursors.entry((index, node)).or_default();
+            let Answer::Events { events, next } = process.replica.events_after(node, *cursor) else {
+                unreachable!("events are answered with events")
+            };
+            *cursor = next;
+            for event in events {
+                let is_own = channel_of(&event).map_or(NodeId::FIRST, |channel| channel.node) == node;
+                require!(self.record, is_own, "a node gets only its own", "{node} is told {event:?}");
+                self.judge_event(event);
+            }
+        }
     }
 
     fn judge_event(&mut self, event: Event) {

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use channel::{ChannelName, ChannelState, HistoryRow};
 use quorum::{
-    Change, Channel, Gap, History, Image, MAJORITY, Meta, Place, REPLICAS, Registers, ReplicaSet,
-    ValueSummary, Vector, Write, replicas,
+    Change, Channel, Gap, History, Image, MAJORITY, Meta, Place, PromisesByNode, REPLICAS, Registers,
+    ReplicaSet, ValueSummary, Vector, Write, replicas,
 };
 
 use super::{Oracle, holds_fact, holds_state, results::Known, values::first_lacking};
@@ -15,6 +15,7 @@ use crate::settle::Pending;
 #[derive(Clone, Default)]
 pub struct Disk {
     pub(super) meta: Meta,
+    pub(super) promises: PromisesByNode,
     pub(super) channels: BTreeMap<ChannelName, Arc<Channel>>,
     pub(super) values: Registers<ValueSummary>,
     /// False for a new disk, and from a fault that may have lost data until the replica is trusted again.
@@ -50,7 +51,7 @@ impl Oracle {
         (disk.meta, disk.channels, disk.owed) =
             (image.meta, image.channels.values().map(|record| (record.id, record.clone())).collect(), owed);
         (disk.values, disk.owed_without) = (image.values.clone(), [(); REPLICAS].map(|()| disk.owed.clone()));
-        disk.is_replaced = false;
+        (disk.is_replaced, disk.promises) = (false, image.added_nodes.clone());
         self.note_lineage(index);
         self.looks.retain(|(looker, _), _| *looker != index);
         self.check_flushed_history(index, history);
@@ -110,6 +111,9 @@ impl Oracle {
             if let Change::Meta(meta) = write.change {
                 rejoined |= meta.trusted && !disk.meta.trusted;
                 disk.meta = meta;
+            }
+            if let Change::Promises(node, promises) = write.change {
+                disk.promises.insert(node, promises);
             }
             disk.channels.extend(write.channel.clone().map(|record| (record.id, record)));
             write.value.iter().for_each(|value| _ = disk.values.merge(value.summary()));
@@ -318,14 +322,9 @@ impl Oracle {
         );
     }
 
-    pub(super) fn check_epoch_held(&self) {
-        let is_held = self.on_a_majority(|disk| disk.meta.promised.min(disk.meta.announced) >= self.epoch);
-        require!(self.record, is_held, "three disks hold the epoch", "{:?}", self.epoch);
-    }
-
     fn check_all_held(&self) {
         self.channels.keys().for_each(|id| self.check_held(*id));
-        self.check_epoch_held();
+        self.check_epochs_held();
         self.check_values_held();
     }
 

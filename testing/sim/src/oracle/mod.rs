@@ -6,6 +6,7 @@
 mod disks;
 mod duties;
 mod losses;
+mod nodes;
 mod results;
 mod tails;
 mod values;
@@ -15,11 +16,15 @@ use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
 use channel::{ChannelName, ChannelState, Digest, HistoryRow, PaymentHash, Step, Update};
 use counterparty::State;
-use quorum::{Address, Birth, Channel, Epoch, Fact, REPLICAS, ReplicaSet, Stamp, Time, Vector};
+use quorum::{Address, Birth, Channel, Fact, REPLICAS, ReplicaSet, Stamp, Time, Vector};
 use rustc_hash::{FxHashMap, FxHashSet};
 use signer::Signer;
 
-pub use self::{disks::Disk, results::Asked};
+pub use self::{
+    disks::Disk,
+    nodes::{channel_named_by, channel_of, channels_shown_by},
+    results::Asked,
+};
 use self::{
     results::{Look, Node},
     values::ValueTruth,
@@ -38,8 +43,7 @@ pub struct Oracle {
     /// How many operations have been asked for.
     asks: u64,
     false_facts: FxHashSet<Fact>,
-    /// The highest that a writer has used.
-    epoch: Epoch,
+    by_node: nodes::Nodes,
     birth: Option<Birth>,
     /// The newest rejoin that any store of each replica has flushed.
     rejoined: Vector,
@@ -121,7 +125,7 @@ impl Oracle {
             step_of: FxHashMap::default(),
             asks: 0,
             false_facts: FxHashSet::default(),
-            epoch: Epoch::default(),
+            by_node: nodes::Nodes::default(),
             birth: None,
             rejoined: Vector::default(),
             voted: Vector::default(),
@@ -150,10 +154,6 @@ impl Oracle {
 
     pub fn planned(&self, step: &Step) -> &State {
         &self.steps[&Digest::of(step)].state
-    }
-
-    pub fn epoch(&self) -> Epoch {
-        self.epoch
     }
 
     pub fn mark_false(&mut self, fact: Fact) {

@@ -2,8 +2,8 @@
 
 use std::{fmt, sync::Arc};
 
-use channel::{ChannelName, ChannelState, Closing, Digest, Signature, Step};
-use quorum::{Channel, Epoch, Fact, Refusal, Registers};
+use channel::{ChannelName, ChannelState, Closing, Digest, NodeId, Signature, Step};
+use quorum::{Address, Channel, Epoch, Fact, Refusal, Registers};
 use writer::{Error, Operation, Reply, Saved};
 
 use super::{Oracle, holds_fact, holds_state, is_of_use};
@@ -14,7 +14,7 @@ pub struct Asked {
     pub(super) client: u64,
     /// Its place among all operations.
     pub(super) number: u64,
-    /// A later node had already taken over.
+    /// A later writer had already taken over, or the node was removed.
     superseded: bool,
     before: Known,
     values_before: Registers,
@@ -60,10 +60,12 @@ impl fmt::Display for Asked {
 }
 
 impl Oracle {
-    pub fn node_started(&mut self, number: u64) {
+    pub fn node_started(&mut self, number: u64, node: NodeId) {
+        self.certify(number, node);
+        let connected = self.nodes.iter().filter(|(_, writer)| writer.connected).map(|(number, _)| *number);
         let elders =
-            self.nodes.iter().filter(|(_, node)| node.connected).map(|(number, _)| *number).collect();
-        self.nodes.insert(number, Node { elders, epoch_before: self.epoch, ..Node::default() });
+            connected.filter(|number| self.node_of(Address::Client(*number)) == Some(node)).collect();
+        self.nodes.insert(number, Node { elders, epoch_before: self.epoch(node), ..Node::default() });
     }
 
     pub fn asked(&mut self, client: u64, operation: Operation) -> Asked {
@@ -95,7 +97,8 @@ impl Oracle {
                 }
             }
         }
-        let superseded = self.nodes.get(&client).is_some_and(|node| node.superseded);
+        let superseded = self.nodes.get(&client).is_some_and(|node| node.superseded)
+            || self.node_of(Address::Client(client)).is_some_and(|node| self.is_removed(node));
         self.record.path(superseded, "a superseded node asks");
         Asked { operation, client, number: self.asks, superseded, before, values_before }
     }

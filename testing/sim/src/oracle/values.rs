@@ -1,8 +1,9 @@
-//! What is true of the node's values. A put is saved from the moment that three replicas have said so under one
+//! What is true of the nodes' values. A put is saved from the moment that three replicas have said so under one
 //! vector, whether or not its writer hears them.
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use channel::NodeId;
 use quorum::{
     Address, Body, Epoch, MAJORITY, Message, Registers, ReplicaSet, Request, Stamp, Value, ValueId,
     ValueName, ValueSummary, Vector,
@@ -24,10 +25,10 @@ pub(super) struct ValueTruth {
     pub newest: Registers,
     /// The newest that was saved under each epoch.
     saved_under: BTreeMap<Epoch, Registers>,
-    /// For each read, its epoch and the highest stamps that what it returned can have had.
-    reads: Vec<(Epoch, BTreeMap<ValueName, Stamp>)>,
+    /// For each read, its node, its epoch and the highest stamps that what it returned can have had.
+    reads: Vec<(NodeId, Epoch, BTreeMap<ValueName, Stamp>)>,
     /// The highest epoch that a read has returned, and to whom.
-    highest_read: (u64, u64),
+    highest_read: BTreeMap<NodeId, (u64, u64)>,
     acknowledged: usize,
 }
 
@@ -67,7 +68,12 @@ impl Oracle {
     }
 
     pub(super) fn put_asked(&mut self, client: u64, id: ValueId, bytes: Arc<[u8]>) {
-        self.values.puts.push(Put { client, id: id.into(), bytes });
+        let node = self.node_of(Address::Client(client)).unwrap_or_default();
+        self.values.puts.push(Put { client, id: ValueName { node, id }, bytes });
+    }
+
+    pub(super) fn has_put(&self, node: NodeId, id: ValueName, stamp: Stamp) -> bool {
+        self.values.stamped.contains_key(&(id.within(node), stamp))
     }
 
     /// Puts are judged in their writer's order. They leave replica by replica, so a later one may leave first.
@@ -80,7 +86,10 @@ impl Oracle {
     }
 
     pub(super) fn values_sent(&mut self, key: (Address, u64), epoch: Epoch, values: &[Value]) {
-        for value in values {
+        let node = self.node_of(key.0).unwrap_or_default();
+        let values =
+            Vec::from_iter(values.iter().map(|value| Value { id: value.id.within(node), ..value.clone() }));
+        for value in &values {
             let truth = &self.values;
             if let Some(place) = truth.stamped.get(&(value.id, value.stamp)) {
                 let is_same = truth.puts[*place].bytes == value.bytes;
@@ -102,7 +111,7 @@ impl Oracle {
         }
         self.values.requests.entry(key).or_insert_with(|| Sent {
             epoch,
-            values: values.to_vec(),
+            values,
             savers: FxHashMap::default(),
         });
     }
@@ -118,8 +127,9 @@ impl Oracle {
         for value in values.iter() {
             truth.newest.merge(value.clone());
             truth.saved_under.entry(*epoch).or_default().merge(value.clone());
-            let mut later_reads = truth.reads.iter().filter(|(reader, _)| reader > epoch);
-            let was_read = later_reads.all(|(_, read)| read.get(&value.id) >= Some(&value.stamp));
+            let mut later_reads =
+                truth.reads.iter().filter(|(node, reader, _)| *node == value.id.node && reader > epoch);
+            let was_read = later_reads.all(|(.., read)| read.get(&value.id) >= Some(&value.stamp));
             require!(self.record, was_read, "a read fences earlier puts", "{value:?} is saved after it");
         }
         self.check_values_held();
@@ -153,13 +163,15 @@ impl Oracle {
         else {
             return self.record.fail("only the node reads values", format!("client {client}"));
         };
+        let node = self.node_of(Address::Client(client)).unwrap_or_default();
         let truth = &mut self.values;
         let mut owed = before.clone();
         let earlier = truth.saved_under.range(..epoch).flat_map(|(_, saved)| saved.iter());
         earlier.for_each(|value| _ = owed.merge(value.clone()));
 
-        let mut returned: BTreeMap<_, _> = truth.puts.iter().map(|put| (put.id, Arc::default())).collect();
-        returned.extend(read.values.iter().map(|(id, bytes)| ((*id).into(), bytes.clone())));
+        let own = truth.puts.iter().filter(|put| put.id.node == node);
+        let mut returned: BTreeMap<_, _> = own.map(|put| (put.id, Arc::default())).collect();
+        returned.extend(read.values.iter().map(|(id, bytes)| (ValueName { node, id: *id }, bytes.clone())));
         let mut highest = BTreeMap::new();
         for (id, bytes) in returned {
             let least = owed.get(id).map(|value| value.stamp);
@@ -176,12 +188,13 @@ impl Oracle {
                 }
             }
         }
-        truth.reads.push((epoch, highest));
-        let is_latest = truth.reads.iter().all(|(other, _)| *other <= epoch);
-        let (number, reader) = truth.highest_read;
+        truth.reads.push((node, epoch, highest));
+        let is_latest = truth.reads.iter().all(|(reader, other, _)| *reader != node || *other <= epoch);
+        let highest_read = truth.highest_read.entry(node).or_default();
+        let (number, reader) = *highest_read;
         let is_above = !is_latest || reader == client || read.epoch > number;
         require!(self.record, is_above, "a later writer reads a higher epoch", "client {client}");
-        truth.highest_read = truth.highest_read.max((read.epoch, client));
+        *highest_read = (number, reader).max((read.epoch, client));
         self.check_values_held();
     }
 

@@ -54,6 +54,7 @@ impl Oracle {
     pub fn sent(&mut self, from: Address, to: Address, message: &Message) {
         match (&message.body, from) {
             _ if self.is_foreign(message.head.birth) => {}
+            _ if self.check_nodes(from, to, message) => {}
             (Body::Request(request), _) => self.requested((from, message.id), request),
             (Body::Answer(answer), Address::Replica(from)) => {
                 self.replied(from, (to, message.id), message.head.vector, answer);
@@ -227,9 +228,8 @@ impl Oracle {
                 "node {number} has {epoch:?}"
             );
         }
-        if epoch > self.epoch {
-            self.epoch = epoch;
-            self.check_epoch_held();
+        if let Some(node) = self.node_of(by) {
+            self.raise_epoch(node, epoch);
         }
     }
 }

@@ -1,7 +1,8 @@
-//! Five replicas on their stores, and one node, with none of the oracle's assumptions.
+//! Five replicas on their stores, and their nodes, with none of the oracle's assumptions.
 
 use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
+use channel::NodeId;
 use consensus::{Action, Effects, Job, Replica};
 use quorum::{Address, Body, Head, Incarnation, Message, REPLICAS, Request, Role, Status, Time, replicas};
 use signer::Signer;
@@ -14,6 +15,7 @@ use crate::{
     dice::{Dice, ms},
     host::new_signer,
     network::{Network, Weather},
+    oracle::channels_shown_by,
     record::Record,
     traffic,
 };
@@ -44,7 +46,7 @@ pub struct Cluster {
     pub results: BTreeMap<Ticket, Result<Reply, Error>>,
     pub histories: Histories,
     processes: [Option<Process>; REPLICAS],
-    node: Option<(u64, Writer)>,
+    writers: BTreeMap<NodeId, (u64, Writer)>,
     agenda: Agenda<Event>,
     runs: u64,
 }
@@ -58,7 +60,7 @@ impl Cluster {
             results: BTreeMap::new(),
             histories: Histories::default(),
             processes: Default::default(),
-            node: None,
+            writers: BTreeMap::new(),
             agenda: Agenda::new(),
             runs: 0,
             dice,
@@ -90,7 +92,7 @@ impl Cluster {
         self.runs += 1;
         self.processes[usize::from(index)] =
             Some(Process { replica, store: opened.store, signer, run: self.runs, admitted_at_start });
-        self.drive_node(|writer, now| writer.connected(now, index));
+        self.drive_nodes(|writer, now| writer.connected(now, index));
     }
 
     pub fn stop(&mut self, index: u8, loses_power: bool) {
@@ -106,22 +108,23 @@ impl Cluster {
         self.agenda = Agenda::new();
     }
 
-    pub fn start_node(&mut self) {
+    /// In place of the writer that it had.
+    pub fn start_node(&mut self, node: NodeId) {
         self.runs += 1;
-        self.node = Some((self.runs, Writer::new(Role::FIRST_NODE, self.dice.bits(), self.now)));
+        self.writers.insert(node, (self.runs, Writer::new(Role::Node(node), self.dice.bits(), self.now)));
     }
 
-    pub fn is_node_fenced(&self) -> bool {
-        self.node.as_ref().is_some_and(|(_, writer)| writer.is_fenced())
+    pub fn is_any_node_fenced(&self) -> bool {
+        self.writers.values().any(|(_, writer)| writer.is_fenced())
     }
 
-    pub fn stop_node(&mut self) {
-        self.node = None;
+    pub fn stop_nodes(&mut self) {
+        self.writers.clear();
     }
 
-    pub fn submit(&mut self, operation: Operation) -> Option<Ticket> {
-        let ticket = self.node.as_mut()?.1.submit(self.now, operation);
-        self.drive_node(|_, _| {});
+    pub fn submit(&mut self, node: NodeId, operation: Operation) -> Option<Ticket> {
+        let ticket = self.writers.get_mut(&node)?.1.submit(self.now, operation);
+        self.drive_node(node, |_, _| {});
         Some(ticket)
     }
 
@@ -143,7 +146,7 @@ impl Cluster {
         }
         self.set_time(end);
         replicas().for_each(|index| self.drive(index, Replica::tick));
-        self.drive_node(Writer::tick);
+        self.drive_nodes(Writer::tick);
     }
 
     fn set_time(&mut self, now: Time) {
@@ -156,10 +159,15 @@ impl Cluster {
             Event::Deliver { from, to: Address::Replica(index), message } => {
                 self.drive(index, |replica, now| replica.receive(now, from, message));
             }
-            Event::Deliver { from: Address::Replica(from), to: Address::Client(run), message }
-                if self.node.as_ref().is_some_and(|(running, _)| *running == run) =>
-            {
-                self.drive_node(|writer, now| writer.receive(now, from, message));
+            Event::Deliver { from: Address::Replica(from), to: Address::Client(run), message } => {
+                let Some((&node, _)) = self.writers.iter().find(|(_, (running, _))| *running == run) else {
+                    return;
+                };
+                if let Body::Answer(answer) = &message.body {
+                    let is_own = channels_shown_by(answer).iter().all(|channel| channel.node == node);
+                    require!(self.record, is_own, "a node gets only its own", "{node} is told {answer:?}");
+                }
+                self.drive_node(node, |writer, now| writer.receive(now, from, message));
             }
             Event::Deliver { .. } => {}
             Event::Run { index, run, job } => {
@@ -213,8 +221,14 @@ impl Cluster {
         }
     }
 
-    fn drive_node(&mut self, step: impl FnOnce(&mut Writer, Time)) {
-        let Some((run, writer)) = &mut self.node else { return };
+    fn drive_nodes(&mut self, step: impl Fn(&mut Writer, Time)) {
+        Vec::from_iter(self.writers.keys().copied())
+            .into_iter()
+            .for_each(|node| self.drive_node(node, &step));
+    }
+
+    fn drive_node(&mut self, node: NodeId, step: impl FnOnce(&mut Writer, Time)) {
+        let Some((run, writer)) = self.writers.get_mut(&node) else { return };
         step(writer, self.now);
         self.results.extend(writer.take_results());
         let from = Address::Client(*run);

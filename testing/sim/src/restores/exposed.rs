@@ -39,8 +39,8 @@ impl Restores {
             8 => self.restart(some, is_blackout, |_, _| {}),
             9 => some.iter().for_each(|index| self.decide(index, |run| Decision::Replace { run })),
             10 => {
-                self.stop_node();
-                self.cluster.start_node();
+                self.stop_nodes();
+                self.nodes.iter().for_each(|node| self.cluster.start_node(*node));
             }
             _ => self.close_one_now_and_then(),
         }

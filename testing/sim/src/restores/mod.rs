@@ -13,7 +13,7 @@ mod way_back;
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
-use channel::ChannelName;
+use channel::{ChannelId, ChannelName, NodeId};
 use quorum::{
     Bootstrap, Channel, FOUNDER, MAJORITY, REPLICAS, Refusal, ReplicaSet, Request, Trust, Verdict, replicas,
 };
@@ -38,6 +38,8 @@ pub struct Restores {
     record: Rc<Record>,
     cluster: Cluster,
     signer: Arc<Signer>,
+    /// They have the channels in turn, and use the same ids.
+    nodes: Vec<NodeId>,
     books: Vec<Book>,
     /// What is in flight, by the channel's place.
     asked: Vec<(usize, Ticket, Operation)>,
@@ -49,10 +51,16 @@ type Stores = Vec<(u8, Snapshot)>;
 impl Restores {
     pub fn new(seed: u64, record: Rc<Record>) -> Self {
         let cluster = Cluster::new(Dice::new(seed), record.clone());
+        let mut nodes = crate::nodes::of_seed(seed);
+        // Any of them may be the one that has the proof.
+        let prover = (seed / 20) as usize % nodes.len();
+        nodes.swap(PROVER, prover);
+        record.path(nodes.len() > 1, "several nodes");
         Self {
             record,
             cluster,
             signer: new_signer(0),
+            nodes,
             books: Vec::new(),
             asked: Vec::new(),
             shelf: Default::default(),
@@ -105,13 +113,14 @@ impl Restores {
             .take(1)
             .flat_map(|status| status.birth)
             .for_each(|birth| self.signer.bind_to_birth(birth.0));
-        self.restart_node();
+        self.restart_nodes();
         (0..CHANNELS).for_each(|_| self.open());
     }
 
     fn open(&mut self) {
-        let (book, opening) =
-            Book::open(ChannelName::of_first_node(self.books.len() as u64 + 1), &self.signer);
+        let (place, nodes) = (self.books.len(), self.nodes.len());
+        let id = self.nodes[place % nodes].channel(ChannelId((place / nodes) as u64 + 1));
+        let (book, opening) = Book::open(id, &self.signer);
         self.books.push(book);
         let result = self.ask(self.books.len() - 1, opening);
         require!(self.record, result.is_ok(), "a majority finishes all work", "an opening: {result:?}");
@@ -150,8 +159,8 @@ impl Restores {
         let tripped = self.snapshots(ReplicaSet::ALL);
         self.bring_back(newer);
         // The real disks know of writers that the images did not, and may have fenced this one.
-        if self.cluster.is_node_fenced() {
-            self.restart_node();
+        if self.cluster.is_any_node_fenced() {
+            self.restart_nodes();
         }
         self.check_nothing_revoked_can_be_signed();
         tripped
@@ -167,7 +176,7 @@ impl Restores {
             match self.dice().below(4) {
                 // With a replica away, the backups would be exposed, and the cluster would only wait.
                 0 | 1 if running == 5 => self.reboot_one(),
-                2 => self.restart_node(),
+                2 => self.restart_nodes(),
                 _ => self.trade(1..CHANNELS, 4),
             }
         }
@@ -189,7 +198,7 @@ impl Restores {
         self.cluster.black_out();
         let node_survives = self.dice().percent(25);
         if !node_survives {
-            self.stop_node();
+            self.stop_nodes();
         }
         self.wait(ms(600));
         let swap = |(index, backup): &(u8, Snapshot)| {
@@ -202,7 +211,7 @@ impl Restores {
         replicas().for_each(|index| self.cluster.start(index));
         self.wait_for("every replica rejoins", |run| run.is_trusted() || run.behind() > 0);
         if !node_survives {
-            self.restart_node();
+            self.restart_nodes();
         }
         newer
     }
@@ -319,16 +328,21 @@ impl Restores {
         self.await_trust();
     }
 
-    fn stop_node(&mut self) {
-        self.cluster.stop_node();
+    fn stop_nodes(&mut self) {
+        self.cluster.stop_nodes();
         self.asked.drain(..).for_each(|(place, ..)| self.books[place].forget());
     }
 
-    fn restart_node(&mut self) {
-        self.stop_node();
-        self.cluster.start_node();
+    fn restart_nodes(&mut self) {
+        self.stop_nodes();
+        self.nodes.clone().into_iter().for_each(|node| self.take_over(node));
+    }
+
+    /// It must fence none of the nodes that have connected before it.
+    fn take_over(&mut self, node: NodeId) {
+        self.cluster.start_node(node);
         self.wait_for("a node connects", |run| {
-            let ticket = run.cluster.submit(Operation::Connect);
+            let ticket = run.cluster.submit(node, Operation::Connect);
             ticket.is_some_and(|ticket| run.result(ticket).is_ok())
         });
     }
@@ -351,7 +365,7 @@ impl Restores {
                 (places.start + self.dice().below(places.len()), self.dice().percent(50));
             if self.asked.iter().all(|(busy, ..)| *busy != place) {
                 let operation = self.books[place].next(&mut self.cluster.dice, &self.signer, moves_ours);
-                let ticket = self.cluster.submit(operation.clone());
+                let ticket = self.cluster.submit(self.books[place].id.node, operation.clone());
                 self.asked.extend(ticket.map(|ticket| (place, ticket, operation)));
             }
         }
@@ -365,7 +379,8 @@ impl Restores {
     }
 
     fn ask(&mut self, place: usize, operation: Operation) -> Result<Reply, Error> {
-        let ticket = self.cluster.submit(operation.clone()).ok_or(Error::Unknown)?;
+        let ticket =
+            self.cluster.submit(self.books[place].id.node, operation.clone()).ok_or(Error::Unknown)?;
         let result = self.result(ticket);
         self.hear(place, &operation, &result);
         result
@@ -380,7 +395,7 @@ impl Restores {
             format!("{result:?}")
         );
         let is_fenced = matches!(result, Err(Error::Fenced));
-        require!(self.record, !is_fenced, "the only node is never fenced", "{}", self.books[place].id);
+        require!(self.record, !is_fenced, "a node's only writer is never fenced", "{}", self.books[place].id);
         self.books[place].hear(asked, result);
     }
 

@@ -21,10 +21,10 @@ impl Restores {
             self.cluster.step_by(ms(1));
         }
         self.finish_steps();
-        self.stop_node();
+        self.stop_nodes();
         let mut real = self.restore(&images);
 
-        self.restart_node();
+        self.restart_nodes();
         for place in places.clone() {
             self.books[place].forget();
             if self.dice().percent(70) {
@@ -32,7 +32,7 @@ impl Restores {
             }
         }
         self.idle(600);
-        self.stop_node();
+        self.stop_nodes();
         while !real.is_empty() {
             let (index, store) = real.swap_remove(self.cluster.dice.below(real.len()));
             note!(self.record, "RETURN r{index}");
@@ -46,7 +46,7 @@ impl Restores {
             self.await_catching_up();
         }
 
-        self.restart_node();
+        self.restart_nodes();
         places.for_each(|place| drop(self.close(place)));
         self.check_nothing_revoked_can_be_signed();
         self.close_all();
