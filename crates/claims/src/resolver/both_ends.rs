@@ -7,7 +7,6 @@ use quorum::Channel;
 
 use crate::broadcaster::survey::Sighting;
 use crate::engine::Engine;
-use crate::resolver::claim::Claim;
 use crate::tracker::deadlines::PROMPT;
 use crate::tracker::index::params;
 
@@ -23,20 +22,6 @@ impl Engine {
                     == (ours.funding, &ours.counterparty, &ours.holder)
             })
         })
-    }
-
-    /// Either end's commitment closes the channel. The one that can pay more is sent, by the earlier deadline.
-    pub(super) fn close_to_send(&self, record: &Channel) -> Option<Claim> {
-        let mut ours = self.commitment_claim(record)?;
-        let Some(other) = self.other_end(record.id).and_then(|other| self.commitment_claim(other)) else {
-            return Some(ours);
-        };
-        let means =
-            |close: &Claim| (close.stake.contested_value(), close.has_anchor, close.stake.value(), close.key);
-        ours.deadline = ours.deadline.min(other.deadline);
-        ours.stake.is_ordered |= other.stake.is_ordered;
-        ours.is_rushed |= other.is_rushed;
-        (means(&ours) > means(&other)).then_some(ours)
     }
 
     /// Leaves the HTLCs that a sibling is claiming by preimage to it, for a few blocks.

@@ -39,7 +39,7 @@ impl Engine {
             self.assess_case(&record)
         } else {
             self.watch_deadlines(&record);
-            Some(self.close_to_send(&record).into_iter().collect())
+            Some(self.commitment_claim(&record).into_iter().collect())
         };
         self.count_obligations(id);
         let has_penalty = claims.iter().flatten().any(|claim| claim.is_penalty);
@@ -59,7 +59,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn commitment_claim(&self, record: &Channel) -> Option<Claim> {
+    fn commitment_claim(&self, record: &Channel) -> Option<Claim> {
         let (state, certificate) =
             record.frozen().filter(|_| !self.is_cluster_behind && !record.is_outdated())?;
         let intent = record.seal.as_ref()?.intent;

@@ -205,6 +205,28 @@ fn the_end_that_closes_second_adds_no_fee_to_the_firsts() {
 }
 
 #[test]
+fn ends_that_close_at_once_through_slow_mempools_meet_the_earlier_deadline_cheaply() {
+    for blocks in [[1, 1], [2, 2], [2, 6], [6, 2], [1, 20]] {
+        let (mut world, _) = world_with_an_htlc();
+        save_preimage(&mut world);
+        let slow = simchain::NodeSettings { relay_ms: 2_000, ..Default::default() };
+        quorum::replicas().for_each(|replica| world.chain.set_node(replica, slow));
+        for (end, blocks) in [PAYER, PAYEE].into_iter().zip(blocks) {
+            world.act_as(end.node);
+            world.close(&[end], blocks);
+        }
+        for _ in 0..blocks[0].min(blocks[1]) {
+            world.wait(30_000);
+            world.chain.mine();
+        }
+        assert!(world.chain.confirmed_spender(funding()).is_some(), "{blocks:?}");
+        println!("{blocks:?}: {:?}", world.fees_and_anchors());
+        // One close takes about 4,600 sat.
+        assert!(world.fees_and_anchors().0 < 15_000, "{blocks:?}");
+    }
+}
+
+#[test]
 fn each_end_of_a_cooperative_close_is_shown_its_own_output() {
     let mut world = with_the_channel(World::new());
     let (script, sats) = (world.signer().sweep_script().to_bytes(), [FUNDING_SAT - 1_002_000, 1_000_000]);
