@@ -275,7 +275,8 @@ impl State {
     }
 
     fn take_probes(&mut self, now: Time) -> Vec<(Link, u64)> {
-        self.busy_since = self.machine.is_busy().then(|| self.busy_since.unwrap_or(now));
+        let is_waiting = self.machine.is_busy() && self.machine.needs_every_stream();
+        self.busy_since = is_waiting.then(|| self.busy_since.unwrap_or(now));
         let mut probes = Vec::new();
         for streams in self
             .streams

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use channel::Step;
+use channel::{NodeId, Update};
 use quorum::{Load, Time};
 
 /// What a busy core takes to check or sign a commitment, and each of its HTLCs.
@@ -16,10 +16,13 @@ pub(super) struct Demand {
     pub load: Load,
     window_began: Time,
     work: Duration,
+    last_node: NodeId,
+    turns: u32,
 }
 
 impl Demand {
-    pub fn note(&mut self, step: &Step) {
+    pub fn note(&mut self, Update { channel, step, .. }: &Update) {
+        self.turns += u32::from(std::mem::replace(&mut self.last_node, channel.node) != channel.node);
         let ours = step.holder.iter().map(|ours| &ours.commitment);
         for commitment in ours.chain(step.counterparty.iter().map(|theirs| &theirs.commitment)) {
             self.work += WORK_PER_COMMITMENT + WORK_PER_HTLC * commitment.htlcs.len() as u32;
@@ -31,6 +34,8 @@ impl Demand {
         if window >= WINDOW {
             let measured = (std::mem::take(&mut self.work) * 1000).div_duration_f32(window) as u32;
             self.load.needed_milliworkers = self.load.needed_milliworkers.midpoint(measured);
+            let turns = (std::mem::take(&mut self.turns) as f32 / window.as_secs_f32()) as u32;
+            self.load.turns_a_second = (3 * self.load.turns_a_second + turns) / 4;
             self.window_began = now;
         }
     }

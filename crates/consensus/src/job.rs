@@ -237,6 +237,15 @@ impl Job {
         }
     }
 
+    /// Whether it takes less than waking a worker would.
+    pub fn is_brief(&self) -> bool {
+        match &self.work {
+            Work::CheckFacts(offered) => offered.len() <= 2 && offered.iter().all(Offered::is_one_revocation),
+            Work::Vouch(secrets) => secrets.len() <= 2,
+            _ => false,
+        }
+    }
+
     pub fn asker(&self) -> Address {
         self.reply.to
     }

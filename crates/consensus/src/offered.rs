@@ -31,6 +31,10 @@ impl Offered {
         self.unchecked().iter().any(|fact| matches!(fact, Fact::Revocation(_)))
     }
 
+    pub fn is_one_revocation(&self) -> bool {
+        matches!(self.unchecked(), [Fact::Revocation(_)])
+    }
+
     pub fn needs_curve(&self) -> bool {
         self.has_revocation() && !self.is_vouched_for
     }

@@ -117,7 +117,7 @@ impl Replica {
             }
             Request::Update(proposal, duties) => {
                 self.facts.updates.beat(core.now);
-                self.demand.note(&proposal.update.step);
+                self.demand.note(&proposal.update);
                 acceptor::accept(core, reply, proposal, duties);
             }
             Request::Settle(saved) => {

@@ -456,6 +456,8 @@ pub struct Load {
     /// The workers, in thousandths, that it would take to check and sign every writer's updates once.
     pub needed_milliworkers: u32,
     pub workers: u16,
+    /// How often an update has come from another node than the one before it. A lone node makes none.
+    pub turns_a_second: u32,
 }
 
 /// One channel's facts.

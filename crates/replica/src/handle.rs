@@ -85,7 +85,7 @@ impl Handle {
             flusher.submit(writes.drain(..), after_flush.drain(..));
         }
         #[expect(clippy::drain_collect, reason = "the machine's list keeps its memory")]
-        let now: Vec<_> = now.drain(..).collect();
+        let mut now: Vec<_> = now.drain(..).collect();
         let held = self.0.started.elapsed() - began;
         // Work that goes on in the next turn would else take the lock again before a waiting thread woke.
         if now.iter().any(|action| matches!(action, Action::Run(job) if job.is_next_turn())) {
@@ -93,7 +93,13 @@ impl Handle {
         } else {
             drop(running)
         }
+        let brief = now.pop_if(
+            |last| matches!(last, Action::Run(job) if job.is_brief() && quorum::trial!("QW_INPLACE", 1) == 1),
+        );
         self.0.dispatcher.perform(now);
+        if let Some(Action::Run(job)) = brief {
+            self.0.dispatcher.perform(self.hand_in(self.run(job)));
+        }
         self.0.timings.lock_hold.observe(held.as_secs_f64());
         Some(result)
     }

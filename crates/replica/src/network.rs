@@ -181,7 +181,12 @@ fn take_frames(
     }
     let ping = admitted.iter().rfind(|message| matches!(message.body, Body::Request(Request::Ping)));
     let pinged_as = ping.map(|ping| ping.head.birth);
+    let count = admitted.len();
     feed(replica, from, admitted);
+    if pinged_as.is_some() {
+        // An idle node keeps no room from its last burst.
+        admitted.shrink_to(4 * count);
+    }
     if is_writer && frames.has_backlog {
         replica.drive(|machine, now| machine.hear_of_backlog(now));
     }

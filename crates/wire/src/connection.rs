@@ -2,18 +2,16 @@
 
 use std::{
     io::{self, BufRead},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
+use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::{
     io::AsyncReadExt,
     net::{TcpStream, tcp::OwnedReadHalf},
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
 use crate::{
@@ -23,8 +21,9 @@ use crate::{
 
 /// Both ends ping several times a second, so this much silence means that packets vanish.
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(2);
-/// Silence is counted in steps, so that waking from a pause of our own is not mistaken for it.
-const SILENCE_STEPS: u32 = 8;
+/// The end of a silence is counted in steps, so that waking from a pause of our own is not mistaken for it.
+const SILENCE_STEPS: u32 = 3;
+const SILENCE_STEP: Duration = Duration::from_millis(250);
 /// How long a connection outlives the retirement or expiry of the peer's certificate.
 const REVERIFY_EVERY: Duration = Duration::from_secs(5);
 /// While the authorities stay the same. Verifying each of a thousand nodes every time would take 5% of a core.
@@ -33,6 +32,8 @@ const VERDICT_LASTS: Duration = Duration::from_secs(300);
 const READ_BYTES: usize = 64 << 10;
 /// The same for a node beside others. It is one TLS record, and about half a millisecond of work.
 const READ_BYTES_IN_COMPANY: usize = 16 << 10;
+/// A thousand nodes that have each once saved or read a megabyte would else keep gigabytes of buffers.
+const SHRINK_EVERY: Duration = Duration::from_secs(2);
 /// Keeps a backlog in our queues, where small frames overtake bulk ones, and out of the kernel's.
 #[cfg(target_os = "linux")]
 const KERNEL_UNSENT_BYTES: u32 = 256 << 10;
@@ -152,7 +153,7 @@ impl Connection {
     /// The same, taking turns with the other connections of `pace`.
     pub async fn run_paced(mut self, pace: Option<&Pace>, on_frames: impl FnMut(&mut Deframer)) -> LinkError {
         let limit = if let Member::Replica(_) = self.peer() { MAX_FRAME_BYTES } else { MAX_REQUEST_BYTES };
-        let heard = AtomicBool::new(false);
+        let heard = Mutex::new(Instant::now());
         tokio::select! {
             biased;
             Err(error) = read(&mut self.socket, &self.link, limit, &heard, pace, self.turns.as_deref(), on_frames) => error,
@@ -173,12 +174,13 @@ async fn read(
     socket: &mut OwnedReadHalf,
     link: &Link,
     limit: usize,
-    heard: &AtomicBool,
+    heard: &Mutex<Instant>,
     pace: Option<&Pace>,
     turns: Option<&Turns>,
     mut on_frames: impl FnMut(&mut Deframer),
 ) -> Result<std::convert::Infallible, LinkError> {
     let (mut cipher, mut frames) = (Vec::with_capacity(READ_BYTES), Deframer::new(limit));
+    let (mut shrink_at, mut bytes) = (Instant::now() + SHRINK_EVERY, 0);
     loop {
         // The first pass takes what arrived along with the handshake.
         let mut take = || {
@@ -194,13 +196,21 @@ async fn read(
             Some(turns) => turns.give_way().await,
             None => tokio::task::yield_now().await,
         }
+        bytes += cipher.len();
+        if *heard.lock() >= shrink_at {
+            if bytes < READ_BYTES {
+                frames.shrink();
+                link.shrink();
+            }
+            (shrink_at, bytes) = (Instant::now() + SHRINK_EVERY, 0);
+        }
         cipher.clear();
         let most = if turns.is_some_and(Turns::has_company) { READ_BYTES_IN_COMPANY } else { READ_BYTES };
         if (&mut *socket).take(most as u64).read_buf(&mut cipher).await? == 0 {
             return Err(LinkError::Closed);
         }
         frames.has_backlog = cipher.len() == most;
-        heard.store(true, Relaxed);
+        *heard.lock() = Instant::now();
     }
 }
 
@@ -224,11 +234,18 @@ fn decrypt(tls: &mut rustls::Connection, mut cipher: &[u8], frames: &mut Deframe
     }
 }
 
-async fn silence(heard: &AtomicBool) {
-    let mut silent_steps = 0;
-    while silent_steps < SILENCE_STEPS {
-        sleep(SILENCE_LIMIT / SILENCE_STEPS).await;
-        silent_steps = if heard.swap(false, Relaxed) { 0 } else { silent_steps + 1 };
+async fn silence(heard: &Mutex<Instant>) {
+    'listening: loop {
+        let last = *heard.lock();
+        sleep_until(last + SILENCE_LIMIT - SILENCE_STEP * SILENCE_STEPS).await;
+        for step in 0.. {
+            match *heard.lock() == last {
+                false => continue 'listening,
+                true if step == SILENCE_STEPS => return,
+                true => {}
+            }
+            sleep(SILENCE_STEP).await;
+        }
     }
 }
 

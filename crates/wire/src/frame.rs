@@ -44,6 +44,11 @@ pub fn encode_frame(
     }
 }
 
+/// Gives back the memory that a burst has left to a buffer.
+pub(crate) fn shrink(buffer: &mut Vec<u8>) {
+    buffer.shrink_to(4 << 10);
+}
+
 pub(crate) fn put_header(out: &mut Vec<u8>, length: u32, id: u64) {
     out.extend_from_slice(&length.to_le_bytes());
     out.extend_from_slice(&id.to_le_bytes());
@@ -82,6 +87,12 @@ impl Deframer {
         let skipped = self.to_skip.min(bytes.len());
         self.to_skip -= skipped;
         self.buffer.extend_from_slice(&bytes[skipped..]);
+    }
+
+    pub(crate) fn shrink(&mut self) {
+        self.extend(&[]);
+        self.joined.truncate(self.head_bytes);
+        [&mut self.buffer, &mut self.joined].into_iter().for_each(shrink);
     }
 
     /// The next whole frame's id and body, if one has arrived.

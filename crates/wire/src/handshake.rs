@@ -8,7 +8,9 @@ use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    sync::OwnedSemaphorePermit,
+    runtime::{Builder, Runtime},
+    sync::{OnceCell, OwnedSemaphorePermit},
+    task::JoinSet,
     time::timeout,
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
@@ -146,6 +148,20 @@ pub async fn accept<F>(
     .await;
 }
 
+/// A handshake computes for about as long as an update waits, so it has a thread of its own. Its socket stays with the
+/// caller's.
+async fn aside<T: Send + 'static>(
+    handshake: impl Future<Output = Result<T, LinkError>> + Send + 'static,
+) -> Result<T, LinkError> {
+    static THREAD: OnceCell<Runtime> = OnceCell::const_new();
+    let start = async || {
+        Builder::new_multi_thread().worker_threads(1).thread_name("handshakes").enable_time().build()
+    };
+    let mut task = JoinSet::new();
+    task.spawn_on(handshake, THREAD.get_or_try_init(start).await?.handle());
+    task.join_all().await.remove(0)
+}
+
 struct Door {
     credentials: Credentials,
     settings: Settings,
@@ -159,7 +175,9 @@ impl Door {
         socket: TcpStream,
         newcomer: Newcomer,
     ) -> Result<(Connection, Option<OwnedSemaphorePermit>), LinkError> {
-        let mut stream = self.credentials.accept_tls(socket, ALPN, &newcomer).await?;
+        let newcomer = Arc::new(newcomer);
+        let (credentials, caller) = (self.credentials.clone(), newcomer.clone());
+        let mut stream = aside(async move { credentials.accept_tls(socket, ALPN, &caller).await }).await?;
         let (peer, _) = self.credentials.peer_of(stream.get_ref().1)?;
         let (theirs, wish) = match stream.read_u8().await? {
             GREETING => (read_with_length(&mut stream).await?, stream.read_u8().await?),

@@ -121,6 +121,15 @@ impl Link {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
+    pub(crate) fn shrink(&self) {
+        let Some(mut sending) = self.0.sending.try_lock() else { return };
+        let mut queue = self.0.queue.lock();
+        if !queue.writing {
+            queue.outbox.shrink();
+            *sending = Sending::default();
+        }
+    }
+
     pub(crate) fn is_closed(&self) -> bool {
         self.0.queue.lock().closed
     }

@@ -51,6 +51,10 @@ impl Outbox {
         if self.is_observer { OBSERVER_LANE_BYTES } else { usual }
     }
 
+    pub fn shrink(&mut self) {
+        crate::frame::shrink(&mut self.small);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.small.is_empty() && self.bulk.is_empty()
     }

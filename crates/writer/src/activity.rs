@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use quorum::{MAJORITY, PING_EVERY, ReplicaSet, Time};
+use quorum::{MAJORITY, PING_EVERY, ReplicaSet, Time, replicas};
 
 use super::Writer;
 
 /// Between a quiet writer's pings. A replica takes the node for unsteady if half a second passes between two.
-const REST: Duration = Duration::from_millis(250);
+const USUAL_REST: Duration = Duration::from_millis(200);
 /// A call that lasts this long, and three times what is usual, may be waiting for a replica that has stopped.
 const LONG_CALL: Duration = Duration::from_millis(5);
 /// Beside so many calls in a second, quick pings and spare streams are a small part of a writer's packets.
@@ -37,7 +37,8 @@ pub(super) struct Activity {
     /// Each busy second adds one, and each other takes one away.
     busy_seconds: u8,
     pinged_at: Time,
-    /// Those who have been heard since then.
+    last_in_turn: u8,
+    /// Those who have been heard since they were last pinged.
     pub heard: ReplicaSet,
     /// When it last had nothing to wait for.
     rested_at: Time,
@@ -95,6 +96,8 @@ impl Writer {
     /// A call's own answers show who is there, so a quiet writer pings sooner only if the call lasts. Slow pongs must
     /// not bring more pings.
     pub(super) fn next_ping(&self) -> Time {
+        #[allow(non_snake_case)]
+        let REST = Duration::from_millis(quorum::trial!("QW_REST", USUAL_REST.as_millis() as u64));
         let Activity { pinged_at, heard, rested_at, .. } = self.activity;
         if !self.is_quiet() {
             self.link.peers.next_ping()
@@ -111,17 +114,29 @@ impl Writer {
     /// The writer's standing questions share the ping's packet.
     pub(super) fn ping_if_due(&mut self) {
         let now = self.link.now;
-        let is_due = now >= self.next_ping();
-        if is_due {
+        let pinged = if now >= self.next_ping() { self.whom_to_ping() } else { ReplicaSet::default() };
+        if !pinged.is_empty() {
             self.link.peers.take_ping(now);
-            (self.activity.pinged_at, self.activity.heard) = (now, ReplicaSet::default());
+            self.activity.pinged_at = now;
+            pinged.iter().for_each(|replica| self.activity.heard.remove(replica));
             self.activity.review(now);
             if !self.is_fenced() {
-                self.link.ping(ReplicaSet::ALL);
+                self.link.ping(pinged);
             }
         }
-        if is_due || !self.is_quiet() {
-            self.lanes.inquire(&mut self.link);
+        let asked = if self.is_quiet() { pinged } else { ReplicaSet::ALL };
+        self.lanes.inquire(&mut self.link, asked);
+    }
+
+    /// Any one replica has the news, so at rest those that are well take turns.
+    fn whom_to_ping(&mut self) -> ReplicaSet {
+        if !self.is_resting() || quorum::trial!("QW_ROTATE", 1) == 0 {
+            return ReplicaSet::ALL;
         }
+        let (Activity { heard, last_in_turn, .. }, link) = (&mut self.activity, &self.link);
+        let is_well = |one: &u8| heard.contains(*one) && link.peers.takes_updates(*one, link.now);
+        let in_turn = replicas().filter(is_well).min_by_key(|one| (*one <= *last_in_turn, *one));
+        *last_in_turn = in_turn.unwrap_or_default();
+        replicas().filter(|one| !is_well(one)).chain(in_turn).collect()
     }
 }

@@ -123,9 +123,9 @@ pub(super) struct Lanes {
     attempts: u64,
     lanes: FxHashMap<ChannelName, Lane>,
     quota: Quota<MAX_PENDING>,
-    window: Window,
+    pub window: Window,
     tips: Tips,
-    find_unsettled_at: Time,
+    find_unsettled_at: [Time; REPLICAS],
 }
 
 impl Lanes {
@@ -228,13 +228,18 @@ impl Lanes {
     }
 
     /// Asks what a writer has to keep asking, if that is due.
-    pub fn inquire(&mut self, link: &mut Link) {
+    pub fn inquire(&mut self, link: &mut Link, of: ReplicaSet) {
         if self.epoch.is_some() {
-            self.admission.forwards.outlooks.ask(link);
+            self.admission.forwards.outlooks.ask(link, of);
         }
-        if self.epoch.is_some() && link.now >= self.find_unsettled_at {
-            self.find_unsettled_at = link.now + FIND_UNSETTLED_EVERY;
-            link.tell_the_live(Request::Unsettled);
+        let is_due = |one: &u8| {
+            link.now >= self.find_unsettled_at[usize::from(*one)] && link.peers.is_live(*one, link.now)
+        };
+        let due: ReplicaSet = of.iter().filter(is_due).collect();
+        if self.epoch.is_some() && !due.is_empty() {
+            due.iter()
+                .for_each(|one| self.find_unsettled_at[usize::from(one)] = link.now + FIND_UNSETTLED_EVERY);
+            link.send(due, 0, Request::Unsettled);
         }
     }
 
@@ -582,6 +587,9 @@ impl Lanes {
         }
         if matches!(purpose, Purpose::NewStep | Purpose::Tail(_)) {
             self.admission.saved(link.now, channel, &update.step);
+        }
+        if channel.node != channel::NodeId::FIRST && quorum::trial!("QW_RECEIPT", 1) == 1 {
+            self.tips.await_company(link.now);
         }
         self.tips.tell_again(channel);
         digest

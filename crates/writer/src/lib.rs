@@ -5,6 +5,7 @@ mod admission;
 mod api;
 mod call;
 mod closes;
+mod crowd;
 mod duties;
 mod errands;
 mod findings;
@@ -46,6 +47,7 @@ pub use views::View;
 
 use self::{
     activity::Activity,
+    crowd::Crowd,
     errands::{Asker, Errands},
     lanes::{Lanes, Order},
     link::Link,
@@ -76,6 +78,7 @@ pub struct Writer {
     lanes: Lanes,
     updates: Cadence,
     activity: Activity,
+    crowd: Crowd,
     /// Facts alone wait until then for an update's packet and flush.
     facts_held_until: Option<Time>,
     queries: Queries,
@@ -116,6 +119,7 @@ impl Writer {
             lanes: Lanes::default(),
             updates: Cadence::default(),
             activity: Activity::default(),
+            crowd: Crowd::default(),
             facts_held_until: None,
             queries: Queries::default(),
             values: ValueCalls::default(),
@@ -223,6 +227,7 @@ impl Writer {
                 ..
             } => {
                 link.peers.of(from).load = load;
+                self.lanes.window.hear_of_company(link.peers.turns_a_second());
                 link.peers.of(from).is_full = !has_room;
                 link.peers.of(from).is_behind = loss.is_some();
                 advice.into_iter().for_each(|advice| self.lanes.admission.hear(from, events.run, *advice));
@@ -348,24 +353,34 @@ impl Writer {
     /// A packet and a flush cost much the same for one update as for ten. The pause follows the updates in flight,
     /// so it is a small part of the wait at any load, and nothing at a light one.
     pub fn pause_after_send(&self) -> Duration {
-        let pause = (PAUSE_PER_CHANNEL * self.lanes.len() as u32).min(LONGEST_HOLD);
+        let pause = (PAUSE_PER_CHANNEL * self.lanes.len() as u32)
+            .min(LONGEST_HOLD)
+            .max(self.pause_for_crowd() * quorum::trial!("QW_PAUSE", 1) as u32);
         if pause < SHORTEST_PAUSE { Duration::ZERO } else { pause }
     }
 
     /// Whether [`Writer::take_sends`] has something new to look at.
     pub fn has_sends(&self) -> bool {
-        let is_fact = |(_, message): &(_, Message)| matches!(message.body, Body::Request(Request::Facts(_)));
-        !self.link.sends.iter().all(|send| self.facts_held_until.is_some() && is_fact(send))
+        let may_wait = |(_, message): &(_, Message)| match &message.body {
+            // A payment waits for a preimage, and a crowd's hold is long.
+            Body::Request(Request::Facts(set)) => !(set.has_preimage() && self.is_in_crowd()),
+            Body::Request(Request::Settle(_)) => self.is_in_crowd(),
+            _ => false,
+        };
+        !self.link.sends.iter().all(|send| self.facts_held_until.is_some() && may_wait(send))
     }
 
     /// Each message goes to every replica of its set, and may be dropped.
     pub fn take_sends(&mut self) -> Vec<(ReplicaSet, Message)> {
         let now = self.link.now;
-        if self.updates.is_brisk(now) && !self.link.sends.is_empty() {
-            self.facts_held_until.get_or_insert(now + LONGEST_HOLD);
+        if let Some(hold) = self.hold().filter(|_| !self.link.sends.is_empty()) {
+            self.facts_held_until.get_or_insert(now + hold);
         }
         if !self.has_sends() && self.facts_held_until.is_none_or(|until| now < until) {
             return Vec::new();
+        }
+        if self.is_in_crowd() && !self.link.sends.is_empty() {
+            self.queries.ask_for_vouchers_now(&mut self.link);
         }
         self.facts_held_until = None;
         let room = Vec::with_capacity(self.link.sends.len());
@@ -443,7 +458,8 @@ impl Writer {
                 self.lanes.admission.note_facts(channel, &facts);
                 let receipt = self.lanes.take_receipt(channel);
                 let set = FactSet { channel, receipt, facts, least_saved: 0, voucher: None };
-                return self.queries.save_facts(link, ticket, set, self.updates.is_brisk(link.now));
+                let hold = self.hold().filter(|_| !self.is_in_crowd() || quorum::trial!("QW_VOUCH", 1) == 1);
+                return self.queries.save_facts(&mut self.link, ticket, set, hold);
             }
             Operation::PutValueInReserve { id, bytes } => {
                 let is_full = self.lanes.admission.values_reach(quorum::ValueQuota::with_reserve);
@@ -526,6 +542,11 @@ impl Writer {
         step: Step,
     ) -> Result<(), Error> {
         self.updates.beat(self.link.now);
+        self.crowd.note_update(
+            self.link.now,
+            self.link.peers.turns_a_second(),
+            self.usual_wait().saturating_sub(self.link.peers.round_trip_to_majority()),
+        );
         self.lanes.submit(&mut self.link, ticket, channel, order, step)
     }
 

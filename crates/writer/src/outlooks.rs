@@ -68,11 +68,11 @@ pub(super) struct Outlooks {
 }
 
 impl Outlooks {
-    pub fn ask(&mut self, link: &mut Link) {
+    pub fn ask(&mut self, link: &mut Link, of: ReplicaSet) {
         self.known_at.get_or_insert(link.now);
         self.foreseen.sweep(link.now);
         for (replica, source) in replicas().zip(&mut self.sources) {
-            if link.now >= source.ask_at && link.peers.is_live(replica, link.now) {
+            if of.contains(replica) && link.now >= source.ask_at && link.peers.is_live(replica, link.now) {
                 source.ask(link, replica);
             }
         }

@@ -168,6 +168,10 @@ impl Peers {
         if room > 0.0 { room * near / (needed * (all - near)).max(f32::MIN_POSITIVE) } else { 0.0 }
     }
 
+    pub fn turns_a_second(&self) -> u32 {
+        self.median(|peer| peer.load.turns_a_second)
+    }
+
     fn needed_workers(&self) -> f32 {
         self.median(|peer| peer.load.needed_milliworkers) as f32 / 1000.0
     }

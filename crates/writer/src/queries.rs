@@ -110,16 +110,19 @@ impl Queries {
         link: &mut Link,
         ticket: Ticket,
         mut set: FactSet,
-        is_brisk: bool,
+        hold: Option<Duration>,
     ) -> Result<(), Error> {
         // Each copy of a revocation would cost every replica a curve multiplication.
         if (2..=MAX_FACTS).contains(&set.facts.len()) {
             let mut seen = HashSet::new();
             set.facts.retain(|fact| seen.insert(*fact));
         }
-        if is_brisk && link.has_majority() && vouching::lone_secret(&set).is_some() {
+        if let Some(hold) = hold
+            && link.has_majority()
+            && vouching::lone_secret(&set).is_some()
+        {
             self.quota.take(set.channel)?;
-            self.vouching.push(link, ticket, set);
+            self.vouching.push(link, ticket, set, hold);
             return Ok(());
         }
         self.submit(link, ticket, set.channel, Request::Facts(set))
@@ -133,6 +136,11 @@ impl Queries {
     pub fn drive_vouching(&mut self, link: &mut Link, id: u64) {
         let sets = self.vouching.drive(link, id);
         self.begin_facts(link, sets);
+    }
+
+    /// For a packet that is about to leave.
+    pub fn ask_for_vouchers_now(&mut self, link: &mut Link) {
+        self.vouching.stop_gathering(link.now).into_iter().for_each(|id| self.drive_vouching(link, id));
     }
 
     fn begin_facts(&mut self, link: &mut Link, sets: Sets) {

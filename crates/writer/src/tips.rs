@@ -122,6 +122,13 @@ impl Tips {
         }
     }
 
+    /// For a new receipt, which after a lull would else leave at once, just ahead of the fact that could carry it.
+    pub fn await_company(&mut self, now: Time) {
+        if self.untold.is_empty() {
+            self.settle_at = now + SETTLE_AFTER;
+        }
+    }
+
     pub fn next_due(&self) -> Time {
         if self.untold.is_empty() { Time::MAX } else { self.settle_at }
     }

@@ -2,13 +2,13 @@
 //!
 //! A replica does it itself for a revocation that comes without a voucher, so giving up costs only that.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use channel::{ChannelName, Secret};
 use quorum::{Answer, Fact, FactSet, HEAVY_SIGNATURES, ReplicaSet, Request, Time};
 
 use super::{
-    LONGEST_HOLD, Ticket,
+    Ticket,
     duties::{Duty, DutyTimes},
     link::Link,
     tracker::Owner,
@@ -40,13 +40,13 @@ pub(super) fn lone_secret(set: &FactSet) -> Option<Secret> {
 
 impl Vouching {
     /// The set must have a [`lone_secret`].
-    pub fn push(&mut self, link: &mut Link, ticket: Ticket, set: FactSet) {
+    pub fn push(&mut self, link: &mut Link, ticket: Ticket, set: FactSet, hold: Duration) {
         let has_room = |batch: &Batch| batch.duty.is_none() && batch.sets.len() < HEAVY_SIGNATURES;
         let newest = self.batches.last_key_value().filter(|(_, batch)| has_room(batch));
         let id = newest.map_or_else(|| link.next_id(), |(id, _)| *id);
         let batch = self.batches.entry(id).or_insert_with(|| Batch {
             sets: Vec::new(),
-            gathers_until: link.now + LONGEST_HOLD,
+            gathers_until: link.now + hold,
             duty: None,
             tries: 0,
         });
@@ -55,6 +55,13 @@ impl Vouching {
             batch.gathers_until = link.now;
         }
         link.tracker.wake_at(id, Owner::Vouching, batch.gathers_until);
+    }
+
+    /// Returns the batch that was gathering.
+    pub fn stop_gathering(&mut self, now: Time) -> Option<u64> {
+        let (id, batch) = self.batches.iter_mut().next_back().filter(|(_, batch)| batch.duty.is_none())?;
+        batch.gathers_until = now;
+        Some(*id)
     }
 
     /// Returns the sets that go on without vouchers.

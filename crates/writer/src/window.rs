@@ -20,6 +20,9 @@ const STUCK: usize = SIZES;
 /// Each asks again at least 16 times a second.
 const STUCK_PLACES: usize = 1024;
 
+/// With fewer updates of other nodes in a second, a large node is not held back for them.
+const COMPANY: u32 = 20;
+
 /// What an update takes of the window.
 #[derive(Clone, Copy)]
 pub(super) struct Place {
@@ -50,6 +53,12 @@ pub(super) fn size_of(htlcs: usize) -> usize {
 /// A limit on cost that shrinks while duties queue on the replicas for longer than it tolerates.
 struct Limit {
     cost: usize,
+    alone: Bounds,
+    /// Other nodes' updates would stand behind this one's at every socket, disk and core, so it keeps no queue there.
+    in_company: Bounds,
+}
+
+struct Bounds {
     least: usize,
     most: usize,
     tolerated: Duration,
@@ -57,12 +66,15 @@ struct Limit {
 
 impl Limit {
     /// It grows only while it is in the way, since only then do quick duties show that more would fit.
-    fn adapt(&mut self, queued: Duration, is_waited_for: bool) {
-        if queued > self.tolerated {
-            self.cost = (self.cost - 4).max(self.least);
+    fn adapt(&mut self, queued: Duration, is_waited_for: bool, has_company: bool) {
+        let (bounds, step_down) =
+            if has_company { (&self.in_company, 4 + self.cost / 64) } else { (&self.alone, 4) };
+        if queued > bounds.tolerated {
+            self.cost -= step_down;
         } else if is_waited_for {
-            self.cost = (self.cost + 2).min(self.most);
+            self.cost += 2;
         }
+        self.cost = self.cost.clamp(bounds.least, bounds.most);
     }
 }
 
@@ -78,14 +90,32 @@ pub(super) struct Window {
     ordinary: Limit,
     /// Shared equally by the other sizes that have work. It never falls below ten updates of 100 HTLCs.
     heavy: Limit,
+    has_company: bool,
 }
 
 impl Default for Window {
     fn default() -> Self {
         Self {
             lines: Default::default(),
-            ordinary: Limit { cost: 8192, least: 512, most: 16_384, tolerated: Duration::from_millis(200) },
-            heavy: Limit { cost: 2048, least: 1024, most: 16_384, tolerated: Duration::from_millis(4) },
+            ordinary: Limit {
+                cost: 8192,
+                alone: Bounds { least: 512, most: 16_384, tolerated: Duration::from_millis(200) },
+                in_company: Bounds {
+                    least: 8 * quorum::trial!("QW_LEAST", 16) as usize,
+                    most: 2048,
+                    tolerated: Duration::from_micros(quorum::trial!("QW_TOLERATE", 500)),
+                },
+            },
+            heavy: Limit {
+                cost: 2048,
+                alone: Bounds { least: 1024, most: 16_384, tolerated: Duration::from_millis(4) },
+                in_company: Bounds {
+                    least: 256,
+                    most: quorum::trial!("QW_HEAVY", 512) as usize,
+                    tolerated: Duration::from_millis(4),
+                },
+            },
+            has_company: false,
         }
     }
 }
@@ -120,11 +150,15 @@ impl Window {
         line.waiting.pop_front().inspect(|(_, place)| line.in_flight += place.cost)
     }
 
+    pub fn hear_of_company(&mut self, turns_a_second: u32) {
+        self.has_company = turns_a_second >= COMPANY && quorum::trial!("QW_WINDOW", 1) == 1;
+    }
+
     /// To be called for each duty, with what it took beyond the way and the work.
     pub fn adapt(&mut self, queued: Duration) {
         let is_waited_for = |lines: &[Line]| lines.iter().any(|line| !line.waiting.is_empty());
-        self.ordinary.adapt(queued, is_waited_for(&self.lines[..=ORDINARY]));
-        self.heavy.adapt(queued, is_waited_for(&self.lines[1..SIZES]));
+        self.ordinary.adapt(queued, is_waited_for(&self.lines[..=ORDINARY]), self.has_company);
+        self.heavy.adapt(queued, is_waited_for(&self.lines[1..SIZES]), self.has_company);
     }
 
     fn has_room(&self, line: usize) -> bool {

@@ -8,6 +8,7 @@ mod batching;
 mod bench;
 mod births;
 mod closing;
+mod company;
 mod disks;
 mod exclusion;
 mod extremes;

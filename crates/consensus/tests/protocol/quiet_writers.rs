@@ -8,7 +8,7 @@ use crate::bench::*;
 fn quiet() -> Bench {
     let mut bench = Bench::new();
     bench.writers[0].be_one_of_many();
-    bench.wait(500);
+    bench.wait(1000);
     bench
 }
 
@@ -36,12 +36,12 @@ fn second_of(bench: &mut Bench, updates: u64) -> (usize, usize) {
 }
 
 #[test]
-fn it_pings_four_times_a_second_except_while_it_is_in_demand() {
+fn it_pings_each_replica_once_a_second_except_while_it_is_in_demand() {
     let mut bench = quiet();
-    assert_eq!(second_of(&mut bench, 0), (4, 4));
-    assert_eq!([10, 200, 0, 0].map(|updates| second_of(&mut bench, updates).0), [4; 4]);
+    assert_eq!(second_of(&mut bench, 0), (1, 1));
+    assert_eq!([10, 200, 0, 0].map(|updates| second_of(&mut bench, updates).0), [1; 4]);
     assert_eq!([200; 5].map(|updates| second_of(&mut bench, updates).0)[4], 20);
-    assert_eq!([0; 8].map(|updates| second_of(&mut bench, updates).0)[7], 4);
+    assert_eq!([0; 8].map(|updates| second_of(&mut bench, updates).0)[7], 1);
 }
 
 #[test]
@@ -59,10 +59,10 @@ fn two_replicas_that_stop_during_a_rest_cost_an_update_only_milliseconds() {
 }
 
 #[test]
-fn it_misses_a_majority_within_a_second_and_finds_it_back() {
+fn it_misses_a_majority_within_a_second_and_a_half_and_finds_it_back() {
     let mut bench = quiet();
     bench.connect_only(&[0, 1]);
-    bench.wait(760);
+    bench.wait(1510);
     let step = bench.next_step(A, 1);
     assert_eq!(bench.save(0, A, step.clone()), Err(Refusal::NoMajority.into()));
     bench.heal();

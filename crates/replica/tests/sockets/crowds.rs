@@ -1,10 +1,10 @@
 //! Callers that take as much of a replica as they can.
 
 use channel::Closing;
-use client::{Error, Refusal};
+use client::{Backup, BackupState, Error, Refusal, Writer};
 use quorum::{Answer, Body, Request};
 
-use crate::cluster::{Channel, Cluster};
+use crate::cluster::{Channel, Cluster, until};
 
 #[tokio::test]
 async fn a_burst_of_lists_gets_one_page_and_refusals() {
@@ -31,4 +31,25 @@ async fn a_close_with_a_huge_script_is_refused() {
         matches!(refusal, Err(Error::Refused(Refusal::BadRequest(cause))) if cause.contains("128 bytes"))
     );
     channel.update(&writer, 1).await;
+}
+
+#[tokio::test]
+async fn many_writers_of_one_process_share_their_threads_and_each_keeps_its_backup() {
+    let (cluster, cores) = (Cluster::running().await, std::thread::available_parallelism().unwrap().get());
+    let mut nodes = Vec::new();
+    for name in (0..cores + 16).map(|number| format!("router{number}")) {
+        wire::add_node(&cluster.bundle(""), name.parse().unwrap()).unwrap();
+        let config = cluster.client_config(&name);
+        let writer = Writer::connect(&config).await.unwrap();
+        nodes.push((Channel::open(&writer).await, writer, config));
+    }
+    let threads = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+    let names = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("comm")).ok());
+    assert!(names.filter(|name| name.starts_with("quorum-")).count() <= 3 * cores + 32);
+    for (mut channel, writer, config) in nodes {
+        channel.update(&writer, 0).await;
+        until(async || (writer.backup_state() == BackupState::Current).then_some(())).await;
+        let file = std::fs::read_dir(config.backup).unwrap().next().unwrap().unwrap();
+        assert!(Backup::load(&file.path()).unwrap().channels.into_keys().eq([channel.id]));
+    }
 }

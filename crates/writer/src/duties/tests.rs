@@ -9,7 +9,8 @@ fn zones(needed_workers: u32) -> Link {
     let mut link = Link::new(None, 0, Time::ZERO);
     for replica in replicas() {
         link.peers.hear_pong(replica, 0, if replica % 2 == 1 { Duration::ZERO } else { FAR });
-        link.peers.of(replica).load = Load { needed_milliworkers: needed_workers * 1000, workers: 8 };
+        link.peers.of(replica).load =
+            Load { needed_milliworkers: needed_workers * 1000, workers: 8, turns_a_second: 0 };
     }
     link
 }

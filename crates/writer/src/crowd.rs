@@ -1,0 +1,69 @@
+//! Sending fewer packets when many writers load the cluster together.
+//!
+//! A lone writer shares packets once it is busy. Forty that make the same load are each far from busy, so each update
+//! and each fact would have packets of its own, and every replica would check every revocation itself.
+
+use std::time::Duration;
+
+use quorum::{MAJORITY, Time, replicas};
+
+use super::Writer;
+
+/// The replicas have time for so many packets of updates a second.
+const TURNS_TO_SPARE: u32 = 4500;
+/// The wait grows by about as much with the load, so the pause stays a part of it.
+const PAUSE_PER_TURN: Duration = Duration::from_nanos(700);
+/// A duty that takes longer than this, beyond the way, has met full cores.
+const UNQUEUED_DUTY: Duration = Duration::from_millis(2);
+/// Updates that are further apart than this seldom share a packet, so a pause would only delay them.
+const SPARSE_GAP: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(super) struct Crowd {
+    last_update: Time,
+    /// A moving average, by how much sooner than twice [`SPARSE_GAP`] this writer's updates follow each other.
+    density: Duration,
+    pub pause: Duration,
+}
+
+impl Crowd {
+    pub fn note_update(&mut self, now: Time, turns_a_second: u32, queueing: Duration) {
+        let gap = now.saturating_sub(std::mem::replace(&mut self.last_update, now));
+        self.density = (self.density * 7 + (2 * SPARSE_GAP).saturating_sub(gap)) / 8;
+        let excess = turns_a_second.saturating_sub(quorum::trial!("QW_SPARE", TURNS_TO_SPARE as u64) as u32);
+        let pause = (PAUSE_PER_TURN * excess)
+            .max(queueing.saturating_sub(UNQUEUED_DUTY) / 4 * u32::from(turns_a_second > 500))
+            .min(Duration::from_micros(quorum::trial!("QW_CROWD", 3000)));
+        self.pause = if self.density > SPARSE_GAP { pause } else { Duration::ZERO };
+    }
+}
+
+impl Writer {
+    pub(super) fn pause_for_crowd(&self) -> Duration {
+        if self.link.now < self.crowd.last_update + 2 * SPARSE_GAP {
+            self.crowd.pause
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    pub(super) fn is_in_crowd(&self) -> bool {
+        !self.pause_for_crowd().is_zero()
+    }
+
+    /// How long a revocation may wait for an update's packet, at each of its two steps. With `None` it goes at once, and
+    /// takes no round trip for a voucher.
+    pub(super) fn hold(&self) -> Option<Duration> {
+        let shares_packets = self.updates.is_brisk(self.link.now) || self.is_in_crowd();
+        shares_packets
+            .then(|| super::LONGEST_HOLD.max(self.pause_for_crowd() * quorum::trial!("QW_HOLDX", 3) as u32))
+    }
+
+    /// Whether a stream that falls silent is worth probing within milliseconds. In a crowd the probes would outnumber
+    /// the updates, and while a fourth replica answers no update waits for that stream.
+    pub fn needs_every_stream(&self) -> bool {
+        let (peers, now) = (&self.link.peers, self.link.now);
+        let answering = replicas().filter(|one| peers.takes_updates(*one, now) && !peers.is_quiet(*one, now));
+        !self.is_in_crowd() || answering.count() <= MAJORITY
+    }
+}
