@@ -66,9 +66,7 @@ impl Crew {
         let (mut crews, cores) = (CREWS.lock(), thread::available_parallelism()?.get());
         crews.retain(|crew| crew.strong_count() > 0);
         let least_busy = crews.iter().min_by_key(|crew| crew.strong_count()).and_then(Weak::upgrade);
-        if let Some(crew) =
-            least_busy.filter(|_| crews.len() >= cores.min(quorum::trial!("QW_CREWS", 999) as usize))
-        {
+        if let Some(crew) = least_busy.filter(|_| crews.len() >= cores) {
             return Ok(crew);
         }
         let crew = Arc::new(Self::start((cores / 4).clamp(1, MAX_READERS))?);

@@ -8,8 +8,10 @@ use rustc_hash::FxHashMap;
 
 use super::Replica;
 
-/// Four of an idle node's pings. A node that starts or stops reaches or leaves all five well within this.
+/// Twenty of the first node's pings. A node that starts or stops reaches or leaves all five well within this.
 const SETTLED_AFTER: Duration = Duration::from_secs(1);
+/// A quiet added node pings each replica only once a second.
+const ADDED_NODE_SETTLED_AFTER: Duration = Duration::from_secs(3);
 /// A node's rate is counted over at least this long.
 const RATE_WINDOW: Duration = Duration::from_secs(2);
 
@@ -25,24 +27,29 @@ struct Contact {
     name: Option<String>,
     /// The first and the last of its latest unbroken run of pings.
     pings: Option<(Time, Time)>,
+    settled_after: Duration,
     /// When the window began, and its count of saved updates then.
     window: Option<(Time, u64)>,
     updates_a_second: u64,
 }
 
 impl Contact {
-    fn hear(&mut self, now: Time) {
+    fn hear(&mut self, now: Time, node: NodeId) {
+        let needed = if node == NodeId::FIRST { SETTLED_AFTER } else { ADDED_NODE_SETTLED_AFTER };
+        self.settled_after = self.settled_after.max(needed);
         self.pings = Some((self.unbroken(now).map_or(now, |(first, _)| first), now));
     }
 
     fn unbroken(&self, now: Time) -> Option<(Time, Time)> {
-        self.pings.filter(|(_, last)| now < *last + SETTLED_AFTER)
+        self.pings.filter(|(_, last)| now < *last + self.settled_after)
     }
 
     fn standing(&self, now: Time) -> NodeContact {
         match self.unbroken(now) {
             None => NodeContact::Absent,
-            Some((first, last)) if now >= first + SETTLED_AFTER && now < last + SETTLED_AFTER / 2 => {
+            Some((first, last))
+                if now >= first + self.settled_after && now < last + self.settled_after / 2 =>
+            {
                 NodeContact::Steady
             }
             Some(_) => NodeContact::Unsettled,
@@ -68,8 +75,8 @@ impl Replica {
     pub fn hear_node(&mut self, now: Time, node: NodeId) {
         let (contact, saved) =
             (self.contacts.by_node.entry(node).or_default(), self.core.census.of(node).updates_saved);
-        self.contacts.any.hear(now);
-        contact.hear(now);
+        self.contacts.any.hear(now, node);
+        contact.hear(now, node);
         let (since, before) = *contact.window.get_or_insert((now, saved));
         if now >= since + RATE_WINDOW {
             contact.updates_a_second =

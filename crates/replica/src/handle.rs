@@ -93,9 +93,7 @@ impl Handle {
         } else {
             drop(running)
         }
-        let brief = now.pop_if(
-            |last| matches!(last, Action::Run(job) if job.is_brief() && quorum::trial!("QW_INPLACE", 1) == 1),
-        );
+        let brief = now.pop_if(|last| matches!(last, Action::Run(job) if job.is_brief()));
         self.0.dispatcher.perform(now);
         if let Some(Action::Run(job)) = brief {
             self.0.dispatcher.perform(self.hand_in(self.run(job)));

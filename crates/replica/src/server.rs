@@ -147,10 +147,7 @@ impl Server {
         let serve = |listener| wire::monitoring::Endpoint::start(listener, move |path| sources.page_at(path));
         let metrics = metrics_listener.map(serve).transpose()?;
 
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .on_thread_park(|| thread::sleep(Duration::from_micros(quorum::trial!("QW_NAP", 0))))
-            .build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = {
             let _inside = runtime.enter();
             TcpListener::from_std(listener)?

@@ -9,8 +9,8 @@ use quorum::{MAJORITY, PING_EVERY, ReplicaSet, Time, replicas};
 
 use super::Writer;
 
-/// Between a quiet writer's pings. A replica takes the node for unsteady if half a second passes between two.
-const USUAL_REST: Duration = Duration::from_millis(200);
+/// Between a quiet writer's pings. Each replica gets one in five, and ends a connection that misses two.
+const REST: Duration = Duration::from_millis(200);
 /// A call that lasts this long, and three times what is usual, may be waiting for a replica that has stopped.
 const LONG_CALL: Duration = Duration::from_millis(5);
 /// Beside so many calls in a second, quick pings and spare streams are a small part of a writer's packets.
@@ -67,7 +67,8 @@ impl Activity {
 }
 
 impl Writer {
-    /// Every added node is. While it is quiet, it hears of events and of replicas' returns up to 250 ms late.
+    /// Every added node is. While it is quiet, it hears the cluster's news up to 200 ms late, and
+    /// one replica's up to a second.
     pub fn be_one_of_many(&mut self) {
         self.activity.standing = Standing::Quiet;
     }
@@ -96,8 +97,6 @@ impl Writer {
     /// A call's own answers show who is there, so a quiet writer pings sooner only if the call lasts. Slow pongs must
     /// not bring more pings.
     pub(super) fn next_ping(&self) -> Time {
-        #[allow(non_snake_case)]
-        let REST = Duration::from_millis(quorum::trial!("QW_REST", USUAL_REST.as_millis() as u64));
         let Activity { pinged_at, heard, rested_at, .. } = self.activity;
         if !self.is_quiet() {
             self.link.peers.next_ping()
@@ -130,7 +129,7 @@ impl Writer {
 
     /// Any one replica has the news, so at rest those that are well take turns.
     fn whom_to_ping(&mut self) -> ReplicaSet {
-        if !self.is_resting() || quorum::trial!("QW_ROTATE", 1) == 0 {
+        if !self.is_resting() {
             return ReplicaSet::ALL;
         }
         let (Activity { heard, last_in_turn, .. }, link) = (&mut self.activity, &self.link);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quorum::{MAJORITY, Time, replicas};
 
-use super::Writer;
+use super::{LONGEST_HOLD, Writer};
 
 /// The replicas have time for so many packets of updates a second.
 const TURNS_TO_SPARE: u32 = 4500;
@@ -15,6 +15,8 @@ const TURNS_TO_SPARE: u32 = 4500;
 const PAUSE_PER_TURN: Duration = Duration::from_nanos(700);
 /// A duty that takes longer than this, beyond the way, has met full cores.
 const UNQUEUED_DUTY: Duration = Duration::from_millis(2);
+/// About a round trip between zones.
+const LONGEST_PAUSE: Duration = Duration::from_millis(3);
 /// Updates that are further apart than this seldom share a packet, so a pause would only delay them.
 const SPARSE_GAP: Duration = Duration::from_millis(20);
 
@@ -23,22 +25,29 @@ pub(super) struct Crowd {
     last_update: Time,
     /// A moving average, by how much sooner than twice [`SPARSE_GAP`] this writer's updates follow each other.
     density: Duration,
-    pub pause: Duration,
-}
-
-impl Crowd {
-    pub fn note_update(&mut self, now: Time, turns_a_second: u32, queueing: Duration) {
-        let gap = now.saturating_sub(std::mem::replace(&mut self.last_update, now));
-        self.density = (self.density * 7 + (2 * SPARSE_GAP).saturating_sub(gap)) / 8;
-        let excess = turns_a_second.saturating_sub(quorum::trial!("QW_SPARE", TURNS_TO_SPARE as u64) as u32);
-        let pause = (PAUSE_PER_TURN * excess)
-            .max(queueing.saturating_sub(UNQUEUED_DUTY) / 4 * u32::from(turns_a_second > 500))
-            .min(Duration::from_micros(quorum::trial!("QW_CROWD", 3000)));
-        self.pause = if self.density > SPARSE_GAP { pause } else { Duration::ZERO };
-    }
+    pause: Duration,
 }
 
 impl Writer {
+    /// To be called for each update.
+    pub(super) fn judge_crowd(&mut self) {
+        let (peers, now) = (&self.link.peers, self.link.now);
+        if !peers.has_company() {
+            return;
+        }
+        let gap = now.saturating_sub(self.crowd.last_update);
+        let density = (self.crowd.density * 7 + (2 * SPARSE_GAP).saturating_sub(gap)) / 8;
+        let for_packets = PAUSE_PER_TURN * peers.turns_a_second().saturating_sub(TURNS_TO_SPARE);
+        // Small machines are full with fewer.
+        let for_queues = self.usual_wait().saturating_sub(peers.round_trip_to_majority() + UNQUEUED_DUTY) / 4;
+        let pause = if density > SPARSE_GAP {
+            for_packets.max(for_queues).min(LONGEST_PAUSE)
+        } else {
+            Duration::ZERO
+        };
+        self.crowd = Crowd { last_update: now, density, pause };
+    }
+
     pub(super) fn pause_for_crowd(&self) -> Duration {
         if self.link.now < self.crowd.last_update + 2 * SPARSE_GAP {
             self.crowd.pause
@@ -55,8 +64,7 @@ impl Writer {
     /// takes no round trip for a voucher.
     pub(super) fn hold(&self) -> Option<Duration> {
         let shares_packets = self.updates.is_brisk(self.link.now) || self.is_in_crowd();
-        shares_packets
-            .then(|| super::LONGEST_HOLD.max(self.pause_for_crowd() * quorum::trial!("QW_HOLDX", 3) as u32))
+        shares_packets.then(|| LONGEST_HOLD.max(self.pause_for_crowd() * 3))
     }
 
     /// Whether a stream that falls silent is worth probing within milliseconds. In a crowd the probes would outnumber

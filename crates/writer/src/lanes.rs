@@ -123,7 +123,7 @@ pub(super) struct Lanes {
     attempts: u64,
     lanes: FxHashMap<ChannelName, Lane>,
     quota: Quota<MAX_PENDING>,
-    pub window: Window,
+    window: Window,
     tips: Tips,
     find_unsettled_at: [Time; REPLICAS],
 }
@@ -195,7 +195,11 @@ impl Lanes {
             }
             Task::Save { save, .. } => {
                 if let Some(queued) = save.hear(link, &mut self.duty_times, from, vector, answer) {
-                    self.window.adapt(queued);
+                    self.window.adapt(
+                        queued,
+                        link.now,
+                        link.peers.has_company().then(|| link.peers.usual_workers()),
+                    );
                 }
                 if goes_well && !save.has_all_answers() && !save.has_passed_trial() {
                     return;
@@ -588,7 +592,7 @@ impl Lanes {
         if matches!(purpose, Purpose::NewStep | Purpose::Tail(_)) {
             self.admission.saved(link.now, channel, &update.step);
         }
-        if channel.node != channel::NodeId::FIRST && quorum::trial!("QW_RECEIPT", 1) == 1 {
+        if link.peers.has_company() {
             self.tips.await_company(link.now);
         }
         self.tips.tell_again(channel);

@@ -227,7 +227,6 @@ impl Writer {
                 ..
             } => {
                 link.peers.of(from).load = load;
-                self.lanes.window.hear_of_company(link.peers.turns_a_second());
                 link.peers.of(from).is_full = !has_room;
                 link.peers.of(from).is_behind = loss.is_some();
                 advice.into_iter().for_each(|advice| self.lanes.admission.hear(from, events.run, *advice));
@@ -353,9 +352,8 @@ impl Writer {
     /// A packet and a flush cost much the same for one update as for ten. The pause follows the updates in flight,
     /// so it is a small part of the wait at any load, and nothing at a light one.
     pub fn pause_after_send(&self) -> Duration {
-        let pause = (PAUSE_PER_CHANNEL * self.lanes.len() as u32)
-            .min(LONGEST_HOLD)
-            .max(self.pause_for_crowd() * quorum::trial!("QW_PAUSE", 1) as u32);
+        let pause =
+            (PAUSE_PER_CHANNEL * self.lanes.len() as u32).min(LONGEST_HOLD).max(self.pause_for_crowd());
         if pause < SHORTEST_PAUSE { Duration::ZERO } else { pause }
     }
 
@@ -458,7 +456,7 @@ impl Writer {
                 self.lanes.admission.note_facts(channel, &facts);
                 let receipt = self.lanes.take_receipt(channel);
                 let set = FactSet { channel, receipt, facts, least_saved: 0, voucher: None };
-                let hold = self.hold().filter(|_| !self.is_in_crowd() || quorum::trial!("QW_VOUCH", 1) == 1);
+                let hold = self.hold();
                 return self.queries.save_facts(&mut self.link, ticket, set, hold);
             }
             Operation::PutValueInReserve { id, bytes } => {
@@ -542,11 +540,7 @@ impl Writer {
         step: Step,
     ) -> Result<(), Error> {
         self.updates.beat(self.link.now);
-        self.crowd.note_update(
-            self.link.now,
-            self.link.peers.turns_a_second(),
-            self.usual_wait().saturating_sub(self.link.peers.round_trip_to_majority()),
-        );
+        self.judge_crowd();
         self.lanes.submit(&mut self.link, ticket, channel, order, step)
     }
 

@@ -26,6 +26,9 @@ const BUSY_SHARE: f32 = 0.2;
 /// Near replicas get the duties that fill this share of their workers. The rest of their cores go to shares.
 const NEAR_SHARE: f32 = 0.4;
 
+/// With fewer turns in a second, the other nodes do too little for this one to change its ways.
+const COMPANY: u32 = 20;
+
 /// A replica is taken to be catching up for this long after the last sign of it. Pongs come twice as often.
 const CATCHING_UP_FOR: Duration = Duration::from_millis(100);
 /// A pong that is this much slower than usual has stood behind a backlog.
@@ -166,6 +169,15 @@ impl Peers {
         let (near, all, needed) = (self.workers(near), self.workers(all), self.needed_workers());
         let room = NEAR_SHARE * all - needed;
         if room > 0.0 { room * near / (needed * (all - near)).max(f32::MIN_POSITIVE) } else { 0.0 }
+    }
+
+    /// Whether several nodes are saving updates.
+    pub fn has_company(&self) -> bool {
+        self.turns_a_second() >= COMPANY
+    }
+
+    pub fn usual_workers(&self) -> u16 {
+        self.median(|peer| peer.load.workers)
     }
 
     pub fn turns_a_second(&self) -> u32 {

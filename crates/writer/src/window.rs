@@ -7,6 +7,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use channel::{ChannelName, Step};
+use quorum::Time;
 
 /// A cost counts an update's HTLCs, and the rest of it takes as long as this many.
 const BASE_COST: usize = 6;
@@ -20,8 +21,9 @@ const STUCK: usize = SIZES;
 /// Each asks again at least 16 times a second.
 const STUCK_PLACES: usize = 1024;
 
-/// With fewer updates of other nodes in a second, a large node is not held back for them.
-const COMPANY: u32 = 20;
+/// A node that saves updates less often than this, for each of a replica's workers, is not what the others wait for.
+const MODEST_GAP: Duration = Duration::from_micros(2500);
+const MODEST_BURST: u32 = 32;
 
 /// What an update takes of the window.
 #[derive(Clone, Copy)]
@@ -86,11 +88,12 @@ struct Line {
 
 pub(super) struct Window {
     lines: [Line; SIZES + 1],
-    /// From 64 to 2,048 updates of two HTLCs, which is 60,000 a second with 34 ms in flight.
+    /// From 64 to 2,048 updates of two HTLCs, which is 60,000 a second with 34 ms in flight. In company, 16 to 256.
     ordinary: Limit,
-    /// Shared equally by the other sizes that have work. It never falls below ten updates of 100 HTLCs.
+    /// Shared equally by the other sizes that have work. Alone, it never falls below ten updates of 100 HTLCs.
     heavy: Limit,
-    has_company: bool,
+    /// When the duties so far would be over at a modest pace.
+    paid_at: Time,
 }
 
 impl Default for Window {
@@ -100,22 +103,14 @@ impl Default for Window {
             ordinary: Limit {
                 cost: 8192,
                 alone: Bounds { least: 512, most: 16_384, tolerated: Duration::from_millis(200) },
-                in_company: Bounds {
-                    least: 8 * quorum::trial!("QW_LEAST", 16) as usize,
-                    most: 2048,
-                    tolerated: Duration::from_micros(quorum::trial!("QW_TOLERATE", 500)),
-                },
+                in_company: Bounds { least: 128, most: 2048, tolerated: Duration::from_micros(500) },
             },
             heavy: Limit {
                 cost: 2048,
                 alone: Bounds { least: 1024, most: 16_384, tolerated: Duration::from_millis(4) },
-                in_company: Bounds {
-                    least: 256,
-                    most: quorum::trial!("QW_HEAVY", 512) as usize,
-                    tolerated: Duration::from_millis(4),
-                },
+                in_company: Bounds { least: 256, most: 512, tolerated: Duration::from_millis(4) },
             },
-            has_company: false,
+            paid_at: Time::ZERO,
         }
     }
 }
@@ -150,15 +145,20 @@ impl Window {
         line.waiting.pop_front().inspect(|(_, place)| line.in_flight += place.cost)
     }
 
-    pub fn hear_of_company(&mut self, turns_a_second: u32) {
-        self.has_company = turns_a_second >= COMPANY && quorum::trial!("QW_WINDOW", 1) == 1;
-    }
-
-    /// To be called for each duty, with what it took beyond the way and the work.
-    pub fn adapt(&mut self, queued: Duration) {
+    /// To be called for each duty, with what it took beyond the way and the work. `shared_workers` are a replica's,
+    /// if other nodes need them too.
+    pub fn adapt(&mut self, queued: Duration, now: Time, shared_workers: Option<u16>) {
+        let is_modest = shared_workers.is_some_and(|workers| {
+            let gap = MODEST_GAP / workers.max(1).into();
+            self.paid_at = (self.paid_at.max(now) + gap).min(now + gap * 2 * MODEST_BURST);
+            self.paid_at <= now + gap * MODEST_BURST
+        });
+        let is_excused = is_modest && queued <= self.ordinary.alone.tolerated;
+        let (blamed, has_company) =
+            (if is_excused { Duration::ZERO } else { queued }, shared_workers.is_some());
         let is_waited_for = |lines: &[Line]| lines.iter().any(|line| !line.waiting.is_empty());
-        self.ordinary.adapt(queued, is_waited_for(&self.lines[..=ORDINARY]), self.has_company);
-        self.heavy.adapt(queued, is_waited_for(&self.lines[1..SIZES]), self.has_company);
+        self.ordinary.adapt(blamed, is_waited_for(&self.lines[..=ORDINARY]), has_company);
+        self.heavy.adapt(queued, is_waited_for(&self.lines[1..SIZES]), has_company);
     }
 
     fn has_room(&self, line: usize) -> bool {
@@ -172,5 +172,20 @@ impl Window {
             }
         };
         self.lines[line].in_flight < limit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_queue_holds_back_only_a_node_that_is_fast_and_in_company() {
+        let places = |a_second: u32, shared_workers| {
+            let (mut window, gap) = (Window::default(), Duration::from_secs(1) / a_second);
+            (0..1000).for_each(|duty| window.adapt(Duration::from_millis(10), gap * duty, shared_workers));
+            (0..).take_while(|_| window.enter(Place::READ)).count()
+        };
+        assert_eq!([places(4000, Some(8)), places(3000, Some(8)), places(4000, None)], [16, 256, 1024]);
     }
 }

@@ -135,26 +135,12 @@ impl Session {
     /// Drops the connections and all that is in flight, and takes over as a new writer.
     pub async fn restart(&self) -> Result<()> {
         let _alone = self.restarting.lock().await;
-        let began = Instant::now();
         self.replace(Link::Connecting);
         while !self.is_over() {
             // Reading the bundle and making keys must not hold up the other nodes' events and answers.
             let config = self.config.clone();
             match spawn_blocking(move || Writer::connect_blocking(&config)).await? {
                 Ok(writer) => {
-                    if std::env::var_os("QW_FORWARD").is_some() {
-                        let htlc = channel::Htlc {
-                            direction: channel::Direction::Offered,
-                            amount_msat: 1_000_000,
-                            payment_hash: channel::Preimage([1; 32]).hash(),
-                            cltv_expiry: 5000,
-                        };
-                        let asked = writer.may_forward(vec![htlc]);
-                        tokio::spawn(async move {
-                            let result = asked.await;
-                            eprintln!("forward {result:?} after {:?}", began.elapsed())
-                        });
-                    }
                     self.replace(Link::Connected(writer));
                     break;
                 }
