@@ -53,7 +53,7 @@ impl Writer {
     }
 
     /// Waits until this writer can do nothing more: [`Error::Fenced`] or [`Error::Stopped`]. An idle writer
-    /// learns that it is fenced about 50 ms after any replica that it reaches does. Cancel-safe.
+    /// learns that it is fenced with its next ping, which is at most 200 ms away. Cancel-safe.
     pub async fn finished(&self) -> Error {
         self.thread.finished().await
     }

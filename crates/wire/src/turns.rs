@@ -19,7 +19,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// A node's pings and closes stand in its backlog too, so that must keep moving.
 const MOST_LOOKS: usize = 12;
 /// A new connection is often a takeover, with two flushes and a look at every update that was in flight.
-const PER_CONNECTION: Duration = Duration::from_millis(25);
+const PER_CONNECTION: Duration = Duration::from_millis(5);
 const CONNECTIONS_AT_ONCE: u32 = 32;
 /// After twice this the caller would give up, and cost another handshake.
 const LONGEST_WAIT_AT_DOOR: Duration = Duration::from_secs(1);
@@ -130,7 +130,7 @@ mod tests {
     #[test]
     fn a_node_that_connects_in_a_loop_delays_only_itself_and_is_soon_forgiven() {
         let (rota, began) = (Rota::new(|| false), Instant::now());
-        let after_a_loop = (0..432).fold(began, |now, _| now + rota.wait_at_door(Member::Node, now));
+        let after_a_loop = (0..2032).fold(began, |now, _| now + rota.wait_at_door(Member::Node, now));
         assert_eq!(after_a_loop - began, Duration::from_secs(10));
         let at_once = (0..1000).map(|_| rota.wait_at_door(Member::Node, after_a_loop));
         assert_eq!(at_once.max(), Some(LONGEST_WAIT_AT_DOOR));
