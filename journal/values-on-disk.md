@@ -55,6 +55,8 @@ What is left is the puts since the last checkpoint, and what the allocator has y
 | One replica's `values/` is deleted, with 636 MiB in it: time to mend | over 150 s, as it fetched once for each tick of a resting replica | 4 s |
 | Reading all values meanwhile, with 10 flipped bits on each replica as well | 20 s, as every page waited for that replica | 9 s, against 3 s with the flipped bits alone and 0.7 s with no damage |
 
+With 6 GB of values, the `rebuild` example's replicas started in 0.6 to 0.9 s with 81 to 103 MiB, against 49 MiB when empty. One that copied them all peaked at 382 MiB. Those stores lay in memory, and the build was a debug one.
+
 ## Missed
 
 The node itself still holds every monitor in memory, twice, because LDK does. So its store stays at 4 GiB, and only the count of nodes and other clients gain.
