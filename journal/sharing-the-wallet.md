@@ -56,3 +56,5 @@ With 500,000 channels, of which 30,000 keep changing, seven takeovers forwarded 
 ## The simulator
 
 Its payments each have one channel, so it tests what keeps nodes apart, and not what they share. Crossing payments, both ends and the wallet's parts have only the chain tests.
+
+Of 8,000 seeds, 2,400 had several nodes, and none of those failed. Nor did any of 4,000 restores, 1,200 of them with several. Two seeds with one node found [a late penalty](bugs/pin-puts-off-the-blind-climb.md) and [a fault of the judge](bugs/judge-heeds-another-births-pong.md).

@@ -8,7 +8,7 @@ use bitcoin::{Amount, FeeRate};
 use crate::plan::block_rates::RECENT_BLOCKS;
 use crate::plan::market::{HIGHEST_BELIEVED, Market, REACH, blind_reach, fee_at, scaled};
 use crate::resolver::claim::{Claim, Recipe, Slot};
-use crate::tracker::deadlines::{LEISURELY, PROMPT};
+use crate::tracker::deadlines::{LEISURELY, PENALTY, PROMPT};
 
 // Premiums over the going rate, in thousandths.
 /// Paying exactly the going rate loses the tie.
@@ -129,7 +129,10 @@ impl Urgency {
         // An estimate for several blocks is expected to miss the first few. A penalty's is for the next.
         let progress = if claim.is_penalty { progress } else { progress * progress };
         let (opening, top) = (opening.to_sat_per_kwu() as f64, top.to_sat_per_kwu() as f64);
-        let steepest = if is_blind { BLIND_STEP } else { STEP }.powf(waited);
+        // A pin may have put off a penalty's first bid, but not its third block.
+        let since_cheat = if claim.is_penalty { i64::from(PENALTY) - blocks_left.max(1) } else { 0 };
+        let steepest =
+            if is_blind { BLIND_STEP.powf(waited.max(since_cheat as f64)) } else { STEP.powf(waited) };
         let factor = (top / opening).powf(progress).clamp(1.0, steepest);
         FeeRate::from_sat_per_kwu((opening * factor).round() as u64)
     }

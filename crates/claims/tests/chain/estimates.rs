@@ -10,6 +10,8 @@ use simchain::{Chain, NodeSettings};
 
 use crate::budgets::{holding, htlc, preimage};
 use crate::cheats::{cheat_with, in_turn, revoked};
+use crate::mempool::{Close, closed, is_taken};
+use crate::rival;
 use crate::world::{World, without_anchors};
 
 fn node(estimate_percent: u32, estimate_lag: u32, block_stats: bool) -> NodeSettings {
@@ -332,4 +334,27 @@ fn closes_that_overflow_small_mempools_do_not_outbid_each_other() {
     }
     assert!(ids.iter().all(|id| world.is_closed(*id)));
     assert!(world.fees_and_anchors().0 < cost_of_closes(300, 40), "{:?}", world.fees_and_anchors());
+}
+
+#[test]
+fn a_blind_penalty_that_a_pin_kept_out_of_its_first_block_is_in_its_third() {
+    let mut world = rival::world();
+    let blind = NodeSettings { block_stats: false, estimate_percent: 0, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, blind));
+    world.set_fees(200, 1);
+    let target = closed(&mut world, Close::Revoked, channel::Direction::Offered, &[1_000_000]).targets[0];
+    let pin = rival::claim(&mut world, &[target], 20_000, 200);
+    world.chain.broadcast(std::slice::from_ref(&pin)).unwrap();
+    world.wait(8_000);
+    assert_eq!(world.chain.mempool_spender(target.outpoint), Some(pin.compute_txid()));
+    world.mine(1);
+    let bluff = rival::claim(&mut world, &[target], 1_000_000, 1);
+    for transaction in [bluff.clone(), rival::withdrawal(&bluff, 1_001_000)] {
+        world.chain.broadcast(&[transaction]).unwrap();
+    }
+    for _ in 0..2 {
+        world.wait(8_000);
+        world.mine(1);
+    }
+    assert!(is_taken(&world, target.outpoint));
 }
