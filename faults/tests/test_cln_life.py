@@ -45,6 +45,13 @@ def test_it_opens_both_ways_announces_forwards_and_closes(cln: Network) -> None:
     require(kinds == ["mutual"] * 2 and 0 <= cln.swept() - due <= 1, f"{kinds} paid {cln.swept()} of {due}")
     require("by force" not in router.log(), "a restart has forced a cooperative close")
 
+    assert cln.mine_until(lambda: not router.channels() + payer.channels(), blocks=150, step=25)
+    router.rpc("stop")
+    require(router.process and router.process.wait(PATIENCE) == 0, "the node does not stop cleanly")
+    router.start()
+    cln.open((payer, router))
+    cln.pay([payer, router], 1_000_000)
+
 
 def test_with_no_majority_channels_wait_and_the_node_answers(cln: Network) -> None:
     payer, router, payee = cln.path

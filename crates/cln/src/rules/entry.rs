@@ -1,6 +1,6 @@
 //! What the journal holds. It must outlive a crash, and cannot live in the cluster, which it may have to prove old.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
@@ -12,7 +12,7 @@ use crate::protocol::peer::BoltId;
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Header {
     /// The channels that the node had at its first start with the connector. `None` until then.
-    pub unguarded: Option<Vec<BoltId>>,
+    pub unguarded: Option<BTreeSet<BoltId>>,
     pub is_recovery_ordered: bool,
     /// The `cltv_expiry_delta` that the last run stated.
     pub delta: Option<u16>,

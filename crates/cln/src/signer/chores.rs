@@ -69,7 +69,7 @@ impl Node {
 
     /// The cluster keeps no deadline for an unguarded channel, and the node none for a preimage that it has missed.
     async fn claim_unguarded(&'static self) -> Result<()> {
-        if self.paid().is_empty() || self.header.lock().unguarded.as_ref().is_none_or(Vec::is_empty) {
+        if self.paid().is_empty() || self.header.lock().unguarded.as_ref().is_none_or(|ids| ids.is_empty()) {
             return Ok(());
         }
         let rpc = self.rpc().await;

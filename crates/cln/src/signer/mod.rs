@@ -29,9 +29,6 @@ use crate::{
     stock::{self, Daemon},
 };
 
-/// `lightningd` has one thread, which is what limits a node.
-const THREADS: usize = 2;
-
 pub fn run() -> Result<()> {
     let mut requests = stock::inherited(3)?;
     let lightningd = requests.try_clone()?;
@@ -48,7 +45,8 @@ pub fn run() -> Result<()> {
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
 
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
+    // Most of the work is passing messages on, and a second thread only adds wake-ups to that.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let path = folder::path(folder::SOCKET);
         _ = std::fs::remove_file(&path);

@@ -139,9 +139,13 @@ impl Node {
             survey.extend(strangers);
             self.recover(&survey, &listing).await?;
         }
-        let unguarded = listing.keys().copied().filter(|id| self.guarded(*id).is_none()).collect();
-        self.edit_header(|header| (header.unguarded, header.is_recovery_ordered) = (Some(unguarded), false))
-            .await;
+        let unguarded: Vec<_> = listing.keys().copied().filter(|id| self.guarded(*id).is_none()).collect();
+        self.edit_header(|header| {
+            // None is dropped, or a start on an old database would make the newest look wrong.
+            header.unguarded.get_or_insert_default().extend(unguarded);
+            header.is_recovery_ordered = false;
+        })
+        .await;
 
         self.note_earned(&survey, &listing);
         self.drop_finished(&mut survey, &listing).await;

@@ -53,6 +53,7 @@ fn main() -> Result<()> {
         losses::a_forward_that_cannot_be_defended_is_declined_in_its_turn,
         old_state::a_backup_that_lacks_only_a_preimage_neither_refunds_nor_forwards,
         old_state::a_database_that_lacks_anything_resumes_no_channel,
+        old_state::an_unguarded_channel_is_known_after_a_start_without_it,
         old_state::a_recovery_collects_what_the_backup_has_missed,
         old_state::the_journal_proves_a_cluster_old,
         old_state::a_peer_proves_a_cluster_old,

@@ -56,6 +56,14 @@ pub fn a_database_that_lacks_anything_resumes_no_channel(node: &mut Node) -> Res
     node.refuses_to_start("the database lacks the newest commitment")
 }
 
+pub fn an_unguarded_channel_is_known_after_a_start_without_it(node: &mut Node) -> Result<()> {
+    let (without, _, with) = (node.backup()?.database, node.add_unguarded()?, node.backup()?.database);
+    [&with, &without, &with].into_iter().try_for_each(|database| {
+        *node.database.lock() = database.clone();
+        node.start()
+    })
+}
+
 pub fn a_recovery_collects_what_the_backup_has_missed(node: &mut Node) -> Result<()> {
     let [up, down] = node.start_with()?;
     node.kill();
