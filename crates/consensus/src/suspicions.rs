@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use channel::{ChannelName, NodeId};
-use quorum::{Answer, Channel, Event, MAX_PROOFS, Proof, Proven, Refusal, Time, Verdict};
+use quorum::{Answer, Channel, Event, MAX_PROOFS, PROOF_WAIT, Proof, Proven, Refusal, Time, Verdict};
 
 use super::{
     core::Core,
@@ -28,6 +28,8 @@ pub(super) struct Suspicions {
     open: BTreeMap<ChannelName, Suspicion>,
     /// The nodes of which one has come to nothing.
     discredited_until: BTreeMap<NodeId, Time>,
+    /// Until then no discredit counts. A store that has just rejoined may be an old image, which honest proofs find lagging.
+    wary_until: Time,
 }
 
 struct Suspicion {
@@ -64,7 +66,8 @@ impl Suspicions {
 
 /// Whether this replica gives no vote on any freeze of that node's for now.
 pub(super) fn holds_closes(core: &Core, node: NodeId) -> bool {
-    core.suspicions.open.iter().any(|(id, one)| one.holds == Holds::EveryNode || id.node == node)
+    let is_wary = core.now < core.suspicions.wary_until;
+    core.suspicions.open.iter().any(|(id, one)| is_wary || one.holds == Holds::EveryNode || id.node == node)
         || !core.census.unexplained.is_empty()
 }
 
@@ -113,11 +116,15 @@ fn weigh(core: &mut Core, proof: &Proof) -> Option<Verdict> {
 
 /// Drops the suspicions that catching up has answered, and looks into those that are due.
 pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
+    let is_new = core.census.all.channels() == 0 && core.suspicions.open.is_empty();
+    if !core.trusted.every_channel() && !is_new {
+        core.suspicions.wary_until = core.now + PROOF_WAIT;
+    }
     // A proof that came in a peer's record counts like any other.
     if let Some(&id) = core.census.unexplained.first() {
         core.suspicions.raise(id, core.record(id).proven, core.now);
     }
-    let Core { suspicions: Suspicions { open: all, discredited_until }, image, now, .. } = core;
+    let Core { suspicions: Suspicions { open: all, discredited_until, .. }, image, now, .. } = core;
     let is_answered = |id: &ChannelName, suspicion: &mut Suspicion| {
         matches!(suspicion.stage, Stage::Due(_))
             && image.channels.get(id).is_some_and(|record| record.reaches(suspicion.proven))

@@ -274,6 +274,41 @@ fn a_node_whose_suspicion_came_to_nothing_holds_only_its_own_closes_for_a_while(
 }
 
 #[test]
+fn after_images_of_different_ages_a_true_proof_holds_every_nodes_closes() {
+    let revoke = |bench: &mut Bench| {
+        let step = bench.next_step(P, 0);
+        let (number, secret) = bench.save(1, P, step).unwrap().secret.unwrap();
+        bench.wait(500);
+        Request::Prove(vec![Proof::Secret { channel: P, revocation: channel::Revocation { number, secret } }])
+    };
+    let show = |bench: &mut Bench, proof: Request| {
+        let message = Message { id: 0, head: Head { node: Some(PARIS), ..HEAD }, body: Body::Request(proof) };
+        for replica in bench.replicas.iter_mut().flatten() {
+            replica.receive(bench.now, Address::Client(1), message.clone());
+        }
+    };
+    let mut bench = two_nodes();
+    bench.wait(500);
+    let mut images = bench.disks.clone();
+    let in_newer_images = revoke(&mut bench);
+    images[3..].clone_from_slice(&bench.disks[3..]);
+    let lost = revoke(&mut bench);
+    bench.advance(0, A, 0);
+    bench.silence_writers();
+    replicas().zip(images).for_each(|(index, image)| bench.restore(index, image));
+    show(&mut bench, in_newer_images);
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    let unaware = bench.writer_of(NodeId::FIRST).unwrap();
+    bench.wait(500);
+
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |request| matches!(request, Request::Look { have, .. } if have.summary.id == P))
+    });
+    show(&mut bench, lost);
+    assert_eq!(bench.close(unaware, A).ok(), None, "it froze at a revoked commitment");
+}
+
+#[test]
 fn one_nodes_proof_of_a_loss_stops_every_node_and_shows_the_others_no_channel() {
     let mut bench = two_nodes();
     bench.wait(500);
