@@ -378,6 +378,30 @@ fn a_replica_that_has_lost_the_bytes_of_every_value_holds_up_a_read_once_and_cop
     assert_eq!(bench.disks[1].values.len(), 200);
 }
 
+#[test]
+fn a_value_that_is_damaged_everywhere_keeps_no_other_node_from_its_own() {
+    let mut bench = Bench::new();
+    let paris = writer_of(&mut bench, PARIS);
+    [0, paris].into_iter().for_each(|writer| put(&mut bench, writer, 1, b"saved").unwrap());
+    damage(&mut bench, &[0, 1, 2, 3, 4], 1);
+    for replica in 0..3 {
+        bench.restore(replica, Disk::default());
+        bench.wait(10_000);
+    }
+    let read = bench.run(paris, Operation::ReadValues).map(drop);
+    open_bug::expect_failure!("lost-value-holds-every-rejoin", read, right: Ok(()), today: Err(Error::Refused(Refusal::NoMajority)));
+}
+
+#[test]
+fn nodes_within_their_quotas_cannot_fill_a_disk() {
+    let percent_taken = |nodes, room: u64| {
+        (1..=nodes).fold(0, |taken, so_far| taken + quorum::ValueQuota::of_one(so_far, room, taken).0) * 100
+            / room
+    };
+    let taken = [percent_taken(2, 4 << 30), percent_taken(4, 400 << 30)];
+    open_bug::expect_failure!("quotas-of-values-exceed-the-disk", taken, right: [..100, ..100], today: [150, 104]);
+}
+
 const PARIS: NodeId = NodeId(0x9a);
 const ROME: NodeId = NodeId(0x9b);
 
