@@ -11,8 +11,10 @@ import pytest
 import quorumwatch
 
 from faults.rig.backups import Ruin
+from faults.rig.bolt3 import OUT, Htlc
+from faults.rig.both_ends import BothEnds
 from faults.rig.channel import Channel
-from faults.rig.cluster import ALL, PROGRAM, Cluster
+from faults.rig.cluster import ALL, PROGRAM, SWEEP, Cluster
 from faults.rig.events import Listener
 from faults.rig.restores import back_up_all, restore_all
 from faults.rig.scenes import channels, cheat, cheatable
@@ -144,6 +146,25 @@ def test_recover_gets_every_nodes_money_back(cluster: Cluster) -> None:
     ruin.recover("--backup", offsite, "--node", "nice")
     ruin.require_swept(balances)
     ruin.finish(*opened)
+
+
+def test_recover_sweeps_a_channel_between_two_nodes_once_the_cluster_is_lost(cluster: Cluster) -> None:
+    paris = cluster.add_node("paris")
+    between, outside = BothEnds(cluster, paris), Channel(paris)
+    offsite = cluster.folder / "offsite"
+    cluster.must("backup", "save", offsite)
+    cluster.must("backup", "save", offsite, "--node", "paris")
+    between.update(3_000_000, [Htlc(OUT, 500_000, cluster.chain.height + 100)])
+    cluster.command("recover", "--replica", cluster.bundle(0), "--backup", offsite, "--yes", "--leave-open")
+    require(not cluster.chain.waiting(between.funding), "a channel of a cluster that serves is closed")
+
+    ruin = Ruin(cluster)
+    ruin.recover("--backup", offsite, "--leave-open")
+    require(cluster.offers_claim(between.funding, 40), "each end waits for the other to close")
+    ruin.require_swept([between.funding])
+    swept = ruin.chain.spent[between.funding].paid_to(SWEEP)
+    require(swept > between.sat - 10_000, f"only {swept} sat came back")
+    ruin.finish(outside)
 
 
 def test_restored_stores_sweep_an_added_nodes_channel_that_they_never_knew(cluster: Cluster) -> None:

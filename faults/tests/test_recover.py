@@ -1,4 +1,4 @@
-"""`recover` gets our money out of a lost cluster, and never spends a funding output."""
+"""`recover` gets our money out of a lost cluster, and never publishes a commitment."""
 
 import os
 import random

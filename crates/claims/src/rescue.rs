@@ -16,6 +16,7 @@ use crate::alarm::{self, Alarm};
 use crate::gossip::Gossip;
 use crate::resolver::case::Case;
 use crate::tracker::identify::{Kind, Role};
+use crate::tracker::index::params;
 use crate::{Command, Effects, Engine, Heartbeat, Milestone, Report};
 
 /// The last claim is this deep before the work counts as done.
@@ -26,6 +27,7 @@ pub struct Rescue {
     signer: Arc<Signer>,
     by_hash: BTreeSet<(PaymentHash, ChannelName)>,
     confirmed: BTreeMap<Txid, Confirmed>,
+    may_sweep_own_channels: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -71,7 +73,8 @@ impl Rescue {
             by_hash.extend(htlcs.map(|htlc| (htlc.payment_hash, record.id)));
             engine.changed(Arc::new(record));
         }
-        let mut rescue = Self { engine, signer, by_hash, confirmed: BTreeMap::new() };
+        let mut rescue =
+            Self { engine, signer, by_hash, confirmed: BTreeMap::new(), may_sweep_own_channels: false };
         preimages.into_iter().for_each(|preimage| rescue.learn(preimage));
         rescue
     }
@@ -79,6 +82,17 @@ impl Rescue {
     /// Also sweeps what pays this added node on channels that no record has. It must come before the first tick.
     pub fn watch_for(&mut self, node: NodeId) {
         self.engine.strays.watch_for(node);
+    }
+
+    /// Also sweeps each channel of which it has both ends. That would close it under a cluster that serves.
+    pub fn sweep_own_channels(&mut self) {
+        self.may_sweep_own_channels = true;
+    }
+
+    /// One end of each.
+    fn own_channels(&self) -> impl Iterator<Item = ChannelName> {
+        let ids = self.engine.channels.index.records_from(ChannelName::MIN).map(|record| record.id);
+        ids.filter(|id| self.engine.other_end(*id).is_some_and(|other| *id < other.id))
     }
 
     /// The one that its tasks must be run with.
@@ -90,6 +104,10 @@ impl Rescue {
     pub fn tick(&mut self, now: Time, reports: impl IntoIterator<Item = Report>) -> Effects {
         reports.into_iter().for_each(|report| self.engine.finished(now, report));
         self.engine.tick(now);
+        if self.awaits_own_channels() && self.knows_chain() {
+            self.engine.sweeps_own_channels = true;
+            Vec::from_iter(self.own_channels()).into_iter().for_each(|id| self.engine.refresh(id));
+        }
         for command in std::mem::take(&mut self.engine.effects.commands) {
             self.obey(now, command);
         }
@@ -109,10 +127,27 @@ impl Rescue {
         Effects { commands: Vec::new(), tasks, milestones }
     }
 
+    fn awaits_own_channels(&self) -> bool {
+        self.may_sweep_own_channels && !self.engine.sweeps_own_channels
+    }
+
+    fn knows_chain(&self) -> bool {
+        let engine = &self.engine;
+        engine.knows_open_channels() && engine.channels.knows_every_close() && engine.wallet.is_ready()
+    }
+
+    /// What the sweep of that channel's funding output has paid us, and its fee.
+    fn swept_whole(&self, id: ChannelName) -> Option<(u64, u64)> {
+        let Engine { channels, sweep_script, .. } = &self.engine;
+        let [paid] = channels.cases.get(&id)?.spend.transaction.output.as_slice() else { return None };
+        let fee_sat = params(channels.index.get(id)?)?.funding.value_sat.checked_sub(paid.value.to_sat())?;
+        (paid.script_pubkey == *sweep_script).then_some((paid.value.to_sat(), fee_sat))
+    }
+
     /// `None` until a fit node has answered for every channel and every payment key.
     pub fn progress(&self) -> Option<Progress> {
-        let engine @ Engine { channels, strays, pending, wallet, .. } = &self.engine;
-        if !(engine.knows_open_channels() && channels.knows_every_close() && wallet.is_ready()) {
+        let engine @ Engine { channels, strays, pending, .. } = &self.engine;
+        if !self.knows_chain() || self.awaits_own_channels() {
             return None;
         }
         let (height, cases) = (engine.tracker.height(), || channels.cases.values());
@@ -120,6 +155,9 @@ impl Rescue {
             cases().map(|case| case.spend.height).chain(self.confirmed.values().map(|claim| claim.height));
         let strays =
             strays.waiting().filter(|outpoint| channels.watched.channels(*outpoint).next().is_none());
+        let (swept_sat, fees_sat) = (self.own_channels().filter_map(|id| self.swept_whole(id)))
+            .chain(self.confirmed.values().map(|claim| (claim.swept_sat, claim.fee_sat.unwrap_or(0))))
+            .fold((0, 0), |sums, (swept_sat, fee_sat)| (sums.0 + swept_sat, sums.1 + fee_sat));
         Some(Progress {
             height,
             open: channels.index.len() - cases().len(),
@@ -129,8 +167,8 @@ impl Rescue {
             claims: pending.count_owed() + cases().filter(|case| case.waiting).count() + strays.count(),
             negligible_claims: pending.of_channels().filter(|entry| entry.is_negligible()).count(),
             blocks_to_wait: heights.max().map_or(0, |last| (last + FINAL_DEPTH - 1).saturating_sub(height)),
-            swept_sat: self.confirmed.values().map(|claim| claim.swept_sat).sum(),
-            fees_sat: self.confirmed.values().filter_map(|claim| claim.fee_sat).sum(),
+            swept_sat,
+            fees_sat,
         })
     }
 

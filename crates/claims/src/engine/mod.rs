@@ -57,6 +57,8 @@ pub struct Engine {
     pub(crate) is_cluster_behind: bool,
     /// Whether fee coins are made ready for closes from our side.
     pub(crate) keeps_reserve: bool,
+    /// Whether it takes the funding outputs of channels between our own nodes, as only a rescue may.
+    pub(crate) sweeps_own_channels: bool,
     reporter: Reporter,
     /// By token, which is also the order in which they began.
     looks: BTreeMap<u64, Look>,
@@ -113,6 +115,7 @@ impl Engine {
             chronicle: Chronicle::default(),
             is_cluster_behind: false,
             keeps_reserve: true,
+            sweeps_own_channels: false,
             reporter: Reporter::default(),
             looks: BTreeMap::new(),
             next_token: 0,

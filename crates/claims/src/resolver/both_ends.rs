@@ -2,17 +2,21 @@
 
 use std::sync::Arc;
 
+use bitcoin::Amount;
 use channel::{ChannelName, tx};
 use quorum::Channel;
+use signer::onchain::{Basis, Lock, Swept};
 
 use crate::broadcaster::survey::Sighting;
 use crate::engine::Engine;
+use crate::resolver::budget::Stake;
+use crate::resolver::claim::{Claim, Key, Keys, Recipe};
 use crate::tracker::deadlines::PROMPT;
 use crate::tracker::index::params;
 
 impl Engine {
     /// A peer that only names another channel's funding output lacks its keys.
-    pub(super) fn other_end(&self, id: ChannelName) -> Option<&Arc<Channel>> {
+    pub(crate) fn other_end(&self, id: ChannelName) -> Option<&Arc<Channel>> {
         let index = &self.channels.index;
         let ours = params(index.get(id)?)?;
         let others = index.funded_by(tx::funding_outpoint(ours)).filter(|other| *other != id);
@@ -22,6 +26,19 @@ impl Engine {
                     == (ours.funding, &ours.counterparty, &ours.holder)
             })
         })
+    }
+
+    /// With the stores lost neither end may publish a commitment, so each would wait for the other for ever.
+    pub(super) fn funding_sweep(&self, record: &Channel) -> Option<Claim> {
+        let (id, params) = (record.id, params(record).filter(|_| self.sweeps_own_channels)?);
+        let other = self.other_end(id).filter(|other| id < other.id && !self.lacks_funding_output(id))?;
+        let (outpoint, value) = (tx::funding_outpoint(params), Amount::from_sat(params.funding.value_sat));
+        let (swept, mut stake) = (Swept { outpoint, value, lock: Lock::Funding }, Stake::NONE);
+        stake.add_balance(value);
+        let keys = Keys::BothEnds([id, other.id], params.clone());
+        let recipe = Recipe::Sweep { keys, basis: Basis::Unknown, inputs: vec![swept] };
+        let deadline = self.tracker.height() + PROMPT;
+        Claim::sweep(Key::of_batch(id, swept), recipe, &self.sweep_script, stake, deadline)
     }
 
     /// Leaves the HTLCs that a sibling is claiming by preimage to it, for a few blocks.

@@ -52,6 +52,8 @@ pub(crate) enum Keys {
     Channel(ChannelName, Arc<ChannelParams>),
     /// Nothing else is known of the channel.
     Payment(PaymentKey),
+    /// The parameters are the first end's.
+    BothEnds([ChannelName; 2], Arc<ChannelParams>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -305,6 +307,9 @@ impl Claim {
             }
             Recipe::Sweep { keys: Keys::Channel(channel, params), basis, inputs } => {
                 vec![signer.sign_sweep((*channel, params), *basis, inputs, payment.fee)?]
+            }
+            Recipe::Sweep { keys: Keys::BothEnds(ends, params), .. } => {
+                vec![signer.sign_funding_sweep(*ends, params, payment.fee)?]
             }
             Recipe::Split { coins, pieces } => {
                 let payment = Payment { fee: payment.fee, coins: coins.clone() };

@@ -39,7 +39,7 @@ impl Engine {
             self.assess_case(&record)
         } else {
             self.watch_deadlines(&record);
-            Some(self.commitment_claim(&record).into_iter().collect())
+            Some(self.commitment_claim(&record).or_else(|| self.funding_sweep(&record)).into_iter().collect())
         };
         self.count_obligations(id);
         let has_penalty = claims.iter().flatten().any(|claim| claim.is_penalty);

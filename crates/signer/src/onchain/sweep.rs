@@ -5,7 +5,7 @@ use bitcoin::{
     secp256k1::SecretKey, sighash::SighashCache,
 };
 use channel::{
-    ChannelName, ChannelParams, Invalid, PastHtlc, Point, Preimage, Secret, Side,
+    ChannelName, ChannelParams, Invalid, PastHtlc, Point, Preimage, Secret, Side, curve,
     tx::{self, Scripts},
 };
 
@@ -45,6 +45,8 @@ pub enum Lock {
     ToLocal,
     /// Claimed by revocation if the basis allows, else by this preimage, else by timeout.
     Htlc(PastHtlc, Option<Preimage>),
+    /// The funding output of a channel between two of our nodes.
+    Funding,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +64,7 @@ impl Lock {
             Self::ToRemote => 38,
             Self::ToLocal => 2 + 79,
             Self::Htlc(..) => 34 + 144,
+            Self::Funding => 1 + SIGNATURE_WEIGHT + 72,
         };
         Weight::from_wu(INPUT_WEIGHT + 1 + SIGNATURE_WEIGHT + rest)
     }
@@ -135,6 +138,23 @@ impl Signer {
         let mut sweep = empty_transaction();
         sweep.input.extend(inputs.iter().map(|swept| input(swept.outpoint, ONE_CONFIRMATION)));
         self.finish_sweep(sweep, inputs, vec![self.open_balance(key); inputs.len()], fee)
+    }
+
+    /// Moves a whole channel between two of our nodes to the sweep address. No state is involved, so none can be revoked.
+    pub fn sign_funding_sweep(
+        &self,
+        holder_and_counterparty: [ChannelName; 2],
+        params: &ChannelParams,
+        fee: Amount,
+    ) -> Result<Transaction, ClaimError> {
+        let mut sweep = empty_transaction();
+        sweep.input.push(input(tx::funding_outpoint(params), Sequence::ENABLE_RBF_NO_LOCKTIME));
+        sweep.output.push(remainder(Amount::from_sat(params.funding.value_sat), fee, self.payout_script())?);
+        let sighash = tx::funding_sighash(params, &sweep);
+        let [ours, theirs] =
+            holder_and_counterparty.map(|end| curve::sign(&sighash, &self.secrets(end).funding));
+        sweep.input[0].witness = tx::funding_witness(params, &ours, &theirs).ok_or(ClaimError::NoPath)?;
+        Ok(sweep)
     }
 
     fn open_balance(&self, key: PaymentKey) -> Opening {

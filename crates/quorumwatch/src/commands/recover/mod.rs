@@ -92,7 +92,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         output::note(format!("warning: the Bitcoin node is unfit, so the list may be wrong: {cause}"));
     }
     open::list(&remains, &patient)?;
-    if let Err(obstacle) = runtime.block_on(wallet::ensure_no_cluster(&args.bundle)) {
+    let no_cluster = runtime.block_on(wallet::ensure_no_cluster(&args.bundle));
+    if let Err(obstacle) = &no_cluster {
         output::note(format!("warning: {obstacle:#}."));
     }
     let added_nodes = added_nodes(&remains, &args.node, &client.bundle)?;
@@ -116,6 +117,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     let mut rescue = Rescue::new(remains.signer, remains.records.into_values(), &ids);
     added_nodes.into_iter().for_each(|node| rescue.watch_for(node));
+    if no_cluster.is_ok() {
+        rescue.sweep_own_channels();
+    }
     let is_done = |progress: &Progress| {
         let awaits_others = !args.leave_open && progress.open + progress.negligible_claims > 0;
         progress.claims == 0 && progress.blocks_to_wait == 0 && !awaits_others

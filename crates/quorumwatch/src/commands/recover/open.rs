@@ -42,6 +42,12 @@ pub fn list(remains: &Remains, node: &dyn Node) -> anyhow::Result<()> {
     });
     output::print(table(["CHANNEL", "FUNDING", "CAPACITY", "HTLC EXPIRY", "PEER"], &[2, 3], rows))?;
     say!("\nAsk the peers to force-close the {} above.", count(open.len() as u64, "channel"))?;
+    let own_keys: HashSet<_> = open.iter().map(|(_, state)| state.params.holder.keys).collect();
+    if open.iter().any(|(_, state)| own_keys.contains(&state.params.counterparty.keys)) {
+        say!(
+            "One that is listed for two of your nodes needs no close. It is swept whole, unless a cluster serves."
+        )?;
+    }
     Ok(())
 }
 

@@ -24,7 +24,7 @@ const MAX_UNASKED_FEE_PERCENT: u64 = 1;
 const DIAL_PATIENCE: Duration = Duration::from_secs(5);
 
 pub fn empty(args: &Args, signer: &Signer, node: &dyn Node, runtime: &Runtime) -> anyhow::Result<()> {
-    runtime.block_on(ensure_no_cluster(&args.bundle))?;
+    runtime.block_on(ensure_unneeded(&args.bundle))?;
     let (coins, asked) = (scan(node, signer)?, args.feerate.map(FeeRate::from_sat_per_vb_u32));
     let withdrawal = Withdrawal::plan(node, signer, &coins, Amount::ZERO, FeeRate::MAX, asked)?;
     output::print(describe(&withdrawal, &args.bundle.load()?.cluster.sweep_address))?;
@@ -40,12 +40,19 @@ pub fn empty(args: &Args, signer: &Signer, node: &dyn Node, runtime: &Runtime) -
     );
     ensure!(args.yes || is_confirmed("Type yes to send this.")?, "it was not confirmed");
     // The answer may have taken hours.
-    runtime.block_on(ensure_no_cluster(&args.bundle))?;
+    runtime.block_on(ensure_unneeded(&args.bundle))?;
     send(&withdrawal, signer, node)
 }
 
-/// Every birth of a seed has the same wallet, so a cluster of any birth counts.
-pub async fn ensure_no_cluster(bundle: &Bundle) -> anyhow::Result<()> {
+async fn ensure_unneeded(bundle: &Bundle) -> anyhow::Result<()> {
+    let is_claiming = ensure_no_cluster(bundle).await?.iter().any(|status| status.chain.claims_pending > 0);
+    ensure!(!is_claiming, "the replicas still have claims pending");
+    Ok(())
+}
+
+/// Returns the statuses of the replicas that still salvage. Every birth of a seed has the same wallet, so a cluster of
+/// any birth counts.
+pub async fn ensure_no_cluster(bundle: &Bundle) -> anyhow::Result<Vec<Status>> {
     let (config, operator) = bundle.connect().await.context("cannot ask whether a cluster serves")?;
     let statuses = operator.status().await;
     // One that is paused, or that refuses an old bundle's certificate, tells nothing but still listens.
@@ -65,9 +72,7 @@ pub async fn ensure_no_cluster(bundle: &Bundle) -> anyhow::Result<()> {
             named("replica", &running)
         );
     }
-    let is_claiming = statuses.iter().flatten().any(|status| status.chain.claims_pending > 0);
-    ensure!(!is_claiming, "the replicas still have claims pending");
-    Ok(())
+    Ok(statuses.into_iter().flatten().collect())
 }
 
 fn is_lost(status: &Status) -> bool {
