@@ -30,6 +30,9 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [fee-share](fee-share.md) | The node declares its share of a fee, and a channel's limits are fixed at its opening | Histories that need opposite verdicts have the same commitments |
 | [named-votes](named-votes.md) | A full replica's vote names a saved state by its digest | Naming a tail too leaves a channel with no close in the model |
 | [salvage](salvage.md) | A proven loss makes the stores lost, and no command overrides that | Setbacks and `accept-loss` had nine open bugs |
+| [kept-shares](kept-shares.md) | A tail that gives way leaves its shares behind, and three of one attempt prove the update | Without the count, 65 of 200 restores sign a revoked state |
+| [rations](rations.md) | On half-full disks the writer is slow to sign for HTLCs that nothing has paid for | A flood on 48 channels stops with a third of the disk free |
+| [crates](crates.md) | The protocol's types, its two sides and its policy are four crates | The simulator's runs are the same, event for event |
 
 ## Disks
 
@@ -45,6 +48,8 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [durable-witness](durable-witness.md) | A file on a second disk exposes a restored store, even after a reboot | Trusting it after a reboot cuts stalls from 10 to 30% to 0.1%, but one whole image could then publish a revoked state |
 | [static-backup](static-backup.md) | Each node keeps a file of its channels, and payment keys come from 1,000 fixed ones | The earlier backup recovered nothing once five stores were lost |
 | [recover](recover.md) | The claims engine runs with no cluster, and a signer that accepts no certificate | The balances of 1,000 channels came back to the satoshi, less fees |
+| [reserve-room](reserve-room.md) | A full replica logs no more of a channel's states than it has reserved for | 60 closes of grown channels log 0.2 MB, against 8 |
+| [lost-by-record](lost-by-record.md) | A damaged store is lost only for the records that the damage reached | Three different bad blocks had stopped the cluster for good |
 
 ## On chain
 
@@ -61,6 +66,23 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [fee-wallet-ledger](fee-wallet-ledger.md) | Each HTLC has a reservation in the fee wallet, and everything else has only the surplus | A short wallet keeps 96.5% of the optimum on average, against 81% for whole reservations |
 | [price](price.md) | A bid follows the last block, and climbs by the blocks since its first only if that block shows a reason | A timeout pays under 20,000 sat after a long outage, against 4,275,000 |
 | [siblings](siblings.md) | Clusters recognise each other's closes, and each assumes that the others have its backlog | 10,000 closes in two clusters at 1.39 times the least fee, as in one |
+| [held-change](held-change.md) | A transaction that a peer can pin holds only its reservation and the surplus | Of 3,000 sieges of a short wallet none loses a reserved HTLC, against 12 |
+| [mass-cheat-work](mass-cheat-work.md) | Preimages are saved together, and a block ends no turn for a penalty just sent | Signing was only 4% of the CPU. The watchers' own fell by half |
+| [channel-stories](channel-stories.md) | A transaction is ours by its witness, and the tombstone keeps the story | A new sweep address had zeroed a channel's total |
+
+## Many nodes and pools
+
+| file | decision | what settled it |
+| --- | --- | --- |
+| [nodes](nodes.md) | A channel is named by its node, and each node has its own epochs and secret | By argument: ownership needs no stored state |
+| [sharing-time](sharing-time.md) | Nodes take turns, a flood keeps no queue, and busy nodes share packets | Forty nodes cost 1.07 times one node's CPU |
+| [sharing-the-wallet](sharing-the-wallet.md) | Preimages are shared, and each node has its part of the fee wallet | A node that uses up its part stops only its own forwards |
+| [values-on-disk](values-on-disk.md) | Values go in files that a checkpoint writes once | With 6 GB, a replica restarts in a second and takes about 100 MiB |
+| [shipping](shipping.md) | History is copied from file to file | A rebuild runs at hundreds of MB a second, against 37 |
+| [coin-hint](coin-hint.md) | A replica pays fees from a checked list while its node scans | Bitcoin Core runs one scan at a time, for minutes |
+| [moves](moves.md) | Three peers vote a successor in, one move at a time, and a draining replica serves until then | The model broke four simpler designs |
+| [pool](pool.md) | The map follows what each cell has accepted, and can only add replicas | A wrong map stops and deletes nothing |
+| [playing-pools](playing-pools.md) | The player makes faults under the real agents | Nothing that was killed may start before its time |
 
 ## Speed
 
@@ -97,6 +119,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [guards](guards.md) | The idle are pushed out, and each kind of caller has its own share | Under floods the gateway peaked at 241 MiB, against over 6 GiB |
 | [operations](operations.md) | The witness is in `/run`, and the runbook is drilled under load | A rolling restart's longest wait was 20.4 ms |
 | [ldk-recovery](ldk-recovery.md) | A node never resumes an old manager, and a recovery closes every channel | Eight open bugs end, with 1,470 lines fewer |
+| [cln](cln.md) | Core Lightning is guarded by a signer, taps and a plugin | The cluster needed no addition, and a tenth way to lose money turned up |
 
 ## The checks
 
