@@ -42,16 +42,7 @@ def _moves(pool: Pool, delay_ms: float, findings: Findings) -> None:
         findings.holds(Promise.PLACED, _fits(pool, who, who.host), who, "began on a wrong host")
     is_hasty: dict[Process, bool] = {}
     ceased: set[Process] = set()
-    # Those that the placement service had given up before it last went off.
-    given_up: set[int] = set()
-    control_since = pool.control_since
     for line in pool.replay():
-        if line.get("op") == "control_off":
-            silences = pool.silent_since.items()
-            given_up |= {
-                host for host, since in silences if max(since, control_since) + delay_ms <= line["t"]
-            }
-        given_up, control_since = given_up & pool.silent_since.keys(), pool.control_since
         if "event" not in line:
             continue
         who, t = pool.processes[line["process"]], float(line["t"])
@@ -63,7 +54,7 @@ def _moves(pool: Pool, delay_ms: float, findings: Findings) -> None:
             since = pool.silent_since.get(host, t)
             due = max(since, pool.control_since) + delay_ms
             is_early = since + HEARSAY_MS < t < due - HEARSAY_MS and pool.control_since < t
-            is_hasty.setdefault(who, is_early and host not in pool.drained | given_up)
+            is_hasty.setdefault(who, is_early and host not in pool.drained)
         elif line["event"] == "ceased":
             ceased.add(who)
         elif line["event"] in ("joined", "began"):

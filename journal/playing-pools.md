@@ -18,6 +18,6 @@ A cluster's rig gives each caller its own proxy addresses. That fails in a pool,
 
 Both checkers retell a pool's faults for each cell as faults of five replicas, and a move as a kill, a wipe and a start. Every older check then applies unchanged. Each process also gets a timeline in which it reaches nobody while the slot is another's, so a superseded process that broadcasts breaks the promise about minorities.
 
-**A wrong guess.** The first check for an early repair counted the delay from the last `control_on`, always. The second random trace broke it: the placer had rightly given a host up after 10.7 s of silence, recorded the move, and was killed 0.15 s later, before the agent had read it. A host now stays given up once the service has missed it for the whole delay.
+**A wrong guess.** The check for an early repair counts the delay from the last `control_on`. The second random trace broke it: the placer had rightly given a host up after 10.7 s of silence, recorded the move, and was killed 0.15 s later, before the agent had read it. Excusing that in the check was wrong: the trace format says that the delay starts again. Agents now [wait for the placer to look again](bugs/repair-outlasts-a-control-outage.md).
 
 **The least fee changed.** It was what someone who knew every future rate would pay. It is now the earliest blocks with room, as the trace format says. Under rising fees the two differ by 1 sat for each close. Under falling fees the new figure is higher.

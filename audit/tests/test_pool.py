@@ -94,7 +94,7 @@ def a_repair_too_soon_after_control_on(run: Run) -> None:
     run.faults += [{"t": 31_000, "op": "control_off"}, {"t": 35_000, "op": "control_on"}]
 
 
-@breaks()
+@breaks(Promise.PLACED)
 def a_repair_that_was_due_before_control_off(run: Run) -> None:
     run.replaces_host_0()
     run.faults[0]["t"] = 21_000

@@ -18,7 +18,7 @@ pub fn market_rate(evidence: &Evidence, t: f64) -> f64 {
 }
 
 /// For the least, each commitment, most urgent first, goes in the earliest block with room after its request, just
-/// over the going rate. It has one smallest child, unless its own fee is enough.
+/// over the going rate, with one smallest child.
 pub fn paid_and_least(evidence: &Evidence, chain: &Chain, asked: &[Close]) -> (u64, u64) {
     let ledger = &evidence.ledger;
     let windows: FxHashMap<_, _> = asked
@@ -47,11 +47,10 @@ pub fn paid_and_least(evidence: &Evidence, chain: &Chain, asked: &[Close]) -> (u
             }
         }
 
-        let weight_in =
-            |block: usize| tx.weight + if rates[block] < COMMITMENT_SAT_VB { 0 } else { CHILD_WEIGHT };
-        let block = (first..room.len()).find(|block| room[*block] >= weight_in(*block)).unwrap_or(confirmed);
-        room[block] = room[block].saturating_sub(weight_in(block));
-        least += own_fee.max((weight_in(block).div_ceil(4) as f64 * rates[block]) as u64 + 1);
+        let weight = tx.weight + CHILD_WEIGHT;
+        let block = (first..room.len()).find(|block| room[*block] >= weight).unwrap_or(confirmed);
+        room[block] = room[block].saturating_sub(weight);
+        least += own_fee.max((weight.div_ceil(4) as f64 * rates[block]) as u64 + 1);
     }
     (paid, least)
 }

@@ -133,7 +133,7 @@ fn a_repair_must_wait_for_its_delay_which_starts_again_with_the_placement_servic
     decided_before.fault(11_100.0, r#""op": "control_off""#);
     decided_before.fault(15_000.0, r#""op": "control_on""#);
     decided_before.succeeds(16_000.0, HEIR);
-    decided_before.breaks(&[]);
+    decided_before.is_misplaced("not yet given up");
 }
 
 #[test]

@@ -96,7 +96,6 @@ fn is_too_soon(state: &State, who: Process, t: f64) -> bool {
     let number = state.holder(who.cell, who.replica).who.host;
     let host = state.host(number);
     host.drained_at.is_none()
-        && !host.was_given_up
         && host.silent_since.is_some_and(|since| t > since + HEARSAY_MS)
         && state.given_up_at(number).is_some_and(|due| t < due - HEARSAY_MS)
 }

@@ -11,8 +11,6 @@ pub struct Host {
     pub harm: Harm,
     /// Since when it has been stopped, paused or cut off from the placement service.
     pub silent_since: Option<f64>,
-    /// In this silence, the placement service had given it up before it last went off.
-    pub was_given_up: bool,
     pub drained_at: Option<f64>,
 }
 
@@ -88,12 +86,7 @@ impl State {
             }
             Op::Partition { sides, one_way } => (self.sides, self.one_way) = (sides.clone(), *one_way),
             Op::Heal => self.sides.clear(),
-            Op::ControlOff => {
-                let is_due = |host: &u8| self.given_up_at(*host).is_some_and(|due| due <= t);
-                let due = Vec::from_iter(self.hosts.keys().copied().filter(is_due));
-                self.hosts.iter_mut().for_each(|(number, host)| host.was_given_up |= due.contains(number));
-                self.control_since = None;
-            }
+            Op::ControlOff => self.control_since = None,
             Op::ControlOn => _ = self.control_since.get_or_insert(t),
             Op::RestartClient { .. } => return,
             _ => {
@@ -105,7 +98,6 @@ impl State {
         for (number, mut host) in self.hosts.clone() {
             let is_heard = host.harm.life == Life::Running && self.are_linked(number, Party::Control);
             host.silent_since = host.silent_since.or(Some(t)).filter(|_| !is_heard);
-            host.was_given_up &= !is_heard;
             self.hosts.insert(number, host);
         }
     }
