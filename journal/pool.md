@@ -31,7 +31,7 @@ These lost on paper or in a first run, and none was kept as code.
 | The agent's copy of the map | Its folders, one for each generation | A file can be damaged, or disagree with them |
 | Two slots never share a Bitcoin node | The node belongs to the slot | With a node for each host and two in a zone, one standby could replace only one of the zone's two slots |
 | Spreading | Shortest chains of moves from a heavy host to a light one | Direct moves alone stop early, because a host can take only the cells whose seeds it has. The mutant `spread-without-chains` is that design, and fails to grow from 5 hosts to 15 within the test's bounds |
-| Over two hosts silent | The wait is three times as long | Doing nothing leaves three dead hosts unrepaired for ever, though there is room |
+| Over two hosts silent | The usual wait | Doing nothing leaves three dead hosts unrepaired for ever, though there is room. A wait three times as long was built, and broke what `repair_after_s` says |
 
 ## Figures
 

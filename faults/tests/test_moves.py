@@ -7,7 +7,7 @@ import pytest
 from faults.rig.cluster import ALL, NODE, Cluster
 from faults.rig.disks import HUNG_MS, SlowFlushes
 from faults.rig.moves import REFUSED, SUPERSEDED, Host, Load, first_hosts, list_candidates
-from faults.rig.verdict import require
+from faults.rig.verdict import expect_failure, require
 from faults.rig.waiting import until, within
 
 
@@ -202,3 +202,18 @@ def test_a_move_with_no_majority_waits_for_the_operators_word(cluster: Cluster) 
     cluster.wait_until_ready()
     require(old.start().exit_status() == SUPERSEDED, "the old store stays out")
     load.finish(may_fail=True)
+
+
+def test_a_zone_that_reboots_during_a_drain_comes_back_by_itself(cluster: Cluster) -> None:
+    load, hosts = Load(cluster), first_hosts(cluster)
+    new = hosts[0].successor(1)
+    stop_halfway(hosts[0], new)
+    black_out(hosts[2], hosts[3])
+    new.start()
+    until(lambda: (shown := cluster.status())["serving"] or shown["awaiting_replace"], "the verdict")
+    awaited = cluster.status()["awaiting_replace"]
+    if awaited:
+        cluster.must("replace", "0", "--yes")
+    cluster.wait_until_ready()
+    load.finish(may_fail=True)
+    expect_failure("zone-reboot-during-a-move-needs-the-operator", awaited, right=[], today=[0])

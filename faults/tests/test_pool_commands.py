@@ -19,6 +19,8 @@ def test_a_new_cell_takes_nodes_only_once_every_replica_lists_it(cleanup: ExitSt
     pool.offline("pool", "cell", "add")
     for early in (("pool", "bootstrap"), ("bootstrap", "--cell", "cell1")):
         require("do not know of every cell" in pool.command(*early, "--wait", "2").stderr, "born too early")
+    by_path = run("bootstrap", "--dir", pool.home / "cells" / "cell1" / "operator", "--wait", "2")
+    require("do not know of every cell" in by_path.stderr, "born too early from the cell's own folder")
     require("cell0" in pool.offline("node", "add", "alice"), "a node went to the unborn cell")
 
     pool.must("pool", "pause", "--cancel")

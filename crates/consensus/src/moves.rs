@@ -137,6 +137,7 @@ impl Replica {
             replica: self.core.index,
             generation: moves.own.generation,
             tenancy: moves.tenancy,
+            is_trusted: self.trust() == Trust::Trusted,
             is_draining: moves.is_draining(),
             ready: stances().filter(|(_, stance)| stance.is_ready).map(|(slot, _)| slot).collect(),
             placements: std::array::from_fn(|slot| moves.roster.placement(slot as u8).clone()),

@@ -183,8 +183,14 @@ impl Layout {
         self.controls.iter().map(|control| at(&control.address, control.port.get())).collect()
     }
 
+    /// Agents report too seldom for less than 2 s to mean anything.
     pub(crate) fn repair_after(&self) -> Duration {
-        Duration::from_secs_f64(self.repair_after_s)
+        Duration::from_secs_f64(self.repair_after_s.max(2.0))
+    }
+
+    /// Four or five of an agent's reports. All the hosts of a zone that fails are silent before the first is lost.
+    pub fn silent_after(&self) -> Duration {
+        (self.repair_after() * 2 / 3).min(Duration::from_secs(4))
     }
 
     pub(crate) fn keep_old_stores(&self) -> Duration {

@@ -76,6 +76,7 @@ pub enum Wait {
     HostSilent,
     NoRoom,
     UnknownHost,
+    OtherSuccessor,
 }
 
 impl fmt::Display for Wait {
@@ -87,6 +88,7 @@ impl fmt::Display for Wait {
             Self::HostSilent => "the agent of the host that it should leave is silent",
             Self::NoRoom => "no standby in the zone has room; run `pool renew`, or add a host",
             Self::UnknownHost => "a replica runs on a host that the placer's pool.toml lacks",
+            Self::OtherSuccessor => "another successor waits for its peers' votes, or for `admit`",
         })
     }
 }
@@ -110,6 +112,8 @@ pub struct Report {
     /// By cell.
     pub replicas: BTreeMap<Name, Running>,
     pub old_stores: usize,
+    /// By cell, how many successors in a row have been refused there.
+    pub refusals: BTreeMap<Name, u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -33,6 +33,8 @@ pub(crate) struct Holder<'a> {
     pub generation: u64,
     pub running: Option<&'a Running>,
     pub is_ready: bool,
+    /// It can vote for a successor and be copied from, which needs no Bitcoin node.
+    pub is_trusted: bool,
 }
 
 impl Holder<'_> {
@@ -109,11 +111,11 @@ impl<'a> View<'a> {
             // Most of them, since hosts that have just died together still vouch for each other.
             let peers = || members().filter(|peer| usize::from(peer.replica) != slot);
             let peers_agree = 2 * peers().filter(|peer| calls_ready(peer)).count() > peers().count();
+            let own = running.and_then(|running| running.says.as_ref());
             // A replica outlives its agent, and then only its peers can tell.
-            let is_ready = peers_agree
-                && (self.report(&host.name).is_none()
-                    || running.and_then(|running| running.says.as_ref()).is_some_and(calls_ready));
-            Holder { host, generation, running, is_ready }
+            let is_ready = peers_agree && (self.report(&host.name).is_none() || own.is_some_and(calls_ready));
+            let is_trusted = is_ready || own.is_some_and(|says| says.is_trusted);
+            Holder { host, generation, running, is_ready, is_trusted }
         });
         let has_candidate = said.iter().any(|says| says.tenancy == Tenancy::Waiting);
         Standing { slots, has_candidate, has_stranger }

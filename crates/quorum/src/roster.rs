@@ -98,6 +98,7 @@ pub struct SlotReport {
     /// The one that this process was started with.
     pub generation: u64,
     pub tenancy: Tenancy,
+    pub is_trusted: bool,
     pub is_draining: bool,
     /// The slots whose holders are ready, this one's included.
     pub ready: Vec<u8>,

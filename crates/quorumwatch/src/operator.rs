@@ -37,8 +37,11 @@ impl Bundle {
     }
 
     /// The bundle of the pool's operator, if the cluster is a cell.
-    pub fn pool(&self) -> Option<&Path> {
-        self.cell.as_ref().map(|_| self.dir())
+    pub fn pool(&self) -> Option<PathBuf> {
+        // A cell's own bundle lies two folders down in it.
+        let dir = self.dir().canonicalize().ok()?;
+        let pool = dir.ancestors().nth(if self.cell.is_some() { 0 } else { 2 })?;
+        (pool.join(LAYOUT_FILE).exists() && pool.join(pool::CELLS).exists()).then(|| pool.to_owned())
     }
 
     fn dir(&self) -> &Path {

@@ -27,10 +27,11 @@ use self::{
     process::Process,
     replica::{Replica, Site, Stage},
 };
-use crate::{Etcd, Freshness, Map, Name, Reason, Report, Running, Work};
+use crate::{Etcd, Freshness, Layout, Map, Name, Reason, Report, Running, Work};
 
 const TURN_EVERY: Duration = Duration::from_millis(300);
-const BEAT_EVERY: Duration = Duration::from_millis(800);
+/// For a placer to be elected and withdraw the repairs that etcd has kept through an outage.
+const MAP_IS_REVIEWED_WITHIN: Duration = Duration::from_secs(10);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
 /// Runs until it is dropped, which leaves the replicas running. Each gets a control group under `cgroup`.
@@ -40,15 +41,16 @@ pub async fn run(bundle: &Path, cgroup: Option<PathBuf>) -> Result<()> {
     lock.try_lock().context("another agent runs with this bundle")?;
     let members = site.host.etcd.clone().unwrap_or_else(|| site.layout.etcd_members());
     let (mut etcd, host) = (Etcd::through(bundle, members), site.host.name.clone());
+    let layout = site.layout.clone();
     let http = reqwest::Client::builder().no_proxy().timeout(ANSWER_WITHIN).build()?;
-    let mut agent = Agent { site, cgroup, http, processes: BTreeMap::new() };
+    let mut agent = Agent { site, cgroup, http, processes: BTreeMap::new(), refusals: BTreeMap::new() };
     // What ran here before does not wait for etcd.
     agent.tend_all(&Map::default()).await;
-    let map = watch::Sender::new(etcd.map().await.unwrap_or_default());
+    let map = watch::Sender::new(without_repairs(etcd.map().await.unwrap_or_default()));
     let report = watch::Sender::new(agent.report().await);
     tokio::select! {
         never = agent.supervise(&map, &report) => match never {},
-        never = correspond(etcd, &host, &map, &report) => match never {},
+        never = correspond(etcd, &layout, &host, &map, &report) => match never {},
     }
 }
 
@@ -70,25 +72,38 @@ pub fn place(bundle: &Path, id: &Id, old_store: Option<u64>) -> Result<wire::Hos
 
 async fn correspond(
     mut etcd: Etcd,
+    layout: &Layout,
     host: &Name,
     map: &watch::Sender<Map>,
     report: &watch::Sender<Option<Report>>,
 ) -> Infallible {
-    let (mut sent, mut sent_at) = (None, Instant::now());
+    let (mut sent, mut sent_at, mut in_touch_since) = (None, Instant::now(), None);
+    let review_takes = MAP_IS_REVIEWED_WITHIN.min(layout.repair_after());
     loop {
         let exchange = async {
             let newest = report.borrow().clone();
             if let Some(newest) = newest
-                && (sent.as_ref() != Some(&newest) || sent_at.elapsed() >= BEAT_EVERY)
+                && (sent.as_ref() != Some(&newest) || sent_at.elapsed() >= layout.silent_after() / 5)
             {
                 etcd.report(host, &Report { beat: rand::random(), ..newest.clone() }).await?;
                 (sent, sent_at) = (Some(newest), Instant::now());
             }
             etcd.map().await
         };
-        map.send_replace(exchange.await.inspect_err(|cause| warn!("{cause:#}")).unwrap_or_default());
+        let newest = exchange.await.inspect_err(|cause| warn!("{cause:#}"));
+        in_touch_since = newest.is_ok().then(|| in_touch_since.unwrap_or_else(Instant::now));
+        let is_reviewed = in_touch_since.is_some_and(|since| since.elapsed() >= review_takes);
+        let newest = newest.unwrap_or_default();
+        map.send_replace(if is_reviewed { newest } else { without_repairs(newest) });
         sleep(TURN_EVERY).await;
     }
+}
+
+fn without_repairs(mut map: Map) -> Map {
+    for cell in map.cells.values_mut() {
+        cell.work.take_if(|work| matches!(work, Work::Move(moving) if moving.reason == Reason::Repair));
+    }
+    map
 }
 
 struct Agent {
@@ -96,6 +111,7 @@ struct Agent {
     cgroup: Option<PathBuf>,
     http: reqwest::Client,
     processes: BTreeMap<Id, Process>,
+    refusals: BTreeMap<Name, u32>,
 }
 
 impl Agent {
@@ -133,6 +149,11 @@ impl Agent {
             let process = self.processes.entry(replica.id.clone()).or_default();
             let work = map.cells.get(&replica.id.cell).and_then(|cell| cell.work.as_ref());
             complain(&replica, keep_running(&replica, process, self.cgroup.as_deref()));
+            if replica.stage() == Stage::Absent {
+                *self.refusals.entry(replica.id.cell.clone()).or_default() += 1;
+            } else if replica.is_kept() {
+                self.refusals.remove(&replica.id.cell);
+            }
             let is_leaving = matches!(work, Some(Work::Move(moving)) if moving.slot == replica.id.slot
                 && moving.reason != Reason::Repair
                 && moving.to.generation > replica.id.generation);
@@ -158,6 +179,7 @@ impl Agent {
             bundles: self.site.bundles(),
             replicas: join_all(replicas).await.into_iter().collect(),
             old_stores: self.site.known().filter(|replica| replica.stage() == Stage::Retired).count(),
+            refusals: self.refusals.clone(),
         })
     }
 

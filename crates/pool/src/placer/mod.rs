@@ -14,9 +14,6 @@ use crate::{
     view::{Silences, View, zones_down},
 };
 
-/// Four of an agent's reports.
-pub const SILENT_AFTER: Duration = Duration::from_secs(4);
-
 /// All that a placer remembers: since when it has seen what it sees.
 #[derive(Default)]
 pub struct Placer {
@@ -35,7 +32,7 @@ impl Placer {
     /// The next map. `now` is a monotonic time.
     pub fn decide(&mut self, now: Duration, layout: &Layout, snapshot: &Snapshot) -> Map {
         // Time in which the placer could not listen counts neither against a host nor for a cell.
-        if now > self.last_turn + SILENT_AFTER {
+        if now > self.last_turn + layout.silent_after() {
             *self = Self::default();
         }
         self.last_turn = now;
@@ -62,7 +59,7 @@ impl Placer {
             if beat.is_some() && beat != contact.beat {
                 *contact = Contact { beat, heard: Some(now), awaited_since: now };
             }
-            if beat.and(contact.heard).is_none_or(|heard| now >= heard + SILENT_AFTER) {
+            if beat.and(contact.heard).is_none_or(|heard| now >= heard + layout.silent_after()) {
                 silences.insert(host.name.clone(), now - contact.awaited_since);
             }
         }

@@ -1,22 +1,15 @@
 //! What should move or restart next, as a pure function of what the placer sees.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use quorum::MAJORITY;
 use wire::REPLICAS;
 
-use super::SILENT_AFTER;
 use crate::{
     CellMap, Freshness, Host, HostState, Map, Move, Name, Place, Reason, Wait, Work,
     seating::{Seating, Step},
     view::{Holder, View, zones_down},
 };
-
-/// So that all the hosts of a zone that fails are silent before the first is lost.
-const SHORTEST_WAIT: Duration = SILENT_AFTER.saturating_add(Duration::from_secs(2));
-/// More hosts than this rarely die together. A switch or a rack is likelier, and comes back.
-const MOST_DEATHS: usize = 2;
-const OUTAGE_WAITS: u32 = 3;
 
 pub(crate) fn next_map(view: &View) -> Map {
     let mut plan = Plan::new(view);
@@ -31,17 +24,13 @@ pub(crate) fn next_map(view: &View) -> Map {
     plan.map
 }
 
-fn host_states(view: &View, seating: &Seating) -> BTreeMap<Name, HostState> {
-    let hosts = || view.layout.hosts.iter();
-    let missed = hosts().filter(|host| view.silences.contains_key(&host.name) && seating.load(host) > 0);
-    let waits = if missed.count() > MOST_DEATHS { OUTAGE_WAITS } else { 1 };
-    let patience = waits * view.layout.repair_after().max(SHORTEST_WAIT);
+fn host_states(view: &View) -> BTreeMap<Name, HostState> {
     let state = |host: &Host| match view.silences.get(&host.name) {
         None => HostState::Up,
-        Some(silence) if *silence < patience => HostState::Silent,
+        Some(silence) if *silence < view.layout.repair_after() => HostState::Silent,
         Some(_) => HostState::Lost,
     };
-    hosts().map(|host| (host.name.clone(), state(host))).collect()
+    view.layout.hosts.iter().map(|host| (host.name.clone(), state(host))).collect()
 }
 
 struct Plan<'a> {
@@ -58,7 +47,7 @@ impl<'a> Plan<'a> {
             let waits = cell.has_stranger.then_some(Wait::UnknownHost);
             (name.clone(), CellMap { slots, work: None, waits, drops_old_stores: false })
         });
-        Self { view, map: Map { hosts: host_states(view, &seating), cells: cells.collect() }, seating }
+        Self { view, map: Map { hosts: host_states(view), cells: cells.collect() }, seating }
     }
 
     fn halt(&self) -> Option<Wait> {
@@ -103,22 +92,30 @@ impl<'a> Plan<'a> {
     fn target_if_unfinished(&self, cell: &Name, moving: &Move) -> Option<&'a Host> {
         let holder = self.view.cells[cell].slots.get(moving.slot)?;
         let need = self.need(cell, moving.slot);
+        let needs_repair = (0..REPLICAS).any(|slot| self.need(cell, slot) == Some(Reason::Repair));
         if holder.place() == moving.to {
-            return (!holder.is_ready && need.is_none()).then_some(holder.host);
+            // It may never be ready, as without its Bitcoin node, so a repair waits only for its copying.
+            let is_copying =
+                !holder.is_trusted && holder.running.is_some_and(|running| running.says.is_some());
+            let is_unfinished = if needs_repair { is_copying } else { !holder.is_ready };
+            return (is_unfinished && need.is_none()).then_some(holder.host);
         }
-        let blocks_repair = moving.reason != Reason::Repair
-            && (0..REPLICAS).any(|slot| self.need(cell, slot) == Some(Reason::Repair));
+        let blocks_repair = moving.reason != Reason::Repair && needs_repair;
         let is_wanted = moving.reason == need.unwrap_or(Reason::Spread)
             && holder.generation.checked_add(1) == Some(moving.to.generation)
             && self.halt().is_none()
             && !blocks_repair;
-        self.seating.standbys(cell, &holder.host.zone).find(|host| is_wanted && host.name == moving.to.host)
+        let standbys = || self.seating.standbys(cell, &holder.host.zone);
+        let to = standbys().find(|host| is_wanted && host.name == moving.to.host)?;
+        let has_better = matches!(moving.reason, Reason::Repair | Reason::Drain)
+            && standbys().any(|other| self.refusals(other, cell) < self.refusals(to, cell));
+        (!has_better).then_some(to)
     }
 
     fn vacate(&mut self, reason: Reason) {
         for &cell in self.view.cells.keys() {
             for slot in 0..REPLICAS {
-                if self.is_idle(cell) && self.need(cell, slot) == Some(reason) {
+                if self.has_no_work(cell) && self.need(cell, slot) == Some(reason) {
                     match self.target(cell, slot, reason) {
                         Ok(Some(to)) => self.start(Step { cell, slot, to }, reason),
                         Ok(None) => {}
@@ -136,7 +133,14 @@ impl<'a> Plan<'a> {
         let standbys = self.seating.standbys(cell, &self.view.layout.slots[slot].zone);
         let allowed = standbys.filter(|host| reason != Reason::Order || is_pin(host));
         let best = allowed
-            .min_by_key(|host| (self.has_leftover(host, cell), !is_pin(host), self.seating.load(host)))
+            .min_by_key(|host| {
+                (
+                    self.has_leftover(host, cell),
+                    self.refusals(host, cell),
+                    !is_pin(host),
+                    self.seating.load(host),
+                )
+            })
             .ok_or(Wait::NoRoom)?;
         Ok(self.can_receive(best, cell, reason).then_some(best))
     }
@@ -145,8 +149,10 @@ impl<'a> Plan<'a> {
         let standing = &self.view.cells[cell];
         let holder = &standing.slots[slot];
         let others_ready = standing.ready() - usize::from(holder.is_ready);
+        let trusted = standing.slots.iter().filter(|other| other.is_trusted).count();
         match reason {
-            Reason::Repair => (others_ready < MAJORITY).then_some(Wait::TooFewReady),
+            Reason::Repair => (trusted < MAJORITY).then_some(Wait::TooFewReady),
+            _ if standing.has_candidate => Some(Wait::OtherSuccessor),
             _ if others_ready < REPLICAS - 1 => Some(Wait::TooFewReady),
             _ => self.view.report(&holder.host.name).is_none().then_some(Wait::HostSilent),
         }
@@ -166,6 +172,11 @@ impl<'a> Plan<'a> {
     /// An agent runs one replica of a cell at a time.
     fn has_leftover(&self, host: &Host, cell: &Name) -> bool {
         self.view.report(&host.name).is_some_and(|report| report.replicas.contains_key(cell))
+    }
+
+    /// The cell's replicas may be unable to reach a host that the placer hears.
+    fn refusals(&self, host: &Host, cell: &Name) -> u32 {
+        self.view.report(&host.name).and_then(|report| report.refusals.get(cell).copied()).unwrap_or(0)
     }
 
     fn spread(&mut self, zone: &Name) {
@@ -208,8 +219,11 @@ impl<'a> Plan<'a> {
     }
 
     fn is_idle(&self, cell: &Name) -> bool {
-        let standing = &self.view.cells[cell];
-        self.map.cells[cell].work.is_none() && !standing.has_candidate && !standing.has_stranger
+        self.has_no_work(cell) && !self.view.cells[cell].has_candidate
+    }
+
+    fn has_no_work(&self, cell: &Name) -> bool {
+        self.map.cells[cell].work.is_none() && !self.view.cells[cell].has_stranger
     }
 
     fn start(&mut self, step: Step<'a>, reason: Reason) {

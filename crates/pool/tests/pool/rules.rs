@@ -67,15 +67,27 @@ fn two_dead_slots_of_a_cell_are_repaired_in_turn_and_three_are_left_to_the_opera
 }
 
 #[test]
-fn three_hosts_that_fall_silent_together_are_awaited_longer() {
+fn three_hosts_that_fall_silent_together_are_awaited_no_longer() {
     let mut world = World::new(15, 3);
     world.down.extend([0, 5, 10].map(host));
-    world.run(3 * REPAIR_AFTER - 1);
+    world.run(REPAIR_AFTER - 1);
     assert_eq!(world.moves, []);
     world.run(5);
     world.renew();
     world.run(20);
     assert!(world.overview().settled);
+}
+
+#[test]
+fn a_short_wait_is_kept_too() {
+    let mut world = World::new(6, 1);
+    world.layout.repair_after_s = 3.0;
+    // With no repair, which the world would judge by the usual wait.
+    world.down.insert(host(2));
+    world.run(2);
+    assert_eq!(waits(&world), []);
+    world.run(1);
+    assert_eq!(waits(&world), [Wait::NoRoom]);
 }
 
 #[test]

@@ -8,8 +8,7 @@ use std::{
 use quorum::{Placement, SlotReport, Tenancy};
 use quorumwatch_pool::{
     Cell, Freshness, Host, Layout, Map, Move, Name, Overview, Place, Reason, Report, Running, Snapshot, Work,
-    placer::{Placer, SILENT_AFTER},
-    standbys,
+    placer::Placer, standbys,
 };
 use serde_json::json;
 
@@ -180,6 +179,7 @@ impl World {
                         .filter_map(|cell| Some((cell.name.clone(), self.running(cell, host)?)))
                         .collect(),
                     old_stores: 0,
+                    refusals: BTreeMap::new(),
                 };
                 self.etcd.reports.insert(host.name.clone(), report);
             }
@@ -204,6 +204,7 @@ impl World {
             replica: slot as u8,
             generation,
             tenancy: Tenancy::Holding,
+            is_trusted: replicas[slot].ready_at <= self.now,
             is_draining: false,
             ready: self.ready(&cell.name),
             placements,
@@ -267,11 +268,11 @@ impl World {
     fn judge_work(&self, cell: &Name, work: &Work, last: Option<&Move>) {
         let (orders, replicas) = (&self.etcd.orders, &self.cells[cell]);
         let silence = |host: &Name| self.now - self.excused_at.get(host).unwrap_or(&0);
-        let seems_up = |host: &Name| silence(host) <= SILENT_AFTER.as_secs();
+        let seems_up = |host: &Name| silence(host) <= self.layout.silent_after().as_secs();
         // No placer can know of a death at once, so the cell checks again.
         let ready = Vec::from_iter((0..5).filter(|slot| {
             let Replica { place: Place { host, .. }, ready_at, .. } = &replicas[*slot];
-            *ready_at <= self.now && self.now - self.alive_at[host] <= SILENT_AFTER.as_secs()
+            *ready_at <= self.now && self.now - self.alive_at[host] <= self.layout.silent_after().as_secs()
         }));
         assert!(!orders.paused, "{work:?} while paused");
         for zone in self.layout.zones() {

@@ -23,7 +23,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     if let Some(pool) = args.bundle.pool() {
-        super::pool::await_siblings(pool, args.wait).await?;
+        super::pool::await_siblings(&pool, args.wait).await?;
     }
     let announce = |replica| say!("Waiting for replica {replica}.").map(drop);
     let birth = with(&args.bundle.load()?, args.wait, announce).await?;
