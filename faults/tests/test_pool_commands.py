@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 import subprocess
 import urllib.request
@@ -39,6 +40,19 @@ def test_a_new_cell_takes_nodes_only_once_every_replica_lists_it(cleanup: ExitSt
     pool.judge()
 
 
+def test_a_backup_from_before_the_bootstrap_makes_no_second_cell_of_one_seed(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup)
+    pool.init([pool.host_table(host) for host in ALL], cells=1)
+    backup = shutil.copytree(pool.home, pool.folder / "backup", symlinks=True)
+    pool.must("pool", "bootstrap", "--wait", WAIT)
+    pool.settle()
+    pool.offline("pool", "cell", "add")
+    pool.end("etcd0")
+    again = run("pool", "cell", "add", "--dir", backup)
+    require("nothing was changed" in again.stderr, f"cell1 was made again: {again.stdout}")
+    require(not (backup / "cells" / "cell1").exists(), "its seed was written")
+
+
 def test_an_upgrade_restarts_one_replica_at_a_time_and_none_for_a_broken_program(cleanup: ExitStack) -> None:
     pool = Pool(cleanup).start(hosts=5, cells=1)
     before, program = pool.slots("pid"), (pool.folder / "server").read_text()
@@ -67,6 +81,7 @@ def test_an_adopted_cluster_keeps_its_stores_and_its_node_follows_a_move(cleanup
         for host in ALL
     ]
     pool.init([*hosts, pool.host_table(5)], cells=0)
+    pool.settle()
     pool.offline("pool", "adopt", cluster.folder, "--installed", cluster.folder)
     for replica in ALL:
         cluster.kill(replica)

@@ -101,7 +101,11 @@ pub async fn run(action: Action) -> Result<()> {
         Action::Init { dir, layout: Some(file), cells, reserve, .. } => init(&dir, &file, cells, &reserve),
         Action::Adopt { cluster, installed, at } => {
             let installed = std::path::absolute(installed)?;
-            let cell = at.change(|folder, _| folder.adopt(&cluster, &installed)).await?;
+            let cell = at
+                .change(|folder, running| {
+                    require_running(running).and_then(|_| folder.adopt(&cluster, &installed))
+                })
+                .await?;
             say!(
                 "It is {cell}. On each of its hosts in turn, install the agent's new unit and restart the agent,"
             )?;
@@ -115,7 +119,7 @@ pub async fn run(action: Action) -> Result<()> {
         }
         Action::Cell(CellAction::Add { reserve, at }) => {
             let add = |folder: &mut Folder, running: Option<&_>| {
-                folder.add_cell(running).map(|cell| (folder.cell(&cell), cell))
+                folder.add_cell(Some(require_running(running)?)).map(|cell| (folder.cell(&cell), cell))
             };
             let (home, cell) = at.change(add).await?;
             say!("Then run `quorumwatch pool bootstrap`.")?;
@@ -193,7 +197,12 @@ impl At {
         };
         let overview = match told {
             Ok(told) if told.placer.is_some() && told.zones_down.len() < layout.zones().len() => told,
-            _ if !layout.cells.iter().any(|cell| folder.is_born(&cell.name)) => return Ok(None),
+            _ if !layout.cells.iter().any(|cell| folder.is_born(&cell.name)) => {
+                crate::output::note(format_args!(
+                    "The pool does not answer, so this takes it never to have run. If it has, give --status."
+                ));
+                return Ok(None);
+            }
             Ok(_) => bail!("no placer hears the hosts, so nobody knows where the replicas are"),
             Err(cause) => return Err(cause),
         };
@@ -208,6 +217,13 @@ impl At {
         );
         Ok(Some(overview))
     }
+}
+
+/// An old copy of the folder would give a new cell the name and the seed of one that exists.
+fn require_running(running: Option<&Overview>) -> Result<&Overview> {
+    running.context(
+        "nothing was changed: only a running pool can tell which cells exist. Start it, or give --status",
+    )
 }
 
 fn write_units(folder: &Folder) -> Result<()> {
