@@ -113,6 +113,7 @@ impl Overview {
             paused: snapshot.orders.paused,
             zones_down: zones_down(layout, &silences).into_iter().cloned().collect(),
             settled: snapshot.placer.is_some()
+                && zones_down(layout, &silences).is_empty()
                 && hosts.iter().all(|host| host.state == HostState::Up || host.replicas == 0)
                 && view.cells.values().all(|cell| cell.ready() == REPLICAS && !cell.has_candidate)
                 && next.cells.values().all(|cell| cell.work.is_none() && cell.waits.is_none())
