@@ -110,6 +110,8 @@ fn the_nodes_divide_the_ration_by_their_open_channels() {
     }
     // About 22 HTLCs a second.
     disks.measure(ALL, 70 << 30);
+    // A quiet node hears of that with its next ping.
+    disks.bench.wait(1_000);
     let flood = |disks: &mut Disks| {
         [A, paris.channel(ChannelId(1))].map(|id| (0..25).take_while(|_| disks.receive(id, 50)).count())
     };
