@@ -162,7 +162,7 @@ fn give_turn(state: &mut MutexGuard<'_, State>, number: u64) {
     let Ok(Some((rests_until, wake_at))) = turn else {
         let client = state.clients.remove(&number);
         return MutexGuard::unlocked(state, || {
-            driver.inbox.close();
+            driver.retire();
             drop((client, driver));
         });
     };

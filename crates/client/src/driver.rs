@@ -164,6 +164,15 @@ impl Driver {
         Turn { rests_until, wake_at, wakes_sooner }
     }
 
+    /// Freeing a large node's memory takes a tenth of a second, for which the crew's other clients must not wait.
+    pub fn retire(&self) {
+        self.inbox.close();
+        let idle = writer::Writer::new(Role::Operator, 0, Time::ZERO);
+        let machine = mem::replace(&mut self.state.lock().machine, idle);
+        // With no thread to be had, it is freed here.
+        _ = std::thread::Builder::new().spawn(move || drop(machine));
+    }
+
     pub fn is_fenced(&self) -> bool {
         *self.fenced.borrow()
     }

@@ -108,7 +108,7 @@ impl Default for Window {
             heavy: Limit {
                 cost: 2048,
                 alone: Bounds { least: 1024, most: 16_384, tolerated: Duration::from_millis(4) },
-                in_company: Bounds { least: 256, most: 512, tolerated: Duration::from_millis(4) },
+                in_company: Bounds { least: 200, most: 200, tolerated: Duration::from_millis(4) },
             },
             paid_at: Time::ZERO,
         }
