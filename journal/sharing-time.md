@@ -34,7 +34,10 @@ The reader's own check also took a lone node at 600 a second from 3,290 µs to 2
 | **1,000 nodes** | 1.58 | 3.84 | 2.44 | 2,387 | 951 |
 | the same, with the writers on 6 threads and not 96 | 1.72 | 5.29 | | 2,365 | 601 |
 
-**That is 1.40 times, and misses the aim.** Each reading thread is 48% busy where one node keeps it 21% busy, and the packets are within 5% of the least. The player ran 11 ms late in the second row.
+**That is 1.40 times, and misses the aim.** Two later pairs gave 3.09 against 4.04, and with short time slices 3.15 against 2.88. So the runs differ by more than the aim allows, and it is not shown to be met.
+The slices were 100 µs for the reading and flushing threads, set from outside. They gained nothing sure and need `unsafe`, so they were left out.
+
+Each reading thread is 48% busy where one node keeps it 21% busy, and the packets are within 5% of the least. The player ran 11 ms late in the second row.
 What is left is the revocation's own packet. Holding it for the next ping would save that, but an LDK node lets nothing out until it is saved.
 
 An idle node cost each replica 0.29 ms of CPU a second with four pings, and 0.13 with one, and 0.06 MiB (busy, 1,000 nodes against one). Buffers now shrink after a burst, since each could keep a megabyte.
@@ -76,12 +79,20 @@ The second design has the flood's own writer keep no queue, as LEDBAT does on a 
 | jams its channels with 100 HTLCs | 2.87 | 9.84 | 16 | 3,703 |
 | restarts 40 times a second | 1.60 | 4.35 | 10 | |
 
+The jam had five large updates in flight. On a busier host, where the others alone had a p99 of 5.28, five gave 20.55, five with short slices 11.80, and **two gave 6.59**. Two were kept, which halves what the jammed node saves.
+A sweep of tolerances from 0.5 to 3 ms was spoiled by its host, so the one that was measured stays. A lone node at 14,000 a second has nearly four times its p99 at 3,000, so probably no tolerance gives both the full rate and twice the p99 on one machine.
+
 The narrow window has a price, since a writer cannot tell a flood from honest demand. On the busy machine it held a node to 2,500 a second. So a node under 400 a second for each of a replica's workers is never narrowed.
 Narrowing only a backlog that grows was weighed on paper: one burst would then narrow an honest node below its demand for good.
 
 A node's connections were first let in at 40 a second. A trace with 100 restarts a second then stalled that node for 5.5 s past its end, since the player makes its restarts one after the other, and broke a promise.
 The others had not noticed the restarts at all, so the limit is now 200, which costs about what 400 updates do. Handshakes have a thread of their own. Their gain was not measured alone.
+Forty nodes that all restart six times a second broke the same promise on the busy machine, in three runs of three, and waited at most 147 ms on the quiet one. The player records a restart when it is due, so the judge does not see those that run late.
 
 ## A large node's takeover
 
 A new writer forwards once a replica has measured the fee wallet after the takeover. That round counts only the channels that changed, so it does not depend on the node's size. With 10,000 channels it took 0.43 to 0.44 s, three times.
+With 500,000 on the quiet machine, the first took 0.69 s. After the next two the forward was refused within 0.44 s, because the node had used up its part of the fee wallet.
+
+The 99 others then had a p99 of 3.88 ms, but one update waited 132. With 100,000 channels the one slow node, at 30 ms, seemed to be one that shared the old writer's threads in the player, where its memory was freed.
+That now has a thread of its own. The machine was too busy to show whether this was the whole cause.
