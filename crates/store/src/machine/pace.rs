@@ -60,19 +60,30 @@ impl Pace {
         self.0.chunk.load(Relaxed).max(LEAST_CHUNK)
     }
 
+    pub fn chunk_in_a_hurry(&self) -> usize {
+        self.chunk().max(BULK_CHUNK_IN_A_HURRY)
+    }
+
     /// The same for values, which can come faster than small chunks are flushed.
     pub fn bulk_chunk(&self) -> usize {
-        if self.0.hurry.load(Relaxed) { self.chunk().max(BULK_CHUNK_IN_A_HURRY) } else { self.chunk() }
+        if self.0.hurry.load(Relaxed) { self.chunk_in_a_hurry() } else { self.chunk() }
     }
 
     /// Flushes a chunk, and leaves the disk to the log for a moment.
     pub fn flush(&self, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.flush_and_pause(flush, if self.0.hurry.load(Relaxed) { Duration::ZERO } else { PAUSE })
+    }
+
+    /// Bulk hurries by larger chunks alone. Without the pauses it would starve the other logs on a shared disk.
+    pub fn flush_bulk(&self, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.flush_and_pause(flush, PAUSE)
+    }
+
+    fn flush_and_pause(&self, flush: impl FnOnce() -> io::Result<()>, pause: Duration) -> io::Result<()> {
         let start = Instant::now();
         flush()?;
         self.learn(start.elapsed());
-        if !self.0.hurry.load(Relaxed) {
-            std::thread::sleep(PAUSE);
-        }
+        std::thread::sleep(pause);
         Ok(())
     }
 

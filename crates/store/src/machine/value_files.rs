@@ -57,7 +57,7 @@ pub(super) fn write(root: &Root, pace: &Pace, file: u64, values: &[&[u8]]) -> Re
             chunk.extend_from_slice(bytes);
             if chunk.len() >= pace.bulk_chunk() {
                 file.write_all(&chunk)?;
-                pace.flush(|| file.sync_data())?;
+                pace.flush_bulk(|| file.sync_data())?;
                 chunk.clear();
             }
         }

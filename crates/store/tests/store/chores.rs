@@ -40,7 +40,7 @@ fn trouble(name: &str) -> PathBuf {
     PathBuf::from(env::var_os("TROUBLES").unwrap()).join(name)
 }
 
-fn add_rows(aged: &mut Aged, store: &mut Store, channels: impl Iterator<Item = u64>, count: usize) {
+pub fn add_rows(aged: &mut Aged, store: &mut Store, channels: impl Iterator<Item = u64>, count: usize) {
     for id in channels {
         let (record, history) =
             (Arc::new(Channel::empty(ChannelName::of_first_node(id))), aged.next_rows(id, count));

@@ -181,3 +181,21 @@ fn a_taker_that_is_killed_at_any_write_has_no_damage_and_takes_the_rest() {
         }
     }
 }
+
+/// Whatever is unflushed may stand ahead of the log of another replica on the same disk.
+#[test]
+fn a_taker_flushes_as_it_goes() {
+    let ((mut source, mut store), id) = (Aged::new(8), ChannelName::of_first_node(1));
+    (0..20).for_each(|_| crate::chores::add_rows(&mut source, &mut store, 1..2, 100));
+    let shipments = pack_all(&[&store], id, Gap::FIRST_PLACE, 1 << 20);
+    assert!(shipments.len() > 4);
+    let (file, (taker, _)) = (source.path("../shipments"), taker_of(&source));
+    fs::write(&file, borsh::to_vec(&shipments).unwrap()).unwrap();
+    let mut child = child_of(&taker.folders.config, &preloadable("unflushed"));
+    let output = child.env("STORE_SHIPMENTS", &file).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{said}");
+    let most = said.lines().map(|bytes| bytes.parse::<usize>().unwrap()).max().unwrap();
+    assert!(most < 3 << 20, "{most} bytes were unflushed at once");
+    taker.assert_whole(&open(&taker.folders.config).unwrap().store);
+}

@@ -1,0 +1,24 @@
+/* Loaded into a test's child process. After each write to the archive, it prints how many bytes are unflushed there. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+#define REAL(name) ((__typeof__(name) *)dlsym(RTLD_NEXT, #name))
+
+static _Atomic size_t all, by_file[65536];
+
+ssize_t pwrite64(int fd, const void *from, size_t len, off64_t at) {
+    char link[32], path[1024] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/history/channels/"))
+        by_file[fd] += len, fprintf(stderr, "%zu\n", all += len);
+    return REAL(pwrite64)(fd, from, len, at);
+}
+
+int fdatasync(int fd) {
+    int result = REAL(fdatasync)(fd);
+    all -= by_file[fd], by_file[fd] = 0;
+    return result;
+}
