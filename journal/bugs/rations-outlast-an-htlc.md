@@ -1,6 +1,6 @@
 # On disks that history has nearly filled, any payer can stall an honest channel for eight hours, and so have it closed
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: a review
 - Test: `a_burst_holds_a_channel_up_for_less_than_an_htlc_may_have_to_live` in `crates/consensus/tests/protocol/rations.rs`
@@ -9,6 +9,6 @@
 A node cannot leave that HTLC out, so by reading it settles nothing else on the channel meanwhile, and a pending HTLC that falls due closes it. Preimages are still saved, so that HTLC is claimed on chain.
 The wait is as long on emptier disks if a flood on many channels has brought each share down to the least.
 
-**Cause.** A step is booked whole, so a channel can run 483 HTLCs into debt, and its [least share](../rations.md) pays off one a minute.
+**Cause.** A step is booked whole, so a channel can run 483 HTLCs into debt, and its least share paid off one a minute.
 
-**Tried.** Nothing was built. Letting a step pass after an hour would end the wait, but would raise the least share eightfold, to 200 MB a year for each channel.
+**Fix.** [No debt outlasts a block](../rations.md#how-long-a-channel-waits), or half an hour. A flood gets three commitments for each, whatever its expiries.

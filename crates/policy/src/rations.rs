@@ -3,6 +3,7 @@
 //! Each HTLC that a peer sends is stored for as long as its channel lives, and one that fails costs the peer nothing.
 //! A node cannot decline it, but can be slow to sign for it. So once the disks are half full, all channels share one
 //! rate for HTLCs that nothing has paid for, and a step that is over its channel's share is tried again later.
+//! An HTLC that waits too long closes its channel, so no debt outlasts a block.
 
 use std::time::Duration;
 
@@ -13,8 +14,8 @@ use rustc_hash::FxHashMap;
 const BURST: f64 = MAX_HTLCS as f64;
 /// A payment that succeeds makes up for this many HTLCs, since most honest attempts fail too.
 const HTLCS_FOR_A_SUCCESS: f64 = 8.0;
-/// Every channel's least share, in HTLCs a second. It comes to 26 MB of history a year.
-const LEAST_SHARE: f64 = 1.0 / 60.0;
+/// Debts end after this long without a block too, since the replicas' Bitcoin nodes may be down or stuck.
+const LONGEST_DEBT: Duration = Duration::from_secs(30 * 60);
 /// Shares follow the count of channels that use theirs, and counting those reads them all.
 const RECOUNT_EVERY: Duration = Duration::from_secs(1);
 
@@ -23,6 +24,8 @@ const RECOUNT_EVERY: Duration = Duration::from_secs(1);
 pub struct Rations {
     /// For all of the node's channels together, in HTLCs an hour.
     rate: Option<u64>,
+    height: u32,
+    forgiven_at: Duration,
     /// The HTLCs that each channel could have had so far.
     granted: f64,
     as_of: Duration,
@@ -39,6 +42,20 @@ impl Rations {
         }
     }
 
+    /// A new block starts every channel afresh. That is room for three full steps, which end any HTLC: the one that
+    /// waits, the one that adds it and the one that removes it. Expiries play no part, since the peer picks them.
+    pub fn set_height(&mut self, now: Duration, height: u32) {
+        if height > self.height {
+            self.height = height;
+            self.forgive(now);
+        }
+    }
+
+    fn forgive(&mut self, now: Duration) {
+        self.used.clear();
+        (self.granted, self.forgiven_at) = (0.0, now);
+    }
+
     pub fn are_in_force(&self) -> bool {
         self.rate.is_some()
     }
@@ -46,7 +63,10 @@ impl Rations {
     /// Books HTLCs that the peer has sent, unless the channel has to wait first.
     pub fn take(&mut self, now: Duration, channel: ChannelName, htlcs: usize) -> bool {
         let Some(rate) = self.rate.filter(|_| htlcs > 0) else { return true };
-        let share = (rate as f64 / 3600.0 / self.used.len().max(1) as f64).max(LEAST_SHARE);
+        if now >= self.forgiven_at + LONGEST_DEBT {
+            self.forgive(now);
+        }
+        let share = rate as f64 / 3600.0 / self.used.len().max(1) as f64;
         self.granted += share * now.saturating_sub(std::mem::replace(&mut self.as_of, now)).as_secs_f64();
         if now >= self.counted_at + RECOUNT_EVERY {
             self.used.retain(|_, used| *used > self.granted);

@@ -21,6 +21,8 @@ use policy::Rations;
 /// What one run of a replica has said.
 struct Heard {
     run: u64,
+    /// 0 if it believes no Bitcoin node.
+    height: u32,
     limits: Limits,
     unfunded_channels: u64,
     value_bytes: u64,
@@ -240,7 +242,7 @@ impl Admission {
         self.forwards.end(now, in_flight.map(|(_, cost_sat)| cost_sat).sum());
     }
 
-    pub fn hear(&mut self, from: u8, run: u64, advice: Advice) {
+    pub fn hear(&mut self, now: Time, from: u8, run: u64, height: u32, advice: Advice) {
         let Advice {
             limits,
             unfunded_channels,
@@ -255,6 +257,7 @@ impl Admission {
         misfunded.extend(page);
         *heard = Some(Heard {
             run,
+            height,
             limits,
             unfunded_channels,
             value_bytes,
@@ -264,6 +267,7 @@ impl Admission {
         });
         let rate = self.third_highest(|one| one.unpaid_htlcs_an_hour.unwrap_or(u64::MAX));
         self.rations.set_rate(rate.filter(|rate| *rate < u64::MAX));
+        self.rations.set_height(now, self.third_highest(|one| one.height).unwrap_or(0));
     }
 
     /// The node saves the preimage of each HTLC that it settles, on the channel that it came in on.

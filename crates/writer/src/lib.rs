@@ -220,6 +220,7 @@ impl Writer {
                 has_room,
                 events,
                 advice,
+                height,
                 load,
                 promised,
                 tombstones,
@@ -229,7 +230,9 @@ impl Writer {
                 link.peers.of(from).load = load;
                 link.peers.of(from).is_full = !has_room;
                 link.peers.of(from).is_behind = loss.is_some();
-                advice.into_iter().for_each(|advice| self.lanes.admission.hear(from, events.run, *advice));
+                advice
+                    .into_iter()
+                    .for_each(|advice| self.lanes.admission.hear(now, from, events.run, height, *advice));
                 link.peers.set_serving(from, serving);
                 link.peers.hear_pong(from, id, now);
                 if counts {

@@ -133,7 +133,25 @@ fn a_burst_holds_a_channel_up_for_less_than_an_htlc_may_have_to_live() {
     };
     // A forward may come with 36 blocks to live, and once it is paid it calls for a close 18 before its expiry.
     let blocks = (0..100).take_while(waits).count();
-    open_bug::expect_failure!("rations-outlast-an-htlc", blocks, right: 0..=17, today: 48);
+    assert!(blocks <= 3, "{blocks} blocks, of which no replica has heard");
+}
+
+/// An HTLC is failed three steps on: the one that was waiting, its own, and the one that removes it.
+#[test]
+fn each_block_lets_three_full_commitments_pass_and_no_more_however_near_their_expiry() {
+    let mut disks = Disks::new(100 << 30, &[]);
+    disks.measure(ALL, 75 << 30);
+    let mut flood_at = |replicas: &[u8], height| {
+        replicas.iter().for_each(|replica| disks.bench.show_chain(*replica, height));
+        disks.bench.wait(200);
+        (0..4).take_while(|_| disks.receive(A, 483)).count()
+    };
+    assert_eq!(flood_at(&[0, 1, 2, 3, 4], 997), 3);
+    assert_eq!(flood_at(&[0, 1], 999), 0, "a minority makes no block");
+    assert_eq!(flood_at(&[2], 998), 3);
+    assert_eq!(flood_at(&[2, 3, 4], 0), 0);
+    assert_eq!(flood_at(&[2, 3, 4], 998), 0, "nor does a height that comes back");
+    assert_eq!(flood_at(&[2], 999), 3);
 }
 
 #[test]

@@ -27,7 +27,10 @@ use crate::{
 
 /// Most files get a page or two at a time. A log flush may find this many ahead of it.
 const FILES_FLUSHED_TOGETHER: usize = 16;
+
+/// In a hurry: that many files, or these bytes. A slow disk writes those of four movers in half a second.
 const FILES_FLUSHED_IN_A_HURRY: usize = 32;
+const BYTES_FLUSHED_IN_A_HURRY: usize = 4 << 20;
 
 /// What becomes of a channel's last rows, which do not fill a page.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,7 +83,7 @@ impl<'a> Mover<'a> {
         }
     }
 
-    /// Flushes larger chunks. It still pauses after each, since other replicas may share the disk.
+    /// Takes the whole disk. A replica that lacks this much is of little use to updates until it has it.
     pub fn hurry(&mut self) {
         self.is_hurried = true;
     }
@@ -164,7 +167,7 @@ impl<'a> Mover<'a> {
         unwritten.clear();
         self.unflushed.push(file);
         let (files, bytes) = match self.is_hurried {
-            true => (FILES_FLUSHED_IN_A_HURRY, self.archive.pace.chunk_in_a_hurry()),
+            true => (FILES_FLUSHED_IN_A_HURRY, BYTES_FLUSHED_IN_A_HURRY),
             false => (FILES_FLUSHED_TOGETHER, self.archive.pace.chunk()),
         };
         if self.unflushed.len() >= files || self.unflushed_bytes >= bytes { self.flush() } else { Ok(()) }
@@ -175,9 +178,9 @@ impl<'a> Mover<'a> {
             return Ok(());
         }
         self.unflushed_bytes = 0;
-        let (pace, flush) =
-            (&self.archive.pace, || self.unflushed.drain(..).try_for_each(|file| file.sync_data()));
-        let flushed = if self.is_hurried { pace.flush_bulk(flush) } else { pace.flush(flush) };
+        let mut flush = || self.unflushed.drain(..).try_for_each(|file| file.sync_data());
+        let flushed = if self.is_hurried { flush() } else { self.archive.pace.flush(flush) };
+
         flushed.doing("flush a file in", &self.archive.root.pinned(FOLDER))
     }
 
@@ -196,6 +199,16 @@ impl<'a> Mover<'a> {
         self.write()?;
         self.filling = None;
         Ok(())
+    }
+
+    /// Flushes the new pages, and leaves them for another mover to [publish with its own](Self::take_over).
+    pub fn hand_over(&mut self) -> Result<Vec<(ChannelName, Run)>> {
+        self.end_channel()?;
+        self.flush().map(|()| std::mem::take(&mut self.added))
+    }
+
+    pub fn take_over(&mut self, added: Vec<(ChannelName, Run)>) {
+        self.added.extend(added);
     }
 
     /// Lists the new pages in the catalog, with whatever else `unmoved` says there.

@@ -5,6 +5,7 @@
 use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 
 use channel::ChannelName;
+use itertools::Itertools;
 use quorum::{Place, Shipment};
 
 use super::{
@@ -13,12 +14,15 @@ use super::{
     page::{self, Address, Draft, PAGE, Piece},
 };
 use crate::{
-    Result,
+    Error, Result,
     error::damaged,
     machine::reading::Source,
     medium::{Order, Table},
-    rows,
+    parallel, rows,
 };
+
+/// Most channels have a short file, whose making and flushing take longer than its bytes do.
+const MOVERS: usize = 4;
 
 /// Whole rows in pages, which have yet to be sealed for their place.
 pub(super) struct Stretch<B> {
@@ -139,10 +143,22 @@ impl HistoryTable {
         if self.has_lost_part.load(Relaxed) || self.is_taking_over() {
             return damaged("the history is not ready for shipments");
         }
+        self.archive.create_folder()?;
+        let mut shares = [const { Vec::new() }; MOVERS];
+        let channels = shipments.chunk_by(|one, next| one.channel == next.channel);
+        channels.zip((0..MOVERS).cycle()).for_each(|(shipments, share)| shares[share].extend(shipments));
+        let written = parallel::map(MOVERS, &shares, |share| {
+            Ok(self.with_mover(Remainder::Padded, |mover| {
+                mover.hurry();
+                share.iter().try_for_each(|shipment| unload(mover, shipment))?;
+                mover.hand_over()
+            }))
+        })?;
         self.with_mover(Remainder::Padded, |mover| {
-            mover.hurry();
-            shipments.iter().try_for_each(|shipment| unload(mover, shipment))?;
-            mover.publish(|_| {})
+            let (added, failures): (Vec<_>, Vec<_>) = written.into_iter().partition_result();
+            added.into_iter().for_each(|added| mover.take_over(added));
+            // One that must stop the store goes before a full disk.
+            failures.into_iter().max_by_key(Error::is_fatal).map_or_else(|| mover.publish(|_| {}), Err)
         })?;
         Ok(self.archive.catalog().generation)
     }
