@@ -52,6 +52,21 @@ The slower run of 6 GB of values had the store's own tests beside it. I did not 
 
 Values still pass through the log, so each byte is written twice, and a disk needs over 300 MB a second to meet the aim. Writing copies straight to their files was not built.
 
+## Pacing on a shared disk
+
+The movers now [flush as they go, and pause](bugs/rebuild-stalls-a-shared-disk.md). These are single runs as above, with 2 GB and all five on one disk, at a load of 25 to 155.
+
+| store | design | MB/s | p99 before, and meanwhile, ms | longest meanwhile, ms |
+| --- | --- | --- | --- | --- |
+| history | four movers, 4 MiB each, no pauses | 247; 424 | 13, 26; 3.7, 8.8 | 77; 26 |
+| | one mover, 2 MiB, pauses ("Take shipments with one paced mover") | **69** | 9.3, 14 | 36 |
+| | **four movers, 512 KiB each, pauses** | 292; 337 | 32, 13; 2.0, **5.5** | 18; 19 |
+| values | 2 MiB, no pauses | 134 | 8.7, 14 | 113 |
+| | **2 MiB, pauses** | 183 | 22, 4.7 | 41 |
+
+The load moves these figures as much as the designs do. They show that pacing keeps the rate, but not that the p99 at most doubles: in the quietest run it did not. The stall of 877 ms came in no run of 2 GB.
+I expected one mover to do, since four had gained nothing on separate machines.
+
 ## Wrong guesses
 
 - I expected the first build to ship everything. But each revocation for a channel that the taker lacked made it fetch that channel at once, row by row, and under load that was a large part of the store.

@@ -60,13 +60,9 @@ impl Pace {
         self.0.chunk.load(Relaxed).max(LEAST_CHUNK)
     }
 
-    pub fn chunk_in_a_hurry(&self) -> usize {
-        self.chunk().max(BULK_CHUNK_IN_A_HURRY)
-    }
-
     /// The same for values, which can come faster than small chunks are flushed.
     pub fn bulk_chunk(&self) -> usize {
-        if self.0.hurry.load(Relaxed) { self.chunk_in_a_hurry() } else { self.chunk() }
+        if self.0.hurry.load(Relaxed) { self.chunk().max(BULK_CHUNK_IN_A_HURRY) } else { self.chunk() }
     }
 
     /// Flushes a chunk, and leaves the disk to the log for a moment.

@@ -196,6 +196,9 @@ fn a_taker_flushes_as_it_goes() {
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success(), "{said}");
     let most = said.lines().map(|bytes| bytes.parse::<usize>().unwrap()).max().unwrap();
-    assert!(most < 3 << 20, "{most} bytes were unflushed at once");
+    assert!(
+        most <= shipments.iter().map(|one| one.pages.len()).max().unwrap(),
+        "{most} bytes were unflushed at once"
+    );
     taker.assert_whole(&open(&taker.folders.config).unwrap().store);
 }

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <stdio.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 #define REAL(name) ((__typeof__(name) *)dlsym(RTLD_NEXT, #name))
@@ -17,8 +18,10 @@ ssize_t pwrite64(int fd, const void *from, size_t len, off64_t at) {
     return REAL(pwrite64)(fd, from, len, at);
 }
 
+/* Chunks grow where flushes are slow, so no time passes here. */
+int clock_gettime(clockid_t clock, struct timespec *now) { return *now = (struct timespec){.tv_sec = 1 << 20}, 0; }
+
 int fdatasync(int fd) {
-    int result = REAL(fdatasync)(fd);
     all -= by_file[fd], by_file[fd] = 0;
-    return result;
+    return REAL(fdatasync)(fd);
 }

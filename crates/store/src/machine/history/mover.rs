@@ -28,10 +28,6 @@ use crate::{
 /// Most files get a page or two at a time. A log flush may find this many ahead of it.
 const FILES_FLUSHED_TOGETHER: usize = 16;
 
-/// In a hurry: that many files, or these bytes. A slow disk writes those of four movers in half a second.
-const FILES_FLUSHED_IN_A_HURRY: usize = 32;
-const BYTES_FLUSHED_IN_A_HURRY: usize = 4 << 20;
-
 /// What becomes of a channel's last rows, which do not fill a page.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Remainder {
@@ -83,7 +79,7 @@ impl<'a> Mover<'a> {
         }
     }
 
-    /// Takes the whole disk. A replica that lacks this much is of little use to updates until it has it.
+    /// Flushes twice as much at a time. It pauses after each flush, since other replicas may share the disk.
     pub fn hurry(&mut self) {
         self.is_hurried = true;
     }
@@ -166,10 +162,8 @@ impl<'a> Mover<'a> {
         self.unflushed_bytes += unwritten.len();
         unwritten.clear();
         self.unflushed.push(file);
-        let (files, bytes) = match self.is_hurried {
-            true => (FILES_FLUSHED_IN_A_HURRY, BYTES_FLUSHED_IN_A_HURRY),
-            false => (FILES_FLUSHED_TOGETHER, self.archive.pace.chunk()),
-        };
+        let times = if self.is_hurried { 2 } else { 1 };
+        let (files, bytes) = (times * FILES_FLUSHED_TOGETHER, times * self.archive.pace.chunk());
         if self.unflushed.len() >= files || self.unflushed_bytes >= bytes { self.flush() } else { Ok(()) }
     }
 
@@ -178,9 +172,9 @@ impl<'a> Mover<'a> {
             return Ok(());
         }
         self.unflushed_bytes = 0;
-        let mut flush = || self.unflushed.drain(..).try_for_each(|file| file.sync_data());
-        let flushed = if self.is_hurried { flush() } else { self.archive.pace.flush(flush) };
-
+        let pace = &self.archive.pace;
+        let flush = || self.unflushed.drain(..).try_for_each(|file| file.sync_data());
+        let flushed = if self.is_hurried { pace.flush_bulk(flush) } else { pace.flush(flush) };
         flushed.doing("flush a file in", &self.archive.root.pinned(FOLDER))
     }
 
