@@ -31,7 +31,8 @@ That finding now waits for the cluster's word. As a result a forward is settled 
 The plan was to let it resume, and to forward nothing old. It now follows [the LDK connector](ldk-recovery.md): it does not start, and `recover` closes everything.
 
 We expected a recovery to collect on an unguarded incoming channel as well, and a scene refuted that. If the forward has been settled off chain since the backup, the cluster has dropped the preimage, since no channel of its own needs it.
-The 500,000 sat were lost, as on a stock node. Keeping such preimages as values would mend it. The manual states the limit, and that scene was not kept.
+The 500,000 sat were lost, as on a stock node. That was first stated as a limit, and a review [mended it](bugs/cln-recovery-drops-preimage.md) with values.
+Keeping the preimage alone would have made things worse: a node that knows one closes the incoming channel, [perhaps at a revoked commitment](bugs/cln-recovery-publishes-revoked.md).
 
 ## What the cluster did not need
 
@@ -49,7 +50,7 @@ All of it ran on Core Lightning 26.12.1, with debug builds and the simulated cha
 In the storm, 10,113 payments went through 54 kills of the node, 33 of a `channeld`, 38 of up to three replicas and 24 hang-ups. No channel closed, and the balances and the swept coins were exact.
 It is `faults/tests/test_cln_storm.py` with `CLN_PAYMENTS=10000`.
 
-The recording's replies come back byte for byte after each of 214 crashes. Each of the 25 mutants is caught with no Core Lightning. These are the nine rules:
+The recording's replies come back byte for byte after each of 214 crashes. Each mutant is caught with no Core Lightning. These are the nine rules:
 
 | rule left out | under the script | on Core Lightning |
 | --- | --- | --- |

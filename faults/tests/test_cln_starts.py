@@ -2,9 +2,11 @@
 
 from contextlib import ExitStack
 
-from faults.rig.cln.network import BareCluster, needs_lightningd
+from faults.rig.cln.network import BareCluster, Network, needs_lightningd
 from faults.rig.cln.node import Node
+from faults.rig.cluster import NODE
 from faults.rig.verdict import require
+from faults.rig.waiting import within
 
 pytestmark = needs_lightningd
 
@@ -47,3 +49,20 @@ def test_each_refusal_names_its_cause(cleanup: ExitStack) -> None:
         (folder / "stock" / f"lightning_{daemon}").write_text("#!/bin/sh\necho v26.06.6\n")
         (folder / "stock" / f"lightning_{daemon}").chmod(0o755)
     refuses("Core Lightning v26.06.6 is untested")
+
+
+def test_a_node_with_another_nodes_bundle_does_not_start(cln: Network) -> None:
+    router = cln.router
+    cln.pay(cln.path, 1_000_000)
+    router.kill()
+    cln.cluster.node_command("add", "other").check_returncode()
+    router.must("setup", "--dir", cln.cluster.bundle("other"))
+    router.launch()
+    has_stopped = within(15, lambda: not router.is_running())
+    states = [peer.channel(router)["state"] for peer in (cln.payer, cln.payee)]
+    require(has_stopped and "another bundle" in router.said(), f"it runs, and its channels are {states}")
+    router.kill()
+    router.must("setup", "--dir", cln.cluster.bundle(NODE))
+    router.start()
+    cln.resume(cln.payer, cln.payee)
+    cln.pay(cln.path, 1_000_000)

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use client::{ClientConfig, Operator};
 
@@ -41,6 +41,11 @@ struct Node {
 
 impl Node {
     fn folder(&self) -> Result<PathBuf> {
+        ensure!(
+            self.network_dir.is_dir(),
+            "{:?} is not a folder: name the one that holds the node's hsm_secret",
+            self.network_dir
+        );
         Ok(std::path::absolute(&self.network_dir)?.join(folder::NAME))
     }
 }

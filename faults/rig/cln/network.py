@@ -73,15 +73,17 @@ class Network:
         self.start()
         self.up, self.down = self.open(*pairwise(self.path))
 
-    def open_one_before_guarding(self) -> None:
+    def open_one_before_guarding(self, *, is_up_guarded: bool = False) -> None:
         """As `open_both`, for a stock router, which gets the connector between the two."""
         self.start()
-        [self.up] = self.open((self.payer, self.router))
+        order = -1 if is_up_guarded else 1
+        old, new = list(pairwise(self.path))[::order]
+        fundings = self.open(old)
         self.router.kill()
         self.router.guard()
         self.router.start()
-        [self.down] = self.open((self.router, self.payee))
-        self.resume(self.payer)
+        self.up, self.down = (fundings + self.open(new))[::order]
+        self.resume(self.payer, self.payee)
 
     def coin(self, node: Node, sat: int = FUNDING_SAT + 100_000) -> str:
         """The simulated chain refuses to spend the node's own change, which is taproot."""

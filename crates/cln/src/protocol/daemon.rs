@@ -1,6 +1,9 @@
 //! What `lightningd` and a `channeld` or an `onchaind` tell each other.
 
-use bitcoin::hashes::{Hash, ripemd160};
+use bitcoin::{
+    Txid,
+    hashes::{Hash, ripemd160},
+};
 use channel::{Direction, Htlc, PaymentHash, Preimage};
 
 use super::{Reader, message, peer::BoltId, short};
@@ -9,6 +12,8 @@ const REFUND: u16 = 1006;
 const FEERATES: u16 = 1027;
 const OFFER_REPLY: u16 = 1104;
 const KNOWN_PREIMAGE: u16 = 5007;
+const FOUND_PREIMAGE: u16 = 5008;
+const LOG_LINE: u16 = 0xfff0;
 const TEMPORARY_NODE_FAILURE: u16 = 0x2002;
 
 const FEATURE_SETS: usize = 9;
@@ -82,11 +87,17 @@ pub fn known_preimage(preimage: Preimage) -> Vec<u8> {
 }
 
 pub fn found_preimage(preimage: Preimage) -> Vec<u8> {
-    message(5008, &[&preimage.0])
+    message(FOUND_PREIMAGE, &[&preimage.0])
 }
 
 /// What an `onchaind` has made of the chain.
 pub enum Finding {
+    /// This transaction spends the funding, or an output of the close.
+    Spend(Txid),
+    /// That was a commitment which the database lacks, so it follows none of the HTLCs.
+    UnknownClose,
+    /// The peer has claimed an HTLC that we offered.
+    Preimage(Preimage),
     /// The close has no output for an HTLC that we offered.
     Missing(Stub),
     /// The node may forget the channel.
@@ -94,7 +105,7 @@ pub enum Finding {
 }
 
 pub struct Stub {
-    cltv_expiry: u32,
+    pub cltv_expiry: u32,
     hash160: [u8; 20],
 }
 
@@ -103,8 +114,12 @@ impl Finding {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let r = &mut Reader(bytes);
         Some(match r.u16()? {
+            FOUND_PREIMAGE => Self::Preimage(Preimage(r.array()?)),
             5009 => Self::Missing(Stub { cltv_expiry: r.skip(1)?.u32()?, hash160: r.skip(8)?.array()? }),
             5011 => Self::AllResolved,
+            5036 => Self::Spend(Txid::from_byte_array(r.array()?)),
+            // Only its log says so.
+            LOG_LINE if String::from_utf8_lossy(bytes).contains("Unknown commitment #") => Self::UnknownClose,
             _ => return None,
         })
     }
@@ -112,8 +127,11 @@ impl Finding {
 
 impl Stub {
     pub fn is_of(&self, htlc: &Htlc) -> bool {
-        (htlc.cltv_expiry, ripemd160::Hash::hash(&htlc.payment_hash.0).to_byte_array())
-            == (self.cltv_expiry, self.hash160)
+        htlc.cltv_expiry == self.cltv_expiry && self.has_hash(htlc.payment_hash)
+    }
+
+    pub fn has_hash(&self, hash: PaymentHash) -> bool {
+        ripemd160::Hash::hash(&hash.0).to_byte_array() == self.hash160
     }
 }
 

@@ -25,6 +25,9 @@ pub struct Listed {
     peer_id: Hex<33>,
     pub state: String,
     pub short_channel_id: Option<String>,
+    /// The peer is connected, and agrees with the database on the channel's state.
+    #[serde(default)]
+    pub reestablished: bool,
     alias: Option<Alias>,
     scratch_txid: Option<Hex<32>>,
     #[serde(default)]

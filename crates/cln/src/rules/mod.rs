@@ -3,6 +3,7 @@
 mod amounts;
 pub mod entry;
 pub mod guarded;
+pub mod receipts;
 pub mod refunds;
 pub mod settings;
 pub mod standing;

@@ -79,7 +79,7 @@ impl Relay {
                 refunds.extend(existing.take_refund().map(|order| (id, order)));
             }
         }
-        self.node.save_preimages(preimages, self.guarded.as_ref()).await;
+        self.save(preimages).await;
         refunds
     }
 
@@ -90,7 +90,7 @@ impl Relay {
             while let Some(frames) = outer.frames().await {
                 let settled =
                     frames.iter().filter_map(|frame| Order::parse(frame.bytes())?.preimage()).collect();
-                self.node.save_preimages(settled, self.guarded.as_ref()).await;
+                self.save(settled).await;
                 for mut frame in frames {
                     match Order::parse(frame.bytes()) {
                         Some(Order::Offer(htlc)) if !self.offer(htlc, &replies, &lightningd).await => {
@@ -127,6 +127,15 @@ impl Relay {
         tokio::select! { () = down => {}, () = up => {} }
     }
 
+    /// An unguarded channel does not wait. Its peer could claim on chain meanwhile, unseen by the cluster.
+    async fn save(&self, preimages: Vec<channel::Preimage>) {
+        match &self.guarded {
+            _ if preimages.is_empty() => {}
+            Some(channel) => _ = self.node.save_preimages(preimages, Some(channel)).await,
+            None => _ = tokio::spawn(self.node.save_preimages(preimages, None)),
+        }
+    }
+
     /// Whether the daemon is to hear of it.
     async fn offer(&self, htlc: channel::Htlc, replies: &Replies, lightningd: &Sender) -> bool {
         let refusal = self.node.admit_offer(htlc, self.guarded.is_some()).await.err();
@@ -145,7 +154,7 @@ impl Relay {
                     _ => None,
                 };
                 let shown = frames.iter().filter_map(fulfil).collect();
-                self.node.save_preimages(shown, self.guarded.as_ref()).await;
+                self.save(shown).await;
                 for frame in frames {
                     if let Some(frame) = self.judge(frame).await {
                         channeld.send(frame).await;

@@ -1,8 +1,8 @@
-//! What has to be looked at after each block, while a guarded channel is closing.
+//! What has to be looked at after each block.
 
 use std::{collections::HashSet, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bitcoin::{OutPoint, Psbt, Transaction, TxIn, absolute::LockTime, transaction::Version};
 use channel::{Direction, Side, tx};
@@ -28,9 +28,9 @@ impl Node {
                 owing.retain(|channel| channel.with(|rules| rules.has_pending_debt()));
                 refreshing = Some(tokio::spawn(self.refresh(owing)));
             }
-            for error in
-                [self.reserve_coins().await, self.claim_unguarded().await].into_iter().filter_map(Result::err)
-            {
+            let outcomes =
+                [self.reserve_coins().await, self.claim_unguarded().await, self.release_receipts().await];
+            for error in outcomes.into_iter().filter_map(Result::err) {
                 tracing::warn!("{error:#}");
             }
         }
@@ -67,21 +67,32 @@ impl Node {
         Ok(())
     }
 
+    async fn release_receipts(&self) -> Result<()> {
+        let mut ended = self.payments.lock().receipts.keys();
+        if !ended.is_empty() {
+            for listed in self.rpc().await.channels(json!({})).await? {
+                listed.htlcs(Direction::Received).for_each(|(id, _)| _ = ended.remove(&(listed.id(), id)));
+            }
+            self.payments.lock().receipts.release(ended);
+        }
+        Ok(())
+    }
+
     /// The cluster keeps no deadline for an unguarded channel, and the node none for a preimage that it has missed.
     async fn claim_unguarded(&'static self) -> Result<()> {
         if self.paid().is_empty() || self.header.lock().unguarded.as_ref().is_none_or(|ids| ids.is_empty()) {
             return Ok(());
         }
         let rpc = self.rpc().await;
-        let height =
-            rpc.call("getinfo", json!({})).await?["blockheight"].as_u64().context("getinfo has no height")?;
+        let height = rpc.height().await?;
         // The node's own, for an HTLC that it knows to be paid.
-        let margin = u64::from(self.lightningd.wait().await.settings.delta.div_ceil(2));
+        let margin = u32::from(self.lightningd.wait().await.settings.delta.div_ceil(2));
         for listed in rpc.channels(json!({})).await? {
             let channel = listed.id();
             let is_due = |incoming: &Incoming| {
-                u64::from(incoming.htlc.cltv_expiry) <= height + margin
-                    && self.known_debt(incoming) == Some(Debt::Paid)
+                incoming.htlc.cltv_expiry <= height + margin
+                    && (self.is_paid_by_a_close(incoming)
+                        || (listed.reestablished && self.known_debt(incoming) == Some(Debt::Paid)))
             };
             let due = listed
                 .htlcs(Direction::Received)

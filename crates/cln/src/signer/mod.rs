@@ -15,9 +15,14 @@ mod onchaind;
 mod openings;
 mod payments;
 mod rpc;
+mod search;
 mod start;
 
-use std::{os::unix::net::UnixStream, path::Path};
+use std::{
+    fs::Permissions,
+    os::unix::{fs::PermissionsExt, net::UnixStream},
+    path::Path,
+};
 
 use anyhow::{Context, Result};
 pub use hooks::manifest;
@@ -33,6 +38,9 @@ pub fn run() -> Result<()> {
     let mut requests = stock::inherited(3)?;
     let lightningd = requests.try_clone()?;
     let journal = journal::Journal::open(Path::new(folder::NAME))?;
+    // A restore may have opened it to others.
+    std::fs::set_permissions(folder::NAME, Permissions::from_mode(0o700))
+        .context("cannot make the connector's folder private")?;
 
     let (stock, stocks_end) = UnixStream::pair()?;
     rustix::io::dup2(stocks_end, &mut requests)?;

@@ -2,14 +2,18 @@
 
 use std::{collections::HashSet, future::pending, sync::Arc};
 
-use tokio::task::JoinSet;
+use channel::Preimage;
+use tokio::{sync::watch, task::JoinSet};
 
-use super::{channel::Channel, daemons::Tapped, node::Node, payments::LOOK_AGAIN_AFTER};
+use super::{channel::Channel, daemons::Tapped, node::Node, payments::LOOK_AGAIN_AFTER, search::Found};
 use crate::{
     protocol::daemon::{self, Finding, Order, Stub},
     rules::refunds::Debt,
     socket::{Frame, Sender},
 };
+
+/// How long after its expiry an HTLC that the node cannot time out is taken for failed.
+const GRACE_BLOCKS: u32 = 6;
 
 pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: Tapped) {
     let Tapped { mut outer, mut daemon } = master;
@@ -39,12 +43,26 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
         pending().await
     };
     let up = async {
-        let mut held = JoinSet::new();
+        let (mut held, mut spend, mut search) = (JoinSet::new(), None, None);
         while let Some(frame) = daemon.frame().await {
             match (Finding::parse(frame.bytes()), &guarded) {
                 (Some(Finding::Missing(stub)), Some(channel)) => {
                     held.spawn(tell_outcome(node, channel.clone(), stub, frame, lightningd.clone()));
                     continue;
+                }
+                (Some(Finding::Spend(txid)), None) => spend = Some(txid),
+                (Some(Finding::UnknownClose), None) if let Some(close) = spend => {
+                    let (finds, found) = watch::channel(Found::default());
+                    tokio::spawn(node.search(close, finds));
+                    search = Some(found);
+                }
+                (Some(Finding::Missing(stub)), None) if let Some(found) = &search => {
+                    held.spawn(tell_found(node, found.clone(), stub, frame, lightningd.clone()));
+                    continue;
+                }
+                (Some(Finding::Preimage(preimage)), None) => {
+                    // The cluster does not watch this channel, and a payer that is away is sent nothing.
+                    tokio::spawn(node.save_preimages(vec![preimage], None));
                 }
                 (Some(Finding::AllResolved), _) => while held.join_next().await.is_some() {},
                 _ => {}
@@ -67,13 +85,37 @@ async fn tell_outcome(
     lightningd: Sender,
 ) {
     node.level.wait().await;
-    let Some(htlc) = channel.with(|rules| rules.offered_at_close().copied().find(|htlc| stub.is_of(htlc)))
-    else {
-        return lightningd.send(failure).await;
-    };
-    while channel.with(|rules| rules.outcomes.debt(&htlc)) == Some(Debt::Pending) {
-        tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+    let mut paid = node.payments.lock().earned.values().copied().find(|one| stub.has_hash(one.hash()));
+    if let Some(htlc) = channel.with(|rules| rules.offered_at_close().copied().find(|htlc| stub.is_of(htlc)))
+    {
+        while channel.with(|rules| rules.outcomes.debt(&htlc)) == Some(Debt::Pending) {
+            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+        }
+        paid = channel.with(|rules| rules.outcomes.preimages().get(&htlc.payment_hash).copied());
     }
-    let paid = channel.with(|rules| rules.outcomes.preimages().get(&htlc.payment_hash).copied());
-    lightningd.send(paid.map_or(failure, |preimage| daemon::found_preimage(preimage).into())).await;
+    tell(node, paid, failure, lightningd).await
+}
+
+/// The same for an unguarded channel.
+async fn tell_found(
+    node: &'static Node,
+    mut found: watch::Receiver<Found>,
+    stub: Stub,
+    failure: Frame,
+    lightningd: Sender,
+) {
+    let its = |found: &Found| found.preimages.iter().copied().find(|one| stub.has_hash(one.hash()));
+    let has_ended = |found: &Found| its(found).is_some() || found.height >= stub.cltv_expiry + GRACE_BLOCKS;
+    let paid = found.wait_for(has_ended).await.ok().and_then(|found| its(&found));
+    tell(node, paid, failure, lightningd).await
+}
+
+async fn tell(node: &'static Node, paid: Option<Preimage>, failure: Frame, lightningd: Sender) {
+    let Some(preimage) = paid else { return lightningd.send(failure).await };
+    // A node that has the preimage closes the incoming channel at its deadline.
+    let sources = node.payments.lock().with_hash(preimage.hash());
+    for source in &sources {
+        node.await_claimable(source).await;
+    }
+    lightningd.send(daemon::found_preimage(preimage)).await;
 }

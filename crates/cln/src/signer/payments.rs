@@ -7,28 +7,34 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use channel::{Htlc, PaymentHash, Preimage};
+use channel::{ChannelId, Htlc, PaymentHash, Preimage};
 use client::Fact;
 use futures_util::future::join_all;
 use serde_json::json;
 
 use super::{channel::Channel, node::Node};
 use crate::{
-    protocol::{listing::Phase, peer::BoltId},
+    protocol::{
+        listing::{Listed, Phase},
+        peer::BoltId,
+    },
     rules::{
         guarded::Stage,
+        receipts::{Key, Receipts},
         refunds::{self, Arrival, Debt, Onward},
     },
 };
 
 pub const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Payments {
     /// Of every channel, guarded or not, by hash, channel and id.
     incoming: BTreeMap<(PaymentHash, BoltId, u64), Htlc>,
     /// Those whose preimage the cluster had at the start. Nothing shows a database to be old if that is all it lacks.
-    pub earned: HashMap<(BoltId, u64), Preimage>,
+    pub earned: HashMap<Key, Preimage>,
+    pub receipts: Receipts,
 }
 
 #[derive(Clone, Copy)]
@@ -59,7 +65,7 @@ impl Payments {
 
 impl Node {
     /// Saves each on the guarded channels that have received its hash, or else on the one where it was `seen`.
-    /// Returns how many channels took one.
+    /// Returns how many saves succeeded.
     pub async fn save_preimages(
         &'static self,
         preimages: Vec<Preimage>,
@@ -73,11 +79,30 @@ impl Node {
             if ids.is_empty() {
                 ids.extend(seen.map(|channel| channel.id));
             }
+            for source in
+                sources.iter().filter(|source| seen.is_some() && self.guarded(source.channel).is_none())
+            {
+                saves.push(tokio::spawn(self.save_receipt((source.channel, source.id), preimage)));
+            }
             // As tasks, which outlive the daemon. A trimmed HTLC's is refused, and could claim nothing.
-            let save = |id| self.insist(move |writer| writer.save_facts(id, vec![Fact::Preimage(preimage)]));
-            saves.extend(ids.into_iter().map(save).map(tokio::spawn));
+            saves.extend(ids.into_iter().map(|id| tokio::spawn(self.save_preimage(id, preimage))));
         }
         join_all(saves).await.into_iter().flatten().flatten().count()
+    }
+
+    pub async fn save_preimage(
+        &'static self,
+        id: ChannelId,
+        preimage: Preimage,
+    ) -> Result<(), client::Error> {
+        self.insist(|writer| writer.save_facts(id, vec![Fact::Preimage(preimage)])).await
+    }
+
+    async fn save_receipt(&'static self, key: Key, preimage: Preimage) -> Result<(), client::Error> {
+        // The ids in use are known from then on.
+        self.level.wait().await;
+        let (id, bytes) = self.payments.lock().receipts.write(key, preimage);
+        self.insist(|writer| writer.put_value(id, bytes[..].into())).await
     }
 
     /// Fails if the node must not offer this HTLC. It is asked before `channeld` is, which could not take it back.
@@ -125,10 +150,32 @@ impl Node {
                     Err(error) => tracing::warn!("cannot judge a refund on channel {channel}: {error:#}"),
                 }
             } else if debt == Debt::Paid {
+                self.await_claimable(&incoming).await;
                 self.close_to_claim(&incoming).await;
                 return std::future::pending().await;
             }
             tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+        }
+    }
+
+    /// Whether it is paid onward on a closing channel of which the database is not known to be old.
+    pub fn is_paid_by_a_close(&self, incoming: &Incoming) -> bool {
+        self.closing().iter().any(|channel| {
+            channel.with(|rules| {
+                !rules.entry().is_abandoned && rules.debt_for(&incoming.htlc) == Some(Debt::Paid)
+            })
+        })
+    }
+
+    /// A claim may close the incoming channel. After a recovery, an unguarded one's commitment may be revoked, so this
+    /// waits until its peer has agreed with the database, or it is closing anyway.
+    pub async fn await_claimable(&self, incoming: &Incoming) {
+        if self.guarded(incoming.channel).is_some() || self.is_paid_by_a_close(incoming) {
+            return;
+        }
+        let is_safe = |listed: Listed| listed.reestablished || listed.phase() >= Phase::Forced;
+        while !self.rpc().await.channel(incoming.channel).await.is_ok_and(is_safe) {
+            tokio::time::sleep(ASK_AGAIN_AFTER).await;
         }
     }
 

@@ -26,6 +26,11 @@ impl Rpc {
         call.await.with_context(|| format!("the node's command {method} failed"))
     }
 
+    pub async fn height(&self) -> Result<u32> {
+        u32::deserialize(&self.call("getinfo", json!({})).await?["blockheight"])
+            .context("getinfo has no height")
+    }
+
     /// The array under `key` in the result.
     pub async fn list(&self, method: &str, params: Value, key: &str) -> Result<Vec<Value>> {
         Ok(serde_json::from_value(self.call(method, params).await?[key].take())?)

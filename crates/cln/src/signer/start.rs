@@ -120,6 +120,7 @@ impl Node {
     async fn get_level(&'static self, listing: Listing) -> Result<()> {
         let writer = self.connect(&listing).await?;
         let events = writer.events();
+        self.check_bundle(&listing).await?;
         let (mut survey, strangers) = self.survey().await?;
 
         let compare = || {
@@ -148,6 +149,7 @@ impl Node {
         .await;
 
         self.note_earned(&survey, &listing);
+        self.read_receipts(&listing).await?;
         self.drop_finished(&mut survey, &listing).await;
         let resumed: Vec<_> = survey
             .iter()
@@ -196,6 +198,20 @@ impl Node {
             log::stop(anyhow!("another node has taken the cluster over, so this one stops")).await
         });
         Ok(writer)
+    }
+
+    /// Under another node's or cluster's bundle every channel would seem unknown, and so to owe nothing.
+    async fn check_bundle(&'static self, listing: &Listing) -> Result<()> {
+        if let Some(channel) = listing.keys().find_map(|id| self.guarded(*id))
+            && let Ok(keys) = self.insist(|writer| writer.keys(channel.id)).await
+        {
+            ensure!(
+                keys.basepoints == channel.params.holder.keys,
+                "channel {} was opened with another bundle: run `quorumwatch-cln setup` with that one",
+                channel.bolt_id
+            );
+        }
+        Ok(())
     }
 
     /// The journal's channels with their records, and those that only the cluster has.
@@ -260,6 +276,20 @@ impl Node {
         let paid: HashMap<_, _> = preimages.map(|preimage| (preimage.hash(), preimage)).collect();
         let earned = |one: Incoming| Some(((one.channel, one.id), *paid.get(&one.htlc.payment_hash)?));
         self.payments.lock().earned = incoming(listing).filter_map(earned).collect();
+    }
+
+    async fn read_receipts(&'static self, listing: &Listing) -> Result<()> {
+        let values = self.insist(|writer| writer.read_values()).await?;
+        let pending: HashSet<_> =
+            incoming(listing).map(|one| ((one.channel, one.id), one.htlc.payment_hash)).collect();
+        let mut payments = self.payments.lock();
+        for (id, bytes) in &values.values {
+            let (key, preimage) = payments.receipts.read(*id, bytes)?;
+            if pending.contains(&(key, preimage.hash())) {
+                payments.earned.insert(key, preimage);
+            }
+        }
+        Ok(())
     }
 
     /// An entry goes once neither the database nor the cluster has its channel.

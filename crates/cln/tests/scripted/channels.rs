@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{Amount, Transaction, TxOut, consensus};
+use bitcoin::{
+    Amount, Transaction, TxOut, consensus,
+    hashes::{Hash, hash160},
+};
 use channel::{
     Basepoints, ChannelParams, Commitment, Direction, Funding, Htlc, Party, Point, Preimage, Side,
     SideSecrets, tx,
@@ -60,6 +63,11 @@ pub fn offer(preimage: Preimage) -> Vec<u8> {
     message(1004, &[&amount_msat.to_be_bytes(), &cltv_expiry.to_be_bytes(), &payment_hash.0])
 }
 
+/// What `onchaind` says of a forward for which it finds no output.
+pub fn missing(Preimage(bytes): Preimage) -> Vec<u8> {
+    message(5009, &[&[0], &ONWARD_EXPIRY.to_be_bytes(), &[0; 8], hash160::Hash::hash(&bytes).as_byte_array()])
+}
+
 pub fn peers_secrets() -> SideSecrets {
     SideSecrets::from_hash(Side::Counterparty, blake3::Hasher::new().finalize_xof())
 }
@@ -93,7 +101,7 @@ fn new_row(keys: Basepoints, txid: [u8; 32]) -> Result<Row> {
     let commitment =
         Commitment { number: 0, to_holder_sat, to_counterparty_sat, fee_sat: FEE_SAT, htlcs: Arc::new([]) };
     let tx = peers_secrets().own_commitment(&params, &commitment)?.tx;
-    Ok(Row { params, commitment, tx, htlcs: [].into(), next_id: 0, closed_by: None })
+    Ok(Row { params, commitment, tx, htlcs: [].into(), next_id: 0, is_reestablished: false, closed_by: None })
 }
 
 impl Row {

@@ -1,17 +1,14 @@
 //! Ways in which a node with a current database would lose money.
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{
-    Psbt,
-    hashes::{Hash, hash160},
-};
+use bitcoin::Psbt;
 use channel::{Direction, Preimage, Side, tx};
 use quorumwatch_cln::protocol::{daemon, message};
 use serde_json::json;
 use trace::Op;
 
 use crate::{
-    channels::{EXPIRY, ONWARD_EXPIRY, htlc, long, offer},
+    channels::{EXPIRY, ONWARD_EXPIRY, htlc, long, missing, offer},
     database::{Fate, PEER, failure},
     lightningd::Node,
     wire::A_WHILE,
@@ -96,12 +93,6 @@ pub fn a_payment_that_onchaind_misses_is_not_taken_for_failed(node: &mut Node) -
     node.channeld(down).peer.tell(message(130, &[&[0; 40], &PREIMAGE.0]))?;
     node.force_close(down, "local")?;
     let mut onchaind = node.onchaind(down)?;
-    let missing = |Preimage(bytes)| {
-        message(
-            5009,
-            &[&[0], &ONWARD_EXPIRY.to_be_bytes(), &[0; 8], hash160::Hash::hash(&bytes).as_byte_array()],
-        )
-    };
     for (preimage, told) in [(PREIMAGE, daemon::found_preimage(PREIMAGE)), (trimmed, missing(trimmed))] {
         onchaind.daemon.send(missing(preimage));
         ensure!(onchaind.outer.hear()? == told, "the node takes a payment for failed that is paid");

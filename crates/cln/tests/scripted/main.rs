@@ -6,6 +6,7 @@ mod life;
 mod lightningd;
 mod losses;
 mod old_state;
+mod unguarded;
 mod wire;
 
 use anyhow::Result;
@@ -58,6 +59,11 @@ fn main() -> Result<()> {
         old_state::the_journal_proves_a_cluster_old,
         old_state::a_peer_proves_a_cluster_old,
         old_state::of_two_nodes_only_one_runs,
+        unguarded::a_recovery_collects_what_was_settled_onward,
+        unguarded::a_recovery_closes_no_channel_that_may_have_moved_on,
+        unguarded::a_preimage_from_a_close_is_collected_after_the_node_has_died,
+        unguarded::a_close_that_the_database_lacks_fails_no_htlc_before_its_expiry,
+        unguarded::a_backup_that_lacks_only_the_forward_refunds_nothing,
         life::a_close_is_at_the_commitment_that_the_node_has_stored,
         life::a_commitment_over_the_limits_is_refused_before_it_is_stored,
         life::only_the_operators_close_is_an_order,

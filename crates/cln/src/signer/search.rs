@@ -1,0 +1,79 @@
+//! Finds the preimages in an unguarded channel's close, where an old database makes `onchaind` pass over them.
+
+use std::{collections::HashSet, time::Duration};
+
+use anyhow::{Context, Result};
+use bitcoin::{Block, BlockHash, Txid, consensus::encode::deserialize_hex};
+use channel::Preimage;
+use serde_json::json;
+use tokio::sync::watch;
+
+use super::node::Node;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Ends a walk that misses the close, as after a reorg. No HTLC lasts longer.
+const MOST_BLOCKS: usize = 2016;
+
+#[derive(Default)]
+pub struct Found {
+    /// The chain is searched up to here.
+    pub height: u32,
+    pub preimages: Vec<Preimage>,
+}
+
+impl Node {
+    pub async fn search(&'static self, close: Txid, found: watch::Sender<Found>) {
+        let mut searched = HashSet::new();
+        while !found.is_closed() {
+            if let Err(error) = self.search_new_blocks(close, &mut searched, &found).await {
+                tracing::warn!("cannot look for the preimages of close {close}: {error:#}");
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// It goes back from the tip, so it also covers the blocks of a reorg.
+    async fn search_new_blocks(
+        &'static self,
+        close: Txid,
+        searched: &mut HashSet<BlockHash>,
+        found: &watch::Sender<Found>,
+    ) -> Result<()> {
+        let rpc = self.rpc().await;
+        let (tip, mut new) = (rpc.height().await?, Vec::new());
+        if tip == found.borrow().height {
+            return Ok(());
+        }
+        for height in (0..=tip).rev().take(MOST_BLOCKS) {
+            let reply = rpc.call("getrawblockbyheight", json!({ "height": height })).await?;
+            let block: Block = deserialize_hex(reply["block"].as_str().context("a block is missing")?)?;
+            if searched.contains(&block.block_hash()) {
+                break;
+            }
+            new.push(block.block_hash());
+            let inputs = block.txdata.iter().flat_map(|tx| &tx.input);
+            let items =
+                inputs.filter(|input| input.previous_output.txid == close).flat_map(|input| &input.witness);
+            for preimage in items.filter_map(|item| item.try_into().ok().map(Preimage)) {
+                found.send_modify(|found| found.preimages.push(preimage));
+                tokio::spawn(self.save_found(preimage));
+            }
+            if block.txdata.iter().any(|tx| tx.compute_txid() == close) {
+                break;
+            }
+        }
+        searched.extend(new);
+        found.send_modify(|found| found.height = tip);
+        Ok(())
+    }
+
+    /// By the cluster's HTLCs, since the database may lack the incoming one.
+    async fn save_found(&'static self, preimage: Preimage) {
+        self.level.wait().await;
+        for channel in self.all() {
+            if channel.with(|rules| rules.has_received(preimage.hash())) {
+                tokio::spawn(self.save_preimage(channel.id, preimage));
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Forwards between a guarded channel and one that the node had before.
+
+use anyhow::{Result, ensure};
+use channel::Side;
+use quorumwatch_cln::protocol::{daemon, message};
+use serde_json::json;
+
+use crate::{
+    channels::{EXPIRY, PAYMENT_SAT, missing, offer},
+    lightningd::{Backup, Node},
+    losses::PREIMAGE,
+    wire::A_WHILE,
+};
+
+fn recover(node: &mut Node, backup: &Backup) -> Result<()> {
+    node.restore(backup)?;
+    node.command(&["recover"])?;
+    node.start()
+}
+
+pub fn a_recovery_collects_what_was_settled_onward(node: &mut Node) -> Result<()> {
+    let (up, [down]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(up)?;
+    let ((incoming, onward), backup) = (node.forward(up, down, PREIMAGE)?, node.backup()?);
+    node.pay_onward(down, onward, PREIMAGE)?;
+
+    // Later forwards must leave its value alone, also after a restart.
+    node.start()?;
+    ensure!(node.connect(up)? && node.connect(down)?);
+    for later in [8, 9].map(|byte| channel::Preimage([byte; 32])) {
+        let (incoming, onward) = node.forward(up, down, later)?;
+        node.pay_onward(down, onward, later)?;
+        node.commit(up, |row| row.remove(incoming, Side::Holder))?;
+        node.hook("block_added", json!({}))?;
+        std::thread::sleep(2 * A_WHILE);
+    }
+
+    recover(node, &backup)?;
+    node.connect(up)?;
+    node.try_refund(up, incoming)?;
+    node.edit(up, |row| row.is_reestablished = true);
+    let mut onchaind = node.onchaind(down)?;
+    onchaind.daemon.send(missing(PREIMAGE));
+    ensure!(onchaind.outer.hear()? == daemon::found_preimage(PREIMAGE), "the forward reads as failed");
+    Ok(())
+}
+
+pub fn a_recovery_closes_no_channel_that_may_have_moved_on(node: &mut Node) -> Result<()> {
+    let (up, [down]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(up)?;
+    let (_, backup) = (node.forward(up, down, PREIMAGE)?, node.backup()?);
+    node.forward(up, down, channel::Preimage([8; 32]))?;
+    node.channeld(down).peer.tell(message(130, &[&[0; 40], &PREIMAGE.0]))?;
+    recover(node, &backup)?;
+
+    let mut onchaind = node.onchaind(down)?;
+    onchaind.daemon.send(missing(PREIMAGE));
+    node.database.lock().height = EXPIRY - 18;
+    node.hook("block_added", json!({}))?;
+    ensure!(
+        onchaind.outer.hear_within(2 * A_WHILE).is_none() && node.database.lock().orders.is_empty(),
+        "the node is led to publish a commitment that may be revoked"
+    );
+    node.edit(up, |row| row.is_reestablished = true);
+    ensure!(onchaind.outer.hear()? == daemon::found_preimage(PREIMAGE));
+    node.hook("block_added", json!({}))?;
+    node.await_order("close")
+}
+
+pub fn a_preimage_from_a_close_is_collected_after_the_node_has_died(node: &mut Node) -> Result<()> {
+    let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(down)?;
+    node.forward(up, down, PREIMAGE)?;
+    let mut onchaind = node.onchaind(down)?;
+    onchaind.daemon.send(daemon::found_preimage(PREIMAGE));
+    onchaind.outer.hear()?;
+    node.mine()?;
+    node.kill();
+    node.collects(&[PREIMAGE], EXPIRY)
+}
+
+pub fn a_close_that_the_database_lacks_fails_no_htlc_before_its_expiry(node: &mut Node) -> Result<()> {
+    let down = node.add_unguarded()?;
+    node.start()?;
+    let mut onchaind = node.onchaind(down)?;
+    for finding in
+        [missing(PREIMAGE), message(5036, &[&[0; 40]]), message(0xfff0, &[b"Unknown commitment #7"])]
+    {
+        onchaind.daemon.send(finding.clone());
+        ensure!(onchaind.outer.hear()? == finding);
+    }
+    onchaind.daemon.send(missing(PREIMAGE));
+    ensure!(onchaind.outer.hear_within(A_WHILE).is_none(), "the node gives up a payment that can be claimed");
+    Ok(())
+}
+
+pub fn a_backup_that_lacks_only_the_forward_refunds_nothing(node: &mut Node) -> Result<()> {
+    let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(down)?;
+    let (incoming, backup) = (node.receive(up, PREIMAGE)?, node.backup()?);
+    node.channeld(down).master.tell(offer(PREIMAGE))?;
+    recover(node, &backup)?;
+    node.connect(up)?;
+    let refunded_sat = node.order_refund(up, incoming).hear_within(10 * A_WHILE).map_or(0, |_| PAYMENT_SAT);
+    open_bug::expect_failure!("cln-backup-lacks-unguarded-forward", refunded_sat, right: 0, today: PAYMENT_SAT);
+    Ok(())
+}
