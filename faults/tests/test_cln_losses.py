@@ -110,6 +110,8 @@ def test_a_backup_that_lacks_only_a_preimage_refunds_nothing(cln: Network) -> No
     payer, router, _ = cln.path
     held = cln.hold([payer, router], SAT)
     payer.kill()
+    # Or its reconnect brings a fee update, which the backup would lack too.
+    cln.payee.kill()
     restart_after_a_backup(cln)
     router.rpc("quorumwatch-preimage", held.preimage.hex())
     held.settle()
@@ -188,11 +190,13 @@ def test_an_unguarded_channel_claims_with_a_preimage_from_a_guarded_close(cleanu
 @pytest.mark.parametrize("witness", ["journal", "peer"])
 def test_a_cluster_on_old_stores_publishes_no_revoked_commitment(cln: Network, witness: str) -> None:
     _, router, payee = cln.path
-    restart_after_a_backup(cln)
+    router.kill()
+    router.back_up()
     cln.cluster.kill(*ALL)
     for replica in ALL:
         back_up(cln.cluster, replica, "backup")
     cln.cluster.start(*ALL)
+    router.start()
     cln.resume(payee)
     for _ in range(2):
         cln.pay([router, payee], 100_000_000)
