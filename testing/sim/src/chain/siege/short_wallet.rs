@@ -18,6 +18,7 @@ const OUTPUT_VB: u64 = 43;
 const CLAIM_VB: u64 = 166;
 const OVERHEAD_VB: u64 = 112;
 const COIN_VB: u64 = 68;
+const SPLIT_VB: u64 = 244;
 
 const COINS: u64 = 4;
 const QUIET_HTLC_SAT: u32 = 2_000_000;
@@ -74,7 +75,9 @@ impl Siege<'_> {
         // Its commitment pays a little itself, which the margin makes up for.
         let (needed, held) =
             (size * u64::from(self.sat_per_vb), self.wallet().map(|coin| coin.value.to_sat()).sum::<u64>());
-        self.world.record.path(held < needed * 3 / 2, "the surplus is spent");
+        // The reservation has a margin of a quarter, each coin pays for its input, and a split may be needed.
+        let kept_vb = size * 5 / 4 + self.wallet().count() as u64 * COIN_VB + SPLIT_VB;
+        self.world.record.path(held < kept_vb * u64::from(self.sat_per_vb), "the surplus is spent");
         require!(
             self.world.record,
             held >= needed,
