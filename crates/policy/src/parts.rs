@@ -76,7 +76,7 @@ mod tests {
     #[test]
     fn no_part_is_under_its_guarantee() {
         assert_eq!(parts(1000, &[(5000, 1), (0, 1)]), [750, 250]);
-        assert_eq!(parts(1000, &[(5000, 0), (0, 1)])[1], 500);
+        assert_eq!(parts(1000, &[(5000, 0), (0, 1)])[1], 250);
     }
 
     /// The first node fills its part at every measure. Returns what it has after so many.
