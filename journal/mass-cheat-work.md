@@ -45,6 +45,17 @@ The replicas, the player and the chain shared the cores, by `taskset`, in debug 
 So the changes leave no room for other work on two cores. One core is too few either way, and there [closes that no longer give way](bugs/due-close-gives-way-to-updates.md) moved the lateness to the penalties.
 All 300 closes then confirm with the cheats, and must be read beside them. The starved chain also mined that block up to 2 s late, and later ones as little as 0.1 s apart. Those two effects were not told apart.
 
+## Whether a penalty outranks a close
+
+This was checked by reading, and the run on one core was not repeated.
+
+| step | what a penalty gets |
+| --- | --- |
+| reading a block | No precedence, since only the whole block shows a cheat. Suspects are then identified first. |
+| surveys | The front of the queue and places of its own. A mass close pauses for its first bid, and [now for the later ones](bugs/closes-compete-with-a-penaltys-raise.md). |
+| rounds | A window apart from the freezes, but shared in order with other claims and reviews. At most 512 of those are ahead of it. |
+| signing and sending | The first turn and places of its own. Up to 192 due closes that have begun run on beside it, at the same priority. |
+
 ## Left alone
 
 - With more than 0.2 s of relay delay, the next in turn signs a copy of a penalty that its node still lacks. That is up to 2,400 more inputs here, or 0.16 core-seconds, and it covers a node that relays nothing.

@@ -221,7 +221,8 @@ impl Engine {
 
     fn has_room_to_survey(&mut self, priority: Priority) -> bool {
         let is_bulk = self.attempts.plan.queue.len() > BATCH_CLAIMS;
-        let gives_way = self.now < self.attempts.paused_until || is_bulk && self.is_answering_cheats();
+        let gives_way = self.now < self.attempts.paused_until
+            || is_bulk && (self.is_answering_cheats() || self.attempts.plan.owes_penalty_bid(&self.pending));
         let Load { claims, surveys, .. } = self.attempts.loads[priority];
         // Waiting for room for a whole batch saves calls to the node.
         let has_room = match priority {

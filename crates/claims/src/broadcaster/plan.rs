@@ -109,6 +109,12 @@ impl Plan {
         pending.entries.get_mut(&self.yielding.remove(place))
     }
 
+    /// Whether a penalty's next bid waits for this replica. An evicted one does not count, or a peer could make that last.
+    pub fn owes_penalty_bid(&self, pending: &Pending) -> bool {
+        let mut entries = self.prompt.iter().filter_map(|key| pending.entries.get(key));
+        self.is_punishing && entries.any(|entry| entry.is_punishing() && !entry.progress.is_disturbed)
+    }
+
     /// Between two plans, puts the penalties and the evicted claims whose turn has come at the front.
     pub fn take_prompt_turns(&mut self, pending: &mut Pending, peers: &Peers, now: Time) {
         let (turns, mut due) = (Turns::new(peers, self.height, now), BTreeMap::new());

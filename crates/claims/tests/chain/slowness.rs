@@ -235,6 +235,30 @@ fn a_mass_close_leaves_the_nodes_to_a_cheat_until_it_is_answered() {
 }
 
 #[test]
+fn a_mass_close_gives_way_to_a_penaltys_higher_bid() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 500]);
+    let (cheated, crowd) = (revoked(&mut world, 2), world.open_many(400));
+    let (cheat, sender) = (world.publish(cheated, 1).tx, in_turn(cheated)[0]);
+    world.mine(1);
+    world.close(&crowd, 2);
+    world.wait(10_000);
+    world.machine(sender).broadcast_time = Duration::from_millis(1000);
+    let sent_before = world.sent.len();
+
+    world.set_fees(50, 1);
+    world.wait(1000);
+    let own = world.sent[sent_before..].iter().filter(|sent| sent.by == sender);
+    let (penalties, closes): (Vec<_>, Vec<_>) =
+        own.partition(|sent| sent.package[0].input[0].previous_output.txid == cheat.compute_txid());
+    assert!(!penalties.is_empty());
+    assert_eq!(closes.len(), 0);
+
+    world.wait(5000);
+    world.mine(1);
+    assert!(world.is_punished(&cheat) && crowd.iter().all(|id| world.is_closed(*id)));
+}
+
+#[test]
 fn a_cheat_that_cannot_be_answered_holds_no_mass_close_up() {
     let mut world = World::with_wallet(&[Reserve::COIN_SAT; 500]);
     let (cheated, crowd) = (revoked(&mut world, 2), world.open_many(400));
