@@ -243,3 +243,29 @@ fn dear_closes_that_leave_the_urgent_ones_room_do_not_set_their_rate() {
         world.fees_and_anchors()
     );
 }
+
+/// Fees fall from 120 to 50 sat/vB just before a block takes so many of our closes. Returns the rate of a due one after it.
+fn sat_vb_after_a_fall(closes_before: usize) -> u64 {
+    let mut world = world_with(closes_before + 100, 0);
+    let (crowd, due) = (world.open_many(closes_before), world.open());
+    world.set_fees(120, 1);
+    world.mine(3);
+    world.close(&crowd, 6);
+    world.wait(3000);
+    world.set_fees(50, 1);
+    world.mine(1);
+    assert!(crowd.iter().all(|id| world.is_closed(*id)));
+    let (before_sat, _) = world.fees_and_anchors();
+    world.close(&[due], 1);
+    world.wait(1000);
+    world.chain.mine();
+    assert!(world.is_closed(due));
+    let paid_sat = world.fees_and_anchors().0 - before_sat + world.state(due).commitment().fee_sat;
+    paid_sat / close_cost(FeeRate::from_sat_per_vb_u32(1)).to_sat()
+}
+
+#[test]
+fn a_fall_in_fees_counts_although_our_closes_fill_the_block() {
+    let rates = [10, 1_300].map(sat_vb_after_a_fall);
+    open_bug::expect_failure!("own-blocks-hide-a-fall-in-fees", rates, right: [51..=70, 51..=70], today: [51..=70, 150..=240]);
+}

@@ -1,0 +1,45 @@
+# Why the audit's closes are late
+
+On 8 cores, three runs of seed 13005 had 3,100 to 4,600 of 14,011 closes late, at three times the least fee. Updates waited 17 to 42 s at p99, so we blamed the CPU.
+The main cause is [the fee wallet](bugs/far-htlcs-starve-a-mass-close.md). A trace's wallet was 37.5 BTC in 0.4.0 and is now 14.08, with no cover for the 78,000 HTLCs that its updates leave pending.
+
+## Where the time goes
+
+Both runs shared their 8 cores with other work, and the first got 3 to 4 of them. They count the channels of the mass close that were still open at the order, and again six blocks later. Times are medians.
+
+| run | open after six blocks | order to freeze | freeze to first broadcast | broadcast to block | child to block |
+| --- | --- | --- | --- | --- | --- |
+| the audit, read 62 s after the order | about 7,000 of 8,568 | 6.6 s | 27.9 s | 2.1 s | 1.6 s |
+| no faults, and no updates from 15 s before the order | 713 of 8,489 | 7.4 s | 9.7 s | 16.2 s | 3.3 s |
+
+In the first run our transactions filled no block by half, and faults mostly left two replicas to send children. So faults and CPU do add to the lateness. Its times are those of the 5,492 that had confirmed.
+
+In the second, 670 of the 713 had no HTLC, and 459 closes without one never got a child. Our transactions took 8% and 2% of the seventh and eighth blocks, while 1,124 claims waited for fee coins. They confirmed when fees fell to 1 sat/vB.
+
+## With no want of CPU
+
+The bug's test has a virtual clock. We ran it at the audit's size, with 40,000 channels and 10,000 closes. Fees were 120 sat/vB before the order, 50 for five blocks, 120 for three and then 1, and the estimates lagged by three blocks.
+
+| wallet | rules | open after each of the first six blocks |
+| --- | --- | --- |
+| 14.08 BTC | today's | 8,190, 6,550, 4,857, 3,924, 3,530, **3,530** |
+| 14.08 BTC | no limit on [held change](held-change.md) | 8,093, 6,043, 4,103, 2,616, 1,221, **1,221** |
+| 14.08 BTC | no [reservations](fee-wallet-ledger.md) either | 8,093, 6,043, 4,057, 2,208, 682, **0** |
+| 41.25 BTC | today's | 7,817, 5,799, 3,937, 2,145, 617, **0** |
+
+Under today's rules the surplus fell from 8.4 BTC to nothing in five blocks, while 7.3 BTC stayed reserved.
+With one jump from 2 to 50 sat/vB and true estimates, the first three rows end at 1,686, 333 and 0. Held change there costs the whole first block.
+
+## The remedy
+
+None of this is built. Each rule trades against a lost HTLC or a lost block, so it needs the long run of sieges.
+
+1. Give the promised closes a reservation once they are ordered, ahead of open channels' HTLCs that have over 144 blocks left. Those have a day for a top-up, and the close has an hour. Nearer HTLCs still go first.
+2. Count held change only against the nearer HTLCs' reservations, and keep the margin up to 50 sat/vB only for those.
+3. Let [an old block's rate](bugs/own-blocks-hide-a-fall-in-fees.md) correct the estimate only if it was above the estimate when it was read.
+
+Until then the wallet needs what `status` recommends, which includes the HTLCs' cover. Forwards are declined before they outgrow the wallet, but a trace's HTLCs are not forwards, and nor are a node's own payments.
+
+## A wrong guess
+
+The simulated chain sorts a full mempool for each transaction that it admits, under its one lock. That did not show in a profile, where the whole chain took at most 0.55 of a core.
