@@ -6,11 +6,12 @@ use std::{
     collections::{HashMap, VecDeque, hash_map::Entry},
     future::pending,
     sync::{Arc, atomic::Ordering},
+    time::Duration,
 };
 
 use anyhow::anyhow;
 use parking_lot::Mutex;
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::timeout};
 
 use super::{channel::Channel, daemons::Tapped, log, node::Node, payments::Incoming};
 use crate::{
@@ -22,6 +23,9 @@ use crate::{
     rules::{guarded::Stage, refunds::Arrival},
     socket::{Frame, Sender, Socket},
 };
+
+/// A node that fails a channel hangs up for good, also on an `error` of ours that has not left yet.
+const HANG_UP_AFTER: Duration = Duration::from_secs(2);
 
 struct Relay {
     node: &'static Node,
@@ -179,6 +183,7 @@ impl Relay {
             peer.sender
                 .send(peer::error(self.id, "we have lost this channel's state: please close it"))
                 .await;
+            _ = timeout(HANG_UP_AFTER, async { while peer.frames().await.is_some() {} }).await;
         }
         channeld.send(peer::error(self.id, "quorumwatch has given this channel up")).await;
         None
