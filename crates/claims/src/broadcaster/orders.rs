@@ -203,7 +203,10 @@ impl Engine {
             Offer::Leave => draft.standing.needs_announcing,
             Offer::Unaffordable => true,
         };
-        let mut offers = [50, 100, 400].into_iter().map(|part| within(allowed - allowed / part));
+        // But never so much that the rest is under the going rate.
+        let to_beat = less(fee_at(draft.bid.to_beat, claim.weight_with(coins.len())), claim.parent.fee);
+        let caps = [50, 100, 400].into_iter().map(|part| allowed - allowed / part);
+        let mut offers = caps.filter(|most| *most > to_beat || allowed <= to_beat).map(within);
         let offer = offers.find(|offer| !is_in_vain(offer)).unwrap_or_else(|| within(allowed));
         let entry = self.pending.current(claim)?;
         entry.trouble = is_short.then_some(Trouble::NoCoins);
