@@ -1,4 +1,4 @@
-//! A series for each node that has not been removed, once the cluster has more than one.
+//! A series for each node that has not been removed.
 
 use prometheus_client::{
     metrics::{family::Family, gauge::Gauge},
@@ -23,9 +23,6 @@ const FIGURES: [(&str, &str, Figure); 6] = [
 
 /// A replica knows a name only once the node has connected to it, so rules go by `node_id`.
 pub(super) fn register(registry: &mut Registry, nodes: &[NodeReport]) {
-    if nodes.len() < 2 {
-        return;
-    }
     for (name, help, figure) in FIGURES {
         let family = Family::<[(&str, String); 2], Gauge>::default();
         for node in nodes.iter().filter(|node| !node.is_removed) {
