@@ -68,6 +68,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [siblings](siblings.md) | Clusters recognise each other's closes, and each assumes that the others have its backlog | 10,000 closes in two clusters at 1.39 times the least fee, as in one |
 | [held-change](held-change.md) | A transaction that a peer can pin holds only its reservation and the surplus | Of 3,000 sieges of a short wallet none loses a reserved HTLC, against 12 |
 | [mass-cheat-work](mass-cheat-work.md) | Preimages are saved together, and a block ends no turn for a penalty just sent | Signing was only 4% of the CPU. The watchers' own fell by half |
+| [late-closes](late-closes.md) | Not made yet: far HTLCs should yield to a promised close | With CPU to spare, 3,530 of 10,000 closes are late, and none without reservations |
 | [channel-stories](channel-stories.md) | A transaction is ours by its witness, and the tombstone keeps the story | A new sweep address had zeroed a channel's total |
 
 ## Many nodes and pools

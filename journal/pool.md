@@ -51,3 +51,8 @@ At rest each agent took 1.4% of a core, the placer 0.8% and etcd 9%.
 - A host with a dead disk has a live agent, and was never repaired. Such an agent now says nothing.
 - A replica that sleeps while all four peers leave for new hosts can be told by nobody. The agent restarts it once with the newer candidates. The first test of that passed without the cure, because another member was still asking at the old address.
 - `pool status` called a cell short of a majority in the moment after a successor was accepted. It now looks again.
+
+## The first run at full size
+
+`traces/pool.scenario` ran once on a quiet 32-core machine. Opening a million channels took 390 s on about 26 cores, so a limit of 480 s cut the run off after 60 of its 240 s, with no verdict.
+While the pool grew from 5 hosts, four samples of 5 s had a p99 of 10, 29, 9 and 99 ms, and a longest wait of 111 ms.

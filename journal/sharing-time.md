@@ -96,3 +96,7 @@ With 500,000 on the quiet machine, the first took 0.69 s. After the next two the
 
 The 99 others then had a p99 of 3.88 ms, but one update waited 132. With 100,000 channels the one slow node, at 30 ms, seemed to be one that shared the old writer's threads in the player, where its memory was freed.
 That now has a thread of its own. The machine was too busy to show whether this was the whole cause.
+
+## The flood, on the final window
+
+On a quiet 32-core machine, 99 nodes at 3,000 updates a second had a p99 of 3.73 and 3.59 ms in two runs of 5 s. Beside a node that offered 25,000 they had 8.04 and 7.00, which is 2.16 and 1.95 times as much. The longest wait was 16 ms.
