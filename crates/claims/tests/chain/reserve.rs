@@ -395,3 +395,40 @@ fn the_promised_closes_are_in_time_once_the_wallet_has_the_cover_for_far_htlcs()
     let cover = world.status(0).htlc_cover_sat.div_ceil(Reserve::COIN_SAT) as usize;
     assert_eq!(late_beside_far_htlcs(hundredth_of_the_idle_reserve() + cover), 0);
 }
+
+#[test]
+fn tmp_full() {
+    std::thread::scope(|s| {
+        for (lag, before, rates) in
+            [(3, 120, [50, 50, 50, 50, 50, 120]), (0, 2, [50; 6]), (0, 2, [50, 50, 65, 65, 80, 80])]
+        {
+            s.spawn(move || {
+                let mut world = World::on(
+                    Chain::without_script_checks(),
+                    &vec![Reserve::COIN_SAT; Reserve::recommended(40_000).coins],
+                );
+                world.promise_closes(10_000);
+                let ids = world.open_many(40_000);
+                for (id, htlcs) in ids.iter().zip([0, 0, 1, 2, 2, 3, 6].into_iter().cycle()) {
+                    world.update(*id, htlcs, 1_000);
+                }
+                for replica in replicas() {
+                    world
+                        .chain
+                        .set_node(replica, NodeSettings { estimate_lag: lag, ..NodeSettings::default() });
+                }
+                world.set_fees(before, 1);
+                world.mine(4);
+                world.set_fees(50, 1);
+                world.close(&ids[..10_000], 6);
+                let left = rates.map(|r| {
+                    world.set_fees(r, 1);
+                    world.wait(20_000);
+                    world.mine(1);
+                    ids[..10_000].iter().filter(|id| !world.is_closed(**id)).count()
+                });
+                println!("FULL {lag} {rates:?} {left:?}");
+            });
+        }
+    });
+}
