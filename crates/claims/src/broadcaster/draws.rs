@@ -118,8 +118,7 @@ impl Entry {
             _ => Kind::CanWait,
         };
         let reserved = self.grant.reserved + self.grant.for_later;
-        let is_unhurried = self.need(height) == Need::CanWait && !self.seems_pinned;
-        Holder { reserved, held: worth_of(&self.coins, rate), wanted, least, kind, is_unhurried }
+        Holder { reserved, held: worth_of(&self.coins, rate), wanted, least, kind }
     }
 
     /// Whether a funded claim with this need may take its coins. One that is about to confirm gives its change back

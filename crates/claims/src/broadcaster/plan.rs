@@ -289,18 +289,8 @@ impl Planner<'_> {
         let splitting =
             BTreeSet::from_iter(self.wallet.splitting.iter().filter_map(|coin| self.wallet.coin(*coin)));
         let splittable = free.union(&splitting).map(|coin| worth(coin.value, rate)).sum();
-        // Counting them reads every HTLC, and a few closes fit in the surplus anyway.
-        let unhurried = holders.iter().filter(|holder| holder.is_unhurried).count() as u64;
-        let may_run_out = ONE_MORE_COIN.to_sat() * unhurried > surplus_sat / 2;
-        let distant = Amount::from_sat(if may_run_out && !is_short {
-            self.exposure.distant_sat(self.height)
-        } else {
-            0
-        });
-        let holdings = holdings(
-            &holders,
-            Funds { free, splittable, reserved, surplus, distant, is_short, is_split_stuck, rate },
-        );
+        let holdings =
+            holdings(&holders, Funds { free, splittable, reserved, surplus, is_short, is_split_stuck, rate });
         entries.into_iter().zip(holdings.each).for_each(|(entry, holding)| entry.grant.holding = holding);
         (plan.is_any_left_out, plan.split) = (holdings.left_out.is_some(), holdings.split);
     }

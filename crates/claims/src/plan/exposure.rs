@@ -11,8 +11,6 @@ use crate::resolver::rush::Crowd;
 
 /// A reservation allows for a claim's premium, or for a rise in fees.
 pub(crate) const RESERVED_PERCENT: u64 = 125;
-/// An open channel whose HTLCs all have more blocks left needs no coin for a day.
-const DISTANT_BLOCKS: u32 = 144;
 
 /// What the next block may ask.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -127,18 +125,6 @@ impl Exposure {
     /// What one channel adds to the sums.
     pub fn sums_of(&self, id: ChannelName) -> Sums {
         self.channels.get(&id).map(|channel| Sums::of(channel, self.rates)).unwrap_or_default()
-    }
-
-    /// What is reserved for the open channels that need no coin for a day.
-    pub fn distant_sat(&self, height: u32) -> u64 {
-        let is_distant = |(id, channel): &(ChannelName, &Obligations)| {
-            channel.htlcs.iter().all(|htlc| htlc.expiry > height + DISTANT_BLOCKS)
-                && !self.closing.contains(id)
-        };
-        let reserved_sat = |(_, channel): (_, &Obligations)| {
-            channel.cost_sat(self.rates.reserved(), channel.worthwhile(self.rates.least))
-        };
-        self.channels().filter(is_distant).map(reserved_sat).sum()
     }
 
     /// Returns whether anything has changed.

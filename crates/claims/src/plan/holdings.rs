@@ -27,8 +27,6 @@ pub(crate) struct Holder {
     pub wanted: Amount,
     pub least: Amount,
     pub kind: Kind,
-    /// Nothing is at risk yet, so it pays little, and another claim can afford to take its coins.
-    pub is_unhurried: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,8 +96,6 @@ pub(crate) struct Funds {
     pub reserved: Amount,
     /// Negative while pinnable claims hold more than their due.
     pub surplus: SignedAmount,
-    /// The reservations that nothing needs for a day, which unhurried claims may hold as change.
-    pub distant: Amount,
     pub is_short: bool,
     pub is_split_stuck: bool,
     pub rate: FeeRate,
@@ -114,9 +110,6 @@ impl Holder {
 /// `holders` are in the order in which they get coins.
 pub(crate) fn holdings(holders: &[Holder], mut funds: Funds) -> Holdings {
     holders.iter().for_each(|holder| funds.count(holder, Amount::ZERO, holder.held));
-    let unhurried = holders.iter().filter(|holder| holder.is_unhurried);
-    let lent = funds.distant.min(unhurried.map(|holder| less(holder.held, holder.reserved)).sum());
-    (funds.distant, funds.surplus) = (funds.distant - lent, funds.surplus + signed(lent));
     // Large coins come first, since they leave room for raises, and any sender has one that is no larger.
     let ample = funds.clone().deal(holders, None);
     if ample.left_out.is_some() { funds.deal(holders, ample.left_out) } else { ample }
@@ -138,12 +131,7 @@ impl Funds {
         };
         let mut pressed_later: Amount = holders.iter().take(MAX_PIECES).map(pressed_piece).sum();
         let (mut each, mut pieces, mut left_out) = (Vec::with_capacity(holders.len()), Vec::new(), None);
-        let mut lent = SignedAmount::ZERO;
-        for (place, holder @ &Holder { reserved, held, wanted, least, kind, .. }) in
-            holders.iter().enumerate()
-        {
-            let loan = if holder.is_unhurried { signed(self.distant) } else { SignedAmount::ZERO };
-            self.surplus += loan - std::mem::replace(&mut lent, loan);
+        for (place, holder @ &Holder { reserved, held, wanted, least, kind }) in holders.iter().enumerate() {
             wanted_later = less(wanted_later, from_surplus(holder));
             pressed_later = less(pressed_later, pressed_piece(holder));
             let provision = |got: Amount| match got {
@@ -196,7 +184,6 @@ impl Funds {
             self.count(holder, held, got);
             each.push(Holding { most, more: less(most, held), provision: provision(got) });
         }
-        self.surplus -= lent;
         if pieces.is_empty() {
             let part = self.spare(Amount::ZERO) / holders.len().max(1) as u64;
             each.iter_mut().for_each(|holding| {
