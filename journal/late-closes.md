@@ -32,13 +32,25 @@ With one jump from 2 to 50 sat/vB and true estimates, the first three rows end a
 
 ## The remedy
 
-None of this is built. Each rule trades against a lost HTLC or a lost block, so it needs the long run of sieges.
+None of this is in the product. Each rule trades against a lost HTLC or a lost block, so it needs the long run of sieges.
 
 1. Give the promised closes a reservation once they are ordered, ahead of open channels' HTLCs that have over 144 blocks left. Those have a day for a top-up, and the close has an hour. Nearer HTLCs still go first.
 2. Count held change only against the nearer HTLCs' reservations, and keep the margin up to 50 sat/vB only for those.
 3. Let [an old block's rate](bugs/own-blocks-hide-a-fall-in-fees.md) correct the estimate only if it was above the estimate when it was read.
 
 Until then the wallet needs what `status` recommends, which includes the HTLCs' cover. Forwards are declined before they outgrow the wallet, but a trace's HTLCs are not forwards, and nor are a node's own payments.
+
+## A trial of the second rule
+
+The commit "Try letting unhurried closes hold distant reservations as change" lends those reservations to claims with nothing at risk, and has the full-size scene as a test. The other chain tests pass with it, but it mends too little, so it was set aside.
+
+| fees | late of 10,000, without it | with it |
+| --- | --- | --- |
+| the audit's | 3,530 | 3,531 |
+| one jump to 50 sat/vB | 1,686 | 711 |
+| a rise from 50 to 80 | not run | 2,806 |
+
+After a jump the first block still takes no close, and the cause of that was not found.
 
 ## A wrong guess
 
