@@ -32,6 +32,8 @@ def judge(folder: Path, trace: Path | None = None) -> Findings:
             findings.holds(
                 Promise.ANSWERED, recorded == count, "channel", ch, "has", recorded, "of", count, "updates"
             )
+            if record.saves(ch) and not record.lines(ch, "read"):
+                findings.holds(Promise.KEPT, False, "channel", ch, "was never read back")
     return findings
 
 
@@ -39,7 +41,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="what `quorumwatch replay` was given as --out")
     parser.add_argument(
-        "--trace", type=Path, help="also check that the record has every update of this trace"
+        "--trace", type=Path, help="also check that each update of this trace is recorded and read back"
     )
     args = parser.parse_args()
     # A record is millions of objects that all live to the end.

@@ -1,5 +1,5 @@
 # Prometheus alert rules for replicas that are scraped as job "quorumwatch". The label `cluster` tells clusters apart.
-# docs/operations.md says what each metric means, and docs/runbook.md what to do.
+# A replica's /metrics says what each metric means, and docs/runbook.md what to do.
 groups:
   - name: quorumwatch
     rules:
@@ -121,6 +121,56 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} takes over 50 ms for one flush in a hundred."
           action: Updates will wait for this disk if two others fail. Replace it.
+
+      - alert: QuorumwatchUpdatesWaitForDisks
+        expr: >
+          quorumwatch_disk_flush_seconds >= 0.2
+          and on (cluster) (sum by (cluster) (quorumwatch:saving * (quorumwatch_disk_flush_seconds < bool 0.2)) < 3)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} takes {{ $value | humanizeDuration }} to flush, and fewer than three disks are quick."
+          action: Every update waits for a slow disk. See "Slow updates" in the runbook.
+
+      - alert: QuorumwatchNodeLinksSlow
+        expr: count by (cluster, node) (quorumwatch_node_trouble{kind="slow_link"}) >= 3
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The node {{ $labels.node }} has round trips of over 200 ms to {{ $value }} replicas, so every update waits."
+          action: "`quorumwatch status` gives each link's round trip. Check the network, and the load on the node's host."
+
+      - alert: QuorumwatchNodeLinkSlow
+        expr: quorumwatch_node_trouble{kind="slow_link"}
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The node {{ $labels.node }} has a round trip of over 200 ms to {{ $labels.instance }}."
+          action: Updates will wait for this link if two other replicas fail.
+
+      - alert: QuorumwatchNodeLockedOut
+        expr: group by (cluster, node) (quorumwatch_node_trouble{kind="locked_out"})
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The gateway of {{ $labels.node }} has no caller, and one has failed its TLS handshake."
+          action: Give the node's program the gateway's two .pem files, and have it connect anew.
+
+      - alert: QuorumwatchGatewayFenced
+        expr: group by (cluster, node) (quorumwatch_node_trouble{kind="gateway_fenced"})
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "A gateway of {{ $labels.node }} refuses every call, because another writer took over."
+          action: If that was meant, stop this gateway. If not, stop the other, and start this one with --allow-takeover.
+
+      # It lasts until the close is buried.
+      - alert: QuorumwatchPeerCheated
+        expr: max by (cluster) (quorumwatch_cheats) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Peers have published revoked commitments on {{ $value }} channels."
+          action: The cluster punishes them by itself. `quorumwatch channel list` shows which, and what was won.
 
       - alert: QuorumwatchDiskHung
         expr: quorumwatch_disk_hung == 1
@@ -256,6 +306,24 @@ groups:
         annotations:
           summary: "The node {{ $labels.node_id }} has open channels, and reaches only {{ $value }} replicas."
           action: Find its name with `quorumwatch node list --json`, and check the node or its gateway. Its channels stay guarded.
+
+      - alert: QuorumwatchUpdatesSlow
+        expr: >
+          rate(quorumwatch_gateway_stage_wait_seconds_sum{stage="whole"}[1m])
+          / rate(quorumwatch_gateway_stage_wait_seconds_count{stage="whole"}[1m]) > 0.2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Updates through {{ $labels.instance }} take {{ $value | humanizeDuration }} on average."
+          action: See "Slow updates" in the runbook.
+
+      - alert: QuorumwatchBackupFailing
+        expr: quorumwatch_gateway_backup_failing == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write the static backup."
+          action: Its log names the cause.
 
       - alert: QuorumwatchWritersDuel
         expr: max by (cluster) (changes(quorumwatch_writer_epoch[10m]) or changes(quorumwatch_node_writer_epoch[10m])) > 3

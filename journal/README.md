@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options tried, their numbers and the wrong guesses. A file's figures belong to the commit and the
-machine that it names. [docs/](../README.md#documentation) describes the product as it is, and [Performance](../docs/performance.md) has the current figures.
+machine that it names. [docs/](../README.md#the-manual) describes the product as it is, and [Performance](../docs/performance.md) has the current figures.
 
 [bugs/](bugs) has a file for each bug, whether open, fixed or a stated limit: who found it, how it showed, its cause, its fix or what was tried, and its test.
 [leads](leads.md) has the suspicions about 0.3.0 that have no such file, and what became of each.
@@ -68,7 +68,8 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [siblings](siblings.md) | Clusters recognise each other's closes, and each assumes that the others have its backlog | 10,000 closes in two clusters at 1.39 times the least fee, as in one |
 | [held-change](held-change.md) | A transaction that a peer can pin holds only its reservation and the surplus | Of 3,000 sieges of a short wallet none loses a reserved HTLC, against 12 |
 | [mass-cheat-work](mass-cheat-work.md) | Preimages are saved together, and a block ends no turn for a penalty just sent | Signing was only 4% of the CPU. The watchers' own fell by half |
-| [late-closes](late-closes.md) | Not made yet: far HTLCs should yield to a promised close | With CPU to spare, 3,530 of 10,000 closes are late, and none without reservations |
+| [late-closes](late-closes.md) | HTLCs with over a day left are reserved for only where they bring twice their cost | None of 10,000 closes is late beside 80,000 HTLCs, against 3,530 |
+| [reorgs](reorgs.md) | Empty blocks move a claim's rank, not its price | None of 1,203 cheats is punished late in the storm. 4 to 9 of 10,984 closes still are |
 | [channel-stories](channel-stories.md) | A transaction is ours by its witness, and the tombstone keeps the story | A new sweep address had zeroed a channel's total |
 
 ## Many nodes and pools
@@ -84,6 +85,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [moves](moves.md) | Three peers vote a successor in, one move at a time, and a draining replica serves until then | The model broke four simpler designs |
 | [pool](pool.md) | The map follows what each cell has accepted, and can only add replicas | A wrong map stops and deletes nothing |
 | [playing-pools](playing-pools.md) | The player makes faults under the real agents | Nothing that was killed may start before its time |
+| [pool-at-scale](pool-at-scale.md) | A pool is bounded by its hosts' cores | 15 hosts save about 50,000 updates a second, 0.9 of linear. The aims for the wait were missed |
 
 ## Speed
 
@@ -103,6 +105,15 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [capacity](capacity.md) | A million channels stay in memory | 1,779 MiB after 50 million updates |
 | [baseline](baseline.md) | The first whole version is kept to measure against | The wait for a replica that is behind is 23 to 37 ms, against 429 to 513 |
 | [comparison](comparison.md) | Every doubt goes to PostgreSQL and etcd | Tuning cut etcd's failover from 1,239 to 223 ms |
+| [writer-threads](writer-threads.md) | One thread reads, callers send while they have time, and only a standing backlog is a flood | The writer's and player's CPU falls from 468 µs to 331. 75,000/s was missed: the state machine takes 22 µs |
+| [update-path](update-path.md) | A replica keeps one serial thread, which logs an update's bytes as they came | A fifth to a third less CPU alone, at most an eighth on five replicas, and no higher rate. A front that only accepts takes 7 µs, but leaves about 15 to another thread |
+| [ldk-forward](ldk-forward.md) | A revocation is complete once the cluster has it. A step still follows its commit | A hop takes 0.65 to 0.74 of 0.4.0's |
+| [idle](idle.md) | Deadlines and one beat in place of polling | An idle replica takes a third of the CPU |
+| [waits](waits.md) | Lists and backups go by the page | A backup of a million channels takes 22 s, and took 17 minutes |
+| [duty-latency](duty-latency.md) | Duties, the log and the replica's threads stay as they are | No trial's gain repeated. Threads wait 1.1 ms an update for a core |
+| [writer-lock](writer-lock.md) | A spin for the writer's lock and one sending thread win, and wait for an open bug | The p50 falls by 3 to 7% at 3,000/s, and by 14 to 18% from 8,000 to 15,000/s |
+| [aims](aims.md) | | What 0.5.0 aimed at, and each run |
+| [earlier-figures](earlier-figures.md) | | The figures of 0.1.0 to 0.4.0 |
 
 ## Nodes and operators
 
@@ -121,6 +132,8 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [operations](operations.md) | The witness is in `/run`, and the runbook is drilled under load | A rolling restart's longest wait was 20.4 ms |
 | [ldk-recovery](ldk-recovery.md) | A node never resumes an old manager, and a recovery closes every channel | Eight open bugs end, with 1,470 lines fewer |
 | [cln](cln.md) | Core Lightning is guarded by a signer, taps and a plugin | The cluster needed no addition, and a tenth way to lose money turned up |
+| [revoking-certificates](revoking-certificates.md) | A new certificate revokes the old ones by its series | By argument: a thief can give any order that an operator can |
+| [channel-stories](channel-stories.md) | The tombstone keeps a close's story and who ordered it, and the ledger takes its sums from the blocks | A new sweep address had zeroed a channel's total, and stories alone cannot balance the fee wallet |
 
 ## The checks
 
@@ -129,9 +142,10 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [model](model.md) | A search of our own, with no messages in its states | About a million states a second on eight cores |
 | [simulator](simulator.md) | The oracle sees every share and flush, and not only what clients are told | An answer before the flush fails at seed 0 |
 | [sieges](sieges.md) | A hostile peer gets runs of its own, judged block by block | The first release fails 279 of 1,000 |
-| [mutants](mutants.md) | Each safety rule is weakened, to see that a check notices | All 242 are caught, six of them only after a test or the mutant was mended |
+| [mutants](mutants.md) | Each safety rule is weakened, to see that a check notices | All 609 that can do harm are caught, some only after a test or the mutant was mended |
 | [checker](checker.md) | A run is judged from its record alone | 50 million updates take 71 s of one core |
 | [audit](audit.md) | A second checker, which shares no code with the first | 179 random storms found two faults, and no broken safety promise |
+| [last-check](last-check.md) | Every promise is checked again on the finished code, under faults and load | 15 of 17 runs passed. The two harshest had late penalties and closes, and lost nothing |
 | [player](player.md) | Signing runs ahead of the clock, and checking behind it | At 30,000/s they would take 14 cores from the timed machine |
 | [simulated-chain](simulated-chain.md) | A cheat enters the mempool with an imaginary fee | By argument: reorgs and replacement then need no special case |
 | [conformance](conformance.md) | The code is read against the BOLTs and the sources that it relies on | One mismatch lost an HTLC, and another hid a theft |

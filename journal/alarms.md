@@ -55,3 +55,20 @@ On one busy machine, with `audit.generate SEED --channels 3000 --rate 600 --scal
 No run asked for fee coins. The storms have reorgs and outages that make claims late, and their remaining alarms were not
 judged one by one. On 4 shared cores the cluster was overloaded, with a median wait of about 1 s, and closes missed their
 deadlines with both engines: 49 before and 21 after. Every other run kept every promise that it tested.
+
+## What each alarm waits for
+
+A replica that starts, rejoins or wakes raises an alarm only once it can know:
+
+| about | it waits for |
+| --- | --- |
+| the chain | 3 s after a start or a pause |
+| another replica's chain | 3 s of disagreement |
+| a freeze | an HTLC within 6 blocks of calling for a close, and 3 s without three trusted replicas. Whatever the cause, it also comes when a close has been due for 20 s |
+| look-ups | a refusal or 2 s of failures, and then for the node to answer another call, since an outage has its own alarm |
+| the scan | a second refusal in a row, or 2 s of failures |
+| fee coins and rates | two other replicas' estimates, and its scan. If only its own share is short, it gives the others their turns first, which takes up to 13 s |
+| an unknown close | a trusted majority's records, and their history on its own disk. With only doubted replicas, it says after 3 s that it cannot explain the close |
+
+The event for a spent funding output also waits for a trusted majority before it says *unknown* or *counterparty*.
+Claims do not wait.

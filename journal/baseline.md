@@ -134,7 +134,7 @@ At 3,000 a second the later code lost all three pairs on p99, by 4 to 13%.
 
 ## The first release, in runs of 6 s
 
-These were its published figures, from zones 2 ms apart. PostgreSQL's and etcd's from the same runs are still in [Performance](../docs/performance.md#against-postgresql-and-etcd).
+These were its published figures, from zones 2 ms apart. PostgreSQL's and etcd's from the same runs are still in [Performance](earlier-figures.md#against-postgresql-and-etcd).
 
 ![The median and 99th percentile of the wait against load, on one machine, cut off at one second](wait-against-load.svg)
 

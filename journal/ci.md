@@ -29,7 +29,7 @@ With two of the five pairs of channels closed on clusters of their own, it took 
 
 ## What failed
 
-- Once, as the second stage began, `ldk_routing` waited in vain for its first channels to be announced. 117 further openings did not show it. Delaying the announcement's signature by 7 s gives the same error and 3 s does not, but no such delay was seen. The cause is not known, and the error now says whether the channels were usable.
+- Once, as the second stage began, `ldk_routing` waited in vain for its first channels to be announced. 117 further openings did not show it. Delaying the announcement's signature by 7 s gives the same error and 3 s does not, but no such delay was seen. The error now says whether the channels were usable, and [the rig waits for the signature](bugs/ldk-rig-spends-its-block-too-soon.md).
 - Tests against the clock beside compilers, even at low priority. At a load of 110 one mass cheat took four blocks, and at 370 eleven replays failed. So no build shares their stage.
 - A process for each test made two tests of the store write one preloaded library at once, and a child then ran without it. It is now renamed into place.
 
@@ -44,3 +44,11 @@ Their witnesses in memory name a boot, so those tests take the path of an upgrad
 
 Three older reproductions mix releases or speak wire 3. `store_open_to_all` passes with the new version's name, and `upgrade_hidden_stores` with the changelog's `--allow-takeover`.
 `mended_without_rows` fills a cluster of 0.2.0 through today's client, so it cannot be set up, and has not been ported.
+
+## Races in the pool's tests
+
+At a load of 100 to 190 on 32 cores, one test failed in its clean-up in both of two runs. It had stopped each agent and waited for it, so the rig no longer killed that agent's group, and five replicas wrote on while their folder was removed.
+The rig now stops an agent without reaping it, and waits until no thread of a killed group runs.
+
+Reading found four more, none of which had shown. A pool can settle before the placer has set the hosts' rights and written its first map. A gateway redials up to 1 s after a blackout, which can be later than the pool settles.
+The placer's two pages lag by a turn, and one is missing after a turn in which etcd was slow.

@@ -34,6 +34,21 @@ We expected a recovery to collect on an unguarded incoming channel as well, and 
 The 500,000 sat were lost, as on a stock node. That was first stated as a limit, and a review [mended it](bugs/cln-recovery-drops-preimage.md) with values.
 Keeping the preimage alone would have made things worse: a node that knows one closes the incoming channel, [perhaps at a revoked commitment](bugs/cln-recovery-publishes-revoked.md).
 
+## A forward over an unguarded channel
+
+Such an offer left no trace in the cluster, so [a backup that lacked only that](bugs/cln-backup-lacks-unguarded-forward.md) looked level. Only the last option was built.
+
+| option | what came of it |
+| --- | --- |
+| Hold old refunds until every unguarded channel is reestablished | One absent peer would close guarded channels after a plain restart, and a payee can lie in its greeting. |
+| Save the offer before `channeld` hears of it | The database gets it later, so a crash in between would look like a restore. |
+| Save the HTLC's id before the signature leaves | The node lists a count of offers, and no next id. A migration has once set the counts to zero, so the two can differ. |
+| Save the node's own count before the signature leaves | Chosen. It costs one command and one put for each such commitment, and nothing between guarded channels. |
+
+A count cannot show every change to an unguarded channel, since those go on without the cluster. So after a recovery all of them are suspect, and nothing crosses.
+
+An announcement still makes the node wait if no replica was ever reached for it. `lightningd` asks on its main loop, and fails the channel on a false signature.
+
 ## What the cluster did not need
 
 | planned addition | why not |
@@ -58,13 +73,16 @@ The recording's replies come back byte for byte after each of 214 crashes. Each 
 | Overhear `onchaind` | the same | the same |
 | Fail nothing that can be claimed | the refund goes out | the payer is refunded, and the payee claims |
 | Refund nothing that was earned | a paid HTLC is forwarded | 500,000 sat are not collected |
-| Show the cluster our secrets | a revoked commitment is published | not run |
-| Keep the node off a guarded coin | the node dies | not run. A withdrawal of that coin fails by itself, so our check of withdrawals was deleted |
-| Resume no old database | the node starts | not run |
-| Ask before a forward | the forward is made | the same |
-| Connect in succession | a copy takes over | the same |
+| Show the cluster our secrets | a revoked commitment is published | the same |
+| Keep the node off a guarded coin | the node dies | 500,000 sat on an unguarded channel are not collected |
+| Resume no old database | the node starts | the payer is refunded, and the payee claims 500,000 sat |
+| Ask before a forward | the forward is made | 500,000 sat are not collected once fees rise |
+| Run only once | a copy takes over | a fenced node runs on and revokes its successor's unguarded commitment, and the peer takes 2,500,000 sat |
 
-The last four scenes stop at the unsafe act, and do not follow the coins.
+A withdrawal of a guarded coin fails by itself, so our check of withdrawals was deleted.
+
+A later review ran the storm again: 10,120 payments through 49 kills of the node, 30 of a `channeld`, 34 of replicas and 22 hang-ups, with exact coins. A second seed did the same with 10,066.
+The short storm and the 13 scenes of a channel's life also passed on PostgreSQL 15. No scene with a backup ran there.
 
 ## Speed
 
@@ -76,4 +94,11 @@ These are forwards a second between two LDK nodes, over 4 channels with 24 in fl
 | on a busy disk | 14, 17, 17 | 16, 17, 26 |
 
 `lightningd` took about 6 ms a forward either way. The signer took 4.7 to 5.2 ms, of which 56% was in the kernel, mostly for wake-ups, and 2% in the journal's library.
-With one thread in place of two it takes 4.1 to 4.2 ms. The aim of 0.9 of the stock rate is not shown, and 1,000 channels were not measured.
+With one thread in place of two it takes 4.1 to 4.2 ms.
+
+[The connector's README](../crates/cln/README.md#speed) has the release build's figures. With 4 channels on a quiet machine it made 0.95 of the stock rate on disk, and 0.85 in its worst pair of turns.
+On the overloaded machine's disk two runs had given 0.67 and 0.74. That is probably because each round of commitments waits for four more flushes in a row: the journal's, and three of the cluster's.
+Each must come before or after one of the node's own writes, so none was overlapped. The signer takes 2.9 to 3.5 ms a forward, about as much as the stock `hsmd`.
+
+With 1,000 channels the ratios were 1.12 in memory and 1.30 on disk, where single pairs of turns ranged from 0.8 to 1.5. They show no loss, and are too noisy to show a gain.
+The one attempt on a quiet machine gave no figure within its 143 s, which is about what opening the channels takes.

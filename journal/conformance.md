@@ -84,3 +84,9 @@ The third and the fourth were taken up later, in [mempool.md](mempool.md) and [d
 - The help for 31 was found only for `gettxspendingprevout`. In 32 `estimatesmartfee` by default returns the
   lower of two estimators, and the effect on bids is not known.
 - LDK's own code was read only around its calls to the signer. The rest of its behaviour rests on the routing example.
+
+## Core 32's estimates
+
+A replica opens at most 12 connections, and Core 32 serves 16 by default, so raise its limit if replicas share a node. Core 32's `estimatesmartfee` gives the lower of what past
+blocks and the mempool suggest, and a replica takes that. If it gives nothing, the replica asks again with `fee_rate_estimator` set to `block_policy`. The default is from
+[Core 32's RPC help](https://bitcoincore.org/en/doc/32.0.0/rpc/util/estimatesmartfee/). That option's value and the limit of 16 have not been checked against Core's documents.

@@ -22,6 +22,13 @@ The price is that methods which merge records were private to the crate, and are
 Eight seeds print the same events before and after, and 180 more give the same counts of faults and rare paths. Naming a channel by its node was checked in the same way, with six and 180.
 That change did cost about 90 bytes for each pruned channel, which a test of memory caught.
 
+## The LDK connector's modules
+
+Of its 48 modules, 34 imported each other in one circle. Most of that was small things in the wrong place: the start's error, a channel's points, the decoding of an old record, and the store's log beside its interface to LDK.
+The top level now has no circle. The channel's `ledger` comes first, then `store`, `desk`, the signers, `guard` and `start`. A commit is given the two things that it needs of the desk as functions.
+
+The modules that add both a field and methods to `Desk` are now its children, and still import their parent. Parting each one's state from its methods would have made its fields public and little else.
+
 ## Not done
 
 `Request` is still one enum, with one exhaustive match for the roles. `Core` still has its flags, and nothing in the types keeps a share out of an answer that does not wait for the flush.

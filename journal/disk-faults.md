@@ -69,3 +69,7 @@ The hang is counted in checks and not in seconds. Otherwise a process that wakes
 
 Giving up on a stretch of history first needed three trusted replicas, so that empty stand-ins could not close a gap. Two of 280,000 seeds then stopped for good. Of the three disks with a row,
 two were lost and the third had a gap there. Every rejoin waited for that replica's history, which waited for the rejoins. The rule now counts lost stores, which is what it was for.
+
+## A frozen file system
+
+With an idle replica's ext4 frozen five times by `fsfreeze`, `/readyz` failed after 3.1 to 3.9 s, and passed within 0.1 s of each thaw.

@@ -10,7 +10,7 @@ Under random faults the stalled time was to fall to a quarter. The first two are
 
 ## The rule
 
-[The protocol](../docs/protocol.md#absent-replicas) has it. Three choices made it small.
+[The protocol](../docs/protocol.md#absent-replicas) outlines it, and its steps are [below](#the-steps-and-their-reasons). Three choices made it small.
 
 - **There is no agreement.** A retired incarnation is the same counter with the highest random half, so all who retire one life pick the same number, and the crash vector does the fencing.
 - **An exclusion is one replica's own claim**: it has copied from a majority since the retirement, and has not helped the absent one since. A rejoin needs two such claims.
@@ -49,7 +49,7 @@ and it has lost nothing (`readmit-by-quorum`). If it did not, B and C could save
 
 ## The delay
 
-`examples/outages.rs` in `testing/sim` runs the real replicas for 20 plans of 600 s in each row, and [Testing](../docs/testing.md#waiting-under-overlapping-faults) describes the plans. With no exclusion, the rule is c3ff13a's.
+`examples/outages.rs` in `testing/sim` runs the real replicas for 20 plans of 600 s in each row, and the plans are [below](#the-plans-of-outages). With no exclusion, the rule is c3ff13a's.
 Each figure is the share of the time with a connected majority in which nothing was saved.
 
 | plans | no exclusion | 25 s | 2 s | 0.5 s | 25 s, or 2 s after a reboot |
@@ -134,3 +134,38 @@ At 2 Mbit/s it still sent 24 MB, because requests timed out in the gap between t
 
 A full disk that rejoined copied until its reserve was gone, and could then flush nothing. Forbidding all copies would stop a blackout's recovery on five full disks, which differ by the updates that were in flight.
 So it copies nothing while three peers have room, and otherwise only a page that lacks at most 1,024 updates.
+
+## The steps and their reasons
+
+1. **Retire.** A trusted replica raises the absent one's entry in its vector to a number just above that incarnation, which nobody ever lives.
+   The absent replica cannot vote beside anyone who holds that vector, and must rejoin when it hears of it.
+2. **Exclude.** Each trusted replica that sees a retired entry copies every page from two trusted peers. If the entry is still the same at the end,
+   it flushes that it *excludes* that replica. It now holds all that was saved with that replica's vote.
+3. **Rejoin.** The pages of two trusted peers are enough if both exclude the same third replica. Every later majority lies among the other four, so it includes one of the two.
+4. **Readmit.** A rejoin counts no page of a peer that still excludes the asker. The asker has its peers end the exclusion first, so of any two that
+   others could rely on, one has ended it.
+
+| rule | so that |
+| --- | --- |
+| A replica forgets its exclusions when it is doubted. They outlast a crash. | An old disk vouches for nothing. |
+| A lost store always needs three trusted peers, or all four. | Three peers can expose the disk that it replaces. |
+| A doubted replica does not count towards saving a fact. | No majority forms that the excluders cannot know of. |
+
+Timers only pick the moments:
+
+- A replica is retired after [`exclude_after_s`](../docs/configuration.md#the-cluster-file), 600 by default, in which a majority was serving and it was silent, or at once on `quorumwatch exclude`. Either way, no peer that answers may hear it.
+- A replica asks to be readmitted only once it has the pages to finish. Until then others can still rely on its exclusion.
+- Of two that would rely on each other's exclusion, the higher number gives way for 3 s.
+
+## The plans of outages
+
+`cargo run --release -p quorumwatch-sim --example outages` plays the same 20 ten-minute plans of each kind against the real replicas, with one channel. The last row has 8 plans of four hours (`long-repairs --seeds 8`).
+It gives the share of the time with a connected majority in which nothing was saved. Short faults are crashes, power cuts, pauses and partitions, of a machine or a zone, for 1 to 30 s.
+
+| plan | with no exclusion | by default | with `exclude_after_s = 25` |
+| --- | --- | --- | --- |
+| a short fault about every 10 s | 8.3% | 8.3% | 7.6% |
+| one machine or zone after another is down for 1 to 3 minutes, and a short fault comes about every 30 s | 21.8% | 21.8% | 10.9% |
+| the same, but they are cut off | 19.8% | 19.8% | 10.9% |
+| one zone after another is cut off for 1 to 60 s, each at the instant at which the last returns | 0 | 0 | 34.7% |
+| one machine or zone after another is down for 1 to 2 hours, and a short fault comes about every 15 minutes | 36.1% | 18.5% | 16.6% |

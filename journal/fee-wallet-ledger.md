@@ -52,5 +52,5 @@ So reserving satoshis is not enough. We had guessed that coins would need no rul
 
 ## What is left
 
-Following the chain, planning and sending still import each other, and the crate has grown by a tenth. Only the ledger, the grants, the price and the pace are pure.
+The crate's parts now import each other in one order, but they still share the engine's state and methods, and the crate has grown by a tenth. `plan/` is pure, while the ranking in `broadcaster/plan.rs` edits the pending claims in place.
 Each replica still has a share of the coins, where one sender for all would be simpler.

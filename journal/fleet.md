@@ -1,6 +1,6 @@
 # The load of 40,000 channels, from real nodes
 
-The manual is [docs/fleet.md](../docs/fleet.md), and today's figures are in [docs/performance.md](../docs/performance.md#a-fleet-of-ldk-routers).
+The manual is [docs/fleet.md](../docs/ldk.md#a-fleet-of-routers), and today's figures are in [docs/performance.md](earlier-figures.md#a-fleet-of-ldk-routers).
 
 ## The problem
 

@@ -39,3 +39,19 @@ the one whose speed matters least.
 
 - The witness carried the disk's format version. Raising that would have made every upgraded replica doubted, and an upgrade of all five a blackout. It has its own version now.
 - Splitting the rules from the transition changed which of two faults in one update is named first. Two tests of refusals caught both attempts, and the order is as it was.
+
+## The upgrade from 0.4.0, as its users would make it
+
+The archived stores show that today's program can read them. They do not show that a node which was written to the old manual survives the changelog's steps. So two such nodes ran on real processes of 0.4.0,
+were upgraded with claims pending, and got only the edits that the changelog names.
+
+| node | pending at the stop | afterwards |
+| --- | --- | --- |
+| Python: 0.4.0's fault rig and client, with `own_fee_sat` and `limits` added | A confirmed close, a close and a penalty in the mempool, an HTLC whose preimage we hold, a step whose answer was lost, and one that never arrived | Ready in 1.1 s. Both steps were sent again, now with `own_fee_sat`, and saved. A channel whose peer pays 900,000 sat in fees went on. All 15 outputs of three cheats were taken in one block, and all 9 of three closes were swept |
+| LDK with the cluster's store, killed | 10 forwards held by the payee, and a forced close of their onward channel | Started in about 1 s. All 10 were paid and no other channel closed. A new channel opened, 100 more payments arrived, and the peer's commitment from before the upgrade was punished. Closing the rest brought back all but about 15,000 sat of fees |
+| LDK with a store of its own, stopped cleanly | The same | The same |
+| LDK with two adopted channels to each peer, stopped cleanly | 10 held forwards, and a forced close of a guarded channel | The same |
+
+Nothing failed. The changelog did not tell a node behind the gateway to call `name_peer`, so its static backup named no peer. Nor did it name `is_unordered` and `is_undecided`.
+
+The first LDK runs seemed to punish a cheat, and had not. LDK forwards over any channel with the next peer, so the one that was picked had never moved, and its old commitment was still its newest. The later runs pay over each channel directly, and look for `revoked` in `channel list`.

@@ -53,6 +53,43 @@ gateway on one core. Spinning takes a core for half a millisecond. Neither was k
 Wake-ups in the gateway therefore do not explain the rest of the gap. The caller's own gRPC stack takes about 185 µs and 2.2 wake-ups for a call on this machine, so a call
 passes three more times through a thread that may be busy with another. The best design still adds 0.4 ms at the median. The target probably needs the writer in the node's process.
 
+## The CPU of a single call
+
+At 3,000 updates a second the gateway and its writer took about 600 µs for an update and its revocation. The aim was 300, and **it was missed**.
+`cargo bench -p quorumwatch --bench gateway -- PROGRAM…` lets gateways take turns on one cluster. These are the medians and ranges of three turns of 2 s over 1,000 channels,
+on an otherwise idle 32-core virtual machine, with `opt-level = 2` and no LTO.
+
+| design | µs of CPU | switches | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| The Rust writer alone, with the load's threads | 537 (504 to 555) | 5.9 | 2.7 | 8.5 (5.0 to 9.4) |
+| **The writer has threads of its own** | 598 (587 to 599) | 4.0 | 3.8 | 16 (13 to 22) |
+| The same, with tokio's scheduler for one thread | 608 (583 to 611) | 4.2 | 3.6 | 13 (11 to 16) |
+| The connection's thread also reads the replicas | 448 (447 to 453) | 1.2 | 4.0 | 17 (15 to 25) |
+| That, and it looks at its sockets only every 150 µs | 445 (438 to 456) | 1.3 | 3.7 | 17 (13 to 17) |
+| That, every 300 µs | 434 (428 to 437) | 1.2 | 4.3 | 15 (13 to 17) |
+| It reads, and with a later writer sends more too. Another run, of four turns | 410 (371 to 417) | 0.8 | 9.3 | 38 (12 to 131) |
+
+The shared thread looked like the answer, and was taken in and then out again ("Read the replicas' answers on the gateway's first thread"; the naps are "Try letting the gateway's thread nap…").
+But 300 µs at this rate is nine tenths of a core, so one thread that does it all is full, and part of its saving comes from the queue in front of it. That is also why naps gained nothing.
+With the later writer on a busy machine, it took 312 µs against 483, for a p50 of 6.2 ms against 3.4. On a busier one it took 270 against 335, and both had a p50 of 9.
+Of 12,000 updates a second in batches on one connection, it saved 8,000 and 10,600, where separate threads twice saved 11,800. A node would notice the wait and the lost headroom, and hardly the half core.
+
+The profile of separate threads has no peak to remove:
+
+| share of the CPU | |
+| --- | --- |
+| the kernel: wake-ups and sockets. Sending alone is 19% of the whole | 45% |
+| the writer's own code | 11% |
+| allocating and copying | 10% |
+| HTTP/2, gRPC and protobuf | 9% |
+| checking the secret | 5% |
+| TLS | 4% |
+| tokio | 4% |
+| the gateway's conversions, tickets and limits | 1% |
+| hash tables and the rest | 11% |
+
+So a leaner gRPC server could save under a tenth. The gateway adds little to what its writer costs, and only fewer packets between the writer and the replicas would halve it.
+
 ## 30,000 updates a second
 
 `gateway_capacity` sends updates with two HTLCs evenly over the channels, each followed by its revocation, and checks every answer afterwards.

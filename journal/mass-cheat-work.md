@@ -53,7 +53,7 @@ This was checked by reading, and the run on one core was not repeated.
 | --- | --- |
 | reading a block | No precedence, since only the whole block shows a cheat. Suspects are then identified first. |
 | surveys | The front of the queue and places of its own. A mass close pauses for its first bid, and [now for the later ones](bugs/closes-compete-with-a-penaltys-raise.md). |
-| rounds | A window apart from the freezes, but shared in order with other claims and reviews. At most 512 of those are ahead of it. |
+| rounds | A window apart from the freezes, but shared in order with other claims and reviews. At most 512 of those are ahead of it. The window takes 256 plain channels or 11 full ones, so that is 2 to 47 round trips, and no block. |
 | signing and sending | The first turn and places of its own. Up to 192 due closes that have begun run on beside it, at the same priority. |
 
 ## Left alone

@@ -5,6 +5,72 @@
 Each table gives the first failing seed and its rule, and how many of the edited crate's tests fail. Seed numbers move with any change to the code,
 and each row is from that mutant's latest run.
 
+## As a set, for 0.5.0
+
+A build for each of 600 mutants would have taken a day. Now one build holds every mutant that edits only the bodies of functions, and a variable picks one at run time.
+A run with no mutant shows which tests and seeds call each edited function, and only those are tried. The five that edit something else still get a build of their own.
+
+A catch is a check that fails twice with the mutant, and passes without it on the same machine. A hang is none, nor is the mark of an open bug. `mutants/caught.tsv` names each check.
+
+| order of the search | result, on 10 threads of a machine with a load of 100 to 200 |
+| --- | --- |
+| Each mutant's own crate first, cheapest test first | 403 caught in 10 minutes. It then stalled, since a few mutants ran hundreds of tests while those of `writer` and `quorum`, whose tests are in `consensus`, had met none. |
+| An equal share of time for each mutant, over all crates and the first seeds | 124 more in 5 minutes. This is the one kept. |
+
+Of 611 mutants, 609 are caught on the code of 51b69e0d. The two that are marked harmless did not run.
+
+One run caught 603 in 12 minutes, and the five with their own build ran after it. It was stopped when `penalties-need-trust` had passed 2,587 checks: penalties had got a round of their own, so its edit no longer touched them, which `--check` cannot see.
+Moved there and applied by hand, it fails its test. The old edit made sweeps and HTLC claims wait for three trusted replicas, and none of those checks noticed that.
+
+Three tests failed in that run with no mutant, at a load of about 80, and were left out: `mass_cheat_five_nodes_with_quick_blocks`, `lost_receipts` and `a_close_with_a_huge_script_is_refused`. They pass in CI.
+
+The messages of the catches by tests with real clocks were read. Most name the harm, and the others waited in vain for what the mutant removes.
+`overlook-a-batch` and `forward-past-a-deferred-revocation` are caught only in most runs, since their tests depend on a race. Neither test was seen to fail without its mutant.
+
+Five mutants no longer compiled, which `--check` cannot see. Eleven that changed a constant now change its use, so that they share the build.
+
+### Survivors
+
+Twenty-six passed a hundred or more of the checks that reach them, or all of them, or the test that was written for them. Rather than search on, each got a test that was seen to fail with it and to pass without. None showed a bug in the product.
+
+| mutants | why they survived |
+| --- | --- |
+| `tombstone-with-no-vote`, `ignore-a-choice-of-no-state` | Their test no longer waited long enough for its opening to reach a replica, and passed with no rival at all. |
+| `bad-sector-is-a-torn-end` | The durable witness now exposes a short log too. The test also runs without one. |
+| `full-replicas-keep-coins`, `idle-closes-keep-their-rank`, `full-clusters-keep-their-rank`, `siblings-pass-for-the-market` | Their tests judged only the outcome, which is now right without the rule. The new ones judge who pays, the block in which a close confirms, and the rate that is read. |
+| `near-htlcs-are-distant`, `distant-htlcs-miss-a-jump`, `distant-htlcs-miss-a-fall`, `spike-strips-distant-htlcs`, `peers-closes-strip-distant-htlcs`, `raises-strip-distant-htlcs` | Balances now repay the wallet, so the HTLC was won anyway. The tests also check what the wallet keeps. |
+| `bulky-commitments-count-as-ours` | The penalty confirmed in time anyway. The test also checks the rate that is read. |
+| `step-across-a-reorg`, `twins-bid-at-once`, `progress-not-noted`, `doubted-tail-spreads` | The tests that were written for them pass without the rule. |
+| `replacement-votes-unannounced`, `polls-ignore-the-vector`, `outranked-tail-is-not-listed`, `read-unchecked-tail`, `skip-the-takeover-read`, `values-listed-before-their-flush`, `two-puts-in-flight` | No test was found that aims at them. A longer search of seeds might have caught some. |
+
+`starved-claims-climb-blind` survived longest. Its rule is met often, but in 120 scenes with different coins, rates and top-ups the fees were the same without it.
+`enough_after` also keeps the first bid after a top-up at the opening rate. So the rule shows only if that bid misses too, and the deadline is still ahead: the climb then goes by the blocks waited.
+Its test orders a close within 40 blocks, and starves it for 30. After one further miss it pays under 8,000 sat, and 34,198 with the mutant.
+
+### Fuzzing
+
+Each target ran for five minutes on one shared core, with overflow checks and no sanitizer. All but `log`, `message` and `trace` are new.
+
+| target | inputs, millions | edges |
+| --- | --- | --- |
+| `backup` | 3.3 | 669 |
+| `cln` | 34 | 1,702 |
+| `config` | 1.6 | 5,551 |
+| `log` | 0.96 | 6,315 |
+| `message` | 1.1 | 13,294 |
+| `record` | 16 | 1,935 |
+| `step` | 38 | 913 |
+| `trace` | 8.1 | 2,350 |
+
+After acc51ffd, `log`, `message` and `record` ran for two or three minutes more.
+
+There were two failures, both of the target `log` and not of the store. It did not know that a lost store with no birth forgets its peers' rejoins, and its row is from after that was mended.
+It also logged two different puts under one stamp, which no writer sends. The store then kept the second and the image the first. The target now leaves those out.
+
+`config` has no certificate among its first inputs, so it hardly gets into that parser.
+
+These have no target: the claims engines' gossip, the handshake but for its greeting, the LDK connector's stored pages, the store's tables and witness files, the pool's records in etcd, and Bitcoin Core's replies.
+
 ## The last ones of 0.4.0
 
 Of the 40 that were added or adapted after 9905501, 31 ran, most of them only against the tests of their own rule. `stored-record-hides-a-missed-one` and `outputs-of-tiny-forwards-are-cheap` survived, and each now has a test.

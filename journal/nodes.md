@@ -74,3 +74,9 @@ The price is that more of one node's forced closes share an address. A replica d
 ## The gateway's name
 
 The first build also gave every added node's certificate the name `node.quorumwatch`, so that no client had to change. But one node could then pose as another's gateway, and answer that its updates were saved. Each now has only its own name.
+
+## The model of vain suspicions
+
+Its first property said that a true proof from a node that has not been wrong holds every node's closes. The search broke that in seven steps: the true proof comes during the look for a vain one on the same channel,
+and holds only its own node's closes once that look has ended. A replica cannot tell that from a node that renews a vain proof during each look, so the rule stays, and the property now counts such a node as wrong.
+The gap lasts until the next look ends, which begins 100 ms later. It does not exist in the minute after a rejoin.

@@ -52,7 +52,15 @@ At rest each agent took 1.4% of a core, the placer 0.8% and etcd 9%.
 - A replica that sleeps while all four peers leave for new hosts can be told by nobody. The agent restarts it once with the newer candidates. The first test of that passed without the cure, because another member was still asking at the old address.
 - `pool status` called a cell short of a majority in the moment after a successor was accepted. It now looks again.
 
+## Rights in etcd, and removing a host
+
+At first any host's certificate could write all of etcd. The elected placer now gives each host a user that reads the map and writes its own report. etcd keeps users with its data, so an emptied one is open to every host until a placer is elected.
+Its members check no rights among themselves, so they have an authority of their own. A host can still lie in its report, and so start or hold up moves, which the cells still have to accept.
+
+A removed host keeps its table as a `former_host`. A cell may have begun on it, so a new host of that name would start a twin of generation 0.
+
 ## The first run at full size
 
 `traces/pool.scenario` ran once on a quiet 32-core machine. Opening a million channels took 390 s on about 26 cores, so a limit of 480 s cut the run off after 60 of its 240 s, with no verdict.
 While the pool grew from 5 hosts, four samples of 5 s had a p99 of 10, 29, 9 and 99 ms, and a longest wait of 111 ms.
+[Later runs](pool-at-scale.md) have verdicts.

@@ -68,3 +68,16 @@ Any change to the replicas changes what each seed does, and the second run has t
 | The step or the update | They are hashed. A step that is sent again after the delta has changed would not be known as a repeat. |
 | One value for the cluster | Raising it would give pending HTLCs time that their payers never agreed to. |
 | **The proposal, and then the record** | It takes 2 bytes for each update, and one log entry when a channel's delta changes. |
+
+## Figures that are no evidence of the going rate
+
+| the figure | what counts instead |
+| --- | --- |
+| an [unfit node](../docs/chain.md#unfit-nodes)'s, while any node is fit | the other nodes' |
+| an estimate of over 12 times the last block's rate plus 50 sat/vB, which fewer than three nodes give | 4 times that block's rate. A claim in its last block believes the estimate |
+| a block that is half our own claims | the last block with room. Its rate falls with three nodes' estimates, if those had reached it and are now under the last three such blocks. A claim that has waited for its last block still bids it |
+| a mempool floor that is over twice the last block's rate and the floor that three nodes reach, and an estimate that only repeats it | the other nodes'. If it is also twice the going rate, that replica leaves its turns and its coins to the others. Once none of them has been able to send for 10 s, a claim that cannot wait pays it |
+| a floor that 25,000 vB or more of our own bids may have lifted, and an estimate that only repeats it | the node's figures from before, until the next block |
+
+A block's rate is what its cheapest tenth paid. A block that is half our own transactions, or our [siblings'](../docs/nodes.md#siblings), is not read. Nor is the first that is
+under three quarters full. A commitment with over ten HTLCs is ours only if our child paid for it.

@@ -100,3 +100,30 @@ That now has a thread of its own. The machine was too busy to show whether this 
 ## The flood, on the final window
 
 On a quiet 32-core machine, 99 nodes at 3,000 updates a second had a p99 of 3.73 and 3.59 ms in two runs of 5 s. Beside a node that offered 25,000 they had 8.04 and 7.00, which is 2.16 and 1.95 times as much. The longest wait was 16 ms.
+
+## A starved node
+
+[The bug](bugs/overload-starves-one-node.md) shows when 100 nodes surge to 20,000 updates a second and the five replicas share two cores. Each figure is one run of 60 s, on a host whose other cores were in use. A *gap* is a time in which one node's callers had nothing saved.
+
+| two cores | saved | longest gap, s | closed links that the replicas logged |
+| --- | --- | --- | --- |
+| as it is, with counters | 79,081, 77,722, 65,263 | 39 and 41, in the last two | 4,189 in the second |
+| a stale job costs its node no turn | 75,223 | | |
+| a waiting update outlasts a lapse of the majority | 75,605 | 26 | |
+| a handshake may take 10 s, and a turn accepts 64 callers | 52,344 | 20 | |
+| tasks that another thread wakes get every second turn | 27,341 beside a build, and 8,360 | | 179 and 360 |
+
+A starved node heard nothing from three or four replicas for up to 35 s, while the others answered. A round of the reading thread took 219 ms at the median, and 561 at the 90th percentile. In one run 1,195 links ended in silence, and 3,946 handshakes ran out of time.
+With longer handshakes every node got back in, and lost its link again after a median of 7.5 s. That gave the cause away: it is the 5 s until a connection looks at the certificate files on another thread, and 2 s of silence. Tokio serves the tasks that come back from other threads once in 31 turns.
+
+`global_queue_interval(2)` mends that. On three cores the replicas then logged 11 closed links, where they had logged over 1,500 in a minute. **But it saved 88,974 there against 126,992, and as little as a tenth on two cores, so it was not kept.**
+The dropped links seem to shed load. My guess is that with all 100 connected, a round outlasts the 500 ms after which a replica counts as away, so that every writer keeps losing its majority and failing its queue. Even without the change, writers admitted 285,746 updates in 48 s, gave up on a channel's queue 246,983 times and answered 56,398.
+The next thing to try is that setting together with a shorter round, or a limit on silence that follows the round.
+
+Three guesses were wrong.
+
+- The window that never narrows. The two worst nodes had about 20 updates in flight at most, and often none.
+- Stale jobs. A worker does charge a node's turn for each one that it drops, but they were 3,741 beside 531,131 that ran. With no charge, a run on three cores still had a gap of 24 s.
+- A backlog's twelve waits for a congested flusher. Only 166 of 27,616 turns began them, and none was seen past 225 ms.
+
+The commits "Count what starves a node under overload, with each remedy behind a switch" and "Give tasks that another thread wakes every second turn of a reading thread" have the code. The second has a test.

@@ -67,6 +67,8 @@ The movers now [flush as they go, and pause](bugs/rebuild-stalls-a-shared-disk.m
 The load moves these figures as much as the designs do. They show that pacing keeps the rate, but not that the p99 at most doubles: in the quietest run it did not. The stall of 877 ms came in no run of 2 GB.
 I expected one mover to do, since four had gained nothing on separate machines.
 
+One later run had an optimised build, a quiet 32-core machine and 1,000 updates a second. With all five on one disk, 6 GB of history was rebuilt at 410 MB a second, and the p99 rose from 4.4 to 5.1 ms. Values were not run again.
+
 ## Wrong guesses
 
 - I expected the first build to ship everything. But each revocation for a channel that the taker lacked made it fetch that channel at once, row by row, and under load that was a large part of the store.

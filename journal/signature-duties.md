@@ -133,3 +133,19 @@ A later stall of this kind lay in the patience itself: see [backlog.md](backlog.
   probably five thread wake-ups on idle virtual cores: a busy machine of another kind showed a p50 of 0.74 ms.
   Spinning would burn three cores a replica to win what a 2 ms round trip between zones then hides. It was tried
   later, and made things worse: see [wake-ups.md](wake-ups.md).
+
+## When a duty counts as late
+
+Each replica reports how many workers the load of all writers needs. The writer compares the median report with the workers of the replicas that serve:
+
+| the load needs | the writer | because |
+| --- | --- | --- |
+| up to 20% of the workers | gives a duty to one replica, and to another if the first is late | asking two every time overloads replicas that share their cores |
+| over 20% | gives it to one replica, and waits up to 250 ms longer for a late one | doing late work twice would make other duties late |
+
+A duty is *late* once it has taken twice the sum of the mean and the deviation for its size. It always gets at least 2 ms, two round trips, and three times the wait that the replicas' queues explain.
+At most one duty in ten is repeated for being late, so that lateness cannot feed itself. None of these limits applies when the replica declines the duty, or misses two pings: the writer then asks another at once.
+
+The writer prefers the replicas whose pings return first, until their duties would fill 40% of their workers. So at a light load the node's own zone does the work while the third share is still on its way.
+Heavy duties go to the replica with the fewest duties, and to a distant one if there is a choice, since they hardly notice the distance. The writer passes over a replica at which duties pile up.
+For 100 ms it also passes over one that has just woken from a pause, or has said that it is behind or doubted, as long as three others serve.

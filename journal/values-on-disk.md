@@ -25,6 +25,24 @@ An answer to a fetch says how many ids it covers, and a rejoin takes a covered i
 A put that reached one replica alone, and is damaged there, would stop every read for good. Once all four peers have shown that they lack it, the replica forgets it. Its vote may still be in flight, so it counts as lost and rejoins, as after damage to its log.
 That adds no rule to the model: it is a store that loses data and knows it.
 
+A value that was damaged on all its holders [held up every rejoin](bugs/lost-value-holds-every-rejoin.md). The first four rows are searches of `testing/model/src/lost_values.rs`.
+
+| what the rejoin does | verdict |
+| --- | --- |
+| Passes over the value | After a few replacements a majority lists no stamp, and a read calls a saved value absent |
+| Takes the stamp on three peers' word | The store is trusted while the fourth has the last copy, which may be replaced next |
+| Takes it after a silence, as with a gap in history | The same, when that peer's reads fail for a while |
+| **Takes it once all four have said that they have no bytes** | Chosen. It needs one answer, one log entry and one form of record |
+| The same, however few hold the stamp | A lone put would get a second holder and never be forgotten, so it takes two |
+
+At first only a rejoin took a bare stamp, since I thought that nothing waited for a trusted replica. But its catch-up asks for no more changes until it has all that were listed, so it stalled for good.
+It now takes the stamp if three peers hold it. With two the put may be unsaved, so it keeps its older bytes and follows the other two.
+
+A random search of 378 runs of puts, damage, reboots and replacements found the price of that rule. If an unacknowledged put is damaged on its only two holders, any rejoin makes a third holder. The other replicas then give up their sound copies of the put before it, although that was the last one acknowledged.
+Nor may a rejoin pass over it: the rejoining store may have been the third holder of a saved put, and a read of the older bytes would then be a silent rollback. A stall is better than either, so a rejoin too now needs three holders, and [waits if there are two](bugs/put-damaged-on-two-holds-a-rejoin.md). No read in those runs gave an older value. The search also found [a rejoin that never ended](bugs/two-damaged-puts-hold-every-rejoin.md).
+
+In one run on real sockets and disks, 10 of 600 values were damaged on all five replicas and 131 on two. All five were then emptied in turn, and each was trusted after 1.6 to 6.4 s. The 14,544 puts meanwhile were all saved, and every value read back right once the ten had been put again.
+
 ## Each node's part
 
 A replica puts the node of the asker's certificate into every name of a value, so there is no check to forget. The first node's names are stored as before.
@@ -33,7 +51,11 @@ A replica puts the node of the asker's certificate into every name of a value, s
 | --- | --- |
 | An equal part of half the room | The first build's. On paper, adding ten idle nodes beside one with 1 GiB on a disk of 20 GB stops that one. That build also told LDK's store the quota, so it would have closed its largest channels |
 | 4 GiB for each | Two nodes could fill a small disk, which stops every update |
-| **An equal part, or up to 4 GiB while half of the whole is unused** | Chosen. All values together then stay within three quarters of the room, plus their reserves |
+| An equal part, or up to 4 GiB while half of the whole is unused | I took this to stay within three quarters of the room. But two nodes could take 150% of 4 GiB, and [four that were added in turn](bugs/quotas-of-values-exceed-the-disk.md) 104% of 400 GiB |
+| The same, within what the others leave of three quarters | On paper, all nodes then stop at once, however small, and their reserves reach into the last quarter |
+| **The same, within two thirds of that** | Chosen. A hard limit is at most five quarters of a quota, so it fits too. The largest nodes stop first |
+
+A lone node's values now stop growing once they equal the free space, even below 4 GiB. On a disk that other data is filling, an LDK node therefore waits for room sooner than it did.
 
 LDK's store still goes by 4 GiB, so no other node can make it close a channel. If the cluster refuses it sooner, it stops forwarding and raises an alarm.
 

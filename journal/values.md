@@ -45,7 +45,15 @@ The first three answers often include a replica that is behind, which would have
 they differ, the read waits up to 20 ms for the other two.
 
 A page is 8 MiB and is fetched all at once, which makes it the window as well. Listing the next page meanwhile was not built: that saves one
-round trip in every 8 MiB. The times are in [the client's page](../docs/client.md#values).
+round trip in every 8 MiB. Reads took these times:
+
+| values | read from five replicas | from three |
+| --- | --- | --- |
+| 10,000 of 3 KB | 0.18 s | 0.18 s |
+| 24,000 of 64 KB | 6 s | 5 s |
+
+These are single runs of `TMPDIR=/dev/shm cargo test --workspace --test sockets time_puts -- --ignored --nocapture`, in the dev profile over
+loopback, on a busy 32-core machine, at a load of about 90.
 
 ## Order
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Weakens one safety rule at a time in a scratch copy of the source, and shows which checks notice.
+"""Weakens one safety rule at a time in a scratch copy of the source, and shows which check notices.
 
 Each table in this folder's TOML files is one mutant:
 
@@ -9,242 +9,201 @@ Each table in this folder's TOML files is one mutant:
     edits     pairs of old and new text. The old must occur exactly once in the crate, white space aside.
     harmless  why no check can notice, for a rule that another backs up
 
-The checks are the edited crate's tests, the simulator, and then the tests of each crate that depends on the edited one.
+A check catches a mutant if it fails twice with it, and passes without. A hang is no catch, nor is an open bug's mark.
+caught.tsv remembers that check, which the next run tries first.
 Fails if an edit no longer applies or compiles, if a mutant survives, or if a harmless one is caught.
 """
 
 import argparse
+import json
 import os
 import re
-import shutil
-import signal
-import subprocess
 import sys
-import tomllib
-from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+from functools import cache, partial
+from itertools import accumulate, compress, repeat
+from operator import itemgetter
 from pathlib import Path
+from threading import Lock
+from typing import TypeVar
 
-ROOT = Path(__file__).resolve().parent.parent
-# A mutant can make a check wait for ever. That counts as caught, so this is well over what any takes on 8 cores.
-TIMEOUT_S = 900
-SIMULATOR = "quorumwatch-sim"
-# Its tests are the slowest and the first to mind a busy machine, so it is asked last.
-COMMAND_LINE = "quorumwatch"
+from checks import Check, Outcome, Scratch
+from edits import ROOT, Mutant, StaleMutantError, bodies, load, mutated, switched
 
-
-class StaleMutantError(Exception):
-    """The source has changed under a mutant."""
-
-
-@dataclass(frozen=True)
-class Mutant:
-    name: str
-    fault: str
-    crate: str
-    edits: list[list[str]]
-    harmless: str = ""
-    also: str = ""
-
-    @property
-    def package(self) -> str:
-        return COMMAND_LINE if self.crate == COMMAND_LINE else f"{COMMAND_LINE}-{self.crate}"
-
-    def mutated(self, root: Path) -> dict[Path, str]:
-        """The new contents of each file that it changes."""
-        folders = [root / "crates" / crate / "src" for crate in (self.crate, self.also) if crate]
-        sources = {path: path.read_text() for folder in folders for path in folder.rglob("*.rs")}
-        changed = {}
-        for old, new in self.edits:
-            # Formatting may move line breaks, and add a comma before a closing bracket.
-            tokens = [re.escape(token) for token in re.findall(r"\w+|\S", old)]
-            pattern = re.compile(r"\s*,?\s*".join(tokens))
-            found = [(path, match) for path, text in sources.items() for match in pattern.finditer(text)]
-            if len(found) != 1:
-                raise StaleMutantError(f"{self.name}: {old!r} occurs {len(found)} times in {self.crate}")
-            path, match = found[0]
-            changed[path] = sources[path] = (
-                sources[path][: match.start()] + new + sources[path][match.end() :]
-            )
-        return changed
+CATCHERS = ROOT / "mutants" / "caught.tsv"
+LONGEST_CHECK_S = 300
+# A test gives up waiting after two minutes, and that is a failure.
+LONGEST_WAIT_S = 150
+Job = TypeVar("Job")
 
 
-class Scratch:
-    """A copy of the workspace. Its target folder is kept between runs, so that builds are incremental."""
-
-    def __init__(self, folder: Path, threads: int, vendor: Path | None) -> None:
-        self.root = folder / "source"
-        self.threads = str(threads)
-        self.environment = os.environ | {
-            "CARGO_TARGET_DIR": str(folder / "target"),
-            "CARGO_BUILD_JOBS": self.threads,
-            "RUST_TEST_THREADS": self.threads,
-        }
-        self.simulator = folder / "target" / "debug" / SIMULATOR
-        shutil.rmtree(self.root, ignore_errors=True)
-        # Fresh times, or cargo could mistake the last run's mutant for this source.
-        for part in ("crates", "testing", "traces", "docs", "deploy"):
-            shutil.copytree(ROOT / part, self.root / part, copy_function=shutil.copy)
-        for file in filter(Path.is_file, ROOT.glob("[A-Za-z]*")):
-            shutil.copy(file, self.root)
-        if vendor:
-            (self.root / ".cargo").mkdir()
-            config = f'[source.crates-io]\nreplace-with = "vendor"\n[source.vendor]\ndirectory = "{vendor}"\n'
-            (self.root / ".cargo" / "config.toml").write_text(f"{config}[net]\noffline = true\n")
-
-    def cargo(self, *arguments: str) -> str:
-        ran = subprocess.run(
-            ["cargo", *arguments],
-            check=False,
-            cwd=self.root,
-            env=self.environment,
-            capture_output=True,
-            text=True,
-        )
-        if ran.returncode != 0:
-            raise StaleMutantError(ran.stderr)
-        return ran.stdout
-
-    def failure(self, *command: str | Path) -> str | None:
-        """What the command printed, if it failed or hung."""
-        with subprocess.Popen(
-            command,
-            cwd=self.root,
-            env=self.environment,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.DEVNULL,
-            text=True,
-            start_new_session=True,
-        ) as process:
-            try:
-                said = process.communicate(timeout=TIMEOUT_S)[0]
-            except (subprocess.TimeoutExpired, KeyboardInterrupt) as stop:
-                # The whole group, since cargo leaves its test running.
-                os.killpg(process.pid, signal.SIGKILL)
-                if isinstance(stop, KeyboardInterrupt):
-                    raise
-                return ""
-        return None if process.returncode == 0 else said
-
-    def dependents(self, package: str) -> list[str]:
-        tree = self.cargo("tree", "--locked", "--workspace", "--invert", package, "--prefix", "none")
-        names = set(re.findall(r"^quorumwatch\S*", tree, re.MULTILINE)) - {package}
-        return sorted(names, key=lambda name: (name == COMMAND_LINE, name))
-
-    def simulate(self, seeds: int) -> str:
-        """The lowest seed that fails, with the rule that it breaks."""
-        self.cargo("build", "--locked", "--package", SIMULATOR)
-        said = self.failure(
-            self.simulator, f"--seeds={seeds}", f"--threads={self.threads}", "--max-failures=1"
-        )
-        if said is None:
-            return ""
-        failures = [(int(seed), rule) for seed, rule in re.findall(r"seed (\d+) FAILED \[(.*?)\]", said)]
-        return "seed {}: {}".format(*min(failures)) if failures else "the simulator hangs or dies"
-
-    def test(self, package: str) -> str:
-        """The first of the package's tests that fails."""
-        arguments = ["test", "--locked", "--tests", "--package", package]
-        self.cargo(*arguments, "--no-run")
-        said = self.failure("cargo", *arguments)
-        if said is None:
-            return ""
-        failed = re.findall(r"^test (\S+) .*FAILED$", said, re.MULTILINE)
-        return f"{package}: {min(failed, default='a test hangs or dies')}"
-
-    @contextmanager
-    def applied(self, mutant: Mutant) -> Iterator[None]:
-        mutated = mutant.mutated(self.root)
-        originals = {path: path.read_text() for path in mutated}
-        try:
-            for path, text in mutated.items():
-                path.write_text(text)
-            yield
-        finally:
-            for path, text in originals.items():
-                path.write_text(text)
-
-    def first_to_catch(self, mutant: Mutant, seeds: int) -> str:
-        dependents = self.dependents(mutant.package)
-        with self.applied(mutant):
-            if caught := self.test(mutant.package) or (SIMULATOR in dependents and self.simulate(seeds)):
-                return caught
-        for package in (package for package in dependents if package != SIMULATOR):
-            with self.applied(mutant):
-                caught = self.test(package)
-            # These were not tried at the start, and a test that fails anyway proves nothing.
-            if caught and not self.test(package):
-                return caught
-        return ""
+def catchers() -> dict[str, str]:
+    CATCHERS.touch()
+    return dict(line.split("\t") for line in CATCHERS.read_text().splitlines())
 
 
-def load() -> list[Mutant]:
-    files = [tomllib.loads(path.read_text()) for path in sorted((ROOT / "mutants").glob("*.toml"))]
-    return [Mutant(name, **table) for tables in files for name, table in tables.items()]
+@cache
+def stems(text: str) -> set[str]:
+    return {word[:5] for word in re.findall(r"[a-z]{4,}", text.lower())}
 
 
-def share(text: str) -> slice:
-    """Every Mth mutant, so that each share has some of every crate."""
-    number, count = map(int, text.split("/"))
-    if not 1 <= number <= count:
-        raise ValueError(text)
-    return slice(number - 1, None, count)
+def promise(mutant: Mutant, check: Check) -> float:
+    """A guess at the odds of a catch. A test is usually named after its rule, and the first seeds catch many."""
+    if first := re.search(r"^sim/.*--from (\d+)", check.name):
+        return 1000 / (int(first[1]) + 10)
+    files = " ".join(path.stem for path in mutated(mutant))
+    return 4.0 ** len(stems(f"{mutant.name} {mutant.fault} {files}") & stems(check.name))
 
 
-def verdict(mutant: Mutant, scratch: Scratch | None, args: argparse.Namespace) -> tuple[bool, str]:
-    """Whether all is as it should be, and what was seen."""
-    try:
-        if not scratch:
-            mutant.mutated(ROOT)
-            return True, "applies"
-        if args.compile:
-            with scratch.applied(mutant):
-                scratch.cargo("check", "--locked", "--package", mutant.package)
-            return True, "compiles"
-        caught = scratch.first_to_catch(mutant, args.seeds)
-    except StaleMutantError as stale:
-        print(f"{mutant.name} must be brought up to date: {stale}", file=sys.stderr)
-        return False, "STALE"
-    return bool(caught) != bool(mutant.harmless), caught or ("harmless" if mutant.harmless else "SURVIVED")
+class Search:
+    """Looks for a check that catches each mutant."""
+
+    def __init__(self, args: argparse.Namespace) -> None:
+        self.args, self.lock = args, Lock()
+        self.scratch = Scratch(args.scratch.resolve(), args.threads)
+        self.catchers = catchers()
+        self.caught: set[Mutant] = set()
+        # A pass holds until its program is built again, so a run that was stopped goes on where it was.
+        self.log = args.scratch / "outcomes.jsonl"
+        self.log.parent.mkdir(parents=True, exist_ok=True)
+        self.log.touch()
+        logged = map(json.loads, self.log.read_text().splitlines())
+        self.passes = {tuple(key): Outcome(**seen) for key, seen in logged if seen["verdict"] == "passed"}
+
+    def each(self, work: Callable[[Job], object], jobs: Iterable[Job]) -> None:
+        with ThreadPoolExecutor(self.args.threads) as pool:
+            list(pool.map(work, jobs))
+
+    @staticmethod
+    def key(check: Check, mutant: str = "") -> tuple[str, str, int]:
+        return mutant, check.name, Path(check.command[0]).stat().st_mtime_ns
+
+    def run(self, check: Check, mutant: str = "") -> str:
+        usual = self.passes.get(self.key(check))
+        outcome = check.run(mutant, LONGEST_WAIT_S + 5 * usual.seconds if usual else LONGEST_CHECK_S)
+        with self.lock, self.log.open("a") as log:
+            print(json.dumps([self.key(check, mutant), asdict(outcome)]), file=log)
+            if outcome.verdict == "passed":
+                self.passes[self.key(check, mutant)] = outcome
+        return outcome.verdict
+
+    def record(self, mutant: Mutant, check: Check) -> None:
+        with self.lock:
+            if mutant not in self.caught:
+                self.caught.add(mutant)
+                rows = sorted((catchers() | {mutant.name: check.name}).items())
+                CATCHERS.write_text("".join(f"{name}\t{by}\n" for name, by in rows))
+                print(f"{mutant.name}\t{check.name}", flush=True)
+
+    def attempt(self, pair: tuple[Mutant, Check]) -> None:
+        mutant, check = pair
+        turns = [(mutant.name, "failed"), ("", "passed"), (mutant.name, "failed")]
+        if self.key(check, mutant.name) not in self.passes and all(
+            mutant not in self.caught and self.run(check, name) == verdict for name, verdict in turns
+        ):
+            self.record(mutant, check)
+
+    def sweep(self, mutants: list[Mutant], checks: list[Check]) -> None:
+        """Gives each mutant an equal share of the time, for the checks that call a function which it edits."""
+        self.each(self.run, [check for check in checks if self.key(check) not in self.passes])
+        usual = {check: outcome for check in checks if (outcome := self.passes.get(self.key(check)))}
+        for check in set(checks) - usual.keys():
+            print(f"left out, since it fails with no mutant: {check.name}", file=sys.stderr)
+        turns: list[tuple[float, tuple[Mutant, Check]]] = []
+        for mutant in mutants:
+            costs = {
+                check: seen.seconds + 0.05 for check, seen in usual.items() if mutant.name in seen.reached
+            }
+            ranks = {check: cost / promise(mutant, check) for check, cost in costs.items()}
+            order = sorted(ranks, key=ranks.__getitem__)
+            turns += zip(accumulate(map(costs.__getitem__, order)), zip(repeat(mutant), order), strict=True)
+        self.each(self.attempt, [pair for _, pair in sorted(turns, key=itemgetter(0))])
+
+    def together(self, mutants: list[Mutant]) -> None:
+        """One build serves every mutant that edits only the bodies of functions."""
+        self.scratch.write(switched([mutant for mutant in load() if bodies(mutant)]))
+        tests, seeds = self.scratch.tests(self.scratch.suites()), self.scratch.seeds(self.args.seeds)
+        named = {check.name: check for check in tests + seeds}
+        last = [(mutant, self.catchers.get(mutant.name, "")) for mutant in mutants]
+        self.each(self.attempt, [(mutant, named[name]) for mutant, name in last if name in named])
+        if rest := [mutant for mutant in mutants if mutant not in self.caught]:
+            self.sweep(rest, [check for name, check in named.items() if re.search(self.args.only, name)])
+
+    def suspects(self, mutant: Mutant) -> Iterator[tuple[Check, Callable[[], list[Check]]]]:
+        """Each check that fails twice in a build of this mutant alone, and how to build that check again."""
+        self.scratch.write(mutated(mutant))
+        last = self.catchers.get(mutant.name, "")
+        suites = self.scratch.suites()
+        own = self.scratch.suites(mutant.crate)
+        order = sorted(suites, key=lambda suite: (f"/{suite} " not in last, suite not in own, suite == "lib"))
+        builds = [partial(self.scratch.tests, {suite}) for suite in order]
+        seeds = partial(self.scratch.seeds, self.args.seeds)
+        builds.insert(0 if last.startswith("sim/") else len(own), seeds)
+
+        def fails(check: Check) -> bool:
+            return all(self.run(check, mutant.name) == "failed" for _ in range(2))
+
+        for build in builds:
+            self.scratch.write(mutated(mutant))
+            checks = [check for check in build() if re.search(self.args.only, check.name)]
+            checks.sort(key=lambda check: (check.name != last, -promise(mutant, check)))
+            while checks:
+                with ThreadPoolExecutor(self.args.threads) as pool:
+                    found = next(compress(checks, pool.map(fails, checks)), None)
+                    pool.shutdown(cancel_futures=True)
+                if not found:
+                    break
+                yield found, build
+                checks = checks[checks.index(found) + 1 :]
+                self.scratch.write(mutated(mutant))
+                build()
+
+    def alone(self, mutant: Mutant) -> None:
+        for check, build in self.suspects(mutant):
+            self.scratch.write({})
+            build()
+            if self.run(check) == "passed":
+                self.record(mutant, check)
+                return
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("names", nargs="*", help="the mutants to run (default: all)")
-    parser.add_argument("--part", type=share, default="1/1", metavar="N/M", help="run the Nth of M shares")
     parser.add_argument("--check", action="store_true", help="only check that every edit still applies")
-    parser.add_argument("--compile", action="store_true", help="only check that every mutant compiles")
-    parser.add_argument("--seeds", type=int, default=20_000, help="the most seeds to try on each mutant")
+    parser.add_argument("--only", default="", metavar="PATTERN", help="search only the checks so named")
+    parser.add_argument("--seeds", type=int, default=1_000, help="how many of each kind of run to search")
     parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--scratch", type=Path, default=ROOT / "target" / "mutants", help="kept between runs")
-    parser.add_argument("--vendor", type=Path, help="build offline, from this folder of `cargo vendor`")
     args = parser.parse_args()
 
     mutants = [mutant for mutant in load() if not args.names or mutant.name in args.names]
     if unknown := set(args.names) - {mutant.name for mutant in mutants}:
         parser.error(f"no such mutant: {', '.join(sorted(unknown))}")
-    mutants = mutants[args.part]
-    vendor = args.vendor and args.vendor.resolve()
-    scratch = None if args.check else Scratch(args.scratch.resolve(), args.threads, vendor)
-    if scratch and not args.compile:
-        packages = sorted({mutant.package for mutant in mutants})
-        if failure := scratch.simulate(min(args.seeds, 200)) or " ".join(
-            filter(None, map(scratch.test, packages))
-        ):
-            print(f"the checks fail with no mutant: {failure}", file=sys.stderr)
-            return 1
-        print("| mutant | fault | caught by |\n| --- | --- | --- |")
-    wrong = []
+    stale = []
     for mutant in mutants:
-        is_right, seen = verdict(mutant, scratch, args)
-        if not is_right:
-            wrong.append(mutant.name)
-        if scratch:
-            print(f"| {mutant.name} | {mutant.fault} | {seen} |", flush=True)
+        try:
+            mutated(mutant)
+        except StaleMutantError as error:
+            stale.append(str(error))
+    if stale:
+        raise StaleMutantError("\n".join(stale))
+    if args.check:
+        print(f"all {len(mutants)} mutants apply")
+        return 0
+
+    search = Search(args)
+    if together := [mutant for mutant in mutants if bodies(mutant)]:
+        search.together(together)
+    for mutant in mutants:
+        if mutant not in together:
+            search.alone(mutant)
+    wrong = [mutant.name for mutant in mutants if (mutant in search.caught) == bool(mutant.harmless)]
     print(f"{len(mutants) - len(wrong)} of {len(mutants)} mutants are as they should be")
     if wrong:
-        print(f"stale, survived, or caught though marked harmless: {' '.join(wrong)}", file=sys.stderr)
+        print(f"survived, or caught though marked harmless: {' '.join(wrong)}", file=sys.stderr)
     return 1 if wrong else 0
 
 
@@ -252,4 +211,4 @@ if __name__ == "__main__":
     try:
         sys.exit(main())
     except StaleMutantError as error:
-        sys.exit(f"the source does not build with no mutant: {error}")
+        sys.exit(f"a mutant must be brought up to date:\n{error}")

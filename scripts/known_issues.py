@@ -20,9 +20,11 @@ HARMS = {
 }
 INTRODUCTION = """# Known issues
 
-Worst first. Each has a test that is [expected to fail](testing.md#open-bugs), and its link gives the cause and what was tried.
+Worst first. Each has a test that is [expected to fail](testing.md#open-bugs), unless it says otherwise. Its link gives the cause and what was tried.
 What no design can fix is a limit, and is stated with [the promises](promises.md) or [on chain](on-chain.md#limits).
 """
+# A bug that was only "seen" is open too, but no test reproduces it.
+STATES = ("open", "seen", "fixed", "limit")
 COUNT = "[Open bugs](docs/known-issues.md): "
 MARK = re.compile(r'expect_(?:failure|race)!?\(\s*"([a-z0-9-]+)"')
 
@@ -32,6 +34,7 @@ class Bug:
     name: str
     title: str
     harm: str
+    has_test: bool
 
 
 def open_bugs() -> list[Bug]:
@@ -39,10 +42,11 @@ def open_bugs() -> list[Bug]:
     for path in sorted(ROOT.glob("journal/bugs/*.md")):
         text = path.read_text()
         fields = dict(re.findall(r"^- (State|Harm): (.*)$", text, re.MULTILINE))
-        if fields.get("State") not in ("open", "fixed", "limit") or fields.get("Harm") not in HARMS:
-            raise SystemExit(f"{path} needs a State of open, fixed or limit, and a Harm out of {list(HARMS)}")
-        if fields["State"] == "open":
-            bugs.append(Bug(path.stem, text.splitlines()[0].removeprefix("# "), fields["Harm"]))
+        if fields.get("State") not in STATES or fields.get("Harm") not in HARMS:
+            raise SystemExit(f"{path} needs a State out of {list(STATES)}, and a Harm out of {list(HARMS)}")
+        if fields["State"] in ("open", "seen"):
+            title = text.splitlines()[0].removeprefix("# ")
+            bugs.append(Bug(path.stem, title, fields["Harm"], has_test=fields["State"] == "open"))
     return bugs
 
 
@@ -57,7 +61,9 @@ def pages(bugs: list[Bug]) -> dict[Path, str]:
     page, counts = INTRODUCTION, []
     for harm, deed in HARMS.items():
         if lines := [
-            f"- [{bug.title}](../journal/bugs/{bug.name}.md).\n" for bug in bugs if bug.harm == harm
+            f"- [{bug.title}](../journal/bugs/{bug.name}.md).{'' if bug.has_test else ' No test reproduces it.'}\n"
+            for bug in bugs
+            if bug.harm == harm
         ]:
             page += f"\n## Bugs that can {deed}\n\n" + "".join(lines)
             counts.append(f"{len(lines)} can {deed}")
@@ -75,7 +81,7 @@ def main() -> None:
             path.write_text(text)
         elif path.read_text() != text:
             raise SystemExit(f"{path} is out of date: run scripts/known_issues.py")
-    if checks and (odd := marked_in_tests() ^ {bug.name for bug in bugs}):
+    if checks and (odd := marked_in_tests() ^ {bug.name for bug in bugs if bug.has_test}):
         raise SystemExit(f"open with no marked test, or marked and not open: {sorted(odd)}")
 
 

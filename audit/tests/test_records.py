@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from audit.check import judge
 from audit.findings import Promise
 from audit.generate import Shape, generate
 from audit.record import HTLC_SCRIPT_START
@@ -14,6 +15,7 @@ from audit.tests.sample import (
     OUR_SWEEP,
     OURS,
     PENALTY,
+    STATES,
     SWEEP,
     Sample,
     commitment,
@@ -593,6 +595,19 @@ def test_a_wait_that_safety_needs_is_reported_as_a_stall(tmp_path: Path) -> None
     said = str(run.judged(tmp_path))
     assert "stalled 1" in said
     assert "stall: 20000 ms from 50000" in said
+
+
+@pytest.mark.parametrize(
+    ("ch", "offered", "expected"),
+    [(2, STATES, set()), (2, STATES + 1, {Promise.ANSWERED}), (1, STATES, {Promise.KEPT})],
+)
+def test_a_record_that_was_cut_short_fails(
+    tmp_path: Path, ch: int, offered: int, expected: set[Promise]
+) -> None:
+    """Only channel 2 is read back."""
+    Sample().judged(tmp_path)
+    (tmp_path / "trace").write_text(f'{{"op": "update", "ch": {ch}}}\n' * offered)
+    assert set(judge(tmp_path, tmp_path / "trace").broken) == expected
 
 
 def test_a_seed_gives_one_trace() -> None:

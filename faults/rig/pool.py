@@ -9,8 +9,9 @@ import subprocess
 import tempfile
 import threading
 import urllib.request
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from faults.rig.chain import Chain, Parsed
@@ -48,6 +49,8 @@ class Pool:
         self.must("pool", "bootstrap", "--wait", WAIT)
         self.nodes = [Node(Cell(self, f"cell{cell}")) for cell in range(cells)]
         self.settle()
+        # A pool can settle before that. The placer writes it once it has set the hosts' rights.
+        until(lambda: self.etcdctl("get", "quorumwatch/map"), "the first map")
         return self
 
     def init(self, hosts: list[str], cells: int, controls: int = 1, keep_old_stores: int = 86_400) -> None:
@@ -127,6 +130,13 @@ class Pool:
         for name in names:
             end_group(self.processes[name])
 
+    def stop_agents(self, *hosts: int) -> None:
+        """Their replicas go on. No agent is waited for, so that `cleanup` can still end its group."""
+        for host in hosts:
+            agent = self.processes[f"host{host}"].pid
+            os.kill(agent, signal.SIGTERM)
+            until(lambda: not is_running(Path(f"/proc/{agent}")), "the agent to stop")  # noqa: B023
+
     def signal(self, host: int, number: signal.Signals) -> None:
         os.killpg(self.processes[f"host{host}"].pid, number)
 
@@ -139,13 +149,18 @@ class Pool:
         self.power_off(host)
         shutil.rmtree(self.folder / f"host{host}")
 
-    def etcdctl(self, *arguments: str) -> str:
-        url = json.loads((self.control(0) / "etcd.json").read_text())["advertise-client-urls"]
+    def etcdctl(self, *arguments: str, bundle: str = "operator", port: str = "advertise-client-urls") -> str:
+        url = json.loads((self.control(0) / "etcd.json").read_text())[port]
         tls = ["--cacert=trusted.pem", "--cert=identity.pem", "--key=identity.pem"]
         command = ["etcdctl", f"--endpoints={url}", *tls, *arguments]
-        return subprocess.run(
-            command, cwd=self.home / "operator", check=True, capture_output=True, text=True
-        ).stdout
+        return subprocess.check_output(command, cwd=self.home / bundle, stderr=subprocess.PIPE, text=True)
+
+    def etcd_lets(self, host: int, *arguments: str, port: str = "advertise-client-urls") -> bool:
+        try:
+            self.etcdctl(*arguments, bundle=f"hosts/host{host}", port=port)
+        except subprocess.CalledProcessError:
+            return False
+        return True
 
     def page(self, path: str) -> str:
         """From the last control's placer."""
@@ -212,6 +227,8 @@ class Node:
         self.resume()
 
     def resume(self) -> None:
+        # After a blackout the gateway may redial later than the pool settles.
+        until(lambda: self.cluster.writer.read(self.channel.id), "the gateway's majority")
         self.stop.clear()
         self.paying = ThreadPoolExecutor().submit(self._pay)
 
@@ -259,4 +276,19 @@ def end_group(leader: subprocess.Popen[bytes]) -> None:
     """Until the leader has been waited for, no other group can get its id."""
     if leader.returncode is None:
         os.killpg(leader.pid, signal.SIGKILL)
+        # A killed process still finishes its call, which may make a file in a folder that is about to go.
+        until(lambda: not any(map(is_running, members_of(leader.pid))), "the group to end")
         leader.wait()
+
+
+def members_of(group: int) -> Iterator[Path]:
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(ProcessLookupError):
+            if os.getpgid(int(process.name)) == group:
+                yield process
+
+
+def is_running(process: Path) -> bool:
+    """False for a zombie. Raises if a thread ends meanwhile."""
+    states = (stat.read_text().rpartition(") ")[2][0] for stat in process.glob("task/*/stat"))
+    return any(state != "Z" for state in states)

@@ -1,5 +1,7 @@
 """The static backup follows the cluster with nobody's care, and `backup verify` tells when it does not."""
 
+import fcntl
+import os
 import re
 import shutil
 from contextlib import ExitStack
@@ -63,6 +65,22 @@ def test_the_backup_mends_itself_and_holds_no_opening_up(cluster: Cluster) -> No
     require_backup_of(cluster, opened[:1], "after two closes")
 
 
+def test_a_gateway_that_is_stopped_first_writes_what_it_owes(cluster: Cluster) -> None:
+    opened, gateway = channels(cluster, 1), cluster.processes["gateway"]
+    require_backup_of(cluster, opened, "at first")
+    # The folder is locked like this for the seconds that it takes to read a large backup.
+    folder = os.open(backup_of(cluster).parent, os.O_RDONLY)
+    fcntl.flock(folder, fcntl.LOCK_EX)
+    opened.append(Channel(cluster))
+    cluster.writer.name_peer(opened[1].id, "bob@example.org")
+    gateway.terminate()
+    within(3, lambda: gateway.poll() is not None)
+    os.close(folder)
+    assert gateway.wait(PATIENCE) == 0
+    require("bob@example.org" in backup_of(cluster).read_text(), "the peer's name is lost")
+    require_backup_of(cluster, opened, "after the gateway stopped")
+
+
 def test_an_old_damaged_or_foreign_backup_is_told(cluster: Cluster, cleanup: ExitStack) -> None:
     channels(cluster, 2)
     cluster.must("backup", "save", cluster.folder / "offsite")
@@ -79,6 +97,11 @@ def test_an_old_damaged_or_foreign_backup_is_told(cluster: Cluster, cleanup: Exi
 
     other = Cluster(cleanup, awaits_wallet=False)
     assert "is a backup of cluster" in fault_in(other, copy)
+    # The offline copy of a bundle lacks what was added on its host.
+    (offline := cluster.folder / "offline").mkdir()
+    shutil.copy(cluster.bundle(0) / "seed", offline)
+    cluster.must("backup", "verify", copy, "--replica", offline)
+    assert "seed" in cluster.command("backup", "verify", copy, "--replica", other.bundle(0)).stderr
     cluster.kill(0)
     for option, path, cause in [
         ("--backup", copy, "is a backup of cluster"),

@@ -12,6 +12,7 @@ from faults.rig.waiting import PATIENCE, until
 
 READ, PROVE, TIP, VERDICT = 9, 33, 14, 32
 CURRENT, NOT_OURS = 0, 1
+OF_A_NODE = 80
 # With no birth, node or epoch, and with all three.
 CLIENTS_HEAD, REPLICAS_HEAD = 63, 99
 
@@ -23,7 +24,7 @@ def ask(cluster: Cluster, replica: int, request: bytes) -> bytes:
     context.load_cert_chain(cluster.bundle(NODE) / "identity.pem")
     context.set_alpn_protocols(["quorumwatch/4"])
     host, port = cluster.addresses[replica].split(":")
-    body = bytes(CLIENTS_HEAD + 1) + request
+    body = bytes(CLIENTS_HEAD + 1) + bytes([OF_A_NODE]) + request
     with context.wrap_socket(socket.create_connection((host, int(port)), PATIENCE)) as link:
         link.sendall(b"\x00" + struct.pack("<IQ", len(body), 1) + body)
         with link.makefile("rb") as answers:

@@ -8,7 +8,7 @@ import pytest
 
 from faults.rig.cln.network import FUNDING_SAT, BareCluster, Network, needs_lightningd
 from faults.rig.cln.node import CommandError, Node
-from faults.rig.cluster import NODE, PROGRAM
+from faults.rig.cluster import NODE, PROGRAM, Cluster
 from faults.rig.transaction import named
 from faults.rig.verdict import require
 from faults.rig.waiting import PATIENCE, until, within
@@ -175,6 +175,21 @@ def test_a_fee_spike_leaves_the_commitments_within_the_channels_rate(cln: Networ
     cln.pay([router, payee], 1_000_000)
     rate = router.channel(payee)["feerate"]["perkw"]
     require(rate == 25 * 250, f"the commitments pay {rate} sat for 1,000 weight units")
+
+
+def test_a_channel_with_a_full_history_closes_cooperatively(cleanup: ExitStack) -> None:
+    def lower_the_limit(cluster: Cluster) -> None:
+        for path in cluster.folder.glob("*/cluster.toml"):
+            path.write_text(path.read_text() + "\n[limits]\nmax_past_htlcs = 8\n")
+
+    cln = Network(BareCluster(cleanup, edit=lower_the_limit))
+    cln.open_both()
+    for _ in range(8):
+        cln.pay([cln.payer, cln.router], 1_000_000)
+    require(
+        cln.mine_until(lambda: cln.swept() == HALF + 8_000, blocks=20, step=1), f"{cln.swept()} sat are swept"
+    )
+    cln.pay([cln.router, cln.payee], 1_000_000)
 
 
 def test_a_channel_on_other_terms_is_declined(cleanup: ExitStack) -> None:

@@ -1,5 +1,6 @@
 """Each way in which stock Core Lightning would lose money behind a plain remote signer."""
 
+import os
 import shutil
 import time
 from contextlib import ExitStack, suppress
@@ -124,6 +125,35 @@ def test_a_backup_that_lacks_only_a_preimage_refunds_nothing(cln: Network) -> No
     require_collected(cln, held)
 
 
+def restore_from_before_the_forward(cln: Network) -> None:
+    payer, router, payee = cln.path
+    with suppress(CommandError):
+        cln.set_change_aside(router)
+    cln.coin(router)
+    cln.coin(payee)
+    cln.mine()
+    held = cln.hold_after_a_backup(SAT)
+    router.kill()
+    payee.kill()
+    router.restore()
+    router.must("takeover")
+    router.start_or_recover()
+    payer.connect(router)
+    within(10, lambda: payer.outcome(held.hash) != "pending")
+    payee.lines.append("offline")
+    payee.start()
+    payee.rpc("close", router.id, 1)
+    held.settle()
+    assert cln.mine_until(lambda: cln.is_claimed(cln.down, held), blocks=20)
+    cln.mine_until(lambda: payer.outcome(held.hash) != "pending", blocks=70)
+    outcome = payer.outcome(held.hash)
+    require(outcome == "complete", f"the payee has {SAT} sat, and the payer sees {outcome}")
+
+
+def test_a_backup_that_lacks_only_the_forward_loses_nothing(cln: Network) -> None:
+    restore_from_before_the_forward(cln)
+
+
 def pay_onward_after_a_backup(cln: Network) -> Held:
     """The payer is away, and the router ends up stopped."""
     held = cln.hold(cln.path, SAT)
@@ -173,8 +203,7 @@ def test_an_unguarded_channel_claims_with_a_preimage_from_a_guarded_close(cleanu
     cln = Network(BareCluster(cleanup), is_guarded=False)
     cln.open_one_before_guarding()
     payer, router, payee = cln.path
-    # The simulated chain refuses a claim whose fee comes from the router's change, which is taproot.
-    router.rpc("fundpsbt", satoshi="all", feerate="1000perkw", startweight=0, reserve=1000)
+    cln.set_change_aside(router)
     cln.coin(router)
     cln.coin(payee)
     held, [hop] = cln.hold([router, payee], SAT), cln.route([payer, router], SAT * 1000)
@@ -258,6 +287,24 @@ def test_a_forward_that_the_cluster_could_not_defend_is_failed_back(cleanup: Exi
         cln.pay(cln.path, SAT * 1000)
     cln.pay([cln.payer, cln.router], SAT * 1000)
     cln.pay([cln.router, cln.payee], SAT * 1000)
+
+
+def test_an_empty_fee_wallet_loses_no_forward(cleanup: ExitStack) -> None:
+    cln = Network(BareCluster(cleanup, coins=[5_000]))
+    cln.open_both()
+    payer, _, payee = cln.path
+    held = Held(payee, os.urandom(32))
+    cln.send(cln.path, SAT * 1000, {"payment_hash": held.hash, "payment_secret": HOLD})
+    until(lambda: payer.outcome(held.hash) == "failed" or payee.rpc("listheld")["hashes"], "the payment")
+    if payer.outcome(held.hash) != "failed":
+        payer.kill()
+        held.settle()
+        cln.await_rest(htlcs=1)
+        cln.chain.ask(40)
+        require_collected(cln, held)
+    else:
+        balances = [channel["to_us_msat"] for channel in cln.router.channels()]
+        require(balances == [FUNDING_SAT * 500] * 2, f"the router holds {balances}")
 
 
 def test_of_two_nodes_only_one_runs(cln: Network) -> None:

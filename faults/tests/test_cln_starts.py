@@ -1,9 +1,11 @@
 """Core Lightning refuses to start with the connector, and says why."""
 
+import subprocess
 from contextlib import ExitStack
+from pathlib import Path
 
 from faults.rig.cln.network import BareCluster, Network, needs_lightningd
-from faults.rig.cln.node import Node
+from faults.rig.cln.node import CONNECTOR, Node
 from faults.rig.cluster import NODE
 from faults.rig.verdict import require
 from faults.rig.waiting import within
@@ -42,6 +44,13 @@ def test_each_refusal_names_its_cause(cleanup: ExitStack) -> None:
     node.start()
     require("stop the node first" in node.connector("recover").stderr, "a running node is told to recover")
     node.kill()
+    for home, member, cause in [
+        (node.home, "operator", "operator's bundle"),
+        (node.folder, NODE, "hsm_secret"),
+    ]:
+        command: list[str | Path] = [CONNECTOR, "setup", home, "--dir", node.cluster.bundle(member)]
+        done = subprocess.run(command, check=False, capture_output=True, text=True)
+        require(done.returncode and cause in done.stderr, f"setup has taken {home} and the {member}'s bundle")
 
     (folder / "stock").unlink()
     (folder / "stock").mkdir()

@@ -59,11 +59,14 @@ def kill_replicas(cln: Network, dice: random.Random) -> None:
 
 
 def test_no_channel_closes_and_the_coins_are_exact(cleanup: ExitStack) -> None:
-    cln = Network(BareCluster(cleanup), holds=False)
+    storm(Network(BareCluster(cleanup), holds=False))
+
+
+def storm(cln: Network) -> None:
     cln.open_both()
     payer, router, payee = cln.path
     dice, is_over = random.Random(SEED), threading.Event()
-    cleanup.callback(is_over.set)
+    cln.cluster.cleanup.callback(is_over.set)
     done: list[str] = []
     faults: Counter[str] = Counter()
 

@@ -1,11 +1,13 @@
 """Forwards between a guarded channel and one that the node had before."""
 
+import time
 from contextlib import ExitStack, suppress
 
 import pytest
 
 from faults.rig.cln.network import BareCluster, Network, needs_lightningd
-from faults.rig.cln.node import CommandError
+from faults.rig.cln.node import CommandError, Node
+from faults.rig.cluster import ALL
 from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 from faults.tests.test_cln_losses import (
@@ -13,6 +15,7 @@ from faults.tests.test_cln_losses import (
     pay_onward_after_a_backup,
     require_collected,
     restart_after_a_backup,
+    restore_from_before_the_forward,
 )
 
 pytestmark = needs_lightningd
@@ -97,6 +100,87 @@ def test_an_old_database_loses_nothing_that_an_unguarded_channel_pays_onward(
     cln.mine_until(lambda: payer.outcome(held.hash) != "pending", blocks=60)
     outcome = payer.outcome(held.hash)
     require(outcome == "complete", f"the payee has {SAT} sat, and the payer sees {outcome}")
+
+
+@pytest.mark.parametrize("guarded", ["up", "down"])
+def test_a_backup_that_lacks_only_the_forward_loses_nothing(cleanup: ExitStack, guarded: str) -> None:
+    restore_from_before_the_forward(mixed(cleanup, is_up_guarded=guarded == "up"))
+
+
+def test_a_late_claim_on_an_unguarded_channel_is_found_after_a_recovery(cleanup: ExitStack) -> None:
+    """The node would forget the channel 100 blocks after a close in which it knows no HTLC."""
+    cln = mixed(cleanup, is_up_guarded=True)
+    _, router, payee = cln.path
+    cln.coin(payee)
+    restart_after_a_backup(cln)
+    cln.resume(cln.payer, payee)
+    cln.final_blocks = 130
+    held = cln.hold(cln.path, SAT)
+    recover_from_the_backup(cln)
+    with suppress(CommandError):
+        payee.rpc("close", router.id, 1)
+    assert cln.mine_until(lambda: cln.down in cln.chain.spent, blocks=6, step=1)
+    for _ in range(11):
+        cln.mine(10)
+    cln.mine(pause=3)
+    held.settle()
+    assert cln.mine_until(lambda: cln.is_claimed(cln.down, held), blocks=10)
+    require_collected(cln, held)
+
+
+def test_a_guarded_coin_spoils_no_claim_on_an_unguarded_channel(cleanup: ExitStack) -> None:
+    cln = mixed(cleanup, is_up_guarded=False)
+    payer, router, payee = cln.path
+    cln.set_change_aside(router)
+    held, theirs = cln.hold([payer, router], SAT), cln.commitment_of(payee)
+    payer.kill()
+    # So the coin stays unswept, and is the only one in the node's wallet until the operator adds another.
+    cln.cluster.kill(*ALL)
+    cln.chain.hand_to_miner(theirs)
+
+    def mine(blocks: int) -> None:
+        for _ in range(blocks):
+            cln.chain.mine()
+            time.sleep(1.5)
+
+    mine(4)
+    held.settle()
+    with suppress(OSError):
+        router.rpc("close", payer.id, 1)
+        mine(3)
+        cln.coin(router)
+    for _ in range(cln.final_blocks - 8):
+        mine(not cln.is_claimed(cln.up, held))
+    require(cln.is_claimed(cln.up, held), f"{SAT} sat are not collected")
+
+
+def test_a_node_that_was_replaced_revokes_nothing_of_its_successors(cleanup: ExitStack) -> None:
+    cln = mixed(cleanup, is_up_guarded=False)
+    payer, router, payee = cln.path
+    payer.kill()
+    payee.kill()
+    restart_after_a_backup(cln)
+    twin = Node(cln.cluster, "twin")
+    (router.folder / "backup").rename(twin.home)
+    twin.guard()
+    twin.lines.append("offline")
+    twin.must("takeover")
+    twin.start()
+    within(10, lambda: not router.is_running())
+    payer.start()
+    if router.is_running():
+        cln.resume(payer)
+        cln.pay([payer, router], 1_000_000)
+    router.kill()
+    twin.rpc("close", payer.id, 1)
+    assert cln.mine_until(lambda: cln.up in cln.chain.spent, blocks=6, step=1)
+    close = cln.chain.spent[cln.up]
+
+    def taken() -> int:
+        spent = [sat for index, (sat, _) in enumerate(close.outputs) if (close.id, index) in cln.chain.spent]
+        return sum(sat for sat in spent if sat > 330)
+
+    require(not cln.mine_until(taken, blocks=10, step=1), f"the payer has taken {taken()} sat as a penalty")
 
 
 def test_an_unguarded_channel_goes_on_without_a_majority_beside_a_guarded_forward(cleanup: ExitStack) -> None:

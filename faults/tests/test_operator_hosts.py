@@ -69,7 +69,7 @@ def test_an_interrupted_rotation_takes_the_same_step_again(tmp_path: Path) -> No
         in_the_way = folder / "operator" / "trusted.pem"
         in_the_way.unlink()
         in_the_way.mkdir()
-        assert run("certificates", "rotate", "--dir", folder).returncode != 0
+        assert run("certificates", "rotate", "--force", "--dir", folder).returncode != 0
         in_the_way.rmdir()
         assert run("certificates", "rotate", "--dir", folder).stdout.startswith(step)
 

@@ -81,7 +81,7 @@ def test_a_replica_is_ready_only_with_a_scan_or_a_hint_of_the_wallet(cleanup: Ex
 
 # In the wire format: what an operator may ask, and a replica answers only after its next flush.
 WAIT_FOR_THE_FLUSH = {
-    "a replace that applies to nothing": struct.pack("<BBQ", 32, 0, 9),
+    "a replace that applies to nothing": struct.pack("<BBBQ", 82, 32, 0, 9),
     "events": struct.pack("<BQQB", 4, 0, 0, 0),
     "a look": b"\x02" + bytes(8 + 8 + 1 + 8 + 4 + 2 + 4 + 1 + 1 + 1) + b"\x01",
     "the lineage": b"\x17",

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 import urllib.request
 from contextlib import ExitStack
 
@@ -32,7 +33,7 @@ def test_a_new_cell_takes_nodes_only_once_every_replica_lists_it(cleanup: ExitSt
     require("give --cell" in pool.command("status").stderr, "no advice to name a cell")
     pool.must("status", "--cell", "cell1", "--wait", WAIT)
 
-    targets = json.loads(pool.page("/targets"))
+    targets = json.loads(until(lambda: pool.page("/targets"), "a turn in which etcd answers"))
     require([group["labels"]["cluster"] for group in targets] == ["cell0"] * 5 + ["cell1"] * 5, str(targets))
     for group in targets:
         with urllib.request.urlopen(f"http://{group['targets'][0]}/metrics") as page:
@@ -82,6 +83,7 @@ def test_an_adopted_cluster_keeps_its_stores_and_its_node_follows_a_move(cleanup
     ]
     pool.init([*hosts, pool.host_table(5)], cells=0)
     pool.settle()
+    succeed("certificates", "add", "alice", "--dir", cluster.folder)
     pool.offline("pool", "adopt", cluster.folder, "--installed", cluster.folder)
     for replica in ALL:
         cluster.kill(replica)
@@ -93,6 +95,46 @@ def test_an_adopted_cluster_keeps_its_stores_and_its_node_follows_a_move(cleanup
     pool.must("pool", "drain", "host0")
     pool.settle()
     require(pool.slots("host", "generation")[0] == ("host5", 1), "the adopted replica has not moved")
+    succeed("status", "--dir", pool.home / "cells" / "cell0" / "alice", "--wait", WAIT)
+    pool.judge()
+
+
+def test_a_change_waits_for_a_new_placer_to_hear_the_hosts(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup)
+    pool.init([pool.host_table(host) for host in ALL], cells=0)
+    pool.settle()
+    for host in ALL:
+        pool.signal(host, signal.SIGSTOP)
+    pool.end("placer0")
+    pool.start_placer()
+    until(lambda: len(pool.status()["zones_down"]) == 3, "the new placer's first map")
+    pool.spawn("change", PROGRAM, "pool", "cell", "add", "--dir", pool.home)
+    time.sleep(1)
+    for host in ALL:
+        pool.signal(host, signal.SIGCONT)
+    require(pool.processes["change"].wait(PATIENCE) == 0, "the pool was taken never to have run")
+
+
+def test_a_stolen_bundle_of_the_pools_operator_is_shut_out_of_the_cell_and_of_etcd(
+    cleanup: ExitStack,
+) -> None:
+    pool = Pool(cleanup).start(hosts=5, cells=1)
+    stolen = shutil.copytree(pool.home / "operator", pool.folder / "stolen")
+    pool.offline("certificates", "revoke", "operator", "--cell", "cell0")
+    require("is revoked" in run("status", "--cell", "cell0", "--dir", stolen).stdout, "the cell admits it")
+    succeed("pool", "pause", "--dir", stolen)
+
+    pool.offline("pool", "renew", "--new-etcd-authority")
+    pool.end("etcd0", "placer0")
+    shutil.rmtree(pool.folder / "etcd0")
+    pool.start_etcd()
+    pool.start_placer()
+    pool.stop_agents(*ALL)
+    pool.start_agents(*ALL)
+    pool.settle()
+    shutil.copy(pool.home / "operator" / "trusted.pem", stolen)
+    require(run("pool", "pause", "--dir", stolen).returncode != 0, "etcd admits it")
+    require("earlier ones" in pool.must("certificates", "list", "--cell", "cell0"), "it is not listed")
     pool.judge()
 
 

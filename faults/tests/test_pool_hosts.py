@@ -7,9 +7,9 @@ from contextlib import ExitStack
 
 import pytest
 
-from faults.rig.pool import REPAIR_AFTER, Pool, succeed
+from faults.rig.pool import REPAIR_AFTER, Pool, run, succeed
 from faults.rig.verdict import require
-from faults.rig.waiting import until
+from faults.rig.waiting import until, within
 
 
 def test_new_hosts_take_their_share_and_a_drained_one_is_emptied(cleanup: ExitStack) -> None:
@@ -38,10 +38,47 @@ def test_destroyed_hosts_are_made_good_with_no_operator(cleanup: ExitStack) -> N
     until(lambda: pool.loads(0, 2) == [0, 0], "both repairs")
     pool.settle()
     require(pool.status()["cells"][0]["lacks_standby"] == ["a"], "the used standby is not reported")
-    require('lacks_standby{cluster="cell0",zone="a"} 1' in pool.page("/metrics"), "nor is it a metric")
+    metric = 'lacks_standby{cluster="cell0",zone="a"} 1'
+    require(within(10, lambda: metric in pool.page("/metrics")), "nor is it a metric")
     (pool.folder / "status.json").write_text(pool.must("pool", "status", "--json"))
     pool.offline("pool", "renew", "--status", pool.folder / "status.json")
     until(lambda: not pool.status()["cells"][0]["lacks_standby"], "the new standby")
+    pool.judge()
+
+
+def test_only_a_host_that_no_cell_needs_is_removed(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup).start(hosts=8, cells=1)
+    for host, cause in (("host0", "still needs"), ("host5", "still takes"), ("host9", "no host")):
+        refusal = run("pool", "host", "remove", host, "--dir", pool.home)
+        require(refusal.returncode == 1 and cause in refusal.stderr, f"removing {host}: {refusal}")
+    pool.must("pool", "drain", "host0")
+    pool.settle()
+    pool.destroy(2)
+    until(lambda: pool.loads(2) == [0], "the repair")
+    pool.settle()
+    kept = shutil.copytree(pool.host(0), pool.folder / "kept")
+    for host in ("host0", "host2", "host2"):
+        pool.offline("pool", "host", "remove", host)
+    kept.rename(pool.host(0))
+    until(lambda: not pool.etcd_lets(0, "get", "quorumwatch/map"), "etcd to refuse the host")
+    # The placer changes etcd's rights before the map and its own page.
+    is_gone = within(10, lambda: len(pool.status()["hosts"]) == 6 and "host2" not in pool.page("/metrics"))
+    require(is_gone, "it is still shown")
+    (pool.folder / "host.toml").write_text(pool.host_table(2))
+    again = run("pool", "host", "add", pool.folder / "host.toml", "--dir", pool.home)
+    require("was removed" in again.stderr, "its name is free, and would start a twin of generation 0")
+
+    # With no map and no replica, all that is known of the cell is that it began on those hosts.
+    before, others = pool.slots("host", "generation"), (1, 3, 4, 5, 6, 7)
+    pool.nodes[0].rest()
+    pool.end("etcd0", *(f"host{host}" for host in others))
+    shutil.rmtree(pool.folder / "etcd0")
+    pool.start_etcd()
+    until(lambda: pool.status()["placer"], "the placer")
+    pool.start_agents(*others)
+    pool.settle()
+    require(pool.slots("host", "generation") == before, "a replica was moved")
+    pool.nodes[0].resume()
     pool.judge()
 
 

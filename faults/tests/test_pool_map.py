@@ -60,7 +60,21 @@ def test_a_restored_or_emptied_map_is_made_again(cleanup: ExitStack) -> None:
         until(lambda: '"generation":1' in pool.etcdctl("get", "quorumwatch/map"), "the map")
         pool.settle()
         require(pool.slots(*PROCESSES) == before, "a replica was stopped or moved")
+        require(not pool.etcd_lets(1, "put", "quorumwatch/orders", "{}"), "a host can give orders")
     pool.judge()
+
+
+def test_a_host_can_only_read_the_map_and_write_its_own_report(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup).start(hosts=5, cells=1)
+    assert pool.etcd_lets(1, "get", "quorumwatch/map")
+    assert pool.etcd_lets(1, "put", "quorumwatch/reports/host1", "{}")
+    for key in ("map", "orders", "placer", "upgrade", "reports/host0", "reports/host10"):
+        require(not pool.etcd_lets(1, "put", f"quorumwatch/{key}", "{}"), f"a host can write {key}")
+        require(not pool.etcd_lets(1, "del", f"quorumwatch/{key}"), f"a host can delete {key}")
+    require(not pool.etcd_lets(1, "auth", "disable"), "a host can lift its limits")
+    as_member = pool.etcd_lets(1, "get", "quorumwatch/map", port="initial-advertise-peer-urls")
+    require(not as_member, "a host passes for a member of etcd")
+    pool.settle()
 
 
 def test_a_corrupt_or_wrong_map_stops_and_deletes_nothing(cleanup: ExitStack) -> None:

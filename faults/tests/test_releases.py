@@ -76,6 +76,7 @@ def require_penalties(cluster: Cluster, outpoints: list[Outpoint]) -> None:
 def test_a_releases_cluster_goes_on_and_punishes_and_sweeps(cleanup: ExitStack, archive: Path) -> None:
     cluster = Upgraded(cleanup, archive)
     scene, step = cluster.scene, cluster.scene["next"]
+    closing = cluster.must("channel", "list", "--phase", "frozen", "--ids").split()
     require_penalties(cluster, owed(scene["mined_cheat"]))
 
     require(cluster.writer.read(step["channel"]).seq == step["follows"], "an update is lost")
@@ -93,6 +94,14 @@ def test_a_releases_cluster_goes_on_and_punishes_and_sweeps(cleanup: ExitStack, 
         cluster.mine(5, pause=0.5)
     require(all(is_swept(cluster, outpoint) for outpoint in owed(*scene["closes"])), "a close is not swept")
     require(not list(cluster.folder.glob("*/data/damaged-*")), "a store was taken for damaged")
+
+    shown = [json.loads(cluster.must("channel", "show", name, "--json")) for name in closing]
+    # Today's program is the first to see the cheat.
+    orders = [one["order"] for one in shown if one["chain"].get("by") != "revoked"]
+    assert {order["by"] for order in orders if not order["was_cooperative"]} == {"unknown"}
+    rows = map(json.loads, cluster.must("ledger", "--from", "0", "--json").splitlines())
+    swept = sum(tx.paid_to(SWEEP) for _, tx in cluster.chain.mined.values())
+    assert sum(row["swept_sat"] for row in rows if row["sweep_address"]) == swept
 
 
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)

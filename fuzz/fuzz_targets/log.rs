@@ -16,9 +16,15 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let machine = Machine::new(seed.into(), 0);
     let mut store = machine.open().unwrap().store;
     let (mut image, mut past) = (Image::default(), vec![Image::default()]);
-    let trust = (0, Change::Meta(Meta { trusted: true, ..Meta::default() }));
+    let trust = (0, Change::Meta(Meta { trusted: true, ..Meta::default() }.into()));
     let changes = std::iter::from_fn(|| <(u8, Change)>::deserialize(&mut data).ok());
     for (chore, change) in [trust].into_iter().chain(changes) {
+        // A writer never gives two puts one stamp.
+        if let Change::PutValue(put) | Change::CopyValue(put) = &change
+            && image.values.get(put.id).is_some_and(|held| held.stamp == put.stamp && *held != put.summary())
+        {
+            continue;
+        }
         // A replica never logs a change that breaks an invariant.
         let mut next = image.clone();
         let Ok(write) = next.replay(change) else { continue };
@@ -46,7 +52,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         // A damaged store keeps what it could read, and is marked as lost.
         assert_eq!(opened.condition, Condition::Blank);
         for image in past.iter_mut().filter(|image| **image != Image::default() || opened.image.meta.blank) {
-            image.meta = Meta { trusted: false, blank: true, ..image.meta };
+            image.meta = image.meta.lost();
         }
     }
     assert!(past.contains(&opened.image));

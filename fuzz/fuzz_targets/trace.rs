@@ -2,16 +2,10 @@
 
 #![no_main]
 
-use std::sync::LazyLock;
-
-use tempfile::NamedTempFile;
-
-static FILE: LazyLock<NamedTempFile> = LazyLock::new(|| NamedTempFile::new().unwrap());
-
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
-    std::fs::write(FILE.path(), data).unwrap();
-    match trace::validate(FILE.path()) {
-        Ok(_) => assert!(trace::Reader::open(FILE.path()).unwrap().all(|event| event.is_ok())),
+    let path = quorumwatch_fuzz::file_with("trace", data);
+    match trace::validate(&path) {
+        Ok(_) => assert!(trace::Reader::open(&path).unwrap().all(|event| event.is_ok())),
         Err(error) => assert!(!error.to_string().is_empty()),
     }
 });

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: the developers
-- Test: `our_own_small_forwards_price_no_commitment_out` in `crates/claims/tests/chain/forwards.rs`
+- Test: `our_own_small_forwards_price_no_commitment_out` in `crates/claims/tests/chain/forwards/padding.rs`
 
 **How it showed.** `may_forward` allowed 479 forwards of 354 sat onto a channel that owed us 500,000 sat. At 50 sat/vB its commitment did not confirm.
 

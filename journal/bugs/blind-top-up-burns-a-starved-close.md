@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `a_close_whose_coin_is_too_small_for_the_estimate_does_not_climb_blind` in `crates/claims/tests/chain/climbs.rs`
+- Test: `a_close_whose_coin_is_too_small_for_the_estimate_does_not_climb_blind` in `crates/claims/tests/chain/climbs/starved.rs`
 
 **How it showed.** The only coin had 2,500 sat, the estimate was a correct 10 sat/vB, and no node answered `getblockstats`. After ten blocks and a deposit, the wallet paid 1,905,348 sat for an HTLC of 5,000,000.
 

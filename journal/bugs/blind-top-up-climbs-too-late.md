@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `a_blind_close_that_is_topped_up_with_no_block_to_spare_climbs_at_once` in `crates/claims/tests/chain/climbs.rs`
+- Test: `a_blind_close_that_is_topped_up_with_no_block_to_spare_climbs_at_once` in `crates/claims/tests/chain/climbs/starved.rs`
 
 **How it showed.** Estimates said 10 sat/vB while blocks asked 100, and the only coin had 2,500 sat. A deposit confirmed 3 blocks before an HTLC of 5,000,000 sat expired. The close and the HTLC's claim each missed a block, and the payer took it.
 

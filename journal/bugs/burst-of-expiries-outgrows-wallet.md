@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a developer, while mending `spread-expiries-outgrow-wallet`
-- Test: `forwards_in_one_update_count_for_a_transaction_at_each_expiry` in `crates/claims/tests/chain/forwards.rs`
+- Test: `forwards_in_one_update_count_for_a_transaction_at_each_expiry` in `crates/claims/tests/chain/forwards/costs.rs`
 
 **How it showed.** Five coins admitted 50 forwards in one update, each with an expiry of its own. At 75 sat/vB they pay for about 43.
 

@@ -9,6 +9,6 @@
 
 **Cause.** A penalty paid nothing to outbid a rival for 144 blocks, since we take that rival's output if it is mined. That cost time and no money, but the promise is 3 blocks. The judge was changed to match in e7ab687.
 
-**Fix.** After the first block, a penalty outbids a rival with up to a third of the HTLCs that it holds, and 0.8% of the channel for all of them (`claims/src/resolver/claim/pins.rs`). The sieges fail on such a pin again. [Dearer pins](dear-pin-delays-penalty.md) and [those that only miners hold](unseen-rival-delays-claim.md) remain.
+**Fix.** After the first block, a penalty outbids a rival with up to a third of the HTLCs that it holds, and 0.8% of the channel for all of them (`claims/src/resolver/pins.rs`). The sieges fail on such a pin again. [Dearer pins](dear-pin-delays-penalty.md) and [those that only miners hold](unseen-rival-delays-claim.md) remain.
 
 **Cost.** A cheater can make its penalties pay that much more, at no cost to itself.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for forwards
-- Test: `the_htlcs_of_a_channel_that_we_have_closed_go_on_counting` in `crates/claims/tests/chain/forwards.rs`
+- Test: `the_htlcs_of_a_channel_that_we_have_closed_go_on_counting` in `crates/claims/tests/chain/forwards/closing.rs`
 
 **How it showed.** At a steady 50 sat/vB, 14 channels each took 50 forwards of 500,000 sat and were closed by our commitment. A wallet of 4,000,000 sat admitted all 700, and 450 were not timed out 40 blocks after their expiry.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `a_block_that_openly_asks_more_after_an_outage_is_no_pin` in `crates/claims/tests/chain/climbs.rs`
+- Test: `a_block_that_openly_asks_more_after_an_outage_is_no_pin` in `crates/claims/tests/chain/climbs/outages.rs`
 
 **How it showed.** Three replicas were down for 16 blocks that asked 2.9 sat/vB, while a timeout waited at 2. The next block asked 20, and said so. The timeout then paid 4,275,000 of 5,000,000 sat, with no pin. A rise to 5 did no harm.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: late penalty
 - Found by: an independent tester of claims on chain
-- Test: `bulky_claims_that_look_like_penalties_hide_no_rise_from_a_penalty` in `crates/claims/tests/chain/climbs.rs`
+- Test: `bulky_claims_that_look_like_penalties_hide_no_rise_from_a_penalty` in `crates/claims/tests/chain/climbs/bulk.rs`
 
 **How it showed.** [The peer's bulk](peers-bulk-counts-as-ours.md) counted as ours again once its witnesses had an item of 33 bytes. A penalty took 7 blocks.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `penalties_on_outputs_that_are_named_as_fundings_do_not_pass_for_the_market` in `crates/claims/tests/chain/climbs.rs`
+- Test: `penalties_on_outputs_that_are_named_as_fundings_do_not_pass_for_the_market` in `crates/claims/tests/chain/climbs/bulk.rs`
 
 **How it showed.** At a steady 20 sat/vB, three blocks of penalties paid 41, 84 and 322 sat/vB. It takes more than a block of them.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a developer, while mending `burst-of-expiries-outgrows-wallet`
-- Test: `a_channels_only_htlc_counts_for_its_whole_transaction` in `crates/claims/tests/chain/forwards.rs`
+- Test: `a_channels_only_htlc_counts_for_its_whole_transaction` in `crates/claims/tests/chain/forwards/costs.rs`
 
 **How it showed.** At 50 sat/vB, admission counted 32,867 sat for a channel with one HTLC. Its close and claim took 41,748, with their premium. The 60 is worked out from that. No loss was played.
 

@@ -9,7 +9,7 @@
 
 **Cause.** The grace was applied before it was asked whether the HTLC is about to be lost.
 
-**Fix.** A received HTLC that has been pending for 10 s or 2 blocks, with or without its preimage, has no more grace 2 blocks before its expiry, and in the 3 blocks before that, any block ends it. An offered one has none 12 blocks after its expiry (`claims/src/tracker/deadlines.rs`).
+**Fix.** A received HTLC that has been pending for 10 s or 2 blocks, with or without its preimage, has no more grace 2 blocks before its expiry, and in the 3 blocks before that, any block ends it. An offered one has none 12 blocks after its expiry (`claims/src/plan/deadlines.rs`).
 One that is first seen with under 2 blocks to live keeps its grace, since the claim races the timeout for the same block whenever the channel closes.
 
 **Cost.** A preimage that is saved exactly 2 blocks before the expiry of an HTLC that was long pending closes the channel, even if the node is about to settle.

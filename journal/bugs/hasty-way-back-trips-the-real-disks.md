@@ -10,3 +10,7 @@
 **Cause.** The stop is right, and a store that has tripped never counts as whole again. Between them the two sets of disks hold everything, but nothing records that three of each have been copied.
 
 **Tried.** Counting those is the setback of 0.4.0, which [had nine open bugs](../salvage.md). A word of the operator's would be `accept-loss` again.
+
+Ignoring the second proof would let the real disks sign a state that the images revoked. So would stopping only the proven channel, since the images may have saved others whose proofs never come.
+
+This is no limit, since every update is still on some disk. But the two sets share five slots, so three of each never run together. Any rule must therefore store which of them have been copied, and keep that true across blackouts and further swaps. The setback's bugs were in just that.

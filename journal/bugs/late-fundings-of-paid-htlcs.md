@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for forwards
-- Test: `a_closed_channel_without_its_funding_counts_the_htlcs_that_we_have_paid_onward` in `crates/claims/tests/chain/forwards.rs`, and `a_closed_channel_without_its_funding_counts_in_a_spike_too` in `crates/claims/tests/chain/forwards.rs`
+- Test: `a_closed_channel_without_its_funding_counts_the_htlcs_that_we_have_paid_onward` in `crates/claims/tests/chain/forwards/closing.rs`, and `a_closed_channel_without_its_funding_counts_in_a_spike_too` in `crates/claims/tests/chain/forwards/closing.rs`
 
 **How it showed.** A peer paid through eight channels that were closed in turn before their fundings came. A wallet that covers 90 forwards admitted 360. The fundings then confirmed, and at 40 sat/vB at least 180 HTLCs were unclaimed at their expiry.
 

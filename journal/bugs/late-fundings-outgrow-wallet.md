@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for forwards
-- Test: `a_closed_channel_counts_while_its_funding_can_still_bring_live_htlcs` in `crates/claims/tests/chain/forwards.rs`
+- Test: `a_closed_channel_counts_while_its_funding_can_still_bring_live_htlcs` in `crates/claims/tests/chain/forwards/closing.rs`
 
 **How it showed.** A wallet that covers 90 forwards admitted 450, over channels that were closed in turn before their fundings came. The peer then published those, and over 300 HTLCs were not timed out.
 

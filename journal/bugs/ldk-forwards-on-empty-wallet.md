@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the LDK connector
-- Test: `no_forward_can_be_made_on_a_wallet_too_small_for_one` in `crates/claims/tests/chain/forwards.rs`, `the_first_forward_after_a_start_is_declined` in `crates/ldk/tests/node/declines.rs`
+- Test: `no_forward_can_be_made_on_a_wallet_too_small_for_one` in `crates/claims/tests/chain/forwards/wallet.rs`, `the_first_forward_after_a_start_is_declined` in `crates/ldk/tests/node/declines.rs`
 
 **How it showed.** With 0 sat in the wallet at 50 sat/vB, the node forwarded 20 of 20 payments, and declined only afterwards.
 

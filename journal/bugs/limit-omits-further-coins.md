@@ -7,6 +7,6 @@
 
 **How it showed.** At a floor of 1,700 sat/vB, a commitment with an HTLC of 5,000,000 sat was not sent.
 
-**Cause.** Its limit did not cover the inputs of the many coins that it needed (`claims/src/resolver/budget.rs`).
+**Cause.** Its limit did not cover the inputs of the many coins that it needed (`claims/src/plan/budget.rs`).
 
 **Fix.** It does, up to what its HTLCs are worth.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: late penalty
 - Found by: a developer, while mending `peers-commitments-hide-a-rise`
-- Test: `a_mass_of_small_commitments_hides_no_rise_from_a_penalty` in `crates/claims/tests/chain/climbs.rs`
+- Test: `a_mass_of_small_commitments_hides_no_rise_from_a_penalty` in `crates/claims/tests/chain/climbs/bulk.rs`
 
 **How it showed.** Fees rose to 10 sat/vB and the estimates lagged. Each block had about 760 of the peer's commitments with ten HTLCs, and the penalty was in none of three. A cheater needs over 700 channels for each block.
 

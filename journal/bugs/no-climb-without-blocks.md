@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: late penalty
 - Found by: an independent tester of claims on chain
-- Test: `a_penalty_climbs_while_no_node_gives_its_blocks` in `crates/claims/tests/chain/climbs.rs`
+- Test: `a_penalty_climbs_while_no_node_gives_its_blocks` in `crates/claims/tests/chain/climbs/catch_ups.rs`
 
 **How it showed.** The nodes refused `getblock`, and fees went from 2 to 40 sat/vB while the estimates lagged. A penalty stayed at 4 sat/vB for five blocks.
 

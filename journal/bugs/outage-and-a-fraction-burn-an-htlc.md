@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `blocks_that_are_dearer_by_a_fraction_without_a_majority_are_no_pin`, `a_rise_by_a_fraction_that_the_estimates_miss_without_a_majority_is_no_pin` and `blocks_of_unknown_rate_that_pass_without_a_majority_are_no_pin` in `crates/claims/tests/chain/climbs.rs`
+- Test: `blocks_that_are_dearer_by_a_fraction_without_a_majority_are_no_pin`, `a_rise_by_a_fraction_that_the_estimates_miss_without_a_majority_is_no_pin` and `blocks_of_unknown_rate_that_pass_without_a_majority_are_no_pin` in `crates/claims/tests/chain/climbs/outages.rs`
 
 **How it showed.** A timeout waited at 2.2 sat/vB while 17 blocks asked 2.9. When the majority was back it paid 4,275,000 of 5,000,000 sat. It also overpaid where nodes gave no block rates.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `dearer_blocks_that_pass_without_a_majority_are_no_pin` in `crates/claims/tests/chain/climbs.rs`
+- Test: `dearer_blocks_that_pass_without_a_majority_are_no_pin` in `crates/claims/tests/chain/climbs/outages.rs`
 
 **How it showed.** A timeout waited at 10 sat/vB while 17 blocks asked 20. When the majority was back it paid 4,275,000 sat, where 5,147 would do. Release 0.3.0 does the same.
 

@@ -1,6 +1,6 @@
 # While our closes fill the blocks, they go on bidding for a rate that has fallen
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: the audit on 8 cores
 - Test: `a_fall_in_fees_counts_although_our_closes_fill_the_block` in `crates/claims/tests/chain/backlogs.rs`
@@ -10,4 +10,6 @@ In the test a due close pays 233 sat/vB after a block of 1,300 closes, and 66 af
 
 **Cause.** A block that is half ours says nothing of the market, so the rate of the last one with room stands, however old it is. Once the estimate falls below that rate, it also counts as proved wrong, which doubles the backlog's premium.
 
-**Tried.** Nothing was built. [The journal](../late-closes.md#the-remedy) has the remedy.
+**Fix.** After a block that tells nothing, the old rate falls as far as three nodes' estimates have (`claims/src/plan/market.rs`). The due close now pays 66 sat/vB after either block.
+A low estimate must not make a claim late, so the rate stands if the estimates never reached it, or if one of the last three blocks with room asked as little. Those estimates may only lag a rise or a dip.
+A claim that has waited for its last block still bids the old rate, with no premium. Without that, 847 of 10,000 closes were late when fees went back to 120 in the sixth block.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for forwards
-- Test: `our_own_small_forwards_price_no_commitment_out` in `crates/claims/tests/chain/forwards.rs`
+- Test: `our_own_small_forwards_price_no_commitment_out` in `crates/claims/tests/chain/forwards/padding.rs`
 
 **How it showed.** 479 forwards of 354 sat went out on the channel that a forward of 500,000 sat had come in on, or gone out on. At 50 sat/vB the commitment cost twice what it saves, and did not confirm.
 

@@ -3,7 +3,7 @@
 - State: limit
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `an_htlc_over_the_bound_is_claimed_though_its_commitment_is_padded_after_the_forward` in `crates/claims/tests/chain/forwards.rs`
+- Test: `an_htlc_over_the_bound_is_claimed_though_its_commitment_is_padded_after_the_forward` in `crates/claims/tests/chain/forwards/padding.rs`
 
 **How it showed.** At 50 sat/vB, 479 HTLCs of 354 sat came after a forward of 500,000 sat was paid. Our commitment then cost twice what it saves, and was unconfirmed at the expiry.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for forwards
-- Test: `a_forward_is_declined_if_what_we_offered_on_its_channel_prices_it_out_in_a_spike` in `crates/claims/tests/chain/forwards.rs`
+- Test: `a_forward_is_declined_if_what_we_offered_on_its_channel_prices_it_out_in_a_spike` in `crates/claims/tests/chain/forwards/padding.rs`
 
 **How it showed.** At 2 sat/vB, 479 forwards of 354 sat were held on a channel. Then 500,000 sat came in on it and were paid onward, and at 50 sat/vB the commitment did not confirm.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `a_peers_bulky_claims_do_not_end_the_climb_past_its_pin` in `crates/claims/tests/chain/climbs.rs`, and `a_cheaters_bulky_claims_hide_no_rise_from_a_penalty` in `crates/claims/tests/chain/climbs.rs`, and `a_block_of_our_own_penalties_does_not_end_the_climb_past_a_pin` in `crates/claims/tests/chain/climbs.rs`, and `bulky_spends_of_false_fundings_hide_no_rise_from_a_penalty` in `crates/claims/tests/chain/climbs.rs`
+- Test: `a_peers_bulky_claims_do_not_end_the_climb_past_its_pin` in `crates/claims/tests/chain/climbs/bulk.rs`, and `a_cheaters_bulky_claims_hide_no_rise_from_a_penalty` in `crates/claims/tests/chain/climbs/bulk.rs`, and `a_block_of_our_own_penalties_does_not_end_the_climb_past_a_pin` in `crates/claims/tests/chain/climbs/bulk.rs`, and `bulky_spends_of_false_fundings_hide_no_rise_from_a_penalty` in `crates/claims/tests/chain/climbs/bulk.rs`
 
 **How it showed.** The peer pinned an HTLC of 50,000,000 sat at the miner for 135,000, and filled half of every eighth block with padded claims on tiny HTLCs. Our bid never passed 76,000 sat. The same bulk in every block held a penalty at 4 sat/vB for six blocks that asked 10.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: late penalty
 - Found by: an independent tester of the fixes for forwards
-- Test: `a_cheaters_bulky_commitments_hide_no_rise_from_a_penalty` in `crates/claims/tests/chain/climbs.rs`, and `our_commitments_that_a_cheater_has_filled_and_paid_for_hide_no_rise_from_a_penalty` in `crates/claims/tests/chain/climbs.rs`
+- Test: `a_cheaters_bulky_commitments_hide_no_rise_from_a_penalty` in `crates/claims/tests/chain/climbs/bulk.rs`, and `our_commitments_that_a_cheater_has_filled_and_paid_for_hide_no_rise_from_a_penalty` in `crates/claims/tests/chain/climbs/bulk.rs`
 
 **How it showed.** Fees rose from 2 to 10 sat/vB and the estimates lagged. Each block had 26 of the peer's commitments with 483 HTLCs, for which it paid. The penalty confirmed in block 6. With `max_accepted_htlcs` at 50 it takes about 200 channels for each block.
 

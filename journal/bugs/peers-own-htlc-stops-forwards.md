@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes for forwards
-- Test: `a_peers_own_htlcs_stop_no_forward_onto_its_channel` in `crates/claims/tests/chain/forwards.rs`
+- Test: `a_peers_own_htlcs_stop_no_forward_onto_its_channel` in `crates/claims/tests/chain/forwards/padding.rs`
 
 **How it showed.** On a balance of 400,000 sat, the peer added 49 HTLCs of 354 sat and one of 25,000. Forwards of up to 300,000 sat were then declined as `OnwardPadded`, which closes nothing. A distant payer can do the same with payments that it holds.
 

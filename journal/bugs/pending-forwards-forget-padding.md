@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for forwards
-- Test: `the_padding_of_a_pending_forwards_incoming_channel_goes_on_counting` in `crates/claims/tests/chain/forwards.rs`
+- Test: `the_padding_of_a_pending_forwards_incoming_channel_goes_on_counting` in `crates/claims/tests/chain/forwards/padding.rs`
 
 **How it showed.** At a steady 100 sat/vB, 32 forwards of 1,000,000 sat were admitted from channels with 49 tiny HTLCs each, and held by the payee. Once they were paid, a wallet of 4,000,000 sat claimed none.
 

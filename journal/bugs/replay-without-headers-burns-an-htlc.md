@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `old_blocks_that_come_without_headers_ahead_raise_no_fee` in `crates/claims/tests/chain/climbs.rs`
+- Test: `old_blocks_that_come_without_headers_ahead_raise_no_fee` in `crates/claims/tests/chain/climbs/catch_ups.rs`
 
 **How it showed.** Nodes got 18 old blocks at one a second, each with its header, as from an upstream node that is itself catching up. A timeout paid 4,275,000 of 5,000,000 sat, although no block was mined meanwhile.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `old_blocks_that_nodes_catch_up_on_raise_no_fee` in `crates/claims/tests/chain/climbs.rs`
+- Test: `old_blocks_that_nodes_catch_up_on_raise_no_fee` in `crates/claims/tests/chain/climbs/catch_ups.rs`
 
 **How it showed.** All five nodes were away for 18 blocks, and then connected one a second. The timeout of an HTLC of 5,000,000 sat paid 4,275,000 where 2,587 would do. Release 0.3.0 does the same.
 

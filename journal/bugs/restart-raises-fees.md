@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `restarts_with_slow_scans_raise_no_fee` in `crates/claims/tests/chain/climbs.rs`
+- Test: `restarts_with_slow_scans_raise_no_fee` in `crates/claims/tests/chain/climbs/catch_ups.rs`
 
 **How it showed.** A close with an HTLC at stake paid 27,367 sat. After a rolling restart with no block it paid up to 53,808.
 

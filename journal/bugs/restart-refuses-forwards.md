@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a review
-- Test: `a_new_writer_waits_for_no_walk_over_the_idle_channels` in `crates/claims/tests/chain/forwards.rs`
+- Test: `a_new_writer_waits_for_no_walk_over_the_idle_channels` in `crates/claims/tests/chain/forwards/starts.rs`
 
 **How it showed.** After a restart of the gateway, forwards were refused as `ChainUnknown`, although every replica knew the chain.
 

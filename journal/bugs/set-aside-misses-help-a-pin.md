@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `a_pin_is_outbid_between_two_outages_although_no_block_comes` and `a_clock_that_is_fast_does_not_make_a_pin_dearer_to_beat` in `crates/claims/tests/chain/climbs.rs`
+- Test: `a_pin_is_outbid_between_two_outages_although_no_block_comes` in `crates/claims/tests/chain/climbs/outages.rs`, and `a_clock_that_is_fast_does_not_make_a_pin_dearer_to_beat` in `crates/claims/tests/chain/climbs/catch_ups.rs`
 
 **How it showed.** We had offered 5,000,000 sat, and the peer pinned it at the miner for 135,000.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `old_blocks_of_which_one_is_slow_to_come_raise_no_fee` in `crates/claims/tests/chain/climbs.rs`
+- Test: `old_blocks_of_which_one_is_slow_to_come_raise_no_fee` in `crates/claims/tests/chain/climbs/catch_ups.rs`
 
 **How it showed.** Nodes got 18 old blocks at one a second, each with its header, and one of the last took 65 s. A timeout paid 4,275,000 of 5,000,000 sat, with no pin and no block mined meanwhile. Without the stall it paid 2,602.
 

@@ -3,7 +3,7 @@
 - State: limit
 - Harm: money
 - Found by: a developer, on reading the fix for a slow block in a catch-up
-- Test: `a_slow_block_in_a_catch_up_costs_at_most_the_money_at_risk` in `crates/claims/tests/chain/climbs.rs`
+- Test: `a_slow_block_in_a_catch_up_costs_at_most_the_money_at_risk` in `crates/claims/tests/chain/climbs/catch_ups.rs`
 
 **How it showed.** A timeout on 5,000,000 sat missed a block as fees rose. The nodes then caught up on old blocks with no headers ahead, and the last took 65 s. There was no pin.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for forwards
-- Test: `small_forwards_count_at_the_highest_rate_at_which_they_are_worth_claiming` in `crates/claims/tests/chain/forwards.rs`
+- Test: `small_forwards_count_at_the_highest_rate_at_which_they_are_worth_claiming` in `crates/claims/tests/chain/forwards/wallet.rs`
 
 **How it showed.** A wallet of 2,000,000 sat admitted 1,200 forwards of 9,000 sat at 2 sat/vB. At 15 sat/vB, 800 of them were unclaimed at their expiry.
 

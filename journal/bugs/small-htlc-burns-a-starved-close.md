@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `a_small_overdue_htlc_does_not_make_a_starved_close_climb_blind` in `crates/claims/tests/chain/climbs.rs`
+- Test: `a_small_overdue_htlc_does_not_make_a_starved_close_climb_blind` in `crates/claims/tests/chain/climbs/starved.rs`
 
 **How it showed.** Estimates were a correct 10 sat/vB, no node gave block rates, and the only coin had 2,500 sat. A silent payer owed 1,000 sat, and 5,000,000 that expired 20 blocks later. After a deposit with 11 blocks left, the wallet paid 1,016,476 sat, against 11,878 without the small HTLC.
 

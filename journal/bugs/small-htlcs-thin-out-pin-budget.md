@@ -9,6 +9,6 @@
 
 **Cause.** 84bbdb3 shared the allowance against pins among all of a commitment's HTLCs, the smallest first, even those that had been taken. It also dropped the rule that a penalty pays 1% against a pin once it is 144 blocks late.
 
-**Fix.** HTLCs that went in the first block get no share, and half of the allowance goes by value (`claims/src/resolver/claim/pins.rs`). The rule for 144 blocks is back.
+**Fix.** HTLCs that went in the first block get no share, and half of the allowance goes by value (`claims/src/resolver/pins.rs`). The rule for 144 blocks is back.
 
 **Cost.** A small HTLC that is held up beside a large one may have less than before. After 144 blocks, pins can take 1% of their HTLCs.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for forwards
-- Test: `forwards_in_a_spike_are_made_only_as_far_as_the_wallet_can_claim_them_after_it` in `crates/claims/tests/chain/forwards.rs`
+- Test: `forwards_in_a_spike_are_made_only_as_far_as_the_wallet_can_claim_them_after_it` in `crates/claims/tests/chain/forwards/wallet.rs`
 
 **How it showed.** At 600 sat/vB, a wallet of 2,000,000 sat admitted 600 forwards of 100,000 sat. Fees fell to 50, and 550 were unclaimed at their expiry.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of clients' records
-- Test: `forwards_count_for_a_transaction_at_each_expiry` in `crates/claims/tests/chain/forwards.rs`
+- Test: `forwards_count_for_a_transaction_at_each_expiry` in `crates/claims/tests/chain/forwards/costs.rs`
 
 **How it showed.** Five coins admitted 50 forwards onto one channel, each expiring a block after the last. At 74 sat/vB the wallet was empty after 46 timeouts, and the peer took four.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: late penalty
 - Found by: an independent tester of claims on chain
-- Test: `a_penalty_climbs_while_a_header_stays_ahead` in `crates/claims/tests/chain/climbs.rs`
+- Test: `a_penalty_climbs_while_a_header_stays_ahead` in `crates/claims/tests/chain/climbs/catch_ups.rs`
 
 **How it showed.** Fees jumped to 100 sat/vB, the estimates lagged, and the nodes gave no block rates. Each had a header whose block never came. None of 12 cheats was punished in 6 blocks. No release has it.
 

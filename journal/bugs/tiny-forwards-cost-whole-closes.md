@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of clients' records
-- Test: `tiny_forwards_count_for_a_whole_close_each` in `crates/claims/tests/chain/forwards.rs`
+- Test: `tiny_forwards_count_for_a_whole_close_each` in `crates/claims/tests/chain/forwards/costs.rs`
 
 **How it showed.** On two coins at 50 sat/vB, 500 sat were forwarded onto each of 24 channels, and then 2,000,000 sat. The 24 peers held theirs, their closes took the whole wallet, and the large HTLC was lost. Release 0.3.0 does the same.
 

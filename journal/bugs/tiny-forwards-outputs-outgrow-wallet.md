@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a developer, while mending `tiny-forwards-cost-whole-closes`
-- Test: `tiny_forwards_count_for_their_outputs_in_a_close` in `crates/claims/tests/chain/forwards.rs`
+- Test: `tiny_forwards_count_for_their_outputs_in_a_close` in `crates/claims/tests/chain/forwards/costs.rs`
 
 **How it showed.** Two coins at 50 sat/vB admitted 50 forwards of 400 sat onto each of five channels. Each close would take about 130,000 sat, so a larger HTLC could find the wallet empty.
 

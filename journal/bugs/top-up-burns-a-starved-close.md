@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `a_close_whose_coin_is_too_small_for_the_going_rate_does_not_climb` in `crates/claims/tests/chain/climbs.rs`
+- Test: `a_close_whose_coin_is_too_small_for_the_going_rate_does_not_climb` in `crates/claims/tests/chain/climbs/starved.rs`
 
 **How it showed.** The only coin had 2,500 sat, and blocks asked 10 sat/vB. After ten blocks and a deposit, the wallet paid 1,905,348 sat for an HTLC of 5,000,000.
 

@@ -7,7 +7,7 @@
 
 **How it showed.** Late cooperative closes were forced at 2 sat/vB, and blocks then asked 100. The wallet paid 745,200 sat for 10,000.
 
-**Cause.** Whether a close was ordered is guessed from its deadline, which also fits the cluster's own freezes (`claims/src/resolver/owed.rs`).
+**Cause.** Whether a close was ordered is guessed from its deadline, which also fits the cluster's own freezes (`claims/src/engine/owed.rs`).
 
 **Fix.** The cluster marks the intent of each freeze that it decides on by itself, and an order to force the close lifts the mark (`quorum/src/record.rs`). The mark is a bit of the deadline, so no format changes. Release 0.3.0 takes a marked deadline for a far one.
 

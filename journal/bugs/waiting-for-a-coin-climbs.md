@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `closes_that_wait_for_a_fee_coin_do_not_climb` in `crates/claims/tests/chain/climbs.rs`
+- Test: `closes_that_wait_for_a_fee_coin_do_not_climb` in `crates/claims/tests/chain/climbs/starved.rs`
 
 **How it showed.** At a steady 10 sat/vB, four coins served 32 closes. Their fees rose from 5,001 to 207,594 sat, and all 32 HTLCs were lost. Release 0.3.0 does the same.
 

@@ -9,4 +9,4 @@
 
 **Cause.** The split always took the largest coin, also one that a withdrawal spent.
 
-**Fix.** Splits count and take only the coins that stay (`claims/src/resolver/wallet.rs`).
+**Fix.** Splits count and take only the coins that stay (`claims/src/plan/wallet.rs`).

@@ -118,7 +118,8 @@ class Writer:
 
     def channels(self) -> Iterator[pb.ChannelBrief]:
         """Every channel, or an error. It has no deadline, since it lasts as long as its reader takes."""
-        return _stream(self._stub.List(pb.ListRequest()))
+        pages = _stream(self._stub.ListPages(pb.ListRequest()))
+        return (brief for page in pages for brief in page.channels)
 
     def events(self, timeout: float | None = None) -> Iterator[pb.Event]:
         """Subscribes at once, and follows events until the timeout, or for ever."""

@@ -38,7 +38,12 @@ class Writer:
     """The node's side of the cluster, for any number of tasks in one event loop.
 
     A channel's steps and facts are saved one at a time, in the order in which their calls begin to run. A call
-    may wait `timeout` seconds to be sent, and as long again for its answer.
+    may wait `timeout` seconds to be sent, and as long again for its answer. One that is not sent by then is
+    refused with `CAUSE_OVERLOADED`. When a call fails, the steps behind it get `CAUSE_OUT_OF_ORDER`, or its
+    `Closing` or `Fenced`.
+
+    At most one batch leaves each millisecond, with at most 4,096 steps and facts in flight. A step over 32 KiB
+    gets a call of its own.
     """
 
     def __init__(self, channel: grpc.aio.Channel, timeout: float = 30.0) -> None:
@@ -121,7 +126,8 @@ class Writer:
 
     def channels(self) -> AsyncIterator[pb.ChannelBrief]:
         """Every channel, or an error. It has no deadline, since it lasts as long as its reader takes."""
-        return _stream(self._stub.List(pb.ListRequest()))
+        pages = _stream(self._stub.ListPages(pb.ListRequest()))
+        return (brief async for page in pages for brief in page.channels)
 
     def events(self, timeout: float | None = None) -> AsyncIterator[pb.Event]:
         """Subscribes as soon as the event loop runs, and follows events until the timeout, or for ever."""

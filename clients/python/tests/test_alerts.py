@@ -9,7 +9,10 @@ from conftest import Cluster, fetch
 RULES = Path(__file__).parents[3] / "deploy" / "alerts.yml"
 
 
-def test_a_replica_serves_every_metric_that_the_alert_rules_use(cluster: Cluster) -> None:
+def test_a_replica_or_the_gateway_serves_every_metric_that_the_alert_rules_use(cluster: Cluster) -> None:
+    cluster.start_gateway()
     used = set(re.findall(r"quorumwatch_\w+", RULES.read_text()))
-    served = re.findall(r"^\w+", fetch(Request(f"http://{cluster.metrics[0]}/metrics")), re.MULTILINE)
-    assert used and used <= set(served)
+    pages = [fetch(Request(f"http://{at}/metrics")) for at in (cluster.metrics[0], cluster.gateway_metrics)]
+    served = re.findall(r"^\w+", "\n".join(pages), re.MULTILINE)
+    # That one is served only during a trouble, and faults/tests/test_monitoring.py brings each kind about.
+    assert used and used - {"quorumwatch_node_trouble"} <= set(served)

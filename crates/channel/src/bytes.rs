@@ -88,8 +88,11 @@ impl Digest {
 
     pub fn of(value: &impl BorshSerialize) -> Self {
         // One call over the whole encoding is several times faster than one for each field.
-        let encoded = borsh::to_vec(value).expect("encoding to memory cannot fail");
-        Self(blake3::hash(&encoded).into())
+        Self::of_bytes(&borsh::to_vec(value).expect("encoding to memory cannot fail"))
+    }
+
+    pub(crate) fn of_bytes(encoded: &[u8]) -> Self {
+        Self(blake3::hash(encoded).into())
     }
 }
 

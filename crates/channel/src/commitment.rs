@@ -152,12 +152,31 @@ impl Commitment {
     }
 }
 
+/// At rest both sides have the same HTLCs, which are then held once.
+pub(crate) fn share_htlcs(ours: Option<&HolderCommitment>, theirs: Option<&mut Arc<CounterpartyCommitment>>) {
+    if let (Some(ours), Some(theirs)) = (ours, theirs)
+        && !Arc::ptr_eq(&ours.commitment.htlcs, &theirs.commitment.htlcs)
+        && ours.commitment.htlcs == theirs.commitment.htlcs
+    {
+        Arc::make_mut(theirs).commitment.htlcs = ours.commitment.htlcs.clone();
+    }
+}
+
 /// The HTLCs that `after` has beyond `before`. Twins count each.
 pub fn added(before: &[Htlc], after: &[Htlc]) -> Vec<Htlc> {
     let shared = before.iter().zip(after).take_while(|(old, new)| old == new).count();
     let (before, after) = (&before[shared..], &after[shared..]);
     if before.is_empty() || after.is_empty() {
         return after.to_vec();
+    }
+    // Nearly every commitment has so few that a table would cost more than the search.
+    if before.len() <= u8::BITS as usize {
+        let mut matched = 0u8;
+        let is_new = |htlc: &&Htlc| {
+            let place = (0..before.len()).find(|place| matched >> place & 1 == 0 && before[*place] == **htlc);
+            place.inspect(|place| matched |= 1 << place).is_none()
+        };
+        return after.iter().filter(is_new).copied().collect();
     }
     let mut unmatched: FxHashMap<Htlc, usize> = FxHashMap::default();
     before.iter().for_each(|htlc| *unmatched.entry(*htlc).or_default() += 1);
@@ -169,4 +188,23 @@ pub fn added(before: &[Htlc], after: &[Htlc]) -> Vec<Htlc> {
         _ => true,
     };
     after.iter().filter(is_new).copied().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_earlier_htlc_accounts_for_one_equal_later_one_in_short_lists_and_long() {
+        let htlc = |amount_msat| Htlc {
+            amount_msat,
+            ..borsh::BorshDeserialize::deserialize(&mut &[0; 64][..]).unwrap()
+        };
+        for count in 1..20 {
+            let before = Vec::from_iter((0..count).map(|at| htlc(at / 2)));
+            let after =
+                Vec::from_iter([htlc(99)].into_iter().chain(before.iter().rev().copied()).chain([htlc(0)]));
+            assert_eq!(added(&before, &after), [htlc(99), htlc(0)]);
+        }
+    }
 }

@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Basepoints, ChannelLimits, ChannelParams, ChannelState, Commitment, CommitmentSignatures,
     CounterpartyCommitment, Fees, Funding, HistoryRow, HolderCommitment, Htlc, OwnFees, Party, PastHtlc,
-    Revocation, Step, Update,
+    Revocation, Step, Update, commitment::share_htlcs,
 };
 
 /// Encodes a struct as these fields, in this order. It does not compile once the struct gains a field.
@@ -101,7 +101,7 @@ fn read<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
 }
 
 fixed_encoding!(Update { channel, seq, previous, step });
-grown_encoding!(Step { [own_fees = 2], open, holder, counterparty, revocation });
+grown_encoding!(Step { [own_fees = 2], open, holder, counterparty, revocation } then step_sharing_htlcs);
 grown_encoding!(
     ChannelState { id, seq, digest, previous, params, [fees = 2], holder, counterparty, revocations }
     then sharing_htlcs
@@ -126,6 +126,11 @@ fixed_encoding!(HistoryRow { number, seq, htlcs });
 fixed_encoding!(PastHtlc { direction, payment_hash, cltv_expiry });
 
 fn sharing_htlcs(mut state: ChannelState) -> ChannelState {
-    state.share_htlcs();
+    share_htlcs(state.holder.as_deref(), state.counterparty.last_mut());
     state
+}
+
+fn step_sharing_htlcs(mut step: Step) -> Step {
+    share_htlcs(step.holder.as_deref(), step.counterparty.as_mut());
+    step
 }

@@ -41,6 +41,11 @@ impl Revocations {
         self.count
     }
 
+    /// Brings the newest secret into the processor's cache.
+    pub fn read_ahead(&self) {
+        std::hint::black_box(self.secrets.last().map(|secret| secret.0[0]));
+    }
+
     pub fn get(&self, number: u64) -> Option<Secret> {
         self.kept().find(|kept| kept.number >= number).map(|kept| kept.derive(number))
     }

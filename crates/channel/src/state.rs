@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use crate::{
-    ChannelName, ChannelParams, Commitment, CounterpartyCommitment, Digest, Direction, Fees,
+    ChannelName, ChannelParams, Commitment, CounterpartyCommitment, Digest, Direction, Fees, Few,
     HolderCommitment, Htlc, PaymentHash, Revocations, Step,
 };
 
@@ -22,7 +22,7 @@ pub struct ChannelState {
     /// Absent only while a new channel waits for the counterparty's first signature.
     pub holder: Option<Arc<HolderCommitment>>,
     /// Every version of every commitment of theirs that no update has revoked, oldest first.
-    pub counterparty: Vec<Arc<CounterpartyCommitment>>,
+    pub counterparty: Few<Arc<CounterpartyCommitment>, 2>,
     pub revocations: Revocations,
     pub fees: Fees,
 }
@@ -84,16 +84,6 @@ impl ChannelState {
     pub fn live_commitments(&self) -> impl Iterator<Item = &Commitment> {
         let ours = self.holder.iter().map(|holder| &holder.commitment);
         ours.chain(self.counterparty.iter().map(|version| &version.commitment))
-    }
-
-    /// At rest both sides have the same HTLCs, which are then held once.
-    pub(crate) fn share_htlcs(&mut self) {
-        if let (Some(ours), Some(theirs)) = (&self.holder, self.counterparty.last_mut())
-            && !Arc::ptr_eq(&ours.commitment.htlcs, &theirs.commitment.htlcs)
-            && ours.commitment.htlcs == theirs.commitment.htlcs
-        {
-            Arc::make_mut(theirs).commitment.htlcs = ours.commitment.htlcs.clone();
-        }
     }
 
     /// What the update from `previous` to this state adds to the history, if anything.

@@ -1,8 +1,6 @@
 //! What an update does to a state. Stored updates are replayed through this, so it must never change or judge.
 
-use std::sync::Arc;
-
-use crate::{ChannelState, Digest, Fees, Invalid, Revocations, Update};
+use crate::{ChannelState, Digest, Fees, Few, Invalid, Revocations, Update, commitment::share_htlcs};
 
 impl ChannelState {
     /// The state after an update that was once found valid. It fails only if the update has no place here.
@@ -13,9 +11,7 @@ impl ChannelState {
         };
         let step = &update.step;
         state.fees = state.fees.after(step);
-        if let Some(holder) = &step.holder {
-            state.holder = Some(Arc::clone(holder));
-        }
+        state.holder = step.holder.as_ref().or_else(|| previous?.holder.as_ref()).cloned();
         if let Some(revocation) = step.revocation {
             if previous.and_then(Self::counterparty_number) < Some(revocation.number) {
                 return Err(Invalid::UnknownCommitment);
@@ -28,9 +24,8 @@ impl ChannelState {
         let versions =
             earlier.filter(|version| Some(*version) != step.counterparty.as_ref()).chain(&step.counterparty);
         let unrevoked = versions.filter(|version| version.commitment.number >= revoked);
-        state.counterparty.reserve_exact(unrevoked.clone().count());
         state.counterparty.extend(unrevoked.cloned());
-        state.share_htlcs();
+        share_htlcs(state.holder.as_deref(), state.counterparty.last_mut());
         Ok(state)
     }
 
@@ -46,13 +41,13 @@ impl ChannelState {
             previous: Digest::NONE,
             params,
             holder: None,
-            counterparty: Vec::new(),
+            counterparty: Few::default(),
             revocations: Revocations::default(),
             fees: Fees::default(),
         })
     }
 
-    /// Leaves the counterparty's commitments to the caller.
+    /// Leaves the commitments to the caller.
     fn followed_by(&self, update: &Update, digest: Digest) -> Result<Self, Invalid> {
         if update.step.open.is_some() {
             return Err(Invalid::AlreadyOpen);
@@ -67,8 +62,8 @@ impl ChannelState {
             digest,
             previous: self.digest,
             params: self.params.clone(),
-            holder: self.holder.clone(),
-            counterparty: Vec::new(),
+            holder: None,
+            counterparty: Few::default(),
             revocations: self.revocations.clone(),
             fees: self.fees,
         })

@@ -1,5 +1,5 @@
 //! The test vectors of BOLT 3's appendices D, E and F, as JSON in `shared/vectors/bolt3` beside the
-//! repository, or in `$BOLT3_VECTORS`. Without that folder they show as ignored, and
+//! repository, or in `$BOLT3_VECTORS`. Without either they are ignored with a warning, and
 //! `ldk_oracle.rs` covers the same code.
 
 use std::{env, fs, path::PathBuf, process::ExitCode, sync::Arc};
@@ -21,13 +21,19 @@ const FIRST_INDEX: u64 = (1 << 48) - 1;
 fn main() -> ExitCode {
     let beside = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/vectors/bolt3");
     let folder = PathBuf::from(env::var_os("BOLT3_VECTORS").unwrap_or(beside.into()));
+    if !folder.is_dir() {
+        eprintln!(
+            "warning: BOLT 3's vectors are not checked, since {} is missing. Set BOLT3_VECTORS.",
+            folder.display()
+        );
+    }
     let trial = |name: &str, test: fn(Value)| {
         let file = folder.join(name).with_extension("json");
         let run = move || {
             test(serde_json::from_slice(&fs::read(file)?)?);
             Ok(())
         };
-        Trial::test(name, run).with_ignored_flag(!folder.is_dir())
+        Trial::test(name, run).with_ignored_flag(!folder.is_dir() && env::var_os("BOLT3_VECTORS").is_none())
     };
     let trials = vec![
         trial("secret_generation", secret_generation),

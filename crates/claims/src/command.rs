@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use channel::{ChannelName, Preimage};
-use consensus::Replica;
+use consensus::{Asker, Replica};
 use quorum::{
-    ChainStatus, CloseStatus, Event, FirstBids, Intent, MAJORITY, Story, Time, Trust, Unpaid, WalletMeasure,
-    replicas,
+    ChainStatus, ClaimsPage, CloseStatus, Event, FirstBids, Intent, MAJORITY, Story, Time, Trust, Unpaid,
+    WalletMeasure, replicas,
 };
 
 use crate::Heartbeat;
@@ -42,6 +42,7 @@ pub enum Command {
     TellOne(u8, Vec<u8>),
     Publish(Event),
     SetStatus(ChainStatus),
+    TellClaims(Asker, ClaimsPage),
 }
 
 impl Command {
@@ -53,7 +54,7 @@ impl Command {
             }
             Self::ReadMissedHistory(id, number) => replica.read_missed_history(now, id, number),
             Self::Freeze(id, intent) if replica.relies_on_peers() => {
-                tell_peers(replica, now, &Gossip::Freeze(id, intent).encode());
+                tell_peers(replica, &Gossip::Freeze(id, intent).encode());
             }
             Self::Freeze(id, intent) | Self::FreezeForPeer(id, intent) => replica.freeze(now, id, intent),
             Self::LearnPreimages(shown) => replica.learn_preimages(&shown),
@@ -69,7 +70,8 @@ impl Command {
             Self::SetUnfunded(channels) => replica.set_unfunded(channels),
             Self::Publish(event) => replica.publish(event),
             Self::SetStatus(status) => replica.set_chain(status),
-            Self::Tell(news) => tell_peers(replica, now, &news),
+            Self::TellClaims(asker, page) => replica.tell_claims(asker, page),
+            Self::Tell(news) => tell_peers(replica, &news),
             Self::TellOne(peer, news) => replica.gossip(peer, news),
             Self::Beat(mut beat) => {
                 replica.hear_watcher(now);
@@ -80,13 +82,13 @@ impl Command {
                 // A full disk may be slow to learn of closes, so it must hold no coins back.
                 beat.has_wallet &= !status.disk.is_full;
                 beat.chain.is_trusted = status.trust == Trust::Trusted;
-                tell_peers(replica, now, &Gossip::Beat(beat).encode());
+                tell_peers(replica, &Gossip::Beat(beat).encode());
             }
         }
     }
 }
 
-fn tell_peers(replica: &mut Replica, now: Time, bytes: &[u8]) {
-    let me = replica.status(now).replica;
+fn tell_peers(replica: &mut Replica, bytes: &[u8]) {
+    let me = replica.index();
     replicas().filter(|peer| *peer != me).for_each(|peer| replica.gossip(peer, bytes.to_vec()));
 }

@@ -6,8 +6,9 @@ use quorum::Intent;
 
 use crate::Command;
 use crate::broadcaster::peers::Heartbeat;
-use crate::broadcaster::shared::{Sent, Spent};
+use crate::broadcaster::shared::Sent;
 use crate::engine::Engine;
+use crate::tracker::coin_hint::Spent;
 use crate::tracker::expiries::lateness::Opinion;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -31,6 +32,10 @@ impl Gossip {
     pub fn encode(&self) -> Vec<u8> {
         borsh::to_vec(self).expect("encoding to memory cannot fail")
     }
+}
+
+pub fn is_heartbeat(gossip: &[u8]) -> bool {
+    matches!(borsh::from_slice(gossip), Ok(Gossip::Beat(_)))
 }
 
 impl Engine {

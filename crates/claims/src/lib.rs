@@ -10,6 +10,9 @@
 //!
 //! A claim goes round one loop until a block ends it: *plan* its rate, sender and coins, *survey* the
 //! mempool, *look* at the channel on a majority, and *send*.
+//!
+//! Each of `plan`, `resolver`, `tracker` and `broadcaster` imports only those before it. `plan` is pure: it knows
+//! neither the engine nor a node.
 
 mod alarm;
 mod broadcaster;
@@ -25,16 +28,21 @@ mod resolver;
 #[cfg(feature = "simchain")]
 mod simulated;
 mod task;
+mod timers;
 mod tracker;
+mod witness;
 
 pub use broadcaster::peers::Heartbeat;
 pub use chronicle::Milestone;
 pub use command::Command;
 pub use engine::{Effects, Engine};
+pub use gossip::is_heartbeat;
 pub use node::Node;
+pub use plan::reserve::{Reserve, close_cost, closes_payable, closes_payable_by, mass_close_covered_by};
 pub use rescue::{Progress, Rescue};
-pub use resolver::reserve::{Reserve, close_cost, closes_payable, closes_payable_by, mass_close_covered_by};
 pub use resolver::withdrawal::{Withdrawal, WithdrawalError};
 #[cfg(feature = "simchain")]
 pub use simulated::SimulatedNode;
 pub use task::{Report, Task};
+pub use timers::TICK;
+pub use witness::script_by_witness;

@@ -4,7 +4,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, Txid, block};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid, block};
+
+use crate::plan::market::{Market, TARGETS};
 use bitcoind::{
     BlockRates, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent,
 };
@@ -31,8 +33,8 @@ pub trait Node {
     fn block_rates(&self, hash: BlockHash) -> Result<BlockRates, Error>;
     /// What a transaction of the best chain's block at this height paid, if it is there and the node can tell.
     fn mined_fee(&self, txid: Txid, height: u32) -> Result<Option<Amount>, Error>;
-    /// For each transaction of a block, the scripts of the outputs that it spends.
-    fn spent_scripts(&self, hash: BlockHash) -> Result<Vec<Vec<ScriptBuf>>, Error>;
+    /// For each transaction of a block, the outputs that it spends.
+    fn spent_outputs(&self, hash: BlockHash) -> Result<Vec<Vec<TxOut>>, Error>;
     fn mempool_info(&self) -> Result<MempoolInfo, Error>;
     /// What spends each output, in the mempool or on the best chain. `None` must mean that nothing does:
     /// a node that answers from an unfinished index would hide a cheat.
@@ -46,4 +48,20 @@ pub trait Node {
     fn scan(&self, scripts: &[ScriptBuf]) -> Result<Vec<Coin>, Error>;
     /// Sends each package: one transaction, or a parent and its child.
     fn broadcast(&self, packages: &[Vec<Transaction>]) -> Result<Vec<Result<(), Rejection>>, Error>;
+}
+
+impl Market {
+    /// As one node sees it.
+    pub fn read(node: &dyn Node) -> Result<Self, Error> {
+        Ok(Self::of(&node.mempool_info()?, &node.estimates(&TARGETS)?))
+    }
+
+    /// The same without what the node fails to say, which the blocks and the other replicas make up for.
+    pub fn read_what_there_is(node: &dyn Node) -> (Self, Option<Error>) {
+        let (mempool, answers) = (node.mempool_info(), node.estimates(&TARGETS));
+        let least = FeeRate::BROADCAST_MIN;
+        let usual = MempoolInfo { transactions: 0, floor: least, replacement_increment: least };
+        let market = Self::of(mempool.as_ref().unwrap_or(&usual), answers.as_deref().unwrap_or_default());
+        (market, mempool.err().or(answers.err()))
+    }
 }

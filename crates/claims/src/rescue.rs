@@ -15,7 +15,7 @@ use signer::{PaymentKey, Signer};
 use crate::alarm::{self, Alarm};
 use crate::gossip::Gossip;
 use crate::resolver::case::Case;
-use crate::tracker::identify::{Kind, Role};
+use crate::resolver::identify::{Kind, Role};
 use crate::tracker::index::params;
 use crate::{Command, Effects, Engine, Heartbeat, Milestone, Report};
 

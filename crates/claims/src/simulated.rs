@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, Txid, block};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid, block};
 use bitcoind::{
     BlockRates, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent,
 };
@@ -106,8 +106,8 @@ impl Node for SimulatedNode<'_> {
         Ok(BlockRates { sat_vb, weight: rates.weight })
     }
 
-    fn spent_scripts(&self, hash: BlockHash) -> Result<Vec<Vec<ScriptBuf>>, Error> {
-        self.with(|chain| chain.spent_scripts(hash))?.ok_or(Error::Forbidden)
+    fn spent_outputs(&self, hash: BlockHash) -> Result<Vec<Vec<TxOut>>, Error> {
+        self.with(|chain| chain.spent_outputs(hash))?.ok_or(Error::Forbidden)
     }
 
     fn mined_fee(&self, txid: Txid, height: u32) -> Result<Option<Amount>, Error> {

@@ -1,5 +1,6 @@
 //! The engine's slow work: talking to the Bitcoin node, reading history, and signing.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bitcoin::{Amount, Block, OutPoint};
@@ -8,6 +9,7 @@ use channel::ChannelName;
 use quorum::History;
 use signer::{PaymentScripts, Signer};
 
+use crate::broadcaster::attempts::Surveying;
 use crate::broadcaster::coins::check_coins;
 use crate::broadcaster::mempool_watch::{Changes, Probe, probe};
 use crate::broadcaster::preimages::{Offered, Reading, read_spenders};
@@ -15,18 +17,20 @@ use crate::broadcaster::send::{Order, Verdict, send};
 use crate::broadcaster::survey::{Survey, survey};
 use crate::node::Node;
 use crate::plan::block_rates::Paid;
+use crate::plan::claim::Key;
 use crate::plan::market::Market;
+use crate::plan::wallet::CoinUse;
 use crate::priority::Priority;
+use crate::resolver::case::Spend;
 use crate::resolver::case::Vetting;
-use crate::resolver::claim::{Claim, Key};
+use crate::resolver::identify::{Closure, Unidentified, identify_around_gaps};
 use crate::resolver::outlay::{Unpriced, read_fees};
-use crate::resolver::wallet::CoinUse;
 use crate::resolver::withdrawal::leaving;
 use crate::tracker::agreement::Lead;
 use crate::tracker::coin_hint;
+use crate::tracker::empty_blocks::find_empty_blocks;
 use crate::tracker::fitness::{self, Checkup};
-use crate::tracker::follow::{self, Spend, Step};
-use crate::tracker::identify::{Closure, Unidentified, identify_around_gaps};
+use crate::tracker::follow::{self, Step};
 use crate::tracker::look_ups::{Batch, Lane};
 use crate::tracker::past::{Answers, look_up};
 use crate::tracker::past_rates::read_past_rates;
@@ -44,6 +48,7 @@ pub struct Report(pub(crate) Finding);
 pub(crate) enum Work {
     Follow(follow::Ask, Siblings),
     ReadCloses { tip: u32 },
+    FindEmptyBlocks { era: u64, heights: RangeInclusive<u32> },
     ReadPastRates(Vec<Arc<Block>>, Siblings),
     ReadFees(Vec<Unpriced>),
     ScanWallet { era: u64, strays: Arc<PaymentScripts> },
@@ -53,7 +58,7 @@ pub(crate) enum Work {
     Check { era: u64, tips: Vec<Tip>, lead: Option<Lead> },
     LookUp { era: u64, tip: Tip, batch: Batch },
     Identify(Priority, Vec<Unidentified>),
-    Survey(Priority, Vec<Arc<Claim>>, Siblings),
+    Survey(Surveying, Siblings),
     Send(Priority, Vec<Order>),
     Probe(Vec<(Key, Probe)>),
     ReadSpenders(Vec<Offered>),
@@ -61,6 +66,7 @@ pub(crate) enum Work {
 
 pub(crate) enum Finding {
     Followed(Box<Result<Step, Error>>),
+    FoundEmptyBlocks { era: u64, heights: Vec<u32> },
     ClosesRead((Vec<Spend>, Vec<Arc<Block>>)),
     PastRatesRead(Vec<(Arc<Block>, Paid, Vec<bool>)>),
     FeesRead(Vec<Unpriced>, Vec<Option<Amount>>),
@@ -71,7 +77,7 @@ pub(crate) enum Finding {
     Checked(Checkup),
     LookedUp { era: u64, tip: Tip, batch: Batch, answers: Answers },
     Identified(Priority, Vec<(ChannelName, Spend, Closure, Vetting)>),
-    Surveyed(Priority, Vec<Arc<Claim>>, Result<(Market, Survey), Error>),
+    Surveyed(Surveying, Result<(Market, Survey), Error>),
     Probed(Result<Option<Changes>, Error>),
     SpendersRead(Result<Vec<Reading>, Error>),
     Sent(Priority, Vec<Order>, Result<Vec<Verdict>, Error>),
@@ -86,13 +92,14 @@ pub(crate) const MAX_SENDS: usize = 3;
 
 impl Task {
     pub const MAX_AT_ONCE: usize =
-        10 + MAX_LOOK_UPS + Priority::COUNT * (MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS);
+        12 + MAX_LOOK_UPS + Priority::COUNT * (MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS);
 
     /// Whether a penalty, or a claim near its deadline, may be waiting for it. The others can give way to updates.
     pub fn is_urgent(&self) -> bool {
         match &self.0 {
             Work::Follow(..)
             | Work::ReadCloses { .. }
+            | Work::FindEmptyBlocks { .. }
             | Work::ReadPastRates(..)
             | Work::ScanWallet { .. }
             | Work::CheckHint { .. }
@@ -101,9 +108,9 @@ impl Task {
             | Work::ReadSpenders(_) => true,
             Work::ReadFees(_) | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
             Work::LookUp { batch, .. } => batch.lane != Lane::Routine,
-            Work::Identify(priority, _) | Work::Survey(priority, ..) | Work::Send(priority, _) => {
-                *priority != Priority::Routine
-            }
+            Work::Identify(priority, _)
+            | Work::Survey(Surveying { priority, .. }, _)
+            | Work::Send(priority, _) => *priority != Priority::Routine,
         }
     }
 
@@ -115,6 +122,9 @@ impl Task {
     pub fn run(self, signer: &Signer, history: &dyn History, node: &dyn Node) -> Report {
         Report(match self.0 {
             Work::Follow(ask, siblings) => Finding::Followed(follow::step(node, ask, &siblings).into()),
+            Work::FindEmptyBlocks { era, heights } => {
+                Finding::FoundEmptyBlocks { era, heights: find_empty_blocks(node, heights) }
+            }
             Work::ReadCloses { tip } => Finding::ClosesRead(read_closes(node, tip)),
             Work::ReadPastRates(blocks, siblings) => {
                 Finding::PastRatesRead(read_past_rates(node, blocks, &siblings))
@@ -153,10 +163,10 @@ impl Task {
                 });
                 Finding::Identified(priority, identified.collect())
             }
-            Work::Survey(priority, claims, siblings) => {
+            Work::Survey(batch, siblings) => {
                 let (market, _) = Market::read_what_there_is(node);
-                let standings = survey(node, signer, &siblings, &claims).map(|survey| (market, survey));
-                Finding::Surveyed(priority, claims, standings)
+                let standings = survey(node, signer, &siblings, &batch.claims).map(|survey| (market, survey));
+                Finding::Surveyed(batch, standings)
             }
             Work::Probe(probes) => Finding::Probed(probe(node, probes)),
             Work::ReadSpenders(outputs) => Finding::SpendersRead(read_spenders(node, outputs)),

@@ -4,6 +4,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use channel::Preimage;
 use quorum::Role;
+use tokio::runtime;
 use wire::Identity;
 use writer::Succession;
 
@@ -26,11 +27,29 @@ pub struct Connecting {
 impl Connecting {
     /// Begins to take over, as [`Writer::connect`] or [`Writer::connect_in_succession`] does, and returns at once.
     pub fn start(config: &ClientConfig, succession: Option<Succession>) -> Result<Self, ConnectError> {
+        Self::begin(config, succession, None)
+    }
+
+    /// The same, but the answers are read on this runtime, so a task there gets its result without a wake-up.
+    /// Whatever blocks the runtime delays every call, and [`Pending::wait`] on its only thread never returns.
+    pub fn start_on(
+        config: &ClientConfig,
+        succession: Option<Succession>,
+        runtime: runtime::Handle,
+    ) -> Result<Self, ConnectError> {
+        Self::begin(config, succession, Some(runtime))
+    }
+
+    fn begin(
+        config: &ClientConfig,
+        succession: Option<Succession>,
+        reader: Option<runtime::Handle>,
+    ) -> Result<Self, ConnectError> {
         let member = config.identity.member;
         let node = member.node().ok_or(ConnectError::NotNode(member))?;
         let memory = birth::path(&config.bundle);
         let known = birth::recall(&memory)?;
-        let thread = Arc::new(Handle::start(config, Role::Node(node), known, succession)?);
+        let thread = Arc::new(Handle::start(config, Role::Node(node), known, succession, reader)?);
         Ok(Self {
             writer: Writer(Operator::on(thread)),
             memory: known.is_none().then_some(memory),

@@ -1,6 +1,7 @@
-//! The threads that the clients of one process share: a *crew* has one that sends, and one or two that read.
+//! The threads that the clients of one process share: a *crew* has one that sends and one that reads.
 //!
-//! Each client has a crew to itself until there is one for every core, since more threads would only take turns.
+//! Each client has a crew to itself until there is one for every four cores. A thread that serves several clients wakes
+//! less often than one for each would.
 
 use std::{
     collections::BTreeSet,
@@ -18,16 +19,16 @@ use tokio::{runtime, task::JoinSet};
 
 use crate::driver::Driver;
 
-/// One for every four cores, up to this many.
-const MAX_READERS: usize = 2;
+const CORES_PER_CREW: usize = 4;
 
 static CREWS: Mutex<Vec<Weak<Crew>>> = Mutex::new(Vec::new());
 
 /// Its threads end when this is dropped.
 pub(crate) struct Crew {
     schedule: Arc<Schedule>,
-    /// Each ends when its sender is dropped.
-    readers: Vec<(runtime::Handle, oneshot::Sender<()>)>,
+    pub reader: runtime::Handle,
+    /// The reader ends when this is dropped.
+    _is_needed: oneshot::Sender<()>,
 }
 
 /// When each client next needs the sending thread.
@@ -40,7 +41,6 @@ struct Schedule {
 #[derive(Default)]
 struct State {
     clients: FxHashMap<u64, Client>,
-    /// Each client but the one that has its turn.
     turns: BTreeSet<(Instant, u64)>,
     last_number: u64,
     is_over: bool,
@@ -50,7 +50,7 @@ struct Client {
     driver: Arc<Driver>,
     /// Its connections, which end with it.
     _tasks: JoinSet<()>,
-    /// `None` during its turn.
+    /// `None` from when its turn begins until the next is asked for.
     turn_at: Option<Instant>,
     rests_until: Instant,
 }
@@ -66,29 +66,22 @@ impl Crew {
         let (mut crews, cores) = (CREWS.lock(), thread::available_parallelism()?.get());
         crews.retain(|crew| crew.strong_count() > 0);
         let least_busy = crews.iter().min_by_key(|crew| crew.strong_count()).and_then(Weak::upgrade);
-        if let Some(crew) = least_busy.filter(|_| crews.len() >= cores) {
+        if let Some(crew) = least_busy.filter(|_| crews.len() >= cores.div_ceil(CORES_PER_CREW)) {
             return Ok(crew);
         }
-        let crew = Arc::new(Self::start((cores / 4).clamp(1, MAX_READERS))?);
+        let crew = Arc::new(Self::start()?);
         crews.push(Arc::downgrade(&crew));
         Ok(crew)
     }
 
-    fn start(readers: usize) -> io::Result<Self> {
-        let mut crew = Self { schedule: Arc::default(), readers: Vec::new() };
-        for _ in 0..readers {
-            let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-            let (is_needed, ended) = oneshot::channel();
-            crew.readers.push((runtime.handle().clone(), is_needed));
-            thread::Builder::new().name("quorum-reader".to_owned()).spawn(move || runtime.block_on(ended))?;
-        }
+    fn start() -> io::Result<Self> {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let (_is_needed, ended) = oneshot::channel();
+        let crew = Self { schedule: Arc::default(), reader: runtime.handle().clone(), _is_needed };
+        thread::Builder::new().name("quorum-reader".to_owned()).spawn(move || runtime.block_on(ended))?;
         let schedule = crew.schedule.clone();
         thread::Builder::new().name("quorum-sender".to_owned()).spawn(move || schedule.give_turns())?;
         Ok(crew)
-    }
-
-    pub fn reader_of(&self, replica: u8) -> &runtime::Handle {
-        &self.readers[usize::from(replica) % self.readers.len()].0
     }
 
     pub fn new_bell(&self) -> Bell {
@@ -114,23 +107,30 @@ impl Drop for Crew {
 }
 
 impl Bell {
-    /// The client gets a turn as soon as its rest is over. During a turn this does nothing, since its inbox is asked afterwards.
+    /// The client gets a turn as soon as its rest is over.
     pub fn ring(&self) {
-        let mut state = self.schedule.state.lock();
-        let State { clients, turns, .. } = &mut *state;
-        let Some(Client { turn_at: Some(turn_at), rests_until, .. }) = clients.get_mut(&self.number) else {
-            return;
-        };
-        let soonest = Instant::now().max(*rests_until);
-        if soonest < *turn_at {
-            turns.remove(&(std::mem::replace(turn_at, soonest), self.number));
-            turns.insert((soonest, self.number));
-            let is_first = turns.first() == Some(&(soonest, self.number));
-            drop(state);
-            if is_first {
-                self.schedule.changed.notify_one();
-            }
+        self.ring_at(Instant::now());
+    }
+
+    pub fn ring_at(&self, at: Instant) {
+        if self.schedule.state.lock().bring_forward(self.number, at) {
+            self.schedule.changed.notify_one();
         }
+    }
+}
+
+impl State {
+    /// Returns whether that has moved the first turn of all.
+    fn bring_forward(&mut self, number: u64, at: Instant) -> bool {
+        let Some(client) = self.clients.get_mut(&number) else { return false };
+        let at = client.turn_at.map_or(at, |planned| planned.min(at)).max(client.rests_until);
+        match client.turn_at.replace(at) {
+            Some(planned) if planned == at => return false,
+            Some(planned) => _ = self.turns.remove(&(planned, number)),
+            None => {}
+        }
+        self.turns.insert((at, number));
+        self.turns.first() == Some(&(at, number))
     }
 }
 
@@ -154,7 +154,8 @@ impl Schedule {
 }
 
 fn give_turn(state: &mut MutexGuard<'_, State>, number: u64) {
-    let client = state.clients.get_mut(&number).expect("a client stays while it has a turn");
+    // It may have been rung during its last turn.
+    let Some(client) = state.clients.get_mut(&number) else { return };
     client.turn_at = None;
     let driver = client.driver.clone();
     // One client's panic ends its calls, and nobody else's.
@@ -166,10 +167,8 @@ fn give_turn(state: &mut MutexGuard<'_, State>, number: u64) {
             drop((client, driver));
         });
     };
-    let turn_at = if driver.inbox.needs_turn() { Instant::now() } else { wake_at }.max(rests_until);
-    let client = state.clients.get_mut(&number).expect("only this thread removes clients");
-    (client.turn_at, client.rests_until) = (Some(turn_at), rests_until);
-    state.turns.insert((turn_at, number));
+    state.clients.get_mut(&number).expect("only this thread removes clients").rests_until = rests_until;
+    state.bring_forward(number, if driver.inbox.needs_turn() { Instant::now() } else { wake_at });
 }
 
 #[cfg(test)]
@@ -177,9 +176,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_thousand_clients_have_a_crew_for_each_core() {
+    fn a_thousand_clients_have_a_crew_for_every_four_cores() {
         let crews = Vec::from_iter((0..1000).map(|_| Crew::least_busy().unwrap()));
         let distinct = BTreeSet::from_iter(crews.iter().map(Arc::as_ptr));
-        assert_eq!(distinct.len(), thread::available_parallelism().unwrap().get());
+        assert_eq!(distinct.len(), thread::available_parallelism().unwrap().get().div_ceil(4));
     }
 }

@@ -1,29 +1,49 @@
 //! Joins the protocol's state machine to the links and to the callers that wait.
 //!
-//! One thread takes calls and sends, and others read and hand out results. They hold the machine's lock only
-//! to feed it, so encoding, encryption, system calls and waking callers all run side by side.
+//! Under a light load, the caller or the reader that gives the machine something to send also sends it, and the
+//! sending thread only keeps the deadlines. Under a heavy load that thread takes the calls and sends. The machine's lock
+//! is held only to feed it, so encoding, encryption, system calls and waking callers all run side by side.
 
-use std::{mem, sync::Arc, time::Instant};
+use std::{
+    cell::Cell,
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
 
-use futures_channel::oneshot;
 use parking_lot::{Mutex, MutexGuard};
-use quorum::{Answer, Birth, Body, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Role, Time};
+use quorum::{
+    Answer, Birth, Body, Head, Message, NodeRequest, REPLICAS, Refusal, ReplicaSet, Request, Role, Time,
+};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
 use wire::{Batch, Deframer, FrameError, Item, Link, MAX_REQUEST_BYTES};
-use writer::{StageWaits, Succession, Ticket};
+use writer::{Reply, Stage, StageWaits, Succession, Ticket};
 
 use crate::{
-    inbox::{Command, Inbox},
-    pending::Outcome,
+    inbox::{Caller, Command, Inbox},
     streams::Streams,
 };
+
+/// Any other than the sending thread spends at most half its time sending, and about this much in a row. One that
+/// serves many clients, or makes a burst of calls, has other work waiting.
+const LONGEST_HELP: Duration = Duration::from_micros(250);
+
+thread_local! {
+    /// When this thread will have had as much time for itself as it has spent sending.
+    static REPAID_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 pub(crate) struct Driver {
     pub directory: wire::Directory,
     state: Mutex<State>,
-    /// Held from taking calls until they are sent, so that they leave in order.
+    /// Held from taking messages until they are sent, so that they leave in order.
     sender: Mutex<Sender>,
+    /// The last turn found so little in flight that nothing need wait to share a packet.
+    is_light: AtomicBool,
     pub inbox: Arc<Inbox>,
     started: Instant,
     fenced: watch::Sender<bool>,
@@ -33,28 +53,26 @@ pub(crate) struct Driver {
 
 #[derive(Default)]
 struct Sender {
-    commands: Vec<Command>,
     batches: [Batch; REPLICAS],
     item: Item,
-    /// The last turn found so little in flight that nothing need wait to share a packet.
-    is_light: bool,
+}
+
+/// What a stream's reader uses again for each read.
+#[derive(Default)]
+pub(crate) struct Received {
+    answers: Vec<Message>,
+    last_head: Option<(Vec<u8>, Head)>,
 }
 
 struct State {
     machine: writer::Writer,
     streams: [Streams<Link>; REPLICAS],
-    callers: FxHashMap<Ticket, oneshot::Sender<Outcome>>,
+    commands: Vec<Command>,
+    callers: FxHashMap<Ticket, Caller>,
+    whole_waits: StageWaits,
     subscribers: Vec<mpsc::Sender<quorum::Event>>,
     busy_since: Option<Time>,
     sender_wakes_at: Time,
-}
-
-/// When the sending thread is next needed.
-struct Turn {
-    rests_until: Time,
-    wake_at: Time,
-    /// Than it was last told.
-    wakes_sooner: bool,
 }
 
 impl Driver {
@@ -68,13 +86,22 @@ impl Driver {
     ) -> Self {
         let machine = writer::Writer::in_succession(succession, birth, role, rand::random(), Time::ZERO);
         let quiet = watch::Sender::new(machine.is_quiet());
-        let (streams, callers, subscribers) = Default::default();
-        let state =
-            State { machine, streams, callers, subscribers, busy_since: None, sender_wakes_at: Time::ZERO };
+        let (streams, commands, callers, whole_waits, subscribers) = Default::default();
+        let state = State {
+            machine,
+            streams,
+            commands,
+            callers,
+            whole_waits,
+            subscribers,
+            busy_since: None,
+            sender_wakes_at: Time::ZERO,
+        };
         Self {
             directory,
             state: Mutex::new(state),
             sender: Mutex::default(),
+            is_light: AtomicBool::new(false),
             inbox: inbox.into(),
             started: Instant::now(),
             fenced,
@@ -91,9 +118,15 @@ impl Driver {
         self.inbox.wake();
     }
 
-    pub fn receive(&self, replica: u8, stream: usize, frames: &mut Deframer, answers: &mut Vec<Message>) {
+    pub fn receive(
+        &self,
+        replica: u8,
+        stream: usize,
+        frames: &mut Deframer,
+        Received { answers, last_head }: &mut Received,
+    ) {
         let (mut probe, mut has_whole_frame) = (None, false);
-        while let Some((id, frame)) = frames.next_frame() {
+        while let Some((id, frame)) = frames.next_message(last_head) {
             has_whole_frame = true;
             match frame {
                 Ok((_, Body::Answer(Answer::Echo))) => probe = Some(id),
@@ -106,62 +139,85 @@ impl Driver {
         if !has_whole_frame {
             state.machine.hear_part_of_answer(now, replica);
         }
-        answers.drain(..).for_each(|answer| state.machine.receive(now, replica, answer));
+        state.machine.receive_all(now, replica, answers.drain(..));
         if state.streams[usize::from(replica)].heard(stream, probe, now) {
             state.machine.connected(now, replica);
         }
-        self.unlock_for_sender(state);
+        self.carry_on(state, now);
     }
 
-    /// Under a light load an ordinary update leaves from its caller's thread, which saves it a wake-up.
     pub fn submit(&self, command: Command) -> Result<(), Refusal> {
-        let is_ordinary = matches!(&command, Command::Submit(operation, _) if operation.is_ordinary_update());
+        let is_quick = matches!(&command, Command::Submit(operation, _) if operation.is_quick());
         let is_first = self.inbox.push(command)?;
-        match (is_ordinary && is_first).then(|| self.sender.try_lock()).flatten() {
-            Some(mut sender) if sender.is_light => {
-                if self.take_turn(&mut sender).wakes_sooner {
-                    self.inbox.wake();
-                }
-            }
-            _ => self.inbox.wake(),
+        if is_quick && is_first && self.may_help(Instant::now()) {
+            let (mut state, now) = self.lock();
+            state.take_calls(&self.inbox, self.started, now);
+            self.carry_on(state, now);
+        } else {
+            self.inbox.wake();
         }
         Ok(())
     }
 
-    /// A turn on the sending thread. Returns the earliest and the latest time for the next.
-    pub fn send_unless_closed(&self) -> Option<(Instant, Instant)> {
-        let turn = self.inbox.begin_turn().then(|| self.take_turn(&mut self.sender.lock()))?;
-        Some((self.started + turn.rests_until, self.started + turn.wake_at))
+    fn may_help(&self, now: Instant) -> bool {
+        self.is_light.load(Relaxed) && REPAID_AT.get().is_none_or(|at| at < now + 2 * LONGEST_HELP)
     }
 
-    /// Takes the calls that wait, does what is due, and sends.
-    fn take_turn(&self, sender: &mut Sender) -> Turn {
-        let is_behind = self.inbox.take(&mut sender.commands);
+    /// Sends what this thread has brought about, which saves a wake-up, or else leaves it to the sending thread.
+    fn carry_on(&self, mut state: MutexGuard<State>, now: Time) {
+        let began = self.started + now;
+        let helps = state.machine.has_sends() && self.may_help(began);
+        let Some(mut sender) = helps.then(|| self.sender.try_lock()).flatten() else {
+            return self.unlock_for_sender(state);
+        };
+        let (sends, links) = self.take_sends(&mut state, now);
+        let sooner = state.take_sooner_deadline();
+        self.unlock(state);
+        self.send(sends, &links, &mut sender);
+        drop(sender);
+        sooner.into_iter().for_each(|at| self.inbox.bell.ring_at(self.started + at));
+        REPAID_AT
+            .set(REPAID_AT.get().max(Some(began)).map(|from| from + 2 * began.elapsed().min(LONGEST_HELP)));
+    }
+
+    /// A turn on the sending thread, which takes the calls that wait, does what is due, and sends. Returns the
+    /// earliest and the latest time for the next.
+    pub fn send_unless_closed(&self) -> Option<(Instant, Instant)> {
+        self.inbox.begin_turn().then_some(())?;
+        let mut sender = self.sender.lock();
         let (mut state, now) = self.lock();
-        sender.commands.drain(..).for_each(|command| state.obey(now, command));
-        if state.machine.poll_timeout() <= now {
-            state.machine.tick(now);
-        }
-        let (sends, probes) = (state.machine.take_sends(), state.take_probes(now));
-        let links = state.streams.each_ref().map(|streams| streams.active().cloned());
-        let pause = state.machine.pause_after_send();
+        let is_behind = state.take_calls(&self.inbox, self.started, now);
+        state.machine.tick(now);
+        let (sends, links) = self.take_sends(&mut state, now);
+        let probes = state.take_probes(now);
         self.quiet.send_if_modified(|quiet| mem::replace(quiet, state.machine.is_quiet()) != *quiet);
-        let next_probes = state
-            .streams
-            .iter()
-            .map(|streams| streams.next_probe(state.busy_since, state.machine.usual_wait()));
-        let wake_at = next_probes.fold(state.machine.poll_timeout(), Time::min);
-        let wakes_sooner = wake_at < mem::replace(&mut state.sender_wakes_at, wake_at);
+        // While updates keep coming, so do new deadlines. Being back before the first of them costs one wake-up, where
+        // being told of it costs two.
+        let hold = state.machine.hold();
+        let wake_at = state.next_deadline().min(hold.map_or(Time::MAX, |hold| now + hold));
+        state.sender_wakes_at = wake_at;
+        let rests_until =
+            if sends.is_empty() || is_behind { now } else { now + state.machine.pause_after_send() };
         self.unlock(state);
 
-        sender.is_light = pause.is_zero();
-        let rests_until = if sends.is_empty() || is_behind { now } else { now + pause };
-        self.send(sends, &links, &mut sender.batches, &mut sender.item);
+        self.send(sends, &links, &mut sender);
         for (link, number) in probes {
             let _ = link.queue(number, &(Head::default(), Body::Request(Request::Echo)));
             link.flush();
         }
-        Turn { rests_until, wake_at, wakes_sooner }
+        Some((self.started + rests_until, self.started + wake_at))
+    }
+
+    fn take_sends(
+        &self,
+        state: &mut State,
+        now: Time,
+    ) -> (Vec<(ReplicaSet, Message)>, [Option<Link>; REPLICAS]) {
+        let sends = state.machine.take_sends();
+        self.is_light.store(state.machine.pause_after_send().is_zero(), Relaxed);
+        let is_waiting = state.machine.is_busy() && state.machine.needs_every_stream();
+        state.busy_since = is_waiting.then(|| state.busy_since.unwrap_or(now));
+        (sends, state.streams.each_ref().map(|streams| streams.active().cloned()))
     }
 
     /// Freeing a large node's memory takes a tenth of a second, for which the crew's other clients must not wait.
@@ -182,7 +238,8 @@ impl Driver {
     }
 
     pub fn stage_waits(&self) -> StageWaits {
-        self.state.lock().machine.stage_waits().clone()
+        let state = self.state.lock();
+        state.machine.stage_waits().clone().with(Stage::Whole, &state.whole_waits)
     }
 
     /// The machine sends again what a slow replica missed, if it is still needed.
@@ -190,8 +247,7 @@ impl Driver {
         &self,
         sends: Vec<(ReplicaSet, Message)>,
         links: &[Option<Link>; REPLICAS],
-        batches: &mut [Batch; REPLICAS],
-        item: &mut Item,
+        Sender { batches, item }: &mut Sender,
     ) {
         // In the machine's order, which puts the replicas with a duty first.
         let mut used = Vec::with_capacity(REPLICAS);
@@ -205,7 +261,9 @@ impl Driver {
                 let Some(link) = &links[replica] else { continue };
                 match body {
                     // A node saves its own state just before the update that follows from it.
-                    Body::Request(Request::PutValues { .. }) => batches[replica].push_in_order(link, item),
+                    Body::Request(Request::Node(NodeRequest::PutValues { .. })) => {
+                        batches[replica].push_in_order(link, item)
+                    }
                     _ => batches[replica].push(link, item),
                 }
                 if used.iter().all(|(other, _)| *other != replica) {
@@ -231,12 +289,14 @@ impl Driver {
         (self.state.lock(), self.started.elapsed())
     }
 
-    /// Also wakes the sending thread, if there is work for it.
-    fn unlock_for_sender(&self, state: MutexGuard<State>) {
-        let has_work = state.machine.has_sends() || state.machine.poll_timeout() < state.sender_wakes_at;
+    /// Also tells the sending thread of any work for it.
+    fn unlock_for_sender(&self, mut state: MutexGuard<State>) {
+        let (has_sends, sooner) = (state.machine.has_sends(), state.take_sooner_deadline());
         self.unlock(state);
-        if has_work {
+        if has_sends {
             self.inbox.wake();
+        } else if let Some(at) = sooner {
+            self.inbox.bell.ring_at(self.started + at);
         }
     }
 
@@ -246,7 +306,7 @@ impl Driver {
         if self.inbox.is_closed() {
             return;
         }
-        let State { machine, callers, subscribers, busy_since, .. } = &mut *state;
+        let State { machine, callers, whole_waits, subscribers, busy_since, .. } = &mut *state;
         *busy_since = busy_since.filter(|_| machine.is_busy());
         if machine.is_fenced() {
             self.fenced.send_if_modified(|fenced| !mem::replace(fenced, true));
@@ -258,34 +318,65 @@ impl Driver {
             subscribers.clear();
         }
         let results = machine.take_results();
-        let callers: Vec<_> = results.iter().map(|(ticket, _)| callers.remove(ticket)).collect();
+        if results.is_empty() {
+            return;
+        }
+        let ready_at = Instant::now();
+        let senders = Vec::from_iter(results.iter().map(|(ticket, result)| {
+            let Caller { sender, called_at } = callers.remove(ticket)?;
+            if let Ok(Reply::Saved(_)) = result {
+                whole_waits.note(Stage::Whole, ready_at - called_at);
+            }
+            Some(sender)
+        }));
         drop(state);
-        for (caller, (_, outcome)) in callers.into_iter().zip(results) {
-            if let Some(caller) = caller {
-                // It may have lost interest.
-                let _ = caller.send(outcome.map_err(Into::into));
+        for (sender, (_, result)) in senders.into_iter().zip(results) {
+            if let Some(sender) = sender {
+                // Its caller may have lost interest.
+                let _ = sender.send((result.map_err(Into::into), ready_at));
             }
         }
     }
 }
 
 impl State {
-    fn obey(&mut self, now: Time, command: Command) {
-        match command {
-            Command::Submit(operation, caller) => {
-                self.callers.insert(self.machine.submit(now, operation), caller);
-            }
-            Command::Subscribe(subscriber) => {
-                self.subscribers.retain(|earlier| !earlier.is_closed());
-                self.subscribers.push(subscriber);
-                self.machine.subscribe();
+    /// Returns whether it has left calls behind.
+    fn take_calls(&mut self, inbox: &Inbox, started: Instant, now: Time) -> bool {
+        let is_behind = inbox.take(&mut self.commands);
+        for command in self.commands.drain(..) {
+            match command {
+                Command::Submit(operation, caller) => {
+                    let ticket = self.machine.submit_called_at(now, caller.called_at - started, operation);
+                    self.callers.insert(ticket, caller);
+                }
+                Command::Subscribe(subscriber) => {
+                    self.subscribers.retain(|earlier| !earlier.is_closed());
+                    self.subscribers.push(subscriber);
+                    self.machine.subscribe();
+                }
             }
         }
+        is_behind
+    }
+
+    fn next_deadline(&self) -> Time {
+        // The streams are then kept alive in the turns that its pings bring.
+        if self.machine.is_resting() {
+            return self.machine.poll_timeout();
+        }
+        let probes =
+            self.streams.iter().map(|streams| streams.next_probe(self.busy_since, self.machine.usual_wait()));
+        probes.fold(self.machine.poll_timeout(), Time::min)
+    }
+
+    /// One that the sending thread would sleep through. It must be told.
+    fn take_sooner_deadline(&mut self) -> Option<Time> {
+        Some(self.next_deadline())
+            .filter(|at| *at < self.sender_wakes_at)
+            .inspect(|at| self.sender_wakes_at = *at)
     }
 
     fn take_probes(&mut self, now: Time) -> Vec<(Link, u64)> {
-        let is_waiting = self.machine.is_busy() && self.machine.needs_every_stream();
-        self.busy_since = is_waiting.then(|| self.busy_since.unwrap_or(now));
         let mut probes = Vec::new();
         for streams in self
             .streams

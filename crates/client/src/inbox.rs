@@ -1,6 +1,6 @@
 //! Where calls wait for the client's turn on the sending thread.
 
-use std::{collections::VecDeque, mem};
+use std::{collections::VecDeque, mem, time::Instant};
 
 use futures_channel::oneshot;
 use parking_lot::Mutex;
@@ -19,8 +19,13 @@ const MAX_WHEN_CROWDED: u8 = 64;
 const BATCH: usize = 256;
 
 pub(crate) enum Command {
-    Submit(Operation, oneshot::Sender<Outcome>),
+    Submit(Operation, Caller),
     Subscribe(mpsc::Sender<quorum::Event>),
+}
+
+pub(crate) struct Caller {
+    pub sender: oneshot::Sender<Outcome>,
+    pub called_at: Instant,
 }
 
 pub(crate) struct Inbox {
@@ -110,7 +115,7 @@ mod tests {
         let push = |id| {
             inbox.push(Command::Submit(
                 Operation::Read { channel: ChannelName::of_first_node(id) },
-                oneshot::channel().0,
+                Caller { sender: oneshot::channel().0, called_at: Instant::now() },
             ))
         };
         assert!((0..MAX_QUEUED).any(|_| push(0) == Err(Refusal::Overloaded)));

@@ -20,6 +20,19 @@
 //! # Ok(())
 //! # }
 //! ```
+//!
+//! # Threads and connections
+//!
+//! One thread sends and one reads, and a process has at most one such pair for every four cores. With
+//! [`Connecting::start_on`], a tokio runtime of yours reads instead, which saves each result a wake-up.
+//!
+//! While fewer than 30 channels have work, facts and updates with under ten HTLCs are written to the sockets inside the
+//! call. That takes 50 to 100 µs, and never waits for a socket. The thread that takes an update's result checks its
+//! secret, which costs one curve multiplication. A new writer's first update of a channel takes one more round trip.
+//!
+//! A busy writer keeps three connections to each replica, and changes to another within about 10 ms if one falls
+//! silent. A program with many writers needs 5 to 30 file descriptors for each, and must raise its own limit. After
+//! 2 s without a call, a client pings every 200 ms instead of every 50, so an event may then come that late.
 
 mod backup;
 mod birth;
@@ -31,6 +44,7 @@ mod events;
 mod inbox;
 mod insist;
 mod operator;
+mod pages;
 mod pending;
 mod streams;
 mod tenure;
@@ -46,6 +60,7 @@ pub use error::{ConnectError, Error};
 pub use events::Events;
 pub use insist::{insist, insist_but_for};
 pub use operator::{Frozen, Operator};
+pub use pages::Pages;
 pub use pending::Pending;
 pub use policy::{Limits, OverLimit, Undefended};
 pub use quorum::{

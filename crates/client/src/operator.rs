@@ -2,16 +2,13 @@
 
 use std::sync::Arc;
 
-use quorum::{NodeReport, REPLICAS, Role};
+use quorum::{NodeReport, REPLICAS, Role, Trouble};
 use writer::{Operation, Reply};
 
 use crate::{
     Channel, ChannelBrief, ChannelId, ClientConfig, ConnectError, Decision, Error, Events, NodeId, OnChain,
-    Pending, Refusal, Status, View, thread::Handle,
+    Pages, Pending, Refusal, Status, View, thread::Handle,
 };
-
-/// A replica makes a page under its lock, so this many keep updates waiting for well under a millisecond.
-pub(crate) const LIST_PAGE: u32 = 512;
 
 /// Looks at a cluster and force-closes channels. It takes no epoch, so it never disturbs the node.
 ///
@@ -33,7 +30,7 @@ pub struct Frozen {
 impl Operator {
     /// Starts connecting, with the operator's bundle or the node's, and returns at once.
     pub fn start(config: &ClientConfig) -> Result<Self, ConnectError> {
-        Ok(Self::on(Arc::new(Handle::start(config, Role::Operator, None, None)?)))
+        Ok(Self::on(Arc::new(Handle::start(config, Role::Operator, None, None, None)?)))
     }
 
     pub(crate) fn on(thread: Arc<Handle>) -> Self {
@@ -67,6 +64,11 @@ impl Operator {
         })
     }
 
+    /// Has `status` and the replicas' metrics show this of the bundle's node for [`Trouble::LASTS`]. It may be lost.
+    pub fn report(&self, trouble: Trouble) -> Pending<()> {
+        self.thread.submit(Operation::Report(trouble), |_| Some(Ok(())))
+    }
+
     /// Only the record of a [`view`](Self::view), whose `tail` may be undecided.
     pub fn read(&self, channel: ChannelId) -> Pending<Arc<Channel>> {
         self.thread.submit(Operation::Read { channel: self.node.channel(channel) }, |reply| match reply {
@@ -94,13 +96,16 @@ impl Operator {
 
     /// Every channel whose opening was saved before this call, in the order of their ids.
     pub async fn list_all(&self) -> Result<Vec<ChannelBrief>, Error> {
-        let (mut channels, mut from) = (Vec::new(), Some(0));
-        while let Some(first) = from {
-            let page = self.list(ChannelId(first), LIST_PAGE).await?;
-            from = page.last().and_then(|last| last.id.0.checked_add(1));
+        let (mut channels, mut pages) = (Vec::new(), self.pages());
+        while let Some(page) = pages.next().await? {
             channels.extend(page);
         }
         Ok(channels)
+    }
+
+    /// [`list_all`](Self::list_all), for a caller that need not hold them all at once.
+    pub fn pages(&self) -> Pages {
+        Pages::new(self.clone())
     }
 
     /// Freezes the channel for good. The cluster then broadcasts our commitment, and pays to have it
@@ -148,6 +153,17 @@ impl Operator {
         }
         self.thread.submit(Operation::Nodes { replica }, |reply| match reply {
             Reply::Nodes(nodes) => Some(Ok(nodes)),
+            _ => None,
+        })
+    }
+
+    /// A page of every node's pending claims, as one replica sees them. It needs an operator's bundle.
+    pub fn claims_of(&self, replica: u8, from: crate::ChannelName) -> Pending<quorum::ClaimsPage> {
+        if usize::from(replica) >= REPLICAS {
+            return no_such(replica);
+        }
+        self.thread.submit(Operation::Claims { replica, from }, |reply| match reply {
+            Reply::Claims(page) => Some(Ok(*page)),
             _ => None,
         })
     }

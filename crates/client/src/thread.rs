@@ -3,21 +3,22 @@
 use std::{
     path::PathBuf,
     sync::{Arc, OnceLock, Weak},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures_channel::oneshot;
+use parking_lot::Mutex;
 use quorum::{Birth, MAJORITY, REPLICAS, Refusal, Role};
-use tokio::{sync::watch, task::JoinSet};
+use tokio::{runtime, sync::watch, task::JoinSet};
 use wire::{Credentials, Dialer};
-use writer::{Operation, Reply, StageWaits, Succession};
+use writer::{Operation, Reply, Stage, StageWaits, Succession};
 
 use crate::{
     ClientConfig, ConnectError, Error, Events, NodeId, Pending,
     backup::Keeper,
     crew::Crew,
-    driver::Driver,
-    inbox::{Command, Inbox},
+    driver::{Driver, Received},
+    inbox::{Caller, Command, Inbox},
     streams::STREAMS,
 };
 
@@ -43,6 +44,7 @@ pub(crate) struct Handle {
     pub directory: wire::Directory,
     /// Set once a node has taken over.
     pub backup: OnceLock<Keeper>,
+    pub pickups: Arc<Mutex<StageWaits>>,
     /// It ends once the inbox is closed, and so does every call that still waits.
     driver: Weak<Driver>,
     inbox: Closing,
@@ -66,6 +68,7 @@ impl Handle {
         role: Role,
         birth: Option<Birth>,
         succession: Option<Succession>,
+        reader: Option<runtime::Handle>,
     ) -> Result<Self, ConnectError> {
         let credentials = Credentials::load(&config.bundle)?;
         let directory = wire::Directory::of_client(&config.bundle);
@@ -90,7 +93,7 @@ impl Handle {
             };
             for stream in 0..if role.is_node() { STREAMS } else { 1 } {
                 let task = keep_stream(driver.clone(), replica, stream, dialer.clone(), states.clone());
-                tasks.spawn_on(task, crew.reader_of(replica));
+                tasks.spawn_on(task, reader.as_ref().unwrap_or(&crew.reader));
             }
         }
         let (weak, inbox) = (Arc::downgrade(&driver), Closing(driver.inbox.clone()));
@@ -100,6 +103,7 @@ impl Handle {
             node: config.identity.member.node().unwrap_or(NodeId::FIRST),
             directory,
             backup: OnceLock::new(),
+            pickups: Arc::default(),
             driver: weak,
             inbox,
             links,
@@ -115,7 +119,7 @@ impl Handle {
         finish: impl FnOnce(Reply) -> Option<Result<T, Error>> + Send + Sync + 'static,
     ) -> Pending<T> {
         let (sender, outcome) = oneshot::channel();
-        match self.queue(Command::Submit(operation, sender)) {
+        match self.queue(Command::Submit(operation, Caller { sender, called_at: Instant::now() })) {
             Ok(()) => Pending::new(outcome, Box::new(finish)),
             Err(refusal) => Pending::refused(refusal),
         }
@@ -173,7 +177,8 @@ impl Handle {
     }
 
     pub fn stage_waits(&self) -> StageWaits {
-        self.driver.upgrade().map(|driver| driver.stage_waits()).unwrap_or_default()
+        let waits = self.driver.upgrade().map(|driver| driver.stage_waits());
+        waits.map(|waits| waits.with(Stage::Pickup, &self.pickups.lock())).unwrap_or_default()
     }
 
     pub fn stop(&self) {
@@ -214,7 +219,7 @@ async fn keep_linked(
             states.send_modify(|states| states[index] = state);
         }
     };
-    let mut answers = Vec::new();
+    let mut received = Received::default();
     loop {
         if is_spare {
             let _ = states.subscribe().wait_for(|states| states[index] == LinkState::Up).await;
@@ -231,7 +236,7 @@ async fn keep_linked(
                 driver.set_link(replica, stream, Some(connection.link()));
                 report(LinkState::Up);
                 let cause =
-                    connection.run(|frames| driver.receive(replica, stream, frames, &mut answers)).await;
+                    connection.run(|frames| driver.receive(replica, stream, frames, &mut received)).await;
                 if !is_spare {
                     tracing::info!(replica, %cause, "lost a replica");
                 }

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
 use client::{ClientConfig, Operator};
 
@@ -46,6 +46,11 @@ impl Node {
             "{:?} is not a folder: name the one that holds the node's hsm_secret",
             self.network_dir
         );
+        let has_secret = |folder: &PathBuf| folder.join("hsm_secret").exists();
+        let mut inner = fs::read_dir(&self.network_dir)?.flatten().map(|entry| entry.path());
+        if let Some(inner) = inner.find(has_secret).filter(|_| !has_secret(&self.network_dir)) {
+            bail!("name the folder that holds the node's hsm_secret, such as {inner:?}");
+        }
         Ok(std::path::absolute(&self.network_dir)?.join(folder::NAME))
     }
 }
@@ -60,6 +65,10 @@ pub fn run() -> Result<()> {
 
 fn setup(folder: &Path, bundle: &Path, lightningd: Option<PathBuf>) -> Result<()> {
     let config = ClientConfig::load(bundle).context("cannot read the bundle that --dir names")?;
+    ensure!(
+        config.identity.member != wire::Member::Operator,
+        "{bundle:?} is the operator's bundle: name a node's with --dir"
+    );
     let stock = find_stock(lightningd)?;
     Daemon::Hsmd.tested_version(&stock)?;
     let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);

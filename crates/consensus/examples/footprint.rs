@@ -1,6 +1,6 @@
 //! The memory that a replica's image takes for each channel, as its channels get more and more updates.
 
-use std::{error::Error, sync::Arc};
+use std::error::Error;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelName, Side, SideSecrets, Step, Update};
@@ -53,7 +53,7 @@ fn history(seed: u64, random: &mut impl Rng) -> Vec<(Step, Option<Fact>)> {
 fn update(image: &mut Image, channel: ChannelName, history: &[(Step, Option<Fact>)]) -> std::io::Result<()> {
     let saved = image.channels.get(&channel).and_then(|record| record.saved.clone());
     let (step, fact) = &history[saved.as_ref().map_or(0, |state| state.seq as usize + 1)];
-    let update = Arc::new(as_received(&Update::after(channel, saved.as_deref(), step.clone()))?);
+    let update = as_received(&Update::after(channel, saved.as_deref(), step.clone()))?.into();
     image.apply(Change::Accept { update, stamp: Stamp::default() });
     image.apply(Change::Settle(channel));
     image.apply(Change::Facts { channel, facts: fact.iter().copied().collect() });

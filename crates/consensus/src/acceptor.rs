@@ -4,8 +4,8 @@ use std::{cmp::Ordering, sync::Arc};
 
 use channel::{ChannelName, ChannelState, Digest, Invalid, NodeId, Step, Update};
 use quorum::{
-    Answer, AttemptId, Change, Channel, Duties, Epoch, Fact, Position, Promises, Proposal, Refusal, Request,
-    Stamp, next_state,
+    Answer, AttemptId, Change, Channel, Duties, Epoch, Fact, NodeRequest, Position, Promises, Proposal,
+    Refusal, Request, Stamp, next_state,
 };
 use signer::{Attempt, Receipt};
 
@@ -15,10 +15,13 @@ use crate::job::{self, ReplyTo, Unchecked, Verdict, Work};
 /// False if the request names an epoch that is too far ahead for now.
 pub(super) fn may_raise_promise(core: &mut Core, node: NodeId, request: &Request) -> bool {
     let epoch = match request {
-        Request::Promise(epoch) | Request::Announce(epoch) | Request::Read { epoch, .. } => *epoch,
-        Request::PutValues { epoch, .. } | Request::ListValues { epoch, .. } => *epoch,
-        Request::Veto { epoch, .. } => *epoch,
-        Request::Update(proposal, _) => proposal.stamp.epoch,
+        Request::Node(NodeRequest::Promise(epoch))
+        | Request::Node(NodeRequest::Announce(epoch))
+        | Request::Node(NodeRequest::Read { epoch, .. }) => *epoch,
+        Request::Node(NodeRequest::PutValues { epoch, .. })
+        | Request::Node(NodeRequest::ListValues { epoch, .. }) => *epoch,
+        Request::Node(NodeRequest::Veto { epoch, .. }) => *epoch,
+        Request::Node(NodeRequest::Update(proposal, _)) => proposal.stamp.epoch,
         _ => return true,
     };
     core.epochs.entry(node).or_default().take(core.image.promises(node).promised, epoch, core.now)
@@ -85,14 +88,14 @@ pub(super) fn accept(core: &mut Core, reply: ReplyTo, proposal: Proposal, duties
         Attempt { channel: id, update: digest, context: Digest::of(&(proposal.stamp, reply.vector)) };
     // Both answers are locked until a majority has flushed, so they need not wait for this flush.
     if duties.check {
-        let unchecked = (!checked).then(|| left_to_check(&record, proposal.update));
+        let unchecked = (!checked).then(|| left_to_check(&record, Arc::clone(&proposal.update)));
         core.work_now(reply, Work::Check { attempt, state: state.clone(), unchecked });
     }
     if duties.sign {
         core.work_now(reply, Work::Sign(state));
     }
     if !proposal.is_trial {
-        core.answer(reply, Answer::Accepted(core.signer.share(&attempt)));
+        core.answer(reply, core.signer.share(&attempt).map(Answer::Accepted));
     }
 }
 
@@ -152,7 +155,7 @@ fn left_to_check(record: &Channel, mut update: Arc<Update>) -> Unchecked {
 fn raise_promise(core: &mut Core, node: NodeId, epoch: Epoch) -> bool {
     let held = core.promises(node);
     if epoch > held.promised {
-        late_tails::accept_those_still_promised(core, node);
+        late_tails::takeover::accept_those_still_promised(core, node);
         core.raise_promises(node, Promises { promised: epoch, ..held });
     }
     epoch >= held.promised

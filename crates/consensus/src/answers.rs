@@ -1,6 +1,6 @@
 //! Hands each peer's answer to the role that asked for it.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use quorum::{Answer, Change, Head, Meta, Setback};
 
@@ -11,6 +11,9 @@ use super::{
 impl Replica {
     pub(super) fn hear(&mut self, peer: u8, id: u64, head: &Head, answer: Answer) {
         let (core, vector) = (&mut self.core, &head.vector);
+        if !core.liveness.is_live(peer, core.now) {
+            self.timers.alert(core.now);
+        }
         core.liveness.heard(peer, core.now);
         match answer {
             Answer::Pong {
@@ -29,7 +32,9 @@ impl Replica {
                     let left = Duration::from_millis(proof_wait_ms.into());
                     self.proof_wait.hear_peer(core, left);
                 }
-                core.unheard_by[usize::from(peer)] = unheard;
+                let was_serving = core.liveness.is_serving(peer, core.now);
+                let took_updates = self.saving.takes_updates(core, peer);
+                let was_unheard = mem::replace(&mut core.unheard_by[usize::from(peer)], unheard);
                 self.exclusion.hear_pong(core, peer, serving);
                 core.epochs.entry(head.node.unwrap_or_default()).or_default().hear_peer(promised);
                 core.liveness.set_serving(peer, serving);
@@ -39,11 +44,16 @@ impl Replica {
                     core.full_replicas.insert(peer)
                 }
                 self.saving.hear_pong(peer, doubts_channels);
+                if (was_serving, took_updates, was_unheard)
+                    != (serving, self.saving.takes_updates(core, peer), unheard)
+                {
+                    self.timers.alert(core.now);
+                }
                 core.height.reported(peer, height, core.now);
                 if has_accepted_a_loss && core.image.meta.setback == Setback::None {
-                    core.commit(Change::Meta(Meta { setback: Setback::Marked, ..core.image.meta }));
+                    core.commit(Change::Meta(Meta { setback: Setback::Marked, ..core.image.meta }.into()));
                 }
-                if let Some(loss) = loss.filter(|_| self.unborn.is_none()) {
+                if let Some(loss) = loss.filter(|_| !core.recovery.is_unborn()) {
                     self.hear_loss(*loss);
                 }
             }
@@ -52,6 +62,14 @@ impl Replica {
             Answer::Lineage(theirs) => self.origins.hear(core, peer, &theirs),
             answer if shipping::awaits(core, peer, id) => shipping::hear(core, peer, id, answer),
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
+            Answer::Copies { .. } | Answer::Damaged(_) if self.lost_values.awaits(id) => {
+                self.lost_values.hear(core, peer, answer)
+            }
+            Answer::Damaged(values) => {
+                let covered = self.value_mender.shown_lacking(peer, id, &values);
+                self.lost_values.inquire(core, values);
+                self.hear(peer, id, head, Answer::Copies { copies: Vec::new(), values: Vec::new(), covered })
+            }
             Answer::Copies { values, covered, .. } if self.value_mender.awaits(peer, id) => {
                 self.mend_values(peer, values, covered)
             }

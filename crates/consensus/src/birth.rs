@@ -2,31 +2,30 @@
 
 use quorum::{
     Address, Answer, Birth, Body, Change, Condition, FOUNDER, Head, Incarnation, Lineage, Lives, MAJORITY,
-    Message, Meta, REPLICAS, Request, Trust, Vector,
+    Message, Meta, OperatorRequest, Request, Trust, Vector,
 };
 
-use super::{Replica, core::Core, kinship, trusted::Trusted};
+use super::{
+    Replica,
+    core::Core,
+    kinship,
+    recovery::{Recovery, Unborn},
+    trusted::Trusted,
+};
 use crate::job::ReplyTo;
 
-/// A replica whose store has no birth. It gives no vote, copies nothing and uses no channel's keys.
-pub(super) struct Unborn {
-    /// With the vector that each came under.
-    peers: [Option<(Lineage, Vector)>; REPLICAS],
+/// Gives the store a name, by which a founding tells it from any other that is empty.
+pub(super) fn name_store(core: &mut Core, condition: Condition) {
+    core.trusted = Trusted::default();
+    let mut meta = if condition == Condition::Blank { core.image.meta.lost() } else { core.image.meta };
+    if meta.rejoined == Vector::default() {
+        // Every life of the replica ranks above it.
+        meta.rejoined.0[usize::from(core.index)] = Incarnation { counter: 0, random: core.random() | 1 };
+        core.commit(Change::Meta(Meta { trusted: false, blank: true, ..meta }.into()));
+    }
 }
 
 impl Unborn {
-    /// Gives the store a name, by which a founding tells it from any other that is empty.
-    pub fn begin(core: &mut Core, condition: Condition) -> Self {
-        core.trusted = Trusted::default();
-        let mut meta = if condition == Condition::Blank { core.image.meta.lost() } else { core.image.meta };
-        if meta.rejoined == Vector::default() {
-            // Every life of the replica ranks above it.
-            meta.rejoined.0[usize::from(core.index)] = Incarnation { counter: 0, random: core.random() | 1 };
-            core.commit(Change::Meta(Meta { trusted: false, blank: true, ..meta }));
-        }
-        Self { peers: Default::default() }
-    }
-
     pub fn report(&self, core: &Core) -> Trust {
         let heard =
             |peer: u8| self.peers[usize::from(peer)].filter(|_| core.liveness.is_live(peer, core.now));
@@ -75,7 +74,7 @@ impl Replica {
         let asker =
             Head { node: head.node.filter(|_| matches!(from, Address::Client(_))), writer: None, ..head };
         let (reply, is_unborn) =
-            (self.core.reply_about(asker.node.unwrap_or_default(), from, id), self.unborn.is_some());
+            (self.core.reply_about(asker.node.unwrap_or_default(), from, id), self.core.recovery.is_unborn());
         match (body, from) {
             (
                 Body::Request(
@@ -83,7 +82,7 @@ impl Replica {
                     | Request::Echo
                     | Request::Status
                     | Request::Lineage
-                    | Request::Found(_)),
+                    | Request::Operator(OperatorRequest::Found(_))),
                 ),
                 _,
             ) => {
@@ -96,7 +95,7 @@ impl Replica {
                 }
                 self.serve(reply, &asker, request);
             }
-            (Body::Request(request @ Request::Decide(_)), _) if is_unborn => {
+            (Body::Request(request @ Request::Operator(OperatorRequest::Decide(_))), _) if is_unborn => {
                 self.serve(reply, &asker, request)
             }
             // Holding nothing is the oldest of old data, which such a look allows. So two replicas and an empty
@@ -136,7 +135,7 @@ impl Replica {
     }
 
     fn hear_lineage(&mut self, peer: u8, lineage: Lineage, vector: Vector) {
-        let Some(unborn) = &mut self.unborn else {
+        let Recovery::Unborn(_, unborn) = &mut self.core.recovery else {
             if kinship::is_kin(&self.core, &lineage) {
                 self.merge_vector(&vector);
             } else if lineage.birth == self.core.image.meta.birth {
@@ -160,7 +159,7 @@ impl Replica {
 
     fn is_named_in(&self, founders: &Vector) -> bool {
         let me = self.core.index;
-        self.unborn.is_some() && founders.of(me) == self.core.image.meta.rejoined.of(me)
+        self.core.recovery.is_unborn() && founders.of(me) == self.core.image.meta.rejoined.of(me)
     }
 
     /// A founding store has lost nothing.
@@ -169,8 +168,7 @@ impl Replica {
     }
 
     fn join(&mut self, meta: Meta) {
-        self.core.commit(Change::Meta(meta));
-        self.unborn = None;
+        self.core.commit(Change::Meta(meta.into()));
         take_up_birth(&mut self.core);
         self.doubt(meta.blank);
     }

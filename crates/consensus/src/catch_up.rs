@@ -4,7 +4,10 @@ mod frees;
 
 use std::{mem, time::Duration};
 
-use quorum::{Cursor, Listing, MAJORITY, REPLICAS, RecordId, Request, Time, doubled};
+use quorum::{
+    Cursor, IDLE_BEAT, Listing, MAJORITY, PeerRequest, REPLICAS, RecordId, Request, Time, doubled,
+    next_multiple,
+};
 
 use self::frees::Frees;
 use super::{
@@ -12,11 +15,11 @@ use super::{
     change_log::HELD_BACK,
     core::Core,
     fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher, Want},
+    timers::LIST_EVERY,
 };
 
 /// With this replica they are a majority, so between them they hold everything saved.
 const FOLLOWED: usize = MAJORITY - 1;
-const LIST_EVERY: Duration = Duration::from_millis(50);
 const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(4);
 /// While a socket has a backlog, the next read comes sooner than this.
@@ -33,6 +36,8 @@ struct Peer {
     asked: Option<(u64, Time)>,
     timeouts: u8,
     list_at: Time,
+    /// It may have had changes since it was last asked.
+    has_news: bool,
     /// What `current_as_of` becomes when the queue is empty.
     listed_as_of: Option<Time>,
     /// This replica holds everything that the peer held at this time.
@@ -49,6 +54,7 @@ pub(super) struct CatchUp {
     backlog_since: Option<Time>,
     /// False while a rejoin is getting on.
     follows_peers: bool,
+    pub next_listing: Option<Time>,
 }
 
 impl Default for CatchUp {
@@ -61,6 +67,7 @@ impl Default for CatchUp {
             frees: Frees::default(),
             backlog_since: None,
             follows_peers: true,
+            next_listing: None,
         }
     }
 }
@@ -97,6 +104,18 @@ impl CatchUp {
         }
     }
 
+    pub fn is_fetching(&self, core: &Core) -> bool {
+        self.urgent.has_work || self.listed.has_work || !core.lacking.is_empty()
+    }
+
+    pub fn list_soon(&mut self, replica: u8) {
+        let peer = &mut self.peers[usize::from(replica)];
+        peer.has_news = true;
+        if peer.asked.is_none() {
+            (peer.list_at, self.next_listing) = (Time::ZERO, Some(Time::ZERO));
+        }
+    }
+
     pub fn listed(&mut self, core: &mut Core, from: u8, id: u64, listing: Listing) {
         if self.frees.awaits(from, id) {
             return self.frees.listed(core, from, listing);
@@ -104,9 +123,10 @@ impl CatchUp {
         let peer = &mut self.peers[usize::from(from)];
         let Some((_, asked_at)) = peer.asked.take_if(|(asked, _)| *asked == id) else { return };
         (peer.cursor, peer.timeouts) = (listing.next, 0);
-        peer.list_at = if listing.complete { asked_at + LIST_EVERY } else { core.now };
+        let period = if peer.has_news || !listing.summaries.is_empty() { LIST_EVERY } else { IDLE_BEAT };
+        peer.list_at = if listing.complete { next_multiple(asked_at, period) } else { core.now };
         peer.listed_as_of = listing.complete.then(|| asked_at.saturating_sub(HELD_BACK));
-        self.listed.add_listing(from, listing.summaries);
+        self.listed.add_listing(core, from, listing.summaries);
         self.follow(core);
     }
 
@@ -170,17 +190,23 @@ impl CatchUp {
         let timeouts = |peer: u8| self.listed.timeouts(peer).max(self.peers[usize::from(peer)].timeouts);
         followed
             .sort_by_key(|peer| (!liveness.is_serving(*peer, now), timeouts(*peer).max(FORGIVEN_TIMEOUTS)));
+        self.next_listing = None;
         for replica in followed.into_iter().take(FOLLOWED).filter(|peer| self.listed.is_done(*peer)) {
             let peer = &mut self.peers[usize::from(replica)];
             peer.current_as_of = peer.listed_as_of.take().or(peer.current_as_of);
             let may_be_arriving = peer.asked.is_some() && core.liveness.is_sending(replica, now);
             if peer.list_at <= now && !may_be_arriving {
                 peer.timeouts = peer.timeouts.saturating_add(peer.asked.is_some().into());
+                // After a timeout, another peer may be the better one to follow.
+                if peer.asked.is_some() {
+                    self.next_listing = Some(now);
+                }
                 let id = core.next_id();
-                peer.asked = Some((id, now));
+                (peer.asked, peer.has_news) = (Some((id, now)), false);
                 peer.list_at = now + doubled(FIRST_TIMEOUT, peer.timeouts, LONGEST_TIMEOUT);
-                core.ask(replica, id, Request::Changes(peer.cursor));
+                core.ask(replica, id, Request::Peer(PeerRequest::Changes(peer.cursor)));
             }
+            self.next_listing = Some(peer.list_at.min(self.next_listing.unwrap_or(Time::MAX)));
         }
     }
 }

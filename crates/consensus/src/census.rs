@@ -32,23 +32,20 @@ impl Census {
     }
 
     pub fn replace(&mut self, before: &Channel, after: &Channel) {
-        self.count(before, u64::wrapping_sub);
-        if before.is_forked() {
-            self.forked.remove(&before.id);
+        let (old, new) = (Counts::of(before), Counts::of(after));
+        self.all.replace(&old, &new);
+        self.by_node.entry(after.id.node).or_default().replace(&old, &new);
+        let is_unexplained = |record: &Channel| !record.explains(record.proven);
+        for (listed, was, is) in [
+            (&mut self.forked, before.is_forked(), after.is_forked()),
+            (&mut self.unexplained, is_unexplained(before), is_unexplained(after)),
+        ] {
+            if is {
+                listed.insert(after.id);
+            } else if was {
+                listed.remove(&after.id);
+            }
         }
-        self.unexplained.remove(&before.id);
-        self.add(after);
-    }
-
-    fn add(&mut self, record: &Channel) {
-        self.count(record, u64::wrapping_add);
-        self.forked.extend(record.is_forked().then_some(record.id));
-        self.unexplained.extend((!record.explains(record.proven)).then_some(record.id));
-    }
-
-    fn count(&mut self, record: &Channel, change: fn(u64, u64) -> u64) {
-        self.all.count(record, change);
-        self.by_node.entry(record.id.node).or_default().count(record, change);
     }
 }
 
@@ -57,25 +54,41 @@ impl Counts {
         self.open + self.sealed + self.frozen + self.pruned
     }
 
-    fn count(&mut self, record: &Channel, change: fn(u64, u64) -> u64) {
-        self.updates_saved = change(self.updates_saved, record.saved_count());
-        self.outdated = change(self.outdated, record.is_outdated().into());
-        self.wholly_lost = change(self.wholly_lost, record.is_wholly_lost().into());
-        let kind = match record {
-            Channel { pruned: true, .. } => &mut self.pruned,
-            _ if record.frozen().is_some() => &mut self.frozen,
-            Channel { seal: Some(_), .. } => &mut self.sealed,
-            Channel { saved: None, tail: None, .. } => return,
-            _ => &mut self.open,
+    fn of(record: &Channel) -> Self {
+        let mut counts = Self {
+            updates_saved: record.saved_count(),
+            outdated: record.is_outdated().into(),
+            wholly_lost: record.is_wholly_lost().into(),
+            ..Self::default()
         };
-        *kind = change(*kind, 1);
+        match record {
+            Channel { pruned: true, .. } => counts.pruned = 1,
+            _ if record.frozen().is_some() => counts.frozen = 1,
+            Channel { seal: Some(_), .. } => counts.sealed = 1,
+            Channel { saved: None, tail: None, .. } => {}
+            _ => counts.open = 1,
+        }
+        counts
+    }
+
+    fn replace(&mut self, old: &Self, new: &Self) {
+        let sum = |of: fn(&Self) -> u64| of(self).wrapping_sub(of(old)).wrapping_add(of(new));
+        *self = Self {
+            open: sum(|it| it.open),
+            sealed: sum(|it| it.sealed),
+            frozen: sum(|it| it.frozen),
+            pruned: sum(|it| it.pruned),
+            updates_saved: sum(|it| it.updates_saved),
+            outdated: sum(|it| it.outdated),
+            wholly_lost: sum(|it| it.wholly_lost),
+        };
     }
 }
 
 impl<'a> FromIterator<&'a Channel> for Census {
     fn from_iter<I: IntoIterator<Item = &'a Channel>>(records: I) -> Self {
         let mut census = Self::default();
-        records.into_iter().for_each(|record| census.add(record));
+        records.into_iter().for_each(|record| census.replace(&Channel::empty(record.id), record));
         census
     }
 }

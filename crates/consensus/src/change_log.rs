@@ -3,7 +3,7 @@
 use std::{borrow::Cow, collections::VecDeque, time::Duration};
 
 use channel::ChannelName;
-use quorum::{RecordSummary, Summary, Time};
+use quorum::{RecordSummary, ReplicaSet, Summary, Time};
 use rustc_hash::FxHashSet;
 
 /// About 40 s of a busy node's changes. A peer further behind lists every channel once.
@@ -25,12 +25,22 @@ pub(super) struct ChangeLog {
     /// The entries that still hold a seal, each with its time and index.
     with_seal: VecDeque<(Time, u64, ChannelName)>,
     dropped: u64,
+    /// The peers whose last listing was empty, and which now ask seldom.
+    dozing: ReplicaSet,
+    /// When there will be something to list for them.
+    pub nudge_at: Option<Time>,
 }
 
 impl Default for ChangeLog {
     /// Growing would copy megabytes under the replica's lock, and on all five at the same update.
     fn default() -> Self {
-        Self { entries: VecDeque::with_capacity(KEPT), with_seal: VecDeque::new(), dropped: 0 }
+        Self {
+            entries: VecDeque::with_capacity(KEPT),
+            with_seal: VecDeque::new(),
+            dropped: 0,
+            dozing: ReplicaSet::default(),
+            nudge_at: None,
+        }
     }
 }
 
@@ -50,7 +60,23 @@ impl ChangeLog {
         {
             self.with_seal.push_back((now, self.end(), summary.id));
         }
+        if !self.dozing.is_empty() {
+            self.nudge_at.get_or_insert(now + HELD_BACK);
+        }
         self.entries.push_back((now, Entry::AsOfChange(summary)));
+    }
+
+    /// The peer has been told that nothing follows `index`.
+    pub fn note_dozing(&mut self, peer: u8, index: u64) {
+        self.dozing.insert(peer);
+        if let Some((at, _)) = self.entries.get((index - self.dropped) as usize) {
+            self.nudge_at.get_or_insert(*at + HELD_BACK);
+        }
+    }
+
+    /// The peers to nudge now, which is taken as done.
+    pub fn take_nudges(&mut self, now: Time) -> ReplicaSet {
+        self.nudge_at.take_if(|at| *at <= now).map(|_| std::mem::take(&mut self.dozing)).unwrap_or_default()
     }
 
     pub fn end(&self) -> u64 {

@@ -1,9 +1,9 @@
 //! Which nodes' writers reach this replica, and what it tells of each node.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, mem::discriminant, time::Duration};
 
 use channel::NodeId;
-use quorum::{NodeContact, NodeReport, Promises, Time};
+use quorum::{Address, NodeContact, NodeReport, OperatorName, Promises, Time, Trouble};
 use rustc_hash::FxHashMap;
 
 use super::Replica;
@@ -20,6 +20,7 @@ pub(super) struct Contacts {
     by_node: FxHashMap<NodeId, Contact>,
     /// As if all were one node.
     any: Contact,
+    operators: FxHashMap<Address, OperatorName>,
 }
 
 #[derive(Default)]
@@ -31,6 +32,8 @@ struct Contact {
     /// When the window began, and its count of saved updates then.
     window: Option<(Time, u64)>,
     updates_a_second: u64,
+    /// Each with when it was last told.
+    troubles: Vec<(Trouble, Time)>,
 }
 
 impl Contact {
@@ -58,6 +61,16 @@ impl Contact {
 }
 
 impl Contacts {
+    pub fn hear_of(&mut self, trouble: Trouble, node: NodeId, now: Time) {
+        let troubles = &mut self.by_node.entry(node).or_default().troubles;
+        troubles.retain(|(known, _)| discriminant(known) != discriminant(&trouble));
+        troubles.push((trouble, now));
+    }
+
+    pub fn operator(&self, at: Address) -> Option<OperatorName> {
+        self.operators.get(&at).copied()
+    }
+
     /// With no node, whether any reaches this replica.
     pub fn standing(&self, node: Option<NodeId>, now: Time) -> NodeContact {
         let contact = node.map_or(Some(&self.any), |node| self.by_node.get(&node));
@@ -66,6 +79,14 @@ impl Contacts {
 }
 
 impl Replica {
+    /// The name in the certificate of the operator on this connection, or `None` once that has ended.
+    pub fn name_operator(&mut self, at: Address, name: Option<OperatorName>) {
+        match name {
+            Some(name) => self.contacts.operators.insert(at, name),
+            None => self.contacts.operators.remove(&at),
+        };
+    }
+
     /// The name in the certificate of a node that has connected.
     pub fn name_node(&mut self, node: NodeId, name: String) {
         self.contacts.by_node.entry(node).or_default().name = Some(name);
@@ -97,6 +118,7 @@ impl Replica {
         let (never_heard, is_removed) = (Contact::default(), promises == Promises::REMOVED);
         let contact = self.contacts.by_node.get(&node).unwrap_or(&never_heard);
         let connected = contact.unbroken(now).map(|(first, _)| now.saturating_sub(first));
+        let lasting = contact.troubles.iter().filter(|(_, told)| now < *told + Trouble::LASTS);
         NodeReport {
             node,
             name: contact.name.clone(),
@@ -110,6 +132,7 @@ impl Replica {
             pruned: counts.pruned,
             updates_saved: counts.updates_saved,
             updates_a_second: connected.map_or(0, |_| contact.updates_a_second),
+            troubles: lasting.map(|(trouble, _)| *trouble).collect(),
         }
     }
 }

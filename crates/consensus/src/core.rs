@@ -5,30 +5,31 @@ use std::{sync::Arc, time::Duration};
 use channel::{ChannelName, ChannelState, Digest, NodeId};
 use quorum::{
     Address, Answer, Body, Change, Channel, Chunked, DiskStatus, Epoch, Head, Image, Liveness, MAJORITY,
-    Message, REPLICAS, RecordCopy, RecordSummary, ReplicaSet, Request, Summary, Time, Vector, replicas,
+    Message, PeerRequest, REPLICAS, RecordCopy, RecordSummary, ReplicaSet, Request, Summary, Time, Vector,
+    replicas,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
-use signer::{Signer, Vote};
+use signer::{Signer, Unflushed, Vote};
 
 use super::{
     advice::Adviser,
     census::Census,
     change_log::ChangeLog,
     displaced_tails,
+    doubted_tails::DoubtedTails,
     epochs::EpochAllowance,
-    fetcher::Want,
+    fetcher::want::Want,
     forks,
     hashes::Hashes,
     height::Height,
     late_tails::LateTails,
-    lone_tails::DoubtedTails,
-    missed::Missed,
-    rejoin_quorum::Lack,
+    missed::state::Missed,
+    recovery::Recovery,
     reserve::{self, NoRoom, Reserve, Room},
     shipping::Shipping,
-    suspicions::Suspicions,
+    suspicions::state::Suspicions,
     trusted::Trusted,
     turn::Turn,
     unsettled::Unsettled,
@@ -64,14 +65,7 @@ pub(super) struct Core {
     pub full_replicas: ReplicaSet,
     /// Whom each replica does not hear, by its last pong.
     pub unheard_by: [ReplicaSet; REPLICAS],
-    /// The operator's word for a lost store. It is not stored, so no copy of the disk can bring it back.
-    pub is_replaced: bool,
-    /// Never stored either, so the store is whole again once its witness is found.
-    pub is_unwitnessed: bool,
-    /// False while a lost store waits to take its own incarnation. The one in its vector is then another store's.
-    pub has_life: bool,
-    /// What this replica's rejoin waits for, if that is more than answers.
-    pub lack: Option<Lack>,
+    pub recovery: Recovery,
     pub suspicions: Suspicions,
     pub census: Census,
     pub adviser: Adviser,
@@ -126,10 +120,7 @@ impl Core {
             backlog_until: Time::ZERO,
             full_replicas: ReplicaSet::default(),
             unheard_by: Default::default(),
-            is_replaced: false,
-            is_unwitnessed: false,
-            has_life: true,
-            lack: None,
+            recovery: Recovery::Done,
             suspicions: Suspicions::default(),
             missed: Missed::default(),
             reserve: Reserve::default(),
@@ -161,13 +152,13 @@ impl Core {
     }
 
     pub fn is_lost(&self) -> bool {
-        self.image.meta.blank || self.is_unwitnessed
+        self.image.meta.blank || self.recovery.is_unwitnessed()
     }
 
     /// For messages by which peers would take this store for the one that lives in its replica's incarnation.
     pub fn vector_with_own_life(&self) -> Vector {
         let mut vector = self.vector();
-        if !self.has_life {
+        if !self.recovery.has_life() {
             vector.0[usize::from(self.index)] = Default::default();
         }
         vector
@@ -237,6 +228,20 @@ impl Core {
         place.map_or_else(|| Summary::reaching(id, 0), |place| self.summaries[place].clone())
     }
 
+    pub fn read_records_ahead(&self, ids: impl Iterator<Item = ChannelName>) {
+        quorum::read_ahead(
+            self.read_summaries_ahead(ids).into_iter().map(|place| self.image.channels.at(place)),
+        );
+    }
+
+    /// Returns the places of the channels that it knows.
+    pub fn read_summaries_ahead(&self, ids: impl Iterator<Item = ChannelName>) -> Vec<usize> {
+        let places = Vec::from_iter(ids.filter_map(|id| self.image.channels.place(id)));
+        let summaries = places.iter().map(|place| &self.summaries[*place]);
+        quorum::touch(summaries.map(|it| it.update_count() ^ it.id.folded() ^ u64::from(it.is_sealed())));
+        places
+    }
+
     /// In the order of their ids.
     pub fn summaries_from(&self, first: ChannelName) -> impl Iterator<Item = &Summary> {
         self.image.channels.places_from(first).map(|place| &self.summaries[place])
@@ -266,7 +271,7 @@ impl Core {
         let (write, before) = self.image.apply_with(change, state);
         if let (Some(before), Some(after)) = (before, &write.channel) {
             self.census.replace(&before, after);
-            self.unsettled.note(after);
+            self.unsettled.replace(&before, after);
             let promised =
                 || self.trusted.channel(after.id).then(|| self.image.promises(after.id.node).promised);
             self.late_tails.note(&write.change, &before, after, promised);
@@ -292,21 +297,25 @@ impl Core {
 
     /// Until then a disk shows its last update as a mere tail, which another history could outrank unnoticed.
     pub fn flush_old_receipts(&mut self) {
-        if self.unflushed_receipt.is_some_and(|since| self.now >= since + RECEIPT_WAITS) {
+        if self.receipts_due().is_some_and(|due| self.now >= due) {
             self.flush_receipts();
         }
     }
 
+    pub fn receipts_due(&self) -> Option<Time> {
+        self.unflushed_receipt.map(|since| since + RECEIPT_WAITS)
+    }
+
     pub fn flush_receipts(&mut self) {
         if self.unflushed_receipt.is_some() && !self.disk.is_full && !self.disk.is_hung {
-            self.commit(Change::Meta(self.image.meta));
+            self.commit(Change::Meta(self.image.meta.into()));
         }
     }
 
     pub fn prune(&mut self, id: ChannelName, story: Option<&quorum::Story>) {
         if !self.record(id).pruned {
             self.shipping.forget(id);
-            let story = story.map(quorum::PackedStory::of).unwrap_or_default();
+            let story = quorum::PackedStory::of(self.record(id).origin(), story);
             let record = Arc::new(Channel { story, ..Channel::tombstone(id) });
             self.commit(Change::Merge { record, history: Vec::new() });
         }
@@ -366,8 +375,8 @@ impl Core {
     }
 
     /// Answers once everything written so far is flushed.
-    pub fn answer(&mut self, reply: ReplyTo, answer: Answer) {
-        let (to, message) = reply.with(answer);
+    pub fn answer(&mut self, reply: ReplyTo, answer: impl Into<Unflushed<Answer>>) {
+        let (to, message) = reply.with(answer.into().after_flush());
         self.effects.after_flush.push(Action::Send(to, message));
     }
 
@@ -403,7 +412,9 @@ impl Core {
             if matches!(request, Request::Ping) { self.vector_with_own_life() } else { self.vector() };
         // The answers to a look tell of the newest writer of the channel's node, by which an order to close is judged.
         let node = match &request {
-            Request::Look { have, .. } | Request::Seal { have, .. } => have.summary.id.node,
+            Request::Look { have, .. } | Request::Peer(PeerRequest::Seal { have, .. }) => {
+                have.summary.id.node
+            }
             _ => self.node_in_pings,
         };
         let head = Head {

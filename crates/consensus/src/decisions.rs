@@ -11,11 +11,12 @@ impl Replica {
     pub(super) fn decide(&mut self, reply: ReplyTo, decision: Decision) {
         let core = &mut self.core;
         match decision {
-            Decision::Replace { run } => core.is_replaced |= run == core.run && core.is_lost(),
+            Decision::Replace { run } if run == core.run && core.is_lost() => core.recovery.replace(),
+            Decision::Attest { run } if run == core.run => core.recovery.attest(),
+            Decision::Replace { .. } | Decision::Attest { .. } => {}
             Decision::Drain { generation } => self.moves.drain(generation),
-            Decision::Attest { run } => core.is_unwitnessed &= run != core.run,
             Decision::Exclude(absent) => self.exclusion.order(absent, core.now),
-            Decision::RemoveNode(node) if node == NodeId::FIRST || self.unborn.is_some() => {}
+            Decision::RemoveNode(node) if node == NodeId::FIRST || core.recovery.is_unborn() => {}
             Decision::RemoveNode(node) => core.raise_promises(node, Promises::REMOVED),
         }
         let status = Box::new(self.status(self.core.now));

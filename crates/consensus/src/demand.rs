@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use channel::{NodeId, Update};
-use quorum::{Load, Time};
+use quorum::{Load, Time, next_multiple};
 
 /// What a busy core takes to check or sign a commitment, and each of its HTLCs.
 const WORK_PER_COMMITMENT: Duration = Duration::from_micros(150);
@@ -31,7 +31,7 @@ impl Demand {
 
     pub fn tick(&mut self, now: Time) {
         let window = now.saturating_sub(self.window_began);
-        if window >= WINDOW {
+        if now >= next_multiple(self.window_began + WINDOW / 2, WINDOW) {
             let measured = (std::mem::take(&mut self.work) * 1000).div_duration_f32(window) as u32;
             self.load.needed_milliworkers = self.load.needed_milliworkers.midpoint(measured);
             let turns = (std::mem::take(&mut self.turns) as f32 / window.as_secs_f32()) as u32;

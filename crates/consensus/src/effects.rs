@@ -5,7 +5,7 @@ use std::sync::Arc;
 use channel::{ChannelName, Htlc, PastHtlc};
 use quorum::{Address, Channel, Message, Write};
 
-use crate::Job;
+use crate::{Job, job::ReplyTo};
 
 #[derive(Default)]
 pub struct Effects {
@@ -25,6 +25,10 @@ pub enum Action {
     Run(Job),
     Notify(Notice),
 }
+
+/// Who awaits an answer from the chain watcher.
+#[derive(Clone, Debug)]
+pub struct Asker(pub(crate) Box<ReplyTo>);
 
 /// For the chain watcher.
 #[derive(Clone, Debug)]
@@ -62,4 +66,6 @@ pub enum Notice {
     ProofWaitOver,
     /// Comes once in a run for each.
     AddedNode(channel::NodeId),
+    /// An operator wants a page of the pending claims, from this channel on. It may go unanswered.
+    ClaimsAsked(Asker, ChannelName),
 }

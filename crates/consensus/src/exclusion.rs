@@ -7,18 +7,17 @@
 use std::{mem, time::Duration};
 
 use quorum::{
-    Change, Incarnation, MAJORITY, Meta, QUIET, REPLICAS, RecordId, ReplicaSet, Scope, Time, Vector, replicas,
+    Change, IDLE_BEAT, Incarnation, MAJORITY, Meta, QUIET, REPLICAS, RecordId, ReplicaSet, Scope, Time,
+    Vector, replicas,
 };
 
-use super::{core::Core, merge::Merge};
+use super::{core::Core, merge::Merge, timers::UNHEARD_AFTER};
 
 /// How long a replica may be absent before it is excluded, unless the cluster file says otherwise. Pauses, partitions
 /// and upgrades are shorter, and their replica returns able to vote. Repairs are longer, and end in a rejoin anyway.
 pub const EXCLUDE_AFTER: Duration = Duration::from_secs(600);
 /// The command repeats itself until the exclusion holds. One that was given up must not strike at a later absence.
 const ORDER_KEEPS: Duration = Duration::from_secs(1);
-/// How long a peer must have been silent for this replica to let others retire it.
-const UNHEARD_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct Exclusion {
     pub delay: Duration,
@@ -26,6 +25,8 @@ pub(super) struct Exclusion {
     absences: [Absence; REPLICAS],
     ordered_until: [Time; REPLICAS],
     sweep: Option<Sweep>,
+    /// When the longest absence will have lasted for `delay`.
+    pub next_retirement: Option<Time>,
 }
 
 #[derive(Default)]
@@ -45,7 +46,14 @@ struct Sweep {
 impl Exclusion {
     pub fn new(now: Time) -> Self {
         let (absences, ordered_until) = Default::default();
-        Self { delay: EXCLUDE_AFTER, ticked_at: now, absences, ordered_until, sweep: None }
+        Self {
+            delay: EXCLUDE_AFTER,
+            ticked_at: now,
+            absences,
+            ordered_until,
+            sweep: None,
+            next_retirement: None,
+        }
     }
 
     /// The operator's word stands in for the delay.
@@ -69,13 +77,21 @@ impl Exclusion {
         }
     }
 
+    /// A delay of a few pings needs frequent ones, or a healthy peer would seem absent between them.
+    pub fn is_idle(&self, core: &Core) -> bool {
+        self.delay >= UNHEARD_AFTER
+            && self.ordered_until.iter().all(|until| *until <= core.now)
+            && excludable(core, &core.image.meta.vector).is_empty()
+    }
+
     pub fn page(&mut self) -> Option<&mut Merge> {
         self.sweep.as_mut().map(|sweep| &mut sweep.page)
     }
 
     pub fn tick(&mut self, core: &mut Core) {
         // A longer gap is a pause of this process.
-        let elapsed = core.now.saturating_sub(mem::replace(&mut self.ticked_at, core.now)).min(QUIET);
+        let elapsed = core.now.saturating_sub(mem::replace(&mut self.ticked_at, core.now)).min(IDLE_BEAT);
+        self.next_retirement = None;
         for ((peer, absence), life) in replicas().zip(&mut self.absences).zip(core.vector().0) {
             if absence.life != life || !core.liveness.is_quiet(peer, core.now) {
                 *absence = Absence { life, length: Duration::ZERO };
@@ -89,9 +105,13 @@ impl Exclusion {
             self.sweep = None;
             return;
         }
-        self.absences.iter_mut().for_each(|absence| absence.length += elapsed);
+        for (peer, absence) in replicas().zip(&mut self.absences) {
+            absence.length = (absence.length + elapsed).min(core.liveness.silence(peer, core.now));
+        }
         for absent in unheard.iter() {
             let absence = self.absences[usize::from(absent)].length;
+            let due = self.delay.checked_sub(absence).map(|left| core.now.saturating_add(left));
+            self.next_retirement = self.next_retirement.into_iter().chain(due).min();
             let is_ordered = core.now < self.ordered_until[usize::from(absent)]
                 && !core.image.meta.excluded.contains(absent);
             // One that others hear would only rejoin through them, again and again.
@@ -124,7 +144,7 @@ impl Exclusion {
             |page: &Merge| 1 + page.pages().filter(|(_, page)| !page.doubted).count() >= MAJORITY;
         if sweep.page.sweep(core, has_majority) {
             let excluded = absent.iter().chain(core.image.meta.excluded.iter()).collect();
-            core.commit(Change::Meta(Meta { excluded, ..core.image.meta }));
+            core.commit(Change::Meta(Meta { excluded, ..core.image.meta }.into()));
             self.sweep = None;
         }
     }
@@ -135,7 +155,7 @@ pub(super) fn readmit(core: &mut Core, peer: u8) {
     let mut meta = core.image.meta;
     if meta.excluded.contains(peer) {
         meta.excluded.remove(peer);
-        core.commit(Change::Meta(meta));
+        core.commit(Change::Meta(meta.into()));
     }
 }
 
@@ -143,7 +163,7 @@ pub(super) fn retire(core: &mut Core, absent: u8) {
     let mut meta = core.image.meta;
     meta.vector.0[usize::from(absent)] = meta.vector.of(absent).retired();
     if meta != core.image.meta {
-        core.commit(Change::Meta(meta));
+        core.commit(Change::Meta(meta.into()));
     }
 }
 

@@ -3,7 +3,7 @@
 //! So does a doubted replica. Its record may be old, but whatever passes a check against it is true. It does
 //! not count among the three that save a fact: peers that exclude it would not know of that majority.
 
-use std::{collections::BTreeMap, mem};
+use std::mem;
 
 use channel::{ChannelName, Invalid, Secret};
 use quorum::{Answer, Cadence, Change, Channel, Fact, FactSet, MAX_FACTS, Refusal, Standing};
@@ -91,11 +91,11 @@ impl Incoming {
 
     pub fn write(&mut self, core: &mut Core) {
         // Keeping facts copies those already kept, so a channel's sets are kept together.
-        let mut good: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for offered in self.checked.drain(..) {
-            let channel = offered.channel;
-            good.entry(channel).or_default().extend(conclude(core, offered));
-        }
+        let mut good = Vec::from_iter(self.checked.drain(..).map(|it| (it.channel, conclude(core, it))));
+        good.sort_by_key(|(channel, _)| *channel);
+        good.dedup_by(|(channel, facts), (first, all)| {
+            (channel == first).then(|| all.append(facts)).is_some()
+        });
         good.into_iter().for_each(|(channel, facts)| keep(core, channel, facts));
     }
 
@@ -103,6 +103,10 @@ impl Incoming {
         if let Some(first) = self.unchecked.first() {
             core.work_now(first.reply, Work::CheckFacts(mem::take(&mut self.unchecked)));
         }
+    }
+
+    pub fn are_waiting(&self) -> bool {
+        !self.checked.is_empty()
     }
 }
 

@@ -1,15 +1,17 @@
 //! Copying the records that peers have listed, in batches, each from one peer at a time.
 
-mod stalls;
+pub(super) mod stalls;
+pub(super) mod want;
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use channel::ChannelName;
-use quorum::{Have, REPLICAS, RecordCopy, RecordId, RecordSummary, Request, Summary, Time, Value, doubled};
+use quorum::{
+    Have, PeerRequest, REPLICAS, RecordCopy, RecordId, RecordSummary, Request, Summary, Time, Value, doubled,
+};
 use rustc_hash::FxHashSet;
 
 use self::stalls::Stalls;
-pub(super) use self::stalls::take_state_with_gap;
+pub(super) use self::want::Want;
 use super::{
     Replica,
     core::Core,
@@ -29,25 +31,6 @@ pub(super) const FORGIVEN_TIMEOUTS: u8 = 1;
 
 /// How many batches that timed out may still be answered. Their timeouts double, so this covers a long wait.
 const LATE_BATCHES: usize = 4;
-
-/// A record to copy, unless this replica has caught up with it by then.
-pub(super) struct Want {
-    pub summary: RecordSummary,
-    /// The history before this row has been copied already.
-    pub history_from: (u64, u64),
-}
-
-impl Want {
-    pub fn reaching(id: ChannelName, saved_count: u64) -> Self {
-        RecordSummary::Channel(Summary::reaching(id, saved_count)).into()
-    }
-}
-
-impl From<RecordSummary> for Want {
-    fn from(summary: RecordSummary) -> Self {
-        Self { summary, history_from: (0, 0) }
-    }
-}
 
 /// The answer to a fetch.
 pub(super) struct Fetched {
@@ -171,11 +154,16 @@ pub(super) struct Fetcher {
     is_urgent: bool,
     /// The count of releases when the wants that were held back were last looked at.
     releases: u64,
+    /// Whether another `pump` may find something to do.
+    pub has_work: bool,
 }
 
 impl Replica {
     /// Bytes have come from a peer that complete no answer yet.
     pub fn hear_part_of_answer(&mut self, now: Time, peer: u8) {
+        if !self.core.liveness.is_live(peer, now) {
+            self.timers.alert(now);
+        }
         self.core.liveness.heard_part(peer, now);
     }
 }
@@ -187,10 +175,16 @@ impl Fetcher {
     }
 
     pub fn add(&mut self, peer: u8, wants: impl IntoIterator<Item = Want>) {
+        self.has_work = true;
         self.sources[usize::from(peer)].queue.extend(wants);
     }
 
-    pub fn add_listing(&mut self, peer: u8, summaries: Vec<RecordSummary>) {
+    pub fn add_listing(&mut self, core: &Core, peer: u8, summaries: Vec<RecordSummary>) {
+        core.read_summaries_ahead(summaries.iter().filter_map(|summary| match summary.id() {
+            RecordId::Channel(id) => Some(id),
+            RecordId::Value(_) => None,
+        }));
+        self.has_work = true;
         match &mut self.sources[usize::from(peer)].listed {
             listed if listed.is_empty() => *listed = summaries.into(),
             listed => listed.extend(summaries),
@@ -289,10 +283,17 @@ impl Fetcher {
             }
         }
         shipping::pump(core);
+        self.has_work = core.peers().any(|peer| {
+            let Source { flight, arrived, .. } = &self.sources[usize::from(peer)];
+            flight.is_some()
+                || !arrived.is_empty()
+                || (self.queued(peer) > 0 && core.liveness.is_live(peer, core.now))
+        });
     }
 
     pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, fetched: Fetched) {
         let Fetched { copies, values, covered } = fetched;
+        self.has_work = true;
         let first_timeout = self.first_timeout();
         let source = &mut self.sources[usize::from(peer)];
         let flight = source.flight.as_mut().filter(|flight| flight.id == id && flight.covered.is_none());
@@ -312,6 +313,11 @@ impl Fetcher {
         // Its history has a gap there, so the others go first while it mends.
         if copies.iter().any(|copy| copy.more_from.is_some() && copy.history.is_empty()) {
             source.timeouts = source.timeouts.max(1);
+            source.rests_until = core.now + first_timeout;
+        }
+        // The first value is damaged there, and may stay so. So other peers are followed too.
+        if covered == 0 {
+            source.timeouts = source.timeouts.max(FORGIVEN_TIMEOUTS + 1);
             source.rests_until = core.now + first_timeout;
         }
         source.arrived.extend(copies.into_iter().map(|copy| Arrival::Channel { copy, is_late }));
@@ -396,5 +402,5 @@ fn request_for(core: &Core, wants: &[Want]) -> Request {
             RecordSummary::Value(wanted) => values.push(wanted.id),
         }
     }
-    if values.is_empty() { Request::Fetch(haves) } else { Request::FetchValues(values) }
+    if values.is_empty() { Request::Peer(PeerRequest::Fetch(haves)) } else { Request::FetchValues(values) }
 }

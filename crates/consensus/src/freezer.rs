@@ -4,8 +4,8 @@ use std::{cmp::Reverse, collections::BinaryHeap, mem, sync::Arc, time::Duration}
 
 use channel::{ChannelName, Invalid};
 use quorum::{
-    Answer, Ballot, Change, Channel, Choice, Chosen, Intent, Proven, Refusal, ReplicaSet, Request, Seal,
-    Time, doubled, replicas, turn,
+    Answer, Ballot, Change, Channel, Choice, Chosen, Intent, PeerRequest, Proven, Refusal, ReplicaSet,
+    Request, Seal, Time, doubled, replicas, turn,
 };
 use rustc_hash::FxHashMap;
 use signer::Certificate;
@@ -288,6 +288,10 @@ impl Freezer {
             self.deadlines.extend(task.due.map(|due| Reverse((due, id))));
         }
     }
+
+    pub fn is_idle(&self) -> bool {
+        self.tasks.is_empty() && self.undated.is_empty()
+    }
 }
 
 impl Task {
@@ -346,6 +350,8 @@ impl Task {
         self.orders.retain(|order| order.intent(core, state).map(|intent| asked.push(intent)).is_some());
         self.undated = asked.iter().copied().filter(|intent| !intent.is_dated()).reduce(Intent::merged);
         let intent = asked.into_iter().reduce(Intent::merged)?;
+        // A later order must not take the place of the one that forced the close.
+        let intent = view.origin().forced.map_or(intent, |first| intent.because(first));
         let promised = seal.map(|seal| seal.ballot).unwrap_or_default();
         let ballot = if view.frozen().is_some() {
             if self.orders.is_empty() && seal.is_some_and(|seal| seal.intent == intent) {
@@ -403,9 +409,9 @@ fn spread(core: &mut Core, channel: ChannelName, seal: Seal) {
         return forks::keep_explained(core, channel, Proven::FORKED);
     }
     for peer in core.peers() {
-        core.ask(peer, 0, Request::Certify { channel, certificate: certificate.clone() });
+        core.ask(peer, 0, Request::Peer(PeerRequest::Certify { channel, certificate: certificate.clone() }));
     }
     if reserve::book(core, &certified, Room::OfChannel) {
-        core.commit(Change::Seal { channel, seal });
+        core.commit(Change::Seal { channel, seal: seal.into() });
     }
 }

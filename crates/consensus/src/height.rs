@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use quorum::{ChainStatus, MAJORITY, REPLICAS, Time};
 
-/// Ten pings.
-const REPORT_KEEPS: Duration = Duration::from_millis(500);
+use super::timers::HEIGHT_KEEPS;
+
 /// Every height is doubted for a moment after a reorg or a burst of blocks.
 const PASSING_DOUBT: Duration = Duration::from_secs(1);
 
@@ -43,7 +43,7 @@ impl Height {
 
     /// `None` unless a majority has just reported. A replica that was away may be any number of blocks behind.
     fn highest(&self, now: Time) -> Option<u32> {
-        let recent = self.reports.iter().flatten().filter(|(_, at)| now < *at + REPORT_KEEPS);
+        let recent = self.reports.iter().flatten().filter(|(_, at)| now < *at + HEIGHT_KEEPS);
         let heights = recent.map(|(height, _)| *height);
         (heights.clone().count() >= MAJORITY).then(|| heights.fold(self.own, u32::max))
     }

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use channel::ChannelName;
-use quorum::{Answer, Have, Request, Summary};
+use quorum::{Answer, Have, PeerRequest, Request, Summary};
 
 use super::core::Core;
 use crate::{
@@ -22,8 +22,9 @@ pub(super) fn needs_no_disk(request: &Request) -> bool {
         request,
         Request::Ping
             | Request::Status
-            | Request::Stance
-            | Request::Gossip(_)
+            | Request::Peer(PeerRequest::Stance)
+            | Request::Peer(PeerRequest::Nudge)
+            | Request::Peer(PeerRequest::Gossip(_))
             | Request::Look { trusted_only: false, .. }
     )
 }

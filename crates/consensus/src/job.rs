@@ -16,7 +16,7 @@ use quorum::{
 };
 use signer::{Attempt, Signer};
 
-use crate::RowCount;
+use crate::mender::counts::RowCount;
 use crate::offered::Offered;
 
 /// Keeps an answer to a fetch near a megabyte, so that it does not block its stream for long.
@@ -322,7 +322,8 @@ impl Job {
             }
             Work::Values(names) => {
                 return (
-                    crate::values::read(history, self.reply, &names).map(|answer| self.reply.with(answer)),
+                    crate::values::reading::read(history, self.reply, &names)
+                        .map(|answer| self.reply.with(answer)),
                     None,
                 );
             }

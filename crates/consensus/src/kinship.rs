@@ -4,13 +4,9 @@
 //! so stores of one cluster know some of the same ones, and stores of two know none. Each store keeps its *origin*,
 //! the lives that it knew when it was upgraded, so that an old backup is recognised after every life has changed.
 
-use std::time::Duration;
+use quorum::{Birth, Change, Lineage, Lives, Meta, REPLICAS, Request, Time, Vector, next_multiple};
 
-use quorum::{Birth, Change, Lineage, Lives, Meta, REPLICAS, Request, Time, Vector};
-
-use super::core::Core;
-
-const COMPARE_EVERY: Duration = Duration::from_secs(1);
+use super::{core::Core, timers::COMPARE_ORIGINS_EVERY};
 
 /// Stores that were upgraded with a round of reboots between them have origins that share no life. The odd ones take
 /// the others', while current lives still show them to be kin.
@@ -23,7 +19,7 @@ pub(super) struct Origins {
 impl Origins {
     pub fn tick(&mut self, core: &mut Core) {
         if !core.image.meta.origin.is_empty() && core.trusted.everything() && core.now >= self.ask_at {
-            self.ask_at = core.now + COMPARE_EVERY;
+            self.ask_at = next_multiple(core.now, COMPARE_ORIGINS_EVERY);
             core.peers().for_each(|peer| core.ask(peer, 0, Request::Lineage));
         }
     }
@@ -36,8 +32,12 @@ impl Origins {
         let commonest = self.known.into_iter().max_by_key(|origin| (kin_of(*origin), *origin));
         let knows_all = self.known.iter().all(|origin| !origin.is_empty());
         if let Some(origin) = commonest.filter(|origin| knows_all && origin.shared_with(mine) == 0) {
-            core.commit(Change::Meta(Meta { origin, ..core.image.meta }));
+            core.commit(Change::Meta(Meta { origin, ..core.image.meta }.into()));
         }
+    }
+
+    pub fn deadline(&self, core: &Core) -> Option<Time> {
+        (!core.image.meta.origin.is_empty()).then_some(self.ask_at)
     }
 }
 
@@ -49,7 +49,7 @@ pub(super) fn keep_origin(core: &mut Core) {
         if meta.trusted {
             meta.rejoined.0[usize::from(me)] = meta.vector.of(me);
         }
-        core.commit(Change::Meta(Meta { origin, ..meta }));
+        core.commit(Change::Meta(Meta { origin, ..meta }.into()));
     }
 }
 

@@ -13,9 +13,11 @@ mod change_log;
 mod contacts;
 mod core;
 mod covers;
+mod deadline;
 mod decisions;
 mod demand;
 mod displaced_tails;
+mod doubted_tails;
 mod effects;
 mod epochs;
 mod event_log;
@@ -31,6 +33,7 @@ mod job;
 mod kinship;
 mod late_tails;
 mod lone_tails;
+mod lost_values;
 mod mender;
 mod merge;
 mod missed;
@@ -40,6 +43,7 @@ mod on_chain;
 mod orders;
 mod pages;
 mod proof_wait;
+mod recovery;
 mod rejoin;
 mod rejoin_quorum;
 mod requests;
@@ -52,6 +56,7 @@ mod source;
 mod status;
 mod surroundings;
 mod suspicions;
+mod timers;
 mod tripwire;
 mod trust_log;
 mod trusted;
@@ -67,34 +72,35 @@ use std::{mem, sync::Arc};
 
 use channel::ChannelName;
 use quorum::{
-    Address, Body, ChainStatus, Change, Condition, Event, Image, Intent, Message, Meta, ReplicaSet, Request,
-    SettingsReport, Time, Vector, marks_for_setback, replicas,
+    Address, Body, ChainStatus, Change, Condition, Event, Image, Intent, Message, Meta, NodeRequest,
+    PeerRequest, ReplicaSet, Request, SettingsReport, Time, Vector, marks_for_setback, replicas,
 };
 use signer::Signer;
 
-pub(crate) use self::mender::RowCount;
 use self::{
-    birth::Unborn,
     catch_up::CatchUp,
     core::Core,
     event_log::EventLog,
     exclusion::Exclusion,
     freezer::Freezer,
+    lost_values::LostValues,
     mender::Mender,
     pages::Pages,
     proof_wait::ProofWait,
+    recovery::Recovery,
     rejoin::{Herald, Rejoin},
     rounds::{Phase, Purpose, Rounds},
     twins::Twins,
     value_mender::ValueMender,
 };
 pub use self::{
-    effects::{Action, Effects, Notice},
+    effects::{Action, Asker, Effects, Notice},
     exclusion::EXCLUDE_AFTER,
     job::{Job, Outcome},
-    moves::{Fitness, REVIEW_MOVES_EVERY},
+    moves::Fitness,
     pages::SCAN_CHANNELS,
     shipping::LeastShipped,
+    timers::{REVIEW_MOVES_EVERY, TICK},
     trust_log::TrustState,
     turn::TURN_WORK,
 };
@@ -107,9 +113,11 @@ pub struct Replica {
     freezer: Freezer,
     mender: Mender,
     value_mender: ValueMender,
+    lost_values: LostValues,
     undelivered: hung::Undelivered,
     catch_up: CatchUp,
     pages: Pages,
+    /// The pages under way while [`Recovery`] says that the store rejoins.
     rejoin: Option<Rejoin>,
     herald: Herald,
     origins: kinship::Origins,
@@ -120,7 +128,6 @@ pub struct Replica {
     trust_log: trust_log::TrustLog,
     /// The peers of this birth that are of another cluster all the same.
     strangers: ReplicaSet,
-    unborn: Option<Unborn>,
     facts: facts::Incoming,
     demand: demand::Demand,
     saving: saving::Saving,
@@ -130,6 +137,7 @@ pub struct Replica {
     settings: SettingsReport,
     pulses: vitals::Pulses,
     contacts: contacts::Contacts,
+    timers: deadline::Timers,
 }
 
 impl Replica {
@@ -149,13 +157,14 @@ impl Replica {
             image.channels.unordered().filter(|record| record.seal.is_some()).cloned().collect();
         let mut core = Core::new(index, signer, image, random_seed, now);
         marks_for_setback(&core.image).into_iter().for_each(|mark| core.commit(mark));
-        core.is_unwitnessed = condition == Condition::Unwitnessed;
+        core.recovery = Recovery::at_start(core.image.meta.birth.is_some(), proven, condition);
         let mut replica = Self {
             rounds: Rounds::default(),
             freezer: Freezer::default(),
             catch_up: CatchUp::default(),
             mender: Mender::default(),
             value_mender: ValueMender::default(),
+            lost_values: LostValues::default(),
             undelivered: hung::Undelivered::default(),
             pages: Pages::default(),
             rejoin: None,
@@ -167,7 +176,6 @@ impl Replica {
             moves: moves::Moves::new(now),
             trust_log: trust_log::TrustLog::default(),
             strangers: ReplicaSet::default(),
-            unborn: None,
             facts: facts::Incoming::default(),
             demand: demand::Demand::default(),
             saving: saving::Saving::default(),
@@ -177,6 +185,7 @@ impl Replica {
             settings: SettingsReport::default(),
             pulses: vitals::Pulses::default(),
             contacts: contacts::Contacts::default(),
+            timers: deadline::Timers::default(),
             core,
         };
         tripwire::tell_watcher(&mut replica.core);
@@ -188,7 +197,7 @@ impl Replica {
                 replica.doubt(condition == Condition::Blank);
             }
         } else {
-            replica.unborn = Some(Unborn::begin(&mut replica.core, condition));
+            birth::name_store(&mut replica.core, condition);
         }
         replica.core.seal_changes.extend(closing.into_iter().map(|record| (record.id, false)));
         replica.tick(now);
@@ -235,27 +244,42 @@ impl Replica {
     pub fn receive_all(&mut self, now: Time, from: Address, messages: &mut Vec<Message>) {
         if messages.len() > 1 {
             let named = messages.iter().filter_map(|message| match &message.body {
-                Body::Request(Request::Update(proposal, _)) => Some(proposal.update.channel),
-                Body::Request(Request::Facts(set)) => Some(set.channel),
+                Body::Request(Request::Node(NodeRequest::Update(proposal, _))) => {
+                    Some(proposal.update.channel)
+                }
+                Body::Request(Request::Node(NodeRequest::Facts(set))) => Some(set.channel),
                 _ => None,
             });
-            quorum::read_ahead(named.filter_map(|id| self.core.image.channels.get(&id)).map(Arc::as_ref));
+            self.core.read_records_ahead(named);
         }
         messages.drain(..).for_each(|message| self.receive(now, from, message));
     }
 
-    /// To be called every few milliseconds.
+    /// To be called at [`Replica::poll_timeout`]. An earlier call does no harm.
     pub fn tick(&mut self, now: Time) {
+        self.core.now = now;
+        let is_early = cfg!(debug_assertions) && self.poll_timeout() > now + TICK;
+        let count = |effects: &Effects| (effects.writes.len(), effects.now.len(), effects.after_flush.len());
+        let before = count(&self.core.effects);
+        self.tick_roles(now);
+        debug_assert!(
+            !is_early || count(&self.core.effects) == before,
+            "a deadline is missing from deadline.rs"
+        );
+    }
+
+    fn tick_roles(&mut self, now: Time) {
+        let pings = self.take_ping();
         let core = &mut self.core;
-        core.now = now;
-        if core.liveness.take_ping(now) {
+        if pings {
+            self.moves.ask_if_due(core);
             core.turn_to_next_node();
             replicas().for_each(|peer| core.ask(peer, core.run, Request::Ping));
-            if self.unborn.is_some() {
+            if core.recovery.is_unborn() {
                 core.peers().for_each(|peer| core.ask(peer, 0, Request::Lineage));
             }
         }
-        if self.unborn.is_some() {
+        if core.recovery.is_unborn() {
             return;
         }
         self.demand.tick(now);
@@ -276,6 +300,10 @@ impl Replica {
         }
         self.exclusion.tick(core);
         self.herald.tick(core);
+        core.changes
+            .take_nudges(now)
+            .iter()
+            .for_each(|peer| core.ask(peer, 0, Request::Peer(PeerRequest::Nudge)));
         self.origins.tick(core);
         suspicions::start_looks(core, &mut self.rounds);
         missed::start_looks(core, &mut self.rounds);
@@ -361,6 +389,10 @@ impl Replica {
         self.follow_up();
     }
 
+    pub fn index(&self) -> u8 {
+        self.core.index
+    }
+
     /// What this replica holds now, some of which may not be flushed yet.
     pub fn image(&self) -> &Image {
         &self.core.image
@@ -383,7 +415,7 @@ impl Replica {
             // In one record, or a crash could leave the store trusted in a life that is not its own.
             let is_outlived = vector.of(me) != mine.of(me);
             let trusted = self.core.image.meta.trusted && !is_outlived;
-            self.core.commit(Change::Meta(Meta { vector, trusted, ..self.core.image.meta }));
+            self.core.commit(Change::Meta(Meta { vector, trusted, ..self.core.image.meta }.into()));
             if is_outlived {
                 self.doubt(false);
             }
@@ -398,7 +430,7 @@ impl Replica {
             // In one record, or a crash could leave the store with no sign that it is old.
             let is_exposed = rejoined.of(me) != meta.rejoined.of(me) && meta != meta.lost();
             let meta = if is_exposed { meta.lost() } else { meta };
-            self.core.commit(Change::Meta(Meta { rejoined, ..meta }));
+            self.core.commit(Change::Meta(Meta { rejoined, ..meta }.into()));
             if is_exposed {
                 self.doubt(true);
             }
@@ -418,7 +450,7 @@ impl Replica {
 
     /// Passes on what one role has left for another.
     fn follow_up(&mut self) {
-        late_tails::look_after_takeover(&mut self.core, &mut self.rounds);
+        late_tails::takeover::look_after_takeover(&mut self.core, &mut self.rounds);
         while let Some(ended) = self.rounds.next_ended(&mut self.core) {
             let core = &mut self.core;
             match ended.purpose {

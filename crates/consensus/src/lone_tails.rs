@@ -4,23 +4,12 @@
 //! Three trusted replicas hold every saved update between them, so a tail that they all lack can go. Any wider rule
 //! would freeze a revoked state, since a saved update may be only a tail wherever it is held.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{mem, sync::Arc};
 
 use channel::ChannelName;
-use quorum::{Change, Channel, Image, MAJORITY, Page, RecordCopy, RecordId, RecordSummary, Scope, Stamp};
+use quorum::{Change, Channel, MAJORITY, Page, RecordCopy, RecordId, RecordSummary, Scope, Stamp};
 
 use super::{core::Core, displaced_tails, merge::Merge};
-
-/// Those held when the rejoin began. A later copy may be of an update that is newer than the pages.
-#[derive(Default)]
-pub(super) struct DoubtedTails(BTreeMap<ChannelName, Stamp>);
-
-impl DoubtedTails {
-    pub fn all_in(image: &Image) -> Self {
-        let stamp = |record: &Arc<Channel>| Some((record.id, record.tail.as_ref()?.stamp));
-        Self(image.channels.unordered().filter_map(stamp).collect())
-    }
-}
 
 /// To be called once the pages are a rejoin's quorum.
 pub(super) fn those_that_three_lack(core: &Core, merge: &Merge) -> Vec<ChannelName> {

@@ -3,20 +3,20 @@
 //! A row is the same on every replica for ever, so any peer's copy will do, trusted or not. Only a peer that has a
 //! stretch whole closes it, or a count of the channel's rows. Any other stretch stays a gap, and is asked for again.
 
-mod counts;
+pub(super) mod counts;
 mod losses;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use channel::{ChannelName, Digest};
 use quorum::{
-    Address, Answer, Change, Channel, Event, Gap, Gaps, Place, Poll, REPLICAS, Request, Rows, Time, Vector,
+    Address, Answer, Change, Channel, Event, Gap, Gaps, PeerRequest, Place, Poll, REPLICAS, Request, Rows,
+    Time, Vector,
 };
 use rustc_hash::FxHashSet;
 use signer::Receipt;
 
-use self::counts::Counts;
-pub(crate) use self::counts::RowCount;
+use self::counts::{Counts, RowCount};
 use self::losses::{Lack, Losses, lost_history_alarm};
 use super::{Replica, acceptor, core::Core};
 use crate::job::{ReplyTo, Work};
@@ -207,7 +207,7 @@ impl Mender {
     fn leave_open(&mut self, core: &mut Core, repair: Repair) {
         let final_answers = repair.poll.answers().filter(|(_, (_, is_provisional))| !is_provisional).count();
         // An empty disk may be standing in for one that is only unmounted.
-        let may_have_more = self.is_provisional || core.is_lost() || core.lack.is_some();
+        let may_have_more = self.is_provisional || core.is_lost() || core.recovery.lack().is_some();
         let record = core.record(repair.wanted.first.0);
         let is_final =
             final_answers == REPLICAS - 1 && !may_have_more && !self.counts.may_prove_whole(&record);
@@ -231,6 +231,10 @@ impl Mender {
             work(core, Work::Mended { era: self.era, gap });
         }
     }
+
+    pub fn is_idle(&self) -> bool {
+        self.repairs.is_empty() && self.waiting.is_empty()
+    }
 }
 
 fn work(core: &mut Core, work: Work) {
@@ -245,7 +249,11 @@ impl Repair {
                 let saved = core.record(self.wanted.first.0).saved.clone();
                 let receipt = saved.map(|state| core.signer.receipt(&state));
                 let (wanted, least_saved) = (self.wanted, self.least_saved);
-                core.ask_after_flush(peer, id, Request::Rows { wanted, least_saved, receipt });
+                core.ask_after_flush(
+                    peer,
+                    id,
+                    Request::Peer(PeerRequest::Rows { wanted, least_saved, receipt }),
+                );
             }
         }
     }

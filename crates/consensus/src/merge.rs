@@ -3,7 +3,7 @@
 use std::mem;
 
 use channel::ChannelName;
-use quorum::{MAJORITY, Page, Poll, RecordId, ReplicaSet, Request, Scope, Time, Vector};
+use quorum::{MAJORITY, Page, PeerRequest, Poll, RecordId, ReplicaSet, Request, Scope, Time, Vector};
 
 use super::{
     core::Core,
@@ -93,7 +93,8 @@ impl Merge {
                 self.poll.ask_again(peer);
             } else if !may_be_arriving && self.poll.take_due(peer, core.now) {
                 let (scope, rejoined) = (self.scope.clone(), Box::new(core.image.meta.rejoined));
-                let request = Request::Page { scope, rejoined, readmit: self.asks_readmission };
+                let request =
+                    Request::Peer(PeerRequest::Page { scope, rejoined, readmit: self.asks_readmission });
                 core.ask_after_flush(peer, self.id, request);
             }
         }
@@ -205,7 +206,7 @@ impl Copying {
             covered.truncate(covered.partition_point(|summary| end.is_none_or(|end| summary.id() < end)));
             let channels = covered.partition_point(|summary| !summary.id().is_value());
             copying.channels = copying.channels.max(channels as u64);
-            copying.fetcher.add_listing(peer, covered);
+            copying.fetcher.add_listing(core, peer, covered);
         }
         copying
     }

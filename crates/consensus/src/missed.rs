@@ -2,12 +2,12 @@
 //! to its peers, since nothing tells it whether their transactions reach miners.
 
 pub(super) mod history;
-
-use std::collections::BTreeSet;
+pub(super) mod state;
 
 use channel::ChannelName;
 use quorum::Channel;
 
+use self::state::Missed;
 use super::{
     core::Core,
     rounds::{Phase, Purpose, Rounds},
@@ -16,22 +16,6 @@ use crate::{Action, Notice};
 
 /// In each tick, and at a time. Few enough that neither penalties nor the peers' updates queue behind them.
 const MAX_LOOKS: usize = 8;
-
-#[derive(Default)]
-pub(super) struct Missed {
-    /// A peer has listed more of each than this replica held, and no look has begun since.
-    unseen: BTreeSet<ChannelName>,
-    /// The channels take turns, so that busy ones hold up no other.
-    last: ChannelName,
-    looking: usize,
-    readings: history::Readings,
-}
-
-impl Missed {
-    pub fn note(&mut self, id: ChannelName) {
-        self.unseen.insert(id);
-    }
-}
 
 /// A full replica cannot rejoin. It catches up on one channel at a time instead, from three trusted peers.
 pub(super) fn relies_on_peers(core: &Core) -> bool {

@@ -7,19 +7,17 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorum::{
-    Answer, Claim, Greeting, MAJORITY, Placement, REPLICAS, Request, Roster, SlotReport, Stance, Successor,
-    Tenancy, Time, Trust, Vacancy, replicas,
+    Answer, Claim, Greeting, MAJORITY, PeerRequest, Placement, REPLICAS, Request, Roster, SlotReport, Stance,
+    Successor, Tenancy, Time, Trust, Vacancy, next_multiple, replicas,
 };
 
-use super::{Replica, core::Core};
+use super::{
+    Replica,
+    core::Core,
+    timers::{ASK_STANCE_EVERY, STANCE_COUNTS},
+};
 use crate::job::ReplyTo;
 
-/// How often the shell should call [`Replica::review_moves`].
-pub const REVIEW_MOVES_EVERY: Duration = Duration::from_millis(100);
-/// While no successor waits.
-const ASK_EVERY: Duration = Duration::from_millis(400);
-/// Counted from the question, so that an answer which lay in a socket through a pause is not taken for new.
-const STANCE_COUNTS: Duration = Duration::from_secs(1);
 /// A withdrawn vote may still be counted, and the result must then have time to go round.
 const VOTE_BINDS: Duration = Duration::from_secs(2);
 /// A replica that only restarts is back by then.
@@ -44,7 +42,8 @@ pub(super) struct Moves {
     may_vote_at: Time,
     /// Each with the time of its question.
     stances: [Option<(Time, Stance)>; REPLICAS],
-    next_ask: Time,
+    /// `None` until the first review.
+    next_ask: Option<Time>,
     fitness: Fitness,
     is_told_to_drain: bool,
 }
@@ -80,7 +79,7 @@ impl Replica {
     }
 
     fn is_empty_successor(&self) -> bool {
-        self.moves.tenancy == Tenancy::Waiting && self.unborn.is_some()
+        self.moves.tenancy == Tenancy::Waiting && self.core.recovery.is_unborn()
     }
 
     pub fn greeting(&self, now: Time) -> Greeting {
@@ -121,11 +120,10 @@ impl Replica {
         if now >= moves.may_vote_at {
             moves.vote = choice;
         }
-        if now >= moves.next_ask || !moves.successors.is_empty() {
-            moves.next_ask = now + ASK_EVERY;
-            let id = core.run.wrapping_add(now.as_millis() as u64);
-            replicas().for_each(|replica| core.ask(replica, id, Request::Stance));
+        if moves.next_ask.is_none() || !moves.successors.is_empty() {
+            moves.next_ask = Some(now);
         }
+        moves.ask_if_due(core);
     }
 
     pub fn slot_report(&self, now: Time) -> SlotReport {
@@ -181,9 +179,18 @@ impl Moves {
             // The last run may have voted.
             may_vote_at: now + VOTE_BINDS,
             stances: Default::default(),
-            next_ask: now,
+            next_ask: None,
             fitness: Fitness::default(),
             is_told_to_drain: false,
+        }
+    }
+
+    /// The question shares a packet with a ping if it can.
+    pub fn ask_if_due(&mut self, core: &mut Core) {
+        if self.next_ask.is_some_and(|at| core.now >= at) {
+            self.next_ask = Some(next_multiple(core.now, ASK_STANCE_EVERY));
+            let id = core.run.wrapping_add(core.now.as_millis() as u64);
+            replicas().for_each(|replica| core.ask(replica, id, Request::Peer(PeerRequest::Stance)));
         }
     }
 
@@ -199,7 +206,7 @@ impl Moves {
         if theirs != self.roster && self.roster.merge(&theirs.endorsed_by(&core.signer)) {
             // The wait also gives the new holder time to be heard.
             (self.vote, self.may_vote_at) = (None, core.now + VOTE_BINDS);
-            (self.news_until, self.next_ask) = (core.now + NEWS_FOR, core.now);
+            (self.news_until, self.next_ask) = (core.now + NEWS_FOR, Some(core.now));
         }
         self.tenancy = self.roster.tenancy(core.index, &self.own);
     }

@@ -8,12 +8,12 @@ use std::{
 
 use channel::{ChannelName, NodeId};
 use quorum::{
-    Answer, ChainStatus, Change, Channel, CloseStatus, Cursor, Event, FirstBids, OnChain, Story, Time,
-    Unpaid, prefix,
+    Answer, ChainStatus, Change, Channel, ClaimsPage, CloseStatus, Cursor, Event, FirstBids, OnChain, Story,
+    Time, Unpaid, prefix,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Replica, core::Core};
+use super::{Asker, Replica, core::Core};
 
 /// A replica that has not caught up for this long may have missed a whole close.
 const STALE_AFTER: Duration = Duration::from_secs(5);
@@ -49,6 +49,7 @@ impl Findings {
         let is_blind = !chain.reachable && !chain.alarms.is_empty();
         found.is_being_read = found.is_unknown && is_sealed && !is_blind;
         found.close = self.close(chain, &core.record(id));
+        found.origin = core.record(id).origin();
         found
     }
 
@@ -108,6 +109,11 @@ impl Replica {
 
     pub fn set_close(&mut self, channel: ChannelName, status: CloseStatus<Arc<Story>>) {
         self.findings.closes.insert(channel, status);
+    }
+
+    pub fn tell_claims(&mut self, Asker(reply): Asker, mut page: ClaimsPage) {
+        page.is_whole &= self.core.trusted.every_channel();
+        self.core.answer_now(*reply, Answer::Claims(page.into()));
     }
 
     /// For a channel that is pruned, or whose close a reorg has undone.

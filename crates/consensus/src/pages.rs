@@ -39,7 +39,7 @@ struct Draft {
 impl Pages {
     pub fn begin(&mut self, core: &mut Core, reply: ReplyTo, scope: Scope) {
         let mut page = heading(core);
-        match if core.has_life { scope } else { Scope::Heading } {
+        match if core.recovery.has_life() { scope } else { Scope::Heading } {
             Scope::Heading => core.answer(reply, Answer::Page(Page { is_heading: true, ..page })),
             Scope::Only(ids) => {
                 core.turn.charge(ids.len());
@@ -72,6 +72,10 @@ impl Pages {
                 draft.send(core);
             }
         }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.drafts.is_empty()
     }
 }
 
@@ -109,6 +113,6 @@ fn heading(core: &Core) -> Page {
         blank: core.is_lost(),
         damage: core.image.damage.clone(),
         rejoined: Box::new(rejoined),
-        is_replaced: core.is_replaced,
+        is_replaced: core.recovery.is_replaced(),
     }
 }

@@ -7,11 +7,8 @@ use std::time::Duration;
 
 use quorum::{Change, Meta, PROOF_WAIT, Time};
 
-use super::core::Core;
+use super::{core::Core, timers::LONGEST_TICK};
 use crate::{Action, Notice};
-
-/// A longer gap between two ticks is a pause, in which nothing could be shown to this replica.
-const LONGEST_TICK: Duration = Duration::from_secs(1);
 
 /// A store that is not proven starts with the whole wait ahead of it, and a proven one with what it had left. Each takes
 /// the word of any peer that has less.
@@ -46,7 +43,7 @@ impl ProofWait {
         let (meta, proof_wait_s) =
             (core.image.meta, self.left.map_or(0, |left| left.as_secs_f32().ceil() as u8));
         if meta.trusted && meta.proof_wait_s != proof_wait_s {
-            core.commit(Change::Meta(Meta { proof_wait_s, ..meta }));
+            core.commit(Change::Meta(Meta { proof_wait_s, ..meta }.into()));
         }
     }
 
@@ -71,5 +68,11 @@ impl ProofWait {
         if self.left.take().is_some() {
             core.effects.now.push(Action::Notify(Notice::ProofWaitOver));
         }
+    }
+
+    /// When its count of whole seconds next falls.
+    pub fn deadline(&self) -> Option<Time> {
+        let left = self.left?.saturating_sub(Duration::from_nanos(1));
+        Some(self.ticked + Duration::from_nanos(u64::from(left.subsec_nanos()) + 1))
     }
 }

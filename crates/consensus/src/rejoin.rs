@@ -2,14 +2,20 @@
 
 use std::time::Duration;
 
-use quorum::{Change, Extent, Meta, Page, RecordId, ReplicaSet, Request, Scope, Time, Trust, Vector};
+use quorum::{
+    Change, Extent, Meta, Page, PeerRequest, RecordId, ReplicaSet, Request, Scope, Time, Trust, Vector,
+    next_multiple,
+};
 
 use super::{
     core::Core,
+    doubted_tails::DoubtedTails,
     late_tails::LateTails,
-    lone_tails::{self, DoubtedTails},
+    lone_tails,
     merge::{Merge, Step},
+    recovery::Recovery,
     rejoin_quorum::{Lack, Quorum, Store, Voucher, quorum},
+    timers::HERALD_EVERY,
     tripwire,
     trusted::Trusted,
 };
@@ -21,8 +27,6 @@ const HEADINGS_EVERY: Duration = Duration::from_millis(100);
 const HEAD_START: Duration = Duration::from_millis(1500);
 /// Time for another excluded replica to rejoin first.
 const GIVE_WAY: Duration = Duration::from_secs(3);
-/// A peer that was away learns of the others' rejoins within this.
-const HERALD_EVERY: Duration = Duration::from_secs(1);
 
 /// Tells the peers of finished rejoins, so that they can expose any copy of a store from before its last.
 #[derive(Default)]
@@ -35,10 +39,17 @@ impl Herald {
     pub fn tick(&mut self, core: &mut Core) {
         let rejoined = core.image.meta.rejoined;
         if core.trusted.everything() && (rejoined != self.told || core.now >= self.again_at) {
-            (self.told, self.again_at) = (rejoined, core.now + HERALD_EVERY);
-            core.peers()
-                .for_each(|peer| core.ask_after_flush(peer, 0, Request::Rejoined(Box::new(rejoined))));
+            (self.told, self.again_at) = (rejoined, next_multiple(core.now, HERALD_EVERY));
+            core.peers().for_each(|peer| {
+                core.ask_after_flush(peer, 0, Request::Peer(PeerRequest::Rejoined(Box::new(rejoined))))
+            });
         }
+    }
+
+    pub fn deadline(&self, core: &Core) -> Option<Time> {
+        core.trusted
+            .everything()
+            .then(|| if core.image.meta.rejoined == self.told { self.again_at } else { core.now })
     }
 }
 
@@ -58,8 +69,8 @@ impl Rejoin {
     pub fn begin(core: &mut Core, blank: bool) -> Self {
         let meta = if blank { core.image.meta.lost() } else { core.image.meta };
         // An old disk may remember an exclusion that has ended.
-        core.commit(Change::Meta(Meta { trusted: false, excluded: ReplicaSet::default(), ..meta }));
-        core.has_life = false;
+        core.commit(Change::Meta(Meta { trusted: false, excluded: ReplicaSet::default(), ..meta }.into()));
+        core.recovery.give_up_life();
         core.trusted = Trusted::default();
         core.late_tails = LateTails::all_in(&core.image);
         core.doubted_tails = DoubtedTails::all_in(&core.image);
@@ -87,15 +98,17 @@ impl Rejoin {
         let awaited = |peer: &u8| !answered.contains(*peer) || !core.liveness.is_live(*peer, core.now);
         let mut awaiting: Vec<_> = core.peers().filter(awaited).collect();
         awaiting.sort_unstable();
-        let (channels_trusted, too_many_lost) = (self.channels_trusted, core.lack == Some(Lack::Stores));
+        let (channels_trusted, too_many_lost) =
+            (self.channels_trusted, core.recovery.lack() == Some(Lack::Stores));
         Trust::Doubted { blank: core.is_lost(), awaiting, channels_trusted, too_many_lost }
     }
 
     pub fn tick(&mut self, core: &mut Core) {
-        if core.peers().any(|peer| core.liveness.is_sending(peer, core.now)) && core.lack.is_none() {
+        if core.peers().any(|peer| core.liveness.is_sending(peer, core.now)) && core.recovery.lack().is_none()
+        {
             self.progress_at = core.now;
         }
-        if !core.has_life {
+        if !core.recovery.has_life() {
             return self.await_life(core);
         }
         match step(core, &mut self.sweep) {
@@ -104,15 +117,18 @@ impl Rejoin {
             Ok(Step::Merged { end: None, .. }) => {
                 core.trusted.extend_to(None);
                 lone_tails::list_the_rest(core);
-                (core.is_replaced, core.is_unwitnessed) = (false, false);
+                core.recovery = Recovery::Done;
                 let tripwire = tripwire::reset(core);
-                return core.commit(Change::Meta(Meta {
-                    trusted: true,
-                    blank: false,
-                    extent: Extent::default(),
-                    tripwire,
-                    ..with_this_rejoin(core)
-                }));
+                return core.commit(Change::Meta(
+                    Meta {
+                        trusted: true,
+                        blank: false,
+                        extent: Extent::default(),
+                        tripwire,
+                        ..with_this_rejoin(core)
+                    }
+                    .into(),
+                ));
             }
             Ok(Step::Merged { end, channels }) => {
                 core.trusted.extend_to(end);
@@ -122,7 +138,7 @@ impl Rejoin {
             }
             Ok(Step::Void) => self.sweep = Merge::new(core, Scope::From(core.trusted.frontier())),
             Err(lack) => {
-                core.lack = Some(lack);
+                core.recovery.set_lack(Some(lack));
                 self.sweep.start_again(core, core.now + STUCK_AFTER);
             }
         }
@@ -140,11 +156,15 @@ impl Rejoin {
         self.sweep.is_listing(core);
         // After `replace` no real disk is awaited, and its peers' rejoins need its pages.
         let lack = self.quorum_once_readmitted(core).err();
-        match tripwire::is_behind(core).then_some(Lack::Stores).or(lack).filter(|_| !core.is_replaced) {
+        match tripwire::is_behind(core)
+            .then_some(Lack::Stores)
+            .or(lack)
+            .filter(|_| !core.recovery.is_replaced())
+        {
             None => (self.progress_at, self.sweep) = (core.now, new_life(core)),
             Some(Lack::Pages) => self.sweep.ask(core),
             Some(lack) => {
-                core.lack = Some(lack);
+                core.recovery.set_lack(Some(lack));
                 self.sweep.start_again(core, core.now + HEADINGS_EVERY);
             }
         }
@@ -176,7 +196,8 @@ impl Rejoin {
             }
             Ok(_) => true,
             Err(lack) => {
-                core.lack = Some(lack).filter(|lack| *lack != Lack::Pages).or(core.lack);
+                core.recovery
+                    .set_lack(Some(lack).filter(|lack| *lack != Lack::Pages).or(core.recovery.lack()));
                 false
             }
         };
@@ -224,12 +245,12 @@ fn step(core: &mut Core, merge: &mut Merge) -> Result<Step, Lack> {
                 Err(lack) => Err(lack),
             };
         }
-        core.lack = None;
+        core.recovery.set_lack(None);
         admit(core);
         // Before a store votes in another's place, a quorum must be able to expose that one if it returns.
         let (me, meta) = (core.index, with_this_rejoin(core));
         if core.is_lost() && merge.pages().any(|(_, page)| page.rejoined.of(me) != meta.rejoined.of(me)) {
-            core.commit(Change::Meta(meta));
+            core.commit(Change::Meta(meta.into()));
             return Ok(Step::Void);
         }
         merge.lone_tails = lone_tails::those_that_three_lack(core, merge);
@@ -245,8 +266,8 @@ fn step(core: &mut Core, merge: &mut Merge) -> Result<Step, Lack> {
 fn new_life(core: &mut Core) -> Merge {
     let mut meta = core.image.meta;
     meta.vector.0[usize::from(core.index)] = meta.vector.of(core.index).next(core.random());
-    core.commit(Change::Meta(meta));
-    core.has_life = true;
+    core.commit(Change::Meta(meta.into()));
+    core.recovery.take_life();
     Merge::new(core, Scope::From(RecordId::default()))
 }
 
@@ -254,12 +275,16 @@ fn new_life(core: &mut Core) -> Merge {
 fn admit(core: &mut Core) {
     let (meta, admitted) = (core.image.meta, core.vector().of(core.index));
     if meta.admitted != admitted {
-        core.commit(Change::Meta(Meta { admitted, ..meta }));
+        core.commit(Change::Meta(Meta { admitted, ..meta }.into()));
     }
 }
 
 fn own_store(core: &Core) -> Store {
-    Store { is_lost: core.is_lost(), damage: core.image.damage.clone(), is_replaced: core.is_replaced }
+    Store {
+        is_lost: core.is_lost(),
+        damage: core.image.damage.clone(),
+        is_replaced: core.recovery.is_replaced(),
+    }
 }
 
 fn store_of(core: &Core, peer: u8, page: &Page) -> Store {

@@ -1,12 +1,14 @@
 //! Hands each request to the role that answers it.
 
-use quorum::{Address, Answer, Head, Loss, Refusal, Request, Setback};
+use quorum::{
+    Address, Answer, Head, Loss, NodeRequest, OperatorRequest, PeerRequest, Refusal, Request, Setback,
+};
 
 use super::{
     Replica, acceptor, advice, exclusion, facts, hung, kinship, mender, orders::Order, source, suspicions,
     values, voter,
 };
-use crate::{Action, Notice, job::ReplyTo};
+use crate::{Action, Asker, Notice, job::ReplyTo};
 
 impl Replica {
     /// `asker` names a node and an epoch only if a node asks.
@@ -17,12 +19,14 @@ impl Replica {
             _ if let Some(refusal) = core.refusal_if_removed(asker.node) => {
                 core.answer_now(reply, Answer::Refused(refusal))
             }
-            Request::Prove(proofs) if !core.disk.is_hung => {
+            Request::Node(NodeRequest::Prove(proofs)) if !core.disk.is_hung => {
                 suspicions::prove(core, reply, &proofs);
                 suspicions::start_looks(core, &mut self.rounds);
             }
             // A fact is true whoever brings it.
-            _ if core.is_fenced(reply.node, asker.writer) && !matches!(request, Request::Facts(_)) => {
+            _ if core.is_fenced(reply.node, asker.writer)
+                && !matches!(request, Request::Node(NodeRequest::Facts(_))) =>
+            {
                 core.answer_now(reply, core.superseded(reply.node))
             }
             _ if !acceptor::may_raise_promise(core, reply.node, &request) => {
@@ -41,14 +45,6 @@ impl Replica {
             }
             Request::Look { have, .. } if core.disk.is_hung => hung::look(core, reply, have),
             Request::Ping => self.pong(reply),
-            Request::Stance => self.moves.tell_stance(core, reply),
-            Request::Decide(decision) => self.decide(reply, decision),
-            Request::Prove(_) => core.answer_now(reply, Answer::Behind),
-            Request::Rejoined(theirs) => {
-                if let Address::Replica(peer) = reply.to {
-                    self.merge_rejoined(peer, &theirs);
-                }
-            }
             Request::Status => {
                 let status = Box::new(self.status_for(asker.node, self.core.now));
                 self.core.answer_now(reply, Answer::Status(status));
@@ -75,31 +71,91 @@ impl Replica {
                     core,
                     &mut self.rounds,
                     channel,
-                    Order::new(reply, *asker, within_blocks, kind),
+                    Order::new(reply, *asker, within_blocks, kind, self.contacts.operator(reply.to)),
                 );
             }
-            Request::SignAnnouncement { channel, announcement } => {
-                core.work_now(reply, crate::job::Work::SignAnnouncement { channel, announcement });
-            }
-            Request::Keys { channel, first, count } => source::keys(core, reply, channel, first, count),
             Request::Look { have, trusted_only } => source::look(core, reply, have, trusted_only),
             Request::List { from, limit } => {
                 source::list(core, &self.findings, &self.chain, reply, from, limit)
             }
+            Request::Openings(channels) => source::openings(core, reply, &channels),
             Request::OnChain(channel) => {
-                core.answer_now(reply, Answer::OnChain(self.findings.of(core, &self.chain, channel)))
+                core.answer_now(reply, Answer::OnChain(self.findings.of(core, &self.chain, channel).into()))
             }
-            Request::Recall { channel, step } => acceptor::recall(core, reply, channel, step),
-            Request::Changes(cursor) => source::changes(core, reply, cursor),
+            Request::Claims(from) => {
+                core.effects.now.push(Action::Notify(Notice::ClaimsAsked(Asker(reply.into()), from)))
+            }
+            Request::Lineage => self.tell_lineage(reply),
+            Request::FetchValues(ids) => values::copies(core, reply, ids),
+            Request::Node(request) => self.serve_node(reply, request),
+            Request::Peer(request) => self.serve_peer(reply, request),
+            Request::Operator(request) => self.serve_operator(reply, request),
+        }
+    }
+
+    fn serve_node(&mut self, reply: ReplyTo, request: NodeRequest) {
+        let core = &mut self.core;
+        match request {
+            NodeRequest::Prove(_) => core.answer_now(reply, Answer::Behind),
+            NodeRequest::SignAnnouncement { channel, announcement } => {
+                core.work_now(reply, crate::job::Work::SignAnnouncement { channel, announcement });
+            }
+            NodeRequest::Keys { channel, first, count } => source::keys(core, reply, channel, first, count),
+            NodeRequest::Recall { channel, step } => acceptor::recall(core, reply, channel, step),
+            NodeRequest::Promise(epoch) => acceptor::promise(core, reply, epoch, false),
+            NodeRequest::Announce(epoch) => {
+                // Pings tell the peers of the new writer.
+                self.timers.alert(core.now);
+                acceptor::promise(core, reply, epoch, true)
+            }
+            NodeRequest::Read { channel, epoch } => acceptor::read(core, reply, channel, epoch),
+            NodeRequest::Veto { channel, epoch, tip } => {
+                acceptor::veto(core, reply, channel, epoch, tip.as_deref())
+            }
+            NodeRequest::Update(proposal, duties) => {
+                self.facts.updates.beat(core.now);
+                self.demand.note(&proposal.update);
+                acceptor::accept(core, reply, proposal, duties);
+            }
+            NodeRequest::Settle(saved) => {
+                saved.iter().for_each(|(id, receipt)| acceptor::settle(core, *id, receipt))
+            }
+            NodeRequest::Report(trouble) => self.contacts.hear_of(trouble, reply.node, core.now),
+            NodeRequest::Unsettled => source::unsettled(core, reply),
+            NodeRequest::Withdraw(channel) => acceptor::withdraw(core, reply, channel),
+            NodeRequest::PutValues { epoch, values } => values::put(core, reply, epoch, values),
+            NodeRequest::ListValues { epoch, from } => values::list(core, reply, epoch, from),
+            NodeRequest::Facts(set) => self.facts.take(core, reply, set),
+            NodeRequest::Inquire(inquiry) => advice::answer(core, reply, inquiry),
+            NodeRequest::Vouch(secrets) => facts::vouch(core, reply, secrets),
+        }
+    }
+
+    fn serve_peer(&mut self, reply: ReplyTo, request: PeerRequest) {
+        let core = &mut self.core;
+        match request {
+            PeerRequest::Nudge => {
+                if let Address::Replica(peer) = reply.to {
+                    core.ask(peer, core.run, Request::Ping);
+                    self.catch_up.list_soon(peer);
+                }
+            }
+            PeerRequest::Stance => self.moves.tell_stance(core, reply),
+            PeerRequest::Rejoined(theirs) => {
+                if let Address::Replica(peer) = reply.to {
+                    self.merge_rejoined(peer, &theirs);
+                }
+            }
+            PeerRequest::Changes(cursor) => source::changes(core, reply, cursor),
             // The asker may be after what an earlier store listed in this incarnation.
-            Request::Fetch(haves) => {
+            PeerRequest::Fetch(haves) => {
                 source::copies(core, ReplyTo { vector: core.vector_with_own_life(), ..reply }, haves)
             }
-            Request::Rows { wanted, least_saved, receipt } => {
+            PeerRequest::Rows { wanted, least_saved, receipt } => {
                 mender::serve(core, reply, wanted, least_saved, receipt)
             }
-            Request::Ship { channel, from } => super::shipping::serve(core, reply, channel, from),
-            Request::Page { scope, rejoined, readmit } => {
+            PeerRequest::Ship { channel, from } => super::shipping::serve(core, reply, channel, from),
+            PeerRequest::Page { scope, rejoined, readmit } => {
                 let Address::Replica(peer) = reply.to else { return };
                 if readmit {
                     exclusion::readmit(core, peer);
@@ -107,43 +163,26 @@ impl Replica {
                 self.merge_rejoined(peer, &rejoined);
                 self.pages.begin(&mut self.core, reply, scope);
             }
-            Request::Lineage => self.tell_lineage(reply),
-            Request::Found(founders) => self.found(reply, *founders),
-            Request::Promise(epoch) => acceptor::promise(core, reply, epoch, false),
-            Request::Announce(epoch) => acceptor::promise(core, reply, epoch, true),
-            Request::Read { channel, epoch } => acceptor::read(core, reply, channel, epoch),
-            Request::Veto { channel, epoch, tip } => {
-                acceptor::veto(core, reply, channel, epoch, tip.as_deref())
-            }
-            Request::Update(proposal, duties) => {
-                self.facts.updates.beat(core.now);
-                self.demand.note(&proposal.update);
-                acceptor::accept(core, reply, proposal, duties);
-            }
-            Request::Settle(saved) => {
-                saved.iter().for_each(|(id, receipt)| acceptor::settle(core, *id, receipt))
-            }
-            Request::Unsettled => source::unsettled(core, reply),
-            Request::Withdraw(channel) => acceptor::withdraw(core, reply, channel),
-            Request::PutValues { epoch, values } => values::put(core, reply, epoch, values),
-            Request::ListValues { epoch, from } => values::list(core, reply, epoch, from),
-            Request::FetchValues(ids) => values::copies(core, reply, ids),
-            Request::Facts(set) => self.facts.take(core, reply, set),
-            Request::Inquire(inquiry) => advice::answer(core, reply, inquiry),
-            Request::Vouch(secrets) => facts::vouch(core, reply, secrets),
-            Request::Seal { have, ballot, intent } => voter::seal(core, reply, have, ballot, intent),
-            Request::Choose { channel, state, is_saved, ballot, intent } => {
+            PeerRequest::Seal { have, ballot, intent } => voter::seal(core, reply, have, ballot, intent),
+            PeerRequest::Choose { channel, state, is_saved, ballot, intent } => {
                 voter::choose(core, reply, channel, state, is_saved, ballot, intent)
             }
-            Request::ChooseHeld { channel, state, ballot, intent } => {
+            PeerRequest::ChooseHeld { channel, state, ballot, intent } => {
                 voter::choose_held(core, reply, channel, state, ballot, intent)
             }
-            Request::Certify { channel, certificate } => voter::certify(core, channel, certificate),
-            Request::Gossip(bytes) => {
+            PeerRequest::Certify { channel, certificate } => voter::certify(core, channel, certificate),
+            PeerRequest::Gossip(bytes) => {
                 if let Address::Replica(from) = reply.to {
                     core.effects.now.push(Action::Notify(Notice::Gossip { from, bytes }));
                 }
             }
+        }
+    }
+
+    fn serve_operator(&mut self, reply: ReplyTo, request: OperatorRequest) {
+        match request {
+            OperatorRequest::Decide(decision) => self.decide(reply, decision),
+            OperatorRequest::Found(founders) => self.found(reply, *founders),
         }
     }
 
@@ -153,6 +192,7 @@ impl Replica {
     }
 
     fn pong(&mut self, reply: ReplyTo) {
+        self.demand.tick(self.core.now);
         self.moves.tell_news(&mut self.core, reply);
         let holds_back = !self.core.trusted.every_channel()
             && self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_head_start(self.core.now));

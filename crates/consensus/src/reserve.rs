@@ -10,7 +10,7 @@ use channel::{ChannelName, ChannelState};
 use quorum::{Channel, Gap, RecordCopy, RecordSummary, Summary};
 use rustc_hash::FxHashMap;
 
-use super::{core::Core, fetcher::take_state_with_gap, forks};
+use super::{core::Core, fetcher::stalls::take_state_with_gap, forks};
 
 /// Half of what the store reserves beside the channels' own room. It covers the updates that were in flight when the
 /// disks filled.

@@ -14,8 +14,8 @@ use std::{
 
 use channel::{ChannelName, ChannelState, Digest};
 use quorum::{
-    Answer, Ballot, Change, Channel, GivenShares, Have, Intent, MAJORITY, Poll, REPLICAS, RecordSummary,
-    Refusal, ReplicaSet, Request, Stamp, Summary, Time, Vector, replicas,
+    Answer, Ballot, Change, Channel, GivenShares, Have, Intent, MAJORITY, PeerRequest, Poll, REPLICAS,
+    RecordSummary, Refusal, ReplicaSet, Request, Stamp, Summary, Time, Vector, replicas,
 };
 use signer::Vote;
 
@@ -252,6 +252,10 @@ impl Rounds {
             Purpose::Freeze => &mut self.freezing,
         }
     }
+
+    pub fn is_idle(&self) -> bool {
+        self.active.is_empty()
+    }
 }
 
 impl Phase {
@@ -311,16 +315,20 @@ impl Round {
         };
         match self.phase.clone() {
             Phase::Look { trusted_only } => Request::Look { have: have(), trusted_only },
-            Phase::Seal { ballot, intent } => Request::Seal { have: have(), ballot, intent },
-            Phase::Choose { ballot, intent, state: Some(state) } if by_digest => Request::ChooseHeld {
-                channel: self.view.id,
-                state: Digest::of(state.as_ref()),
-                ballot,
-                intent,
-            },
+            Phase::Seal { ballot, intent } => {
+                Request::Peer(PeerRequest::Seal { have: have(), ballot, intent })
+            }
+            Phase::Choose { ballot, intent, state: Some(state) } if by_digest => {
+                Request::Peer(PeerRequest::ChooseHeld {
+                    channel: self.view.id,
+                    state: Digest::of(state.as_ref()),
+                    ballot,
+                    intent,
+                })
+            }
             Phase::Choose { ballot, intent, state } => {
                 let is_saved = state == self.view.saved;
-                Request::Choose { channel: self.view.id, state, is_saved, ballot, intent }
+                Request::Peer(PeerRequest::Choose { channel: self.view.id, state, is_saved, ballot, intent })
             }
         }
     }

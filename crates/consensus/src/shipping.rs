@@ -13,8 +13,8 @@ use std::{
 
 use channel::ChannelName;
 use quorum::{
-    Address, Answer, Change, Channel, Gap, Place, REPLICAS, RecordSummary, ReplicaSet, Request, Shipment,
-    Time, doubled,
+    Address, Answer, Change, Channel, Gap, PeerRequest, Place, REPLICAS, RecordSummary, ReplicaSet, Request,
+    Shipment, Time, doubled,
 };
 use rustc_hash::FxHashMap;
 
@@ -151,7 +151,7 @@ impl Shipping {
         }
     }
 
-    fn is_idle(&self) -> bool {
+    pub fn is_idle(&self) -> bool {
         let asks = self.senders.iter().any(|sender| !sender.asked.is_empty());
         self.ready.is_empty() && !asks && self.arrived.is_empty() && self.adoption.is_none()
     }
@@ -237,7 +237,7 @@ fn ask_next(core: &mut Core) -> bool {
     let bytes = haul.updates_left().saturating_mul(BYTES_PER_UPDATE);
     let (from, cost) = (haul.arrived_before, bytes.clamp(LEAST_COST as u64, SHIPMENT_BYTES as u64) as usize);
     let id = core.next_id();
-    core.ask(peer, id, Request::Ship { channel, from });
+    core.ask(peer, id, Request::Peer(PeerRequest::Ship { channel, from }));
     core.shipping.ready.pop_front();
     let sender = &mut core.shipping.senders[usize::from(peer)];
     if sender.asked.is_empty() {

@@ -6,11 +6,11 @@ use quorum::{
     Refusal,
 };
 
-use super::{acceptor, core::Core, on_chain::Findings};
+use super::{acceptor, core::Core, on_chain::Findings, turn::ASKING_WORK};
 use crate::job::{Export, ReplyTo, Work};
 
 /// The most channels that one request may name, or one list holds.
-pub(super) const PAGE_CHANNELS: usize = 1024;
+pub(super) const PAGE_CHANNELS: usize = super::trusted::MAX_WANTED;
 /// Listed at a time for a peer that has no place in the changes. Reading them in order takes about 100 µs.
 const LISTED_CHANNELS: usize = 2 * PAGE_CHANNELS;
 /// BOLT 3 numbers commitments with 48 bits.
@@ -78,19 +78,32 @@ pub(super) fn list(
     from: ChannelName,
     limit: u32,
 ) {
-    if !core.trusted.every_channel() {
-        return core.answer_now(reply, Answer::Doubted);
-    }
     let limit = PAGE_CHANNELS.min(limit as usize);
-    // One read from a socket can hold many such requests. The client asks again in a millisecond.
-    if !core.turn.spend(limit) {
-        return core.answer_now(reply, Answer::Refused(Refusal::Overloaded));
+    if let Some(refusal) = page_refusal(core, limit) {
+        return core.answer_now(reply, refusal);
     }
     let records = core.image.channels.starting_at(from).take_while(|record| record.id.node == from.node);
     let known = records.filter(|record| record.exists());
     let page =
         known.take(limit).map(|record| (record.clone(), findings.close(chain, record).in_brief())).collect();
     core.work(reply, Work::List(page));
+}
+
+pub(super) fn openings(core: &mut Core, reply: ReplyTo, channels: &[ChannelName]) {
+    let channels = &channels[..channels.len().min(PAGE_CHANNELS / ASKING_WORK)];
+    let answer = page_refusal(core, channels.len() * ASKING_WORK).unwrap_or_else(|| {
+        let saved = |id: &ChannelName| Some((*id, core.record(*id).saved.as_ref()?.params.clone()));
+        Answer::Openings(channels.iter().filter_map(saved).collect())
+    });
+    core.answer_now(reply, answer);
+}
+
+fn page_refusal(core: &mut Core, work: usize) -> Option<Answer> {
+    if !core.trusted.every_channel() {
+        return Some(Answer::Doubted);
+    }
+    // One read from a socket can hold many such requests. The client asks again in a millisecond.
+    (!core.turn.spend(work)).then_some(Answer::Refused(Refusal::Overloaded))
 }
 
 pub(super) fn unsettled(core: &mut Core, reply: ReplyTo) {
@@ -111,6 +124,11 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
         }
         None => match core.changes.since(cursor.index, core.now, |id| core.summary(id)) {
             Some((summaries, index, complete)) => {
+                if let quorum::Address::Replica(peer) = reply.to
+                    && summaries.is_empty()
+                {
+                    core.changes.note_dozing(peer, index);
+                }
                 Listing { summaries, next: Cursor { index, ..cursor }, complete }
             }
             None => Listing { summaries: Vec::new(), next: restart, complete: false },

@@ -3,7 +3,7 @@
 use channel::{ChannelName, NodeId};
 use quorum::{RecoveryStatus, Status, Time, Trust};
 
-use super::{Replica, census::Counts, rejoin_quorum::Lack};
+use super::{Replica, census::Counts, recovery::Recovery, rejoin_quorum::Lack};
 
 const FORKS_NAMED: usize = 10;
 
@@ -15,10 +15,10 @@ struct Sight {
 
 impl Replica {
     pub(super) fn trust(&self) -> Trust {
-        match (&self.unborn, &self.rejoin) {
-            (Some(unborn), _) => unborn.report(&self.core),
+        match (&self.core.recovery, &self.rejoin) {
+            (Recovery::Unborn(_, unborn), _) => unborn.report(&self.core),
             (_, Some(rejoin)) => rejoin.report(&self.core),
-            (None, None) => Trust::Trusted,
+            (_, None) => Trust::Trusted,
         }
     }
 
@@ -81,10 +81,12 @@ impl Replica {
         };
         RecoveryStatus {
             run: Some(core.run),
-            awaits_replace: core.lack == Some(Lack::Replacement) && core.is_lost() && !core.is_replaced,
-            is_replaced: core.is_replaced,
+            awaits_replace: core.recovery.lack() == Some(Lack::Replacement)
+                && core.is_lost()
+                && !core.recovery.is_replaced(),
+            is_replaced: core.recovery.is_replaced(),
             is_draining: self.moves.is_draining(),
-            is_unwitnessed: core.is_unwitnessed && !core.image.meta.blank,
+            is_unwitnessed: core.recovery.is_unwitnessed() && !core.image.meta.blank,
             twins: self.twins.known(core, now),
             strangers: self.strangers.iter().collect(),
             behind: core.image.meta.tripwire.tripped().map(|loss| shown(loss.channel)),

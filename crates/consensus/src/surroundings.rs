@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use channel::{ChannelName, NodeId};
 use policy::Limits;
-use quorum::{ChainStatus, DiskStatus, Event, Gaps, Request, SettingsReport, Time};
+use quorum::{ChainStatus, DiskStatus, Event, Gaps, PeerRequest, Request, SettingsReport, Time};
 use signer::Signer;
 
 use super::Replica;
@@ -16,7 +16,7 @@ impl Replica {
     }
 
     pub fn gossip(&mut self, peer: u8, bytes: Vec<u8>) {
-        self.core.ask(peer, 0, Request::Gossip(bytes));
+        self.core.ask(peer, 0, Request::Peer(PeerRequest::Gossip(bytes)));
     }
 
     /// The chain watcher is running.

@@ -1,11 +1,14 @@
 //! Weighing a proof of a state that this replica lacks. It may merely lag, so the proof first raises a *suspicion*,
 //! which a look at three trusted replicas settles. They hold everything saved, unless the cluster has lost data.
 
-use std::{collections::BTreeMap, time::Duration};
+pub(super) mod state;
+
+use std::time::Duration;
 
 use channel::{ChannelName, NodeId};
-use quorum::{Answer, Channel, Event, MAX_PROOFS, PROOF_WAIT, Proof, Proven, Refusal, Time, Verdict};
+use quorum::{Answer, Channel, Event, MAX_PROOFS, PROOF_WAIT, Proof, Refusal, Verdict};
 
+use self::state::{Holds, Stage, Suspicion, Suspicions};
 use super::{
     core::Core,
     forks,
@@ -14,55 +17,11 @@ use super::{
 };
 use crate::{Replica, job::ReplyTo};
 
-/// Past this only a node's first proof is kept. The sender of any other asks again.
-const MAX_SUSPICIONS: usize = 1024;
 /// Few enough that closes and penalties do not queue behind them.
 const MAX_LOOKS: usize = 16;
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// A node can make any replica lag, and then prove that to it. So it may hold others' closes in vain only this often.
 const DISCREDIT: Duration = Duration::from_secs(10);
-
-/// The proofs that this replica's records do not reach, and that no look has settled yet.
-#[derive(Default)]
-pub(super) struct Suspicions {
-    open: BTreeMap<ChannelName, Suspicion>,
-    /// The nodes of which one has come to nothing.
-    discredited_until: BTreeMap<NodeId, Time>,
-    /// Until then no discredit counts. A store that has just rejoined may be an old image, which honest proofs find lagging.
-    wary_until: Time,
-}
-
-struct Suspicion {
-    proven: Proven,
-    stage: Stage,
-    holds: Holds,
-}
-
-/// Whose closes wait for it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Holds {
-    EveryNode,
-    OwnNode,
-}
-
-#[derive(Clone, Copy)]
-enum Stage {
-    Due(Time),
-    /// A look says nothing about a proof that came after it began.
-    LookingFor(Proven),
-}
-
-impl Suspicions {
-    fn raise(&mut self, id: ChannelName, proven: Proven, now: Time) {
-        let is_first = self.open.range(id.node.channels()).next().is_none();
-        if self.open.len() < MAX_SUSPICIONS || is_first || self.open.contains_key(&id) {
-            let is_discredited = self.discredited_until.get(&id.node).is_some_and(|until| now < *until);
-            let holds = if is_discredited { Holds::OwnNode } else { Holds::EveryNode };
-            let held = self.open.entry(id).or_insert(Suspicion { proven, stage: Stage::Due(now), holds });
-            held.proven = held.proven.merged(proven);
-        }
-    }
-}
 
 /// Whether this replica gives no vote on any freeze of that node's for now.
 pub(super) fn holds_closes(core: &Core, node: NodeId) -> bool {

@@ -73,7 +73,7 @@ impl Replica {
             _ => {
                 // Every record of a store that has tripped carries a note.
                 forks::note_progress(core, |record| record.proven != Proven::default());
-                core.commit(Change::Meta(Meta { tripwire: Tripwire::Heard(loss), ..core.image.meta }));
+                core.commit(Change::Meta(Meta { tripwire: Tripwire::Heard(loss), ..core.image.meta }.into()));
             }
         }
     }
@@ -87,16 +87,19 @@ impl Replica {
         for (node, held) in Vec::from_iter(core.image.nodes()) {
             core.raise_promises(node, Promises { promised: held.promised.leap(), ..held });
         }
-        core.commit(Change::Meta(Meta {
-            tripwire: Tripwire::Tripped(loss),
-            trusted: false,
-            blank: true,
-            extent: Extent::EveryRecord,
-            // Like an empty store, it exposes no other.
-            rejoined: Vector::default(),
+        core.commit(Change::Meta(
+            Meta {
+                tripwire: Tripwire::Tripped(loss),
+                trusted: false,
+                blank: true,
+                extent: Extent::EveryRecord,
+                // Like an empty store, it exposes no other.
+                rejoined: Vector::default(),
 
-            ..core.image.meta
-        }));
+                ..core.image.meta
+            }
+            .into(),
+        ));
         tell_watcher(core);
         self.doubt(true);
         self.pong_to_peers();

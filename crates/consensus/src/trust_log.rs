@@ -18,13 +18,15 @@ pub enum TrustState {
 
 impl TrustState {
     fn of(core: &Core) -> Self {
-        match core.lack {
+        match core.recovery.lack() {
             _ if core.trusted.everything() => Self::Trusted,
             _ if core.image.meta.birth.is_none() => Self::Unborn,
-            _ if core.is_unwitnessed && !core.image.meta.blank && !core.is_replaced => Self::Unwitnessed,
+            _ if core.recovery.is_unwitnessed() && !core.image.meta.blank && !core.recovery.is_replaced() => {
+                Self::Unwitnessed
+            }
             Some(Lack::Stores) => Self::TooManyLost,
             _ if !core.is_lost() => Self::Unproven,
-            _ if core.is_replaced => Self::Replaced,
+            _ if core.recovery.is_replaced() => Self::Replaced,
             Some(Lack::Replacement) => Self::AwaitsReplace,
             _ => Self::Lost,
         }

@@ -6,7 +6,7 @@ use channel::ChannelName;
 use quorum::RecordId;
 
 /// As many as one page lists.
-const MAX_WANTED: usize = super::source::PAGE_CHANNELS;
+pub(super) const MAX_WANTED: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Trusted {

@@ -10,7 +10,7 @@ use quorum::{
     Address, Answer, Body, Incarnation, MAJORITY, Message, REPLICAS, Request, Time, Vector, doubled,
 };
 
-use super::{core::Core, exclusion};
+use super::{core::Core, exclusion, timers::LONGEST_PING_GAP};
 
 /// An empty or restored store outbids its replica's earlier life, and perhaps one that a single peer heard of.
 const FREE_BIDS: u8 = 2;
@@ -20,8 +20,6 @@ const FIRST_WAIT: Duration = Duration::from_secs(4);
 const LONGEST_WAIT: Duration = Duration::from_secs(32);
 /// Longer than the late pings of a process that has ended can mix with its successor's.
 const ALTERNATING_FOR: Duration = Duration::from_secs(1);
-/// Ten pings.
-const LONGEST_GAP: Duration = Duration::from_millis(500);
 /// Two replicas that each doubt the other's life would otherwise answer ping with ping for ever. It is a fifth of the
 /// usual gap between pings.
 const ASKING_GAP: Duration = Duration::from_millis(10);
@@ -46,8 +44,9 @@ struct Pinger {
 
 impl Pinger {
     fn is_two(&self, now: Time) -> bool {
-        self.alternating
-            .is_some_and(|(first, latest)| latest >= first + ALTERNATING_FOR && now < latest + LONGEST_GAP)
+        self.alternating.is_some_and(|(first, latest)| {
+            latest >= first + ALTERNATING_FOR && now < latest + LONGEST_PING_GAP
+        })
     }
 }
 
@@ -97,7 +96,7 @@ impl Twins {
         if run == last.0 || run != before.0 {
             return;
         }
-        let ongoing = pinger.alternating.filter(|(_, latest)| now < *latest + LONGEST_GAP);
+        let ongoing = pinger.alternating.filter(|(_, latest)| now < *latest + LONGEST_PING_GAP);
         pinger.alternating = Some((ongoing.map_or(now, |(first, _)| first), now));
         // A copy that took the witness along is trusted too, and could vote for itself. Only one of them can rejoin.
         let others = core.peers().filter(|other| *other != peer && core.liveness.is_serving(*other, now));

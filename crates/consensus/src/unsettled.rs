@@ -9,11 +9,11 @@ use super::rota::Rota;
 pub(super) struct Unsettled(Rota);
 
 impl Unsettled {
-    pub fn note(&mut self, record: &Channel) {
-        if awaits_receipt(record) {
-            self.0.channels.insert(record.id);
-        } else {
-            self.0.channels.remove(&record.id);
+    pub fn replace(&mut self, before: &Channel, after: &Channel) {
+        match (awaits_receipt(before), awaits_receipt(after)) {
+            (false, true) => _ = self.0.channels.insert(after.id),
+            (true, false) => _ = self.0.channels.remove(&after.id),
+            _ => {}
         }
     }
 
@@ -29,7 +29,7 @@ impl Unsettled {
 impl<'a> FromIterator<&'a Channel> for Unsettled {
     fn from_iter<I: IntoIterator<Item = &'a Channel>>(records: I) -> Self {
         let mut unsettled = Self::default();
-        records.into_iter().for_each(|record| unsettled.note(record));
+        unsettled.0.channels.extend(records.into_iter().filter(|it| awaits_receipt(it)).map(|it| it.id));
         unsettled
     }
 }

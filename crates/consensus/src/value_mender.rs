@@ -8,7 +8,7 @@ use quorum::{Change, REPLICAS, ReplicaSet, Request, Time, Value, ValueName, Valu
 
 use super::{Replica, core::Core, values};
 
-/// A peer that cannot read the first value either gives no answer, so the next is asked after this long.
+/// A peer that cannot read the first value either covers none, so the next is asked after this long.
 const PATIENCE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -63,6 +63,13 @@ impl ValueMender {
         self.asked[usize::from(peer)].as_ref().is_some_and(|(asked, _)| *asked == id)
     }
 
+    /// How many of the first puts in that request the peer lacks, since its own damaged ones are older.
+    pub fn shown_lacking(&self, peer: u8, id: u64, theirs: &[ValueSummary]) -> u32 {
+        let request = self.asked[usize::from(peer)].iter().filter(|(asked, _)| *asked == id);
+        let pairs = request.flat_map(|(_, wanted)| wanted).zip(theirs);
+        pairs.take_while(|(own, theirs)| theirs.stamp < own.stamp).count() as u32
+    }
+
     /// Returns the values that all four peers have now shown that they lack.
     fn hear(&mut self, core: &mut Core, peer: u8, copies: Vec<Value>, covered: u32) -> Vec<ValueSummary> {
         let unmended = self.damaged.len();
@@ -92,5 +99,9 @@ impl ValueMender {
             .map(|(_, (value, _))| value)
             .filter(|value| core.image.values.get(value.id) == Some(value))
             .collect()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.damaged.is_empty()
     }
 }

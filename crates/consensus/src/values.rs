@@ -2,10 +2,11 @@
 //!
 //! Whatever node a writer's request names, it means the node of its certificate.
 
+pub(super) mod reading;
+
 use channel::NodeId;
 use quorum::{
-    Address, Answer, Change, Epoch, History, RecordId, Refusal, VALUE_BYTES_PER_ANSWER, Value, ValueName,
-    ValueQuota, ValueSummary, check_value_size,
+    Answer, Change, Epoch, RecordId, Refusal, Value, ValueName, ValueQuota, ValueSummary, check_value_size,
 };
 
 use super::{acceptor, core::Core};
@@ -20,12 +21,16 @@ const PAGE_VALUES: usize = 4096;
 /// What the node's values add up to, and what they may.
 pub(super) fn use_and_quota(core: &Core, node: NodeId) -> (u64, ValueQuota) {
     let (own, all) = (core.image.values.use_of(node).bytes, core.image.values.bytes());
-    (own, ValueQuota::of_one(core.live_nodes, all.saturating_add(core.disk.available_bytes), all - own))
+    let room = all.saturating_add(core.disk.available_bytes);
+    let quota = ValueQuota::of_one(core.live_nodes, room, all - own);
+    let is_room_known = core.disk.total_bytes > 0;
+    // A full disk has a rule of its own, which lets a read's write-backs through.
+    (own, if is_room_known && !core.disk.is_full { quota.within(room, all - own) } else { quota })
 }
 
 pub(super) fn highest_percent_of_quota(core: &Core) -> u64 {
     let each = core.image.values.nodes().map(|node| use_and_quota(core, node));
-    each.map(|(bytes, quota)| bytes * 100 / quota.0).max().unwrap_or(0)
+    each.map(|(bytes, quota)| bytes * 100 / quota.0.max(1)).max().unwrap_or(0)
 }
 
 /// A put replaces the whole value, so it does not matter whether this replica has lost an older one. Only its
@@ -100,23 +105,6 @@ pub(super) fn list(core: &mut Core, reply: ReplyTo, epoch: Epoch, from: ValueNam
 pub(super) fn copies(core: &mut Core, reply: ReplyTo, mut ids: Vec<ValueName>) {
     ids.truncate(PAGE_VALUES);
     core.work(reply, Work::Values(ids));
-}
-
-/// An answer stops short of a value that cannot be read, or the asker would take it that there is none. If that is
-/// the first there is no answer, and the asker turns to another replica.
-pub(crate) fn read(store: &dyn History, reply: ReplyTo, ids: &[ValueName]) -> Option<Answer> {
-    let (mut values, mut covered, mut bytes) = (Vec::new(), 0, 0);
-    let stored_as =
-        |id: ValueName| if let Address::Client(_) = reply.to { id.within(reply.node) } else { id };
-    for (id, found) in ids.iter().map_while(|id| Some((*id, store.value(stored_as(*id)).ok()?))) {
-        covered += 1;
-        bytes += found.as_ref().map_or(0, |value| value.bytes.len());
-        values.extend(found.map(|value| Value { id, ..value }));
-        if bytes >= VALUE_BYTES_PER_ANSWER {
-            break;
-        }
-    }
-    (covered > 0 || ids.is_empty()).then_some(Answer::Copies { copies: Vec::new(), values, covered })
 }
 
 pub(super) fn take_copy(core: &mut Core, value: Value) {

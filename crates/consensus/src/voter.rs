@@ -50,7 +50,7 @@ pub(super) fn choose(
     };
     let choice = Some(Choice { ballot, state, certificate: None });
     if promise(core, reply, id, Seal { ballot, intent, choice }) {
-        core.answer(reply, Answer::Vote(core.signer.vote(&motion)));
+        core.answer(reply, core.signer.vote(&motion).map(Answer::Vote));
     }
 }
 
@@ -75,7 +75,7 @@ pub(super) fn certify(core: &mut Core, channel: ChannelName, certificate: Certif
     let uncertified =
         record.choice().filter(|choice| choice.certificate.is_none()).and_then(|choice| choice.state.whole());
     if uncertified.is_some_and(|state| core.signer.verify_certificate(&certificate, state).is_ok()) {
-        core.commit(Change::Certify { channel, certificate });
+        core.commit(Change::Certify { channel, certificate: certificate.into() });
     }
 }
 
@@ -108,7 +108,7 @@ fn promise(core: &mut Core, reply: ReplyTo, channel: ChannelName, seal: Seal) ->
             .as_ref()
             .is_some_and(|held| held.ballot == seal.ballot && held.intent.covers(seal.intent));
     if !is_repeat {
-        core.commit(Change::Seal { channel, seal });
+        core.commit(Change::Seal { channel, seal: seal.into() });
     }
     true
 }

@@ -160,7 +160,7 @@ impl Call {
         let Caller { streams, subscriptions, pool, .. } = &*self.caller;
         let has_place = match method {
             "Events" => self.hold(subscriptions, 1) && self.hold(&pool.subscriptions, 1),
-            "List" | "Watch" | "ServerReflectionInfo" => self.hold(streams, 1),
+            "List" | "ListPages" | "Watch" | "ServerReflectionInfo" => self.hold(streams, 1),
             _ => true,
         };
         if !has_place {

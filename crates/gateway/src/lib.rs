@@ -13,6 +13,7 @@ mod resending;
 mod service;
 mod threads;
 mod tickets;
+mod troubles;
 mod turns;
 mod uncancellable;
 
@@ -63,6 +64,7 @@ pub async fn serve(
     let succession =
         tenure.begin().context("the gateway needs a folder to write in (--state names another folder)")?;
     let writer = service::Seat::default();
+    let _flush = FlushBackupOnDrop(writer.clone());
     let (mark, connecting) = (succession.mark, Connecting::start(config, Some(succession))?);
     let _metrics = metrics.map(|listener| metrics::serve(listener, writer.clone())).transpose()?;
     let (reporter, health) = tonic_health::server::health_reporter();
@@ -82,6 +84,7 @@ pub async fn serve(
         .prepare();
 
     let threads = threads::Threads::start()?;
+    let troubles = std::sync::Arc::new(troubles::Troubles::default());
     let write = async {
         let connected = take_over(&connecting, tenure, mark).await?;
         if let Ok(writer) = writer.get_or_init(|| connected) {
@@ -91,12 +94,23 @@ pub async fn serve(
             "the cluster has another writer, so this gateway refuses every call. To make it the writer, \
              stop the other node, run this command once with --allow-takeover, and restart the gateway"
         );
+        troubles.note_fence();
         // It stays up, since only it can tell its node.
         std::future::pending().await
     };
     tokio::select! {
-        () = listener::serve(listener, credentials, routes, threads) => Ok(()),
+        () = listener::serve(listener, credentials, routes, threads, troubles.clone()) => Ok(()),
+        never = troubles.keep_reporting(config) => never,
         failure = write => failure,
+    }
+}
+
+/// The process ends without waiting for the threads that hold the writer's other clones.
+struct FlushBackupOnDrop(service::Seat);
+
+impl Drop for FlushBackupOnDrop {
+    fn drop(&mut self) {
+        self.0.get().into_iter().flatten().for_each(Writer::flush_backup);
     }
 }
 

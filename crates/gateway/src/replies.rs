@@ -75,7 +75,7 @@ pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Cha
         seq: state.map_or(0, |state| state.seq),
         params: state.map(|state| state.params.to_proto()),
         holder: state.and_then(|state| state.holder.to_proto()),
-        counterparty: state.map(|state| state.counterparty.to_proto()).unwrap_or_default(),
+        counterparty: state.map(|state| state.counterparty.to_vec().to_proto()).unwrap_or_default(),
         preimages: preimages.iter().map(|preimage| preimage.to_proto()).collect(),
         failed_htlcs: unpaid.map(failed).collect(),
         unclaimed_htlcs: unspent.map(unclaimed).collect(),

@@ -27,9 +27,8 @@ use crate::{
 };
 
 type Answer<T> = Result<Response<T>, Status>;
+type Pages = BoxStream<'static, Result<pb::ChannelPage, Status>>;
 
-/// All that an unread list holds.
-const LIST_PAGE: u32 = 512;
 /// Each subscription makes the replicas send their events again, so a cancelled one keeps its place this long.
 const SHORTEST_SUBSCRIPTION: Duration = Duration::from_secs(1);
 
@@ -88,6 +87,17 @@ impl Service {
         Ok(pb::SaveFactsResponse { unknown_payment_hashes })
     }
 
+    fn pages(&self) -> Result<Pages, Status> {
+        let pages = self.writer()?.pages().one_at_a_time();
+        let pages = stream::try_unfold((pages, self.turns.clone()), |(mut pages, turns)| async move {
+            let Some(page) = turns.pages.pass(|| pages.next()).await? else { return Ok(None) };
+            // As in a read, an open channel has its parameters. One that is wholly lost has none.
+            let shown = page.iter().filter(|it| it.funding.is_some() || it.sealed || it.pruned);
+            Ok(Some((pb::ChannelPage { channels: shown.map(replies::brief).collect() }, (pages, turns))))
+        });
+        Ok(pages.boxed())
+    }
+
     fn writer(&self) -> Result<&Writer, Status> {
         let seated = self.writer.get().ok_or_else(|| refused(Refusal::NoMajority))?;
         seated.as_ref().map_err(|error| status(error.clone()))
@@ -112,6 +122,7 @@ fn read_out<T: prost::Message>(call: &Call, answer: T) -> Answer<T> {
 impl pb::gateway_server::Gateway for Service {
     type BatchStream = batch::Results;
     type ListStream = BoxStream<'static, Result<pb::ChannelBrief, Status>>;
+    type ListPagesStream = Pages;
     type EventsStream = BoxStream<'static, Result<pb::Event, Status>>;
 
     async fn get_settings(&self, request: Request<pb::GetSettingsRequest>) -> Answer<pb::Settings> {
@@ -216,19 +227,12 @@ impl pb::gateway_server::Gateway for Service {
     }
 
     async fn list(&self, _: Request<pb::ListRequest>) -> Answer<Self::ListStream> {
-        let (writer, turns) = (self.writer()?.clone(), self.turns.clone());
-        let pages = stream::try_unfold(Some(0), move |from| {
-            let (writer, turns) = (writer.clone(), turns.clone());
-            async move {
-                let Some(from) = from else { return Ok::<_, Status>(None) };
-                let page = turns.pages.pass(|| writer.list(ChannelId(from), LIST_PAGE)).await?;
-                let next = page.last().and_then(|last| last.id.0.checked_add(1));
-                // As in a read, an open channel has its parameters. One that is wholly lost has none.
-                let shown = page.into_iter().filter(|it| it.funding.is_some() || it.sealed || it.pruned);
-                Ok(Some((stream::iter(shown).map(|brief| Ok(replies::brief(&brief))), next)))
-            }
-        });
-        Ok(pages.try_flatten().boxed().into())
+        let briefs = self.pages()?.map_ok(|page| stream::iter(page.channels).map(Ok));
+        Ok(briefs.try_flatten().boxed().into())
+    }
+
+    async fn list_pages(&self, _: Request<pb::ListRequest>) -> Answer<Self::ListPagesStream> {
+        Ok(self.pages()?.into())
     }
 
     async fn close(&self, request: Request<pb::CloseRequest>) -> Answer<pb::CloseResponse> {

@@ -5,7 +5,7 @@
 use channel::{ChannelId, Direction};
 use client::Fact;
 
-use crate::{StartError, claimed, htlcs, node_store::Store, outbox::Outbox};
+use crate::{StartError, desk::claimed, htlcs, node_store::Store, outbox::Outbox};
 
 /// The preimages come first, since their HTLCs expire.
 pub(crate) fn read(store: &Store) -> Result<Vec<(ChannelId, Fact)>, StartError> {

@@ -10,6 +10,7 @@ use bitcoin::{ScriptBuf, Transaction, hashes::Hash, secp256k1::PublicKey};
 use channel::Preimage;
 use client::{ClientConfig, Writer};
 use lightning::{
+    chain::Watch,
     ln::{
         channelmanager::{AChannelManager, PaymentId},
         msgs::{BaseMessageHandler, ChannelMessageHandler, TxRemoveInput},
@@ -19,26 +20,28 @@ use lightning::{
     types::payment::{PaymentHash, PaymentPreimage},
     util::{errors::APIError, wakers::Future},
 };
+use lightning_block_sync::BlockSource;
 
 use crate::{
     CappedFees, ChannelHandler, ClusterStore, EarlierSigner, GuardedSigner, Notice, PeerGate, StartError,
     adopted::{Adoption, Keeper},
-    claimed,
     cluster::Connection,
     convert::{self, LdkChannelId},
-    desk::Desk,
+    desk::{
+        Desk,
+        keys::{KEYLESS, KeyPool},
+    },
     directory::Directory,
     durability,
     home::{Home, Place},
-    keys::{KEYLESS, KeyPool},
     ledger::{CloseWish, Ledger},
+    loaded::Loaded,
     migration,
     news::Unread,
     outbox::Fate,
     resume,
     signer::ClusterSigner,
     standing::Standing,
-    start::Loaded,
 };
 
 /// `process` has to notice new blocks, of which LDK does not tell the guard.
@@ -146,27 +149,24 @@ impl Guard {
             cm.signer_unblocked(None);
             if let Some(commits) = &self.desk.commits {
                 // The first commit marks the store as one that a node has run on.
-                commits.staged.lock().is_urgent = true;
+                commits.commit_now();
                 // LDK collects what `read_monitors` has reported as saved. No peer is there to get a message yet.
                 drop(cm.get_and_clear_pending_msg_events());
             }
         });
-        self.desk.report_closes_without_store(manager);
         if !*self.desk.may_sign.borrow() {
             // An old manager must close nothing.
             return self.desk.news.take().notices.into_iter().map(|(notice, _)| notice).collect();
         }
         let notices = self.pass_on(self.desk.news.take(), manager);
+        for ldk in self.desk.stalled_closes(manager) {
+            hang_up(cm, ldk.counterparty.node_id, ldk.channel_id);
+        }
         self.desk.follow_forwarding(manager);
         self.desk.keep_within_limits(manager);
         self.desk.prepare_announcements(manager);
         self.desk.backup_alarm.follow(&self.desk);
-        if let Some(commits) = &self.desk.commits {
-            if cm.get_and_clear_needs_persistence() {
-                commits.commit_soon();
-            }
-            commits.commit_if_due(&self.desk, cm);
-        }
+        self.desk.commit_if_due(manager);
         notices
     }
 
@@ -174,7 +174,7 @@ impl Guard {
         let manager = manager.get_cm();
         let to_close = unread.notices.iter().filter_map(|(_, name)| name.as_ref());
         let peer_of = |name| self.desk.directory.lock().peer_of(name);
-        let mut named = unread.answered.iter().chain(&unread.stalled).chain(&unread.closed).chain(to_close);
+        let mut named = unread.answered.iter().chain(&unread.closed).chain(to_close);
         if named.any(|name| peer_of(name).is_none()) {
             self.desk.set_directory(Directory::of(&manager.list_channels()));
             self.desk.forwarding.lock().note_new_channels();
@@ -183,10 +183,8 @@ impl Guard {
         for name in &unread.answered {
             if let Some(peer) = peer_of(name) {
                 durability::retrying(peer, || manager.signer_unblocked(Some((peer, name.0))));
+                self.desk.commits.iter().for_each(|commits| commits.traffic.note_unsent());
             }
-        }
-        for name in &unread.stalled {
-            peer_of(name).into_iter().for_each(|peer| hang_up(manager, peer, name.0));
         }
         // It fails only if LDK has closed the channel already.
         let close = |id, peer| {
@@ -244,8 +242,16 @@ impl Guard {
     ///
     /// It does not wait for the cluster. The preimage is in the node's store until the cluster has saved it.
     pub fn save_preimage(&self, preimage: PaymentPreimage) {
-        claimed::write(&self.desk.store, Preimage(preimage.0));
-        self.desk.send_claimed(Preimage(preimage.0));
+        self.desk.save_claimed(Preimage(preimage.0));
+    }
+
+    /// Call it each time that the node polls for blocks, with its `ChainMonitor`. It returns at once, unless a
+    /// [recovery](Self::open_to_recover) with adopted channels has left incoming HTLCs. Then it looks for their preimages
+    /// in each block since the backup that it has not read since the start. `source` has to give whole blocks.
+    ///
+    /// A failure raises an [`Alarm`](Notice::Alarm), and the next call goes on from there.
+    pub async fn scan_chain(&self, source: &impl BlockSource, monitors: &impl Watch<GuardedSigner>) {
+        self.desk.scan_chain(source, monitors).await;
     }
 
     /// Whether a payment for which LDK gives `PaymentFailed` may have been paid all the same, because the node has
@@ -269,6 +275,12 @@ impl Guard {
     pub fn is_nodes_to_sweep(&self, output: &SpendableOutputDescriptor) -> bool {
         let sweep = self.sweep.clone().into_inner();
         !matches!(output, SpendableOutputDescriptor::StaticOutput { output, .. } if output.script_pubkey == sweep)
+    }
+
+    /// True while the cluster owes the signature on a channel's announcement. LDK asks for one that was late at the
+    /// first block or reconnect after it has come.
+    pub fn awaits_announcement_signature(&self) -> bool {
+        self.desk.announcing.is_fetching()
     }
 
     /// False while `tx` funds a channel whose first commitment the cluster has not saved. LDK does not wait

@@ -13,8 +13,9 @@ use crate::{
     connections::Moment,
     convert::{self, LdkName},
     durability::{Call, Durability},
-    keys::Points,
     outbox::Outbox,
+    points::Points,
+    revoking::{self, Revoking},
 };
 
 /// LDK's newest request of one kind. LDK repeats a request until it gets the answer.
@@ -86,6 +87,8 @@ pub(crate) struct Ledger {
     pub age: Age,
     pub points: Points,
     pub withholds_next_point: bool,
+    /// LDK has asked in vain for the point without which it sends no `channel_ready`.
+    pub owes_ready_point: bool,
     pub outbox: Outbox,
     /// The outbox's commitment has yet to be saved, or sent again for its secret.
     pub holder_is_unsaved: bool,
@@ -107,6 +110,8 @@ pub(crate) struct Ledger {
     pub their_base_fee_sat: u64,
     /// The newest commitment of theirs that a majority has saved.
     pub signed: Option<Arc<CounterpartyCommitment>>,
+    pub signed_only_our_changes: bool,
+    pub revoking: Revoking,
     /// As the cluster counts them against its limit.
     pub past_htlcs: u64,
     pub closing: Ask<Closing, Signature>,
@@ -189,9 +194,10 @@ impl Ledger {
     fn next_step(&self) -> Option<Step> {
         let params = self.params.as_ref().filter(|_| !self.awaits_first_monitor)?;
         let (holder, counterparty) = (self.unsaved_holder(), self.signing.unanswered());
+        let carries_revocation = counterparty.is_some() || matches!(self.revoking, Revoking::Deferred(_));
         (holder.is_some() || counterparty.is_some()).then(|| Step {
             open: (self.stage == Stage::New).then(|| params.clone()),
-            revocation: self.outbox.revocation.filter(|_| counterparty.is_some()),
+            revocation: self.outbox.revocation.filter(|_| carries_revocation),
             holder,
             counterparty,
             ..Step::default()
@@ -221,10 +227,15 @@ impl Ledger {
         self.holder_done(step);
         self.is_closable |= step.holder.is_some();
         self.secret = saved.secret;
+        if let Some(revocation) = step.revocation.filter(|it| self.revoking == Revoking::Deferred(*it)) {
+            self.revoking = Revoking::Saved(revocation);
+        }
         if let (Some(commitment), Some(signatures)) = (&step.counterparty, saved.signatures) {
             self.signing.answer(commitment, signatures);
             let before = self.signed.replace(commitment.clone());
             let before = before.as_ref().map_or(&[][..], |signed| &signed.commitment.htlcs);
+            self.signed_only_our_changes =
+                revoking::has_only_our_changes(before, &commitment.commitment.htlcs);
             self.past_htlcs += channel::added(before, &commitment.commitment.htlcs).len() as u64;
         }
     }

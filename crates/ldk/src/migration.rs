@@ -6,21 +6,17 @@
 use std::collections::{BTreeMap, HashSet};
 
 use bitcoin::hex::FromHex;
-use borsh::BorshDeserialize;
-use client::{MAX_VALUES, ValueId};
 
 use crate::{
     StartError,
     cluster::Cluster,
     convert::{self, KeysId},
+    desk::unknown_payments,
     node_store::Store,
     outbox::{Fate, Outbox},
-    store::Commits,
-    unknown_payments,
+    store::{Commits, PROOFS},
 };
 
-/// A value beside the store's log, which names the adopted channels that peers have proved lost.
-pub(crate) const PROOFS: ValueId = ValueId(MAX_VALUES - 1);
 const PROOFS_VERSION: u8 = 128;
 /// Stands there in place of a channel, with the number of the last recovery.
 const LAST_RECOVERY: KeysId = [u8::MAX; 32];
@@ -32,17 +28,6 @@ const RECOVERIES: &str = "quorumwatch_recovery";
 const UNSPENT: &str = "quorumwatch_unspent";
 /// Among the unknown payments, until LDK had been asked for its own.
 const UNLISTED: &str = "unlisted";
-
-/// A channel's record in format 1, 2 or 3, each of which adds to the last.
-pub(crate) fn outbox(version: u8, mut bytes: &[u8]) -> std::io::Result<Outbox> {
-    let (holder, preimages, revocation) = BorshDeserialize::deserialize(&mut bytes)?;
-    let (asked, fate, released) = match version {
-        1 => borsh::from_slice(bytes).map(|()| Default::default())?,
-        2 => borsh::from_slice(bytes).map(|(asked, fate)| (asked, fate, None))?,
-        _ => borsh::from_slice(bytes).map(|(asked, fate, released)| (asked, fate, Some(released)))?,
-    };
-    Ok(Outbox { holder, preimages, revocation, asked, fate, released })
-}
 
 /// The channels that such a recovery has left to their peers for good.
 pub(crate) fn given_up(store: &Store, commits: Option<&Commits>) -> Result<HashSet<KeysId>, StartError> {

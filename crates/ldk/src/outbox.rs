@@ -9,13 +9,13 @@ use std::{collections::HashSet, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, CounterpartyCommitment, Digest, HolderCommitment, Htlc, Preimage, Revocation};
 
-use crate::{migration, node_store::Store};
+use crate::node_store::Store;
 
 /// The primary namespace of the node's store that holds one small record for each channel.
 pub const NAMESPACE: &str = "quorumwatch";
 /// An empty record for each channel that was pruned. One replica tells of that, and a later start may not meet it.
 const RETIRED_NAMESPACE: &str = "quorumwatch_retired";
-/// See [`migration::outbox`] for the earlier ones.
+/// See [`decode_earlier`] for the earlier ones.
 const VERSION: u8 = 4;
 
 /// Only the newest of each is needed: the peer cannot send another until the cluster has saved this one.
@@ -113,7 +113,7 @@ impl Outbox {
         match bytes.split_first() {
             Some((&VERSION, record)) => borsh::from_slice(record).map_err(|cause| cause.to_string()),
             Some((&version @ 1..VERSION, record)) => {
-                migration::outbox(version, record).map_err(|cause| cause.to_string())
+                decode_earlier(version, record).map_err(|cause| cause.to_string())
             }
             Some((version, _)) => {
                 Err(format!("it has format {version}, and this build reads up to {VERSION}"))
@@ -121,6 +121,17 @@ impl Outbox {
             None => Err("it is empty".to_owned()),
         }
     }
+}
+
+/// A channel's record in format 1, 2 or 3, each of which adds to the last.
+fn decode_earlier(version: u8, mut bytes: &[u8]) -> std::io::Result<Outbox> {
+    let (holder, preimages, revocation) = BorshDeserialize::deserialize(&mut bytes)?;
+    let (asked, fate, released) = match version {
+        1 => borsh::from_slice(bytes).map(|()| Default::default())?,
+        2 => borsh::from_slice(bytes).map(|(asked, fate)| (asked, fate, None))?,
+        _ => borsh::from_slice(bytes).map(|(asked, fate, released)| (asked, fate, Some(released)))?,
+    };
+    Ok(Outbox { holder, preimages, revocation, asked, fate, released })
 }
 
 #[cfg(test)]

@@ -10,8 +10,9 @@ use client::{Channel, Error, Fact};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    StartError, claimed,
+    StartError,
     cluster::Cluster,
+    desk::{claimed, unknown_payments, worker::FORCE_CLOSE_BLOCKS},
     htlcs, migration,
     node_store::Store,
     old_manager,
@@ -19,8 +20,6 @@ use crate::{
     standing::Standing,
     store::Commits,
     survey::{AT_ONCE, Survey},
-    unknown_payments,
-    worker::FORCE_CLOSE_BLOCKS,
 };
 
 /// It can be run again after an interruption at any point.

@@ -11,15 +11,12 @@ use client::{Channel, Fact};
 use crate::{
     Notice, StartError,
     behind::{self, Age},
-    claimed,
-    comparison::Findings,
     convert::{self, KeysId, LdkChannelId},
-    desk::Desk,
+    desk::{Desk, claimed, comparison::Findings, unknown_payments::UnknownPayments},
     earned, htlcs,
     ledger::{CloseWish, Ledger, Stage},
     outbox::{Asked, Fate, Outbox},
     survey::Survey,
-    unknown_payments::UnknownPayments,
 };
 
 /// Fails unless the store is level with the cluster on every channel but those that are `given_up`.

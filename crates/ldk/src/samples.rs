@@ -50,7 +50,7 @@ pub fn state(holder: Arc<HolderCommitment>, counterparty: &[Arc<CounterpartyComm
         previous: Digest::NONE,
         params: params(),
         holder: Some(holder),
-        counterparty: counterparty.to_vec(),
+        counterparty: counterparty.iter().cloned().collect(),
         revocations: <_>::default(),
     }
 }

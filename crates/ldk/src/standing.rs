@@ -2,7 +2,12 @@
 
 use lightning::io::ErrorKind;
 
-use crate::{ClusterStore, StartError, convert::LdkChannelId, node_store::Store, store::Ticket};
+use crate::{
+    StartError,
+    convert::LdkChannelId,
+    node_store::Store,
+    store::{Commits, Ticket},
+};
 
 const NAMESPACE: &str = "quorumwatch_standing";
 const KEY: &str = "standing";
@@ -49,8 +54,8 @@ impl Standing {
     }
 
     /// It goes beside the commits, which have stopped.
-    pub fn save_proof(store: &ClusterStore, channel: LdkChannelId) -> Ticket {
-        store.append(NAMESPACE, PROOF_KEY, Self::ProvenOld(channel.0).encode())
+    pub fn save_proof(commits: &Commits, channel: LdkChannelId) -> Ticket {
+        commits.append(NAMESPACE, PROOF_KEY, Self::ProvenOld(channel.0).encode())
     }
 
     pub fn remove_proof(store: &Store) {

@@ -2,93 +2,18 @@
 
 use std::sync::Arc;
 
-use channel::ChannelId;
-use client::{ClientConfig, ConnectError, Error};
-use lightning::util::persist::{KVStoreSync, MigratableKVStore};
+use client::ClientConfig;
+use lightning::util::persist::MigratableKVStore;
 
 use crate::{
-    ClusterStore, EarlierSigner, Guard, Notice,
+    ClusterStore, EarlierSigner, Guard, Notice, StartError,
     cluster::Connection,
-    convert::LdkChannelId,
-    early_facts,
+    loaded::{Loaded, OwnStore},
     news::News,
-    node_store::Store,
     recovery,
     standing::Standing,
-    store::{self, Commits, Move, Staging},
+    store::{self, Move},
 };
-
-type OwnStore = Arc<dyn KVStoreSync + Send + Sync>;
-
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    #[error(transparent)]
-    Connect(#[from] ConnectError),
-    #[error("cannot start the signer's thread: {0}")]
-    Thread(#[from] std::io::Error),
-    #[error("cannot read the node's store: {0}")]
-    Store(String),
-    #[error("cannot read the node's channels from the cluster: {0}")]
-    Cluster(#[from] Error),
-    #[error("the node has channel {0} and the cluster does not: is this another cluster's bundle?")]
-    UnknownChannel(ChannelId),
-    #[error(
-        "the node's store is older than the cluster or a peer on {} channels, such as {}: start from the newest \
-         state, or if that is lost, ask the guard to recover, which closes every channel", .0.len(), .0[0]
-    )]
-    Behind(Vec<LdkChannelId>),
-    #[error("a recovery of the node's store has not finished: ask the guard to recover again")]
-    RecoveryUnfinished,
-    #[error(
-        "a recovery that release 0.4.0 began has not finished: run that release until its payments are settled and \
-         its closes are pruned, and restart it once. Or ask this guard to recover, which closes every channel"
-    )]
-    EarlierRecoveryUnfinished,
-    #[error("the node's store is in the cluster: start with Guard::open")]
-    Moved,
-    #[error(
-        "a move of the node's store into the cluster has not finished: stop the old node, and call move_in again"
-    )]
-    MoveUnfinished,
-    #[error("the old store is still being written: stop its node, and call move_in again")]
-    StillRunning,
-    #[error("the cluster's sweep address is not segwit, so LDK cannot close channels to it")]
-    SweepAddress,
-}
-
-/// A writer that has taken over, and the node's store.
-pub(crate) struct Loaded {
-    pub connection: Connection,
-    pub news: Arc<News>,
-    pub store: Store,
-    /// `None` if the node has a store of its own.
-    pub commits: Option<Arc<Commits>>,
-}
-
-impl Loaded {
-    fn from_cluster(config: &ClientConfig) -> Result<Self, StartError> {
-        let (connection, news) = (Connection::open(config)?, Arc::new(News::new()));
-        let commits = store::load(&connection.cluster, &news)?;
-        if commits.is_moving() {
-            return Err(StartError::MoveUnfinished);
-        }
-        Ok(Self {
-            connection,
-            news,
-            store: Store(Arc::new(Staging(commits.clone()))),
-            commits: Some(commits),
-        })
-    }
-
-    fn from_own(config: &ClientConfig, store: OwnStore) -> Result<Self, StartError> {
-        let (store, news) = (Store(store), Arc::new(News::new()));
-        let connection = Connection::open_saving(config, early_facts::read(&store)?)?;
-        if store::load(&connection.cluster, &news)?.is_in_use() {
-            return Err(StartError::Moved);
-        }
-        Ok(Self { connection, news, store, commits: None })
-    }
-}
 
 impl Guard {
     /// Connects with the node's bundle, fences any earlier node, and blocks until the node's store and channels

@@ -6,7 +6,7 @@ use channel::ChannelId;
 use client::{Channel, Error, Invalid, Refusal, Verdict};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use crate::{StartError, cluster::Cluster, keys, ledger::Ledger, node_store::Store, outbox::Outbox};
+use crate::{StartError, cluster::Cluster, ledger::Ledger, node_store::Store, outbox::Outbox, points};
 
 /// Channels read at once. Well under what one writer admits.
 pub(crate) const AT_ONCE: usize = 256;
@@ -47,7 +47,7 @@ impl Survey {
 }
 
 async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Arc<Channel>, Ledger), Error> {
-    let points = keys::points_at_start(cluster, id, outbox.holder_number().unwrap_or(0));
+    let points = points::points_at_start(cluster, id, outbox.holder_number().unwrap_or(0));
     let (record, points) = tokio::join!(cluster.insist(|writer| writer.read(id)), points);
     let mut record = match record {
         Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => {

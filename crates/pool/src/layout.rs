@@ -37,6 +37,9 @@ pub struct Layout {
     pub controls: Vec<Control>,
     #[serde(rename = "host")]
     pub hosts: Vec<Host>,
+    /// Those that were removed. A cell may have begun on one, and they may still have seeds.
+    #[serde(rename = "former_host", default, skip_serializing_if = "Vec::is_empty")]
+    pub former_hosts: Vec<Host>,
     #[serde(rename = "cell", default, skip_serializing_if = "Vec::is_empty")]
     pub cells: Vec<Cell>,
 }
@@ -127,7 +130,7 @@ fn witness() -> PathBuf {
 }
 
 fn command() -> Vec<String> {
-    vec!["/usr/local/bin/quorumwatch-server".to_owned()]
+    vec!["/usr/bin/quorumwatch-server".to_owned()]
 }
 
 impl Layout {
@@ -147,6 +150,10 @@ impl Layout {
             .iter()
             .find(|host| host.name == *name)
             .with_context(|| format!("the pool has no host {name}"))
+    }
+
+    pub fn present_or_former_host(&self, name: &Name) -> Result<&Host> {
+        self.former_hosts.iter().find(|host| host.name == *name).map_or_else(|| self.host(name), Ok)
     }
 
     pub fn cell(&self, name: &Name) -> Result<&Cell> {
@@ -216,6 +223,8 @@ impl Layout {
         }
         distinct("two controls are at", self.etcd_members().iter().map(HostPort::as_str))?;
         distinct("two hosts are named", self.hosts.iter().map(|host| &host.name))?;
+        let ever = self.hosts.iter().chain(&self.former_hosts);
+        distinct("a host that was removed had the name", ever.map(|host| &host.name))?;
         distinct("two cells are named", self.cells.iter().map(|cell| &cell.name))?;
         distinct("two cells have the number", self.cells.iter().map(|cell| cell.number))?;
         // No host holds two slots of a cell, so then no two slots share a node.
@@ -223,7 +232,7 @@ impl Layout {
         let nodes = self.slots.iter().map(|slot| &slot.chain).chain(own).filter_map(remote_node);
         distinct("two slots of a cell could share the Bitcoin node", nodes)?;
         let mut named = self.cells.iter().flat_map(|cell| cell.first.iter().chain(&cell.hosts));
-        named.try_for_each(|name| self.host(name).map(drop))
+        named.try_for_each(|name| self.present_or_former_host(name).map(drop))
     }
 
     fn check_host(&self, host: &Host) -> Result<()> {

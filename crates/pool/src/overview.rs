@@ -108,11 +108,14 @@ impl Overview {
             let cells = one.cells.keys().filter(|cell| !other.cells.contains_key(cell));
             Vec::from_iter(hosts.chain(cells).filter(|_| snapshot.placer.is_some()).cloned())
         };
+        let mut unknown_here = only_in(&snapshot.map, &next);
+        unknown_here.retain(|name| layout.former_hosts.iter().all(|former| former.name != *name));
         Self {
             placer: snapshot.placer.clone(),
             paused: snapshot.orders.paused,
             zones_down: zones_down(layout, &silences).into_iter().cloned().collect(),
             settled: snapshot.placer.is_some()
+                && !snapshot.map.hosts.is_empty()
                 && zones_down(layout, &silences).is_empty()
                 && hosts.iter().all(|host| host.state == HostState::Up || host.replicas == 0)
                 && view.cells.values().all(|cell| cell.ready() == REPLICAS && !cell.has_candidate)
@@ -120,9 +123,14 @@ impl Overview {
                 && snapshot.map.cells.values().all(|cell| cell.work.is_none()),
             cells: cells.collect(),
             hosts,
-            unknown_here: only_in(&snapshot.map, &next),
+            unknown_here,
             unknown_to_placer: only_in(&next, &snapshot.map),
         }
+    }
+
+    /// Whether a placer hears from some zone, so that this shows where the replicas are.
+    pub fn hears_hosts(&self) -> bool {
+        self.placer.is_some() && self.hosts.iter().any(|host| !self.zones_down.contains(&host.zone))
     }
 }
 

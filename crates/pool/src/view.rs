@@ -58,6 +58,7 @@ impl<'a> View<'a> {
 
     /// `None` unless the host is up.
     pub fn report(&self, host: &Name) -> Option<&'a Report> {
+        self.layout.former_hosts.iter().all(|former| former.name != *host).then_some(())?;
         self.snapshot.reports.get(host).filter(|_| !self.silences.contains_key(host))
     }
 
@@ -89,7 +90,8 @@ impl<'a> View<'a> {
         let slots = std::array::from_fn(|slot| {
             let in_zone =
                 || self.layout.hosts.iter().filter(|host| host.zone == self.layout.slots[slot].zone);
-            let first = (self.layout.host(&cell.first[slot]).expect("the layout was checked"), 0);
+            let first = self.layout.present_or_former_host(&cell.first[slot]);
+            let first = (first.expect("the layout was checked"), 0);
             let mapped = self.snapshot.map.cells.get(&cell.name).map(|mapped| &mapped.slots[slot]);
             let mapped =
                 mapped.and_then(|at| Some((in_zone().find(|host| host.name == at.host)?, at.generation)));

@@ -3,32 +3,17 @@
 use std::{collections::BTreeMap, ops::Index, sync::Arc};
 
 use channel::ChannelName;
-use rustc_hash::FxHashMap;
 
-use crate::{Channel, chunked::Chunked};
-
-/// A hash map grows by moving all that it holds. With this many, that is 0.2 ms at a million channels.
-const SHARDS: usize = 64;
+use crate::{Channel, Chunked, ShardedMap};
 
 /// At a million channels, finding one in an ordered map takes a cache miss at most of its six levels, and
 /// listing them through the hash map takes two for each. So both maps lead to a place in one list.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Channels {
     records: Chunked<Arc<Channel>>,
-    by_hash: Box<[FxHashMap<ChannelName, u32>; SHARDS]>,
+    by_hash: ShardedMap<ChannelName, u32>,
     in_order: BTreeMap<ChannelName, u32>,
-}
-
-impl Default for Channels {
-    fn default() -> Self {
-        let by_hash = Box::new(std::array::from_fn(|_| FxHashMap::default()));
-        Self { records: Chunked::default(), by_hash, in_order: BTreeMap::new() }
-    }
-}
-
-/// Its multiplier is not the maps' own, so one shard's ids still spread over all its buckets.
-fn shard_of(id: ChannelName) -> usize {
-    (id.folded().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SHARDS.ilog2())) as usize
+    spares: Vec<Arc<Channel>>,
 }
 
 impl Channels {
@@ -46,7 +31,11 @@ impl Channels {
 
     /// Where [`Channels::unordered`] has the channel. That never changes, and a new channel comes last.
     pub fn place(&self, id: ChannelName) -> Option<usize> {
-        self.by_hash[shard_of(id)].get(&id).map(|place| *place as usize)
+        self.by_hash.get(&id).map(|place| *place as usize)
+    }
+
+    pub fn at(&self, place: usize) -> &Arc<Channel> {
+        &self.records[place]
     }
 
     pub fn places_from(&self, first: ChannelName) -> impl Iterator<Item = usize> {
@@ -66,9 +55,18 @@ impl Channels {
         self.places_from(first).map(|place| &self.records[place])
     }
 
+    /// Room for a record's next version. Another core has freed that memory, so each allocation misses the cache, and
+    /// many that are made together wait together.
+    pub(crate) fn spare(&mut self) -> Arc<Channel> {
+        if self.spares.is_empty() {
+            self.spares.resize_with(crate::RECORDS_READ_AHEAD, || Arc::new(Channel::empty(ChannelName::MIN)));
+        }
+        self.spares.pop().expect("it has just been filled")
+    }
+
     /// The place of a channel's record, which is empty if the channel is new.
     pub fn slot(&mut self, id: ChannelName) -> &mut Arc<Channel> {
-        let place = *self.by_hash[shard_of(id)].entry(id).or_insert_with(|| {
+        let place = *self.by_hash.entry(id).or_insert_with(|| {
             let place = u32::try_from(self.records.len()).expect("no memory holds so many channels");
             self.records.push(Arc::new(Channel::empty(id)));
             self.in_order.insert(id, place);
@@ -101,23 +99,9 @@ impl FromIterator<(ChannelName, Arc<Channel>)> for Channels {
         let mut places = Vec::new();
         for (place, (id, record)) in (0..).zip(records) {
             channels.records.push(record);
-            assert!(channels.by_hash[shard_of(id)].insert(id, place).is_none(), "a channel has two records");
+            assert!(channels.by_hash.insert(id, place).is_none(), "a channel has two records");
             places.push((id, place));
         }
         Self { in_order: places.into_iter().collect(), ..channels }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_growth_moves_more_than_a_small_share_of_the_channels() {
-        for stride in [1, 1 << 16, 1 << 40] {
-            let mut channels = Channels::default();
-            (0..20_000).for_each(|number| _ = channels.slot(ChannelName::of_first_node(number * stride)));
-            assert!(channels.by_hash.iter().all(|shard| shard.len() < 2 * 20_000 / SHARDS));
-        }
     }
 }

@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelName, ChannelState, Digest, HistoryRow, NodeId, Update};
+use channel::{ChannelName, ChannelState, Digest, EncodedUpdate, HistoryRow, NodeId, Update};
 use signer::Certificate;
 
 use crate::{
@@ -66,14 +66,16 @@ pub enum Condition {
 }
 
 /// One record of the log. The numbers and fields are stored: a change of another shape takes a new number.
+///
+/// What is large and rare is boxed, since every update moves three of these from one core to another.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub enum Change {
-    Meta(Meta) = 0,
+    Meta(Box<Meta>) = 0,
     /// Makes an update, which must follow the saved state, the tail.
     Accept {
-        update: Arc<Update>,
+        update: EncodedUpdate,
         stamp: Stamp,
     } = 1,
     /// The tail is known saved.
@@ -89,12 +91,12 @@ pub enum Change {
     } = 4,
     Seal {
         channel: ChannelName,
-        seal: Seal,
+        seal: Box<Seal>,
     } = 5,
     /// The accepted choice has its certificate.
     Certify {
         channel: ChannelName,
-        certificate: Certificate,
+        certificate: Box<Certificate>,
     } = 6,
     /// A peer's record, with the history rows that lead up to its saved state.
     Merge {
@@ -129,6 +131,8 @@ pub enum Change {
     Promises(NodeId, Promises) = 40,
     /// Its bytes are damaged, and no peer has them. Only a store that is lost may forget what it held.
     ForgetValue(ValueSummary) = 45,
+    /// A put whose bytes no peer could give. It is held as if they had been damaged here.
+    DamagedValue(ValueSummary) = 46,
 }
 
 /// A change, with what it did to the image.
@@ -168,6 +172,7 @@ impl Change {
             | Self::PutValue(_)
             | Self::CopyValue(_)
             | Self::ForgetValue(_)
+            | Self::DamagedValue(_)
             | Self::Gap(_) => None,
             Self::Accept { update, .. } => Some(update.channel),
             Self::Merge { record, .. } => Some(record.id),
@@ -202,6 +207,7 @@ impl Change {
             | Self::PutValue(_)
             | Self::CopyValue(_)
             | Self::ForgetValue(_)
+            | Self::DamagedValue(_)
             | Self::Gap(_) => {}
             Self::Merge { record: theirs, .. } if record.pruned => record.merge(theirs),
             _ if record.pruned => {}
@@ -214,7 +220,7 @@ impl Change {
                         .into(),
                 };
                 record.tail =
-                    Some(Arc::new(Tail { update: update.clone(), state, stamp: *stamp, checked: false }));
+                    Some(Arc::new(Tail { update: Arc::clone(update), state, stamp: *stamp, checked: false }));
             }
             Self::Settle(_) => {
                 if let Some(tail) = record.tail.take() {
@@ -246,7 +252,7 @@ impl Change {
                 if let Some(choice) =
                     record.seal.as_mut().and_then(|seal| Arc::make_mut(seal).choice.as_mut())
                 {
-                    choice.certificate = Some(certificate.clone());
+                    choice.certificate = Some(Certificate::clone(certificate));
                 }
             }
             Self::Merge { record: theirs, history } => {
@@ -311,9 +317,12 @@ impl Image {
         if let Change::Promises(node, promises) = change {
             self.added_nodes.insert(node, promises);
         }
-        if let Change::Meta(meta) = change {
-            self.meta = meta;
+        if let Change::Meta(meta) = &change {
+            self.meta = **meta;
             self.damage.take_if(|_| meta.extent == Extent::EveryRecord);
+        }
+        if let Change::DamagedValue(value) = change {
+            self.values.merge(value);
         }
         let value = match &change {
             Change::PutValue(value) | Change::CopyValue(value) => {
@@ -330,11 +339,12 @@ impl Image {
             return Ok((Write { change, channel: None, history: Vec::new(), value }, None));
         };
         let broken = |what| BrokenInvariant { channel: id, what };
-        let slot = self.channels.slot(id);
+        let (mut next, slot) = (self.channels.spare(), self.channels.slot(id));
         let (record, history) =
             change.applied_to(Channel::clone(slot), &self.meta.vector, state).map_err(broken)?;
         invariants::check(slot, &record).map_err(broken)?;
-        let before = mem::replace(slot, Arc::new(record));
+        *Arc::make_mut(&mut next) = record;
+        let before = mem::replace(slot, next);
         Ok((Write { change, channel: Some(slot.clone()), history, value }, Some(before)))
     }
 }

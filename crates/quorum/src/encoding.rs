@@ -6,7 +6,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::fixed_encoding;
 
-use crate::{Channel, Choice, Intent, Meta, Seal, Stamp, Tail, Value, migration};
+use crate::{Cause, Channel, Choice, Intent, Meta, Seal, Stamp, Tail, Value, migration};
 
 fixed_encoding!(Tail { update, state, stamp, checked });
 fixed_encoding!(Seal { ballot, intent, choice });
@@ -141,8 +141,9 @@ impl BorshDeserialize for Channel {
 
 impl BorshSerialize for Intent {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { manner, deadline, was_cooperative } = self;
-        (VERSION, manner, deadline, was_cooperative).serialize(writer)
+        let Self { manner, deadline, was_cooperative, cause } = self;
+        (VERSION, manner, deadline, was_cooperative).serialize(writer)?;
+        if self.is_cooperative() { Ok(()) } else { cause.serialize(writer) }
     }
 }
 
@@ -154,7 +155,8 @@ impl BorshDeserialize for Intent {
             return migration::intent::read(bool::try_from_slice(&[version])?, reader);
         }
         let (manner, deadline, was_cooperative) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { manner, deadline, was_cooperative })
+        let intent = Self { manner, deadline, was_cooperative, cause: Cause::Unknown };
+        Ok(if intent.is_cooperative() { intent } else { intent.because(Cause::deserialize_reader(reader)?) })
     }
 }
 

@@ -51,7 +51,7 @@ pub trait History {
 
     /// The newest put that was flushed, or a later one.
     fn value(&self, _name: ValueName) -> Result<Option<Value>, Unreadable> {
-        Err(Unreadable)
+        Err(Unreadable::Failed)
     }
 }
 

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::Closing;
 
+use crate::{Cause, Origin};
+
 /// The last that a lock time can name. It leaves room to add any delay.
 const LAST_HEIGHT: u32 = 499_999_999;
 
@@ -15,6 +17,8 @@ pub struct Intent {
     pub(crate) deadline: Deadline,
     /// A cooperative close may have been signed, and can confirm even once the close is forced.
     pub(crate) was_cooperative: bool,
+    /// Only for the story. It is unknown until the close is forced.
+    pub(crate) cause: Cause,
 }
 
 /// Of two, the later one here wins.
@@ -73,7 +77,7 @@ impl Deadline {
 
 impl Intent {
     pub(crate) fn new(manner: Manner, deadline: Deadline) -> Self {
-        Self { manner, deadline, was_cooperative: manner == Manner::Cooperative }
+        Self { manner, deadline, was_cooperative: manner == Manner::Cooperative, cause: Cause::Unknown }
     }
 
     pub fn cooperative(height: u32) -> Self {
@@ -86,6 +90,18 @@ impl Intent {
 
     pub fn ordered(height: u32) -> Self {
         Self::new(Manner::Ordered, Deadline::at(height))
+    }
+
+    /// The same with this cause, if it is forced.
+    pub fn because(self, cause: Cause) -> Self {
+        if self.is_cooperative() { self } else { Self { cause, ..self } }
+    }
+
+    pub fn origin(self) -> Origin {
+        Origin {
+            was_cooperative: self.was_cooperative,
+            forced: (!self.is_cooperative()).then_some(self.cause),
+        }
     }
 
     /// Whether it has not been forced yet.
@@ -129,10 +145,12 @@ impl Intent {
             manner: self.manner.max(other.manner),
             deadline: self.deadline.min(other.deadline),
             was_cooperative: self.was_cooperative || other.was_cooperative,
+            cause: self.cause.min(other.cause),
         }
     }
 
+    /// Whether it asks all that `other` does, whoever asked.
     pub fn covers(self, other: Self) -> bool {
-        self.merged(other) == self
+        self.merged(other).because(self.cause) == self
     }
 }

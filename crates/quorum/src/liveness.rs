@@ -7,7 +7,7 @@ use crate::{MAJORITY, REPLICAS, ReplicaSet, Time, replicas};
 pub const PING_EVERY: Duration = Duration::from_millis(50);
 /// A replica that has missed two pings is not waited for.
 pub const QUIET: Duration = Duration::from_millis(120);
-const SILENT_AFTER: Duration = Duration::from_millis(500);
+pub const SILENT_AFTER: Duration = Duration::from_millis(500);
 
 pub struct Liveness {
     /// Only answers count: hearing a replica's requests does not show that it hears ours.
@@ -31,12 +31,17 @@ impl Liveness {
 
     /// Whether to ping everyone now. A yes is taken as done.
     pub fn take_ping(&mut self, now: Time) -> bool {
+        self.take_ping_due_at(self.next_ping(), now)
+    }
+
+    /// The same for a caller with a schedule of its own.
+    pub fn take_ping_due_at(&mut self, at: Time, now: Time) -> bool {
         let since = self.pinged.map(|pinged| now.saturating_sub(pinged));
         if let Some(since) = since.filter(|since| *since > SILENT_AFTER) {
             // It was this process that slept, so that time says nothing about the others.
             self.answered = self.answered.map(|answered| (answered + since).min(now));
         }
-        let due = since.is_none_or(|since| since >= PING_EVERY);
+        let due = now >= at;
         if due {
             self.pinged = Some(now);
         }
@@ -103,5 +108,10 @@ impl Liveness {
 
     pub fn majority_serving(&self, now: Time) -> bool {
         replicas().filter(|replica| self.is_serving(*replica, now)).count() >= MAJORITY
+    }
+
+    /// When the first of those that were live at `then` ceases to be.
+    pub fn next_silence(&self, then: Time) -> Option<Time> {
+        self.answered.iter().map(|answered| *answered + SILENT_AFTER).filter(|at| *at > then).min()
     }
 }

@@ -108,3 +108,20 @@ impl<T> Poll<T> {
 pub fn doubled(first: Duration, times: impl Into<u32>, longest: Duration) -> Duration {
     (first * (1 << times.into().min(12))).min(longest)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_under_an_older_vector_is_asked_for_again_and_not_counted() {
+        let (old, mut new) = (Vector::default(), Vector::default());
+        new.0[0].counter = 1;
+        let mut poll = Poll::new(new);
+        assert!(replicas().all(|replica| poll.take_due(replica, Time::ZERO)));
+        [old, new, new].iter().zip(0..).for_each(|(vector, replica)| poll.count(replica, vector, ()));
+        assert!(!poll.has_majority() && poll.take_due(0, Time::ZERO));
+        poll.count(0, &new, ());
+        assert!(poll.has_majority());
+    }
+}

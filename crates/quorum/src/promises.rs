@@ -49,7 +49,7 @@ impl Image {
         let held = self.promises(node);
         let merged @ Promises { promised, announced } = held.merged(to);
         (merged != held).then_some(node).map(|node| match node {
-            NodeId::FIRST => Change::Meta(Meta { promised, announced, ..self.meta }),
+            NodeId::FIRST => Change::Meta(Meta { promised, announced, ..self.meta }.into()),
             _ => Change::Promises(node, merged),
         })
     }

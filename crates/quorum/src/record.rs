@@ -4,14 +4,14 @@ use std::{cmp::Ordering, mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    ChannelName, ChannelState, Commitment, Digest, Direction, Htlc, PaymentHash, Preimage, Revocation,
+    ChannelName, ChannelState, Commitment, Digest, Direction, Few, Htlc, PaymentHash, Preimage, Revocation,
     Secret, Update,
 };
 use rustc_hash::FxHashSet;
 use signer::Certificate;
 
 use crate::{
-    Ballot, Epoch, ExpiryDeltas, FirstBids, Intent, PackedStory, Proven, Shares, Stamp,
+    Ballot, Epoch, ExpiryDeltas, FirstBids, Intent, Origin, PackedStory, Proven, Shares, Stamp,
     migration::fee_mark::FeeMark,
 };
 
@@ -24,7 +24,7 @@ pub struct Channel {
     /// This epoch's writer found that nothing was saved after `saved`, so earlier epochs' tails are void there.
     pub veto: Option<Epoch>,
     /// Sorted. A fact is dropped only once a saved state makes it useless.
-    pub facts: Vec<Fact>,
+    pub facts: Few<Fact, 1>,
     pub seal: Option<Arc<Seal>>,
     /// The channel is closed and buried, and this record is its tombstone. Its facts are the preimages that we paid for.
     pub pruned: bool,
@@ -218,6 +218,10 @@ impl Channel {
         !self.reaches(least) && !tail.is_some_and(|tail| least.is_reached_by(Some(&tail.state)))
     }
 
+    pub fn origin(&self) -> Origin {
+        self.seal.as_ref().map_or_else(|| self.story.origin(), |seal| seal.intent.origin())
+    }
+
     pub fn is_closing(&self) -> bool {
         self.seal.is_some() || self.pruned
     }
@@ -311,7 +315,7 @@ impl Channel {
 
     pub fn add_facts(&mut self, facts: &[Fact]) {
         self.facts.reserve_exact(facts.len());
-        self.facts.extend(facts);
+        self.facts.extend_from_slice(facts);
         // This sort merges the two runs in one pass.
         self.facts.sort();
         self.facts.dedup_by(|later, kept| match (*later, *kept) {
@@ -353,7 +357,8 @@ impl Channel {
     pub fn merge(&mut self, other: &Self) {
         if self.pruned || other.pruned {
             let paid = [self.paid_facts(), other.paid_facts()].concat();
-            *self = Self { story: self.story.fuller(&other.story), ..Self::tombstone(self.id) };
+            let story = self.story.fuller(&other.story, self.origin().merged(other.origin()));
+            *self = Self { story, ..Self::tombstone(self.id) };
             self.add_facts(&paid);
             return;
         }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, ChannelName, Funding, NodeId, PaymentHash, Preimage};
 use serde::{Deserialize, Serialize};
 
-use crate::{Birth, Channel, CloseStatus, ConfirmedClose, Story};
+use crate::{Birth, Channel, CloseStatus, ConfirmedClose, Origin, Story};
 
 /// Something that a node should know. It may be told more than once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -128,6 +128,7 @@ pub struct OnChain {
     /// It is unknown, but a replica is at work on it.
     pub is_being_read: bool,
     pub close: CloseStatus<Arc<Story>>,
+    pub origin: Origin,
 }
 
 /// It is stored, so the order of the variants is fixed.
@@ -344,6 +345,8 @@ pub struct SettingsReport {
 pub struct DiskStatus {
     /// The log is not being flushed, so the replica gives no vote.
     pub is_hung: bool,
+    /// What a flush has taken over the last few seconds.
+    pub flush_ms: u32,
     /// What room is left is kept for freezes and facts.
     pub is_full: bool,
     /// The log has no spare segment, so it goes on in the reserve unless room is made.
@@ -423,6 +426,8 @@ pub struct ChainStatus {
     pub mass_close: policy::MassClose,
     /// The unpruned channels whose close has confirmed.
     pub confirmed_closes: u64,
+    /// Those of them that the peer closed with a revoked commitment.
+    pub cheats: u64,
     /// Those of them that are buried, and wait only for fees low enough to claim something small.
     pub dormant_channels: u64,
     /// The output script of the fee wallet's address.

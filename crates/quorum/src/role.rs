@@ -2,13 +2,15 @@
 
 use channel::{ChannelName, NodeId};
 
-use crate::{CloseKind, Request};
+use crate::{CloseKind, NodeRequest, Request};
 
 /// What a certificate makes its holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
     Node(NodeId),
     Operator,
+    /// An operator who may change nothing.
+    Reader,
     Replica,
 }
 
@@ -25,10 +27,30 @@ impl Role {
 }
 
 impl Request {
+    /// A relay counts, since it only carries one replica's signed word to another, which a read may need.
+    fn only_reads(&self) -> bool {
+        matches!(
+            self,
+            Self::Ping
+                | Self::Echo
+                | Self::Status
+                | Self::Lineage
+                | Self::Look { .. }
+                | Self::List { .. }
+                | Self::OnChain(_)
+                | Self::Openings(_)
+                | Self::Events { .. }
+                | Self::Nodes
+                | Self::Claims(_)
+                | Self::Relay(_)
+        )
+    }
+
     /// A node may name only its own channels. What names none is answered for the asker's node alone.
     pub fn allowed_for(&self, role: Role) -> bool {
         let owns = |channel: &ChannelName| role == Role::Node(channel.node);
         match self {
+            _ if role == Role::Reader => self.only_reads() && self.allowed_for(Role::Operator),
             // Anyone's.
             Self::Ping | Self::Echo | Self::Status | Self::Lineage => true,
             Self::Look { have, trusted_only: true } => !role.is_node() || owns(&have.summary.id),
@@ -37,14 +59,25 @@ impl Request {
             Self::Close { channel, kind: CloseKind::Ordered, .. }
             | Self::List { from: channel, .. }
             | Self::OnChain(channel) => role == Role::Operator || owns(channel),
+            Self::Openings(channels) => role == Role::Operator || role.is_node() && channels.iter().all(owns),
             Self::Events { .. } | Self::Nodes | Self::Relay(_) => role != Role::Replica,
 
-            // The operator's.
-            Self::Found(_) | Self::Decide(_) => role == Role::Operator,
+            Self::Close { channel, .. } => owns(channel),
+            Self::FetchValues(_) => role != Role::Operator,
 
-            // A node's.
-            Self::Close { channel, .. }
-            | Self::Keys { channel, .. }
+            Self::Node(request) => role.node().is_some_and(|node| request.names_only_channels_of(node)),
+            Self::Peer(_) | Self::Look { .. } => role == Role::Replica,
+            Self::Operator(_) => role == Role::Operator,
+            Self::Claims(_) => role == Role::Operator,
+        }
+    }
+}
+
+impl NodeRequest {
+    fn names_only_channels_of(&self, node: NodeId) -> bool {
+        let owns = |channel: &ChannelName| channel.node == node;
+        match self {
+            Self::Keys { channel, .. }
             | Self::SignAnnouncement { channel, .. }
             | Self::Read { channel, .. }
             | Self::Veto { channel, .. }
@@ -52,29 +85,16 @@ impl Request {
             | Self::Withdraw(channel) => owns(channel),
             Self::Update(proposal, _) => owns(&proposal.update.channel),
             Self::Facts(set) => owns(&set.channel),
-            Self::Settle(saved) => role.is_node() && saved.iter().all(|(channel, _)| owns(channel)),
-            Self::Prove(proofs) => role.is_node() && proofs.iter().all(|proof| owns(&proof.claim().0)),
-            Self::Promise(_) | Self::Announce(_) | Self::Vouch(_) | Self::Inquire(_) | Self::Unsettled => {
-                role.is_node()
-            }
+            Self::Settle(saved) => saved.iter().all(|(channel, _)| owns(channel)),
+            Self::Prove(proofs) => proofs.iter().all(|proof| owns(&proof.claim().0)),
+            Self::Promise(_)
+            | Self::Announce(_)
+            | Self::Vouch(_)
+            | Self::Inquire(_)
+            | Self::Unsettled
+            | Self::Report(_) => true,
             // The replica puts the asker's node into each name of a value.
-            Self::PutValues { .. } | Self::ListValues { .. } => role.is_node(),
-            Self::FetchValues(_) => role != Role::Operator,
-
-            // A replica's.
-            Self::Look { .. }
-            | Self::Seal { .. }
-            | Self::Choose { .. }
-            | Self::ChooseHeld { .. }
-            | Self::Certify { .. }
-            | Self::Changes(_)
-            | Self::Fetch(_)
-            | Self::Rows { .. }
-            | Self::Ship { .. }
-            | Self::Page { .. }
-            | Self::Rejoined(_)
-            | Self::Stance
-            | Self::Gossip(_) => role == Role::Replica,
+            Self::PutValues { .. } | Self::ListValues { .. } => true,
         }
     }
 }

@@ -2,14 +2,20 @@
 //!
 //! While a reorg can still change a story, each replica reads it from its chain. Pruning stores it in the tombstone.
 
+mod origin;
 mod packed;
+mod pending;
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::Funding;
 
-pub use self::packed::PackedStory;
+pub use self::{
+    origin::{Cause, MAX_NAME_BYTES, OperatorName, Origin},
+    packed::PackedStory,
+    pending::{ClaimState, ClaimsPage, PendingClaim, Unconfirmed},
+};
 use crate::{Channel, Spender};
 
 /// Of two tellings of one close, the greater knows more.
@@ -18,6 +24,7 @@ pub struct Story {
     pub close: ConfirmedClose,
     /// Ours, oldest first.
     pub transactions: Box<[Confirmed]>,
+    pub holder_is_funder: bool,
 }
 
 /// The spend of a funding output, and what has come of it. The sums come first, since they order stories.
@@ -60,6 +67,8 @@ pub enum TransactionKind {
     HtlcTimeout,
     Sweep,
     StraySweep,
+    /// The fee wallet's own.
+    Split,
 }
 
 impl TransactionKind {
@@ -73,6 +82,7 @@ impl TransactionKind {
             Self::HtlcTimeout => "htlc_timeout",
             Self::Sweep => "sweep",
             Self::StraySweep => "stray_sweep",
+            Self::Split => "split",
         }
     }
 }

@@ -103,7 +103,12 @@ pub struct ValueUse {
 
 /// A value that the store holds and cannot read just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Unreadable;
+pub enum Unreadable {
+    /// The disk's error says nothing of the bytes.
+    Failed,
+    /// The bytes are wrong or missing.
+    Damaged(ValueSummary),
+}
 
 /// The bytes may hold the node's secrets.
 impl fmt::Debug for Value {

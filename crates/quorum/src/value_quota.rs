@@ -1,6 +1,6 @@
 //! How the room on a replica's disk is shared among the nodes' values.
 
-/// The quota of all nodes together on the smallest disks, and what any one may take while the others leave room.
+/// What any one node may take while the disk and the other nodes leave room for it.
 pub const BASE_VALUE_QUOTA: u64 = 4 << 30;
 /// The most that a writer may put beyond its quota when it must, such as the record that lets it free other values.
 pub const VALUE_RESERVE_BYTES: u64 = BASE_VALUE_QUOTA / 8;
@@ -20,6 +20,14 @@ impl ValueQuota {
         let of_all = (room / 2).max(BASE_VALUE_QUOTA);
         let unclaimed = (of_all / 2).saturating_sub(others_bytes);
         Self((of_all / nodes.max(1)).max(unclaimed.min(BASE_VALUE_QUOTA)))
+    }
+
+    /// Keeps the last quarter of the room for updates, whatever nodes took while there were fewer of them.
+    ///
+    /// A node gets two thirds of what the others leave of the rest. So its hard limit fits too, the largest nodes stop
+    /// first, and equal parts of half the room are never cut.
+    pub fn within(self, room: u64, others_bytes: u64) -> Self {
+        Self(self.0.min((room / 4 * 3).saturating_sub(others_bytes) / 3 * 2))
     }
 
     pub fn with_reserve(self) -> u64 {

@@ -70,7 +70,10 @@ fn files_in(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
 }
 
 pub fn signer_of(config: &ReplicaConfig, birth: Option<Birth>) -> Signer {
-    let signer = Signer::new(&Seed(config.seed.0), config.index, config.cluster.sweep_script());
+    of_birth(Signer::new(&Seed(config.seed.0), config.index, config.cluster.sweep_script()), birth)
+}
+
+pub fn of_birth(signer: Signer, birth: Option<Birth>) -> Signer {
     birth.filter(|birth| *birth != Birth::FIRST_RELEASE).inspect(|birth| signer.bind_to_birth(birth.0));
     signer
 }

@@ -1,7 +1,7 @@
 //! What the commands that talk to a running cluster share.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     path::{Path, PathBuf},
 };
 
@@ -10,10 +10,15 @@ use bitcoin::{OutPoint, Txid, hashes::Hash};
 use channel::{ChannelId, Funding, NodeId};
 use client::{ChannelBrief, Operator};
 use futures_util::future::select_ok;
-use pool::{LAYOUT_FILE, Layout};
-use wire::ClientConfig;
+use pool::LAYOUT_FILE;
+use wire::{ClientConfig, IDENTITY_FILE, Member};
 
-use crate::{channel_names::ChannelRef, commands::pool::DEFAULT_OPERATOR};
+use crate::{
+    channel_names::ChannelRef,
+    commands::pool::{DEFAULT_OPERATOR, cluster_folder},
+};
+
+const CANNOT_LIST: &str = "cannot list the channels (`quorumwatch status` may say why)";
 
 #[derive(clap::Args)]
 pub struct Bundle {
@@ -27,12 +32,7 @@ pub struct Bundle {
 
 impl Bundle {
     pub fn load(&self) -> anyhow::Result<ClientConfig> {
-        let dir = self.dir();
-        let bundle = match &self.cell {
-            Some(cell) => dir.join(pool::CELLS).join(&Layout::load(&dir.join(LAYOUT_FILE))?.cell(cell)?.name),
-            None if dir.join(LAYOUT_FILE).exists() => bail!("that is a pool's bundle, so give --cell"),
-            None => dir.to_owned(),
-        };
+        let bundle = cluster_folder(self.dir().to_owned(), self.cell.as_ref())?;
         ClientConfig::load(&bundle).context("cannot read the bundle that --dir names")
     }
 
@@ -42,6 +42,23 @@ impl Bundle {
         let dir = self.dir().canonicalize().ok()?;
         let pool = dir.ancestors().nth(if self.cell.is_some() { 0 } else { 2 })?;
         (pool.join(LAYOUT_FILE).exists() && pool.join(pool::CELLS).exists()).then(|| pool.to_owned())
+    }
+
+    /// The nodes that this bundle may ask about, as far as the files on this machine tell. An operator's learns of
+    /// the added ones only while it lies beside the authority.
+    fn nodes_on_file(&self, member: Member) -> Vec<NodeId> {
+        let added = || {
+            let bundle = cluster_folder(self.dir().canonicalize().ok()?, self.cell.as_ref()).ok()?;
+            let home = match self.pool() {
+                Some(pool) => pool.with_file_name(pool::CELLS).join(bundle.file_name()?),
+                None => bundle.parent()?.to_owned(),
+            };
+            wire::added_nodes(&home).ok()
+        };
+        match member.node() {
+            Some(own) => vec![own],
+            None => added().into_iter().flatten().map(|name| name.id()).chain([NodeId::FIRST]).collect(),
+        }
     }
 
     fn dir(&self) -> &Path {
@@ -56,6 +73,11 @@ impl Bundle {
     }
 }
 
+/// `dir` itself if it is a bundle, and otherwise the operator's in the folder that `init` made.
+pub fn bundle_at(dir: &Path) -> PathBuf {
+    if dir.join(IDENTITY_FILE).exists() { dir.to_owned() } else { dir.join(Member::Operator.to_string()) }
+}
+
 /// For a command that is about one node's channels.
 #[derive(clap::Args)]
 pub struct OfNode {
@@ -67,7 +89,7 @@ pub struct OfNode {
 }
 
 impl OfNode {
-    /// A mistyped name would otherwise pass for a node with no channels.
+    /// A mistyped name would otherwise pass for a node with no channels. Replicas learn of a node when it connects.
     pub async fn connect(&self) -> anyhow::Result<(ClientConfig, Operator)> {
         let (config, operator) = self.bundle.connect().await?;
         let Some(name) = &self.node else { return Ok((config, operator)) };
@@ -76,17 +98,44 @@ impl OfNode {
             let reports = operator.nodes_of(replica).await.unwrap_or_default();
             reports.into_iter().find(|report| report.node == node).ok_or(())
         };
-        let is_known = select_ok(quorum::replicas().map(|replica| Box::pin(knows(replica)))).await.is_ok();
+        let is_known = self.bundle.nodes_on_file(config.identity.member).contains(&node)
+            || select_ok(quorum::replicas().map(|replica| Box::pin(knows(replica)))).await.is_ok();
         ensure!(
             is_known,
-            "no replica that answers knows a node {name:?} for this bundle. See `quorumwatch node list`"
+            "no replica that answers knows a node {name:?} for this bundle. Perhaps the name is wrong, \
+             or that node has never connected. See `quorumwatch node list`"
         );
         Ok((config, operator.of_node(node)))
     }
 }
 
-pub async fn all_channels(operator: &Operator) -> anyhow::Result<Vec<ChannelBrief>> {
-    operator.list_all().await.context("cannot list the channels (`quorumwatch status` may say why)")
+/// What `pick` makes of each channel. A million of them would take hundreds of megabytes.
+pub async fn pick_channels<T>(
+    operator: &Operator,
+    pick: impl Fn(ChannelBrief) -> Option<T>,
+) -> anyhow::Result<Vec<T>> {
+    let (mut picked, mut pages) = (Vec::new(), operator.pages());
+    while let Some(page) = pages.next().await.context(CANNOT_LIST)? {
+        picked.extend(page.into_iter().filter_map(&pick));
+    }
+    Ok(picked)
+}
+
+/// The channels that have one of these names, and perhaps also those that are frozen.
+pub async fn channels_named(
+    operator: &Operator,
+    names: &HashSet<ChannelRef>,
+    with_frozen: bool,
+) -> anyhow::Result<Vec<ChannelBrief>> {
+    let is_wanted = |brief: &ChannelBrief| {
+        let fundings = brief.funding.into_iter().chain(brief.close.confirmed().map(|close| close.funding));
+        let mut own = fundings.map(|it| ChannelRef::Funding(outpoint(&it))).chain([ChannelRef::Id(brief.id)]);
+        with_frozen && brief.frozen || own.any(|name| names.contains(&name))
+    };
+    if let ([ChannelRef::Id(id)], false) = (&*Vec::from_iter(names), with_frozen) {
+        return Ok(operator.list(*id, 1).await.context(CANNOT_LIST)?.into_iter().filter(is_wanted).collect());
+    }
+    pick_channels(operator, |brief| Some(brief).filter(is_wanted)).await
 }
 
 /// The channels under each of their names.

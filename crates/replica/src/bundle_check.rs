@@ -1,21 +1,16 @@
 //! Finding out now, and not at the next start, that the bundle has become one that a start refuses.
 
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::path::{Path, PathBuf};
 
 use tracing::error;
 use wire::ReplicaConfig;
 
-use crate::Handle;
-
-const CHECK_EVERY: Duration = Duration::from_secs(2);
+use crate::{Handle, clock::CHECK_BUNDLE_EVERY};
 
 pub(crate) async fn keep_checking(replica: Handle, bundle: PathBuf, cluster_file: PathBuf) {
     let mut reported = None;
     loop {
-        tokio::time::sleep(CHECK_EVERY).await;
+        replica.clock().next(CHECK_BUNDLE_EVERY).await;
         let (bundle, cluster_file) = (bundle.clone(), cluster_file.clone());
         let Ok(obstacle) = tokio::task::spawn_blocking(move || obstacle_in(&bundle, &cluster_file)).await
         else {

@@ -1,9 +1,6 @@
 //! Telling the protocol how the disk is, and the log how far it is trusted.
 
-use std::{
-    collections::BTreeSet, num::NonZeroU32, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, num::NonZeroU32, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc};
 
 use consensus::{Replica, TrustState};
 use store::{Lag, Upkeep};
@@ -11,22 +8,28 @@ use tokio::task::spawn_blocking;
 use tracing::{error, info, warn};
 use walkdir::WalkDir;
 
-use crate::Handle;
+use crate::{
+    Handle,
+    clock::{CHECK_DISK_EVERY, MEASURE_BUDGET_EVERY},
+};
 
-const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// Three seconds. Checks are counted, not timed, so that a pause of the whole process is no hang.
 const CHECKS_UNTIL_HUNG: u32 = 30;
 /// The store needs a moment to act on the records.
 const CHECKS_BETWEEN_REWRITES: u32 = 20;
-const MEASURE_EVERY: Duration = Duration::from_secs(1);
 
 /// A store that has used up its budget counts as full, so that it cannot fill the disk for its neighbours.
-pub(crate) async fn keep_to_budget(upkeep: Arc<Upkeep>, data: PathBuf, budget_mib: NonZeroU32) {
+pub(crate) async fn keep_to_budget(
+    upkeep: Arc<Upkeep>,
+    replica: Handle,
+    data: PathBuf,
+    budget_mib: NonZeroU32,
+) {
     loop {
         let files = WalkDir::new(&data).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
         let Ok(used) = spawn_blocking(|| files.map(|file| file.blocks() * 512).sum()).await else { return };
         upkeep.set_budget(u64::from(budget_mib.get()) << 20, used);
-        tokio::time::sleep(MEASURE_EVERY).await;
+        replica.clock().next(MEASURE_BUDGET_EVERY).await;
     }
 }
 
@@ -39,6 +42,7 @@ pub(crate) async fn watch(upkeep: Arc<Upkeep>, replica: Handle) {
         last_progress = progress;
         let (mut disk, gaps) = upkeep.status();
         disk.is_hung |= checks_stuck >= CHECKS_UNTIL_HUNG || replica.is_about_to_stall();
+        disk.flush_ms = replica.usual_flush_ms();
         let lag = upkeep.lag();
         (disk.is_behind, disk.is_far_behind) = (lag >= Lag::Behind, lag >= Lag::FarBehind);
         match (std::mem::replace(&mut was_hung, disk.is_hung), disk.is_hung) {
@@ -71,6 +75,6 @@ pub(crate) async fn watch(upkeep: Arc<Upkeep>, replica: Handle) {
             replica.rewrite_records().await;
             rewrite_in = CHECKS_BETWEEN_REWRITES;
         }
-        tokio::time::sleep(CHECK_EVERY).await;
+        replica.clock().next(CHECK_DISK_EVERY).await;
     }
 }

@@ -1,6 +1,6 @@
 //! The machine, behind the one lock that orders its writes.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use consensus::{Action, Effects, Job, Outcome, Replica};
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -8,7 +8,7 @@ use quorum::{Address, Message, Snapshot, Status, Time};
 use signer::Signer;
 use store::{Flusher, HistoryReader};
 
-use crate::{dispatch::Dispatcher, metrics::Timings, settings::Agreement};
+use crate::{clock::Clock, dispatch::Dispatcher, metrics::Timings, settings::Agreement};
 
 /// Writes waiting for the flusher beyond which one node's backlog would delay the others: about 10 ms of them.
 const CONGESTED_WRITES: usize = 1 << 10;
@@ -42,11 +42,10 @@ struct Shared {
     signer: RwLock<Arc<Signer>>,
     history: HistoryReader,
     timings: Timings,
-    started: Instant,
+    clock: Clock,
 }
 
 impl Handle {
-    /// The machine's time starts now, at zero.
     pub(crate) fn new(
         machine: Replica,
         flusher: Flusher<Action>,
@@ -54,16 +53,10 @@ impl Handle {
         signer: Arc<Signer>,
         history: HistoryReader,
         timings: Timings,
+        clock: Clock,
     ) -> Self {
         let running = Mutex::new(Some((machine, flusher)));
-        Self(Arc::new(Shared {
-            running,
-            dispatcher,
-            signer: RwLock::new(signer),
-            history,
-            timings,
-            started: Instant::now(),
-        }))
+        Self(Arc::new(Shared { running, dispatcher, signer: RwLock::new(signer), history, timings, clock }))
     }
 
     /// Runs `step` on the machine, then carries out its effects. `None` once the replica has stopped.
@@ -72,7 +65,8 @@ impl Handle {
     pub fn drive<T>(&self, step: impl FnOnce(&mut Replica, Time) -> T) -> Option<T> {
         let mut running = self.0.running.lock();
         let (machine, flusher) = running.as_mut()?;
-        let began = self.0.started.elapsed();
+        let began = self.0.clock.now();
+        machine.advance_to(began);
         let result = step(machine, began);
         let Effects { writes, now, after_flush } = machine.effects();
         // Still under the lock, so that the log has the machine's order and no answer overtakes a write.
@@ -86,7 +80,8 @@ impl Handle {
         }
         #[expect(clippy::drain_collect, reason = "the machine's list keeps its memory")]
         let mut now: Vec<_> = now.drain(..).collect();
-        let held = self.0.started.elapsed() - began;
+        self.0.clock.set_alarm(machine.poll_timeout());
+        let held = self.0.clock.now() - began;
         // Work that goes on in the next turn would else take the lock again before a waiting thread woke.
         if now.iter().any(|action| matches!(action, Action::Run(job) if job.is_next_turn())) {
             MutexGuard::unlock_fair(running)
@@ -100,6 +95,10 @@ impl Handle {
         }
         self.0.timings.lock_hold.observe(held.as_secs_f64());
         Some(result)
+    }
+
+    pub(crate) fn clock(&self) -> &Clock {
+        &self.0.clock
     }
 
     pub(crate) fn timings(&self) -> &Timings {
@@ -157,6 +156,10 @@ impl Handle {
     /// `None` once the replica has stopped.
     pub(crate) fn flush_progress(&self) -> Option<u64> {
         self.0.running.lock().as_ref().map(|(_, flusher)| flusher.progress())
+    }
+
+    pub(crate) fn usual_flush_ms(&self) -> u32 {
+        self.0.running.lock().as_ref().map_or(0, |(_, flusher)| flusher.usual_flush().as_millis() as u32)
     }
 
     /// Updates go on between the slices.

@@ -208,12 +208,15 @@ mod tests {
     use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
     use channel::ChannelName;
     use consensus::Replica;
-    use quorum::{Body, Channel, Condition, Have, Image, Refusal, Request, Summary, Time};
+    use quorum::{
+        Body, Channel, Condition, Have, Image, NodeRequest, PeerRequest, Refusal, Request, Summary, Time,
+    };
     use signer::{Seed, Signer};
 
     use super::*;
 
-    const KEYS: Request = Request::Keys { channel: ChannelName::of_first_node(0), first: 0, count: 1 };
+    const KEYS: Request =
+        Request::Node(NodeRequest::Keys { channel: ChannelName::of_first_node(0), first: 0, count: 1 });
 
     fn job(from: Address, request: Request) -> Job {
         job_of(None, from, request)
@@ -251,7 +254,10 @@ mod tests {
             summary: Summary::of(&Channel::empty(ChannelName::of_first_node(id))),
             history_from: None,
         });
-        lanes.push(job(Address::Replica(1), Request::Fetch(haves.map(|have| (have, 0)).collect())));
+        lanes.push(job(
+            Address::Replica(1),
+            Request::Peer(PeerRequest::Fetch(haves.map(|have| (have, 0)).collect())),
+        ));
         assert_eq!([&lanes.light, &lanes.heavy, &lanes.copies].map(waiting), [(0, 0), (0, 0), (1, 0)]);
     }
 

@@ -5,6 +5,7 @@
 //! workers that also answer for themselves.
 
 mod bundle_check;
+mod clock;
 mod courier;
 mod disk;
 mod dispatch;
@@ -17,6 +18,8 @@ mod network;
 mod routes;
 mod server;
 mod settings;
+mod ticks;
+mod trust_log;
 mod watcher;
 mod workers;
 

@@ -1,16 +1,18 @@
 //! The shell's part in moves: greetings, the host's wish to drain, and ending a process that has no slot.
 
-use std::{path::PathBuf, time::Duration};
+use std::path::PathBuf;
 
 use consensus::{Fitness, REVIEW_MOVES_EVERY};
 use quorum::{Greeting, Placement, Roster, Tenancy};
-use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+use tokio::{sync::watch, task::spawn_blocking};
 use tracing::{info, warn};
 use wire::{DRAIN_FILE, Directory, EXIT_REFUSED, EXIT_SUPERSEDED, Greeter, Member, Referee, ReplicaConfig};
 
-use crate::{Handle, metrics::unready};
-
-const CHECK_FITNESS_EVERY: Duration = Duration::from_millis(250);
+use crate::{
+    Handle,
+    clock::{CHECK_DRAIN_FILE_EVERY, CHECK_READINESS_EVERY},
+    metrics::unready,
+};
 
 /// Why a process has no slot to serve.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -56,7 +58,9 @@ impl Referee for Handle {
             machine.hear_roster(now, roster);
             match (from, claim) {
                 (Greeter::Successor(slot), Some(claim)) => machine.hear_claim(now, slot, claim),
-                (Greeter::Caller(Member::Operator), Some(claim)) => machine.admit(now, claim.placement),
+                (Greeter::Caller(Member::Operator | Member::AddedOperator(_)), Some(claim)) => {
+                    machine.admit(now, claim.placement)
+                }
                 _ => {}
             }
         });
@@ -94,29 +98,29 @@ pub(crate) async fn follow(
             if is_refused {
                 return Some(Ousted::Refused { accepted: roster.placement(config.index).generation });
             }
-            sleep(REVIEW_MOVES_EVERY).await;
+            replica.clock().next(REVIEW_MOVES_EVERY).await;
         }
     };
     tokio::select! {
         ousted = review => ousted,
         () = watch_readiness(replica, &fitness) => None,
-        () = watch_drain_file(config.data.join(DRAIN_FILE), &fitness) => None,
+        () = watch_drain_file(replica, config.data.join(DRAIN_FILE), &fitness) => None,
     }
 }
 
 async fn watch_readiness(replica: &Handle, fitness: &watch::Sender<Fitness>) {
     while let Some(status) = replica.status() {
         fitness.send_modify(|fitness| fitness.is_ready = unready(&status).is_empty());
-        sleep(CHECK_FITNESS_EVERY).await;
+        replica.clock().next(CHECK_READINESS_EVERY).await;
     }
 }
 
 /// On another thread, since the disk may hang.
-async fn watch_drain_file(path: PathBuf, fitness: &watch::Sender<Fitness>) {
+async fn watch_drain_file(replica: &Handle, path: PathBuf, fitness: &watch::Sender<Fitness>) {
     loop {
         let path = path.clone();
         let Ok(exists) = spawn_blocking(move || path.exists()).await else { return };
         fitness.send_modify(|fitness| fitness.is_draining = exists);
-        sleep(CHECK_FITNESS_EVERY).await;
+        replica.clock().next(CHECK_DRAIN_FILE_EVERY).await;
     }
 }

@@ -1,23 +1,18 @@
-//! The I/O thread's tasks: connections, the replica's messages to itself, and the clock.
+//! The I/O thread's tasks: connections, and the replica's messages to itself.
 
-use std::{
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::sync::Arc;
 
 use consensus::Action;
 use parking_lot::Mutex;
-use quorum::{Address, Body, CloseKind, Head, Message, Refusal, Request, Role, Trust};
-use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
-use tracing::{debug, error, info, warn};
+use quorum::{Address, Body, CloseKind, Head, Message, NodeRequest, OperatorRequest, Refusal, Request, Role};
+use tokio::{net::TcpListener, sync::mpsc, task::JoinSet};
+use tracing::{debug, error, info};
 use wire::{
     Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig, Rota,
 };
 
 use crate::{Handle, handle::Load, lanes::new_client, routes::Route, settings::Agreement};
 
-const TICK: Duration = Duration::from_millis(5);
-const LOG_TRUST_EVERY: Duration = Duration::from_millis(250);
 /// Own messages fed back at a time, about as many as one read from a socket gives.
 const OWN_BATCH: usize = 128;
 /// Pages of channels or events, or decisions, for one read from a socket, which could hold thousands of such requests.
@@ -65,13 +60,13 @@ pub(crate) async fn serve(
         },
     ));
     tasks.spawn(feed_back(replica.clone(), config.index, own_messages));
-    tasks.spawn(tick(replica.clone()));
+    tasks.spawn(crate::ticks::keep_ticking(replica.clone()));
     tasks.spawn(crate::bundle_check::keep_checking(
         replica.clone(),
         config.bundle.clone(),
         config.cluster_file.clone(),
     ));
-    tasks.spawn(log_trust(replica.clone()));
+    tasks.spawn(crate::trust_log::log_trust(replica.clone()));
     tasks.join_next().await;
 }
 
@@ -106,12 +101,8 @@ async fn converse(
 ) {
     let client = new_client(connection.purpose());
     let (peer, link) = (connection.peer(), connection.link());
-    let (from, role) = match peer {
-        Member::Replica(index) => (Address::Replica(index), Role::Replica),
-        Member::Node => (client, Role::FIRST_NODE),
-        Member::AddedNode(name) => (client, Role::Node(name.id())),
-        Member::Operator => (client, Role::Operator),
-    };
+    let (from, role) =
+        (if let Member::Replica(index) = peer { Address::Replica(index) } else { client }, peer.role());
     let routes = &replica.dispatcher().routes;
     if let Route::Asking(_) = route(from) {
         routes.point(route(from), &link);
@@ -119,6 +110,9 @@ async fn converse(
     debug!(%peer, "connected");
     if let Member::AddedNode(name) = peer {
         replica.drive(|machine, _| machine.name_node(name.id(), name.to_string()));
+    }
+    if role == Role::Operator {
+        replica.drive(|machine, _| machine.name_operator(from, quorum::OperatorName::new(&peer.to_string())));
     }
     let answer_here = || routes.point(route(from), &link);
     let is_writer = connection.purpose() == Purpose::Writer;
@@ -136,6 +130,9 @@ async fn converse(
         replica.dispatcher().perform(replica.dispatcher().lanes.forget(node, from));
     }
     if role == Role::Operator {
+        replica.drive(|machine, _| machine.name_operator(from, None));
+    }
+    if matches!(role, Role::Operator | Role::Reader) {
         debug!(%peer, %cause, "disconnected")
     } else {
         info!(%peer, %cause, "disconnected")
@@ -152,14 +149,18 @@ fn take_frames(
 ) -> bool {
     let load = replica.load();
     let mut refusals = Vec::new();
-    let mut pages = 0;
-    while let Some((id, frame)) = frames.next_frame() {
+    let (mut pages, mut last_head) = (0, None);
+    while let Some((id, frame)) = frames.next_message(&mut last_head) {
         let is_page = matches!(
             frame,
             Ok((
                 _,
                 Body::Request(
-                    Request::List { .. } | Request::Events { .. } | Request::Decide(_) | Request::Nodes
+                    Request::List { .. }
+                        | Request::Events { .. }
+                        | Request::Operator(OperatorRequest::Decide(_))
+                        | Request::Nodes
+                        | Request::Claims(_)
                 )
             ))
         );
@@ -222,9 +223,12 @@ fn screen(
         }
         (Body::Answer(_), Load::Stalled) => Ok(None),
         (Body::Request(_), Load::Stalled)
-        | (Body::Request(Request::Update(..) | Request::PutValues { .. }), Load::Busy) => {
-            Err(Refusal::Overloaded)
-        }
+        | (
+            Body::Request(
+                Request::Node(NodeRequest::Update(..)) | Request::Node(NodeRequest::PutValues { .. }),
+            ),
+            Load::Busy,
+        ) => Err(Refusal::Overloaded),
         _ => Ok(Some(frame)),
     }
 }
@@ -247,58 +251,6 @@ async fn feed_back(replica: Handle, index: u8, mut own_messages: mpsc::Receiver<
     }
 }
 
-async fn tick(replica: Handle) {
-    let mut ticks = tokio::time::interval(TICK);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let mut stalled = false;
-    loop {
-        ticks.tick().await;
-        let was_stalled = std::mem::replace(&mut stalled, replica.load() == Load::Stalled);
-        match (was_stalled, stalled) {
-            (false, true) => warn!("the disk is far behind, so every request is refused"),
-            (true, false) => info!("the disk has caught up"),
-            (true, true) => {}
-            (false, false) => drop(replica.drive(|machine, now| {
-                machine.set_clock(UNIX_EPOCH.elapsed().unwrap_or_default());
-                machine.tick(now);
-            })),
-        }
-    }
-}
-
-/// Logs when the replica becomes trusted or doubted, whom a rejoin waits for, and any loss of updates.
-async fn log_trust(replica: Handle) {
-    let (mut logged, mut losses) = (None, Vec::new());
-    while let Some(mut status) = replica.status() {
-        let known = std::mem::replace(&mut losses, status.recovery.alarms().collect());
-        losses.iter().filter(|loss| !known.contains(loss)).for_each(|loss| error!("{loss}"));
-        if let Trust::Doubted { channels_trusted, .. } = &mut status.trust {
-            // Progress alone is not worth a line.
-            *channels_trusted = 0;
-        }
-        match &status.trust {
-            _ if logged == Some((status.birth, status.trust.clone(), status.recovery.awaits_replace)) => {}
-            Trust::Trusted => info!(incarnation = status.incarnation, "trusted"),
-            Trust::Doubted { too_many_lost: true, .. } => {
-                error!("three stores are empty or damaged, so no rejoin is safe")
-            }
-            Trust::Doubted { .. } if status.recovery.awaits_replace => {
-                error!(
-                    "the store is lost, and counts only after `quorumwatch replace`: see `quorumwatch status` first"
-                )
-            }
-            Trust::Doubted { .. } if status.birth.is_none() => {
-                warn!(
-                    "the store is empty: waiting for three peers of one birth, or for `quorumwatch bootstrap`"
-                )
-            }
-            Trust::Doubted { blank, awaiting, .. } => info!(blank, ?awaiting, "doubted, and rejoining"),
-        }
-        logged = Some((status.birth, status.trust, status.recovery.awaits_replace));
-        tokio::time::sleep(LOG_TRUST_EVERY).await;
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use channel::{ChannelName, Digest, Update};
@@ -310,10 +262,10 @@ mod tests {
     fn a_busy_disk_costs_updates_and_a_stalled_one_everything() {
         let channel = ChannelName::of_first_node(1);
         let update = Update { channel, seq: 0, previous: Digest::NONE, step: Default::default() }.into();
-        let update = Request::Update(
+        let update = Request::Node(NodeRequest::Update(
             Proposal { update, expiry_delta: 36, stamp: Stamp::default(), receipt: None, is_trial: false },
             Duties::default(),
-        );
+        ));
         let close = Request::Close { channel, within_blocks: 6, kind: CloseKind::Ordered };
         let (passed, dropped, refused) = (Ok(true), Ok(false), Err(Refusal::Overloaded));
         for (body, role, expected) in [

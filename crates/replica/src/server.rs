@@ -10,7 +10,6 @@ use std::{
 };
 
 use consensus::Replica;
-use quorum::Time;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use store::{AfterReboot, Flusher, Opened, Owner};
 use tokio::{
@@ -24,6 +23,7 @@ use wire::{Credentials, ReplicaConfig};
 use crate::{
     Handle,
     bundle_check::check_places,
+    clock::Clock,
     disk,
     dispatch::Dispatcher,
     metrics,
@@ -134,13 +134,14 @@ impl Server {
         let timings = metrics::Timings::default();
         let flusher =
             Flusher::start(store, move |actions| after_flush.perform(actions), timings.flush_observer());
+        let clock = Clock::start(config.identity.cluster);
         let mut machine =
-            Replica::new(config.index, signer.clone(), image, condition, rand::random(), Time::ZERO);
+            Replica::new(config.index, signer.clone(), image, condition, rand::random(), clock.now());
         machine.take_place(config.placement(), roster.clone());
         machine.set_limits(config.cluster.limits);
         machine.set_exclusion_delay(config.cluster.exclude_after.unwrap_or(consensus::EXCLUDE_AFTER));
         let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
-        let replica = Handle::new(machine, flusher, dispatcher, signer, history.clone(), timings);
+        let replica = Handle::new(machine, flusher, dispatcher, signer, history.clone(), timings, clock);
         let workers = Workers::start(lanes, &replica, config.entry().workers)?;
         let watcher = Some(Watcher::start(&config, replica.clone(), inbox, history, records)?);
         let sources = metrics::Sources { replica: replica.clone(), bundle: config.bundle.clone() };
@@ -157,7 +158,7 @@ impl Server {
         let (oust, ousted) = oneshot::channel();
         let thread = thread::Builder::new().name("io".to_owned()).spawn(move || {
             if let Some(budget) = config.entry().disk_budget_mib {
-                runtime.spawn(disk::keep_to_budget(upkeep.clone(), config.data.clone(), budget));
+                runtime.spawn(disk::keep_to_budget(upkeep.clone(), served.clone(), config.data.clone(), budget));
             }
             runtime.spawn(disk::watch(upkeep, served.clone()));
             runtime.block_on(async {

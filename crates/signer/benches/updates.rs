@@ -78,7 +78,7 @@ fn lock_signatures(bencher: Bencher, htlcs: usize) {
 #[divan::bench]
 fn open_both_locks(bencher: Bencher) {
     let case = Case::new(2);
-    let shares = [0, 2, 4].map(|replica| (replica, signer(replica).share(&case.attempt)));
+    let shares = [0, 2, 4].map(|replica| (replica, signer(replica).share(&case.attempt).after_flush()));
     let release = case.signer.lock_release(&case.attempt, &case.state);
     let signatures = case.signer.lock_signatures(&case.state).unwrap();
     bencher.bench(|| signatures.open(&release.open(black_box(shares)).unwrap()).unwrap());

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelState, Digest};
 
-use crate::{SignError, Signer, Vote, is_majority};
+use crate::{SignError, Signer, Unflushed, Vote, is_majority};
 
 /// A proposal to freeze a channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -22,8 +22,8 @@ pub struct Certificate {
 
 impl Signer {
     /// Funds are lost if this leaves the replica before its seal and its acceptance are flushed.
-    pub fn vote(&self, motion: &Motion) -> Vote {
-        self.vote_of(self.replica, motion)
+    pub fn vote(&self, motion: &Motion) -> Unflushed<Vote> {
+        self.vote_of(self.replica, motion).into()
     }
 
     /// For whoever holds records that may be old. No replica votes with its key, so it signs no close.

@@ -22,6 +22,7 @@ mod release;
 mod secret_bytes;
 mod shamir;
 mod signer;
+mod unflushed;
 mod upcoming;
 mod voucher;
 
@@ -33,6 +34,7 @@ pub use recall::Recalled;
 pub use release::{Attempt, LockedRelease, LockedSignatures, Release};
 pub use secret_bytes::{Receipt, Seed, Share, Vote, Voucher};
 pub use signer::Signer;
+pub use unflushed::Unflushed;
 
 /// Replicas are numbered from 0 up to this.
 const REPLICAS: u8 = 5;

@@ -34,9 +34,17 @@ impl Polynomial {
 
     /// Shares of different releases must combine, so the coefficients are always drawn in this way.
     pub fn share(&self, replica: u8) -> Share {
-        let (mut rng, x) = (ChaCha20Rng::from_seed(self.0[1]), place(replica));
-        let mut coefficient = || gf256(rng.next_u32().to_le_bytes()[0]);
-        Share(self.key().map(|byte| ((coefficient() * x + coefficient()) * x + gf256(byte)).0))
+        let (mut drawn, x) = ([[[0; 4]; 2]; 32], place(replica));
+        ChaCha20Rng::from_seed(self.0[1]).fill_bytes(drawn.as_flattened_mut().as_flattened_mut());
+        let coefficients = |degree: usize| array::from_fn(|at| drawn[at][2 - degree][0]);
+        // Horner's rule on whole rows, which the compiler makes vector instructions of.
+        let mut share: [u8; 32] = coefficients(2);
+        for row in [coefficients(1), self.key()] {
+            for (sum, byte) in share.iter_mut().zip(&row) {
+                *sum = (gf256(*sum) * x + gf256(*byte)).0;
+            }
+        }
+        Share(share)
     }
 }
 
@@ -49,10 +57,14 @@ pub(crate) fn combine(shares: &[(u8, Share); 3]) -> Option<[u8; 32]> {
     // Lagrange's weights for the value at 0. The library's `product` starts from 0, and so is of no use.
     let weight =
         |own| places.iter().filter(|x| **x != own).fold(gf256(1), |weight, x| weight * *x / (*x - own));
-    let weights = places.map(weight);
-    let terms =
-        |at: usize| shares.iter().zip(weights).map(move |((_, share), weight)| gf256(share.0[at]) * weight);
-    Some(array::from_fn(|at| terms(at).sum::<gf256>().0))
+    let mut key = [0; 32];
+    // Whole rows, as in a share.
+    for ((_, share), weight) in shares.iter().zip(places.map(weight)) {
+        for (sum, byte) in key.iter_mut().zip(&share.0) {
+            *sum = (gf256(*sum) + gf256(*byte) * weight).0;
+        }
+    }
+    Some(key)
 }
 
 fn place(replica: u8) -> gf256 {

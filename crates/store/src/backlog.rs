@@ -43,9 +43,12 @@ impl Backlog {
 
     pub fn add(&mut self, write: Write) {
         match write.change {
-            Change::Meta(meta) => self.meta = meta,
+            Change::Meta(meta) => self.meta = *meta,
             Change::Promises(node, promises) => _ = self.added_nodes.insert(node, promises),
             Change::Gap(gap) => self.history.open_gap(gap),
+            Change::DamagedValue(value) if self.history.values.add_damaged(value) => {
+                self.dirty.insert(RecordId::Value(value.id), Record::DamagedValue(value));
+            }
             _ => {}
         }
         if let Some(value) = write.value {
@@ -56,16 +59,15 @@ impl Backlog {
             self.dirty.insert(RecordId::Value(value.id), Record::Value(value));
         }
         let Some(record) = write.channel else { return };
-        self.holdings.put_channel(record.clone());
         if record.pruned {
             self.history.prune(record.id);
         } else {
             self.history.add(record.id, write.history);
         }
-        self.dirty.insert(RecordId::Channel(record.id), Record::Channel(record));
+        self.holdings.put_channel(record);
     }
 
     pub fn weight(&self) -> u64 {
-        self.log_bytes + self.dirty.len() as u64 * DIRTY_CHANNEL_BYTES
+        self.log_bytes + (self.dirty.len() + self.holdings.changed.len()) as u64 * DIRTY_CHANNEL_BYTES
     }
 }

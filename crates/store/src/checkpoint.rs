@@ -2,6 +2,15 @@
 //!
 //! Each table has a head that names the position it reflects. History is committed first, and may be ahead
 //! after a crash: replaying the log writes the same rows again.
+//!
+//! | key in the records table | value |
+//! | --- | --- |
+//! | `00` | the head: log position, [`Meta`], anchor and the added nodes' promises. Older ones end after `Meta` |
+//! | `00 00` | the ranges of records that damage has taken |
+//! | `01`, the channel's name | its [`Channel`] |
+//! | `02`, `ff` and the node's id unless it is the first, the value's id | a [`Filed`], which says where its bytes lie |
+//!
+//! Values are borsh, and ids in keys are big-endian. [`rows`] has the channels' names and the history table.
 
 use std::{iter, ops::RangeInclusive, sync::Arc};
 
@@ -18,6 +27,7 @@ use crate::{
     error::damaged,
     frame::Link,
     history::RecentRows,
+    holdings::Changed,
     log::Position,
     medium::{Disk, Edit, Order, Remains, Table, TableKind},
     parallel, rows,
@@ -35,7 +45,7 @@ const OTHER_NODE: u8 = u8::MAX;
 /// What it holds counts only while the head's [`Extent`] says so.
 const DAMAGE_KEY: [u8; 2] = [HEAD, 0];
 
-/// The records that have changed since a checkpoint. They are shared with the replica, not copied.
+/// The values that have changed since a checkpoint, and any records that are to be written again.
 pub(crate) type Dirty = FxHashMap<RecordId, Record>;
 
 /// An empty map for the next checkpoint's entries. One that grew would hold up a flush each time it doubled.
@@ -52,6 +62,8 @@ pub(crate) struct Checkpoint {
     /// It goes with every record, since the file that held it may be replaced.
     pub damage: Option<Damage>,
     pub dirty: Dirty,
+    /// These are at least as new as any in `dirty`.
+    pub changed: Changed,
     pub history: Arc<RecentRows>,
     pub has_every_record: bool,
     /// How often the log had been found damaged. No start will read that part again.
@@ -253,16 +265,23 @@ pub(crate) fn create(disk: &dyn Disk) -> Result<()> {
 }
 
 fn commit_records(records: &dyn Table, checkpoint: &Checkpoint, values: &[Filed]) -> Result<()> {
-    let Checkpoint { position, meta, anchor, added_nodes, damage, dirty, has_every_record, .. } = checkpoint;
+    let Checkpoint { position, meta, anchor, added_nodes, damage, dirty, changed, has_every_record, .. } =
+        checkpoint;
     // Only the files that are older than these records can be done without.
     let replaced = if *has_every_record { records.flaws() } else { Vec::new() };
     let head = (vec![HEAD], Some(encode(&(position, meta, anchor, added_nodes))));
     let damage = damage.as_ref().map(|damage| (DAMAGE_KEY.to_vec(), Some(encode(damage))));
-    let channels = dirty.iter().filter_map(|(id, record)| match record {
-        Record::Channel(channel) => Some((*id, channel)),
-        Record::Value(_) => None,
+    let rewritten = dirty.values().filter_map(|record| match record {
+        Record::Channel(channel) => Some((channel.id, channel)),
+        Record::Value(_) | Record::DamagedValue(_) => None,
     });
-    let channels = channels.sorted_unstable_by_key(|(id, _)| *id).map(|(_, channel)| channel_edit(channel));
+    let mut channels = Vec::from_iter(changed.iter().map(|(id, channel)| (*id, channel)).chain(rewritten));
+    channels.sort_by_key(|(id, _)| *id);
+    channels.dedup_by_key(|(id, _)| *id);
+    let channels = channels.chunks(quorum::RECORDS_READ_AHEAD).flat_map(|some| {
+        quorum::read_ahead(some.iter().map(|(_, channel)| *channel));
+        some.iter().map(|(_, channel)| channel_edit(channel))
+    });
     let edits = channels.chain(values.iter().map(value_edit));
     records.commit(&mut iter::once(head).chain(damage).chain(edits).map(Ok))?;
     records.discard(&replaced)
@@ -287,9 +306,14 @@ impl Tables<'_> {
         self.history.commit(checkpoint.position.link, edits)?;
         self.history.table.prune(&Vec::from_iter(pruned.iter().copied()));
         self.values.file(checkpoint.dirty.values().filter_map(|record| match record {
-            Record::Channel(_) => None,
+            Record::Channel(_) | Record::DamagedValue(_) => None,
             Record::Value(value) => Some(value),
         }))?;
+        for record in checkpoint.dirty.values() {
+            if let Record::DamagedValue(value) = record {
+                self.values.file_damaged(*value);
+            }
+        }
         self.values
             .record(checkpoint.has_every_record, |values| commit_records(self.records, checkpoint, values))
     }

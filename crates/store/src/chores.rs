@@ -47,6 +47,8 @@ struct Shared {
     is_rejoining: bool,
     upkeep: Arc<Upkeep>,
     stopping: AtomicBool,
+    /// Whether each chore's thread waits for work. One that sleeps until its turn is left alone.
+    waiting: [AtomicBool; Chore::ALL.len()],
 }
 
 impl Chores {
@@ -56,6 +58,7 @@ impl Chores {
             is_rejoining,
             upkeep: upkeep.clone(),
             stopping: AtomicBool::new(false),
+            waiting: Default::default(),
         });
         let threads = Chore::ALL.map(|chore| {
             let shared = shared.clone();
@@ -66,7 +69,11 @@ impl Chores {
     }
 
     pub fn wake(&self) {
-        let due = self.threads.iter().filter(|(chore, _)| self.shared.upkeep.is_due(*chore));
+        let Shared { waiting, upkeep, .. } = &*self.shared;
+        let due = self
+            .threads
+            .iter()
+            .filter(|(chore, _)| waiting[*chore as usize].load(Ordering::SeqCst) && upkeep.is_due(*chore));
         due.map(|(_, handle)| handle.thread()).for_each(Thread::unpark);
     }
 
@@ -102,10 +109,12 @@ impl Shared {
         }
         let mut last_done = Instant::now();
         while !self.is_stopping() {
+            self.waiting[chore as usize].store(true, Ordering::SeqCst);
             if !upkeep.is_due(chore) {
                 thread::park();
                 continue;
             }
+            self.waiting[chore as usize].store(false, Ordering::SeqCst);
             if chore == Chore::Witness {
                 // Not parked, or every flush of the log would wake it.
                 thread::sleep(WITNESS_GATHERS);

@@ -2,6 +2,14 @@
 //!
 //! A freeze names the channel's state several times over, and a state can take 200 KB. So a state that the
 //! channel's record already holds is logged as its digest, and a freeze takes as little log for any channel.
+//!
+//! | first byte | then, in borsh |
+//! | --- | --- |
+//! | 0 | 32 random bytes. Every start flushes one, so no two lives of a disk share a chain once they part |
+//! | 1 | a [`Change`] |
+//! | 2 | a [`LeftOut`], and the rest of the change |
+//! | 3 | the id of a new durable witness |
+//! | 4 | the generation of the history's catalog that holds shipped rows |
 
 use std::{io, sync::Arc};
 
@@ -111,7 +119,7 @@ impl Entry {
         let Some(left_out) = left_out else { return Some(change) };
         let (LeftOut { saved, tail, chosen }, held) = (*left_out, held?);
         let seal = match &mut change {
-            Change::Seal { seal, .. } => Some(seal),
+            Change::Seal { seal, .. } => Some(&mut **seal),
             Change::Merge { record, .. } => {
                 let record = Arc::make_mut(record);
                 if let Some(digest) = saved {

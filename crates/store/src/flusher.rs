@@ -13,6 +13,7 @@ use quorum::{Record, Write};
 use crate::{
     Chore, Result, Store,
     chores::{Chores, spawn},
+    flush_time::FlushTime,
     spacing::Spacing,
 };
 
@@ -65,6 +66,7 @@ struct Queue<T> {
     every_record: Option<Vec<Record>>,
     /// How often the thread has come back for more.
     rounds: u64,
+    usual_flush: Duration,
 }
 
 impl<T: Send + 'static> Flusher<T> {
@@ -85,6 +87,7 @@ impl<T: Send + 'static> Flusher<T> {
                 closing: false,
                 every_record: None,
                 rounds: 0,
+                usual_flush: Duration::ZERO,
             }),
             filled: Condvar::new(),
             drained: Condvar::new(),
@@ -125,6 +128,10 @@ impl<T: Send + 'static> Flusher<T> {
         self.shared.queue.lock().rounds
     }
 
+    pub fn usual_flush(&self) -> Duration {
+        self.shared.queue.lock().usual_flush
+    }
+
     /// How many submissions and writes are waiting. With none, all that was submitted is as durable as it needs.
     pub fn pending(&self) -> usize {
         self.shared.queue.lock().pending
@@ -150,11 +157,12 @@ impl<T> Shared<T> {
     ) -> Result<()> {
         let chores = Chores::start(store.upkeep(), store.replica, store.witnesses.trusted_in.is_none());
         let (mut writes, mut waiting, mut taken) = (Vec::new(), Vec::new(), 0);
-        let mut spacing = Spacing::new(Instant::now());
+        let (mut spacing, mut flush_time) = (Spacing::new(Instant::now()), FlushTime::new(Instant::now()));
         let (mut tend_at, mut probe_at) = (Instant::now(), Instant::now() + PROBE_EVERY);
         loop {
             let mut queue = self.queue.lock();
             (queue.pending, queue.rounds) = (queue.pending - taken, queue.rounds + 1);
+            queue.usual_flush = flush_time.usual;
             self.drained.notify_all();
             self.filled.wait_while_until(&mut queue, |queue| queue.pending == 0 && !queue.closing, tend_at);
             if queue.pending == 0 && queue.closing {
@@ -177,6 +185,7 @@ impl<T> Shared<T> {
                 let took = start.elapsed();
                 done(waiting.drain(..));
                 observe(FlushReport { took, bytes });
+                flush_time.note(took, start + took);
                 probe_at = Instant::now() + PROBE_EVERY;
 
                 thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
@@ -189,7 +198,9 @@ impl<T> Shared<T> {
                 tend_at = now + TEND_EVERY;
             }
             if now >= probe_at {
+                let start = Instant::now();
                 store.probe()?;
+                flush_time.note(start.elapsed(), Instant::now());
                 probe_at = Instant::now() + PROBE_EVERY;
             }
             chores.wake();

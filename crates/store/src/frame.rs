@@ -2,6 +2,9 @@
 //!
 //! A header holds the frame's number (8 bytes), the payload's length (8), a check of those two (8) and the
 //! chain hash (32). The payload follows, padded with zeros to a multiple of 8.
+//!
+//! Integers are little-endian, and numbers start at 1. The check is XXH3-64 of the store's salt and the two fields.
+//! The chain hash is BLAKE3, keyed by the salt, of the previous frame's hash and the payload's BLAKE3 hash.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use xxhash_rust::xxh3::xxh3_64;

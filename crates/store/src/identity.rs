@@ -1,4 +1,10 @@
 //! Whose data a folder holds, and in which format.
+//!
+//! The file holds `qw-store`, the version (4 bytes), the cluster (32), the replica (1), the salt (32), and the BLAKE3
+//! hash of all that.
+//!
+//! Version 2 gave `Meta` and `Channel` a version byte each. Version 3 added abridged changes and the archive, and
+//! version 4 a channel's veto and the logging of gaps. Every build must read `tests/golden`, here and in `replica`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -10,6 +10,7 @@ mod chores;
 mod durable_witness;
 mod entry;
 mod error;
+mod flush_time;
 mod flusher;
 mod frame;
 mod health;

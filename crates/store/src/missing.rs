@@ -85,6 +85,7 @@ impl Missing {
         self.unread.remove(part);
     }
 
+    /// Each gap in borsh. Any unread parts follow an empty gap, each with gaps of its own.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = Vec::from_iter(self.gone.list().iter().flat_map(encode));
         let wanted = self.unread.values().filter(|(_, gaps)| !gaps.list().is_empty());

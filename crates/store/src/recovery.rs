@@ -172,7 +172,7 @@ fn refuse_an_open_setback(disk: &dyn Disk, salt: &Salt) -> Result<()> {
     let entries =
         Trail::follow(disk, salt, position, |_| true)?.frames.into_iter().flat_map(|(_, entries)| entries);
     let last =
-        entries.fold(meta, |last, entry| if let Change::Meta(meta) = entry.change { meta } else { last });
+        entries.fold(meta, |last, entry| if let Change::Meta(meta) = &entry.change { **meta } else { last });
     if last.setback == Setback::Open { Err(Error::OpenSetback) } else { Ok(()) }
 }
 
@@ -228,6 +228,7 @@ fn rescue(
         anchor,
         damage,
         dirty: image.records().map(|record| (record.id(), record)).chain(backlog.dirty.clone()).collect(),
+        changed: Default::default(),
         history: backlog.history.freeze(),
         has_every_record: true,
         log_damage_found: 0,

@@ -1,4 +1,14 @@
 //! History rows as keys and values. Every byte counts: most rows hold one HTLC of 37 bytes.
+//!
+//! | key | value |
+//! | --- | --- |
+//! | `00` | the frame's number and hash, and then the [gaps and unread parts](crate::missing) |
+//! | `00 00` | the generation of the archive's catalog, in 8 bytes |
+//! | the channel's name, commitment number, `seq` | each new HTLC's direction, payment hash and expiry, in borsh |
+//!
+//! A name is the channel's id in 8 big-endian bytes. For any node but the first, nine `ff` and its id come before.
+//! After every 65,536 new HTLCs, a row lists all that are pending, so a penalty never reads back past it. Releases
+//! before 0.3.0 wrote no such rows.
 
 use std::ops::RangeInclusive;
 

@@ -7,7 +7,7 @@ use quorum::{Change, Meta, Record, Write};
 use crate::{
     Chore, Error, HistoryReader, Result, Upkeep,
     backlog::Backlog,
-    checkpoint::{Checkpoint, with_room_of},
+    checkpoint::Checkpoint,
     entry::{ABRIDGED_CHANGE, CHANGE, NEW_WITNESS, OPENED, SHIPPED, abridge},
     health::{Lag, Writer},
     log::Log,
@@ -84,7 +84,7 @@ impl Store {
     pub(crate) fn start(&mut self, random: [u8; 32], new_meta: Option<Meta>) -> Result<()> {
         self.log.push(&(OPENED, random));
         if let Some(meta) = new_meta {
-            self.log.push(&(CHANGE, Change::Meta(meta)));
+            self.log.push(&(CHANGE, Change::Meta(meta.into())));
             self.backlog.meta = meta;
         }
         self.upkeep.guarded(|| self.measure_space())?;
@@ -233,9 +233,7 @@ impl Store {
         {
             upkeep.offer(|| {
                 backlog.log_bytes = 0;
-                let next = with_room_of(&backlog.dirty);
-                let (dirty, history) =
-                    (std::mem::replace(&mut backlog.dirty, next), backlog.history.freeze());
+                let (dirty, history) = (std::mem::take(&mut backlog.dirty), backlog.history.freeze());
                 let has_every_record = std::mem::take(&mut backlog.has_every_record);
                 Checkpoint {
                     position: log.end(),
@@ -244,6 +242,7 @@ impl Store {
                     anchor,
                     damage: backlog.damage.clone().filter(|_| has_every_record),
                     dirty,
+                    changed: std::mem::take(&mut backlog.holdings.changed),
                     history,
                     has_every_record,
                     log_damage_found,

@@ -118,9 +118,10 @@ mod tests {
         assert_eq!(queued[0].len(), HEADER_BYTES + 90 + 3 * (HEADER_BYTES + 4) + 43);
         for piece in 1..300 {
             let (mut deframer, mut read) = (Deframer::new(1 << 20), Vec::new());
+            let mut last_head = None;
             for bytes in queued.concat().chunks(piece) {
                 deframer.extend(bytes);
-                read.extend(std::iter::from_fn(|| deframer.next_frame::<Message>()));
+                read.extend(std::iter::from_fn(|| deframer.next_message(&mut last_head)));
             }
             assert!(read.into_iter().eq((0..).zip(messages.clone().map(Ok))));
         }

@@ -15,8 +15,8 @@ use tokio::{
 };
 
 use crate::{
-    Credentials, Deframer, Identity, Link, MAX_FRAME_BYTES, MAX_OBSERVERS, MAX_REQUEST_BYTES, Member, Pace,
-    Purpose, Rota, turns::Turns,
+    Credentials, Deframer, Directory, Identity, Link, MAX_FRAME_BYTES, MAX_OBSERVERS, MAX_REQUEST_BYTES,
+    Member, Pace, Purpose, Rota, herald::Herald, turns::Turns,
 };
 
 /// Both ends ping several times a second, so this much silence means that packets vanish.
@@ -52,8 +52,12 @@ pub enum LinkError {
     Silent,
     #[error("the connection was closed")]
     Closed,
-    #[error("{MAX_OBSERVERS} operator commands are connected, or 8 of an added node, which is the limit")]
+    #[error(
+        "{MAX_OBSERVERS} operator commands are connected, or 8 with one added bundle, which is the limit"
+    )]
     Full,
+    #[error("this certificate of {0} is revoked")]
+    Revoked(Member),
     #[error("generation {} of replica {slot} is not accepted yet", placement.generation)]
     Unaccepted { slot: u8, placement: quorum::Placement },
     #[error("generation {generation} of replica {slot} is superseded")]
@@ -82,7 +86,7 @@ fn explain(error: &rustls::Error) -> String {
 impl LinkError {
     /// Whether someone must act for this to go away, as opposed to waiting.
     pub fn is_refusal(&self) -> bool {
-        matches!(self, Self::Tls(_) | Self::Config(_) | Self::Full)
+        matches!(self, Self::Tls(_) | Self::Config(_) | Self::Full | Self::Revoked(_))
     }
 }
 
@@ -95,6 +99,13 @@ pub struct Connection {
     socket: OwnedReadHalf,
     link: Link,
     turns: Option<Arc<Turns>>,
+    end: End,
+}
+
+/// Which end of a connection this is, with what keeps the handshake's papers current.
+pub(crate) enum End {
+    Accepted(Directory),
+    Dialled(Herald),
 }
 
 impl Connection {
@@ -103,6 +114,7 @@ impl Connection {
         tls: rustls::Connection,
         credentials: Credentials,
         purpose: Purpose,
+        end: End,
     ) -> Result<Self, LinkError> {
         if tls.alpn_protocol().is_none() {
             return Err(rustls::Error::NoApplicationProtocol.into());
@@ -121,6 +133,7 @@ impl Connection {
             socket,
             link: Link::new(writer, tls, purpose),
             turns: None,
+            end,
         })
     }
 
@@ -156,10 +169,11 @@ impl Connection {
         let heard = Mutex::new(Instant::now());
         tokio::select! {
             biased;
+            () = follow_revocations(&self.end, &self.peer) => LinkError::Revoked(self.peer.member),
             Err(error) = read(&mut self.socket, &self.link, limit, &heard, pace, self.turns.as_deref(), on_frames) => error,
             error = self.link.write_what_senders_leave() => error.into(),
             () = silence(&heard) => LinkError::Silent,
-            error = distrust(&self.credentials, &self.certificate, self.peer.expires) => error.into(),
+            error = distrust(&self.credentials, &self.certificate, self.peer.expires, &self.end) => error.into(),
         }
     }
 }
@@ -249,20 +263,37 @@ async fn silence(heard: &Mutex<Instant>) {
     }
 }
 
+/// Returns if the caller's certificate is revoked.
+async fn follow_revocations(end: &End, peer: &Identity) {
+    match end {
+        End::Dialled(herald) => herald.keep_telling_of_revocations().await,
+        End::Accepted(directory) => {
+            let mut changes = directory.revocations().subscribe();
+            while !directory.revocations().covers(peer) {
+                _ = changes.changed().await;
+            }
+        }
+    }
+}
+
 async fn distrust(
     credentials: &Credentials,
     certificate: &CertificateDer<'static>,
     expires: SystemTime,
+    end: &End,
 ) -> rustls::Error {
-    let mut verified: Option<(Vec<u8>, Instant)> = None;
+    let mut verified: Option<(blake3::Hash, Instant)> = None;
     loop {
         sleep(REVERIFY_EVERY).await;
-        let Some(trusted) = credentials.trusted_authorities().await else { continue };
-        let is_current = |(then, at): &(Vec<u8>, Instant)| *then == trusted && at.elapsed() < VERDICT_LASTS;
-        if verified.as_ref().is_some_and(is_current) && SystemTime::now() < expires {
+        let Some(files) = credentials.fingerprint().await else { continue };
+        if let End::Dialled(herald) = end {
+            herald.tell_of_files(files).await;
+        }
+        let is_current = |(then, at): (blake3::Hash, Instant)| then == files && at.elapsed() < VERDICT_LASTS;
+        if verified.is_some_and(is_current) && SystemTime::now() < expires {
             continue;
         }
-        verified = Some((trusted, Instant::now()));
+        verified = Some((files, Instant::now()));
         if let Some(refusal) = credentials.objection_to(certificate.clone()).await {
             return refusal;
         }

@@ -15,8 +15,10 @@ use tokio::{
 use tracing::{info, warn};
 
 use crate::{
-    Connection, Credentials, Directory, Greeter, HostPort, LinkError, Settings, addresses::Addresses,
-    handshake::Call,
+    Connection, Credentials, Directory, Greeter, HostPort, LinkError, Papers, Settings,
+    addresses::Addresses,
+    directory::require_holder,
+    handshake::{Call, Welcome, Wish},
 };
 
 const REDIAL_AFTER: Duration = Duration::from_millis(15);
@@ -100,6 +102,16 @@ impl Dialer {
     /// certificate, `word` admits the process that has made that claim.
     pub async fn greet(&self, word: Option<Claim>) -> Result<Greeting, LinkError> {
         self.call.greet(&self.address, Greeter::Dialled, word).await
+    }
+
+    /// Shows this member's certificate, and hangs up. An operator or a reader learns which files each member has.
+    pub async fn survey(&mut self) -> Result<Papers, LinkError> {
+        self.follow_move();
+        let socket = self.call.reach(&self.address).await?;
+        let Welcome { greeting, papers, .. } = self.call.shake_hands(socket, Wish::Survey, None).await?;
+        self.call.directory.hear(Greeter::Dialled, &greeting)?;
+        let claimed = greeting.claim.unwrap_or_default().placement;
+        require_holder(&self.call.directory.roster(), self.call.replica, &claimed).map(|()| papers)
     }
 
     /// Tries once. Meant to be called in a loop: it paces itself, and logs each kind of failure once in an outage.

@@ -97,6 +97,32 @@ impl Deframer {
 
     /// The next whole frame's id and body, if one has arrived.
     pub fn next_frame<T: BorshDeserialize>(&mut self) -> Option<(u64, Result<T, FrameError>)> {
+        self.next_decoded(T::deserialize)
+    }
+
+    /// The same for a head and a body. A head that repeats the `last` one's bytes is not decoded again.
+    #[expect(clippy::type_complexity, reason = "it is the type of `next_frame`, for a pair")]
+    pub fn next_message<H: BorshDeserialize + Copy, B: BorshDeserialize>(
+        &mut self,
+        last: &mut Option<(Vec<u8>, H)>,
+    ) -> Option<(u64, Result<(H, B), FrameError>)> {
+        self.next_decoded(|bytes| {
+            let whole = *bytes;
+            let (encoded, head) = match last {
+                Some(known) if whole.starts_with(&known.0) => known,
+                _ => {
+                    let head = H::deserialize(bytes)?;
+                    last.insert((whole[..whole.len() - bytes.len()].to_vec(), head))
+                }
+            };
+            Ok((*head, B::deserialize(&mut &whole[encoded.len()..])?))
+        })
+    }
+
+    fn next_decoded<T>(
+        &mut self,
+        decode: impl FnOnce(&mut &[u8]) -> std::io::Result<T>,
+    ) -> Option<(u64, Result<T, FrameError>)> {
         let (length, id) = self.next_header()?;
         let (bytes, rest) = (length as usize, &self.buffer[self.consumed + HEADER_BYTES..]);
         if bytes > self.limit {
@@ -113,7 +139,7 @@ impl Deframer {
             body = &self.joined;
         }
         // A later release may add fields at the end.
-        let body = T::deserialize(&mut body);
+        let body = decode(&mut body);
         self.consumed += HEADER_BYTES + bytes;
         Some((id, body.map_err(|error| FrameError::Malformed(error.to_string()))))
     }

@@ -18,6 +18,7 @@ mod directory;
 mod files;
 mod frame;
 mod handshake;
+mod herald;
 mod identity;
 mod link;
 mod lobby;
@@ -25,15 +26,18 @@ pub mod monitoring;
 mod node_name;
 mod outbox;
 mod pace;
+mod papers;
 mod seats;
 mod settings;
 mod siblings;
 mod tls;
 mod turns;
 
-pub use added_nodes::{MAX_NODES, add_node, added_nodes, note_removal, removed_nodes};
+pub use added_nodes::{MAX_NODES, add_node, add_operator, added_nodes, members, note_removal, removed_nodes};
 pub use addresses::bind;
-pub use authority::{RotationStep, renew_certificates, rotate_authority};
+pub use authority::{
+    RotationStep, next_rotation_step_can_cut_off, renew_certificates, revoke_certificates, rotate_authority,
+};
 pub use batch::{Batch, Item};
 pub use bundle::{
     BIRTH_FILE, CLUSTER_FILE, ChainAccess, ClientConfig, NO_BIRTH_YET, ReplicaConfig, SEED_FILE, SeedBytes,
@@ -53,6 +57,7 @@ pub use link::{Dropped, Link};
 pub use lobby::{Newcomer, listen};
 pub use node_name::{BadNodeName, NodeName};
 pub use pace::Pace;
+pub use papers::{Holdings, Papers};
 pub use seats::{MAX_OBSERVERS, Purpose};
 pub use settings::Settings;
 pub use siblings::{SIBLINGS_FILE, make_siblings};

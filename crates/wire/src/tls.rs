@@ -20,7 +20,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 
 use crate::{
-    ClusterId, IDENTITY_FILE, Identity, LinkError, Member, Newcomer, TRUSTED_FILE,
+    ClusterId, Holdings, IDENTITY_FILE, Identity, LinkError, Member, Newcomer, TRUSTED_FILE,
     files::{ConfigError, InFile},
 };
 
@@ -94,14 +94,29 @@ impl Credentials {
         Ok((peer, certificate))
     }
 
-    /// The file as it is now, if it can be read.
-    pub(crate) async fn trusted_authorities(&self) -> Option<Vec<u8>> {
-        self.read(|bundle| std::fs::read(bundle.join(TRUSTED_FILE)).in_file(bundle)).await.ok()
+    /// A hash of the two files as they are now, if they can be read.
+    pub(crate) async fn fingerprint(&self) -> Option<blake3::Hash> {
+        let hash = |bundle: &Path| {
+            let [trusted, identity] =
+                [TRUSTED_FILE, IDENTITY_FILE].map(|file| std::fs::read(bundle.join(file)));
+            Ok(blake3::hash(&[trusted.in_file(bundle)?, identity.unwrap_or_default()].concat()))
+        };
+        self.read(hash).await.ok()
+    }
+
+    pub(crate) async fn holdings(&self) -> Result<Holdings, ConfigError> {
+        self.read(Holdings::load).await
     }
 
     /// Why a certificate that once passed would be refused now. A file that cannot be read is no reason.
     pub async fn objection_to(&self, certificate: CertificateDer<'static>) -> Option<rustls::Error> {
         let verify = move |bundle: &Path| {
+            // A gateway's callers hold its own node's certificate, and it has no other word of revocations.
+            let own = Identity::load(bundle)?;
+            if Identity::of(&certificate).is_ok_and(|its| its.member == own.member && its.series < own.series)
+            {
+                return Ok(Err(rustls::CertificateError::Revoked.into()));
+            }
             Ok(verifier(bundle)?.verify_client_cert(&certificate, &[], Clock::of(bundle)?.0))
         };
         self.read(verify).await.ok()?.err()

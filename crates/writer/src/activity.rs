@@ -11,6 +11,8 @@ use super::Writer;
 
 /// Between a quiet writer's pings. Each replica gets one in five, and ends a connection that misses two.
 const REST: Duration = Duration::from_millis(200);
+/// After this long without a call, the first node and an operator ping as seldom as a quiet writer, but all five at once.
+const IDLE_AFTER: Duration = Duration::from_secs(2);
 /// A call that lasts this long, and three times what is usual, may be waiting for a replica that has stopped.
 const LONG_CALL: Duration = Duration::from_millis(5);
 /// Beside so many calls in a second, quick pings and spare streams are a small part of a writer's packets.
@@ -22,7 +24,7 @@ const MOST_SECONDS: u8 = 10;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Standing {
-    /// The first node, which spares no effort.
+    /// The first node, which spares no effort unless it is idle.
     #[default]
     First,
     Quiet,
@@ -34,6 +36,7 @@ pub(super) struct Activity {
     standing: Standing,
     second_began: Time,
     calls: u32,
+    called_at: Time,
     /// Each busy second adds one, and each other takes one away.
     busy_seconds: u8,
     pinged_at: Time,
@@ -45,7 +48,8 @@ pub(super) struct Activity {
 }
 
 impl Activity {
-    pub fn note_call(&mut self) {
+    pub fn note_call(&mut self, now: Time) {
+        self.called_at = now;
         self.calls = self.calls.saturating_add(1);
     }
 
@@ -78,10 +82,12 @@ impl Writer {
         self.activity.standing == Standing::Quiet
     }
 
-    fn is_resting(&self) -> bool {
-        self.is_quiet()
-            && !self.is_busy()
-            && (self.lanes.has_epoch() || self.is_fenced())
+    /// Whether it only waits for news, with a ping every 200 ms.
+    pub fn is_resting(&self) -> bool {
+        let is_idle = || self.link.now >= self.activity.called_at + IDLE_AFTER && self.link.has_majority();
+        !self.is_busy()
+            && (self.is_quiet() || is_idle())
+            && (self.lanes.has_epoch() || self.is_fenced() || !self.role.is_node())
             && !self.lanes.admission.forwards.has_questions()
     }
 
@@ -98,7 +104,7 @@ impl Writer {
     /// not bring more pings.
     pub(super) fn next_ping(&self) -> Time {
         let Activity { pinged_at, heard, rested_at, .. } = self.activity;
-        if !self.is_quiet() {
+        if !self.is_quiet() && !self.is_resting() {
             self.link.peers.next_ping()
         } else if self.is_resting() || heard.len() < MAJORITY {
             pinged_at + REST
@@ -123,13 +129,13 @@ impl Writer {
                 self.link.ping(pinged);
             }
         }
-        let asked = if self.is_quiet() { pinged } else { ReplicaSet::ALL };
+        let asked = if self.is_quiet() || self.is_resting() { pinged } else { ReplicaSet::ALL };
         self.lanes.inquire(&mut self.link, asked);
     }
 
     /// Any one replica has the news, so at rest those that are well take turns.
     fn whom_to_ping(&mut self) -> ReplicaSet {
-        if !self.is_resting() {
+        if !self.is_resting() || !self.is_quiet() {
             return ReplicaSet::ALL;
         }
         let (Activity { heard, last_in_turn, .. }, link) = (&mut self.activity, &self.link);

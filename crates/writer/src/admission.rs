@@ -8,7 +8,8 @@ use std::cmp::Reverse;
 use channel::{ChannelName, Htlc, Invalid, Step, Update};
 use policy::{Ledger, Limits, Node, OverLimit, Undefended};
 use quorum::{
-    Advice, Answer, Fact, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time, ValueQuota, prefix,
+    Advice, Answer, Fact, Inquiry, Insight, MAJORITY, NodeRequest, REPLICAS, Refusal, Request, Time,
+    ValueQuota, prefix,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -69,6 +70,7 @@ pub(super) enum Next {
 #[derive(Default)]
 pub(super) struct Admission {
     heard: [Option<Heard>; REPLICAS],
+    limits: Limits,
     accounts: FxHashMap<ChannelName, Box<Account>>,
     pub forwards: Forwards,
     rations: Rations,
@@ -142,7 +144,7 @@ impl Admission {
             // The node's own payments go on. Telling them apart takes a round, so it is done only now.
             _ if case.forwards.is_none() => {
                 let hashes = offered.iter().map(|htlc| prefix(&htlc.payment_hash)).collect();
-                return Ok(Next::Ask(Request::Inquire(Inquiry::Incoming(hashes))));
+                return Ok(Next::Ask(Request::Node(NodeRequest::Inquire(Inquiry::Incoming(hashes)))));
             }
             Verdict::Wait => return Ok(Next::Wait),
             Verdict::Refused(cause) => return Err(self.forwards.refuse(now, cause)),
@@ -157,14 +159,14 @@ impl Admission {
 
     /// A majority has answered a [`Next::Ask`]. `waiting` is the step that it was for, unless its caller gave up.
     pub fn answered(&self, channel: ChannelName, call: &Call, waiting: Option<(&Step, &mut Case)>) {
-        let (Some(ledger), Request::Inquire(Inquiry::Incoming(asked)), Some((step, case))) =
+        let (Some(ledger), Request::Node(NodeRequest::Inquire(Inquiry::Incoming(asked))), Some((step, case))) =
             (self.ledger(channel), &call.request, waiting)
         else {
             return;
         };
         let offered = ledger.offered_by(step);
         let is_incoming = |place: usize| {
-            call.poll.answers().any(|(_, answer)| {
+            call.answers().any(|(_, answer)| {
                 matches!(answer, Answer::Insight(Insight::Incoming(found)) if found.get(place) == Some(&true))
             })
         };
@@ -177,7 +179,7 @@ impl Admission {
     /// Takes up a channel from a majority's tips. `seq` is that of the newest saved update among them.
     pub fn read(&mut self, channel: ChannelName, call: &Call, seq: Option<u64>) {
         let (mut newest, mut excess_sat) = (None, 0);
-        for (_, answer) in call.poll.answers() {
+        for (_, answer) in call.answers() {
             if let Answer::Tip { saved, ledger, earlier_excess_sat, .. } = answer {
                 excess_sat = excess_sat.max(*earlier_excess_sat);
                 if saved.as_ref().map(|saved| saved.seq) == seq {
@@ -265,6 +267,7 @@ impl Admission {
             unpaid_htlcs_an_hour,
             misfunded,
         });
+        self.limits = self.agreed().unwrap_or_default();
         let rate = self.third_highest(|one| one.unpaid_htlcs_an_hour.unwrap_or(u64::MAX));
         self.rations.set_rate(rate.filter(|rate| *rate < u64::MAX));
         self.rations.set_height(now, self.third_highest(|one| one.height).unwrap_or(0));
@@ -284,7 +287,7 @@ impl Admission {
     }
 
     pub fn limits(&self) -> Limits {
-        self.agreed().unwrap_or_default()
+        self.limits
     }
 
     /// Whether the node's values are under that limit on fewer than three replicas.

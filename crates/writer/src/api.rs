@@ -25,6 +25,8 @@ pub enum Operation {
     Confirm,
     /// The epoch of the last node to take over. It needs the node's certificate, and disturbs nobody.
     LastWriter,
+    /// Needs the node's certificate too. It ends at once, and may be lost.
+    Report(quorum::Trouble),
     /// A channel's basepoints, and `count` of our per-commitment points from number `first` on.
     Keys {
         channel: ChannelName,
@@ -96,11 +98,17 @@ pub enum Operation {
         from: ChannelName,
         limit: u32,
     },
+    /// The parameters of those of these channels whose opening a replica knows to be saved. It may leave any out.
+    Openings(Vec<ChannelName>),
     Status {
         replica: u8,
     },
     Nodes {
         replica: u8,
+    },
+    Claims {
+        replica: u8,
+        from: ChannelName,
     },
     Lineage {
         replica: u8,
@@ -126,9 +134,14 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// Whether it is an update that takes only microseconds to encode and send.
-    pub fn is_ordinary_update(&self) -> bool {
-        matches!(self, Self::Update { step, .. } | Self::UpdateAfter { step, .. } | Self::UpdateUnordered { step, .. } if super::window::Place::of(step).is_ordinary())
+    /// Whether it takes only microseconds to begin, encode and send.
+    pub fn is_quick(&self) -> bool {
+        match self {
+            Self::Update { step, .. }
+            | Self::UpdateAfter { step, .. }
+            | Self::UpdateUnordered { step, .. } => super::window::Place::of(step).is_ordinary(),
+            other => matches!(other, Self::MayForward(_) | Self::Facts { .. }),
+        }
     }
 
     /// The channel that it opens.
@@ -183,9 +196,11 @@ pub enum Reply {
         signature: Option<Signature>,
     },
     List(Vec<ChannelBrief>),
+    Openings(std::collections::BTreeMap<ChannelName, Arc<channel::ChannelParams>>),
     Status(Box<Status>),
     Lineage(Box<Lineage>),
     Nodes(Vec<NodeReport>),
+    Claims(Box<quorum::ClaimsPage>),
     ValueSaved,
     Values(Values),
 }

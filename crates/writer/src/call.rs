@@ -9,7 +9,8 @@ use super::{GIVE_UP, link::Link};
 
 pub(super) struct Call {
     pub request: Request,
-    pub poll: Poll<Answer>,
+    /// Boxed, or five empty places would be most of what each update and fact copies.
+    pub poll: Poll<Box<Answer>>,
     refusals: Vec<(u8, Refusal)>,
     sealed_at: ReplicaSet,
     /// Those whose last answer was that they cannot take this channel yet.
@@ -34,6 +35,10 @@ impl Call {
         Self { started, ..self }
     }
 
+    pub fn answers(&self) -> impl Iterator<Item = (u8, &Answer)> {
+        self.poll.answers().map(|(replica, answer)| (replica, &**answer))
+    }
+
     pub fn has_asked(&self) -> bool {
         replicas().any(|replica| self.poll.was_asked(replica))
     }
@@ -55,7 +60,7 @@ impl Call {
             Answer::Refused(refusal) => self.refusals.push((from, refusal)),
             // A verdict is no vote, and lost stores give one too.
             Answer::Verdict(_) => {
-                self.poll.count(from, &link.vector, answer);
+                self.poll.count(from, &link.vector, answer.into());
                 return true;
             }
             // The replica has yet to hear of the newer vector, from a peer or by a relay.
@@ -64,7 +69,7 @@ impl Call {
                 return true;
             }
             answer => {
-                self.poll.count(from, vector, answer);
+                self.poll.count(from, vector, answer.into());
                 return true;
             }
         }

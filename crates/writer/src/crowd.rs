@@ -62,16 +62,16 @@ impl Writer {
 
     /// How long a revocation may wait for an update's packet, at each of its two steps. With `None` it goes at once, and
     /// takes no round trip for a voucher.
-    pub(super) fn hold(&self) -> Option<Duration> {
+    pub fn hold(&self) -> Option<Duration> {
         let shares_packets = self.updates.is_brisk(self.link.now) || self.is_in_crowd();
         shares_packets.then(|| LONGEST_HOLD.max(self.pause_for_crowd() * 3))
     }
 
-    /// Whether a stream that falls silent is worth probing within milliseconds. In a crowd the probes would outnumber
+    /// Whether a stream that falls silent is worth probing within milliseconds. Many nodes' probes would outnumber
     /// the updates, and while a fourth replica answers no update waits for that stream.
     pub fn needs_every_stream(&self) -> bool {
         let (peers, now) = (&self.link.peers, self.link.now);
         let answering = replicas().filter(|one| peers.takes_updates(*one, now) && !peers.is_quiet(*one, now));
-        !self.is_in_crowd() || answering.count() <= MAJORITY
+        !peers.has_company() || answering.count() <= MAJORITY
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use channel::ChannelName;
-use quorum::{Answer, MAJORITY, REPLICAS, Refusal, ReplicaSet, Request, Time, doubled, turn};
+use quorum::{Answer, MAJORITY, NodeRequest, REPLICAS, Refusal, ReplicaSet, Request, Time, doubled, turn};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -42,6 +42,8 @@ struct Errand {
     asked_twice: ReplicaSet,
     /// Those who were asked and have said nothing at all.
     silent: ReplicaSet,
+    /// Why it fails, if it does. A later replica that only finds no majority must not hide a cause.
+    refusal: Refusal,
     waiting_for: Option<u8>,
     /// Only these lengthen the wait. Laps of quick refusals say nothing of how long the work takes.
     unanswered: u8,
@@ -99,8 +101,11 @@ impl Errands {
     }
 
     pub fn fetch_points(&mut self, link: &mut Link, fetch: Fetch) {
-        let request =
-            Request::Keys { channel: fetch.channel, first: fetch.first, count: POINTS_FOR_AN_UPDATE };
+        let request = Request::Node(NodeRequest::Keys {
+            channel: fetch.channel,
+            first: fetch.first,
+            count: POINTS_FOR_AN_UPDATE,
+        });
         let errand = Errand::new(link, Asker::Points(fetch), request);
         self.begin(link, errand);
     }
@@ -118,15 +123,17 @@ impl Errands {
             }
             Answer::AnnouncementSigned(signature) => Ok(Reply::AnnouncementSigned(signature)),
             Answer::Status(status) => Ok(Reply::Status(status)),
+            Answer::Claims(page) => Ok(Reply::Claims(page)),
             Answer::Nodes(nodes) => Ok(Reply::Nodes(nodes)),
             Answer::Lineage(lineage) => Ok(Reply::Lineage(lineage)),
             Answer::Sealed => Err(Error::Closing),
             Answer::Refused(refusal) if !matches!(refusal, Refusal::NoMajority | Refusal::Overloaded) => {
                 errand.declined(from);
+                errand.refusal = refusal;
                 if errand.await_the_others(link.now) {
                     return self.drive(link, id);
                 }
-                Err(errand.failure(refusal))
+                Err(errand.failure())
             }
             answer => {
                 if !matches!(answer, Answer::Behind) {
@@ -203,6 +210,7 @@ impl Errand {
             asked,
             asked_twice,
             silent,
+            refusal: Refusal::NoMajority,
             waiting_for: None,
             unanswered: 0,
             has_place: false,
@@ -230,7 +238,7 @@ impl Errand {
         // Each replica that the client reaches has found no majority, as in a three-way split.
         let all_refused = is_close && next.is_none() && self.may_have_acted.is_empty();
         if now >= self.give_up || live().next().is_none() || all_refused {
-            return Err(self.failure(Refusal::NoMajority));
+            return Err(self.failure());
         }
         let is_last = live().filter(|replica| !self.tried.contains(*replica)).count() == 1;
         let is_gone = |replica: u8| !peers.is_live(replica, now);
@@ -271,7 +279,7 @@ impl Errand {
     }
 
     fn is_urgent(&self) -> bool {
-        matches!(self.request, Request::Keys { count: ..=POINTS_FOR_AN_UPDATE, .. })
+        matches!(self.request, Request::Node(NodeRequest::Keys { count: ..=POINTS_FOR_AN_UPDATE, .. }))
     }
 
     /// No event says that a replica lags, so an urgent errand looks whenever it has grown twice as old.
@@ -301,9 +309,9 @@ impl Errand {
     }
 
     /// A refusal says that nothing changed, which only every replica that was asked can vouch for.
-    fn failure(&self, refusal: Refusal) -> Error {
+    fn failure(&self) -> Error {
         let may_close = matches!(self.request, Request::Close { .. }) && !self.may_have_acted.is_empty();
-        if may_close { Error::Unknown } else { refusal.into() }
+        if may_close { Error::Unknown } else { self.refusal.clone().into() }
     }
 
     /// A request that is for no channel, or for an update that has its own place, counts as one of its own.
@@ -312,8 +320,8 @@ impl Errand {
             (
                 Asker::Caller(_),
                 Request::Close { channel, .. }
-                | Request::Keys { channel, .. }
-                | Request::SignAnnouncement { channel, .. },
+                | Request::Node(NodeRequest::Keys { channel, .. })
+                | Request::Node(NodeRequest::SignAnnouncement { channel, .. }),
             ) => *channel,
             _ => ChannelName::of_first_node(id),
         }

@@ -8,9 +8,10 @@ mod deciding;
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
-use channel::{ChannelName, Digest, Invalid, Step, Update};
+use channel::{ChannelName, Digest, EncodedUpdate, Invalid, Step, Update};
 use quorum::{
-    Answer, Epoch, MAJORITY, Position, Proposal, REPLICAS, Refusal, ReplicaSet, Request, Stamp, Time, Vector,
+    Answer, Epoch, MAJORITY, NodeRequest, Position, Proposal, REPLICAS, Refusal, ReplicaSet, Request, Stamp,
+    Time, Vector,
 };
 use rustc_hash::FxHashMap;
 use signer::{Receipt, Release};
@@ -26,7 +27,6 @@ use super::{
     proofs::Receipts,
     quota::Quota,
     save::{Save, SaveEnding},
-    stages::Stage,
     tips::{Certainty, Placed, Tips, holder_number_of},
     tracker::Owner,
     views::Horizon,
@@ -59,6 +59,9 @@ struct Queued {
     /// The update that the caller built it on, if it says.
     follows: Option<u64>,
     since: Time,
+    called_at: Time,
+    /// When it first left the writer.
+    left_at: Option<Time>,
     /// It has gone out, so it may be saved whatever happens next.
     sent: bool,
     /// It would be refused, but an earlier writer may have left this very step on a minority.
@@ -119,6 +122,8 @@ pub(super) struct Lanes {
     /// Reads whose turn has come, and when each was asked for.
     pub cleared: Vec<(Ticket, ChannelName, Horizon, Time)>,
     readers: Readers,
+    /// The channels whose first step goes with the next packets.
+    leaving: Vec<ChannelName>,
     epoch: Option<Epoch>,
     attempts: u64,
     lanes: FxHashMap<ChannelName, Lane>,
@@ -159,17 +164,30 @@ impl Lanes {
             return Err(Refusal::DisksFull.into());
         }
         self.quota.take(channel)?;
-        self.lanes.entry(channel).or_default().queue.push_back(Queued {
+        let queue = &mut self.lanes.entry(channel).or_default().queue;
+        // Nearly every lane ends after one step.
+        queue.reserve_exact(usize::from(queue.capacity() == 0));
+        queue.push_back(Queued {
             ticket,
             step,
             follows: if let Order::Follows(seq) = order { Some(seq) } else { None },
             since: link.now,
+            called_at: link.called_at,
+            left_at: None,
             sent: false,
             awaits_decision: false,
             case: Case::new(order == Order::Unknown),
         });
         self.drive(link, channel);
         Ok(())
+    }
+
+    /// All that was to be sent leaves now.
+    pub fn note_departure(&mut self, now: Time) {
+        for channel in self.leaving.drain(..) {
+            let first = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut());
+            first.into_iter().for_each(|first| first.left_at = Some(now));
+        }
     }
 
     /// Gets a receipt to the replicas without waiting for the channel's next step, which may never come.
@@ -243,7 +261,7 @@ impl Lanes {
         if self.epoch.is_some() && !due.is_empty() {
             due.iter()
                 .for_each(|one| self.find_unsettled_at[usize::from(one)] = link.now + FIND_UNSETTLED_EVERY);
-            link.send(due, 0, Request::Unsettled);
+            link.send(due, 0, Request::Node(NodeRequest::Unsettled));
         }
     }
 
@@ -314,7 +332,7 @@ impl Lanes {
     }
 
     fn begin_read(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelName) {
-        let read = Call::new(link, Request::Read { channel, epoch });
+        let read = Call::new(link, Request::Node(NodeRequest::Read { channel, epoch }));
         self.begin_task(link, channel, Task::Read(Box::new(read)));
     }
 
@@ -335,12 +353,12 @@ impl Lanes {
         if let Some(first) = first
             && !mem::replace(&mut first.sent, true)
         {
-            link.stages.note(Stage::Queue, link.now.saturating_sub(first.since));
+            self.leaving.push(channel);
         }
         let is_trial = matches!(purpose, Purpose::NewStep) && is_opening(&update);
         let save = Box::new(Save::new(
             link,
-            Proposal { update, expiry_delta: link.expiry_delta, stamp, receipt, is_trial },
+            Proposal { update: update.into(), expiry_delta: link.expiry_delta, stamp, receipt, is_trial },
             sign,
         ));
         self.begin_task(link, channel, Task::Save { save, purpose, for_caller });
@@ -416,8 +434,10 @@ impl Lanes {
                 (None, _, Some(epoch)) => self.decide(link, epoch, channel),
                 (Some(Task::Read(call) | Task::Veto(call) | Task::Ask(call)), _, Some(epoch)) => {
                     let ending = call.ending(link);
-                    let is_read =
-                        matches!((&ending, &call.request), (Some(Ending::Agreed), Request::Read { .. }));
+                    let is_read = matches!(
+                        (&ending, &call.request),
+                        (Some(Ending::Agreed), Request::Node(NodeRequest::Read { .. }))
+                    );
                     let patience = (is_read && wants_decision).then(|| self.readers.wait_for_all(link, call));
                     match (ending, patience.flatten()) {
                         (Some(ending), None) => self.called(link, channel, epoch, ending),
@@ -499,7 +519,7 @@ impl Lanes {
 
     /// Adopts the highest that a majority holds. A tail may have been saved, so it is saved again.
     fn read(&mut self, link: &mut Link, channel: ChannelName, epoch: Epoch, call: &Call) {
-        let tips = call.poll.answers().filter_map(|(_, answer)| match answer {
+        let tips = call.answers().filter_map(|(_, answer)| match answer {
             Answer::Tip { saved, tail, veto, .. } => Some((saved, tail, *veto)),
             _ => None,
         });
@@ -535,7 +555,9 @@ impl Lanes {
             }
             // The channel stays cold, so a tail that this majority lacked can still be found and saved.
             None if lane.is_idle() => {
-                link.tell_the_live(Request::Settle(saved.iter().map(|at| (channel, at.receipt)).collect()));
+                link.tell_the_live(Request::Node(NodeRequest::Settle(
+                    saved.iter().map(|at| (channel, at.receipt)).collect(),
+                )));
             }
             None => self.tips.set(channel, saved.clone(), certainty),
         }
@@ -552,13 +574,18 @@ impl Lanes {
                 let next_number = holder_number_of(&update.step).map(|number| number + 1);
                 next_number.into_iter().for_each(|number| self.points.keep(channel, number, next_point));
                 if for_caller {
+                    if let Some(&Queued { called_at, left_at, since, .. }) =
+                        self.lanes[&channel].queue.front()
+                    {
+                        save.note_stages(&mut link.stages, called_at, left_at.unwrap_or(since));
+                    }
                     let saved = Saved { seq: update.seq, secret, secret_point: None, signatures, next_point };
                     self.answer_first(link, channel, Ok(saved));
                 }
             }
             SaveEnding::Refused(refusal) => {
                 self.admission.not_saved(link.now, channel);
-                link.send(ReplicaSet::ALL, 0, Request::Withdraw(channel));
+                link.send(ReplicaSet::ALL, 0, Request::Node(NodeRequest::Withdraw(channel)));
                 // No writer can have saved an invalid opening, so it needs no veto, which would leave a record.
                 if for_caller && is_opening(save.update()) && matches!(refusal, Refusal::Invalid(_)) {
                     self.answer_first(link, channel, Err(refusal.into()));
@@ -578,7 +605,7 @@ impl Lanes {
     fn note_saved(
         &mut self,
         link: &mut Link,
-        update: &Update,
+        update: &EncodedUpdate,
         receipt: Receipt,
         purpose: Purpose,
     ) -> channel::Digest {
@@ -592,9 +619,7 @@ impl Lanes {
         if matches!(purpose, Purpose::NewStep | Purpose::Tail(_)) {
             self.admission.saved(link.now, channel, &update.step);
         }
-        if link.peers.has_company() {
-            self.tips.await_company(link.now);
-        }
+        self.tips.await_company(link.now);
         self.tips.tell_again(channel);
         digest
     }

@@ -2,6 +2,7 @@
 
 mod activity;
 mod admission;
+mod answers;
 mod api;
 mod call;
 mod closes;
@@ -36,8 +37,8 @@ use std::{mem, time::Duration};
 
 use channel::{ChannelName, Step};
 use quorum::{
-    Answer, Birth, Body, Cadence, CloseKind, Epoch, Event, FOUNDER, FactSet, Head, MAJORITY, Message,
-    Refusal, ReplicaSet, Request, Role, Time, Trust,
+    Birth, Body, Cadence, CloseKind, Epoch, Event, FOUNDER, FactSet, MAJORITY, Message, NodeRequest,
+    OperatorRequest, Refusal, ReplicaSet, Request, Role, Time,
 };
 
 pub use api::{Error, Operation, Reply, Saved, Ticket, Values};
@@ -66,8 +67,8 @@ const GIVE_UP: Duration = Duration::from_secs(10);
 const PAUSE_PER_CHANNEL: Duration = Duration::from_micros(4);
 /// The longest that anything waits to share a packet.
 const LONGEST_HOLD: Duration = Duration::from_millis(1);
-/// Sleeping for less would take longer than this anyway.
-const SHORTEST_PAUSE: Duration = Duration::from_micros(60);
+/// Writing five packets takes about this long anyway.
+const SHORTEST_PAUSE: Duration = Duration::from_micros(120);
 
 /// Feed it events, then send [`Writer::take_sends`], hand out [`Writer::take_results`], and call
 /// [`Writer::tick`] by [`Writer::poll_timeout`].
@@ -79,7 +80,7 @@ pub struct Writer {
     updates: Cadence,
     activity: Activity,
     crowd: Crowd,
-    /// Facts alone wait until then for an update's packet and flush.
+    /// Facts and receipts alone wait until then for an update's packet and flush.
     facts_held_until: Option<Time>,
     queries: Queries,
     values: ValueCalls,
@@ -152,10 +153,16 @@ impl Writer {
     }
 
     pub fn submit(&mut self, now: Time, operation: Operation) -> Ticket {
+        self.submit_called_at(now, now, operation)
+    }
+
+    /// For a call that has waited on its way here.
+    pub fn submit_called_at(&mut self, now: Time, called_at: Time, operation: Operation) -> Ticket {
         self.set_time(now);
-        // A node may ask this all day long, and it is answered from memory.
-        if !matches!(operation, Operation::MayForward(_)) {
-            self.activity.note_call();
+        self.link.called_at = called_at;
+        // A node may ask these all day long, and they are answered from memory.
+        if !matches!(operation, Operation::MayForward(_) | Operation::Limits) {
+            self.activity.note_call(now);
         }
         let ticket = self.link.next_id();
         if let Err(error) = self.begin(ticket, operation) {
@@ -163,114 +170,6 @@ impl Writer {
         }
         self.follow_errands();
         ticket
-    }
-
-    pub fn receive(&mut self, now: Time, from: u8, message: Message) {
-        let Message { id, head: Head { birth, writer, vector, .. }, body: Body::Answer(answer) } = message
-        else {
-            return;
-        };
-        self.set_time(now);
-        self.activity.heard.insert(from);
-        self.link.peers.hear(from, &answer, now);
-        // A shell that turns a request away does not know the birth.
-        if !matches!(answer, Answer::Refused(_)) && self.link.hear_birth(from, birth) {
-            ReplicaSet::ALL.iter().for_each(|replica| self.ask_again(replica));
-        }
-        let link = &mut self.link;
-        let is_stranger = birth.is_none() || link.birth.is_some_and(|known| Some(known) != birth);
-        let answer = match answer {
-            // It takes nothing from this node, whatever it is to its own.
-            Answer::Status(mut status)
-                if is_stranger && self.role.is_node() && status.trust == Trust::Trusted =>
-            {
-                status.trust = Trust::Doubted {
-                    blank: false,
-                    awaiting: Vec::new(),
-                    channels_trusted: 0,
-                    too_many_lost: false,
-                };
-                Answer::Status(status)
-            }
-            Answer::Status(_) | Answer::Lineage(_) | Answer::Refused(_) => answer,
-            Answer::Pong { .. } if is_stranger => {
-                link.peers.set_serving(from, false);
-                return self.notice_changes();
-            }
-            _ if is_stranger => Answer::Doubted,
-            answer => answer,
-        };
-        let counts = !is_stranger && link.birth.is_some();
-        let (vector_before, is_pong) = (link.vector, matches!(answer, Answer::Pong { .. }));
-        if counts && !is_pong && !matches!(answer, Answer::Doubted) {
-            self.vectors.hear(link, from, vector);
-        }
-        if let Answer::Superseded { promised, announced } = answer {
-            self.takeover.superseded(link, promised, announced);
-        }
-        // A removed node gets only refusals, and so may never learn the birth.
-        if let Some(announced) = writer.filter(|writer| counts || (*writer == Epoch::LAST && !is_stranger)) {
-            self.takeover.hear_of_writer(link, announced);
-        }
-        match answer {
-            _ if self.takeover.is_fenced() => {}
-            Answer::Pong {
-                endorsement,
-                serving,
-                has_room,
-                events,
-                advice,
-                height,
-                load,
-                promised,
-                tombstones,
-                loss,
-                ..
-            } => {
-                link.peers.of(from).load = load;
-                link.peers.of(from).is_full = !has_room;
-                link.peers.of(from).is_behind = loss.is_some();
-                advice
-                    .into_iter()
-                    .for_each(|advice| self.lanes.admission.hear(now, from, events.run, height, *advice));
-                link.peers.set_serving(from, serving);
-                link.peers.hear_pong(from, id, now);
-                if counts {
-                    self.vectors.hear_pong(link, from, vector, endorsement);
-                    self.takeover.hear_promise(link, promised);
-                    self.lanes.receipts.show_if_due(link, from, vector.of(from), events.run);
-                }
-                if serving {
-                    self.greeted.insert(from);
-                }
-                self.subscription.ends_at(link, from, events, tombstones);
-            }
-            Answer::Events { events, next } => self.subscription.collect(link, from, id, events, next),
-            Answer::Unsettled(channels) => channels.into_iter().for_each(|id| self.lanes.settle(link, id)),
-            answer if link.birth.is_none() => self.errands.hear(link, id, from, answer),
-            answer => match link.tracker.owner(id) {
-                Some(Owner::Lane(channel)) => self.lanes.hear(link, channel, from, &vector, answer),
-                Some(Owner::Query) => self.queries.hear(link, id, from, &vector, answer),
-                Some(Owner::Vouching) => self.queries.hear_vouchers(link, id, from, answer),
-                Some(Owner::Errand) => self.errands.hear(link, id, from, answer),
-                None if self.lanes.admission.forwards.outlooks.awaits(from, id) => {
-                    self.lanes.admission.forwards.outlooks.hear(link, from, answer);
-                }
-                None if self.takeover.awaits(id) => self.takeover.hear(link, from, &vector, answer),
-                None if self.values.awaits(id) => self.values.hear(link, from, id, &vector, answer),
-                None => {}
-            },
-        }
-        if link.vector != vector_before {
-            // Every answer so far is void.
-            link.tracker.wake_all();
-            return self.tick(now);
-        }
-        if is_pong {
-            self.notice_changes();
-        }
-        self.follow_takeover();
-        self.follow_errands();
     }
 
     /// When [`Writer::tick`] is next needed, which may be in the past. Any other call can bring it forward.
@@ -364,25 +263,34 @@ impl Writer {
     pub fn has_sends(&self) -> bool {
         let may_wait = |(_, message): &(_, Message)| match &message.body {
             // A payment waits for a preimage, and a crowd's hold is long.
-            Body::Request(Request::Facts(set)) => !(set.has_preimage() && self.is_in_crowd()),
-            Body::Request(Request::Settle(_)) => self.is_in_crowd(),
+            Body::Request(Request::Node(NodeRequest::Facts(set))) => {
+                !(set.has_preimage() && self.is_in_crowd())
+            }
+            Body::Request(Request::Node(NodeRequest::Settle(_))) => true,
             _ => false,
         };
         !self.link.sends.iter().all(|send| self.facts_held_until.is_some() && may_wait(send))
     }
 
+    fn begin_hold(&mut self) {
+        if self.facts_held_until.is_none() && !self.link.sends.is_empty() {
+            self.facts_held_until = self.hold().map(|hold| self.link.now + hold);
+        }
+    }
+
     /// Each message goes to every replica of its set, and may be dropped.
     pub fn take_sends(&mut self) -> Vec<(ReplicaSet, Message)> {
         let now = self.link.now;
-        if let Some(hold) = self.hold().filter(|_| !self.link.sends.is_empty()) {
-            self.facts_held_until.get_or_insert(now + hold);
-        }
+        self.begin_hold();
         if !self.has_sends() && self.facts_held_until.is_none_or(|until| now < until) {
             return Vec::new();
         }
-        if self.is_in_crowd() && !self.link.sends.is_empty() {
-            self.queries.ask_for_vouchers_now(&mut self.link);
+        if !self.link.sends.is_empty() {
+            // Each request for vouchers wakes a worker, so a writer with many packets lets some go by.
+            let left = if self.is_in_crowd() { Duration::MAX } else { self.hold().unwrap_or_default() / 2 };
+            self.queries.ask_for_vouchers_now(&mut self.link, left);
         }
+        self.lanes.note_departure(now);
         self.facts_held_until = None;
         let room = Vec::with_capacity(self.link.sends.len());
         mem::replace(&mut self.link.sends, room)
@@ -487,15 +395,22 @@ impl Writer {
                 return Ok(());
             }
             Operation::OnChain { channel } => return self.queries.on_chain(link, ticket, channel),
+            Operation::Report(trouble) => {
+                link.tell_the_live(Request::Node(NodeRequest::Report(trouble)));
+                link.finish(ticket, Ok(Reply::Confirmed));
+                return Ok(());
+            }
             Operation::Limits if self.greeted.len() < MAJORITY => return Err(Refusal::NoMajority.into()),
             Operation::Limits => {
                 link.finish(ticket, Ok(Reply::Limits(self.lanes.admission.limits())));
                 return Ok(());
             }
             Operation::SignAnnouncement { channel, announcement } => {
-                Request::SignAnnouncement { channel, announcement }
+                Request::Node(NodeRequest::SignAnnouncement { channel, announcement })
             }
-            Operation::Keys { channel, first, count } => Request::Keys { channel, first, count },
+            Operation::Keys { channel, first, count } => {
+                Request::Node(NodeRequest::Keys { channel, first, count })
+            }
             Operation::Close { channel, within_blocks, closing } => {
                 let kind = closing.map_or(CloseKind::Ordered, CloseKind::Cooperative);
                 Request::Close { channel, within_blocks, kind }
@@ -503,9 +418,14 @@ impl Writer {
             Operation::CloseUnordered { channel, within_blocks } => {
                 Request::Close { channel, within_blocks, kind: CloseKind::Unasked }
             }
+            Operation::Openings(channels) => return self.queries.openings(link, ticket, channels),
             Operation::List { from, limit } => return self.queries.list(link, ticket, from, limit),
             Operation::Lineage { replica } => {
                 self.errands.submit_to(link, ticket, replica, Request::Lineage);
+                return Ok(());
+            }
+            Operation::Claims { replica, from } => {
+                self.errands.submit_to(link, ticket, replica, Request::Claims(from));
                 return Ok(());
             }
             Operation::Nodes { replica } => {
@@ -513,11 +433,21 @@ impl Writer {
                 return Ok(());
             }
             Operation::Found(founders) => {
-                self.errands.submit_to(link, ticket, FOUNDER, Request::Found(founders));
+                self.errands.submit_to(
+                    link,
+                    ticket,
+                    FOUNDER,
+                    Request::Operator(OperatorRequest::Found(founders)),
+                );
                 return Ok(());
             }
             Operation::Decide { replica, decision } => {
-                self.errands.submit_to(link, ticket, replica, Request::Decide(decision));
+                self.errands.submit_to(
+                    link,
+                    ticket,
+                    replica,
+                    Request::Operator(OperatorRequest::Decide(decision)),
+                );
                 return Ok(());
             }
             Operation::Status { replica } => {
@@ -549,6 +479,7 @@ impl Writer {
 
     /// Sends for the points that updates need, and passes on what errands have brought.
     fn follow_errands(&mut self) {
+        self.begin_hold();
         for (ticket, channel, step, since) in self.lanes.shut_out.drain(..) {
             if self.takeover.is_fenced() {
                 self.link.finish(ticket, Err(Error::Fenced));
@@ -571,8 +502,10 @@ impl Writer {
                 let is_refused = matches!(result, Err(Error::Refused(_)));
                 self.lanes.admission.forwards.outlooks.foreseen.order_ended(link.now, channel, is_refused);
             }
-            if let (Request::Keys { channel, first: 0, .. }, Ok(Reply::Keys { points: fetched, .. })) =
-                (request, &result)
+            if let (
+                Request::Node(NodeRequest::Keys { channel, first: 0, .. }),
+                Ok(Reply::Keys { points: fetched, .. }),
+            ) = (request, &result)
             {
                 fetched.first().into_iter().for_each(|point| points.keep_first(channel, *point));
             }

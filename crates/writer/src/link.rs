@@ -2,8 +2,8 @@
 
 use channel::NodeId;
 use quorum::{
-    Birth, Body, Epoch, Head, MAJORITY, Message, REPLICAS, Refusal, ReplicaSet, Request, Time, Vector,
-    replicas,
+    Birth, Body, Epoch, Head, MAJORITY, Message, NodeRequest, REPLICAS, Refusal, ReplicaSet, Request, Time,
+    Vector, replicas,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -12,6 +12,8 @@ use super::{Error, Reply, Ticket, peers::Peers, stages::StageWaits, tracker::Tra
 
 pub(super) struct Link {
     pub now: Time,
+    /// When the caller made the newest call.
+    pub called_at: Time,
     /// Only this birth's answers count. Unless it is given, it is the first that a majority shows.
     pub birth: Option<Birth>,
     /// What each replica showed last.
@@ -39,6 +41,7 @@ impl Link {
         let (births, vector, tracker, sends, results) = Default::default();
         Self {
             now,
+            called_at: now,
             birth,
             births,
             node: None,
@@ -107,7 +110,9 @@ impl Link {
     /// Doubted replicas take facts and proofs too.
     pub fn has_majority_for(&self, request: &Request) -> bool {
         match request {
-            Request::Facts(_) | Request::Prove(_) => self.peers.majority_live(self.now),
+            Request::Node(NodeRequest::Facts(_)) | Request::Node(NodeRequest::Prove(_)) => {
+                self.peers.majority_live(self.now)
+            }
             _ => self.has_majority(),
         }
     }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use channel::ChannelName;
-use quorum::{Answer, Liveness, Load, MAJORITY, REPLICAS, ReplicaSet, Time, replicas, turn};
+use quorum::{Answer, Liveness, Load, MAJORITY, REPLICAS, ReplicaSet, Time, Trouble, replicas, turn};
 
 /// A slow pong may only have met a queue, so it takes about a second of them to move a replica away.
 const RISE_SHARE: u32 = 16;
@@ -39,6 +39,7 @@ pub(super) struct Peer {
     /// Until then it would probably decline a duty, or come to it late.
     catching_up_until: Time,
     round_trip: Option<Duration>,
+    next_report: Time,
     /// This writer's duties that it has, by their weight.
     pub duties: usize,
     /// What it last reported.
@@ -96,6 +97,15 @@ impl Peers {
             *catching_up_until = now + CATCHING_UP_FOR;
         }
         *round_trip = took.min(*round_trip + took.saturating_sub(*round_trip) / RISE_SHARE);
+    }
+
+    /// What this replica is now due to be told of its link.
+    pub fn take_trouble(&mut self, replica: u8, now: Time) -> Option<Trouble> {
+        let peer = self.of(replica);
+        let slow =
+            peer.round_trip.filter(|took| *took >= Trouble::SLOW_ROUND_TRIP && now >= peer.next_report)?;
+        peer.next_report = now + Trouble::REPEAT_EVERY;
+        Some(Trouble::SlowLink { round_trip_ms: slow.as_millis() as u32 })
     }
 
     /// Whether a replica has come or gone since the last call.

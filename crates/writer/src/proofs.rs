@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use channel::{Digest, Revocation, Secret, Update};
-use quorum::{Answer, Epoch, Fact, FactSet, Incarnation, MAX_PROOFS, Proof, REPLICAS, ReplicaSet, Request};
+use quorum::{
+    Answer, Epoch, Fact, FactSet, Incarnation, MAX_PROOFS, NodeRequest, Proof, REPLICAS, ReplicaSet, Request,
+};
 use signer::Receipt;
 
 use super::{Error, Reply, call::Call, link::Link};
@@ -37,13 +39,17 @@ impl Receipts {
             return;
         }
         if !self.newest.is_empty() {
-            link.send(ReplicaSet::of(replica), 0, Request::Prove(self.newest.iter().copied().collect()));
+            link.send(
+                ReplicaSet::of(replica),
+                0,
+                Request::Node(NodeRequest::Prove(self.newest.iter().copied().collect())),
+            );
         }
     }
 }
 
 pub(super) fn gravest(call: &Call) -> Result<Reply, Error> {
-    let verdicts = call.poll.answers().filter_map(|(_, answer)| match answer {
+    let verdicts = call.answers().filter_map(|(_, answer)| match answer {
         Answer::Verdict(verdict) => Some(*verdict),
         _ => None,
     });
@@ -58,6 +64,6 @@ pub(super) fn show_refused(link: &mut Link, set: &FactSet) {
     });
     let proofs: Vec<_> = secrets.take(MAX_PROOFS).collect();
     if !proofs.is_empty() {
-        link.tell_the_live(Request::Prove(proofs));
+        link.tell_the_live(Request::Node(NodeRequest::Prove(proofs)));
     }
 }

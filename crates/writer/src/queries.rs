@@ -7,7 +7,7 @@ use std::{
 };
 
 use channel::{ChannelName, Invalid, Revocation, Step};
-use quorum::{Answer, Epoch, FactSet, MAX_FACTS, Proof, Refusal, Request, Time, Vector};
+use quorum::{Answer, Epoch, FactSet, MAX_FACTS, NodeRequest, Proof, Refusal, Request, Time, Vector};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -74,13 +74,18 @@ impl Queries {
         self.submit(link, ticket, ChannelName::of_first_node(ticket), Request::List { from, limit })
     }
 
+    pub fn openings(&mut self, link: &mut Link, ticket: Ticket, of: Vec<ChannelName>) -> Result<(), Error> {
+        self.submit(link, ticket, ChannelName::of_first_node(ticket), Request::Openings(of))
+    }
+
     pub fn on_chain(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelName) -> Result<(), Error> {
         self.submit(link, ticket, channel, Request::OnChain(channel))
     }
 
     /// One replica could answer, but only a majority knows whether this is still the writer.
     pub fn recall(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelName, step: Step, since: Time) {
-        let call = Call::new(link, Request::Recall { channel, step: step.into() }).since(since);
+        let call =
+            Call::new(link, Request::Node(NodeRequest::Recall { channel, step: step.into() })).since(since);
         match self.admit(link, channel, &call.request) {
             Ok(()) => {
                 self.start(link, Query { ticket, channel, call, horizon: Horizon::None, is_split: false })
@@ -96,12 +101,22 @@ impl Queries {
         channel: ChannelName,
         revocation: Revocation,
     ) -> Result<(), Error> {
-        self.submit(link, ticket, channel, Request::Prove(vec![Proof::Secret { channel, revocation }]))
+        self.submit(
+            link,
+            ticket,
+            channel,
+            Request::Node(NodeRequest::Prove(vec![Proof::Secret { channel, revocation }])),
+        )
     }
 
     /// Asking for the epoch held changes nothing, and any majority has one that knows of a later writer.
     pub fn confirm(&mut self, link: &mut Link, ticket: Ticket, epoch: Epoch) -> Result<(), Error> {
-        self.submit(link, ticket, ChannelName::of_first_node(ticket), Request::Promise(epoch))
+        self.submit(
+            link,
+            ticket,
+            ChannelName::of_first_node(ticket),
+            Request::Node(NodeRequest::Promise(epoch)),
+        )
     }
 
     /// A quiet node's revocation takes no round trip for a voucher: the replicas have time to spare.
@@ -125,7 +140,7 @@ impl Queries {
             self.vouching.push(link, ticket, set, hold);
             return Ok(());
         }
-        self.submit(link, ticket, set.channel, Request::Facts(set))
+        self.submit(link, ticket, set.channel, Request::Node(NodeRequest::Facts(set)))
     }
 
     pub fn hear_vouchers(&mut self, link: &mut Link, id: u64, from: u8, answer: Answer) {
@@ -139,12 +154,14 @@ impl Queries {
     }
 
     /// For a packet that is about to leave.
-    pub fn ask_for_vouchers_now(&mut self, link: &mut Link) {
-        self.vouching.stop_gathering(link.now).into_iter().for_each(|id| self.drive_vouching(link, id));
+    pub fn ask_for_vouchers_now(&mut self, link: &mut Link, left: Duration) {
+        self.vouching.stop_gathering(link.now, left).into_iter().for_each(|id| self.drive_vouching(link, id));
     }
 
     fn begin_facts(&mut self, link: &mut Link, sets: Sets) {
-        sets.into_iter().for_each(|(ticket, set)| self.begin(link, ticket, set.channel, Request::Facts(set)));
+        sets.into_iter().for_each(|(ticket, set)| {
+            self.begin(link, ticket, set.channel, Request::Node(NodeRequest::Facts(set)))
+        });
     }
 
     pub fn fence(&mut self, link: &mut Link) {
@@ -214,13 +231,14 @@ impl Queries {
             (Some(Ending::Agreed), Request::List { limit, .. }) => {
                 Ok(Reply::List(listing::merge(call, *limit)))
             }
+            (Some(Ending::Agreed), Request::Openings(_)) => Ok(Reply::Openings(listing::openings(call))),
             (Some(Ending::Agreed), Request::OnChain(_)) => Ok(Reply::OnChain(findings::merge(call))),
-            (Some(Ending::Agreed), Request::Recall { .. }) => {
+            (Some(Ending::Agreed), Request::Node(NodeRequest::Recall { .. })) => {
                 recalled(call).map(Reply::Saved).ok_or(Error::Unknown)
             }
-            (Some(Ending::Agreed), Request::Facts(set)) => match least_saved(call) {
+            (Some(Ending::Agreed), Request::Node(NodeRequest::Facts(set))) => match least_saved(call) {
                 Some(least_saved) if set.least_saved == 0 => {
-                    let again = Request::Facts(FactSet { least_saved, ..set.clone() });
+                    let again = Request::Node(NodeRequest::Facts(FactSet { least_saved, ..set.clone() }));
                     let call = Call::new(link, again).since(link.now - call.age(link));
                     link.tracker.end(id);
                     let query = Query { call, ..*entry.remove() };
@@ -228,12 +246,14 @@ impl Queries {
                 }
                 _ => Ok(Reply::FactsSaved),
             },
-            (Some(Ending::Agreed), Request::Prove(_)) => proofs::gravest(call),
-            (Some(Ending::Agreed), Request::Promise(epoch)) if *epoch == Epoch::default() => {
+            (Some(Ending::Agreed), Request::Node(NodeRequest::Prove(_))) => proofs::gravest(call),
+            (Some(Ending::Agreed), Request::Node(NodeRequest::Promise(epoch)))
+                if *epoch == Epoch::default() =>
+            {
                 Ok(Reply::LastWriter(super::takeover::last_writer(call)))
             }
             (Some(Ending::Agreed), _) => Ok(Reply::Confirmed),
-            (Some(Ending::Refused(refusal)), Request::Facts(set)) => {
+            (Some(Ending::Refused(refusal)), Request::Node(NodeRequest::Facts(set))) => {
                 proofs::show_refused(link, set);
                 // The fact that stops the others may be a true one, of a state that the stores have lost.
                 let is_split = *is_split || (refusal == Refusal::ClusterBehind && send_one_by_one(link, set));
@@ -241,11 +261,13 @@ impl Queries {
             }
             (Some(Ending::Refused(refusal)), _) => Err(refusal.into()),
             (Some(Ending::Sealed), _) => Err(Error::Closing),
-            (None, Request::Facts(set)) if call.is_hopeless(link) => {
+            (None, Request::Node(NodeRequest::Facts(set))) if call.is_hopeless(link) => {
                 send_one_by_one(link, set);
                 Err(Error::Unknown)
             }
-            (None, Request::Recall { .. }) if call.is_hopeless(link) => Err(Error::Unknown),
+            (None, Request::Node(NodeRequest::Recall { .. })) if call.is_hopeless(link) => {
+                Err(Error::Unknown)
+            }
             (None, _) if call.is_hopeless(link) => Err(Refusal::NoMajority.into()),
             (None, Request::Look { .. }) => {
                 let due = Some(call.next_due(link)).filter(|due| *due > link.now);
@@ -261,7 +283,7 @@ impl Queries {
                 );
             }
             (None, request) => {
-                if let Request::Facts(set) = request
+                if let Request::Node(NodeRequest::Facts(set)) = request
                     && !*is_split
                     && (!link.has_majority() || call.age(link) >= SPLIT_FACTS_AFTER && call.is_stuck(link))
                 {
@@ -315,7 +337,7 @@ fn send_one_by_one(link: &mut Link, set: &FactSet) -> bool {
     for fact in set.facts.iter().filter(|_| is_needed) {
         let FactSet { channel, receipt, .. } = *set;
         let alone = FactSet { channel, receipt, facts: vec![*fact], least_saved: 0, voucher: None };
-        link.tell_the_live(Request::Facts(alone));
+        link.tell_the_live(Request::Node(NodeRequest::Facts(alone)));
     }
     is_needed
 }
@@ -324,7 +346,7 @@ fn send_one_by_one(link: &mut Link, set: &FactSet) -> bool {
 /// a preimage. Another of them holds the newest saved update, so the newest of all will do.
 fn least_saved(call: &Call) -> Option<u64> {
     let standings = || {
-        call.poll.answers().filter_map(|(_, answer)| match answer {
+        call.answers().filter_map(|(_, answer)| match answer {
             Answer::FactsSaved(standing) => *standing,
             _ => None,
         })
@@ -335,7 +357,7 @@ fn least_saved(call: &Call) -> Option<u64> {
 
 /// The secret's point is taken from another replica than the secret.
 fn recalled(call: &Call) -> Option<Saved> {
-    let mut answers = call.poll.answers().filter_map(|(_, answer)| match answer {
+    let mut answers = call.answers().filter_map(|(_, answer)| match answer {
         Answer::Recalled(recalled) => Some(recalled),
         _ => None,
     });

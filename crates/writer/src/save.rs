@@ -1,10 +1,11 @@
 //! Getting one update saved: three shares, one check, and signatures if it has their commitment.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use channel::{CommitmentSignatures, Update};
+use channel::{CommitmentSignatures, EncodedUpdate, Update};
 use quorum::{
-    Answer, Duties, HEAVY_SIGNATURES, Proposal, REPLICAS, Refusal, ReplicaSet, Request, Time, Vector,
+    Answer, Duties, HEAVY_SIGNATURES, NodeRequest, Proposal, REPLICAS, Refusal, ReplicaSet, Request, Time,
+    Vector,
 };
 use signer::{LockedRelease, LockedSignatures, Release};
 
@@ -12,7 +13,7 @@ use super::{
     call::{Call, Ending},
     duties::{Duty, DutyTimes},
     link::Link,
-    stages::Stage,
+    stages::{Stage, StageWaits},
 };
 
 pub(super) struct Save {
@@ -26,6 +27,9 @@ pub(super) struct Save {
     release: Option<(Vector, LockedRelease)>,
     signatures: Option<LockedSignatures>,
     invalid: Option<Refusal>,
+    shares_at: Time,
+    checked_at: Time,
+    signed_at: Option<Time>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly every ending is the large one")]
@@ -38,19 +42,22 @@ pub(super) enum SaveEnding {
 impl Save {
     pub fn new(link: &Link, proposal: Proposal, wants_signatures: bool) -> Self {
         let mut save = Self {
-            call: Call::new(link, Request::Update(proposal.clone(), Duties::default())),
+            call: Call::new(link, Request::Node(NodeRequest::Update(proposal.clone(), Duties::default()))),
             duties: Default::default(),
             wants_signatures,
             proposal,
             release: None,
             signatures: None,
             invalid: None,
+            shares_at: link.now,
+            checked_at: link.now,
+            signed_at: None,
         };
         save.draw_up_duties();
         save
     }
 
-    pub fn update(&self) -> &Arc<Update> {
+    pub fn update(&self) -> &EncodedUpdate {
         &self.proposal.update
     }
 
@@ -67,11 +74,11 @@ impl Save {
         match answer {
             Answer::Checked(release) if lacking.check && *vector == link.vector => {
                 self.release = Some((*vector, release));
-                link.stages.note(Stage::Check, self.call.age(link));
+                self.checked_at = link.now;
             }
             Answer::Signed(signatures) if lacking.sign => {
                 self.signatures = Some(signatures);
-                link.stages.note(Stage::Signatures, self.call.age(link));
+                self.signed_at = Some(link.now);
             }
             Answer::Checked(_) | Answer::Signed(_) => {}
             // Validity and the terms are the same everywhere, so one replica's word is enough.
@@ -82,7 +89,7 @@ impl Save {
                 if !self.call.hear(link, from, vector, answer) {
                     self.duties.iter_mut().flatten().for_each(|(_, duty)| duty.declined(link, from));
                 } else if !had_shares && self.call.poll.has_majority() {
-                    link.stages.note(Stage::Shares, self.call.age(link));
+                    self.shares_at = link.now;
                 }
             }
         }
@@ -90,6 +97,14 @@ impl Save {
         let is_done = |(parts, _): &mut (Duties, Duty)| parts.among(lacking) == Duties::default();
         let (_, done) = self.duties.iter_mut().find_map(|duty| duty.take_if(is_done))?;
         done.done(link, times, from)
+    }
+
+    /// Once it is saved. The step may have been sent before this save began, under an earlier epoch.
+    pub fn note_stages(&self, stages: &mut StageWaits, called_at: Time, sent_at: Time) {
+        stages.note(Stage::Queue, sent_at.saturating_sub(called_at));
+        stages.note(Stage::Shares, self.shares_at.saturating_sub(sent_at));
+        stages.note(Stage::Check, self.checked_at.saturating_sub(sent_at));
+        self.signed_at.into_iter().for_each(|at| stages.note(Stage::Signatures, at.saturating_sub(sent_at)));
     }
 
     /// Until then, only an answer can give it anything to do.
@@ -113,7 +128,8 @@ impl Save {
         }
         if self.has_passed_trial() {
             self.proposal.is_trial = false;
-            self.call = Call::new(link, Request::Update(self.proposal.clone(), Duties::default()));
+            self.call =
+                Call::new(link, Request::Node(NodeRequest::Update(self.proposal.clone(), Duties::default())));
         }
         let ending = match (self.invalid.take(), self.call.ending(link)) {
             (Some(refusal), _) | (_, Some(Ending::Refused(refusal))) => Some(SaveEnding::Refused(refusal)),
@@ -135,7 +151,7 @@ impl Save {
     }
 
     fn draw_up_duties(&mut self) {
-        let (Update { channel, step, .. }, lacking) = (&**self.update(), self.lacking());
+        let (Update { channel, step, .. }, lacking) = (&***self.update(), self.lacking());
         let to_check = step.holder.as_ref().map_or(0, |ours| 1 + ours.commitment.htlcs.len());
         let theirs = step.counterparty.as_ref().filter(|_| lacking.sign);
         let to_sign = theirs.map_or(0, |theirs| 1 + theirs.commitment.htlcs.len());
@@ -148,7 +164,7 @@ impl Save {
     }
 
     fn open(&self) -> Option<SaveEnding> {
-        let mut shares = self.call.poll.answers().filter_map(|(replica, answer)| match answer {
+        let mut shares = self.call.answers().filter_map(|(replica, answer)| match answer {
             Answer::Accepted(share) => Some((replica, *share)),
             _ => None,
         });
@@ -181,7 +197,7 @@ impl Save {
             let to: ReplicaSet =
                 ReplicaSet::ALL.iter().filter(|to| asked[usize::from(*to)] == Some(duties)).collect();
             if !to.is_empty() {
-                link.send(to, id, Request::Update(self.proposal.clone(), duties));
+                link.send(to, id, Request::Node(NodeRequest::Update(self.proposal.clone(), duties)));
             }
         }
     }

@@ -6,22 +6,27 @@ use std::time::Duration;
 const BUCKETS: usize = 32;
 const FIRST_BUCKET: Duration = Duration::from_micros(125);
 
-/// The last three run side by side from when the update is sent, and it is saved when the slowest ends.
+/// An update leaves the queue, waits for shares, check and signatures side by side, and is then picked up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// From the call until it is sent: behind the channel's earlier steps, a first read, or a full window.
+    /// From the call until it is sent: behind the channel's earlier steps, a first read, a full window, or the pause
+    /// between packets.
     Queue,
-    /// Until three replicas have flushed it.
+    /// From then until three replicas have flushed it.
     Shares,
     /// Until a replica has verified the counterparty's signatures.
     Check,
     /// Until a replica has signed their commitment.
     Signatures,
+    /// From the call until the result is ready: the queue, the slowest of those three, and any fetch of a point.
+    Whole,
+    /// From then until the caller has taken the result and checked its secret.
+    Pickup,
 }
 
 impl Stage {
-    /// In the order in which they begin.
-    pub const ALL: [Self; 4] = [Self::Queue, Self::Shares, Self::Check, Self::Signatures];
+    pub const ALL: [Self; 6] =
+        [Self::Queue, Self::Shares, Self::Check, Self::Signatures, Self::Whole, Self::Pickup];
 
     /// For a metric's label.
     pub fn name(self) -> &'static str {
@@ -30,20 +35,28 @@ impl Stage {
             Self::Shares => "shares",
             Self::Check => "check",
             Self::Signatures => "signatures",
+            Self::Whole => "whole",
+            Self::Pickup => "pickup",
         }
     }
 }
 
-/// A histogram for each stage, of all of one writer's updates.
+/// A histogram for each stage, which counts each of one writer's saved steps once.
 #[derive(Clone, Debug, Default)]
 pub struct StageWaits([([u64; BUCKETS], Duration); Stage::ALL.len()]);
 
 impl StageWaits {
-    pub(super) fn note(&mut self, stage: Stage, wait: Duration) {
+    pub fn note(&mut self, stage: Stage, wait: Duration) {
         let (counts, sum) = &mut self.0[stage as usize];
         let bucket = (wait.div_duration_f32(FIRST_BUCKET).log2() * 2.0).ceil() as usize;
         counts[bucket.min(BUCKETS - 1)] += 1;
         *sum += wait;
+    }
+
+    /// With this stage as `other` has it.
+    pub fn with(mut self, stage: Stage, other: &Self) -> Self {
+        self.0[stage as usize] = other.0[stage as usize];
+        self
     }
 
     /// Each bucket's longest wait in seconds, and how many fell in that bucket alone.

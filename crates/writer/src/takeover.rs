@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorum::{Answer, Epoch, Refusal, Request, Time, Vector};
+use quorum::{Answer, Epoch, NodeRequest, Refusal, Request, Time, Vector};
 use rand::Rng;
 
 use super::{
@@ -144,11 +144,11 @@ impl Takeover {
         match &mut self.stage {
             // Asking again for the epoch held changes nothing, and shows what a majority has heard.
             Stage::Pausing(until) if *until <= link.now && link.epoch == Some(self.epoch) => {
-                self.ask(link, Request::Promise(self.epoch));
+                self.ask(link, Request::Node(NodeRequest::Promise(self.epoch)));
             }
             // So does asking for the lowest epoch, while a bid would make the rightful writer read every channel again.
             Stage::Pausing(_) if self.epoch.counter == 0 && self.succession.is_some() => {
-                self.ask(link, Request::Promise(Epoch::default()));
+                self.ask(link, Request::Node(NodeRequest::Promise(Epoch::default())));
             }
             Stage::Pausing(until) if *until <= link.now => self.outbid(link),
             Stage::Asking(id, call) => match call.ending(link) {
@@ -157,7 +157,7 @@ impl Takeover {
                 }
                 Some(Ending::Agreed) if self.epoch.counter == 0 => self.outbid(link),
                 Some(Ending::Agreed) => {
-                    let announcing = matches!(call.request, Request::Announce(_));
+                    let announcing = matches!(call.request, Request::Node(NodeRequest::Announce(_)));
                     self.agreed(link, announcing);
                 }
                 _ => call.ask(link, *id),
@@ -187,13 +187,13 @@ impl Takeover {
                 (self.stage, link.epoch, self.turn) =
                     (Stage::Idle, Some(self.epoch), Some(Turn::Began(self.epoch)));
             }
-            (false, false) => self.ask(link, Request::Announce(self.epoch)),
+            (false, false) => self.ask(link, Request::Node(NodeRequest::Announce(self.epoch))),
         }
     }
 
     fn outbid(&mut self, link: &mut Link) {
         self.epoch = self.highest_seen.max(self.epoch).next(self.epoch.random);
-        self.ask(link, Request::Promise(self.epoch));
+        self.ask(link, Request::Node(NodeRequest::Promise(self.epoch)));
     }
 
     fn pause(&mut self, link: &mut Link) {
@@ -209,7 +209,7 @@ impl Takeover {
 
 /// The newest epoch that the call's majority has heard announced.
 pub(super) fn last_writer(call: &Call) -> Epoch {
-    let announced = call.poll.answers().filter_map(|(_, answer)| match answer {
+    let announced = call.answers().filter_map(|(_, answer)| match answer {
         Answer::Epochs { announced, .. } => Some(*announced),
         _ => None,
     });

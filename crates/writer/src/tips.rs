@@ -3,7 +3,7 @@
 use std::{mem, time::Duration};
 
 use channel::{ChannelName, Digest, Step, Update};
-use quorum::{Position, Request, Time};
+use quorum::{NodeRequest, Position, Request, Time};
 use rustc_hash::FxHashMap;
 use signer::Receipt;
 
@@ -104,6 +104,8 @@ impl Tips {
     pub fn take_receipt(&mut self, channel: ChannelName) -> Option<Receipt> {
         let tip = self.tips.get_mut(&channel)?;
         tip.untold = false;
+        // Or a quiet writer would wake only to find it told.
+        self.untold.pop_if(|last| *last == channel);
         Some(tip.position.as_ref()?.receipt)
     }
 
@@ -146,7 +148,7 @@ impl Tips {
             }
         }
         if !receipts.is_empty() {
-            link.tell_the_live(Request::Settle(receipts));
+            link.tell_the_live(Request::Node(NodeRequest::Settle(receipts)));
         }
     }
 }

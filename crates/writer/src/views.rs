@@ -39,7 +39,7 @@ impl Horizon {
     /// `None` if the replicas must be asked again.
     pub fn view(self, channel: ChannelName, look: &Call) -> Option<View> {
         let (mut record, mut accepted) = (Channel::empty(channel), Vec::new());
-        for (_, answer) in look.poll.answers() {
+        for (_, answer) in look.answers() {
             if let Answer::Record { copy, accepts, .. } = answer {
                 copy.iter().for_each(|copy| record.merge(&copy.record));
                 accepted.extend(*accepts);

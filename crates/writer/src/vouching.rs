@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use channel::{ChannelName, Secret};
-use quorum::{Answer, Fact, FactSet, HEAVY_SIGNATURES, ReplicaSet, Request, Time};
+use quorum::{Answer, Fact, FactSet, HEAVY_SIGNATURES, NodeRequest, ReplicaSet, Request, Time};
 
 use super::{
     Ticket,
@@ -57,9 +57,10 @@ impl Vouching {
         link.tracker.wake_at(id, Owner::Vouching, batch.gathers_until);
     }
 
-    /// Returns the batch that was gathering.
-    pub fn stop_gathering(&mut self, now: Time) -> Option<u64> {
-        let (id, batch) = self.batches.iter_mut().next_back().filter(|(_, batch)| batch.duty.is_none())?;
+    /// Returns the batch that was gathering, unless it has more than `left` to go.
+    pub fn stop_gathering(&mut self, now: Time, left: Duration) -> Option<u64> {
+        let is_ripe = |batch: &Batch| batch.duty.is_none() && batch.gathers_until.saturating_sub(now) <= left;
+        let (id, batch) = self.batches.iter_mut().next_back().filter(|(_, batch)| is_ripe(batch))?;
         batch.gathers_until = now;
         Some(*id)
     }
@@ -78,7 +79,7 @@ impl Vouching {
         if !asked.is_empty() {
             batch.tries += 1;
             let secrets = batch.sets.iter().filter_map(|(_, set)| lone_secret(set)).collect();
-            link.send(asked, id, Request::Vouch(secrets));
+            link.send(asked, id, Request::Node(NodeRequest::Vouch(secrets)));
         }
         if is_over || duty.holders.is_empty() {
             return self.end(link, id);

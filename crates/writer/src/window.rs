@@ -4,10 +4,14 @@
 //! everyone. Updates of about one size share a line and a part of the window, so none waits behind a heavier one,
 //! and a channel that goes again starts at the back.
 
+mod demand;
+
 use std::{collections::VecDeque, time::Duration};
 
 use channel::{ChannelName, Step};
 use quorum::Time;
+
+use self::demand::Demand;
 
 /// A cost counts an update's HTLCs, and the rest of it takes as long as this many.
 const BASE_COST: usize = 6;
@@ -21,9 +25,9 @@ const STUCK: usize = SIZES;
 /// Each asks again at least 16 times a second.
 const STUCK_PLACES: usize = 1024;
 
-/// A node that saves updates less often than this, for each of a replica's workers, is not what the others wait for.
-const MODEST_GAP: Duration = Duration::from_micros(2500);
-const MODEST_BURST: u32 = 32;
+/// Beyond this every node in company narrows its window. Together theirs could hold so much that duties went overdue,
+/// and were done twice.
+const SHARED_QUEUE: Duration = Duration::from_millis(25);
 
 /// What an update takes of the window.
 #[derive(Clone, Copy)]
@@ -56,7 +60,7 @@ pub(super) fn size_of(htlcs: usize) -> usize {
 struct Limit {
     cost: usize,
     alone: Bounds,
-    /// Other nodes' updates would stand behind this one's at every socket, disk and core, so it keeps no queue there.
+    /// Other nodes' updates would stand behind this one's at every socket, disk and core, so a flood keeps no queue there.
     in_company: Bounds,
 }
 
@@ -92,8 +96,7 @@ pub(super) struct Window {
     ordinary: Limit,
     /// Shared equally by the other sizes that have work. Alone, it never falls below ten updates of 100 HTLCs.
     heavy: Limit,
-    /// When the duties so far would be over at a modest pace.
-    paid_at: Time,
+    demand: Demand,
 }
 
 impl Default for Window {
@@ -110,7 +113,7 @@ impl Default for Window {
                 alone: Bounds { least: 1024, most: 16_384, tolerated: Duration::from_millis(4) },
                 in_company: Bounds { least: 200, most: 200, tolerated: Duration::from_millis(4) },
             },
-            paid_at: Time::ZERO,
+            demand: Demand::default(),
         }
     }
 }
@@ -148,12 +151,9 @@ impl Window {
     /// To be called for each duty, with what it took beyond the way and the work. `shared_workers` are a replica's,
     /// if other nodes need them too.
     pub fn adapt(&mut self, queued: Duration, now: Time, shared_workers: Option<u16>) {
-        let is_modest = shared_workers.is_some_and(|workers| {
-            let gap = MODEST_GAP / workers.max(1).into();
-            self.paid_at = (self.paid_at.max(now) + gap).min(now + gap * 2 * MODEST_BURST);
-            self.paid_at <= now + gap * MODEST_BURST
-        });
-        let is_excused = is_modest && queued <= self.ordinary.alone.tolerated;
+        let backlog = self.lines[ORDINARY].waiting.len();
+        let is_excess = shared_workers.is_some_and(|workers| self.demand.is_excess(now, backlog, workers));
+        let is_excused = !is_excess && queued <= SHARED_QUEUE;
         let (blamed, has_company) =
             (if is_excused { Duration::ZERO } else { queued }, shared_workers.is_some());
         let is_waited_for = |lines: &[Line]| lines.iter().any(|line| !line.waiting.is_empty());
@@ -180,12 +180,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_short_queue_holds_back_only_a_node_that_is_fast_and_in_company() {
-        let places = |a_second: u32, shared_workers| {
-            let (mut window, gap) = (Window::default(), Duration::from_secs(1) / a_second);
-            (0..1000).for_each(|duty| window.adapt(Duration::from_millis(10), gap * duty, shared_workers));
+    fn a_long_queue_holds_back_every_node_in_company() {
+        let places = [Some(8), None].map(|shared_workers| {
+            let (mut window, gap) = (Window::default(), Duration::from_millis(3));
+            (0..1000).for_each(|duty| window.adapt(Duration::from_millis(50), gap * duty, shared_workers));
             (0..).take_while(|_| window.enter(Place::READ)).count()
+        });
+        assert_eq!(places, [16, 1024]);
+    }
+
+    #[test]
+    fn a_short_queue_holds_back_only_a_node_that_floods_in_company() {
+        let places = |a_second: u32, backlog, shared_workers| {
+            let (mut window, gap) = (Window::default(), Duration::from_secs(1) / a_second);
+            (0..backlog).for_each(|id| window.join_line(ChannelName::of_first_node(id), Place::READ));
+            (0..1000).for_each(|duty| window.adapt(Duration::from_millis(10), gap * duty, shared_workers));
+            window.ordinary.cost / LEAST_COST
         };
-        assert_eq!([places(4000, Some(8)), places(3000, Some(8)), places(4000, None)], [16, 256, 1024]);
+        assert_eq!(places(4000, 2000, Some(8)), 16);
+        assert_eq!(
+            [places(4000, 0, Some(8)), places(3000, 2000, Some(8)), places(4000, 0, None)],
+            [256, 256, 1024]
+        );
     }
 }

@@ -26,26 +26,48 @@ def key_of(name: int) -> PrivateKey:
     return PrivateKey(master[:32]).add(child[:32])
 
 
-class Ldk:
-    """It keeps connecting to the router, which must have the key of ROUTER."""
+def prepare(router: Node) -> None:
+    router.lines.append(f"dev-force-privkey={key_of(ROUTER).to_hex()}")
+    # The example takes no lower rate.
+    router.cluster.chain.ask(10)
 
-    def __init__(self, name: int, router: Node) -> None:
-        self.name, self.id = name, key_of(name).public_key.format().hex()
+
+class Ldk:
+    """It keeps connecting to a router that `prepare` has had.
+
+    With a folder it has public channels and LDK's own background processor. Without one it stores nothing.
+    """
+
+    def __init__(self, name: int, router: Node, folder: Path | None = None, connects: bool = True) -> None:
+        self.name, self.id, self.folder = name, key_of(name).public_key.format().hex(), folder
         self.reports: dict[str, list[Parsed]] = defaultdict(list)
-        chain, peers = f"http://{router.cluster.chain.address}", [[ROUTER, router.address]]
-        settings = {"name": name, "storage": "None", "chain_url": chain, "peers": peers, "verbose": False}
+        # Released as each of its payments ends.
+        self.ends = threading.Semaphore(0)
+        settings = {
+            "name": name,
+            "storage": {"Files": str(folder)} if folder else "None",
+            "storm": 0 if folder else None,
+            "chain_url": f"http://{router.cluster.chain.address}",
+            "peers": [[ROUTER, router.address]] * connects,
+            "verbose": False,
+        }
         pipe = subprocess.PIPE
         self.process = subprocess.Popen(
             [EXAMPLE, "node", json.dumps(settings)], stdin=pipe, stdout=pipe, text=True
         )
-        router.cluster.cleanup.callback(self.process.wait)
-        router.cluster.cleanup.callback(self.process.kill)
+        router.cluster.cleanup.callback(self.kill)
         threading.Thread(target=self._listen, daemon=True).start()
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
 
     def _listen(self) -> None:
         for report in map(json.loads, self.process.stdout or ()):
             for kind, value in report.items() if isinstance(report, dict) else [(report, None)]:
                 self.reports[kind].append(value)
+                if kind in ("Sent", "Failed"):
+                    self.ends.release()
 
     def tell(self, command: object) -> None:
         print(json.dumps(command), file=self.process.stdin, flush=True)
@@ -58,14 +80,16 @@ class Ldk:
     def channels(self) -> list[Parsed]:
         return list(self.ask("ListChannels", "Channels"))
 
-    def send(self, payee: "Ldk", sat: int) -> Parsed:
-        """Through the router. Returns the payment's hash."""
-        [invoice] = payee.ask({"MakeInvoices": 1}, "Invoices")
-        hops = [
+    def hops(self, payee: "Ldk") -> list[Parsed]:
+        return [
             {"to": ROUTER, "short_id": self.channels()[0]["short_ids"][0]},
             {"to": payee.name, "short_id": payee.channels()[0]["short_ids"][1]},
         ]
-        self.tell({"Pay": {"invoice": invoice, "sat": sat, "hops": hops}})
+
+    def send(self, payee: "Ldk", sat: int) -> Parsed:
+        """Through the router. Returns the payment's hash."""
+        [invoice] = payee.ask({"MakeInvoices": 1}, "Invoices")
+        self.tell({"Pay": {"invoice": invoice, "sat": sat, "hops": self.hops(payee)}})
         return invoice["hash"]
 
     def pay(self, payee: "Ldk", sat: int) -> bool:

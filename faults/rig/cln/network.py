@@ -18,7 +18,6 @@ from faults.rig.waiting import until
 needs_lightningd = pytest.mark.skipif(not shutil.which("lightningd"), reason="lightningd is not on the PATH")
 
 FUNDING_SAT = 5_000_000
-FINAL_BLOCKS = 26
 
 
 class BareCluster(Cluster):
@@ -58,6 +57,7 @@ class Network:
         self.cluster, self.chain = cluster, cluster.chain
         self.nodes = [Node(cluster, name, holds) for name in ("payer", "router", "payee")]
         self.payer, self.router, self.payee = self.path = tuple(self.nodes)
+        self.final_blocks = 26
         if is_guarded:
             self.router.guard()
 
@@ -88,6 +88,10 @@ class Network:
     def coin(self, node: Node, sat: int = FUNDING_SAT + 100_000) -> str:
         """The simulated chain refuses to spend the node's own change, which is taproot."""
         return named(self.chain.deposit([sat], script_of(node.rpc("newaddr", "bech32")["bech32"]))[0])
+
+    def set_change_aside(self, node: Node) -> None:
+        """The simulated chain would refuse a claim whose fee came from it."""
+        node.rpc("fundpsbt", satoshi="all", feerate="1000perkw", startweight=0, reserve=1000)
 
     def open(self, *pairs: tuple[Node, Node]) -> list[Outpoint]:
         """Each side gets half."""
@@ -129,7 +133,7 @@ class Network:
                 "id": node,
                 "channel": channel,
                 "amount_msat": msat + FEE_MSAT * left,
-                "delay": FINAL_BLOCKS + DELTA * left,
+                "delay": self.final_blocks + DELTA * left,
             }
             for left, (node, channel) in enumerate(reversed(hops))
         ][::-1]
@@ -146,6 +150,17 @@ class Network:
     def hold(self, path: Sequence[Node], sat: int) -> Held:
         held = Held(path[-1], os.urandom(32))
         self.send(path, sat * 1000, {"payment_hash": held.hash, "payment_secret": HOLD})
+        held.await_arrival()
+        return held
+
+    def hold_after_a_backup(self, sat: int) -> Held:
+        """The router is backed up between the HTLC's arrival and its forward."""
+        held = Held(self.payee, os.urandom(32))
+        self.router.rpc("holdnext", payment_hash=held.hash)
+        self.send(self.path, sat * 1000, {"payment_hash": held.hash, "payment_secret": HOLD})
+        Held(self.router, held.preimage).await_arrival()
+        self.router.back_up()
+        self.router.rpc("releaseheld", payment_hash=held.hash)
         held.await_arrival()
         return held
 

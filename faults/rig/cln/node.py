@@ -14,6 +14,8 @@ from faults.rig.cluster import NODE, PROGRAM, Cluster
 from faults.rig.waiting import PATIENCE, until
 
 CONNECTOR = os.environ.get("QUORUMWATCH_CLN", PROGRAM + "-cln")
+# Such as postgres://user@127.0.0.1:5432. Each node gets a database there, which `back_up` does not cover.
+POSTGRES = os.environ.get("CLN_POSTGRES")
 DELTA = 40
 FEE_MSAT = 1000
 # The plugin `recover` holds addresses on mainnet.
@@ -50,7 +52,11 @@ class Node:
         self.home = self.folder / "regtest"
         self.home.mkdir(parents=True)
         self.address = cluster.free_address()
-        self.settings = dict(SETTINGS)
+        self.settings: dict[str, object] = dict(SETTINGS)
+        if POSTGRES:
+            database = name + os.urandom(8).hex()
+            subprocess.run(["createdb", f"--maintenance-db={POSTGRES}/postgres", database], check=True)
+            self.settings["wallet"] = f"{POSTGRES}/{database}"
         # More lines of its configuration.
         self.lines: list[str] = []
         self.process: subprocess.Popen[bytes] | None = None
@@ -103,6 +109,16 @@ class Node:
         self.kill()
         return self.said()
 
+    def start_or_recover(self) -> None:
+        """As an operator who recovers only when told to."""
+        self.launch()
+        until(lambda: not self.is_running() or "Server started" in self.said(), "a start or a refusal")
+        if "the node's state is old" in self.said():
+            self.kill()
+            self.must("recover")
+            self.launch()
+        self.await_start()
+
     def is_running(self) -> bool:
         return self.process is not None and self.process.poll() is None
 
@@ -114,13 +130,20 @@ class Node:
             self.process.wait()
             self.process = None
 
+    def signal(self, number: int) -> None:
+        if self.process:
+            os.killpg(self.process.pid, number)
+
     def back_up(self) -> None:
+        """As a snapshot of its disk would."""
+        self.signal(signal.SIGSTOP)
         shutil.copytree(
             self.home,
             self.folder / "backup",
             symlinks=True,
             ignore=shutil.ignore_patterns("lightning-rpc", "*.sock"),
         )
+        self.signal(signal.SIGCONT)
 
     def restore(self) -> None:
         self.home.rename(self.folder / "newest")

@@ -15,6 +15,8 @@ HOLD = "ee" * 32
 ALREADY_IN_CHAIN = -27
 # The hook's calls that have no answer yet, by payment hash.
 held: dict[str, Parsed] = {}
+# The hashes whose next HTLC is held, even if it is to be forwarded.
+wanted: set[str] = set()
 
 
 def chain(method: str, *params: object) -> Parsed:
@@ -63,16 +65,33 @@ def settleheld(preimage: str) -> Parsed:
     return {}
 
 
+def holdnext(payment_hash: str) -> Parsed:
+    wanted.add(payment_hash)
+    return {}
+
+
+def releaseheld(payment_hash: str) -> Parsed:
+    wanted.discard(payment_hash)
+    reply(held.pop(payment_hash), {"result": "continue"})
+    return {}
+
+
+def is_to_be_held(onion: Parsed, htlc: Parsed, **_: object) -> bool:
+    return onion.get("payment_secret") == HOLD or htlc["payment_hash"] in wanted
+
+
 def main() -> None:
     backend: list[Parsed] = [getchaininfo, estimatefees, getrawblockbyheight, getutxout, sendrawtransaction]
-    commands = {command.__name__: command for command in [*backend, listheld, settleheld]}
+    commands = {
+        command.__name__: command for command in [*backend, listheld, settleheld, holdnext, releaseheld]
+    }
     for call in map(json.loads, filter(str.strip, sys.stdin)):
         method, params = call["method"], call["params"]
         if method == "getmanifest":
             methods = [{"name": name, "usage": "", "description": name} for name in commands]
             hooks = ["htlc_accepted"] if os.environ["HOLDS"] else []
             reply(call["id"], {"options": [], "nonnumericids": True, "rpcmethods": methods, "hooks": hooks})
-        elif method == "htlc_accepted" and params["onion"].get("payment_secret") == HOLD:
+        elif method == "htlc_accepted" and is_to_be_held(**params):
             held[params["htlc"]["payment_hash"]] = call["id"]
         elif method in commands:
             reply(call["id"], commands[method](**params))

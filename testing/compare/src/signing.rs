@@ -52,7 +52,8 @@ impl ValidatingSigner {
     pub fn check(&self, Applied { previous, update, state }: &Applied) -> Result<Release> {
         self.0[0].check(previous.as_deref(), update, state)?;
         let attempt = Attempt { channel: state.id, update: state.digest, context: Digest::NONE };
-        let shares = [0, 1, 2].map(|replica| (replica, self.0[usize::from(replica)].share(&attempt)));
+        let shares =
+            [0, 1, 2].map(|replica| (replica, self.0[usize::from(replica)].share(&attempt).after_flush()));
         self.0[0].lock_release(&attempt, state).open(shares).context("the shares do not open the release")
     }
 

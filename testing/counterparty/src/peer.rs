@@ -69,6 +69,12 @@ impl Peer {
         self
     }
 
+    /// With another delay on the holder's outputs.
+    pub fn delaying_us(mut self, blocks: u16) -> Self {
+        Arc::make_mut(&mut self.newest.params).holder.to_self_delay = blocks;
+        self
+    }
+
     pub fn id(&self) -> ChannelId {
         self.name().id
     }

@@ -282,7 +282,7 @@ pub fn force_close(node: &Node<impl Signing>, hop: &Hop) -> Result<()> {
 }
 
 /// Has a copy of A sign its commitment, out of everyone's sight.
-fn commitment_of_a(world: &World<Guard>, image: Image, hop: &Hop) -> Result<Transaction> {
+pub fn commitment_of_a(world: &World<Guard>, image: Image, hop: &Hop) -> Result<Transaction> {
     let mut copy = Node::<KeysManager>::start(world.a.identity, image, &world.cluster)?;
     force_close(&copy, hop)?;
     let commitment = copy.handle()?.into_iter().find_map(|event| match event {

@@ -8,7 +8,7 @@ use crate::{Bounds, Rules};
 pub enum Property {
     /// A writer that is fenced or removed saves and closes nothing.
     OneWriter,
-    /// One node's takeover fences no other's writer.
+    /// One node's takeover fences no other's writer, and its repeated vain proofs hold up no other's close.
     NodesApart,
     /// No certificate names a state whose secret is out, or ever comes out.
     NeverRevoked,
@@ -23,6 +23,8 @@ pub enum Property {
     OneUpdatePerSeq,
     /// Some disk holds the newest saved update, and any three trusted replicas would show it.
     SavedNeverLost,
+    /// No rejoin ends without a value's bytes that a peer has had all along.
+    SoundCopyIsTaken,
     /// No earlier writer's update that a read did not show is saved or frozen.
     ReadStaysTrue,
     /// No proof trips a cluster that has lost nothing.
@@ -37,6 +39,10 @@ pub enum Property {
     DrainCostsOne,
     /// No map can use up a slot's generations.
     CanMoveAgain,
+    /// No step is frozen or saved whose commit an LDK node's store lacks.
+    StepHasItsCommit,
+    /// Nothing that follows from a revocation leaves the node while a kill could leave the old commitment unpunished.
+    ActsOnlyIfPunishable,
 }
 
 impl State {

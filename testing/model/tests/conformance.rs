@@ -9,7 +9,9 @@ use bitcoin::{ScriptBuf, WPubkeyHash};
 use channel::{ChannelName, ChannelState, Digest, HistoryRow};
 use consensus::{Action, Replica};
 use counterparty::Peer;
-use quorum::{Address, Answer, Body, Channel, Condition, Image, Message, Request, Time};
+use quorum::{
+    Address, Answer, Body, Channel, Condition, Image, Message, NodeRequest, PeerRequest, Request, Time,
+};
 use quorumwatch_model::Rules;
 use quorumwatch_model::acceptor::Acceptor;
 use quorumwatch_model::record::{Choice, Record, Stamp, Tail, Update};
@@ -176,16 +178,24 @@ impl Real {
         let mut channel = self.channel(&acceptor.record, false);
         let have = quorum::Have { summary: quorum::Summary::of(&Channel::empty(ID)), history_from: None };
         let request = match input {
-            Input::Read { epoch: number } => Request::Read { channel: ID, epoch: epoch(number) },
+            Input::Read { epoch: number } => {
+                Request::Node(NodeRequest::Read { channel: ID, epoch: epoch(number) })
+            }
             Input::Accept(Tail { stamp, update, .. }) => {
                 let (update, stamp) = (self.updates[&update].0.clone(), real_stamp(stamp));
-                Request::Update(
-                    quorum::Proposal { update, expiry_delta: 36, stamp, receipt: None, is_trial: false },
+                Request::Node(NodeRequest::Update(
+                    quorum::Proposal {
+                        update: update.into(),
+                        expiry_delta: 36,
+                        stamp,
+                        receipt: None,
+                        is_trial: false,
+                    },
                     quorum::Duties { check: true, sign: false },
-                )
+                ))
             }
             Input::Settle(update) => {
-                Request::Settle(vec![(ID, self.signer.receipt(&self.updates[&update].1))])
+                Request::Node(NodeRequest::Settle(vec![(ID, self.signer.receipt(&self.updates[&update].1))]))
             }
             Input::Veto { epoch: number, tip } => {
                 let saved = self.state(tip);
@@ -198,20 +208,22 @@ impl Real {
                     }
                     .into()
                 });
-                Request::Veto { channel: ID, epoch: epoch(number), tip }
+                Request::Node(NodeRequest::Veto { channel: ID, epoch: epoch(number), tip })
             }
-            Input::Judge => Request::Withdraw(ID),
+            Input::Judge => Request::Node(NodeRequest::Withdraw(ID)),
             Input::Look => Request::Look { have, trusted_only: true },
-            Input::Seal { ballot: number } => {
-                Request::Seal { have, ballot: ballot(number), intent: quorum::Intent::ordered(6) }
-            }
-            Input::Choose { ballot: number, update } => Request::Choose {
+            Input::Seal { ballot: number } => Request::Peer(PeerRequest::Seal {
+                have,
+                ballot: ballot(number),
+                intent: quorum::Intent::ordered(6),
+            }),
+            Input::Choose { ballot: number, update } => Request::Peer(PeerRequest::Choose {
                 channel: ID,
                 state: self.state(update),
                 is_saved: false,
                 ballot: ballot(number),
                 intent: quorum::Intent::ordered(6),
-            },
+            }),
             Input::Copy(copy) => {
                 channel.merge(&self.channel(&copy, true));
                 Request::Ping

@@ -1,6 +1,8 @@
 //! Nothing revoked can be signed once the real disks are back, and no sound cluster trips, unless a rule is dropped.
 
-use quorumwatch_model::{ProofRule::*, RestoreRule::*, explore_proofs, explore_restores};
+use quorumwatch_model::{
+    ProofRule::*, RestoreRule::*, SuspicionRule::*, explore_proofs, explore_restores, explore_suspicions,
+};
 
 #[test]
 fn neither_history_s_revoked_commitments_can_be_signed() {
@@ -39,5 +41,29 @@ fn no_client_trips_a_sound_cluster() {
 fn every_rule_for_proofs_is_needed() {
     for rule in [LookAtThree, KeepDisplaced, MergeDisplaced, AcceptedInSummary, ReceiptNamesItsUpdate] {
         assert!(explore_proofs(Some(rule)).violation.is_some(), "nothing goes wrong without {rule:?}");
+    }
+}
+
+#[test]
+fn a_true_proof_holds_closes_and_a_repeated_vain_one_holds_no_other_node_s() {
+    let outcome = explore_suspicions(None);
+    if let Some(violation) = outcome.violation {
+        panic!("{violation}");
+    }
+    assert!(outcome.complete > 0);
+}
+
+#[test]
+fn every_rule_for_suspicions_is_needed() {
+    for rule in [
+        HoldsEveryNode,
+        AlwaysHoldsOwnNode,
+        WaryAfterRejoin,
+        LookCoversOnlyEarlierProofs,
+        VainLookDiscredits,
+        CatchingUpDiscredits,
+        RenewalHoldsOnlyOwnNode,
+    ] {
+        assert!(explore_suspicions(Some(rule)).violation.is_some(), "nothing goes wrong without {rule:?}");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorum::{Address, Body, Decision, Head, Message, Request};
+use quorum::{Address, Body, Decision, Head, Message, OperatorRequest, Request};
 
 use crate::{
     dice::ms,
@@ -108,7 +108,7 @@ impl World {
     }
 
     pub fn decide(&mut self, index: u8, decision: Decision) {
-        let body = Body::Request(Request::Decide(decision));
+        let body = Body::Request(Request::Operator(OperatorRequest::Decide(decision)));
         self.send(
             Address::Client(u64::MAX),
             Address::Replica(index),

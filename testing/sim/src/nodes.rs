@@ -2,8 +2,8 @@
 
 use channel::{ChannelId, ChannelName, NodeId};
 use quorum::{
-    Address, Body, Cursor, Decision, Head, Inquiry, Message, ReplicaSet, Request, Role, ValueId, ValueName,
-    replicas,
+    Address, Body, Cursor, Decision, Head, Inquiry, Message, NodeRequest, OperatorRequest, ReplicaSet,
+    Request, Role, ValueId, ValueName, replicas,
 };
 
 use crate::{
@@ -110,9 +110,9 @@ impl World {
             Request::Events { after: Cursor::default() },
             Request::List { from: own, limit: 100 },
             Request::List { from: foreign, limit: 100 },
-            Request::Unsettled,
+            Request::Node(NodeRequest::Unsettled),
             Request::Nodes,
-            Request::Inquire(Inquiry::Outlook { run: 0, read: 0 }),
+            Request::Node(NodeRequest::Inquire(Inquiry::Outlook { run: 0, read: 0 })),
             Request::FetchValues((0..6).map(|id| ValueName { node: other, id: ValueId(id) }).collect()),
         ] {
             self.send_as(node, to, request);
@@ -130,7 +130,7 @@ impl World {
 
     fn order_removal(&mut self, node: NodeId, reached: ReplicaSet) {
         self.oracle.removal_ordered(node);
-        let decision = Request::Decide(Decision::RemoveNode(node));
+        let decision = Request::Operator(OperatorRequest::Decide(Decision::RemoveNode(node)));
         for (request, set) in [(decision, reached), (Request::Nodes, ReplicaSet::ALL)] {
             let message =
                 Message { id: self.dice.bits(), head: Head::default(), body: Body::Request(request) };

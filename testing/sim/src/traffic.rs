@@ -1,7 +1,7 @@
 //! Sorting messages into the kinds that a fault can single out, and describing them.
 
 use channel::Digest;
-use quorum::{Address, Answer, Body, Channel, Message, Refusal, Request};
+use quorum::{Address, Answer, Body, Channel, Message, NodeRequest, PeerRequest, Refusal, Request};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
@@ -36,31 +36,32 @@ impl Kind {
     }
 
     pub fn of(message: &Message) -> Self {
-        use quorum::{Answer as A, Body::*, Request as R};
+        use quorum::{Answer as A, Body::*, NodeRequest as N, PeerRequest as P, Request as R};
         match &message.body {
-            Request(R::Ping | R::Gossip(_) | R::Lineage) | Answer(A::Pong { .. } | A::Lineage(_)) => {
-                Self::Ping
+            Request(R::Ping | R::Peer(P::Gossip(_)) | R::Lineage)
+            | Answer(A::Pong { .. } | A::Lineage(_)) => Self::Ping,
+            Request(R::Node(N::Promise(_)) | R::Node(N::Announce(_))) | Answer(A::Epochs { .. }) => {
+                Self::Epoch
             }
-            Request(R::Promise(_) | R::Announce(_)) | Answer(A::Epochs { .. }) => Self::Epoch,
-            Request(R::Read { .. } | R::ListValues { .. }) | Answer(A::Tip { .. } | A::ValuePage { .. }) => {
-                Self::Read
-            }
-            Request(R::Update(..) | R::PutValues { .. }) => Self::Update,
+            Request(R::Node(N::Read { .. }) | R::Node(N::ListValues { .. }))
+            | Answer(A::Tip { .. } | A::ValuePage { .. }) => Self::Read,
+            Request(R::Node(N::Update(..)) | R::Node(N::PutValues { .. })) => Self::Update,
             Answer(A::Accepted(_) | A::ValuesSaved) => Self::Share,
             Answer(A::Checked(_) | A::Signed(_)) => Self::Duty,
-            Request(R::Settle(_) | R::Withdraw(_) | R::Unsettled) | Answer(A::Unsettled(_)) => Self::Settle,
-            Request(R::Facts(_)) | Answer(A::FactsSaved(_)) => Self::Facts,
+            Request(R::Node(N::Settle(_)) | R::Node(N::Withdraw(_)) | R::Node(N::Unsettled))
+            | Answer(A::Unsettled(_)) => Self::Settle,
+            Request(R::Node(N::Facts(_))) | Answer(A::FactsSaved(_)) => Self::Facts,
             Request(R::Close { .. }) | Answer(A::Frozen { .. }) => Self::Close,
             Request(R::Look { .. }) => Self::Look,
             Answer(A::Record { .. }) => Self::Record,
-            Request(R::Seal { .. }) => Self::Seal,
-            Request(R::Choose { .. }) => Self::Choose,
+            Request(R::Peer(P::Seal { .. })) => Self::Seal,
+            Request(R::Peer(P::Choose { .. })) => Self::Choose,
             Answer(A::Vote(_)) => Self::Vote,
-            Request(R::Certify { .. }) => Self::Certify,
-            Request(R::Changes(_)) | Answer(A::Changes(_)) => Self::Changes,
-            Request(R::Fetch(_) | R::FetchValues(_) | R::Ship { .. })
+            Request(R::Peer(P::Certify { .. })) => Self::Certify,
+            Request(R::Peer(P::Changes(_))) | Answer(A::Changes(_)) => Self::Changes,
+            Request(R::Peer(P::Fetch(_)) | R::FetchValues(_) | R::Peer(P::Ship { .. }))
             | Answer(A::Copies { .. } | A::Shipment(_)) => Self::Copies,
-            Request(R::Page { .. }) | Answer(A::Page(_)) => Self::Page,
+            Request(R::Peer(P::Page { .. })) | Answer(A::Page(_)) => Self::Page,
             _ => Self::Other,
         }
     }
@@ -91,9 +92,11 @@ pub fn rarity(message: &Message) -> Option<&'static str> {
         Body::Answer(Answer::Copies { copies, .. }) if copies.iter().any(|c| !c.history.is_empty()) => {
             "copy with history"
         }
-        Body::Request(Request::Page { scope: quorum::Scope::Only(_), .. }) => "page of busy channels",
-        Body::Request(Request::Page { readmit: true, .. }) => "readmission",
-        Body::Request(Request::Withdraw(_)) => "withdraw",
+        Body::Request(Request::Peer(PeerRequest::Page { scope: quorum::Scope::Only(_), .. })) => {
+            "page of busy channels"
+        }
+        Body::Request(Request::Peer(PeerRequest::Page { readmit: true, .. })) => "readmission",
+        Body::Request(Request::Node(NodeRequest::Withdraw(_))) => "withdraw",
         _ => return None,
     })
 }
@@ -107,7 +110,7 @@ pub fn name(address: Address) -> String {
 
 pub fn describe(message: &Message) -> String {
     let body = match &message.body {
-        Body::Request(Request::Update(proposal, duties)) => {
+        Body::Request(Request::Node(NodeRequest::Update(proposal, duties))) => {
             let (update, stamp) = (&proposal.update, proposal.stamp);
             let stamp = (stamp.epoch.counter, stamp.attempt);
             format!(
@@ -117,7 +120,7 @@ pub fn describe(message: &Message) -> String {
                 short(update.digest())
             )
         }
-        Body::Request(Request::Choose { channel, state, ballot, .. }) => {
+        Body::Request(Request::Peer(PeerRequest::Choose { channel, state, ballot, .. })) => {
             format!("Choose {channel} seq {:?} {ballot:?}", state.as_ref().map(|state| state.seq))
         }
         Body::Answer(Answer::Record { copy: Some(copy), .. }) => {

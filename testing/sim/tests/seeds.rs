@@ -95,6 +95,12 @@ fn the_first_sieges_of_a_short_wallet_spend_its_surplus_and_no_reservation() {
     panic!("no siege spent the surplus");
 }
 
+/// Each replica's version of a batch that is priced out holds that replica's only coin.
+#[test]
+fn a_close_takes_the_coin_of_a_claim_that_is_priced_out() {
+    assert_eq!(besiege_short_wallet(712, false).violation, None);
+}
+
 #[test]
 fn the_first_payers_take_and_close_nothing_and_try_every_trick() {
     let mut untried =

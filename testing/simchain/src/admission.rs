@@ -145,7 +145,9 @@ impl Gate<'_> {
         for entry in entries {
             self.mempool.insert(entry);
         }
-        self.mempool.trim();
+        if occasion == Occasion::Submission {
+            self.mempool.trim();
+        }
         let last = &package[package.len() - 1];
         self.mempool.get(last.txid).map(drop).ok_or_else(|| Failure::Member(last.reject("mempool full")))
     }

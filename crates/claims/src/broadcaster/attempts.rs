@@ -1,34 +1,36 @@
 //! Taking claims, most urgent first, through the survey of the mempool and the majority round.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{Amount, Weight};
 use bitcoind::{Error, Tip};
+use channel::ChannelName;
 use quorum::Time;
 use signer::onchain::Payment;
 
 use crate::broadcaster::mempool_watch::MempoolWatch;
+use crate::broadcaster::orders::CLEARANCE;
 use crate::broadcaster::pace::{Change, Pace, Pass};
 use crate::broadcaster::pending::{Entry, Trouble};
 
 use crate::broadcaster::draft::Draft;
 use crate::broadcaster::echoes::Echoes;
-use crate::broadcaster::misses::Block;
 use crate::broadcaster::preimages::PreimageWatch;
 use crate::broadcaster::shared::Shared;
 use crate::broadcaster::state::State;
 use crate::broadcaster::survey::{Sighting, Survey};
 use crate::engine::{Engine, Purpose};
+use crate::tracker::blocks::Passed;
 
 use crate::broadcaster::plan::{Plan, Planner};
+use crate::plan::claim::Claim;
+use crate::plan::deadlines::{PENALTY, PROMPT};
 use crate::plan::grants::Grants;
 use crate::plan::market::{Market, fee_at};
 use crate::priority::{ByPriority, Priority};
-use crate::resolver::claim::Claim;
 use crate::task::{MAX_SURVEYS, Work};
-use crate::tracker::deadlines::{PENALTY, PROMPT};
 
 /// For each priority. Enough to keep the node busy, and few enough that a higher bid waits only briefly.
 const MAX_ATTEMPTS: usize = 192;
@@ -68,6 +70,8 @@ pub(crate) struct Attempts {
     pub(super) unanswered_since: Option<Time>,
     /// Those that a majority round has cleared, and when.
     pub(super) cleared: Vec<(Cleared, Time)>,
+    /// By token: when a majority answered the round of a survey that is still out.
+    pub majorities: BTreeMap<u64, Time>,
     paused_until: Time,
     pub(super) has_sent: bool,
     /// When the node refused the last call to broadcast.
@@ -79,7 +83,7 @@ pub(crate) struct Attempts {
     pub(super) ran_short: bool,
     pub(super) echoes: Echoes,
     pub(super) mempool_watch: MempoolWatch,
-    pub(super) preimage_watch: PreimageWatch,
+    pub preimage_watch: PreimageWatch,
     pub(super) shared: Shared,
 }
 
@@ -89,6 +93,14 @@ pub(super) struct Load {
     pub claims: usize,
     surveys: usize,
     pub sends: usize,
+}
+
+/// The claims of one survey.
+pub(crate) struct Surveying {
+    pub priority: Priority,
+    pub claims: Vec<Arc<Claim>>,
+    /// The token of the round that began with it, if they are penalties.
+    round: Option<u64>,
 }
 
 /// A claim that the mempool lacks at its bid.
@@ -109,6 +121,11 @@ impl Attempts {
 
     pub fn replan_at_once(&mut self) {
         self.pace.note(Change::Urgent);
+    }
+
+    /// The next tick plans, however recent the last plan is.
+    pub fn end_pause(&mut self) {
+        self.pace = Pace::default();
     }
 
     pub fn wallet_changed(&mut self) {
@@ -134,11 +151,16 @@ impl Attempts {
         let is_sending = self.loads.0.iter().any(|load| load.sends > 0);
         self.unanswered_since = is_sending.then(|| self.unanswered_since.unwrap_or(now));
     }
+
+    pub fn is_idle(&self) -> bool {
+        !self.pace.has_news && !self.wants_coin_check && self.cleared.is_empty()
+    }
 }
 
 impl Engine {
-    pub(crate) fn block_passed(&mut self, block: Block) {
+    pub(crate) fn block_passed(&mut self, block: Passed) {
         self.judge_block(block);
+        self.pending.age_ended();
         self.attempts.echoes = Echoes::after_block(self.now);
         self.attempts.shared.block_passed(self.tracker.height());
         self.attempts.wants_coin_check |= self.wallet.spent_in_mempool().next().is_some();
@@ -210,10 +232,13 @@ impl Engine {
             self.outdate_ledger();
         }
         self.update_ledger(market);
+        self.update_refills();
         let grants = Grants::new(&self.forecast.ledger, self.reserved_for_split());
         let (wallet, peers, height) = (&self.wallet, &self.peers, self.tracker.height());
         let (exposure, charges) = (&self.forecast.exposure, &self.forecast.charges);
-        let planner = Planner { wallet, peers, market, exposure, charges, height, now: self.now };
+        let empty_blocks = &self.tracker.empty_blocks;
+        let planner =
+            Planner { empty_blocks, wallet, peers, market, exposure, charges, height, now: self.now };
         self.attempts.plan = planner.plan(&mut self.pending, grants);
         self.split_for_claims();
         self.gauge.note_own_bids(self.attempts.plan.crowd_rate);
@@ -253,29 +278,35 @@ impl Engine {
         if !batch.is_empty() {
             let load = &mut self.attempts.loads[priority];
             (load.claims, load.surveys) = (load.claims + batch.len(), load.surveys + 1);
-            self.start(Work::Survey(priority, batch, self.tracker.siblings.clone()));
+            // No view can make a penalty wrong, while the cheater could keep its own channel's slow to come. So one round
+            // shows that a majority is there, and need not wait for what the mempool holds.
+            let round = (priority == Priority::Penalty).then(|| self.look_beside_survey());
+            let batch = Surveying { priority, claims: batch, round };
+            self.start(Work::Survey(batch, self.tracker.siblings.clone()));
         }
         true
     }
 
     pub(crate) fn surveyed(
         &mut self,
-        priority: Priority,
-        claims: Vec<Arc<Claim>>,
+        Surveying { priority, claims, round }: Surveying,
         found: Result<(Market, Survey), Error>,
     ) {
         self.attempts.loads[priority].surveys -= 1;
         let refusal = Trouble::of(&found);
-        let is_current = found.as_ref().is_ok_and(|(fresh, survey)| {
-            // If fees have risen since the bids were set, what went out now would only have to be replaced.
-            self.tracker.market(self.now).is_some_and(|known| fresh.estimate(1) <= known.estimate(1))
-                && !self.has_unread_block(survey.tip)
-                && self.has_current_bids()
+        let is_current = found.as_ref().is_ok_and(|(_, survey)| !self.has_unread_block(survey.tip))
+            && self.has_current_bids();
+        // If fees have risen since the bids were set, what went out now would only have to be replaced.
+        let has_risen = found.as_ref().is_ok_and(|(fresh, _)| {
+            self.tracker.market(self.now).is_some_and(|known| fresh.estimate(1) > known.estimate(1))
         });
         let market = self.market().filter(|_| is_current);
         let mut sightings = found.into_iter().flat_map(|(_, survey)| survey.sightings);
+        let mut penalties = Vec::new();
         for claim in claims {
             let sighting = sightings.next();
+            let market = market
+                .filter(|_| !has_risen || self.pending.current(&claim).is_some_and(|entry| entry.met_reorg));
             if let Some((id, sighting)) = claim.key.channel.zip(sighting.as_ref()) {
                 self.saw_preimages(id, &sighting.shown);
                 self.cede_htlcs(id, sighting);
@@ -287,13 +318,28 @@ impl Engine {
                 None
             };
             self.attempts.loads[priority].claims -= usize::from(draft.is_none());
-            if let Some(draft) = draft {
-                // A round for any id shows that a majority is there. The fee wallet belongs to no channel, and no view
-                // can make a penalty wrong, while the cheater could keep its own channel's slow to come.
-                let id = claim.key.channel.filter(|_| !claim.is_penalty).unwrap_or_default();
-                let cleared = Cleared { priority, claim: claim.clone(), draft };
-                self.look(id, claim.is_commitment(), Purpose::Send(Box::new(cleared)));
+            let Some(draft) = draft else { continue };
+            let cleared = Cleared { priority, claim: claim.clone(), draft };
+            if claim.is_penalty {
+                penalties.push(cleared);
+            } else {
+                // A round for any id shows that a majority is there. The fee wallet belongs to no channel.
+                let id = claim.key.channel.unwrap_or_default();
+                self.look(id, claim.is_commitment(), Purpose::Send(vec![cleared]));
             }
+        }
+        self.clear_by_round(round, penalties);
+    }
+
+    /// They get a new round if that one failed, or would lapse while they wait to be sent.
+    fn clear_by_round(&mut self, round: Option<u64>, penalties: Vec<Cleared>) {
+        let answered = round.and_then(|token| self.attempts.majorities.remove(&token));
+        if let Some(at) = answered.filter(|at| self.now < *at + CLEARANCE / 2) {
+            self.attempts.cleared.extend(penalties.into_iter().map(|penalty| (penalty, at)));
+        } else if let Some(purpose) = round.and_then(|token| self.purpose_of(token)) {
+            *purpose = Purpose::Send(penalties);
+        } else if !penalties.is_empty() {
+            self.look(ChannelName::default(), false, Purpose::Send(penalties));
         }
     }
 
@@ -437,7 +483,8 @@ impl Engine {
         }
         entry.rival_fee = sighting.is_contested().then_some(sighting.standing.conflicts);
         entry.is_coming_back = entry.was_evicted && sighting.spends.is_empty();
-        (entry.paid, entry.trouble, entry.rival_price) = (paid, None, None);
+        (entry.paid, entry.paid_before_reorg, entry.trouble, entry.rival_price) = (paid, None, None, None);
+        entry.note_in_mempool(sighting.carrier(claim));
         entry.spends_nothing &= sighting.spends.is_empty();
         if let Some(latest) = self.attempts.shared.latest(claim, &self.wallet) {
             latest.has_arrived |= paid >= Some(latest.payment.fee);

@@ -9,7 +9,7 @@ use signer::Signer;
 
 use crate::engine::Engine;
 use crate::node::Node;
-use crate::resolver::wallet::{CoinUse, IdleSpend};
+use crate::plan::wallet::{CoinUse, IdleSpend};
 use crate::resolver::withdrawal::first_to_leave;
 use crate::task::Work;
 

@@ -9,10 +9,10 @@ use crate::broadcaster::orders::means;
 use crate::broadcaster::pending::Entry;
 use crate::broadcaster::shared::Latest;
 use crate::broadcaster::state::{State, Watch};
-use crate::broadcaster::survey::{Sighting, Standing};
-use crate::plan::bidding::{Bid, Offer};
+use crate::broadcaster::survey::Sighting;
+use crate::plan::bidding::{Bid, Offer, Standing};
+use crate::plan::claim::Claim;
 use crate::plan::market::{HIGHEST_BELIEVED, Market, fee_at};
-use crate::resolver::claim::Claim;
 
 /// One way to get a claim mined.
 #[derive(Clone, Debug)]

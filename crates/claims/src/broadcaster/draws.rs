@@ -8,14 +8,14 @@ use signer::onchain::FeeCoin;
 
 use crate::broadcaster::pending::{Entry, Pending};
 use crate::plan::bidding::Bid;
+use crate::plan::budget::less;
+use crate::plan::claim::Claim;
+use crate::plan::deadlines::RECEIVED_LEAD;
 use crate::plan::grants::Grants;
 use crate::plan::holdings::{Holder, Kind};
 use crate::plan::market::fee_at;
 use crate::plan::price::Cause;
-use crate::resolver::budget::less;
-use crate::resolver::claim::Claim;
-use crate::resolver::wallet::{MIN_CHANGE, worth, worth_of};
-use crate::tracker::deadlines::RECEIVED_LEAD;
+use crate::plan::wallet::{MIN_CHANGE, worth, worth_of};
 
 /// One miner may leave anything out. After so many blocks, they are taken to hold a rival.
 const PINNED_AFTER: u32 = 3;
@@ -103,7 +103,7 @@ impl Entry {
             let is_kept_out =
                 self.paid <= Some(Amount::ZERO) && !self.is_outbid && self.grant.reserved > Amount::ZERO;
             let fee = fee.max(self.rival_fee.filter(|_| is_kept_out).unwrap_or_default());
-            let fee = grants.within(&self.claim, self.grant, fee, least)?;
+            let fee = grants.within(self.grant, fee, least)?;
             grants.extend(&mut { self.grant }, fee);
             Some([fee, least.min(fee)].map(|fee| worth(fee, rate).max(MIN_CHANGE)))
         });
@@ -139,7 +139,7 @@ impl Entry {
     }
 
     pub(super) fn most_from_wallet(&self, surplus: Amount) -> Amount {
-        if self.claim.takes_coins() { self.grant.most + surplus } else { Amount::MAX_MONEY }
+        if self.claim.takes_coins() { self.grant.most_with(surplus) } else { Amount::MAX_MONEY }
     }
 
     /// What the wallet loses if its transaction confirms as it is.

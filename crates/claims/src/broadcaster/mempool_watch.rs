@@ -12,7 +12,7 @@ use quorum::Time;
 use crate::broadcaster::pending::Pending;
 use crate::engine::Engine;
 use crate::node::Node;
-use crate::resolver::claim::Key;
+use crate::plan::claim::Key;
 use crate::task::Work;
 
 pub(crate) const ROUND_EVERY: Duration = Duration::from_millis(100);
@@ -43,6 +43,10 @@ impl<T> Default for Laps<T> {
 }
 
 impl<T> Laps<T> {
+    pub fn deadline(&self) -> Time {
+        if self.left.is_empty() { self.next_lap } else { Time::ZERO }
+    }
+
     pub fn take(&mut self, now: Time, most: usize, list: impl FnOnce() -> VecDeque<T>) -> Vec<T> {
         if self.left.is_empty() && now >= self.next_lap {
             (self.left, self.next_lap) = (list(), now + SHORTEST_LAP);

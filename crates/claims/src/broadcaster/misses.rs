@@ -9,11 +9,12 @@ use bitcoin::FeeRate;
 use quorum::Channel;
 
 use crate::Command;
-use crate::broadcaster::peers::fingerprint;
 use crate::broadcaster::pending::{Entry, Pending};
 use crate::engine::Engine;
 use crate::plan::market::{rounded_up, scaled};
 use crate::plan::price::{Cause, Miss};
+use crate::tracker::blocks::Passed;
+use crate::tracker::index::fingerprint;
 
 /// A transaction reaches nearly every miner within this. A block that came sooner says nothing of it, unless the
 /// transaction had most of the time that there was since the block before.
@@ -41,16 +42,6 @@ impl RelayQueue {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Block {
-    /// It could have taken any claim that paid enough.
-    HadRoom,
-    /// Our own claims filled it, or the way to its miner. No higher bid mends that.
-    FullOfOurs,
-    /// It was mined before the last bid was made, or before its miner had filled it.
-    Old,
-}
-
 impl Entry {
     /// The blocks since its first bid, once one of them has left it out.
     pub fn waited(&self, height: u32) -> u32 {
@@ -62,7 +53,7 @@ impl Entry {
     }
 
     /// `asked` is the rate that surely got into the block, if that is known.
-    fn miss_in(&self, block: Block, asked: Option<FeeRate>, was_just_sent: bool) -> Option<Miss> {
+    fn miss_in(&self, block: Passed, asked: Option<FeeRate>, was_just_sent: bool) -> Option<Miss> {
         // Keeping it out of the mempool for a block must not end its climb.
         let Some(rate) = self.best_rate() else { return self.miss };
         let was = self.miss.map(|miss| miss.cause);
@@ -70,11 +61,11 @@ impl Entry {
         let cause = match block {
             // It has yet to make its bid.
             _ if self.awaits_its_coin() || self.is_starved() && !is_dearer => return None,
-            Block::FullOfOurs if was != Some(Cause::Unexplained) || self.claim.is_penalty => return None,
-            Block::FullOfOurs | Block::Old => Cause::Untested,
-            Block::HadRoom if asked.is_some() && !is_dearer => Cause::TooCheap,
-            Block::HadRoom if was_just_sent && was.is_some() && !self.claim.is_penalty => Cause::Untested,
-            Block::HadRoom => Cause::Unexplained,
+            Passed::FullOfOurs if was != Some(Cause::Unexplained) || self.claim.is_penalty => return None,
+            Passed::FullOfOurs | Passed::Old => Cause::Untested,
+            Passed::HadRoom if asked.is_some() && !is_dearer => Cause::TooCheap,
+            Passed::HadRoom if was_just_sent && was.is_some() && !self.claim.is_penalty => Cause::Untested,
+            Passed::HadRoom => Cause::Unexplained,
         };
         Some(Miss { cause, rate })
     }
@@ -91,19 +82,20 @@ impl Pending {
 }
 
 impl Engine {
-    pub(super) fn judge_block(&mut self, block: Block) {
+    pub(super) fn judge_block(&mut self, block: Passed) {
         let (height, asked) = (self.tracker.height(), self.gauge.last_block().map(rounded_up));
         let relay_time = LONGEST_RELAY.min((self.now - self.attempts.echoes.block_read) / 2);
         let queue = RelayQueue::of(&self.pending);
         for entry in self.pending.entries.values_mut() {
             let latest = self.attempts.shared.latest(&entry.claim, &self.wallet).map(|latest| &*latest);
             // Its sender's node may have had the block before ours.
-            let block = if latest.is_some_and(|latest| latest.bid_at == height) { Block::Old } else { block };
+            let block =
+                if latest.is_some_and(|latest| latest.bid_at == height) { Passed::Old } else { block };
             let out_for = latest.map(|latest| self.now - latest.sent_at);
             let is_queued =
                 entry.best_rate().zip(out_for).is_some_and(|(rate, out_for)| queue.holds(rate, out_for));
             let block = if is_queued && asked.is_some_and(|asked| entry.best_rate() >= Some(asked)) {
-                Block::FullOfOurs
+                Passed::FullOfOurs
             } else {
                 block
             };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, Weight};
+use bitcoin::{Amount, FeeRate, Weight};
 use quorum::Time;
 use signer::onchain::{FeeCoin, Payment};
 
@@ -16,15 +16,15 @@ use crate::broadcaster::send::Order;
 use crate::broadcaster::state::State;
 use crate::engine::Engine;
 use crate::plan::bidding::Offer;
+use crate::plan::budget::less;
+use crate::plan::claim::Claim;
 use crate::plan::grants::Grant;
 use crate::plan::market::{Market, fee_at};
-use crate::resolver::budget::less;
-use crate::resolver::claim::Claim;
-use crate::resolver::wallet::{MIN_CHANGE, worth, worth_of};
+use crate::plan::wallet::{MIN_CHANGE, worth, worth_of};
 use crate::task::{MAX_SENDS, Work};
 
 /// A claim that has waited this long since its majority round needs a new one.
-const CLEARANCE: Duration = Duration::from_secs(1);
+pub(super) const CLEARANCE: Duration = Duration::from_secs(1);
 /// A commitment with 966 HTLCs then reaches 590 sat/vB.
 const MAX_COINS: usize = 100;
 
@@ -102,9 +102,10 @@ impl Engine {
 
     /// Settles the fee and takes the coins for it. With `None` the attempt has ended.
     fn make_order(&mut self, claim: &Arc<Claim>, mut draft: Draft, market: &Market) -> Option<Order> {
+        let must_wait = self.awaits_refills(claim);
         let entry = self.pending.current(claim)?;
         // A large batch takes a while to sign, and the higher bid that has to follow would wait behind it.
-        if entry.bid.is_some_and(|bid| !bid.is_priced_out && bid.going_rate > draft.bid.rate) {
+        if must_wait || entry.bid.is_some_and(|bid| !bid.is_priced_out && bid.going_rate > draft.bid.rate) {
             entry.retry_later(self.now);
             return None;
         }
@@ -113,6 +114,11 @@ impl Engine {
             entry.progress.enter(State::Sending);
             return Some(Order { claim: claim.clone(), draft, payment, new_coins: Vec::new() });
         }
+        // The split in the mempool may be far smaller, so its rate is worth matching only once it has missed a block.
+        let has_missed = entry.passed_over_at().is_some_and(|(fee, _)| entry.paid == Some(fee));
+        if claim.key.channel.is_none() && has_missed {
+            draft.standing.add_other(draft.standing.top_rate);
+        }
         let height = self.tracker.height();
         let (funded, refusals, need) = (entry.funded, entry.refusals, entry.need(height));
         let (mut coins, mut grant, paid) = (entry.coins.clone(), entry.grant, entry.paid);
@@ -120,7 +126,7 @@ impl Engine {
         let draws_on_wallet = claim.takes_coins() || claim.key.channel.is_none();
         let allowed = |grant: Grant, coins: usize| {
             if draws_on_wallet {
-                grant.most + surplus + for_further_coins(coins, rate)
+                grant.most_with(surplus) + for_further_coins(coins, rate)
             } else {
                 Amount::MAX_MONEY
             }
@@ -145,7 +151,9 @@ impl Engine {
             let room = less(grant.holding.most, worth_of(&coins, rate)).min(grant.holding.more);
             let fitting = plan.free_coins.iter().rposition(|coin| worth(coin.value, rate) <= room);
             let gives_way = |other: &Entry| {
-                grant.holding.may_take_from(other.grant.reserved)
+                // The coin that it was provided with may be free only in this replica's view.
+                let is_as_good = other.grant.reserved == Amount::ZERO && worth_of(&other.coins, rate) <= room;
+                (is_as_good || grant.holding.may_take_from(other.grant.reserved))
                     && other.gives_way_to(need, fair_price, height)
             };
             if is_climb && fitting.is_none() && !plan.free_coins.is_empty() {
@@ -165,7 +173,7 @@ impl Engine {
                     idle.filter(|_| new_coins.iter().all(|new: &Probe| new.spender != spender))
                 {
                     draft.standing.conflicts += idle.fee;
-                    draft.standing.top_rate = draft.standing.top_rate.max(Some(idle.rate));
+                    draft.standing.add_other(Some(idle.rate));
                 }
                 new_coins.push(Probe { outpoint: coin.outpoint, spender });
                 grant.holding.more -= worth(coin.value, rate);
@@ -175,7 +183,7 @@ impl Engine {
                 replaced.push((other.claim.clone(), other.coins.clone(), other.paid));
                 grant.most += other.frees_for(claim, height, rate);
                 draft.standing.coins = None;
-                draft.standing.top_rate = draft.standing.top_rate.max(other.rate_paid());
+                draft.standing.add_other(other.rate_paid());
                 other.coins.retain(|coin| !coins.contains(coin));
                 coins.append(&mut other.coins);
                 // The parts of one batch replace the same transaction.
@@ -203,10 +211,12 @@ impl Engine {
             Offer::Leave => draft.standing.needs_announcing,
             Offer::Unaffordable => true,
         };
-        // But never so much that the rest is under the going rate.
-        let to_beat = less(fee_at(draft.bid.to_beat, claim.weight_with(coins.len())), claim.parent.fee);
+        // But never so much that the rest is under the going rate, or under what the last block took.
+        let to_beat = [draft.bid.to_beat, market.block_took.unwrap_or(FeeRate::ZERO)]
+            .map(|rate| less(fee_at(rate, draft.priced.weight_with(coins.len())), draft.priced.parent.fee));
+        let beats_as_much = |most: &Amount| to_beat.iter().all(|fee| most > fee || allowed < *fee);
         let caps = [50, 100, 400].into_iter().map(|part| allowed - allowed / part);
-        let mut offers = caps.filter(|most| *most > to_beat || allowed <= to_beat).map(within);
+        let mut offers = caps.filter(beats_as_much).map(within);
         let offer = offers.find(|offer| !is_in_vain(offer)).unwrap_or_else(|| within(allowed));
         let entry = self.pending.current(claim)?;
         entry.trouble = is_short.then_some(Trouble::NoCoins);

@@ -9,6 +9,8 @@ use quorum::Time;
 const AFTER_A_CHANGE: Duration = Duration::from_millis(20);
 /// Turns and retries fall due with no event to announce them.
 const WITHOUT_A_CHANGE: Duration = Duration::from_millis(100);
+/// A plan goes through every fee coin, even with nothing to pay for.
+const WITHOUT_A_CLAIM: Duration = Duration::from_secs(5);
 /// About fifty times what a plan takes for each claim.
 const PER_CLAIM: Duration = Duration::from_micros(125);
 /// While the last plan has work left, another would mostly put that in the same order again.
@@ -36,7 +38,7 @@ pub(super) struct Pace {
     change: Change,
     last_whole: Option<Time>,
     last_pass: Option<Time>,
-    has_news: bool,
+    pub has_news: bool,
 }
 
 impl Pace {
@@ -46,7 +48,11 @@ impl Pace {
 
     /// What is due now, which is taken as done.
     pub fn take(&mut self, now: Time, claims: usize, is_busy: bool) -> Option<Pass> {
-        let gap = if self.has_news { AFTER_A_CHANGE } else { WITHOUT_A_CHANGE };
+        let gap = match (self.has_news, claims) {
+            (true, _) => AFTER_A_CHANGE,
+            (false, 0) => WITHOUT_A_CLAIM,
+            (false, _) => WITHOUT_A_CHANGE,
+        };
         if self.last_pass.is_some_and(|last| now < last + gap) {
             return None;
         }

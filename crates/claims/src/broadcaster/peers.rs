@@ -4,17 +4,15 @@
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use bitcoin::hashes::Hash;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelName;
-use quorum::{MAJORITY, REPLICAS, Time, replicas, turn};
+use quorum::{IDLE_BEAT, MAJORITY, REPLICAS, Time, next_multiple, replicas, turn};
 
 use crate::plan::market::Quote;
+use crate::timers::{BEAT_EVERY, SILENT_AFTER};
 use crate::tracker::agreement::ChainView;
+use crate::tracker::index::fingerprint;
 
-const BEAT_EVERY: Duration = Duration::from_millis(100);
-/// Long enough that a busy machine is not taken for dead. Penalties do not wait for it.
-const SILENT_AFTER: Duration = Duration::from_millis(750);
 /// Long enough for the others' nodes to restart, and little of a block.
 const STAYS_UNABLE: Duration = Duration::from_secs(10);
 
@@ -67,12 +65,6 @@ impl Rotation {
     }
 }
 
-/// 64 bits that tell outpoints apart, nearly always.
-pub(crate) fn fingerprint(outpoint: OutPoint) -> u64 {
-    let head = outpoint.txid.as_byte_array().first_chunk().expect("a txid has 32 bytes");
-    u64::from_le_bytes(*head) ^ u64::from(outpoint.vout)
-}
-
 pub(crate) struct Peers {
     pub me: u8,
     peers: [Peer; REPLICAS],
@@ -88,12 +80,13 @@ impl Peers {
     }
 
     /// Whether to send a heartbeat now. News does not wait. A yes is taken as done.
-    pub fn take_beat(&mut self, now: Time, has_news: bool) -> bool {
+    pub fn take_beat(&mut self, now: Time, has_news: bool, is_idle: bool) -> bool {
         if self.beat.is_some_and(|beat| now > beat + SILENT_AFTER) {
             // It was this process that slept, so it knows as little as one that has just started.
             self.started = now;
         }
-        let due = has_news || self.beat.is_none_or(|beat| now >= beat + BEAT_EVERY);
+        let period = if is_idle { IDLE_BEAT } else { BEAT_EVERY };
+        let due = has_news || self.beat.is_none_or(|beat| now >= next_multiple(beat, period));
         if due {
             self.beat = Some(now);
         }
@@ -178,6 +171,17 @@ impl Peers {
         Rotation(std::array::from_fn(|replica| {
             replica == usize::from(self.me) || qualifies(&self.peers[replica])
         }))
+    }
+
+    /// Whether no peer has lately come or gone, and none is late with its heartbeat.
+    pub fn is_steady(&self, now: Time) -> bool {
+        let is_steady = |peer: &Peer| {
+            peer.heard.is_none_or(|heard| {
+                now > heard + STAYS_UNABLE
+                    || (now < heard + 2 * IDLE_BEAT && now > peer.heard_since + SILENT_AFTER)
+            })
+        };
+        now > self.started + SILENT_AFTER && self.peers.iter().all(is_steady)
     }
 }
 

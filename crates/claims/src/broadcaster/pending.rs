@@ -8,17 +8,18 @@ use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Weight};
 use channel::ChannelName;
-use quorum::Time;
+use quorum::{Time, Unconfirmed};
 use signer::onchain::FeeCoin;
 
 use crate::broadcaster::orders::means;
 use crate::broadcaster::state::{Progress, State};
 use crate::plan::bidding::Bid;
+use crate::plan::bids::Rank;
+use crate::plan::claim::{Claim, Key, Parent, Slot};
+use crate::plan::deadlines::{AFTER_REORG, LEISURELY};
 use crate::plan::grants::Grant;
 use crate::plan::market::fee_at;
 use crate::plan::price::{Miss, promised_reach};
-use crate::resolver::claim::{Claim, Key, Parent, Slot};
-use crate::tracker::deadlines::LEISURELY;
 
 /// A new block also ends the wait.
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
@@ -34,6 +35,8 @@ pub(crate) struct Entry {
     pub(super) claim: Arc<Claim>,
     /// Set by each plan.
     pub(super) bid: Option<Bid>,
+    /// Set by each plan: the blocks by which it may pass its deadline, since so many were empty.
+    pub(super) respite: u32,
     /// Set by each plan: its grant can get it mined, and there are coins for it once the more urgent ones have theirs.
     pub(super) funded: bool,
     pub(super) grant: Grant,
@@ -46,6 +49,12 @@ pub(crate) struct Entry {
     pub(super) is_deputy: bool,
     /// What it was last known to pay in the mempool.
     pub(super) paid: Option<Amount>,
+    /// What it paid in a block that has been undone, until the mempool is asked.
+    pub(super) paid_before_reorg: Option<Amount>,
+    /// A penalty that a reorg has put back or found waiting, until a block finds it at rest. It may have one block left.
+    pub(super) met_reorg: bool,
+    /// The transaction that the mempool last held. It is only for the operator.
+    pub(super) in_mempool: Option<Unconfirmed>,
     /// The fee coins that it holds, there or in an attempt.
     pub(super) coins: Vec<FeeCoin>,
     /// How many the mempool last showed it to have, whether or not the wallet knows them yet.
@@ -117,6 +126,7 @@ impl Entry {
             spends_nothing: claim.is_unfunded,
             claim: Arc::new(claim),
             bid: None,
+            respite: 0,
             funded: false,
             grant: Grant::default(),
             seems_pinned: false,
@@ -124,6 +134,9 @@ impl Entry {
             progress: Progress::default(),
             is_deputy: false,
             paid: None,
+            paid_before_reorg: None,
+            met_reorg: false,
+            in_mempool: None,
             coins: Vec::new(),
             coins_seen: 0,
             since: None,
@@ -153,6 +166,18 @@ impl Entry {
     /// There is no hurry to spend what does not exist.
     pub fn deadline(&self, height: u32) -> u32 {
         if self.spends_nothing || self.claim.is_unfunded { height + LEISURELY } else { self.claim.deadline }
+    }
+
+    pub(super) fn last_in_time(&self, height: u32) -> u32 {
+        self.deadline(height) + self.respite
+    }
+
+    pub(super) fn likely_paid(&self) -> Option<Amount> {
+        self.paid_before_reorg.max(self.rate_offered.map(|_| self.offered))
+    }
+
+    pub(super) fn rank(&self, height: u32) -> Rank {
+        Rank::of(&self.claim, self.last_in_time(height), height)
     }
 
     /// A small claim that waits for lower fees. It may wait for years, so it raises no alarm and holds nothing up.
@@ -228,6 +253,7 @@ impl Entry {
         // One that is not worth its fee has an alarm of its own.
         self.was_kept_out = self.was_blocked && !self.bid.is_some_and(|bid| bid.is_priced_out);
         (self.rate_offered, self.to_echo) = (None, None);
+        self.met_reorg &= self.progress.watch().is_none();
         self.progress.wake();
         (self.was_evicted, self.full_cluster, self.cannot_grow) = (false, None, false);
     }
@@ -267,9 +293,13 @@ pub(crate) struct Pending {
     pub(super) entries: BTreeMap<Key, Entry>,
     /// Penalties on new outputs, until their first attempt is seen to have ended.
     untried: BTreeSet<Key>,
+    /// What the claims paid that each of the last blocks ended, the newest first. A reorg returns them at those fees.
+    ended: [BTreeMap<Key, Amount>; AFTER_REORG as usize],
+    /// The last blocks that were read undid others.
+    pub is_after_reorg: bool,
 }
 
-fn keys_of(channel: Option<ChannelName>) -> RangeInclusive<Key> {
+pub(super) fn keys_of(channel: Option<ChannelName>) -> RangeInclusive<Key> {
     Key { channel, slot: Slot::Commitment }..=Key { channel, slot: Slot::Split }
 }
 
@@ -304,26 +334,51 @@ impl Pending {
             if claim.is_penalty && claim.outpoints.iter().all(|output| !in_batches.contains(output)) {
                 self.untried.insert(claim.key);
             }
-            let entry = match earlier {
+            let met_reorg = self.is_after_reorg || earlier.as_ref().is_some_and(|entry| entry.met_reorg);
+            let mut entry = match earlier {
                 Some(entry) if *entry.claim == claim => entry,
                 Some(entry) if entry.claim.outpoints == claim.outpoints => {
                     changed = true;
                     let Entry { coins, coins_seen, paid, fee_passed_over, was_on_its_way, .. } = entry;
-                    let new = Entry { since, miss, rate_offered, ..Entry::new(claim) };
+                    let new = Entry {
+                        since,
+                        miss,
+                        rate_offered,
+                        in_mempool: entry.in_mempool,
+                        paid_before_reorg: entry.paid_before_reorg,
+                        ..Entry::new(claim)
+                    };
                     Entry { coins, coins_seen, paid, fee_passed_over, was_on_its_way, ..new }
                 }
                 earlier => {
                     changed = true;
                     let coins = earlier.map_or(Vec::new(), |entry| entry.coins);
                     let mut entry = Entry { coins, since, miss, rate_offered, ..Entry::new(claim) };
+                    entry.paid_before_reorg =
+                        self.ended.iter_mut().find_map(|ended| ended.remove(&entry.claim.key));
                     // The many parts of a batch may be more than their sender has coins for.
                     entry.progress.is_disturbed = is_regrouped && entry.claim.takes_coins();
                     entry
                 }
             };
+            entry.met_reorg = met_reorg && entry.claim.is_penalty;
             self.entries.insert(entry.claim.key, entry);
         }
         changed || !old.is_empty()
+    }
+
+    /// Keeps the fee of the claim on an output that a block has spent.
+    pub fn note_mined(&mut self, id: ChannelName, outpoint: OutPoint) {
+        let mut entries = self.entries.range(keys_of(Some(id)));
+        if let Some((key, entry)) = entries.find(|(_, entry)| entry.claim.outpoints[0] == outpoint) {
+            let fee = entry.paid.or(entry.paid_before_reorg).unwrap_or_default().max(entry.offered);
+            self.ended[0].insert(*key, fee);
+        }
+    }
+
+    pub fn age_ended(&mut self) {
+        self.ended.rotate_right(1);
+        self.ended[0].clear();
     }
 
     /// Returns whether anything changed.
@@ -342,6 +397,10 @@ impl Pending {
             self.untried.pop_first();
         }
         !self.untried.is_empty()
+    }
+
+    pub fn owes_bid_after_reorg(&self) -> bool {
+        self.entries.values().any(|entry| entry.met_reorg && entry.progress.is_under_way())
     }
 
     /// Of the claims that miners could have taken since the last block.

@@ -19,17 +19,18 @@ use crate::broadcaster::pending::{Entry, Pending};
 use crate::broadcaster::shares::{Funding, Shares};
 use crate::broadcaster::turns::{PATIENCE, Turns};
 use crate::plan::bids::{Bidder, bids};
+use crate::plan::budget::less;
 use crate::plan::charges::Charges;
+use crate::plan::claim::{Key, Split};
+use crate::plan::deadlines::PROMPT;
 use crate::plan::exposure::{Exposure, RESERVED_PERCENT};
 use crate::plan::grants::Grants;
 use crate::plan::holdings::{Funds, Holder, holdings};
 use crate::plan::ledger::Ledger;
 use crate::plan::market::{Market, fee_at};
+use crate::plan::promise::EmptyBlocks;
+use crate::plan::wallet::{ONE_MORE_COIN, Wallet, worth};
 use crate::priority::Priority;
-use crate::resolver::budget::less;
-use crate::resolver::claim::{Key, Split};
-use crate::resolver::wallet::{ONE_MORE_COIN, Wallet, worth};
-use crate::tracker::deadlines::PROMPT;
 
 /// Less than this of our claims overflows no mempool.
 const CROWD: Weight = Weight::from_wu(100_000);
@@ -67,6 +68,7 @@ pub(crate) struct Plan {
 }
 
 pub(crate) struct Planner<'a> {
+    pub empty_blocks: &'a EmptyBlocks,
     pub wallet: &'a Wallet,
     pub peers: &'a Peers,
     pub market: &'a Market,
@@ -144,7 +146,10 @@ impl Plan {
 impl Planner<'_> {
     pub fn plan(&self, pending: &mut Pending, mut grants: Grants) -> Plan {
         let mut ranked: Vec<&mut Entry> = pending.entries.values_mut().collect();
-        ranked.sort_by_cached_key(|entry| (!entry.claim.is_penalty, entry.deadline(self.height)));
+        for entry in &mut ranked {
+            entry.respite = self.empty_blocks.last_in_time(&entry.claim) - entry.claim.deadline;
+        }
+        ranked.sort_by_cached_key(|entry| (entry.rank(self.height), entry.last_in_time(self.height)));
         let (going_rate, spenders) = (self.market.planning_rate(), self.peers.spenders(self.now));
         let (idle_cost_by_node, idle_doubled) = self.idle_costs(&ranked);
         let idle_cost = idle_cost_by_node.values().copied().sum();
@@ -164,16 +169,16 @@ impl Planner<'_> {
         ranked.sort_by_cached_key(|entry| {
             (
                 entry.need(self.height),
-                entry.deadline(self.height),
+                entry.last_in_time(self.height),
                 Reverse(entry.claim.stake.contested_value()),
             )
         });
+        let least_rate = FeeRate::from_sat_per_kwu(self.exposure.rates().least.sat_per_kwu);
         ranked
             .iter_mut()
-            .for_each(|entry| entry.grant = grants.open(&entry.claim, entry.fee_out(going_rate)));
+            .for_each(|entry| entry.grant = grants.open(&entry.claim, entry.fee_out(going_rate), least_rate));
         share_among_nodes(&mut ranked, &shares, grants.ledger, self.charges, self.height);
 
-        let least_rate = FeeRate::from_sat_per_kwu(self.exposure.rates().least.sat_per_kwu);
         if grants.ledger.reserved_sat > 0 {
             self.limit_holdings(&mut plan, &mut ranked, &shares, grants.clone(), least_rate);
         }
@@ -194,7 +199,7 @@ impl Planner<'_> {
             let mut payer = None;
             if let Some(fee) = entry.fee_from_coins(bid) {
                 let least = entry.least_fee(bid, fee, least_rate);
-                let funding = grants.within(claim, entry.grant, fee, least).and_then(|fee| {
+                let funding = grants.within(entry.grant, fee, least).and_then(|fee| {
                     let turns = spenders.in_turn(claim.key.channel.unwrap_or(ChannelName::MIN));
                     // The fee includes one coin's input, which a coin's worth has already paid for.
                     shares
@@ -236,10 +241,14 @@ impl Planner<'_> {
                 // Every replica checks every penalty after a block, and most are already on their way.
                 let can_wait = competes || entry.claim.is_penalty && entry.is_deputy;
                 // A premium that is due now goes before a first bid that has more blocks.
-                let urgency = (!entry.claim.is_penalty).then_some((bid.is_priced_out, deadline));
+                let urgency = (!entry.claim.is_penalty).then_some((
+                    bid.is_priced_out,
+                    deadline > self.height + PROMPT,
+                    entry.rank(self.height),
+                ));
                 let priority = match urgency {
                     None => Priority::Penalty,
-                    Some((false, deadline)) if deadline <= self.height + PROMPT => Priority::Pressing,
+                    Some((false, false, _)) => Priority::Pressing,
                     Some(_) => Priority::Routine,
                 };
                 // In their last block all replicas are due for every claim. Each begins with its own, or all would do the same.
@@ -337,7 +346,9 @@ impl Planner<'_> {
         let bidders = ranked.iter().map(|entry| Bidder {
             claim: &entry.claim,
             deadline: entry.deadline(self.height),
+            last_in_time: entry.last_in_time(self.height),
             paid: entry.paid,
+            likely_paid: entry.likely_paid(),
             is_coming_back: entry.is_coming_back,
             rival_fee: entry.rival_fee.filter(|_| entry.paid.is_none()),
             waited: entry.waited(self.height),

@@ -12,8 +12,8 @@ use crate::engine::Engine;
 use crate::gossip::Gossip;
 use crate::node::Node;
 use crate::resolver::case::{Case, Fate};
+use crate::resolver::identify::Role;
 use crate::task::Work;
-use crate::tracker::identify::Role;
 
 /// In each round. An output that one of our claims spends is also watched through that claim.
 const OUTPUTS_PER_ROUND: usize = 1_000;
@@ -78,6 +78,12 @@ fn unrevealed(case: &Case) -> impl Iterator<Item = (OutPoint, PaymentHash)> {
         }
         _ => None,
     })
+}
+
+impl PreimageWatch {
+    pub fn deadline(&self) -> Option<Time> {
+        (!self.is_out).then(|| self.next_round.max(self.laps.deadline()))
+    }
 }
 
 impl Engine {

@@ -10,8 +10,8 @@ use signer::onchain::{ClaimError, Payment};
 use crate::broadcaster::draft::Draft;
 use crate::broadcaster::mempool_watch::Probe;
 use crate::node::Node;
-use crate::resolver::claim::{Claim, Recipe};
-use crate::tracker::identify::is_only_promised;
+use crate::plan::claim::{Claim, Recipe};
+use crate::resolver::identify::is_only_promised;
 
 /// A claim with its fee settled, cleared by a majority round.
 #[derive(Clone, Debug)]

@@ -4,19 +4,19 @@
 //! is told them signs the same bytes itself, from its own record and after its own majority round. So it never
 //! relays anything on another's word.
 
-use bitcoin::hashes::Hash;
-use bitcoin::{Amount, OutPoint, Txid};
+use bitcoin::{Amount, OutPoint};
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelName;
 use quorum::Time;
 use rustc_hash::FxHashMap;
 use signer::onchain::Payment;
 
-use crate::broadcaster::peers::fingerprint;
 use crate::broadcaster::send::Order;
 use crate::engine::Engine;
-use crate::resolver::claim::{Claim, Slot};
-use crate::resolver::wallet::Wallet;
+use crate::plan::claim::{Claim, Slot};
+use crate::plan::wallet::Wallet;
+use crate::tracker::coin_hint::Spent;
+use crate::tracker::index::fingerprint;
 
 /// In blocks. By then a transaction has been relayed, or never will be.
 const KEPT_FOR: u32 = 2;
@@ -33,21 +33,6 @@ pub(crate) struct Sent {
     bid_at: u32,
     fee_sat: u64,
     coins: Vec<Spent>,
-}
-
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Spent([u8; 32], u32);
-
-impl From<&OutPoint> for Spent {
-    fn from(outpoint: &OutPoint) -> Self {
-        Self(outpoint.txid.to_byte_array(), outpoint.vout)
-    }
-}
-
-impl From<&Spent> for OutPoint {
-    fn from(&Spent(txid, vout): &Spent) -> Self {
-        Self { txid: Txid::from_byte_array(txid), vout }
-    }
 }
 
 /// Names a claim by its outputs. A collision could cost no more than a fee within the claim's budget.

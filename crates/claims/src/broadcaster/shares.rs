@@ -8,7 +8,7 @@ use signer::onchain::FeeCoin;
 use crate::broadcaster::peers::Rotation;
 use crate::plan::grants::Grant;
 use crate::plan::holdings::Provision;
-use crate::resolver::wallet::{Wallet, worth};
+use crate::plan::wallet::{Wallet, worth};
 
 /// Every replica's coins, as every replica counts them.
 #[derive(Default)]

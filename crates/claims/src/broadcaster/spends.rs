@@ -11,8 +11,8 @@ use crate::broadcaster::draft::Draft;
 use crate::broadcaster::survey::{MempoolSpend, Sighting};
 use crate::engine::Engine;
 use crate::gossip::Gossip;
+use crate::plan::claim::Claim;
 use crate::plan::market::{Market, fee_at};
-use crate::resolver::claim::Claim;
 
 /// Where blocks do not say what they took, a low estimate is a likelier cause of a miss than a pin. By the third, a
 /// blind climb has passed any usual rate.

@@ -1,7 +1,7 @@
 //! Choosing the one split of fee coins that is pending at a time.
 
 use crate::engine::Engine;
-use crate::resolver::claim::Claim;
+use crate::plan::claim::Claim;
 
 impl Engine {
     /// After a block. A split that claims wait for keeps its climb, until the plan shows whether they still do.

@@ -3,10 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bitcoin::hashes::{Hash, hash160};
-use bitcoin::opcodes::all::{OP_DUP, OP_IF};
 use bitcoin::secp256k1::constants::PUBLIC_KEY_SIZE;
-use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxIn, Txid, Weight, Witness};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxIn, Txid, Weight};
 use bitcoind::{Error, MempoolEntry, Tip};
 use channel::{ChannelState, Preimage, Side, tx};
 use signer::Signer;
@@ -14,26 +12,11 @@ use signer::Signer;
 use crate::broadcaster::mempool_watch::Probe;
 use crate::broadcaster::preimages::shown_by;
 use crate::node::Node;
-use crate::resolver::claim::{Claim, Parent, Recipe};
-use crate::tracker::identify::holder_commitment;
+use crate::plan::bidding::Standing;
+use crate::plan::claim::{Claim, Parent, Recipe};
+use crate::resolver::identify::holder_commitment;
 use crate::tracker::siblings::Siblings;
-
-/// What a new transaction is up against.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Standing {
-    /// If the mempool holds all of the claim: what it pays, not counting a parent.
-    pub paid: Option<Amount>,
-    /// The fees of everything that a new transaction would replace.
-    pub conflicts: Amount,
-    /// The highest rate among those.
-    pub top_rate: Option<FeeRate>,
-    /// One of those is the peer's, and no child of ours could help it instead.
-    pub has_rival: bool,
-    /// Miners may lack what we paid for. A node tells no peer of the same bytes twice, so it takes a replacement.
-    pub needs_announcing: bool,
-    /// If one transaction of ours pays for all of it and for nothing else: how many fee coins that has.
-    pub coins: Option<usize>,
-}
+use crate::witness::needs_our_key_alone;
 
 /// A mempool transaction, and which of a claim's outputs it spends.
 #[derive(Clone, Debug)]
@@ -142,6 +125,7 @@ impl Standing {
         paid: Some(Amount::ZERO),
         conflicts: Amount::ZERO,
         top_rate: None,
+        other_rate: None,
         has_rival: false,
         needs_announcing: false,
         coins: None,
@@ -157,6 +141,15 @@ impl Standing {
 impl Sighting {
     pub fn is_contested(&self) -> bool {
         self.spends.iter().any(|spend| !spend.is_ours)
+    }
+
+    /// What shows our transaction for the claim, with its fee and any parent's.
+    pub fn carrier(&self, claim: &Claim) -> Option<(Probe, Amount)> {
+        let on_anchor = self.theirs.map_or(self.standing.paid, |theirs| theirs.standing.paid);
+        let child = on_anchor.filter(|_| claim.is_commitment()).unwrap_or_default();
+        let mut spends = self.spends.iter().zip(&self.probes);
+        let (spend, probe) = spends.find(|(spend, _)| spend.is_ours || child > Amount::ZERO)?;
+        Some((*probe, spend.fee + child))
     }
 
     fn add_inputs(&mut self, ours: &Transaction) {
@@ -277,30 +270,6 @@ fn is_ours(claim: &Claim, spender: &Transaction, spent: OutPoint, scripts: [&Scr
                 input.previous_output == spent && needs_our_key_alone(&input.witness, claim.is_penalty)
             })
     }
-}
-
-/// Whether a witness takes a path of BOLT 3 that only we can sign for. Such a transaction is ours whatever it pays:
-/// replicas differ on the sweep address while it is being changed.
-pub(crate) fn needs_our_key_alone(witness: &Witness, is_penalty: bool) -> bool {
-    let opcode = witness.witness_script().and_then(Script::first_opcode);
-    match witness.len() {
-        // Our balance on their commitment.
-        2 => true,
-        // An HTLC on their commitment, which they can spend only with five items.
-        3 if opcode == Some(OP_DUP) => true,
-        // A delayed output: theirs by revocation, or ours after its delay.
-        3 if opcode == Some(OP_IF) => witness[1] == *if is_penalty { &[1][..] } else { &[] },
-        _ => false,
-    }
-}
-
-/// Whether a witness spends an output of anyone's revoked commitment.
-pub(crate) fn is_by_revocation(witness: &Witness) -> bool {
-    // An HTLC's is told from its other paths by the key that it shows.
-    let shows_key = || witness[2].get(3..23) == Some(hash160::Hash::hash(&witness[1]).as_byte_array());
-    witness.len() == 3
-        && (witness[2].first() != Some(&OP_DUP.to_u8()) || shows_key())
-        && needs_our_key_alone(witness, true)
 }
 
 fn is_our_commitment(signer: &Signer, state: &ChannelState, transaction: &Transaction) -> bool {

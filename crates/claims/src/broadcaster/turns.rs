@@ -46,7 +46,9 @@ impl<'a> Turns<'a> {
             *entry.progress.owed.get_or_insert(Owed { since: self.now, height: self.height, bid });
         let blocks_waited = self.height.saturating_sub(since_height);
         let is_last_chance = blocks_waited > 0 && entry.deadline(self.height) <= self.height + 1;
-        let is_our_turn = if place == 0 {
+        // After a reorg there may be no time to find out that the sender is gone.
+        let cannot_wait = entry.met_reorg && entry.best_rate() <= Some(bid.to_beat);
+        let is_our_turn = if place == 0 || cannot_wait {
             true
         } else if entry.claim.is_penalty {
             // A sender that is still at it gets one helper after a block, and all of them for the last. For what it has
@@ -55,8 +57,8 @@ impl<'a> Turns<'a> {
                 (entry.was_on_its_way || entry.rate_offered.is_some()) && !entry.progress.is_disturbed;
             self.now >= since.max(self.peers.last_punishing(first)) + PENALTY_PATIENCE * place
                 || !is_just_sent && (blocks_waited >= place || is_last_chance)
-        } else if entry.progress.is_disturbed {
-            // The sender's node may not have seen the rival.
+        } else if entry.progress.is_disturbed || self.is_left_behind(entry, bid) {
+            // The sender's node may not have seen the rival, nor the sender what our other claims pay.
             self.now >= since + PENALTY_PATIENCE * place
         } else {
             // A slow sender is busy for a long time, and must not be left the last block too.
@@ -65,5 +67,12 @@ impl<'a> Turns<'a> {
                 || is_last_chance
         };
         is_our_turn && entry.progress.is_ready(self.now)
+    }
+
+    /// Whether it is out for its last block, at a rate that our own backlog outbids.
+    fn is_left_behind(&self, entry: &Entry, bid: Bid) -> bool {
+        entry.last_in_time(self.height) <= self.height + 1
+            && bid.to_beat > bid.going_rate
+            && entry.best_rate().is_some_and(|rate| rate <= bid.to_beat)
     }
 }

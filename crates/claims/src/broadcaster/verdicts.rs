@@ -9,8 +9,8 @@ use crate::broadcaster::shared::Sent;
 use crate::broadcaster::state::{State, Watch};
 use crate::engine::Engine;
 use crate::gossip::Gossip;
+use crate::plan::wallet::CoinUse;
 use crate::priority::Priority;
-use crate::resolver::wallet::CoinUse;
 
 impl Engine {
     pub(crate) fn sent(
@@ -69,6 +69,7 @@ impl Engine {
         let Some(entry) = self.pending.current(&claim) else { return };
         self.attempts.has_sent |= draft.copy.is_none();
         (entry.paid, entry.spends_nothing) = (Some(payment.fee), false);
+        entry.note_in_mempool(probe.map(|probe| (probe, payment.fee + draft.priced.parent.fee)));
         if entry.trouble == Some(Trouble::NoCoins) && entry.funded {
             entry.retry_later(self.now);
         } else if let Some(probe) = probe {

@@ -1,5 +1,8 @@
 //! What joins the tracker, the resolver and the broadcaster.
 
+mod both_ends;
+mod deadline;
+mod owed;
 mod status;
 
 use std::collections::BTreeMap;
@@ -14,14 +17,15 @@ use signer::Signer;
 
 use self::status::Reporter;
 use crate::broadcaster::attempts::{Attempts, Cleared};
+use crate::broadcaster::listing::Listings;
 use crate::broadcaster::peers::{Heartbeat, Peers};
 use crate::broadcaster::pending::Pending;
 use crate::chronicle::{Chronicle, Milestone};
 use crate::plan::market::{Gauge, Market};
+use crate::plan::wallet::Wallet;
 use crate::resolver::case::Vetting;
 use crate::resolver::forecast::Forecast;
 use crate::resolver::outlay::Outlays;
-use crate::resolver::wallet::Wallet;
 use crate::task::{Finding, Work};
 use crate::tracker::Tracker;
 use crate::tracker::channels::Channels;
@@ -29,8 +33,6 @@ use crate::tracker::coin_hint::CoinHints;
 use crate::tracker::strays::Strays;
 use crate::{Command, Report, Task};
 
-/// With the records that they replace, these fit a core's cache.
-const RECORDS_READ_AHEAD: usize = 32;
 /// Saving one costs nearly as much as saving all of a channel's, but updates wait for the whole of a command.
 const PREIMAGES_PER_COMMAND: usize = 128;
 /// A replica answers every look, however long it takes. But one that this process slept through is void after this.
@@ -53,6 +55,7 @@ pub struct Engine {
     pub(crate) attempts: Attempts,
     pub(crate) peers: Peers,
     pub(crate) chronicle: Chronicle,
+    pub(crate) listings: Listings,
     /// The cluster is proven to have lost updates, so any commitment of ours may be revoked.
     pub(crate) is_cluster_behind: bool,
     /// Whether fee coins are made ready for closes from our side.
@@ -91,7 +94,9 @@ pub(crate) enum Purpose {
     },
     /// Only to learn whether three trusted replicas answer.
     Probe,
-    Send(Box<Cleared>),
+    /// The round with this token, which began with a survey of penalties that is still out.
+    BesideSurvey(u64),
+    Send(Vec<Cleared>),
 }
 
 impl Engine {
@@ -113,6 +118,7 @@ impl Engine {
             attempts: Attempts::default(),
             peers: Peers::new(replica, now),
             chronicle: Chronicle::default(),
+            listings: Listings::default(),
             is_cluster_behind: false,
             keeps_reserve: true,
             sweeps_own_channels: false,
@@ -138,9 +144,9 @@ impl Engine {
 
     /// The same for many records, which costs less than taking each alone.
     pub fn changed_all(&mut self, records: &[Arc<Channel>]) {
-        for some in records.chunks(RECORDS_READ_AHEAD) {
+        for some in records.chunks(quorum::RECORDS_READ_AHEAD) {
             let held = some.iter().filter_map(|record| self.channels.index.get(record.id));
-            quorum::read_ahead(some.iter().chain(held).map(Arc::as_ref));
+            quorum::read_ahead(some.iter().chain(held));
             some.iter().for_each(|record| self.changed(record.clone()));
         }
     }
@@ -166,6 +172,7 @@ impl Engine {
                 Vec::from_iter(frozen.map(|record| record.id)).into_iter().for_each(|id| self.refresh(id));
             }
             Notice::AddedNode(node) => self.strays.watch_for(node),
+            Notice::ClaimsAsked(asker, from) => self.listings.ask(asker, from),
             Notice::ProofWaitOver => self.end_proof_wait(),
             Notice::LateHtlcs { id, htlcs } => self.set_late_htlcs(id, htlcs),
             Notice::Saving(is_saving) => self.set_saving(is_saving),
@@ -178,6 +185,7 @@ impl Engine {
         match report.0 {
             Finding::Followed(step) => self.followed(*step),
             Finding::ClosesRead((closes, blocks)) => self.closes_read(closes, blocks),
+            Finding::FoundEmptyBlocks { era, heights } => self.found_empty_blocks(era, heights),
             Finding::PastRatesRead(blocks) => self.past_rates_read(blocks),
             Finding::FeesRead(asked, fees) => self.fees_read(asked, fees),
             Finding::WalletScanned { era, coins } => self.wallet_scanned(era, coins),
@@ -187,19 +195,19 @@ impl Engine {
             Finding::Checked(checkup) => self.checked(checkup),
             Finding::LookedUp { era, tip, batch, answers } => self.looked_up(era, tip, batch, answers),
             Finding::Identified(priority, closures) => self.identified(priority, closures),
-            Finding::Surveyed(priority, claims, standings) => self.surveyed(priority, claims, standings),
+            Finding::Surveyed(batch, standings) => self.surveyed(batch, standings),
             Finding::Probed(changes) => self.mempool_probed(changes),
             Finding::SpendersRead(readings) => self.spenders_read(readings),
             Finding::Sent(priority, orders, verdicts) => self.sent(priority, orders, verdicts),
         }
     }
 
-    /// To be called after each batch of events, and at least every 20 ms.
+    /// To be called after each batch of events, and at [`Engine::poll_timeout`].
     pub fn tick(&mut self, now: Time) {
         self.now = now;
         let has_news = self.gauge.read_node(self.tracker.market(now));
         let (chain, chain_changed) = self.tracker.take_view(now);
-        if self.peers.take_beat(now, has_news || chain_changed) {
+        if self.peers.take_beat(now, has_news || chain_changed, self.is_idle()) {
             let sending = self.attempts.take_sending();
             self.command(Command::Beat(Heartbeat {
                 height: self.tracker.height(),
@@ -222,12 +230,13 @@ impl Engine {
             self.start_reviews();
             self.advance_forecast(&market);
             self.follow_market(market);
-            if self.gauge.is_settled(now, &market) {
+            if self.gauge.is_settled(now, &market) || self.pending.owes_bid_after_reorg() {
                 self.advance_attempts(&market);
             }
         }
         self.report_cover();
         self.report();
+        self.list_claims();
     }
 
     pub fn take_effects(&mut self) -> Effects {
@@ -274,6 +283,18 @@ impl Engine {
         self.command(Command::Look { id, trusted_only, has_able_peer, token });
     }
 
+    /// Returns the round's token.
+    pub(crate) fn look_beside_survey(&mut self) -> u64 {
+        let token = self.next_token;
+        self.look(ChannelName::default(), false, Purpose::BesideSurvey(token));
+        token
+    }
+
+    /// `None` once that look has ended.
+    pub(crate) fn purpose_of(&mut self, token: u64) -> Option<&mut Purpose> {
+        self.looks.get_mut(&token).map(|look| &mut look.purpose)
+    }
+
     fn looked(&mut self, look: Look, view: Option<Arc<Channel>>) {
         if let Some(view) = &view {
             self.take_view(&look, view);
@@ -281,7 +302,8 @@ impl Engine {
         match look.purpose {
             Purpose::Review { trusted_only } => self.reviewed(look.id, view.as_deref(), trusted_only),
             Purpose::Probe => self.probed(view.is_some()),
-            Purpose::Send(cleared) => self.cleared(*cleared, view.is_some()),
+            Purpose::BesideSurvey(token) => self.attempts.majorities.extend(view.map(|_| (token, self.now))),
+            Purpose::Send(all) => all.into_iter().for_each(|cleared| self.cleared(cleared, view.is_some())),
         }
     }
 }

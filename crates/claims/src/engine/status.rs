@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use bitcoin::Amount;
-use quorum::{ChainStatus, Event, Time};
+use quorum::{ChainStatus, Event, Time, next_multiple};
 use rustc_hash::FxHashSet;
 
 use super::Engine;
 use crate::Command;
 use crate::alarm::{self, Alarm};
+use crate::timers::REPORT_STATUS_EVERY;
 
-const REPORT_EVERY: Duration = Duration::from_millis(250);
 /// A report goes through every claim several times, so a mass close gets fewer.
 const PAUSE_PER_CLAIM: Duration = Duration::from_micros(200);
 const NEAR_DEADLINE: u32 = 2;
@@ -28,9 +28,12 @@ impl Engine {
         // The replica turns "within so many blocks" into a height, so it learns of a block at once.
         let height = self.tracker.shown_height(self.now);
         let is_height_doubted = self.tracker.believed_height(self.now).is_none();
-        let pause = REPORT_EVERY.max(PAUSE_PER_CLAIM * self.reporter.last.claims_pending.min(10_000) as u32);
+        let pause = PAUSE_PER_CLAIM * self.reporter.last.claims_pending.min(10_000) as u32;
         if (height, is_height_doubted) == (self.reporter.last.height, self.reporter.last.is_height_doubted)
-            && self.reporter.at.is_some_and(|at| self.now < at + pause)
+            && self
+                .reporter
+                .at
+                .is_some_and(|at| self.now < next_multiple(at, REPORT_STATUS_EVERY).max(at + pause))
         {
             return;
         }
@@ -59,15 +62,16 @@ impl Engine {
         let owed = self.pending.count_owed();
         let near = self.tracker.height() + NEAR_DEADLINE;
         let at_risk = self.htlcs_at_risk();
+        let fee_coin_sizes = self.wallet.sizes();
         let status = ChainStatus {
             height,
             is_height_doubted,
             reachable: self.tracker.is_ready(self.now),
             feerate_sat_vb: rate.map_or(self.reporter.last.feerate_sat_vb, |rate| rate.to_sat_per_vb_floor()),
             awaits_wallet: !self.wallet.is_usable(),
-            fee_coins: self.wallet.unspent().count() as u64,
-            fee_reserve_sat: self.wallet.unspent().map(|coin| coin.value).sum::<Amount>().to_sat(),
-            fee_coin_sizes: self.wallet.sizes(),
+            fee_coins: fee_coin_sizes.iter().map(|(coins, _)| coins).sum(),
+            fee_reserve_sat: self.wallet.total().to_sat(),
+            fee_coin_sizes,
             fee_reserve_needed_sat: self
                 .agreed_reserve_needed()
                 .map_or(self.reporter.last.fee_reserve_needed_sat, Amount::to_sat),
@@ -75,6 +79,12 @@ impl Engine {
             htlc_cover_sat: self.htlc_cover_sat(),
             mass_close: self.forecast.mass_close,
             confirmed_closes: self.channels.cases.len() as u64,
+            cheats: self
+                .channels
+                .cases
+                .values()
+                .filter(|case| case.announced == Some(quorum::Spender::Revoked))
+                .count() as u64,
             dormant_channels: self.dormant_channels(),
             fee_script: self.fee_script.to_bytes(),
             claims_pending: (owed + waiting) as u64,

@@ -3,12 +3,11 @@
 
 use bitcoin::{Amount, FeeRate, Weight};
 
-use crate::broadcaster::survey::Standing;
+use crate::plan::budget::{just_above, less};
+use crate::plan::claim::Claim;
+use crate::plan::deadlines::LEISURELY;
 use crate::plan::market::{Market, REACH, fee_at, scaled};
 use crate::plan::price::{BASE_PREMIUM, PENALTY_PREMIUM, Price, Urgency, believed, promised_reach};
-use crate::resolver::budget::{just_above, less};
-use crate::resolver::claim::Claim;
-use crate::tracker::deadlines::LEISURELY;
 
 /// Far past any budget, and far from overflow.
 const MAX_REFUSALS: u32 = 40;
@@ -53,6 +52,32 @@ pub(crate) struct Bid {
     pub relaxed: bool,
 }
 
+/// What a new transaction is up against.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Standing {
+    /// If the mempool holds all of the claim: what it pays, not counting a parent.
+    pub paid: Option<Amount>,
+    /// The fees of everything that a new transaction would replace.
+    pub conflicts: Amount,
+    /// The highest rate among those.
+    pub top_rate: Option<FeeRate>,
+    /// The same among those of ours that may be smaller than the new one, so that passing their fee is not enough.
+    pub other_rate: Option<FeeRate>,
+    /// One of those is the peer's, and no child of ours could help it instead.
+    pub has_rival: bool,
+    /// Miners may lack what we paid for. A node tells no peer of the same bytes twice, so it takes a replacement.
+    pub needs_announcing: bool,
+    /// If one transaction of ours pays for all of it and for nothing else: how many fee coins that has.
+    pub coins: Option<usize>,
+}
+
+impl Standing {
+    /// Counts a transaction of ours that loses its coin to the new one.
+    pub fn add_other(&mut self, rate: Option<FeeRate>) {
+        (self.top_rate, self.other_rate) = (self.top_rate.max(rate), self.other_rate.max(rate));
+    }
+}
+
 /// What to do about a claim, given what is in the mempool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Offer {
@@ -71,8 +96,9 @@ fn limit_against(
     market: &Market,
     height: u32,
 ) -> Option<Amount> {
-    // A backlog takes a penalty past 90% of its outputs only within the usual premium, less room for rounding.
-    let most = if claim.is_penalty { scaled(going_rate, 900 + PENALTY_PREMIUM) } else { backlog };
+    // A backlog takes a penalty past 90% of its outputs only within the usual premium. That leaves room for
+    // beating the tie, and for signatures that come out 3% shorter than was priced.
+    let most = if claim.is_penalty { scaled(going_rate, 850 + PENALTY_PREMIUM) } else { backlog };
     let limit = claim.limit(height, backlog, backlog.min(most));
     let is_affordable = limit + claim.parent.fee > fee_at(backlog, claim.usual_weight());
     (is_affordable && believed(backlog, claim, market, height, backlog) == backlog).then_some(limit)
@@ -155,7 +181,7 @@ impl Bid {
             rival_limit: rival_limit(claim, &urgency, opening_rate, going_rate),
             to_beat,
             is_priced_out: is_priced_out && (claim.has_anchor || !claim.is_commitment()),
-            is_last_chance: blocks_left == 1,
+            is_last_chance: urgency.is_last_chance,
             relaxed: slack.is_none() && blocks_left > 0 && waited == 0 && !claim.is_penalty,
         }
     }
@@ -195,7 +221,7 @@ impl Bid {
         let parent_beats = |rate| claim.parent.fee > fee_at(rate, claim.parent.weight);
         let child_helps = self.capped_rate(claim) > claim.parent.fee / claim.parent.weight;
         self.place_in_cluster(claim).is_some()
-            || child_helps && !parent_beats(if self.relaxed { self.going_rate } else { self.rate })
+            || child_helps && !parent_beats(if self.relaxed { self.to_beat } else { self.rate })
     }
 
     /// The fee of a child that is sent only so that it can be replaced later. Without one, the counterparty could
@@ -287,6 +313,9 @@ impl Bid {
             // A large transaction can pay more than a small one in all, and still be worse for a miner.
             if let Some(rate) = standing.top_rate.filter(|_| standing.paid.is_none()) {
                 replacing = replacing.max(fee_at(rate, weight));
+            }
+            if let Some(rate) = standing.other_rate {
+                replacing = replacing.max(less(fee_at(rate, weight), claim.parent.fee));
             }
             least = least.max(after_refusals(replacing, refusals, standing.paid.is_some()));
         }

@@ -7,25 +7,59 @@ use std::collections::BTreeMap;
 use bitcoin::{Amount, FeeRate, Weight};
 
 use crate::plan::bidding::{Allowance, Bid, Competition};
+use crate::plan::budget::{WHOLE, less};
+use crate::plan::claim::Claim;
+use crate::plan::deadlines::PENALTY;
 use crate::plan::market::{Market, fee_at};
-use crate::plan::price::{Cause, Miss, Urgency, insured_rate, promised_reach};
-use crate::resolver::budget::{WHOLE, less};
-use crate::resolver::claim::Claim;
-use crate::tracker::deadlines::PENALTY;
+use crate::plan::price::{Cause, Miss, Urgency, insured_rate, ordinary_rate, promised_reach};
 
 /// A tenth of a block. With more penalties waiting, as when a mass cheat follows an outage, our own bids would make the market.
 const MOST_INSURED: Weight = Weight::from_wu(400_000);
 /// A quarter of a block. Fewer dear claims than this set no rate, even for those that have no room to spare.
 const CROWD: Weight = Weight::from_wu(1_000_000);
+/// The room that is allowed for other people's dear transactions, and for bids of ours that have yet to be heard of.
+const UNSEEN: Weight = Weight::from_wu(1_000_000);
 /// One miner may leave anything out. What so many blocks have passed over is held up by something, and takes no room.
 const STUCK_AFTER: u32 = 3;
+
+/// The order in which our claims get block space. Each kind is in order of its last block in time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rank {
+    Penalty,
+    /// An HTLC has no safe block to spare. The others lose only time, however overdue they are.
+    AtRisk(u32),
+    Due(u32),
+}
+
+impl Rank {
+    pub fn of(claim: &Claim, last_in_time: u32, height: u32) -> Self {
+        if claim.is_penalty {
+            Self::Penalty
+        } else if claim.stake.contested.iter().any(|htlc| htlc.due <= height + 1) {
+            Self::AtRisk(last_in_time)
+        } else {
+            Self::Due(last_in_time)
+        }
+    }
+
+    fn blocks(self, height: u32) -> u32 {
+        match self {
+            Self::Penalty | Self::AtRisk(_) => 1,
+            Self::Due(last) => last.saturating_sub(height).max(1),
+        }
+    }
+}
 
 /// A claim, and how it has fared.
 pub(crate) struct Bidder<'a> {
     pub claim: &'a Claim,
     pub deadline: u32,
+    /// The same, with the empty blocks that do not count against it.
+    pub last_in_time: u32,
     /// What it pays in the mempool.
     pub paid: Option<Amount>,
+    /// What it may pay there without our having seen it: another replica has said so, or a reorg has put it back.
+    pub likely_paid: Option<Amount>,
     /// It has dropped out of the mempool, with no rival in its place.
     pub is_coming_back: bool,
     /// What a rival pays there in its place.
@@ -51,8 +85,8 @@ impl Bidder<'_> {
     }
 }
 
-/// One for each of `ranked`, which has penalties first and is otherwise in order of deadline. `headroom` is the
-/// premium that the fee wallet could pay on all of them at once, in thousandths.
+/// One for each of `ranked`, which is in order of [`Rank`]. `headroom` is the premium that the fee wallet could pay on
+/// all of them at once, in thousandths.
 pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u64) -> Vec<Bid> {
     let urgencies = urgencies(ranked, market, height, headroom);
     let bid = |place: usize, allowance, competition| {
@@ -62,11 +96,11 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
     let mut ahead: Weight = ranked.iter().map(room_taken).sum();
     let (mut bids, mut competitions) = (Vec::with_capacity(ranked.len()), Vec::with_capacity(ranked.len()));
     // From the least urgent up, so that each knows what those behind it offer. Equals do not outbid each other.
-    let rank = |bidder: &Bidder| (!bidder.claim.is_penalty).then_some(bidder.deadline);
+    let rank = |bidder: &Bidder| Rank::of(bidder.claim, bidder.last_in_time, height);
     let (mut behind, mut end) = (Behind::default(), ranked.len());
     for equals in ranked.chunk_by(|one, next| rank(one) == rank(next)).rev() {
-        let blocks = rank(&equals[0]).map_or(1, |deadline| deadline.saturating_sub(height).max(1));
-        let room = (Weight::MAX_BLOCK * u64::from(blocks)).checked_sub(ahead);
+        let blocks = rank(&equals[0]).blocks(height);
+        let room = (Weight::MAX_BLOCK * u64::from(blocks)).checked_sub(ahead + UNSEEN);
         let competition = behind.competition(room.map_or(CROWD, |room| room.max(CROWD)));
         for place in (end - equals.len()..end).rev() {
             let alone = bid(place, None, competition);
@@ -104,7 +138,7 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
 /// Spends what is left of one cheat's budget: on its pins, the cheapest first, and then on insuring its last block.
 fn pay_for_haste(mut penalties: Vec<(&Bidder, &mut Bid, &Urgency)>, market: &Market, height: u32) {
     let paid = |Bidder { claim, paid, .. }: &Bidder, bid: &Bid| {
-        Claim::paid_for_haste(paid.unwrap_or_default(), claim.weight, bid.going_rate)
+        Claim::paid_for_haste(paid.unwrap_or_default(), claim.weight, ordinary_rate(market, bid.going_rate))
     };
     let mut left = less(
         penalties[0].0.claim.for_haste,
@@ -122,7 +156,7 @@ fn pay_for_haste(mut penalties: Vec<(&Bidder, &mut Bid, &Urgency)>, market: &Mar
             let most = Claim::paid_for_haste(
                 fee_at(promised_reach(claim), claim.weight),
                 claim.weight,
-                bid.going_rate,
+                ordinary_rate(market, bid.going_rate),
             );
             if let Some(rest) = left.checked_sub(less(most, paid(bidder, bid))) {
                 left = rest;
@@ -148,6 +182,7 @@ impl Behind {
         // A fee is never lowered, so it may be far above today's bid.
         let paid = bidder
             .paid
+            .max(bidder.likely_paid)
             .filter(|_| bidder.waited < STUCK_AFTER || !bidder.was_skipped())
             .map(|paid| (paid + claim.parent.fee) / weight);
         *self.weights.entry(paid.map_or(opening, |paid| paid.max(opening))).or_default() += weight.to_wu();
@@ -192,17 +227,20 @@ fn urgencies(ranked: &[Bidder], market: &Market, height: u32, headroom: u64) -> 
     let urgency = |(bidder, slack): (&Bidder, i64)| {
         let &Bidder { claim, waited, miss, holds_others_up, .. } = bidder;
         let is_last_block = blocks_left(bidder) <= 1;
+        let is_last_chance =
+            blocks_left(bidder) == 1 || claim.is_penalty && bidder.last_in_time == height + 1;
         let cheat = cheats.get(&claim.key.channel).filter(|_| claim.is_penalty && !is_last_block);
         Urgency {
             height,
             blocks_left: blocks_left(bidder),
+            is_last_chance,
             slack: (backlog > Weight::MAX_BLOCK && !claim.is_penalty).then_some(slack),
             waited,
             miss,
             headroom,
             is_insured: claim.is_penalty
                 && is_last_block
-                && (are_few && blocks_left(bidder) == 1 || bidder.was_skipped()),
+                && (are_few && is_last_chance || bidder.was_skipped()),
             most_for_one_block: cheat
                 .map_or(FeeRate::MAX, |weight| claim.for_haste / Weight::from_wu(*weight)),
             holds_others_up,

@@ -62,6 +62,8 @@ pub(crate) struct LastBlocks {
     /// The cheap end of the last few such blocks, the newest last.
     recent: VecDeque<FeeRate>,
     was_light: bool,
+    /// A later block has told nothing, so the market may have fallen since.
+    pub is_old: bool,
     /// The tips in a row whose rates were not known.
     untold: usize,
 }
@@ -70,6 +72,7 @@ impl LastBlocks {
     /// Returns whether the block says what others paid. `None` is one whose rates are not known.
     pub fn read(&mut self, reading: Option<Reading>) -> bool {
         self.untold = if reading.is_some() { 0 } else { self.untold + 1 };
+        self.is_old = false;
         let Some(Reading { rates, ours, parents }) = reading else {
             (self.cheapest, self.beyond_parents) = (None, None);
             return true;
@@ -87,6 +90,7 @@ impl LastBlocks {
             points.first().zip(points.last()).filter(|_| !is_first_light)
         else {
             self.cheapest.get_or_insert(FeeRate::ZERO);
+            self.is_old = true;
             return false;
         };
         self.cheapest = Some(if is_light { FeeRate::ZERO } else { *first });

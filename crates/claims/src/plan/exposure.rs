@@ -6,11 +6,14 @@ use channel::{ChannelName, NodeId};
 use policy::Prices;
 use quorum::Cover;
 
-use crate::plan::obligations::{Close, Obligations, Title};
-use crate::resolver::rush::Crowd;
+use crate::plan::obligations::{Close, Obligations, Title, value_sat};
+use crate::plan::rush::Crowd;
 
 /// A reservation allows for a claim's premium, or for a rise in fees.
 pub(crate) const RESERVED_PERCENT: u64 = 125;
+/// A distant HTLC is reserved for only at rates at which it brings this much of its cost. Many that barely repay their
+/// fees would otherwise keep the wallet from closes that are due now.
+const DISTANT_GAIN_PERCENT: u64 = 200;
 
 /// What the next block may ask.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,6 +21,8 @@ pub(crate) struct Rates {
     pub going: Prices,
     /// What the last block took, if that was less. An estimate lags a fall in fees.
     pub least: Prices,
+    /// That block's.
+    pub height: u32,
 }
 
 impl Rates {
@@ -27,7 +32,12 @@ impl Rates {
 
     /// What admission goes by.
     pub fn stress(self) -> Prices {
-        self.going.max(Prices::at_sat_vb(Cover::LEAST_SAT_VB.into()))
+        self.going.max(Self::covered())
+    }
+
+    /// What every forward has been admitted at, or more.
+    fn covered() -> Prices {
+        Prices::at_sat_vb(Cover::LEAST_SAT_VB.into())
     }
 }
 
@@ -45,6 +55,12 @@ pub(crate) struct Sums {
     pub closes: u64,
     /// What the ledger reserves if the wallet has enough.
     pub reserved_sat: u64,
+    /// What those HTLCs need beyond that at the stress rate.
+    pub cushion_sat: u64,
+    /// What small, distant HTLCs need beyond both, and lend to closes that can repay it in time.
+    for_orders_sat: u64,
+    /// What it would reserve for closing every channel whose HTLCs are not ours yet.
+    upstream_sat: u64,
 }
 
 #[derive(Default)]
@@ -67,11 +83,63 @@ pub(crate) struct NodeExposure {
     upstream: BTreeMap<usize, u64>,
 }
 
+/// What one channel keeps of the wallet.
+#[derive(Clone, Copy)]
+struct SetAside {
+    reserved_sat: u64,
+    at_stress_sat: u64,
+    /// For its close, should a preimage make its HTLCs ours.
+    close_sat: u64,
+}
+
+fn close_sat(channel: &Obligations, prices: Prices) -> u64 {
+    match channel.close {
+        Close::Unconfirmed { outputs, .. } => prices.close_sat(outputs),
+        Close::Confirmed => 0,
+    }
+}
+
+impl SetAside {
+    fn in_full(channel: &Obligations, rates: Rates) -> Self {
+        let cost_sat = |prices| channel.cost_sat(prices, channel.worthwhile(rates.least));
+        Self {
+            reserved_sat: cost_sat(rates.reserved()),
+            at_stress_sat: cost_sat(rates.stress()),
+            close_sat: close_sat(channel, rates.reserved()),
+        }
+    }
+
+    fn while_distant(channel: &Obligations, rates: Rates) -> Self {
+        let at = |rate: Prices, percent| {
+            let (prices, to_repay) = (rate.times_percent(percent), rate.times_percent(DISTANT_GAIN_PERCENT));
+            let repays_close = value_sat(channel.htlcs.iter()) > close_sat(channel, to_repay);
+            (
+                channel.cost_sat(prices, channel.worthwhile(to_repay)),
+                if repays_close { close_sat(channel, prices) } else { 0 },
+            )
+        };
+        let [least, going] = [rates.least, rates.going].map(|rate| at(rate, RESERVED_PERCENT));
+        Self {
+            reserved_sat: least.0.max(going.0),
+            at_stress_sat: at(Rates::covered(), 100).0,
+            close_sat: least.1.max(going.1),
+        }
+    }
+
+    fn with_cushion_sat(self) -> u64 {
+        self.reserved_sat.max(self.at_stress_sat)
+    }
+}
+
 impl Sums {
     fn of(channel: &Obligations, rates: Rates) -> Self {
         let htlcs = || channel.htlcs.iter();
         let ours = || htlcs().filter(|htlc| htlc.is_ours());
         let worth_claiming = htlcs().filter(|htlc| rates.going.is_worth_claiming(htlc.sat));
+        let closes = u64::from(ours().next().is_some() && matches!(channel.close, Close::Unconfirmed { .. }));
+        let full = SetAside::in_full(channel, rates);
+        let kept =
+            if channel.is_distant(rates.height) { SetAside::while_distant(channel, rates) } else { full };
         Self {
             htlcs: channel.htlcs.len() as u64,
             offered: htlcs().filter(|htlc| htlc.title == Title::Offered).count() as u64,
@@ -79,8 +147,11 @@ impl Sums {
             need_sat: channel.cost_sat(rates.going, worth_claiming).max(channel.close_sat(rates.going)),
             worst_sat: channel.cost_sat(rates.stress(), htlcs()),
             stress_sat: channel.cost_sat(rates.stress(), ours()),
-            closes: u64::from(ours().next().is_some() && matches!(channel.close, Close::Unconfirmed { .. })),
-            reserved_sat: channel.cost_sat(rates.reserved(), channel.worthwhile(rates.least)),
+            closes,
+            reserved_sat: kept.reserved_sat,
+            cushion_sat: kept.with_cushion_sat() - kept.reserved_sat,
+            for_orders_sat: full.with_cushion_sat().saturating_sub(kept.with_cushion_sat()),
+            upstream_sat: if closes == 0 { kept.close_sat } else { 0 },
         }
     }
 
@@ -93,6 +164,9 @@ impl Sums {
             stress_sat: change(self.stress_sat, other.stress_sat),
             closes: change(self.closes, other.closes),
             reserved_sat: change(self.reserved_sat, other.reserved_sat),
+            cushion_sat: change(self.cushion_sat, other.cushion_sat),
+            for_orders_sat: change(self.for_orders_sat, other.for_orders_sat),
+            upstream_sat: change(self.upstream_sat, other.upstream_sat),
         };
     }
 }
@@ -104,6 +178,12 @@ impl Exposure {
 
     pub fn sums(&self) -> Sums {
         self.sums
+    }
+
+    /// The reservation of every HTLC, however small, at another rate.
+    pub fn worst_reserved_sat(&self, prices: Prices) -> u64 {
+        let wu = self.sums.worst_sat * 1000 / self.rates.stress().sat_per_kwu;
+        prices.times_percent(RESERVED_PERCENT).fee_sat(wu)
     }
 
     pub fn nodes(&self) -> &BTreeMap<NodeId, NodeExposure> {
@@ -129,18 +209,18 @@ impl Exposure {
 
     /// Returns whether anything has changed.
     pub fn set(&mut self, id: ChannelName, new: Option<Obligations>, is_closing: bool) -> bool {
-        let new = new.filter(|new| !new.htlcs.is_empty());
-        let has_moved =
-            if is_closing && new.is_some() { self.closing.insert(id) } else { self.closing.remove(&id) };
+        let new = new.filter(|new| !new.htlcs.is_empty()).map(|new| Obligations { is_closing, ..new });
         if self.channels.get(&id) == new.as_ref() {
-            return has_moved;
+            return false;
         }
         if let Some(old) = self.channels.remove(&id) {
+            self.closing.remove(&id);
             self.count(id.node, &old, |sum, part| sum - part);
         }
         if let Some(new) = new {
             self.count(id.node, &new, |sum, part| sum + part);
             self.channels.insert(id, new);
+            self.closing.extend(is_closing.then_some(id));
         }
         true
     }
@@ -176,8 +256,17 @@ impl Exposure {
         true
     }
 
-    pub fn upstream_sat(&self, prices: Prices) -> u64 {
-        self.nodes.values().map(|node| node.upstream_sat(prices)).sum()
+    /// A preimage can turn an offered HTLC into one that we are owed upstream, which takes that channel's close.
+    pub fn reserved_upstream_sat(&self) -> u64 {
+        self.sums.upstream_sat.min(self.full_upstream_sat())
+    }
+
+    fn full_upstream_sat(&self) -> u64 {
+        self.nodes.values().map(|node| node.upstream_sat(self.rates.reserved())).sum()
+    }
+
+    pub fn for_orders_sat(&self) -> u64 {
+        self.sums.for_orders_sat + self.full_upstream_sat().saturating_sub(self.sums.upstream_sat)
     }
 }
 

@@ -9,11 +9,11 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Amount, FeeRate, OutPoint, SignedAmount, Txid};
 use signer::onchain::FeeCoin;
 
+use crate::plan::budget::less;
+use crate::plan::claim::Split;
 use crate::plan::exposure::RESERVED_PERCENT;
 use crate::plan::market::{REACH, fee_at};
-use crate::resolver::budget::less;
-use crate::resolver::claim::Split;
-use crate::resolver::wallet::{MAX_PIECES, MIN_CHANGE, MIN_COIN, worth};
+use crate::plan::wallet::{MAX_PIECES, MIN_CHANGE, MIN_COIN, worth};
 
 /// With the most pieces, a split then stays under the largest standard transaction.
 const MAX_SPLIT_COINS: usize = 400;

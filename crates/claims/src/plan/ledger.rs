@@ -10,7 +10,7 @@ use channel::ChannelName;
 use policy::{HtlcBatch, Prices};
 
 use crate::plan::charges::Charges;
-use crate::plan::exposure::{Exposure, RESERVED_PERCENT, Rates};
+use crate::plan::exposure::{Exposure, RESERVED_PERCENT, Rates, Sums};
 use crate::plan::obligations::{Obligation, Obligations, value_sat};
 
 /// The least that beats a rate, and leaves room for a replacement.
@@ -31,8 +31,12 @@ pub(crate) struct Ledger {
     pub surplus_sat: u64,
     /// What the HTLCs would need of that at the stress rate.
     pub cushion_sat: u64,
+    /// What small, distant HTLCs would need of the rest.
+    pub for_orders_sat: u64,
     /// Some HTLC has less than its whole reservation.
     pub is_short: bool,
+    /// The wallet holds less than all of the above.
+    pub lacks_cover: bool,
 }
 
 /// What is set aside for one channel.
@@ -122,7 +126,7 @@ impl<'a> Account<'a> {
 
 /// The rates by which an HTLC gets to its whole reservation, each with its merit. The first may well win it, and the
 /// others only insure it. So a large HTLC gets its margin before a small one gets anything, but not before its equal.
-fn steps_up(Rates { going, least }: Rates, merit: u64) -> [(Prices, u64); 4] {
+fn steps_up(Rates { going, least, .. }: Rates, merit: u64) -> [(Prices, u64); 4] {
     let if_risen = merit / 2 / going.sat_per_kwu.div_ceil(least.sat_per_kwu.max(1)).max(1);
     [
         (least.times_percent(BARE_PERCENT), merit),
@@ -134,21 +138,21 @@ fn steps_up(Rates { going, least }: Rates, merit: u64) -> [(Prices, u64); 4] {
 
 impl Ledger {
     pub fn reserve(exposure: &Exposure, charges: &Charges, held_sat: u64, height: u32) -> Self {
-        let (rates, wanted_sat) = (exposure.rates(), exposure.sums().reserved_sat);
+        let Sums { reserved_sat: wanted_sat, cushion_sat, .. } = exposure.sums();
         let (reservations, left_sat) = match held_sat.checked_sub(wanted_sat) {
             Some(left_sat) => (Self::in_full(exposure), left_sat),
             None => Self::ration(exposure, charges, held_sat, height),
         };
-        let at_stress_sat =
-            wanted_sat.saturating_mul(rates.stress().sat_per_kwu) / rates.reserved().sat_per_kwu.max(1);
-        // A preimage can turn an offered HTLC into one that we are owed upstream, which takes that channel's close.
-        let surplus_sat = left_sat.saturating_sub(exposure.upstream_sat(rates.reserved()));
+        let (upstream_sat, for_orders_sat) = (exposure.reserved_upstream_sat(), exposure.for_orders_sat());
+        let surplus_sat = left_sat.saturating_sub(upstream_sat);
         Self {
             reservations,
             reserved_sat: held_sat - surplus_sat,
             surplus_sat,
-            cushion_sat: at_stress_sat.min(exposure.sums().stress_sat).saturating_sub(wanted_sat),
+            cushion_sat,
+            for_orders_sat,
             is_short: held_sat < wanted_sat,
+            lacks_cover: held_sat < wanted_sat + upstream_sat + cushion_sat + for_orders_sat,
         }
     }
 

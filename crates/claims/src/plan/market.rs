@@ -4,17 +4,16 @@
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate, Weight};
-use bitcoind::{Error, MempoolInfo};
+use bitcoind::MempoolInfo;
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorum::{MAJORITY, Time};
 
-use crate::node::Node;
 use crate::plan::block_rates::{LastBlocks, RECENT_BLOCKS, Reading};
 
 /// About the highest rate that blocks have ever asked. No more is believed while nothing is at risk.
 pub(crate) const HIGHEST_BELIEVED: FeeRate = FeeRate::from_sat_per_vb_u32(2_000);
 /// The targets that the node is asked about. A deadline between two uses the nearer-term one.
-const TARGETS: [u32; 5] = [1, 3, 6, 24, 144];
+pub(crate) const TARGETS: [u32; 5] = [1, 3, 6, 24, 144];
 /// Time for the others to see a rise that this replica saw first.
 const SETTLING: Duration = Duration::from_millis(150);
 /// A floor of over so many times the going rate is that node's own affair.
@@ -51,6 +50,8 @@ pub(crate) struct Market {
     /// The rate that would have got into the last block, or zero if the estimate would. `None` while blocks
     /// tell nothing.
     pub last_block: Option<FeeRate>,
+    /// What the last block with room asked, if only the estimates say that fees have fallen since. Otherwise zero.
+    pub fallen_from: FeeRate,
     /// There is neither an estimate nor the rate of a recent block.
     pub is_unguided: bool,
     /// Blocks tell nothing only because this replica is still reading them.
@@ -81,21 +82,7 @@ pub(crate) struct Market {
 }
 
 impl Market {
-    /// As one node sees it.
-    pub fn read(node: &dyn Node) -> Result<Self, Error> {
-        Ok(Self::of(&node.mempool_info()?, &node.estimates(&TARGETS)?))
-    }
-
-    /// The same without what the node fails to say, which the blocks and the other replicas make up for.
-    pub fn read_what_there_is(node: &dyn Node) -> (Self, Option<Error>) {
-        let (mempool, answers) = (node.mempool_info(), node.estimates(&TARGETS));
-        let least = FeeRate::BROADCAST_MIN;
-        let usual = MempoolInfo { transactions: 0, floor: least, replacement_increment: least };
-        let market = Self::of(mempool.as_ref().unwrap_or(&usual), answers.as_deref().unwrap_or_default());
-        (market, mempool.err().or(answers.err()))
-    }
-
-    fn of(mempool: &MempoolInfo, answers: &[Option<FeeRate>]) -> Self {
+    pub fn of(mempool: &MempoolInfo, answers: &[Option<FeeRate>]) -> Self {
         let mut least = mempool.floor.max(FeeRate::BROADCAST_MIN);
         let mut estimates = [least; TARGETS.len()];
         for (slot, estimate) in estimates.iter_mut().zip(answers).rev() {
@@ -106,6 +93,7 @@ impl Market {
             estimates,
             has_estimate: answers.iter().any(Option::is_some),
             last_block: None,
+            fallen_from: FeeRate::ZERO,
             is_unguided: false,
             awaits_blocks: false,
             block_took: None,
@@ -183,6 +171,8 @@ pub(crate) struct Gauge {
     pub siblings_fill_blocks: bool,
     /// The last block proved the estimate wrong. One that then catches up with it is still as far behind the market.
     was_wrong: bool,
+    /// The highest agreed estimate since that block.
+    highest_estimate: Option<FeeRate>,
     /// This replica's own view, which it tells the others.
     pub quote: Quote,
     planned_for: Option<Market>,
@@ -194,18 +184,21 @@ pub(crate) struct Gauge {
     own_floor: Option<FeeRate>,
 }
 
-/// The lower of two middles: a low rate is mended by the next block, and a high one is spent.
-pub(crate) fn median(rates: impl Iterator<Item = u64>) -> Option<FeeRate> {
+fn sorted(rates: impl Iterator<Item = u64>) -> Vec<u64> {
     let mut rates: Vec<_> = rates.collect();
     rates.sort_unstable();
+    rates
+}
+
+/// The lower of two middles: a low rate is mended by the next block, and a high one is spent.
+pub(crate) fn median(rates: impl Iterator<Item = u64>) -> Option<FeeRate> {
+    let rates = sorted(rates);
     rates.get(rates.len().checked_sub(1)? / 2).copied().map(FeeRate::from_sat_per_kwu)
 }
 
 /// The highest rate that three replicas reach, or zero.
 fn highest_of_a_majority(rates: impl Iterator<Item = u64>) -> FeeRate {
-    let mut rates: Vec<_> = rates.collect();
-    rates.sort_unstable();
-    FeeRate::from_sat_per_kwu(rates.into_iter().nth_back(MAJORITY - 1).unwrap_or(0))
+    FeeRate::from_sat_per_kwu(sorted(rates).into_iter().nth_back(MAJORITY - 1).unwrap_or(0))
 }
 
 /// Nodes round a block's rates down to whole sat/vB.
@@ -231,7 +224,9 @@ impl Gauge {
     pub fn read_block(&mut self, reading: Option<Reading>) -> bool {
         (self.sound, self.own_floor) = (None, None);
         let is_news = self.blocks.read(reading);
-        self.was_wrong &= !is_news;
+        if is_news {
+            (self.was_wrong, self.highest_estimate) = (false, None);
+        }
         is_news
     }
 
@@ -320,8 +315,10 @@ impl Gauge {
         let beyond_parents = median(of_blocks.map(|quote| quote.beyond_parents))
             .filter(|rate| *rate < FeeRate::MAX)
             .map(|rate| if rate > FeeRate::ZERO { rounded_up(rate) } else { rate });
+        let fallen_to = self.fallen_to(all(0));
         let last_block = last_block.map(|rate| {
-            if rate > estimates[0] || self.was_wrong && rate > FeeRate::ZERO {
+            let rate = rate.min(fallen_to.unwrap_or(rate));
+            if rate > estimates[0] || self.was_wrong && fallen_to.is_none() && rate > FeeRate::ZERO {
                 rounded_up(rate)
             } else {
                 FeeRate::ZERO
@@ -336,6 +333,7 @@ impl Gauge {
             estimates,
             has_estimate,
             last_block,
+            fallen_from: fallen_to.and(block_took).unwrap_or(FeeRate::ZERO),
             is_unguided: !has_estimate && last_block.is_none() && !self.blocks.are_a_guide(),
             block_took,
             beyond_parents,
@@ -350,7 +348,17 @@ impl Gauge {
         }
     }
 
+    /// Blocks that are full of our claims hide a fall in fees, so three nodes' estimates stand in for them. Estimates that
+    /// never reached the last rate shown may lag a rise, and those that a recent block matches may lag a dip that is over.
+    fn fallen_to(&self, estimates: impl Iterator<Item = u64>) -> Option<FeeRate> {
+        let rate = FeeRate::from_sat_per_kwu(*sorted(estimates).get(MAJORITY - 1)?);
+        let had_caught_up = self.highest_estimate >= self.last_block();
+        let is_new_low = Some(rate) < self.blocks.cheapest_of(RECENT_BLOCKS);
+        (self.blocks.is_old && had_caught_up && is_new_low).then_some(rate)
+    }
+
     pub fn take_change(&mut self, agreed: Market) -> bool {
+        self.highest_estimate = self.highest_estimate.max(Some(agreed.estimate(1)));
         // The others' estimates may be a moment older than the block, so our own must have been wrong too.
         let own = self.quote.estimates.map(|rates| rates[0]);
         self.was_wrong |= agreed.is_corrected() && own < self.quote.last_block;

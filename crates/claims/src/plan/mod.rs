@@ -3,7 +3,10 @@
 pub(crate) mod bidding;
 pub(crate) mod bids;
 pub(crate) mod block_rates;
+pub(crate) mod budget;
 pub(crate) mod charges;
+pub(crate) mod claim;
+pub(crate) mod deadlines;
 pub(crate) mod exposure;
 pub(crate) mod grants;
 pub(crate) mod holdings;
@@ -11,3 +14,7 @@ pub(crate) mod ledger;
 pub(crate) mod market;
 pub(crate) mod obligations;
 pub(crate) mod price;
+pub(crate) mod promise;
+pub(crate) mod reserve;
+pub(crate) mod rush;
+pub(crate) mod wallet;

@@ -2,21 +2,21 @@
 
 use std::cmp::Reverse;
 
-use bitcoin::OutPoint;
 use channel::{Direction, Htlc, PaymentHash, added};
 use policy::{HtlcBatch, Prices};
 use quorum::Channel;
 use rustc_hash::FxHashSet;
 
-use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE};
-use crate::resolver::case::{Case, Fate};
-use crate::tracker::deadlines::ABANDONED;
-use crate::tracker::identify::{Kind, Role};
+use crate::plan::budget::{OVERHEAD_WEIGHT, WHOLE};
+use crate::plan::deadlines::{ABANDONED, RECEIVED_LEAD};
 
 const _: () = assert!(OVERHEAD_WEIGHT.to_wu() == Prices::OVERHEAD_WU && WHOLE == Prices::WORTHWHILE_PERCENT);
 
 /// An HTLC that nothing can resolve counts for this long after its expiry, by when its payer has had its refund.
 const BLOCKS_TO_LAPSE: u32 = 144;
+/// A balance with no longer a delay is back before a distant HTLC needs its fees.
+pub(crate) const LONGEST_LOAN: u32 = 144;
+const DISTANT_BLOCKS: u32 = LONGEST_LOAN + RECEIVED_LEAD;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Obligation {
@@ -53,6 +53,8 @@ pub(crate) struct Obligations {
     pub close: Close,
     /// Batch by batch, with the largest of each first.
     pub htlcs: Vec<Obligation>,
+    /// It may have claims, and none of its HTLCs can end off chain any more.
+    pub is_closing: bool,
 }
 
 impl Obligation {
@@ -67,7 +69,7 @@ impl Obligation {
 }
 
 impl Title {
-    fn of(direction: Direction, is_earned: bool) -> Self {
+    pub fn of(direction: Direction, is_earned: bool) -> Self {
         match direction {
             Direction::Offered => Self::Offered,
             Direction::Received if is_earned => Self::Earned,
@@ -76,18 +78,18 @@ impl Title {
     }
 }
 
-fn has_lapsed(expiry: u32, height: u32) -> bool {
+pub(crate) fn has_lapsed(expiry: u32, height: u32) -> bool {
     height.saturating_sub(expiry) > BLOCKS_TO_LAPSE
 }
 
-fn known_hashes(record: &Channel) -> FxHashSet<PaymentHash> {
+pub(crate) fn known_hashes(record: &Channel) -> FxHashSet<PaymentHash> {
     record.preimages().map(|preimage| preimage.hash()).collect()
 }
 
 impl Obligations {
     pub fn new(close: Close, mut htlcs: Vec<Obligation>) -> Self {
         htlcs.sort_by_key(|htlc| (htlc.batch(), Reverse(htlc.sat)));
-        Self { close, htlcs }
+        Self { close, htlcs, is_closing: false }
     }
 
     /// Of a channel whose funding is unspent. The `late` HTLCs came after their preimage, and call for no close.
@@ -125,30 +127,9 @@ impl Obligations {
         all
     }
 
-    /// Of a close that has confirmed. Until it has been read, it is taken for ours.
-    pub fn of_case(record: &Channel, case: &Case, height: u32, prices: Prices) -> Self {
-        let Some(closure) = &case.closure else {
-            return Self { close: Close::Confirmed, ..Self::of_unspent(record, &[]) };
-        };
-        let known = known_hashes(record);
-        let is_ours = matches!(closure.kind, Kind::Holder(_));
-        let htlcs = closure.outputs.iter().filter(|_| !case.resolved).filter_map(|output| {
-            let (Role::Htlc(htlc), sat) = (output.role, output.value.to_sat()) else { return None };
-            let title = Title::of(htlc.direction, known.contains(&htlc.payment_hash));
-            let is_live = match title {
-                // On their commitment an HTLC pays for its own claim. An offered one still stands for the incoming one.
-                Title::Earned | Title::Unearned if !is_ours => false,
-                Title::Unearned => height < htlc.cltv_expiry,
-                Title::Offered | Title::Earned => {
-                    prices.is_worth_claiming(sat) || !has_lapsed(htlc.cltv_expiry, height)
-                }
-            };
-            let fate = case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
-            let obligation =
-                Obligation { sat, expiry: htlc.cltv_expiry, title, vout: is_ours.then_some(output.vout) };
-            (is_live && !matches!(fate, Some(Fate::Spent(_)))).then_some(obligation)
-        });
-        Self::new(Close::Confirmed, htlcs.collect())
+    /// Its HTLCs have over a day in which to end off chain, and the wallet has as long to be refilled.
+    pub fn is_distant(&self, height: u32) -> bool {
+        !self.is_closing && self.htlcs.iter().all(|htlc| htlc.expiry.saturating_sub(height) > DISTANT_BLOCKS)
     }
 
     pub fn have_lapsed(&self, height: u32) -> bool {

@@ -20,9 +20,9 @@ use bitcoin::{Amount, FeeRate, OutPoint, Txid, Weight};
 use policy::HtlcBatch;
 use signer::onchain::Swept;
 
+use crate::plan::budget::{OVERHEAD_WEIGHT, WHOLE, less};
 use crate::plan::ledger::RatesByOutput;
 use crate::plan::market::fee_at;
-use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE, less};
 
 /// A quarter of the largest standard transaction, so that little has to be signed again when the counterparty takes
 /// one of the inputs.
@@ -176,10 +176,6 @@ enum Bond {
 
 type Group = (Path, Worth, Bond);
 
-pub(crate) fn size_class(value: Amount) -> u32 {
-    HtlcBatch::size_class(value.to_sat())
-}
-
 struct Grouping<'a> {
     spends: &'a Spends,
     rate: FeeRate,
@@ -262,8 +258,11 @@ impl Grouping<'_> {
 
     fn likeness(&self, output: &Claimable, worth: Worth) -> Bond {
         // A penalty pays little more than the going rate, so the sizes matter only among those that wait.
-        let size_class =
-            if self.is_penalty && worth != Worth::TooLittle { 0 } else { size_class(output.swept.value) };
+        let size_class = if self.is_penalty && worth != Worth::TooLittle {
+            0
+        } else {
+            HtlcBatch::size_class(output.swept.value.to_sat())
+        };
         let span = if matches!(output.path, Path::HtlcTransaction { .. }) {
             HTLC_TRANSACTION_SPAN
         } else {

@@ -3,20 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bitcoin::{Amount, FeeRate, OutPoint, Script, Txid};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, Txid};
 use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage, Side, tx};
-use quorum::{Channel, Spender, Story, Time};
+use quorum::{Channel, Spender, Story, Time, TransactionKind};
 use signer::onchain::{Basis, HtlcClaim, Lock, Swept};
 
+use crate::plan::budget::{Contested, DELAYED_INPUT_WEIGHT, FeesPaid, Stake};
+use crate::plan::claim::{Claim, Key, Keys, Recipe};
+use crate::plan::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT, timeout_due};
 use crate::plan::ledger::RatesByOutput;
 use crate::plan::market::Market;
+use crate::plan::promise::Promise;
 use crate::resolver::batches::{Claimable, Path, Spends, batches};
-use crate::resolver::budget::{Contested, DELAYED_INPUT_WEIGHT, FeesPaid, Stake};
-use crate::resolver::claim::{Claim, Key, Keys, Recipe};
-use crate::tracker::channels::shown::Shown;
-use crate::tracker::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT, timeout_due};
-use crate::tracker::follow::Spend;
-use crate::tracker::identify::{Closure, Kind, Output, Role};
+use crate::resolver::identify::{Closure, Kind, Output, Role};
+use crate::resolver::shown::Shown;
 
 /// A penalty is wholly at risk this long before the cheater's delay ends. That is BOLT 2's allowance for getting a
 /// transaction confirmed and past a reorg.
@@ -56,6 +56,7 @@ pub(crate) struct Case {
     pub resolved: bool,
     /// Something of ours cannot be claimed yet.
     pub waiting: bool,
+    pub locked: Vec<Locked>,
     /// An output that may be ours has yet to be looked up.
     pub is_partial: bool,
     /// Its claims have never been worked out.
@@ -71,12 +72,28 @@ pub(crate) enum Vetting {
     TrustedMajority,
 }
 
+/// A confirmed transaction.
+#[derive(Clone, Debug)]
+pub(crate) struct Spend {
+    pub transaction: Arc<Transaction>,
+    pub txid: Txid,
+    pub height: u32,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) enum Fate {
     /// Not looked up yet.
     Unknown,
     Unspent,
     Spent(Spend),
+}
+
+/// An output of ours that a time lock holds. It is only for the operator.
+pub(crate) struct Locked {
+    pub kind: TransactionKind,
+    pub value: Amount,
+    pub until: u32,
+    pub deadline: u32,
 }
 
 /// What a case comes to at one height.
@@ -90,6 +107,7 @@ pub(crate) struct Assessment {
     /// The next height at which this changes with no transaction's help.
     pub wake: Option<u32>,
     pub waiting: bool,
+    pub locked: Vec<Locked>,
     pub resolved: bool,
 }
 
@@ -131,6 +149,7 @@ impl Case {
             ceded: BTreeMap::new(),
             resolved: false,
             waiting: true,
+            locked: Vec::new(),
             is_partial: true,
             is_unread: true,
         }
@@ -278,6 +297,13 @@ impl<'a> Assessor<'a> {
             let due =
                 self.is_revoked().then_some(confirmed + delay.saturating_sub(DELAY_MARGIN).max(PENALTY));
             self.add(place, Swept { outpoint, value, lock: Lock::ToLocal }, from + allowed, due);
+        } else if matches!(self.case.fates.get(&outpoint), Some(Fate::Unspent)) {
+            self.result.locked.push(Locked {
+                kind: TransactionKind::Sweep,
+                value,
+                until: from,
+                deadline: from + allowed,
+            });
         }
     }
 
@@ -330,7 +356,11 @@ impl<'a> Assessor<'a> {
                 let due = timeout_due(self.circumstances.record, *hash, expiry).max(confirmed + PROMPT);
                 self.add(place(expiry, Path::ByTimeout), swept(None), deadline, Some(due));
             }
-            (Direction::Offered, _) => self.waiting_htlcs += value,
+            (Direction::Offered, _) => {
+                self.waiting_htlcs += value;
+                let (kind, deadline) = (TransactionKind::HtlcTimeout, expiry.saturating_add(PROMPT));
+                self.result.locked.push(Locked { kind, value, until: expiry, deadline });
+            }
         }
     }
 
@@ -427,8 +457,11 @@ impl<'a> Assessor<'a> {
             }
             _ => {
                 let keys = Keys::Channel(record.id, params.clone());
-                let recipe = Recipe::Sweep { keys, basis: self.basis, inputs };
-                Claim::sweep(key, recipe, sweep_script, stake, deadline)
+                let recipe = Recipe::Sweep { keys, basis: self.basis, inputs, refill: None };
+                let since = self.case.spend.height;
+                let promise =
+                    self.is_revoked().then_some(Promise { since, until: since + PENALTY, latest: u32::MAX });
+                Some(Claim { promise, ..Claim::sweep(key, recipe, sweep_script, stake, deadline)? })
             }
         }
     }

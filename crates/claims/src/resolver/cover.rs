@@ -9,7 +9,7 @@ use quorum::{Cover, NodeNeed, Time, WalletMeasure};
 use crate::Command;
 use crate::engine::Engine;
 use crate::plan::exposure::NodeExposure;
-use crate::resolver::wallet::{backing, worth};
+use crate::plan::wallet::{backing, worth};
 
 /// A replica drops a report that is a few seconds old.
 const REPORT_EVERY: Duration = Duration::from_millis(500);

@@ -2,24 +2,26 @@
 
 use std::time::Duration;
 
-use bitcoin::Amount;
+use bitcoin::{Amount, OutPoint};
 use channel::ChannelName;
-use policy::MassClose;
-use quorum::{Cover, Time};
+use policy::{MassClose, Prices};
+use quorum::{Channel, Cover, Time};
 
 use crate::engine::Engine;
+use crate::plan::budget::less;
 use crate::plan::charges::Charges;
+use crate::plan::deadlines::BURIED;
 use crate::plan::exposure::{Exposure, Rates};
 use crate::plan::grants::reserved_for_split;
 use crate::plan::ledger::Ledger;
 use crate::plan::market::Market;
-use crate::plan::obligations::{Close, Obligations, Title};
-use crate::resolver::budget::less;
-use crate::resolver::case::Case;
+use crate::plan::obligations::{Close, Obligation, Obligations, Title, has_lapsed, known_hashes};
+use crate::plan::reserve::{Reserve, prices_at};
+use crate::plan::rush::Rush;
+use crate::resolver::case::{Case, Fate};
 use crate::resolver::cover::CoverReport;
-use crate::resolver::reserve::{Reserve, prices_at};
-use crate::resolver::rush::Rush;
-use crate::tracker::deadlines::BURIED;
+use crate::resolver::identify::{Kind, Role};
+use crate::resolver::refills::Refills;
 
 /// Open channels that have changed are counted in rounds, since most HTLCs are gone again by the next.
 const ROUND_EVERY: Duration = Duration::from_millis(500);
@@ -34,13 +36,14 @@ pub(crate) struct Forecast {
     pub exposure: Exposure,
     pub charges: Charges,
     pub ledger: Ledger,
+    pub refills: Refills,
     is_ledger_outdated: bool,
     pub rush: Option<Rush>,
     pub cover: CoverReport,
     /// The exposure counts every record that had come by then.
     pub as_of: Option<Time>,
     round: Option<Round>,
-    next_step: Time,
+    pub next_step: Time,
 }
 
 struct Round {
@@ -53,7 +56,7 @@ impl Engine {
     pub(crate) fn advance_forecast(&mut self, market: &Market) {
         let (forecast, going) = (&mut self.forecast, prices_at(market.planning_rate()));
         let least = market.block_took.map_or(going, prices_at).min(going);
-        if forecast.exposure.set_rates(Rates { going, least }) {
+        if forecast.exposure.set_rates(Rates { going, least, height: self.tracker.height() }) {
             forecast.is_ledger_outdated = true;
             forecast.cover.report_at_once();
         }
@@ -61,8 +64,10 @@ impl Engine {
             return;
         }
         let mut round = forecast.round.take().unwrap_or_else(|| self.begin_round());
-        for id in round.left.drain(round.left.len().saturating_sub(round.per_step)..) {
-            self.count_obligations(id);
+        let ids = round.left.split_off(round.left.len().saturating_sub(round.per_step));
+        for some in ids.chunks(quorum::RECORDS_READ_AHEAD) {
+            quorum::read_ahead(some.iter().filter_map(|id| self.channels.index.get(*id)));
+            some.iter().for_each(|id| self.count_obligations(*id));
         }
         if round.left.is_empty() {
             self.end_round(round.began);
@@ -96,7 +101,7 @@ impl Engine {
         let (record, case) = (self.channels.index.get(id), self.channels.cases.get(&id));
         let (height, late) = (self.tracker.height(), self.tracker.late_htlcs(id));
         let obligations = record.map(|record| match case {
-            Some(case) => Obligations::of_case(record, case, height, self.forecast.exposure.rates().going),
+            Some(case) => obligations_of(record, case, height, self.forecast.exposure.rates().going),
             None if record.frozen().is_some() && self.lacks_funding_output(id) => {
                 Obligations::of_unfunded(record, late, height)
             }
@@ -194,4 +199,30 @@ impl Engine {
     pub fn set_mass_close(&mut self, mass_close: MassClose) {
         self.forecast.mass_close = mass_close;
     }
+}
+
+/// Of a close that has confirmed. Until it has been read, it is taken for ours.
+fn obligations_of(record: &Channel, case: &Case, height: u32, prices: Prices) -> Obligations {
+    let Some(closure) = &case.closure else {
+        return Obligations { close: Close::Confirmed, ..Obligations::of_unspent(record, &[]) };
+    };
+    let known = known_hashes(record);
+    let is_ours = matches!(closure.kind, Kind::Holder(_));
+    let htlcs = closure.outputs.iter().filter(|_| !case.resolved).filter_map(|output| {
+        let (Role::Htlc(htlc), sat) = (output.role, output.value.to_sat()) else { return None };
+        let title = Title::of(htlc.direction, known.contains(&htlc.payment_hash));
+        let is_live = match title {
+            // On their commitment an HTLC pays for its own claim. An offered one still stands for the incoming one.
+            Title::Earned | Title::Unearned if !is_ours => false,
+            Title::Unearned => height < htlc.cltv_expiry,
+            Title::Offered | Title::Earned => {
+                prices.is_worth_claiming(sat) || !has_lapsed(htlc.cltv_expiry, height)
+            }
+        };
+        let fate = case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
+        let obligation =
+            Obligation { sat, expiry: htlc.cltv_expiry, title, vout: is_ours.then_some(output.vout) };
+        (is_live && !matches!(fate, Some(Fate::Spent(_)))).then_some(obligation)
+    });
+    Obligations::new(Close::Confirmed, htlcs.collect())
 }

@@ -10,15 +10,14 @@ use bitcoin::{Amount, OutPoint, Script, Txid};
 use channel::{ChannelName, ChannelParams};
 use quorum::{Channel, Spender, Time};
 
-use crate::broadcaster::survey::needs_our_key_alone;
 use crate::engine::Engine;
 use crate::node::Node;
-use crate::resolver::budget::FeesPaid;
-use crate::resolver::case::{Case, Fate};
-use crate::resolver::wallet::Wallet;
+use crate::plan::budget::FeesPaid;
+use crate::plan::wallet::Wallet;
+use crate::resolver::case::{Case, Fate, Spend};
+use crate::resolver::identify::{Kind, Role};
 use crate::task::Work;
-use crate::tracker::follow::Spend;
-use crate::tracker::identify::{Kind, Role};
+use crate::witness::needs_our_key_alone;
 
 /// The node reads a whole block for each.
 const FEES_PER_TASK: usize = 16;
@@ -111,6 +110,11 @@ impl Outlays {
             is_awaited |= case.fees_asked.contains_key(&txid);
         }
         is_awaited
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let has_questions = !self.to_ask.is_empty() || !self.for_stories.is_empty();
+        (has_questions && !self.is_asking).then_some(self.paused_until)
     }
 }
 

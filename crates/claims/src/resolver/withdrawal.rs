@@ -11,9 +11,9 @@ use signer::onchain::{BARE_WEIGHT, FeeCoin, Payment, output_weight};
 
 use crate::node::Node;
 use crate::plan::market::{Market, fee_at, median};
-use crate::resolver::reserve::Reserve;
-use crate::resolver::wallet::MIN_COIN;
-use crate::tracker::siblings::script_by_witness;
+use crate::plan::reserve::Reserve;
+use crate::plan::wallet::MIN_COIN;
+use crate::witness::script_by_witness;
 
 const DEFAULT_TARGET: u32 = 6;
 

@@ -7,8 +7,8 @@ use channel::ChannelName;
 use crate::alarm::Alarm;
 use crate::engine::Engine;
 use crate::resolver::case::Vetting;
+use crate::resolver::identify::Kind;
 use crate::tracker::follower::Contact;
-use crate::tracker::identify::Kind;
 
 /// Time for the first answers from the node, after a start or a pause.
 const START_GRACE: Duration = Duration::from_secs(3);

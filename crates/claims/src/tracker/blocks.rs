@@ -5,21 +5,34 @@ use std::sync::Arc;
 use bitcoin::{Block, OutPoint, Transaction, TxIn, Weight};
 use bitcoind::{Error, Tip};
 use channel::tx::funding_script;
+use quorum::Spender;
 use rustc_hash::FxHashSet;
 
-use crate::broadcaster::misses;
-use crate::broadcaster::survey::is_by_revocation;
 use crate::engine::Engine;
 use crate::plan::block_rates::weight_of;
-use crate::resolver::wallet::Wallet;
+use crate::plan::wallet::Wallet;
+use crate::resolver::case::Spend;
 use crate::task::Work;
-use crate::tracker::follow::{Ask, Spend, Step};
+use crate::tracker::channels::Channels;
+use crate::tracker::empty_blocks::is_empty;
+use crate::tracker::follow::{Ask, Step};
 use crate::tracker::index::params;
-use crate::tracker::siblings::script_by_witness;
+use crate::witness::script_by_witness;
 
 const FULL_OF_OURS: Weight = Weight::from_wu(Weight::MAX_BLOCK.to_wu() / 2);
 /// Two balances, two anchors and ten HTLCs. With more, a few channels let a peer fill blocks at a rate of its choice.
 const PLAIN_CLOSE_OUTPUTS: usize = 14;
+
+/// What kind of block has passed the pending claims over.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Passed {
+    /// It could have taken any claim that paid enough.
+    HadRoom,
+    /// Our own claims filled it, or the way to its miner. No higher bid mends that.
+    FullOfOurs,
+    /// It was mined before the last bid was made, or before its miner had filled it.
+    Old,
+}
 
 impl Engine {
     pub(super) fn follow(&mut self) {
@@ -53,9 +66,12 @@ impl Engine {
         if let Some(tip) = self.tracker.follower.tip {
             // A node that has never seen our chain shares only the first block with it.
             let fork = step.fork_height.unwrap_or(0);
+            self.pending.is_after_reorg = fork < tip.height;
             if fork < tip.height {
+                self.attempts.end_pause();
                 self.tracker.follower.era += 1;
                 self.tracker.agreement.undo_above(fork);
+                self.tracker.empty_blocks.undo_above(fork);
                 self.wallet.undo_above(fork);
                 self.undo_cases_above(fork);
                 self.undo_strays_above(fork);
@@ -73,14 +89,19 @@ impl Engine {
                 self.ask_for_coins_again();
             }
         }
-        self.tracker.recent.is_unread |=
-            (step.has_skipped || step.fork_height.is_none()) && step.block_failure.is_none();
+        if step.has_skipped || step.fork_height.is_none() {
+            self.tracker.empty_blocks.skip_to(step.tip.height);
+            self.tracker.recent.is_unread |= step.block_failure.is_none();
+        }
         let first = step.tip.height + 1 - step.blocks.len() as u32;
         // A block that the node will not give is full of our claims only if they are enough to fill it.
         let mut had_room = step.block_failure.is_some() && self.pending.weight_offered() < FULL_OF_OURS;
         let mut ours = Vec::new();
         for ((height, block), of_siblings) in (first..).zip(&step.blocks).zip(&step.of_siblings) {
             self.tracker.agreement.add_block(Tip { height, hash: block.block_hash() });
+            if is_empty(block) {
+                self.tracker.empty_blocks.add(height);
+            }
             ours = self.connect(height, block);
             self.count_as_ours(block, of_siblings, &mut ours);
             had_room |= weight_of(block, &ours) < FULL_OF_OURS;
@@ -96,9 +117,9 @@ impl Engine {
         self.wallet.take_matured(step.tip.height).into_iter().for_each(|coin| self.tracker.ask(coin, None));
         let is_old = self.tracker.follower.replay.note(self.now, step);
         self.block_passed(match (had_room, is_old || is_unfilled) {
-            (false, _) => misses::Block::FullOfOurs,
-            (true, true) => misses::Block::Old,
-            (true, false) => misses::Block::HadRoom,
+            (false, _) => Passed::FullOfOurs,
+            (true, true) => Passed::Old,
+            (true, false) => Passed::HadRoom,
         });
         self.review_incomplete_cases();
     }
@@ -134,20 +155,20 @@ impl Engine {
             };
             cached.get_or_insert_with(made).clone()
         };
-        let (mut has_coin, mut is_concerned, mut of_closes) = (false, false, 0);
+        let (mut has_coin, mut is_concerned) = (false, false);
         for input in &transaction.input {
             let concerned = self.channels.concerned_with(input.previous_output);
             has_coin |= self.wallet.settle(input.previous_output, Some(height));
             is_concerned |= !concerned.is_empty();
-            of_closes += usize::from(self.channels.watched.channels(input.previous_output).next().is_some());
             for id in concerned {
+                self.pending.note_mined(id, input.previous_output);
                 self.settle_output(id, input.previous_output, Some(spend()));
             }
             if self.strays.contains(input.previous_output) {
                 self.stray_spent(input.previous_output, &spend());
             }
         }
-        let is_ours = has_coin || is_concerned && self.is_our_spend(transaction, of_closes);
+        let is_ours = has_coin || is_concerned && self.is_our_spend(transaction);
         for (vout, output) in (0..).zip(&transaction.output) {
             if output.script_pubkey == self.fee_script {
                 let add = if transaction.is_coinbase() { Wallet::add_reward } else { Wallet::add_confirmed };
@@ -167,16 +188,21 @@ impl Engine {
         channels.any(|params| input.witness.last() == Some(funding_script(params).as_bytes()))
     }
 
-    /// For one with so many inputs that are outputs of closes. The peer can spend those too, in a transaction of any size.
-    fn is_our_spend(&self, transaction: &Transaction, of_closes: usize) -> bool {
+    /// The peer can spend the outputs of closes too, in a transaction of any size. Ours may pay an earlier sweep address.
+    fn is_our_spend(&self, transaction: &Transaction) -> bool {
         if self.is_close(transaction) {
             return true;
         }
         let inputs = &transaction.input;
         let shows_fee_key = |input: &TxIn| script_by_witness(input).as_ref() == Some(&self.fee_script);
-        let scripts = [&self.sweep_script, &self.fee_script];
-        let pays_only_us = transaction.output.iter().all(|output| scripts.contains(&&output.script_pubkey));
-        let is_sweep = pays_only_us || inputs.iter().any(|input| is_by_revocation(&input.witness));
-        of_closes == inputs.len() && is_sweep || !self.wallet.is_ready() && inputs.iter().any(shows_fee_key)
+        let Channels { watched, cases, index, .. } = &self.channels;
+        let is_our_claim = |input: &TxIn| {
+            let ids = watched.channels(input.previous_output);
+            ids.filter_map(|id| cases.get(&id).zip(index.get(id))).any(|(case, record)| {
+                case.our_spend(input.previous_output, case.spender(record) == Some(Spender::Revoked))
+                    .is_some()
+            })
+        };
+        inputs.iter().all(is_our_claim) || !self.wallet.is_ready() && inputs.iter().any(shows_fee_key)
     }
 }

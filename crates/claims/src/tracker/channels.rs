@@ -2,9 +2,9 @@
 
 mod missed;
 mod openness;
-pub(crate) mod shown;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
@@ -14,11 +14,11 @@ use rustc_hash::FxHashMap;
 
 use crate::Command;
 use crate::engine::{Engine, Look};
+use crate::plan::deadlines::RECONFIRM;
 use crate::priority::Priority;
-use crate::resolver::case::{Case, Fate, Vetting};
-use crate::tracker::deadlines::RECONFIRM;
-use crate::tracker::follow::Spend;
-use crate::tracker::identify::Closure;
+use crate::resolver::case::{Case, Fate, Spend, Vetting};
+use crate::resolver::identify::Closure;
+use crate::resolver::shown::Shown;
 use crate::tracker::index::{Arrival, Index, funding};
 use crate::tracker::look_ups::Lane;
 use crate::tracker::unread::Unread;
@@ -31,12 +31,14 @@ pub(crate) struct Channels {
     pub incomplete: BTreeSet<ChannelName>,
     /// For channels whose close a reorg undid: the height up to which it is left to confirm again.
     pub undone: BTreeMap<ChannelName, u32>,
+    /// For each close that this replica saw ordered: the heights from then to its deadline.
+    pub ordered: FxHashMap<ChannelName, Range<u32>>,
     /// The outputs that cases watch.
     pub watched: Watched,
     /// Those whose claims have to be worked out again.
     pub stale: BTreeSet<ChannelName>,
     pub unread: Unread,
-    pub preimages: shown::Shown,
+    pub preimages: Shown,
     /// Those that go to the replica with the next effects.
     pub unsaved_preimages: Vec<(ChannelName, Preimage)>,
     pub missed: missed::Missed,
@@ -103,6 +105,7 @@ impl Engine {
         if let Some(outpoint) = funding(&record).filter(|_| begins_to_close && is_unsure()) {
             self.tracker.ask(outpoint, Some(id));
         }
+        self.note_order(&record);
         if !self.channels.index.update(&record) {
             if record.pruned && self.channels.cases.contains_key(&id) {
                 self.command(Command::Publish(Event::Resolved { channel: id }));
@@ -124,6 +127,16 @@ impl Engine {
             self.channels.stale.insert(id);
         } else {
             self.watch_deadlines(&record);
+        }
+    }
+
+    fn note_order(&mut self, record: &Channel) {
+        let deadline = |record: &Channel| Some(record.seal.as_ref()?.intent.height());
+        if let Some(until) = deadline(record)
+            && self.channels.index.get(record.id).is_some_and(|held| deadline(held) != Some(until))
+            && let Some(tip) = self.tracker.follower.tip.filter(|tip| tip.height < until)
+        {
+            self.channels.ordered.insert(record.id, tip.height..until);
         }
     }
 
@@ -301,6 +314,7 @@ impl Engine {
     fn forget(&mut self, id: ChannelName) {
         self.drop_case(id);
         self.channels.undone.remove(&id);
+        self.channels.ordered.remove(&id);
         self.channels.index.remove(id);
         self.count_obligations(id);
         self.channels.openness.unchecked.remove(&id);

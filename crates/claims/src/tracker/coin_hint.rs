@@ -6,12 +6,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bitcoin::{OutPoint, Script};
+use bitcoin::hashes::Hash;
+use bitcoin::{OutPoint, Script, Txid};
 use bitcoind::{Coin, Error};
+use borsh::{BorshDeserialize, BorshSerialize};
 use quorum::Time;
 
 use crate::Command;
-use crate::broadcaster::shared::Spent;
 use crate::engine::Engine;
 use crate::gossip::Gossip;
 use crate::node::Node;
@@ -141,5 +142,20 @@ impl Engine {
                 hints.check_not_before = self.now + PAUSE;
             }
         }
+    }
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Spent([u8; 32], u32);
+
+impl From<&OutPoint> for Spent {
+    fn from(outpoint: &OutPoint) -> Self {
+        Self(outpoint.txid.to_byte_array(), outpoint.vout)
+    }
+}
+
+impl From<&Spent> for OutPoint {
+    fn from(&Spent(txid, vout): &Spent) -> Self {
+        Self { txid: Txid::from_byte_array(txid), vout }
     }
 }

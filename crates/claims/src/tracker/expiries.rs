@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use channel::{ChannelName, Direction, Htlc, PastHtlc};
-use quorum::{Channel, Intent, MAJORITY, Time};
+use quorum::{Cause, Channel, Intent, MAJORITY, Time};
 
 use self::ages::Ages;
 use self::lateness::Lateness;
@@ -16,11 +16,11 @@ use self::outages::Outages;
 use crate::Command;
 use crate::alarm::Alarm;
 use crate::engine::{Engine, Purpose};
-use crate::resolver::budget::is_worth_forcing;
-use crate::tracker::agreement::PATIENCE;
-use crate::tracker::deadlines::{
+use crate::plan::budget::is_worth_forcing;
+use crate::plan::deadlines::{
     NEAR, closing_htlcs, fallback_due, has_no_time_to_spare, is_about_to_be_lost, is_forced,
 };
+use crate::tracker::agreement::PATIENCE;
 use crate::tracker::index::Arrival;
 
 /// A payer chooses an HTLC's expiry, so it may be due as it arrives. The node gets this long to resolve it.
@@ -106,6 +106,10 @@ impl Expiries {
         self.near.remove(&id);
         self.ages.forget(id);
     }
+
+    pub fn is_idle(&self) -> bool {
+        self.near.is_empty() && self.lateness.is_idle()
+    }
 }
 
 impl Engine {
@@ -156,7 +160,7 @@ impl Engine {
         }
 
         let is_due = (first_near.is_some_and(|near| near <= height) || record.seal.is_some())
-            && self.is_close_due(record);
+            && self.cause_to_close(record).is_some();
         if let Some(near) = self.tracker.expiries.near.get_mut(&id) {
             let is_waiting = is_due || is_forced(record);
             near.close_due_since = is_waiting.then(|| near.close_due_since.unwrap_or(self.now));
@@ -205,7 +209,7 @@ impl Engine {
     }
 
     /// Whether this record or view calls for a forced close that has not begun.
-    pub(super) fn is_close_due(&self, record: &Channel) -> bool {
+    pub(super) fn cause_to_close(&self, record: &Channel) -> Option<Cause> {
         let (height, near) = (self.tracker.height(), self.tracker.expiries.near.get(&record.id));
         // What has outlived a blackout has been pending long enough. One replica's restart proves nothing.
         let all_restarted = self.tracker.agreement.are_all_new(self.now);
@@ -229,9 +233,13 @@ impl Engine {
             .filter(|(due, htlc)| *due <= height && has_had_its_grace(htlc))
             .filter(|(_, htlc)| !self.tracker.expiries.lateness.awaits_opinions_on(htlc))
             .any(|(_, htlc)| node_had_its_chance || is_about_to_be_lost(htlc, height));
+        // Until its funding has been looked up, it may have confirmed long ago.
         let is_overdue = fallback_due(record).is_some_and(|due| due <= height)
+            && self.is_read(record.id)
             && self.gauge.planned_for().is_none_or(|market| is_worth_forcing(record, market.estimate(1)));
-        self.tracker.expiries.is_proof_wait_over && !is_forced(record) && (for_htlcs || is_overdue)
+        let is_due =
+            self.tracker.expiries.is_proof_wait_over && !is_forced(record) && (for_htlcs || is_overdue);
+        is_due.then_some(if for_htlcs { Cause::HtlcDeadline } else { Cause::Overdue })
     }
 
     pub(super) fn tend_expiries(&mut self) {

@@ -1,16 +1,14 @@
 //! Checking, once a second, that the node can be relied on.
 
-use std::time::Duration;
-
 use bitcoind::{Error, Tip};
-use quorum::Time;
+use quorum::{Time, next_multiple};
 
 use crate::engine::Engine;
 use crate::node::Node;
 use crate::task::Work;
+use crate::timers::CHECK_FITNESS_EVERY;
 use crate::tracker::agreement::Lead;
 
-const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// A check may fail with a pause, or with an outage that has an alarm of its own.
 const PASSING_FAILURES: u32 = 2;
 
@@ -73,7 +71,8 @@ impl Engine {
         let (tracker, now) = (&mut self.tracker, self.now);
         let Some(tip) = tracker.follower.tip.filter(|_| tracker.follower.is_reachable(now)) else { return };
         if !tracker.checker.is_running && now >= tracker.checker.next_check {
-            (tracker.checker.is_running, tracker.checker.next_check) = (true, now + CHECK_EVERY);
+            (tracker.checker.is_running, tracker.checker.next_check) =
+                (true, next_multiple(now, CHECK_FITNESS_EVERY));
             let (era, tips) = (tracker.follower.era, tracker.agreement.unknown_tips(now, tip));
             let lead = tracker.agreement.lead_to_prove(now, tip);
             self.start(Work::Check { era, tips, lead });

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Block, Transaction, Txid};
+use bitcoin::Block;
 use bitcoind::{Error, Tip};
 
 use crate::node::Node;
@@ -15,14 +15,6 @@ use crate::tracker::siblings::Siblings;
 const MAX_STEP_TRANSACTIONS: usize = 20_000;
 /// Past this, looking up what is watched finds a cheat sooner than reading every block would.
 const MAX_BLOCKS_READ: u32 = 200;
-
-/// A confirmed transaction.
-#[derive(Clone, Debug)]
-pub(crate) struct Spend {
-    pub transaction: Arc<Transaction>,
-    pub txid: Txid,
-    pub height: u32,
-}
 
 /// Where a step starts, and what it may leave out.
 #[derive(Clone)]

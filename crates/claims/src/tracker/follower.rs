@@ -3,19 +3,15 @@
 use std::time::Duration;
 
 use bitcoind::Tip;
-use quorum::Time;
+use quorum::{Time, next_multiple};
 
 use crate::plan::market::Market;
+use crate::timers::{IDLE_MARKET_EVERY, IDLE_POLL_EVERY, STALE_AFTER};
 use crate::tracker::follow::{Ask, Step};
 use crate::tracker::replay::Replay;
 
 /// While claims are pending, whose bids follow every block and every move of the market.
 const POLL_EVERY: Duration = Duration::from_millis(40);
-/// Otherwise only a block is news, and a fifth of a second is nothing beside the ten minutes until the next.
-const IDLE_POLL_EVERY: Duration = Duration::from_millis(200);
-const IDLE_MARKET_EVERY: Duration = Duration::from_millis(800);
-/// A view of the chain is void once the next is this late, or once this process has been paused for as long.
-const STALE_AFTER: Duration = Duration::from_secs(3);
 /// A call that has failed for this long is not failing by chance.
 const LASTING_FAILURE: Duration = Duration::from_secs(1);
 
@@ -102,12 +98,14 @@ impl Follower {
         self.busy_since = (!is_idle).then(|| self.busy_since.unwrap_or(now));
         match self.poll {
             Poll::Due => {}
-            Poll::EndedAt(at) if now >= at + if is_idle { IDLE_POLL_EVERY } else { POLL_EVERY } => {}
+            Poll::EndedAt(at) if is_idle && now >= next_multiple(at, IDLE_POLL_EVERY) => {}
+            Poll::EndedAt(at) if !is_idle && now >= at + POLL_EVERY => {}
             Poll::EndedAt(_) | Poll::RunningSince(_) => return None,
         }
         self.poll = Poll::RunningSince(now);
-        let is_recent =
-            is_idle && now < self.market_read + IDLE_MARKET_EVERY && self.market_failure.is_none();
+        let is_recent = is_idle
+            && now < next_multiple(self.market_read, IDLE_MARKET_EVERY)
+            && self.market_failure.is_none();
         let market = self.market(now).filter(|_| is_recent);
         self.is_reading_market = market.is_none();
         let may_skip =
@@ -204,5 +202,15 @@ impl Follower {
             Contact::CatchingUp { as_of } | Contact::Level { as_of, .. } => Some(as_of),
             Contact::None | Contact::Failed { .. } => None,
         }
+    }
+
+    /// Whether the node answers every call, and in time.
+    pub fn is_steady(&self, now: Time) -> bool {
+        let is_in_time = match self.poll {
+            Poll::Due => false,
+            Poll::EndedAt(_) => true,
+            Poll::RunningSince(began) => now < began + IDLE_POLL_EVERY,
+        };
+        is_in_time && self.market_failure.is_none()
     }
 }

@@ -5,11 +5,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
+use bitcoin::hashes::Hash;
 use channel::{ChannelName, ChannelParams, tx};
 use quorum::Channel;
 use rustc_hash::FxHashMap;
-
-use crate::broadcaster::peers::fingerprint;
 
 /// When a record came.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -171,4 +170,10 @@ impl Index {
         self.set_wake(id, None);
         Some(id)
     }
+}
+
+/// 64 bits that tell outpoints apart, nearly always.
+pub(crate) fn fingerprint(outpoint: OutPoint) -> u64 {
+    let head = outpoint.txid.as_byte_array().first_chunk().expect("a txid has 32 bytes");
+    u64::from_le_bytes(*head) ^ u64::from(outpoint.vout)
 }

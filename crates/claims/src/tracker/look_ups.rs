@@ -159,6 +159,10 @@ impl LookUps {
         let since = self.failure.as_ref().map_or(now, |(since, _)| *since);
         self.failure = cause.map(|cause| (since, cause));
     }
+
+    pub fn is_idle(&self) -> bool {
+        self.aside.is_empty() && self.queues.iter().all(|queue| queue.questions.is_empty())
+    }
 }
 
 impl Engine {

@@ -5,16 +5,15 @@
 
 pub(crate) mod agreement;
 mod alarms;
-mod blocks;
+pub(crate) mod blocks;
 pub(crate) mod channels;
 pub(crate) mod coin_hint;
-pub(crate) mod deadlines;
+pub(crate) mod empty_blocks;
 pub(crate) mod expiries;
 pub(crate) mod fitness;
 pub(crate) mod follow;
 mod follower;
 mod funding;
-pub(crate) mod identify;
 pub(crate) mod index;
 pub(crate) mod look_ups;
 pub(crate) mod past;
@@ -45,10 +44,12 @@ use self::refunds::Refunds;
 use self::reviews::Reviews;
 use crate::engine::Engine;
 use crate::plan::market::Market;
+use crate::plan::promise::EmptyBlocks;
 
 #[derive(Default)]
 pub(crate) struct Tracker {
     pub siblings: siblings::Siblings,
+    pub empty_blocks: EmptyBlocks,
     follower: Follower,
     checker: Checker,
     agreement: Agreement,
@@ -163,6 +164,20 @@ impl Tracker {
             }
         }
     }
+
+    /// Whether the node is believed, and nothing waits but for an event.
+    pub fn is_idle(&self, now: Time) -> bool {
+        self.believed_height(now).is_some()
+            && self.follower.is_steady(now)
+            && !self.told.is_new
+            && self.look_ups.is_idle()
+            && self.expiries.is_idle()
+            && self.refunds.is_idle()
+    }
+
+    pub fn next_review(&self) -> Option<Time> {
+        self.reviews.next()
+    }
 }
 
 impl Engine {
@@ -182,6 +197,7 @@ impl Engine {
         self.start_reading_past_rates();
         self.start_look_ups();
         self.start_reading_fees();
+        self.start_finding_empty_blocks();
     }
 
     fn judge_chain(&mut self) {

@@ -7,7 +7,7 @@ use bitcoin::{BlockHash, OutPoint};
 use bitcoind::{Error, Tip, Unspent};
 
 use crate::node::Node;
-use crate::tracker::follow::Spend;
+use crate::resolver::case::Spend;
 
 /// An output's past, as of the engine's tip.
 #[derive(Clone, Debug)]

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use bitcoin::{Block, Transaction};
 
-use crate::broadcaster::survey::is_by_revocation;
 use crate::engine::Engine;
 use crate::node::Node;
 use crate::plan::block_rates::Paid;
 use crate::task::Work;
 use crate::tracker::siblings::Siblings;
+use crate::witness::is_by_revocation;
 
 #[derive(Default)]
 pub(super) struct PastRates {

@@ -8,10 +8,10 @@ use quorum::Time;
 
 use crate::engine::Engine;
 use crate::node::Node;
+use crate::plan::deadlines::PENALTY;
+use crate::resolver::case::Spend;
 use crate::task::Work;
 use crate::tracker::channels::is_suspect;
-use crate::tracker::deadlines::PENALTY;
-use crate::tracker::follow::Spend;
 
 /// Long enough for a sound node to give the blocks. Past it, the look-ups may find a cheat sooner.
 const HEAD_START: Duration = Duration::from_secs(3);

@@ -8,9 +8,9 @@ use quorum::{Channel, FailedHtlc, UnclaimedHtlc, Unpaid};
 
 use crate::Command;
 use crate::engine::Engine;
+use crate::plan::deadlines::PROMPT;
 use crate::resolver::case::{Case, Fate};
-use crate::tracker::deadlines::PROMPT;
-use crate::tracker::identify::{Closure, Kind, Output, Role};
+use crate::resolver::identify::{Closure, Kind, Output, Role};
 
 /// A refund cannot be taken back, while a reorg could still hand the HTLC to the counterparty. This is the
 /// depth that LDK waits for too, and it leaves most of any usual `cltv_expiry_delta` to the claim itself.
@@ -29,6 +29,10 @@ pub(super) struct Refunds {
 impl Refunds {
     pub fn reconsider(&mut self, id: ChannelName) {
         self.changed.insert(id);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.changed.is_empty()
     }
 }
 

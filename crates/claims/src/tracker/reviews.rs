@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use channel::ChannelName;
-use quorum::{Channel, Intent, Spender, Time, doubled};
+use quorum::{Cause, Channel, Intent, Spender, Time, doubled};
 
 use crate::Command;
 use crate::engine::{Engine, Purpose};
+use crate::plan::deadlines::{AFTER_REORG, LEISURELY, PROMPT, is_forced};
 use crate::resolver::case::Vetting;
-use crate::tracker::deadlines::{AFTER_REORG, LEISURELY, PROMPT, is_forced};
 use crate::tracker::funding::holds_nothing_of_ours;
 
 /// Bounds the rounds that compete with updates when thousands of channels fall due in one block.
@@ -72,6 +72,10 @@ impl Reviews {
             self.plan(id, now, 0);
         }
     }
+
+    pub fn next(&self) -> Option<Time> {
+        self.queue.first().map(|(at, _)| *at)
+    }
 }
 
 impl Engine {
@@ -82,7 +86,7 @@ impl Engine {
             {
                 return Some(Concern::Abandoned);
             }
-            return self.is_close_due(record).then_some(Concern::Due);
+            return self.cause_to_close(record).map(|_| Concern::Due);
         };
         if case.is_incomplete() || case.is_in_doubt(record) {
             Some(Concern::Uninformed)
@@ -188,21 +192,21 @@ impl Engine {
             return;
         }
         let height = self.tracker.height();
-        let forced = |blocks| Command::Freeze(id, Intent::unasked(height + blocks));
+        let forced = |blocks, cause| Command::Freeze(id, Intent::unasked(height + blocks).because(cause));
         match concern {
             // The view alone decides: our own record may hold a tail that is junk.
-            Concern::Due if trusted && self.is_close_due(view) => {
-                let cause =
-                    if view.seal.is_some() { "its close is overdue" } else { "an HTLC is near its deadline" };
-                self.chronicle.note_cause(id, cause);
-                self.command(forced(PROMPT))
+            Concern::Due if trusted && let Some(cause) = self.cause_to_close(view) => {
+                self.command(forced(PROMPT, cause))
             }
             Concern::Uninformed | Concern::Unsealed if view.seal.is_none() => {
-                self.command(forced(AFTER_REORG))
+                self.command(forced(AFTER_REORG, Cause::FundingSpent))
             }
             Concern::Abandoned if trusted && self.tracker.fundings.is_abandoned(view) => {
-                self.chronicle.note_cause(id, "it was never funded");
-                self.command(if is_empty_for_good(view) { Command::Prune(id) } else { forced(LEISURELY) });
+                self.command(if is_empty_for_good(view) {
+                    Command::Prune(id)
+                } else {
+                    forced(LEISURELY, Cause::Unfunded)
+                });
             }
             Concern::Resolved if trusted => {
                 // After a long outage, the channel's turn among the refunds may not have come yet.

@@ -3,14 +3,14 @@
 
 use std::sync::Arc;
 
-use bitcoin::hashes::Hash;
-use bitcoin::{Block, Script, ScriptBuf, Transaction, TxIn, WPubkeyHash, Weight};
+use bitcoin::{Block, Script, ScriptBuf, Transaction, TxIn, Weight};
 use bitcoind::Error;
 use rustc_hash::FxHashSet;
 
 use crate::engine::Engine;
 use crate::node::Node;
 use crate::plan::block_rates::weight_of;
+use crate::witness::script_by_witness;
 
 /// Less than this, with its parents, moves none of a block's rates.
 const WORTH_ASKING: Weight = Weight::from_wu(100_000);
@@ -18,12 +18,6 @@ const WORTH_ASKING: Weight = Weight::from_wu(100_000);
 /// The scripts of their fee wallets.
 #[derive(Clone, Default)]
 pub(crate) struct Siblings(Arc<FxHashSet<ScriptBuf>>);
-
-/// The script that an input spends, if it is as plain as it looks.
-pub(crate) fn script_by_witness(input: &TxIn) -> Option<ScriptBuf> {
-    let key = input.witness.nth(1).filter(|_| input.witness.len() == 2)?;
-    Some(ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(key)))
-}
 
 impl Siblings {
     /// This one included.
@@ -55,9 +49,10 @@ impl Siblings {
             return Ok(Vec::new());
         }
         // Anyone can put a sibling's key in a witness, and would so hide a rise in fees.
-        let spent = node.spent_scripts(block.block_hash())?;
-        let pays =
-            Vec::from_iter(spent.iter().map(|scripts| scripts.iter().any(|script| self.0.contains(script))));
+        let spent = node.spent_outputs(block.block_hash())?;
+        let pays = Vec::from_iter(
+            spent.iter().map(|coins| coins.iter().any(|coin| self.0.contains(&coin.script_pubkey))),
+        );
         let flagged = || block.txdata.iter().zip(&pays);
         // A child spends its anchor first. Whoever made its other inputs need be no sibling.
         let anchors = flagged().filter(|(one, pays)| **pays && one.input.len() > 1);

@@ -11,18 +11,21 @@ use quorum::{Channel, CloseStatus, Confirmed, ConfirmedClose, Spender, Story, Tr
 
 use crate::Command;
 use crate::engine::Engine;
-use crate::resolver::case::{Case, Fate};
-use crate::resolver::wallet::Wallet;
-use crate::tracker::follow::Spend;
-use crate::tracker::identify::{Closure, Kind, Role};
+use crate::plan::wallet::Wallet;
+use crate::resolver::case::{Case, Fate, Spend};
+use crate::resolver::identify::{Closure, Kind, Role};
 
 impl Engine {
     pub(crate) fn read_story(&mut self, record: &Channel, params: &ChannelParams) {
         let Some(case) = self.channels.cases.get_mut(&record.id) else { return };
         let story = read(record, case, params, &self.wallet, &self.fee_script);
         self.forecast.charges.replace(record.id.node, case.story.as_deref(), story.as_ref());
+        self.forecast.refills.are_current &= case.story.as_deref() == story.as_ref();
         case.story = story.map(Arc::new);
         let awaits_fee = self.outlays.price_story(record.id, case, self.tracker.height());
+        if case.story.iter().flat_map(|story| &story.transactions).any(|one| one.fee_sat.is_none()) {
+            self.channels.index.wake_by(record.id, self.tracker.height() + 1);
+        }
         // Nothing is added to a tombstone's story.
         case.resolved &= !awaits_fee && !case.fates.values().any(|fate| matches!(fate, Fate::Unknown));
     }
@@ -94,7 +97,8 @@ fn read(
         let is_payout = |(vout, TxOut { script_pubkey: script, .. }): &(usize, &TxOut)| match &closure.kind {
             Kind::Cooperative { paid } => script == paid && !is_other_ends(record, close, *vout),
             _ if matches!(kind, TransactionKind::Commitment | TransactionKind::Anchor) => false,
-            _ => *script != closure.delayed_script && !(has_change && **script == *fee_script),
+            // A sweep's second output repays the fee wallet.
+            _ => *script != closure.delayed_script && !((has_change || *vout > 0) && **script == *fee_script),
         };
         let taken: Option<Amount> = inputs().map(|at| claimed(at).or_else(|| wallet.value_of(at))).sum();
         let fee = taken.and_then(|taken| taken.checked_sub(outputs().map(|output| output.value).sum()));
@@ -119,7 +123,7 @@ fn read(
         height: close.height,
         funding: params.funding,
     };
-    Some(Story { close, transactions })
+    Some(Story { close, transactions, holder_is_funder: params.holder_is_funder })
 }
 
 /// If both ends are the operator's, a cooperative close pays one address twice. The funder usually bears the fee, so the

@@ -12,13 +12,13 @@ use quorum::{Confirmed, TransactionKind};
 use signer::onchain::{Basis, Lock, Swept};
 use signer::{NodeSecrets, PaymentKey, PaymentScripts, Signer};
 
-use crate::broadcaster::peers::fingerprint;
 use crate::chronicle::Milestone;
 use crate::engine::Engine;
-use crate::resolver::budget::Stake;
-use crate::resolver::claim::{Claim, Key, Keys, Recipe};
-use crate::tracker::deadlines::{BURIED, LEISURELY, PENALTY};
-use crate::tracker::follow::Spend;
+use crate::plan::budget::Stake;
+use crate::plan::claim::{Claim, Key, Keys, Recipe};
+use crate::plan::deadlines::{BURIED, LEISURELY, PENALTY};
+use crate::resolver::case::Spend;
+use crate::tracker::index::fingerprint;
 use crate::tracker::past::Past;
 
 pub(crate) struct Strays {
@@ -200,8 +200,12 @@ impl Engine {
         stray.state = State::Claimed;
         let (swept, mut stake) = (Swept { outpoint, value: stray.value, lock: Lock::ToRemote }, Stake::NONE);
         stake.add_balance(swept.value);
-        let recipe =
-            Recipe::Sweep { keys: Keys::Payment(stray.key), basis: Basis::Unknown, inputs: vec![swept] };
+        let recipe = Recipe::Sweep {
+            keys: Keys::Payment(stray.key),
+            basis: Basis::Unknown,
+            inputs: vec![swept],
+            refill: None,
+        };
         Claim::sweep(
             Key::of_batch(name(outpoint), swept),
             recipe,

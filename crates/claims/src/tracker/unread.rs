@@ -6,12 +6,12 @@ use channel::ChannelName;
 use quorum::{Channel, turn};
 
 use crate::engine::Engine;
+use crate::plan::deadlines::htlcs_due;
 use crate::priority::{ByPriority, Priority};
+use crate::resolver::case::Spend;
+use crate::resolver::identify::Unidentified;
 use crate::task::{MAX_IDENTIFIES, Work};
 use crate::tracker::channels::{Channels, is_suspect};
-use crate::tracker::deadlines::htlcs_due;
-use crate::tracker::follow::Spend;
-use crate::tracker::identify::Unidentified;
 use crate::tracker::index::params;
 
 /// In outputs, each of which takes a script to be built.

@@ -9,12 +9,13 @@ use simchain::{Chain, NodeSettings, Place};
 use crate::cheats::revoked;
 use crate::mempool::{Close, closed, is_taken};
 use crate::rival;
+use crate::shortages::{owing, won};
 use crate::world::World;
 
 /// A block holds 2,184.
-const OVER_A_BLOCK: usize = 2_300;
+pub const OVER_A_BLOCK: usize = 2_300;
 
-fn world_with(coins: usize, estimate_lag: u32) -> World {
+pub fn world_with(coins: usize, estimate_lag: u32) -> World {
     let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; coins]);
     let node = NodeSettings { estimate_lag, ..NodeSettings::default() };
     replicas().for_each(|replica| world.chain.set_node(replica, node));
@@ -120,9 +121,18 @@ fn a_close_that_is_ordered_after_a_blackout_takes_two_blocks_whenever_fees_jump(
     }
 }
 
-/// The closes pay 184 sat/vB in a market of 80, which would take 95% of the HTLC. A pin keeps it from going with our balance.
 #[test]
 fn a_penalty_does_not_pass_its_budget_to_outbid_our_own_backlog() {
+    stays_behind_our_backlog(80);
+}
+
+#[test]
+fn nor_does_it_where_short_signatures_could_lift_it_over_twice_the_going_rate() {
+    stays_behind_our_backlog(96);
+}
+
+/// The closes pay 184 sat/vB, which would take 95% of the HTLC. A pin keeps it from going with our balance.
+fn stays_behind_our_backlog(going_sat_vb: u32) {
     let mut world = world_with(2_500, 0);
     let crowd = world.open_many(OVER_A_BLOCK);
     world.set_fees(80, 1);
@@ -135,7 +145,7 @@ fn a_penalty_does_not_pass_its_budget_to_outbid_our_own_backlog() {
     world.wait(1000);
     world.close(&crowd, 2);
     world.wait(8000);
-    world.set_fees(80, 1);
+    world.set_fees(going_sat_vb, 1);
     world.wait(1000);
     world.chain.broadcast(&[rival::withdrawal(&pin, 6_100_000)]).unwrap();
     world.wait(2000);
@@ -244,15 +254,18 @@ fn dear_closes_that_leave_the_urgent_ones_room_do_not_set_their_rate() {
     );
 }
 
-/// Fees fall from 120 to 50 sat/vB just before a block takes so many of our closes. Returns the rate of a due one after it.
-fn sat_vb_after_a_fall(closes_before: usize) -> u64 {
-    let mut world = world_with(closes_before + 100, 0);
-    let (crowd, due) = (world.open_many(closes_before), world.open());
-    world.set_fees(120, 1);
-    world.mine(3);
-    world.close(&crowd, 6);
+/// Blocks ask these rates, and the next takes so many of our closes, just after a `change`. Returns the rate of a due
+/// close after that, which has to be in time.
+fn sat_vb_after_our_block(lag: u32, rates: &[u32], closes: usize, change: impl Fn(&mut World)) -> u64 {
+    let mut world = world_with(closes + 100, lag);
+    let (crowd, due) = (world.open_many(closes), world.open());
+    for rate in rates {
+        world.set_fees(*rate, 1);
+        world.mine(1);
+    }
+    world.close(&crowd, 2);
     world.wait(3000);
-    world.set_fees(50, 1);
+    change(&mut world);
     world.mine(1);
     assert!(crowd.iter().all(|id| world.is_closed(*id)));
     let (before_sat, _) = world.fees_and_anchors();
@@ -266,6 +279,105 @@ fn sat_vb_after_a_fall(closes_before: usize) -> u64 {
 
 #[test]
 fn a_fall_in_fees_counts_although_our_closes_fill_the_block() {
-    let rates = [10, 1_300].map(sat_vb_after_a_fall);
-    open_bug::expect_failure!("own-blocks-hide-a-fall-in-fees", rates, right: [51..=70, 51..=70], today: [51..=70, 150..=240]);
+    for closes in [10, 1_300] {
+        let sat_vb = sat_vb_after_our_block(0, &[120; 3], closes, |world| world.set_fees(50, 1));
+        assert!((51..=70).contains(&sat_vb), "{sat_vb} after {closes}");
+    }
+}
+
+/// Blocks that are ours hide the market, and the last closes get their coins only when it seems to have fallen.
+#[test]
+fn the_tail_of_a_backlog_is_in_time_although_every_estimate_falls_wrongly() {
+    let mut world = world_with(2_200, 0);
+    let crowd = world.open_many(OVER_A_BLOCK);
+    world.set_fees(120, 1);
+    world.mine(3);
+    world.close(&crowd, 3);
+    world.chain.reorg(0).unwrap();
+    world.wait(8000);
+    let low = NodeSettings { estimate_percent: 20, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, low));
+    world.mine(1);
+    assert!(!crowd.iter().all(|id| world.is_closed(*id)));
+    world.wait(3000);
+    world.chain.mine();
+    assert!(crowd.iter().all(|id| world.is_closed(*id)));
+}
+
+#[test]
+fn two_low_estimates_of_four_are_no_fall_in_fees() {
+    sat_vb_after_our_block(0, &[120; 3], 1_300, |world| {
+        world.kill(4);
+        let low = NodeSettings { estimate_percent: 10, ..NodeSettings::default() };
+        (0..2).for_each(|replica| world.chain.set_node(replica, low));
+        world.wait(10_000);
+    });
+}
+
+#[test]
+fn an_estimate_that_lags_a_rise_or_a_dip_is_no_fall_in_fees() {
+    sat_vb_after_our_block(144, &[120; 3], 1_300, |_| ());
+    sat_vb_after_our_block(3, &[120, 120, 120, 120, 20, 120], 1_300, |_| ());
+}
+
+#[test]
+fn a_backlog_that_needs_every_block_is_in_time_although_three_estimates_fall_wrongly() {
+    let mut world = world_with(2_200, 0);
+    let crowd = world.open_many(2 * OVER_A_BLOCK);
+    world.set_fees(120, 1);
+    world.mine(3);
+    world.close(&crowd, 3);
+    world.wait(9000);
+    let low = NodeSettings { estimate_percent: 20, ..NodeSettings::default() };
+    (0..3).for_each(|replica| world.chain.set_node(replica, low));
+    for _ in 0..2 {
+        world.mine(1);
+        world.wait(9000);
+    }
+    world.chain.mine();
+    assert_eq!(crowd.iter().filter(|id| !world.is_closed(**id)).count(), 0);
+}
+
+/// Nothing tells that from a true fall until a block has room.
+#[test]
+fn estimates_that_all_fall_wrongly_behind_our_block_cost_a_close_or_a_penalty_one_block() {
+    let mut world = world_with(1_400, 0);
+    let (cheated, crowd, due) = (revoked(&mut world, 2), world.open_many(1_300), world.open());
+    world.set_fees(120, 1);
+    world.mine(3);
+    world.close(&crowd, 2);
+    world.wait(3000);
+    let low = NodeSettings { estimate_percent: 10, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, low));
+    let cheat = world.publish(cheated, 1);
+    world.mine(1);
+    world.close(&[due], 1);
+    for _ in 0..2 {
+        world.wait(1000);
+        world.mine(1);
+    }
+    assert!(world.is_punished(&cheat.tx) && world.is_closed(due));
+}
+
+/// Empty blocks leave the HTLC one block for its close and one for its claim. The crowd would fill both.
+#[test]
+fn an_htlc_that_is_due_goes_ahead_of_an_overdue_backlog() {
+    let mut world = world_with(4_800, 0);
+    let crowd = world.open_many(2 * OVER_A_BLOCK);
+    world.set_fees(20, 1);
+    world.mine(3);
+    let expiry = world.height() + 24;
+    let payer = owing(&mut world, 1, 900_000, expiry);
+    world.close(&crowd, 2);
+    world.wait(9000);
+    for _ in 0..22 {
+        world.chain.reorg(0).unwrap();
+        world.wait(2000);
+    }
+    world.restart_all();
+    for _ in 0..2 {
+        world.wait(12_000);
+        world.mine(1);
+    }
+    assert_eq!(won(&mut world, payer, 900_000, expiry), 1);
 }

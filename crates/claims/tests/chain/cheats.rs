@@ -8,7 +8,7 @@ use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witne
 use channel::Direction::Offered;
 use channel::tx::CommitmentTx;
 use channel::{ANCHOR_SAT, ChannelName, Commitment, Side};
-use quorum::{Body, Condition, Event, Request, Spender, replicas, turn};
+use quorum::{Body, Condition, Event, PeerRequest, Request, Spender, replicas, turn};
 use signer::onchain::{Basis, Lock, Swept};
 
 use crate::budgets::{holding, htlc};
@@ -252,7 +252,7 @@ fn a_small_dear_penalty_in_the_mempool_does_not_hold_up_the_other_outputs() {
         };
         let fee = Amount::from_sat(fee_sat);
         let penalty =
-            world.signer().sign_sweep((id, state.params()), Basis::Revoked { secret }, &[swept], fee);
+            world.signer().sign_sweep((id, state.params()), Basis::Revoked { secret }, &[swept], fee, None);
         world.chain.broadcast(&[penalty.unwrap()]).unwrap();
         world.wait(500);
         world.mine(1);
@@ -393,7 +393,7 @@ fn a_superseded_close_is_kept_for_as_long_as_its_revocation_would_be_of_use() {
 fn a_channel_is_not_pruned_before_its_freeze_is_over() {
     let mut world = World::new();
     let id = revoked(&mut world, 0);
-    world.drops = |message| matches!(message.body, Body::Request(Request::Choose { .. }));
+    world.drops = |message| matches!(message.body, Body::Request(Request::Peer(PeerRequest::Choose { .. })));
     world.publish(id, 1);
     world.mine(3);
     world.leap(100);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use channel::Direction::{Offered, Received};
 use channel::{ChannelName, Htlc, Invalid};
-use quorum::{Answer, Body, Condition, Fact, Refusal, Request, replicas};
+use quorum::{Answer, Body, Condition, Fact, PeerRequest, Refusal, Request, replicas};
 use writer::Operation;
 
 use crate::world::{World, payments::preimage};
@@ -186,8 +186,7 @@ fn blind_the_others(world: &mut World) {
 fn without_opinions() -> World {
     const OPINION: u8 = 1;
     let mut world = World::new();
-    world.drops =
-        |message| matches!(&message.body, Body::Request(Request::Gossip(bytes)) if bytes[0] == OPINION);
+    world.drops = |message| matches!(&message.body, Body::Request(Request::Peer(PeerRequest::Gossip(bytes))) if bytes[0] == OPINION);
     world
 }
 

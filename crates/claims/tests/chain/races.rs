@@ -89,3 +89,18 @@ fn a_confirmed_commitment_that_is_undone_gets_a_higher_fee() {
         world.assert_coins_add_up(world.ours(id, &[]));
     });
 }
+
+#[test]
+fn a_block_that_a_reorg_replaces_while_its_successor_is_read_leaves_no_coin() {
+    for calls in 0..12 {
+        let mut world = World::with_wallet(&[]);
+        world.machines[1..].iter_mut().for_each(|machine| machine.reaches_chain = false);
+        world.mine(2);
+        world.top_up(100_000);
+        (0..2).for_each(|_| _ = world.chain.mine());
+        world.machine(0).next_move.set(Some((calls, MOVES[2])));
+        world.wait(3000);
+        assert!(world.machine(0).next_move.get().is_none());
+        assert_eq!(world.status(0).fee_coins, 0, "after {calls} calls");
+    }
+}

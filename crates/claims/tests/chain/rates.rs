@@ -1,7 +1,7 @@
 //! Floors and blocks that misstate the going rate.
 
 use bitcoin::{OutPoint, Transaction};
-use channel::Direction::Received;
+use channel::Direction::{Offered, Received};
 use quorum::{Fact, replicas};
 use simchain::NodeSettings;
 
@@ -209,6 +209,26 @@ fn replicas_that_start_do_not_take_a_block_of_our_penalties_for_the_market() {
         world.wait(3000);
         assert!((10..15).contains(&world.status(0).feerate_sat_vb));
     }
+}
+
+#[test]
+fn a_block_of_our_claims_to_an_earlier_sweep_address_is_not_the_market() {
+    let mut world = rival::world();
+    let (ids, expiry) = (world.open_many(26), world.height() + 30);
+    let htlcs = Vec::from_iter((0..400).map(|n| htlc(Offered, n, 10_000, expiry)));
+    for id in ids {
+        let commitment = world.update_with(id, 0, 0, holding(1_000_000, &htlcs));
+        world.publish_edited(id, &commitment);
+    }
+    world.mine(3);
+    world.set_fees(20, 1);
+    world.leap(expiry - world.height());
+    world.wait(8000);
+    world.change_sweep_address();
+    world.wait(3000);
+    world.set_fees(5, 1);
+    world.mine(1);
+    assert!((5..10).contains(&world.status(0).feerate_sat_vb), "{:?}", world.status(0));
 }
 
 /// Most of each block pays 300 sat/vB, which the penalty cannot afford and does not need.

@@ -2,7 +2,7 @@
 
 use channel::Direction::{Offered, Received};
 use channel::{ChannelName, Htlc, Preimage};
-use quorum::{Answer, Body, Condition, Event, FailedHtlc, OnChain, Request, replicas};
+use quorum::{Answer, Body, Condition, Event, FailedHtlc, OnChain, PeerRequest, Request, replicas};
 use writer::{Operation, Reply};
 
 use crate::world::{World, payments::preimage};
@@ -191,7 +191,14 @@ fn a_replica_that_missed_the_preimage_tells_no_failure_before_it_has_caught_up()
     world.save_preimages(incoming, [0]);
     world.mine(8);
     world.drops = |message| {
-        matches!(message.body, Body::Request(Request::Changes(_) | Request::Fetch(_) | Request::Look { .. }))
+        matches!(
+            message.body,
+            Body::Request(
+                Request::Peer(PeerRequest::Changes(_))
+                    | Request::Peer(PeerRequest::Fetch(_))
+                    | Request::Look { .. }
+            )
+        )
     };
     world.start(0, Condition::Witnessed);
     world.wait(5000);
@@ -366,9 +373,14 @@ fn a_read_says_at_once_that_nobody_sees_the_chain() {
     let mut world = World::new();
     let id = world.open();
     world.close(&[id], 6);
+    let origin = quorum::Origin { was_cooperative: false, forced: Some(quorum::Cause::Node) };
     assert_eq!(
         on_chain(&mut world, id),
-        OnChain { close: quorum::CloseStatus::Unconfirmed { as_of: world.height() }, ..OnChain::default() }
+        OnChain {
+            close: quorum::CloseStatus::Unconfirmed { as_of: world.height() },
+            origin,
+            ..OnChain::default()
+        }
     );
     world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
     world.wait(10_000);

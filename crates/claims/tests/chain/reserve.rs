@@ -254,8 +254,10 @@ fn replicas_with_full_disks_keep_no_fee_coins() {
         world.machine(replica).running.as_mut().unwrap().0.set_disk(full, &Default::default());
     }
     ids.iter().for_each(|id| world.update(*id, 0, 0));
+    world.wait(3000);
     world.close(&ids, 6);
     world.wait(15_000);
+    assert!(world.sent.iter().all(|sent| sent.by < 3));
     world.mine(1);
     assert_eq!(ids.iter().filter(|id| world.is_closed(**id)).count(), ids.len());
 }
@@ -349,49 +351,76 @@ fn the_recommended_reserve_pays_for_the_promised_closes_at_the_promised_rate() {
     assert!(ids.iter().all(|id| world.is_closed(*id)));
 }
 
-/// A hundredth of the audit's channels, with HTLCs that expire in 1,000 blocks. Returns the quarter that is to close.
-fn with_far_htlcs(coins: usize) -> (World, Vec<ChannelName>) {
+/// The estimates' lag, the rate before a mass close and those of its six blocks: the audit's, a jump, and a rise.
+const FEE_PATHS: [(u32, u32, [u32; 6]); 3] =
+    [(3, 120, [50, 50, 50, 50, 50, 120]), (0, 2, [50; 6]), (0, 2, [50, 50, 65, 65, 80, 80])];
+
+/// A quarter of the channels close. The wallet has nothing for their HTLCs, which expire in 1,000 blocks.
+fn close_beside_far_htlcs(closes: usize, (estimate_lag, before, rates): (u32, u32, [u32; 6])) {
+    let coins = (Reserve::recommended(40_000).coins * closes).div_ceil(10_000);
     let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; coins]);
-    world.promise_closes(100);
-    let ids = world.open_many(400);
+    world.promise_closes(closes as u32);
+    let ids = world.open_many(4 * closes);
     for (id, htlcs) in ids.iter().zip([0, 0, 1, 2, 2, 3, 6].into_iter().cycle()) {
         world.update(*id, htlcs, 1_000);
     }
-    (world, ids[..100].to_vec())
-}
-
-/// Under the fee rates that the audit has around its mass close.
-fn late_beside_far_htlcs(coins: usize) -> usize {
-    let (mut world, crowd) = with_far_htlcs(coins);
-    for replica in replicas() {
-        world.chain.set_node(replica, NodeSettings { estimate_lag: 3, ..NodeSettings::default() });
-    }
-    world.set_fees(120, 1);
+    let node = NodeSettings { estimate_lag, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, node));
+    world.set_fees(before, 1);
     world.mine(4);
-    world.set_fees(50, 1);
-    world.close(&crowd, 6);
-    for sat_vb in [50, 50, 50, 50, 50, 120] {
+    world.set_fees(rates[0], 1);
+    world.close(&ids[..closes], 6);
+    let open = rates.map(|sat_vb| {
         world.set_fees(sat_vb, 1);
-        world.wait(3_000);
+        world.wait(3_000.max(2 * closes as u64));
         world.mine(1);
-    }
-    crowd.iter().filter(|id| !world.is_closed(**id)).count()
-}
-
-fn hundredth_of_the_idle_reserve() -> usize {
-    Reserve::recommended(40_000).coins.div_ceil(100)
+        ids[..closes].iter().filter(|id| !world.is_closed(**id)).count()
+    });
+    println!("{rates:?}: {open:?} open, for {} sat", world.fees_and_anchors().0);
+    assert!(open[0] < closes * 5 / 6 && open[5] == 0, "{rates:?}: {open:?}");
+    assert!(world.has_alarm(SHORT));
 }
 
 #[test]
 fn far_htlcs_leave_the_promised_closes_their_fees() {
-    let late = late_beside_far_htlcs(hundredth_of_the_idle_reserve());
-    open_bug::expect_failure!("far-htlcs-starve-a-mass-close", late, right: 0, today: 10..=16);
+    FEE_PATHS.into_iter().for_each(|path| close_beside_far_htlcs(100, path));
 }
 
 #[test]
-fn the_promised_closes_are_in_time_once_the_wallet_has_the_cover_for_far_htlcs() {
-    let (mut world, _) = with_far_htlcs(1);
+#[ignore = "takes ten minutes of CPU"]
+fn far_htlcs_leave_ten_thousand_closes_their_fees() {
+    std::thread::scope(|scope| {
+        for path in FEE_PATHS {
+            scope.spawn(move || close_beside_far_htlcs(10_000, path));
+        }
+    });
+}
+
+#[test]
+fn the_incoming_channels_of_small_distant_forwards_leave_closes_their_fees() {
+    let mut world = World::on(Chain::without_script_checks(), &[Reserve::COIN_SAT; 8]);
+    let (idle, expiry) = (world.open_many(20), world.height() + 1_000);
+    for n in 0..80 {
+        let id = world.open();
+        world.update_with(id, 0, 0, holding(0, &[htlc([Offered, Received][n % 2], n / 2, 30_000, expiry)]));
+    }
+    world.set_fees(120, 1);
+    world.mine(3);
+    world.close(&idle, 6);
+    world.mine(6);
+    assert!(idle.iter().all(|id| world.is_closed(*id)));
+}
+
+#[test]
+fn a_close_for_an_htlc_gets_the_only_coin_before_more_urgent_closes_without_one() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT]);
+    world.set_fees(10, 5);
+    let (idle, id, expiry) = (world.open_many(50), world.open(), world.height() + 14);
+    world.update_with(id, 0, 0, holding(0, &[htlc(Received, 0, 100_000, expiry)]));
+    world.save_facts(id, vec![Fact::Preimage(preimage(0))]);
+    world.wait(11_000);
+    world.close(&idle, 1);
+    world.wait(2_000);
     world.mine(1);
-    let cover = world.status(0).htlc_cover_sat.div_ceil(Reserve::COIN_SAT) as usize;
-    assert_eq!(late_beside_far_htlcs(hundredth_of_the_idle_reserve() + cover), 0);
+    assert!(world.is_closed(id));
 }

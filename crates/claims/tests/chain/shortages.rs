@@ -13,7 +13,7 @@ use crate::mempool::{Close, alike, closed, is_taken};
 use crate::rival;
 use crate::world::World;
 
-fn with_two_coins(sat_vb: u32) -> World {
+pub fn with_two_coins(sat_vb: u32) -> World {
     let mut world = World::on(Chain::without_script_checks(), &[Reserve::COIN_SAT; 2]);
     world.set_fees(sat_vb, 1);
     world.mine(3);
@@ -149,20 +149,37 @@ fn fill_cluster(world: &mut World, id: ChannelName, commitment: &Commitment, fee
     first
 }
 
-#[test]
-fn closes_that_full_clusters_pin_leave_the_coins_to_others() {
+/// Two closes that full clusters pin, whose HTLCs expire `earlier` than a third channel's.
+fn behind_full_clusters(earlier: u32) -> (World, Vec<ChannelName>, ChannelName, u32) {
     let mut world = with_two_coins(30);
     let expiry = world.height() + 50;
     let pinned = world.open_many(2);
     for (n, id) in pinned.iter().enumerate() {
-        let htlcs = [htlc(Received, n, 60_000, expiry - 26)];
+        let htlcs = [htlc(Received, n, 60_000, expiry - earlier)];
         let commitment = world.update_with(*id, 0, 0, holding(20_000, &htlcs));
         world.save_facts(*id, vec![Fact::Preimage(preimage(n))]);
         fill_cluster(&mut world, *id, &commitment, 200_000);
     }
     let large = owing(&mut world, 1, 2_000_000, expiry);
+    (world, pinned, large, expiry)
+}
+
+#[test]
+fn closes_that_full_clusters_pin_leave_the_coins_to_others() {
+    let (mut world, pinned, large, expiry) = behind_full_clusters(26);
     assert_eq!(won(&mut world, large, 2_000_000, expiry), 1);
     assert!(pinned.iter().all(|id| !world.is_closed(*id)));
+}
+
+#[test]
+fn closes_that_full_clusters_have_only_just_pinned_delay_no_other() {
+    let (mut world, _, large, expiry) = behind_full_clusters(2);
+    // Its close is due 18 blocks before the expiry.
+    while world.height() <= expiry - 18 {
+        world.wait(1_000);
+        world.mine(1);
+    }
+    assert!(world.is_closed(large));
 }
 
 /// Whether an HTLC is won while 20 idle channels close, if its own close is pinned, perhaps only until so many blocks are left.
@@ -448,4 +465,48 @@ fn idle_closes_in_a_dip_leave_what_htlcs_need_when_fees_return() {
     world.mine(58);
     world.set_fees(30, 1);
     assert_eq!(won(&mut world, payer, 2_000_000, expiry), 20);
+}
+
+/// Beside a large HTLC's reservation, these wallets leave a claim from a little less than blocks ask to a little more.
+#[test]
+fn a_claim_that_may_pay_just_over_what_blocks_ask_keeps_nothing_back() {
+    for (estimate, least_sat) in [(200, 248_000), (300, 346_000)] {
+        let outcomes = Vec::from_iter((least_sat..least_sat + 6_000).step_by(400).map(|sat| {
+            let mut world = World::on(Chain::without_script_checks(), &[sat]);
+            let small = closed(&mut world, Close::Ours, Received, &[150_000]);
+            let node = NodeSettings { estimate_lag: 5, ..NodeSettings::default() };
+            quorum::replicas().for_each(|replica| world.chain.set_node(replica, node));
+            world.set_fees(estimate, 1);
+            world.mine(6);
+            world.set_fees(200, 1);
+            owing(&mut world, 1, 40_000_000, small.expiry + 30);
+            world.mine(1);
+            world.save_facts(small.id, vec![Fact::Preimage(preimage(0))]);
+            world.wait(8_000);
+            let sent = world.chain.mempool_spender(small.targets[0].outpoint);
+            let fee_sat = sent.map(|txid| world.chain.mempool_entry(txid).unwrap().fees.base.to_sat());
+            world.chain.mine();
+            // Short signatures may get it mined for less.
+            (sent.is_some(), fee_sat >= Some(278 * 200) && is_taken(&world, small.targets[0].outpoint))
+        }));
+        let has = [(false, false), (true, false), (true, true)].map(|outcome| outcomes.contains(&outcome));
+        assert_eq!(has, [true, false, true], "{estimate}: {outcomes:?}");
+    }
+}
+
+/// No split is in time then. A whole coin would win one HTLC, and leave the others to their payers for two more blocks.
+#[test]
+fn closes_that_start_with_two_blocks_and_one_coin_all_race_for_the_first_block_after_the_expiry() {
+    let mut world = World::on(Chain::without_script_checks(), &[700_000]);
+    world.set_fees(20, 1);
+    world.mine(3);
+    let expiry = world.height() + 30;
+    let ids = Vec::from_iter((0..8).map(|_| owing(&mut world, 1, 900_000, expiry)));
+    world.wait(6_000);
+    world.leap(28);
+    for _ in 0..3 {
+        world.wait(8_000);
+        world.mine(1);
+    }
+    assert_eq!(ids.into_iter().map(|id| won(&mut world, id, 900_000, expiry)).sum::<usize>(), 8);
 }

@@ -1,6 +1,6 @@
 //! Several clusters on one chain.
 
-use bitcoin::{FeeRate, Witness};
+use bitcoin::{FeeRate, ScriptBuf, Witness, hashes::Hash};
 use channel::ChannelName;
 use counterparty::Peer;
 use quorum::replicas;
@@ -130,7 +130,7 @@ fn ten_thousand_closes_cost_about_the_same_however_they_are_divided() {
 fn bulk_that_only_shows_a_siblings_key_hides_no_rise_from_a_close() {
     let mut world = world_of(stale_estimates());
     let key = [2; 33];
-    let script = bitcoin::ScriptBuf::new_p2wpkh(&bitcoin::hashes::Hash::hash(&key));
+    let script = ScriptBuf::new_p2wpkh(&Hash::hash(&key));
     world.machines.iter_mut().for_each(|machine| machine.siblings = vec![script.clone()]);
     world.restart_all();
     let id = world.open();
@@ -146,4 +146,25 @@ fn bulk_that_only_shows_a_siblings_key_hides_no_rise_from_a_close() {
         world.mine(1);
     }
     assert!(world.is_closed(id));
+}
+
+#[test]
+fn a_block_that_a_sibling_fills_with_dear_claims_is_not_the_market() {
+    let mut world = world_of(stale_estimates());
+    let key = [2; 33];
+    let bulk = Vec::from_iter((0..10).map(|_| {
+        let mut spend = rival::claim(&mut world, &[], 4_000_000, 1);
+        spend.input[0].witness = Witness::from_slice(&[vec![0; 380_000], key.to_vec()]);
+        spend
+    }));
+    // The sibling owns both the key that they show and the coins that they spend.
+    let scripts = [ScriptBuf::new_p2wpkh(&Hash::hash(&key)), bulk[0].output[0].script_pubkey.clone()];
+    world.machines.iter_mut().for_each(|machine| machine.siblings = scripts.to_vec());
+    world.restart_all();
+    world.set_fees(5, 1);
+    world.mine(3);
+    let before = world.status(0).feerate_sat_vb;
+    world.give_to_miner(bulk);
+    world.mine(1);
+    assert!(world.status(0).feerate_sat_vb <= before, "{before} became {:?}", world.status(0));
 }

@@ -112,8 +112,7 @@ impl BackupFile {
     fn locked(&mut self, work: impl FnOnce(&mut Self) -> io::Result<()>) -> Result<(), BackupError> {
         let attempt = || {
             if !self.folder.is_dir() {
-                DirBuilder::new().mode(0o700).create(&self.folder)?;
-                File::open(self.folder.join(".."))?.sync_all()?;
+                create_folder(&self.folder)?;
             }
             let folder = File::open(&self.folder)?;
             folder.lock()?;
@@ -179,6 +178,17 @@ impl BackupFile {
         fs::rename(&name, &self.path)?;
         File::open(&self.folder)?.sync_all()
     }
+}
+
+/// A missing parent is not made, since it may be a disk that is not mounted.
+fn create_folder(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().mode(0o700).create(folder).map_err(|cause| match (cause.kind(), folder.parent()) {
+        (kind @ ErrorKind::NotFound, Some(parent)) => {
+            io::Error::new(kind, format!("the folder {} does not exist", parent.display()))
+        }
+        _ => cause,
+    })?;
+    File::open(folder.join(".."))?.sync_all()
 }
 
 #[cfg(test)]

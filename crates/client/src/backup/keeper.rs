@@ -18,7 +18,7 @@ use super::{
     BackupError, BackupState, Origin,
     file::BackupFile,
     format::Line,
-    refresh::Source,
+    refresh::{Source, WRITERS_PAUSE},
     threads::{self, CHECK_EVERY},
 };
 use crate::{Error, thread::Handle};
@@ -26,6 +26,8 @@ use crate::{Error, thread::Handle};
 const REFRESH_EVERY: Duration = Duration::from_secs(3600);
 /// Openings that come in a burst share a flush.
 const BETWEEN_FLUSHES: Duration = Duration::from_millis(50);
+/// A write may wait for the whole file to be read, which takes seconds at a million channels.
+const HUNG_AFTER: Duration = Duration::from_secs(30);
 const LINES_PER_FLUSH: usize = 1 << 15;
 /// Room to name each of a million channels at once, while the disk is away.
 const MAX_UNWRITTEN: usize = 1 << 21;
@@ -73,7 +75,7 @@ impl Keeper {
             state: BackupState::Unchecked,
             is_stopping: false,
         };
-        let cluster = Source(client, crate::NodeId::named(&origin.node));
+        let cluster = Source { client, node: crate::NodeId::named(&origin.node), pause: WRITERS_PAUSE };
         let file = Mutex::new(BackupFile::new(folder, origin));
         let checker = Checker { cluster, refresh_at: Instant::now(), doubtful: Vec::new() };
         let (work, checker) = (Mutex::new(work), Mutex::new(Some(checker)));
@@ -93,16 +95,23 @@ impl Keeper {
     pub fn name_peer(&self, id: ChannelId, peer: &str) -> Result<(), Refusal> {
         self.0.queue(Line::Peer(id, peer.to_owned()))
     }
+
+    /// Gives up on a disk that fails or hangs.
+    pub fn wait_until_written(&self) {
+        let is_writing =
+            |work: &mut Work| !work.unwritten.is_empty() && !matches!(work.state, BackupState::Failing(_));
+        let wait = self.0.written.wait_while_for(&mut self.0.work.lock(), is_writing, HUNG_AFTER);
+        if wait.timed_out() {
+            self.0.enter(BackupState::Failing(format!("a write has not ended in {HUNG_AFTER:?}")));
+        }
+    }
 }
 
 impl Drop for Keeper {
     /// A program may end right after an opening.
     fn drop(&mut self) {
-        let mut work = self.0.work.lock();
-        let is_writing =
-            |work: &mut Work| !work.unwritten.is_empty() && !matches!(work.state, BackupState::Failing(_));
-        self.0.written.wait_while_for(&mut work, is_writing, CHECK_EVERY);
-        work.is_stopping = true;
+        self.wait_until_written();
+        self.0.work.lock().is_stopping = true;
         self.0.queued.notify_one();
     }
 }
@@ -205,6 +214,7 @@ impl Shared {
 
     fn enter(&self, state: BackupState) {
         let before = mem::replace(&mut self.work.lock().state, state.clone());
+        self.written.notify_all();
         match (before, state) {
             (BackupState::Failing(_), BackupState::Failing(_)) => {}
             (BackupState::Failing(_), _) => tracing::info!("the backup of channels can be written again"),

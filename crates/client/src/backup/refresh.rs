@@ -1,38 +1,47 @@
 //! Bringing a backup level with the cluster. A channel leaves it only for a tombstone, never for being absent.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
+    mem,
     path::{Path, PathBuf},
     sync::{Arc, Weak},
     thread,
     time::Duration,
 };
 
-use channel::{ChannelId, Invalid};
+use channel::{ChannelId, ChannelName, ChannelParams, Invalid};
 use parking_lot::Mutex;
 use quorum::{Birth, Refusal};
 use writer::{Operation, Reply};
 
 use super::{BackupError, Origin, file::BackupFile, format::Line};
-use crate::{Error, NodeId, Operator, Pending, operator::LIST_PAGE, thread::Handle};
+use crate::{ChannelBrief, Error, NodeId, Operator, Pending, pages::LIST_PAGE, thread::Handle};
 
-/// With the pause, at most 25,000 channels a second are listed and 1,600 read, which leaves updates their turn.
+/// As many as a replica gives at a time.
+const OPENINGS_AT_ONCE: usize = 256;
 const READS_AT_ONCE: usize = 32;
-const PAUSE: Duration = Duration::from_millis(20);
+const LINES_PER_FLUSH: usize = 4096;
+/// A writer lists at most 25,000 channels a second, which leaves updates their turn. The replicas pace an operator.
+pub(super) const WRITERS_PAUSE: Duration = Duration::from_millis(20);
 
 /// It keeps no client alive.
-pub(super) struct Source(pub Weak<Handle>, pub NodeId);
+pub(super) struct Source {
+    pub client: Weak<Handle>,
+    pub node: NodeId,
+    /// After each page of the list and each round of reads. A quarter of it follows each page of openings.
+    pub pause: Duration,
+}
 
 impl Source {
     fn ask<T>(&self, question: impl FnOnce(&Operator) -> Pending<T>) -> Result<Pending<T>, Error> {
-        Ok(question(&Operator::on(self.0.upgrade().ok_or(Error::Stopped)?).of_node(self.1)))
+        Ok(question(&Operator::on(self.client.upgrade().ok_or(Error::Stopped)?).of_node(self.node)))
     }
 
     pub fn refresh(&self, file: &Mutex<BackupFile>) -> Result<(), BackupError> {
         // While the cluster is away this is tried every second, and must not read the file each time.
         self.ask(|cluster| cluster.list(ChannelId(0), 1))?.wait()?;
         file.lock().tidy()?;
-        let (mut obsolete, mut from) = (BTreeSet::new(), Some(0));
+        let (mut obsolete, mut lacking, mut from) = (BTreeSet::new(), Vec::new(), Some(0));
         let named_early = BTreeSet::from_iter(file.lock().unopened());
         while let Some(first) = from {
             let page = self.ask(|cluster| cluster.list(ChannelId(first), LIST_PAGE))?.wait()?;
@@ -41,12 +50,17 @@ impl Source {
             obsolete.extend(
                 page.iter().filter(|brief| brief.pruned && held.mentions(brief.id)).map(|brief| brief.id),
             );
-            let lacking =
-                page.iter().filter(|brief| brief.funding.is_some_and(|it| !held.holds(brief.id, &it)));
-            let lacking = Vec::from_iter(lacking.map(|brief| brief.id));
+            let is_lacking =
+                |brief: &&ChannelBrief| brief.funding.is_some_and(|it| !held.holds(brief.id, &it));
+            lacking.extend(page.iter().filter(is_lacking).map(|brief| brief.id));
+            // A page that lacks none has ended a run, which must not wait for the rest of the list.
+            let is_due =
+                lacking.len() >= LINES_PER_FLUSH || from.is_none() || !page.iter().any(|it| is_lacking(&it));
             drop(held);
-            self.copy(file, &lacking)?;
-            thread::sleep(PAUSE);
+            if is_due {
+                self.copy(file, &mem::take(&mut lacking))?;
+            }
+            thread::sleep(self.pause);
         }
         let mut file = file.lock();
         obsolete.extend(file.unopened().filter(|id| named_early.contains(id)));
@@ -55,17 +69,35 @@ impl Source {
 
     /// Adds those of these channels that the cluster has.
     pub fn copy(&self, file: &Mutex<BackupFile>, ids: &[ChannelId]) -> Result<(), BackupError> {
-        for some in ids.chunks(READS_AT_ONCE) {
+        for flushed_together in ids.chunks(2 * LINES_PER_FLUSH) {
             let mut lines = Vec::new();
+            let read =
+                flushed_together.chunks(OPENINGS_AT_ONCE).try_for_each(|some| self.read(some, &mut lines));
+            file.lock().add(&lines)?;
+            read?;
+        }
+        Ok(())
+    }
+
+    fn read(&self, ids: &[ChannelId], lines: &mut Vec<Line>) -> Result<(), Error> {
+        let mut saved = self.ask(|cluster| cluster.saved_openings(ids))?.wait()?;
+        let mut undecided = Vec::new();
+        for id in ids {
+            match saved.remove(&self.node.channel(*id)) {
+                Some(params) => lines.push(Line::Channel(*id, params)),
+                None => undecided.push(*id),
+            }
+        }
+        for some in undecided.chunks(READS_AT_ONCE) {
             for read in Vec::from_iter(some.iter().map(|id| self.ask(|cluster| cluster.opening_of(*id)))) {
                 match read?.wait() {
                     Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => {}
                     found => lines.extend(found?),
                 }
             }
-            file.lock().add(&lines)?;
-            thread::sleep(PAUSE);
+            thread::sleep(self.pause);
         }
+        thread::sleep(self.pause / 4);
         Ok(())
     }
 }
@@ -87,8 +119,17 @@ impl Operator {
         folder: &Path,
     ) -> Result<PathBuf, BackupError> {
         let file = Mutex::new(BackupFile::new(folder, Origin::new(cluster, self.birth().wait()?, node)));
-        Source(Arc::downgrade(&self.thread), NodeId::named(node)).refresh(&file)?;
+        Source { client: Arc::downgrade(&self.thread), node: NodeId::named(node), pause: Duration::ZERO }
+            .refresh(&file)?;
         Ok(file.into_inner().path)
+    }
+
+    fn saved_openings(&self, ids: &[ChannelId]) -> Pending<BTreeMap<ChannelName, Arc<ChannelParams>>> {
+        let names = ids.iter().map(|id| self.node.channel(*id)).collect();
+        self.thread.submit(Operation::Openings(names), |reply| match reply {
+            Reply::Openings(openings) => Some(Ok(openings)),
+            _ => None,
+        })
     }
 
     fn opening_of(&self, channel: ChannelId) -> Pending<Option<Line>> {

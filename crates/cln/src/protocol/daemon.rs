@@ -94,7 +94,7 @@ pub fn found_preimage(preimage: Preimage) -> Vec<u8> {
 pub enum Finding {
     /// This transaction spends the funding, or an output of the close.
     Spend(Txid),
-    /// That was a commitment which the database lacks, so it follows none of the HTLCs.
+    /// That was a commitment which the database lacks, so it does not follow every HTLC.
     UnknownClose,
     /// The peer has claimed an HTLC that we offered.
     Preimage(Preimage),
@@ -113,13 +113,16 @@ impl Finding {
     /// `None` for any other message.
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let r = &mut Reader(bytes);
+        let says = |words| String::from_utf8_lossy(bytes).contains(words);
         Some(match r.u16()? {
             FOUND_PREIMAGE => Self::Preimage(Preimage(r.array()?)),
             5009 => Self::Missing(Stub { cltv_expiry: r.skip(1)?.u32()?, hash160: r.skip(8)?.array()? }),
             5011 => Self::AllResolved,
             5036 => Self::Spend(Txid::from_byte_array(r.array()?)),
-            // Only its log says so.
-            LOG_LINE if String::from_utf8_lossy(bytes).contains("Unknown commitment #") => Self::UnknownClose,
+            // Only its log says so. The second is for the very next commitment, whose point the database has.
+            LOG_LINE if says("Unknown commitment #") || says("Could not find resolution") => {
+                Self::UnknownClose
+            }
             _ => return None,
         })
     }

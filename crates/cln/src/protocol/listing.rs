@@ -28,6 +28,9 @@ pub struct Listed {
     /// The peer is connected, and agrees with the database on the channel's state.
     #[serde(default)]
     pub reestablished: bool,
+    /// It rises in the transaction that stores the HTLC.
+    #[serde(default)]
+    pub out_payments_offered: u64,
     alias: Option<Alias>,
     scratch_txid: Option<Hex<32>>,
     #[serde(default)]

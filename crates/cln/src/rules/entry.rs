@@ -14,6 +14,8 @@ pub struct Header {
     /// The channels that the node had at its first start with the connector. `None` until then.
     pub unguarded: Option<BTreeSet<BoltId>>,
     pub is_recovery_ordered: bool,
+    /// From a recovery on, any unguarded channel may be at a state that its peer can disown.
+    pub has_recovered: bool,
     /// The `cltv_expiry_delta` that the last run stated.
     pub delta: Option<u16>,
 }

@@ -114,6 +114,11 @@ impl Guarded {
         self.state.is_some()
     }
 
+    /// The cluster would soon refuse its new HTLCs, and that would close it by force.
+    pub fn is_full(&self, limits: &Limits) -> bool {
+        self.stage == Stage::Open && self.past_htlcs >= limits.max_past_htlcs
+    }
+
     pub fn holder_number(&self) -> Option<u64> {
         self.state.as_ref()?.holder_number()
     }
@@ -275,6 +280,10 @@ impl Guarded {
     }
 
     pub fn saved(&mut self, step: &Step, saved: Saved) -> Result<()> {
+        if let Some((state, theirs)) = self.state.as_ref().zip(step.counterparty.as_ref()) {
+            let before = state.counterparty.last().map_or(&[][..], |last| &last.commitment.htlcs);
+            self.past_htlcs += channel::added(before, &theirs.commitment.htlcs).len() as u64;
+        }
         self.state = Some(self.after(step)?);
         // These are flushed with the next commitment. Until then the cluster gives the newest again.
         if let Some((number, secret)) = saved.secret

@@ -101,9 +101,9 @@ impl Guarded {
         self.offered_at_close().filter(is_its_forward).filter_map(|offered| self.outcomes.debt(offered)).max()
     }
 
-    pub fn has_received(&self, hash: PaymentHash) -> bool {
-        let mut htlcs = self.state.iter().flat_map(|state| state.live_htlcs());
-        htlcs.any(|htlc| (htlc.direction, htlc.payment_hash) == (Direction::Received, hash))
+    pub fn received(&self) -> impl Iterator<Item = &Htlc> {
+        let htlcs = self.state.iter().flat_map(|state| state.live_htlcs());
+        htlcs.filter(|htlc| htlc.direction == Direction::Received)
     }
 
     pub fn has_pending_debt(&self) -> bool {

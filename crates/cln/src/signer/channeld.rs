@@ -26,6 +26,8 @@ use crate::{
 
 /// A node that fails a channel hangs up for good, also on an `error` of ours that has not left yet.
 const HANG_UP_AFTER: Duration = Duration::from_secs(2);
+/// For a preimage's save on an unguarded channel, which must go on without a majority.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 struct Relay {
     node: &'static Node,
@@ -33,7 +35,7 @@ struct Relay {
     chain: [u8; 32],
     id: BoltId,
     guarded: Option<Arc<Channel>>,
-    incoming: Mutex<HashMap<u64, (Incoming, Arrival)>>,
+    incoming: Mutex<HashMap<u64, Incoming>>,
 }
 
 /// `lightningd` matches the replies to its offers by their order. This has one item for each that it awaits, with
@@ -131,12 +133,11 @@ impl Relay {
         tokio::select! { () = down => {}, () = up => {} }
     }
 
-    /// An unguarded channel does not wait. Its peer could claim on chain meanwhile, unseen by the cluster.
     async fn save(&self, preimages: Vec<channel::Preimage>) {
         match &self.guarded {
             _ if preimages.is_empty() => {}
             Some(channel) => _ = self.node.save_preimages(preimages, Some(channel)).await,
-            None => _ = tokio::spawn(self.node.save_preimages(preimages, None)),
+            None => _ = timeout(PATIENCE, tokio::spawn(self.node.save_preimages(preimages, None))).await,
         }
     }
 
@@ -168,7 +169,24 @@ impl Relay {
             channeld.finish();
             pending().await
         };
-        tokio::select! { () = down => {}, () = daemon.pass_all_to(&peer) => {} }
+        tokio::select! { () = down => {}, _ = self.tell_peer(&mut daemon, &peer) => {} }
+    }
+
+    /// A forward from a guarded channel must show in the cluster before the peer has it signed. The database has it
+    /// only by then, so an earlier save would make a plain crash look like a restore.
+    async fn tell_peer(&self, channeld: &mut Socket, peer: &Sender) -> Option<()> {
+        let mut is_crossing = false;
+        loop {
+            let frame = channeld.frame().await?;
+            if let (None, Some(FromPeer::Add { htlc, .. })) = (&self.guarded, FromPeer::parse(frame.bytes()))
+            {
+                is_crossing |= self.node.has_guarded_source(htlc.payment_hash);
+            }
+            if peer::is_commitment(frame.bytes()) && std::mem::take(&mut is_crossing) {
+                channeld.unless_closed(self.node.save_offers(self.id)).await?;
+            }
+            peer.send(frame).await;
+        }
     }
 
     /// The peer's next messages. A channel that is given up hears only an `error`, so that the node fails it too.
@@ -211,29 +229,29 @@ impl Relay {
     /// A peer that repeats an id must not change what is known of the first.
     fn add(&self, id: u64, htlc: channel::Htlc, arrival: Arrival) {
         if let Entry::Vacant(place) = self.incoming.lock().entry(id) {
-            let (incoming, _) = place.insert((Incoming { channel: self.id, id, htlc }, arrival));
+            let incoming = place.insert(Incoming { channel: self.id, id, htlc, arrival });
             self.node.payments.lock().insert(*incoming);
         }
     }
 
     fn remove(&self, id: u64) {
-        if let Some((incoming, _)) = self.incoming.lock().remove(&id) {
+        if let Some(incoming) = self.incoming.lock().remove(&id) {
             self.node.payments.lock().remove(incoming);
         }
     }
 
-    fn get(&self, id: u64) -> Option<(Incoming, Arrival)> {
+    fn get(&self, id: u64) -> Option<Incoming> {
         self.incoming.lock().get(&id).copied()
     }
 
     fn is_in_doubt(&self, id: u64) -> bool {
-        self.get(id).is_some_and(|(incoming, arrival)| self.node.debt(&incoming, arrival).is_some())
+        self.get(id).is_some_and(|incoming| self.node.debt(&incoming).is_some())
     }
 
     /// The channel's other HTLCs go on meanwhile.
     async fn refund_later(self: Arc<Self>, id: u64, order: Frame, channeld: Sender) {
-        if let Some((incoming, arrival)) = self.get(id) {
-            self.node.await_refund(incoming, arrival).await;
+        if let Some(incoming) = self.get(id) {
+            self.node.await_refund(incoming).await;
         }
         self.remove(id);
         channeld.send(order).await;

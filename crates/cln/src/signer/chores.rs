@@ -28,8 +28,12 @@ impl Node {
                 owing.retain(|channel| channel.with(|rules| rules.has_pending_debt()));
                 refreshing = Some(tokio::spawn(self.refresh(owing)));
             }
-            let outcomes =
-                [self.reserve_coins().await, self.claim_unguarded().await, self.release_receipts().await];
+            let outcomes = [
+                self.reserve_coins().await,
+                self.claim_unguarded().await,
+                self.release_receipts().await,
+                self.shut_down_full().await,
+            ];
             for error in outcomes.into_iter().filter_map(Result::err) {
                 tracing::warn!("{error:#}");
             }
@@ -67,13 +71,32 @@ impl Node {
         Ok(())
     }
 
+    async fn shut_down_full(&'static self) -> Result<()> {
+        // The cluster's limit grows with its disks, so the bundle's will not do.
+        let Ok(limits) = self.terms().map(|terms| terms.cluster) else { return Ok(()) };
+        let rpc = self.rpc().await;
+        for channel in self.all() {
+            let id = channel.bolt_id;
+            if channel.with(|rules| rules.is_full(&limits))
+                && rpc.channel(id).await?.state == "CHANNELD_NORMAL"
+            {
+                tracing::warn!(
+                    "channel {id} has reached limits.max_past_htlcs, and is being closed cooperatively"
+                );
+                // It answers once the channel has closed, and with no timeout it never uses force.
+                tokio::spawn(rpc.call("close", json!({ "id": id.to_string(), "unilateraltimeout": 0 })));
+            }
+        }
+        Ok(())
+    }
+
     async fn release_receipts(&self) -> Result<()> {
-        let mut ended = self.payments.lock().receipts.keys();
+        let mut ended = self.payments.lock().crossings.receipt_keys();
         if !ended.is_empty() {
             for listed in self.rpc().await.channels(json!({})).await? {
                 listed.htlcs(Direction::Received).for_each(|(id, _)| _ = ended.remove(&(listed.id(), id)));
             }
-            self.payments.lock().receipts.release(ended);
+            self.payments.lock().crossings.release(ended);
         }
         Ok(())
     }
@@ -94,10 +117,7 @@ impl Node {
                     && (self.is_paid_by_a_close(incoming)
                         || (listed.reestablished && self.known_debt(incoming) == Some(Debt::Paid)))
             };
-            let due = listed
-                .htlcs(Direction::Received)
-                .map(|(id, htlc)| Incoming { channel, id, htlc })
-                .find(is_due);
+            let due = Incoming::all_of(&listed).find(is_due);
             if let Some(due) =
                 due.filter(|_| listed.phase() == Phase::Open && self.guarded(channel).is_none())
             {

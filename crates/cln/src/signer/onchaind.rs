@@ -50,8 +50,8 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
                     held.spawn(tell_outcome(node, channel.clone(), stub, frame, lightningd.clone()));
                     continue;
                 }
-                (Some(Finding::Spend(txid)), None) => spend = Some(txid),
-                (Some(Finding::UnknownClose), None) if let Some(close) = spend => {
+                (Some(Finding::Spend(txid)), None) if search.is_none() => spend = Some(txid),
+                (Some(Finding::UnknownClose), None) if let Some(close) = spend.take() => {
                     let (finds, found) = watch::channel(Found::default());
                     tokio::spawn(node.search(close, finds));
                     search = Some(found);
@@ -64,7 +64,17 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
                     // The cluster does not watch this channel, and a payer that is away is sent nothing.
                     tokio::spawn(node.save_preimages(vec![preimage], None));
                 }
-                (Some(Finding::AllResolved), _) => while held.join_next().await.is_some() {},
+                // Nothing has crossed to a channel that was opened since the recovery.
+                (Some(Finding::Preimage(preimage)), Some(channel)) if is_recovered(node, channel) => {
+                    held.spawn(tell(node, Some(preimage), frame, lightningd.clone()));
+                    continue;
+                }
+                (Some(Finding::AllResolved), _) => {
+                    if let Some(found) = &mut search {
+                        node.await_end_of_search(found).await;
+                    }
+                    while held.join_next().await.is_some() {}
+                }
                 _ => {}
             }
             lightningd.send(frame).await;
@@ -73,6 +83,10 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
         }
     };
     tokio::select! { () = down => {}, () = up => {} }
+}
+
+fn is_recovered(node: &Node, channel: &Channel) -> bool {
+    channel.with(|rules| rules.entry().is_abandoned) && node.header.lock().has_recovered
 }
 
 /// `onchaind` misses every HTLC in a close that it does not recognise. The node would take that for a failure, and

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use channel::{ChannelId, Htlc, PaymentHash, Preimage};
+use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
 use client::Fact;
 use futures_util::future::join_all;
 use serde_json::json;
@@ -19,8 +19,8 @@ use crate::{
         peer::BoltId,
     },
     rules::{
+        crossings::{Crossings, Key},
         guarded::Stage,
-        receipts::{Key, Receipts},
         refunds::{self, Arrival, Debt, Onward},
     },
 };
@@ -31,10 +31,10 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Payments {
     /// Of every channel, guarded or not, by hash, channel and id.
-    incoming: BTreeMap<(PaymentHash, BoltId, u64), Htlc>,
+    incoming: BTreeMap<(PaymentHash, BoltId, u64), Incoming>,
     /// Those whose preimage the cluster had at the start. Nothing shows a database to be old if that is all it lacks.
     pub earned: HashMap<Key, Preimage>,
-    pub receipts: Receipts,
+    pub crossings: Crossings,
 }
 
 #[derive(Clone, Copy)]
@@ -42,14 +42,22 @@ pub struct Incoming {
     pub channel: BoltId,
     pub id: u64,
     pub htlc: Htlc,
+    pub arrival: Arrival,
+}
+
+impl Incoming {
+    pub fn all_of(listed: &Listed) -> impl Iterator<Item = Self> {
+        let (channel, arrival) = (listed.id(), Arrival::Earlier);
+        listed.htlcs(Direction::Received).map(move |(id, htlc)| Self { channel, id, htlc, arrival })
+    }
 }
 
 impl Payments {
-    pub fn insert(&mut self, Incoming { channel, id, htlc }: Incoming) {
-        self.incoming.entry((htlc.payment_hash, channel, id)).or_insert(htlc);
+    pub fn insert(&mut self, incoming @ Incoming { channel, id, htlc, .. }: Incoming) {
+        self.incoming.entry((htlc.payment_hash, channel, id)).or_insert(incoming);
     }
 
-    pub fn remove(&mut self, Incoming { channel, id, htlc }: Incoming) {
+    pub fn remove(&mut self, Incoming { channel, id, htlc, .. }: Incoming) {
         self.incoming.remove(&(htlc.payment_hash, channel, id));
     }
 
@@ -59,7 +67,7 @@ impl Payments {
 
     pub fn with_hash(&self, hash: PaymentHash) -> Vec<Incoming> {
         let range = self.incoming.range((hash, BoltId([0; 32]), 0)..=(hash, BoltId([u8::MAX; 32]), u64::MAX));
-        range.map(|(&(_, channel, id), &htlc)| Incoming { channel, id, htlc }).collect()
+        range.map(|(_, incoming)| *incoming).collect()
     }
 }
 
@@ -101,15 +109,42 @@ impl Node {
     async fn save_receipt(&'static self, key: Key, preimage: Preimage) -> Result<(), client::Error> {
         // The ids in use are known from then on.
         self.level.wait().await;
-        let (id, bytes) = self.payments.lock().receipts.write(key, preimage);
+        let (id, bytes) = self.payments.lock().crossings.write_receipt(key, preimage);
         self.insist(|writer| writer.put_value(id, bytes[..].into())).await
+    }
+
+    pub fn has_guarded_source(&self, hash: PaymentHash) -> bool {
+        let sources = self.payments.lock().with_hash(hash);
+        sources.iter().any(|source| self.guarded(source.channel).is_some())
+    }
+
+    /// Returns once the cluster can tell any database that lacks an offer which this unguarded channel has by now.
+    pub async fn save_offers(&'static self, channel: BoltId) {
+        self.level.wait().await;
+        let save = || async {
+            let listed = self.rpc().await.channel(channel).await?;
+            let put = self.insist(|writer| {
+                let (id, bytes) = self.payments.lock().crossings.write_offers(&listed);
+                writer.put_value(id, bytes.into())
+            });
+            anyhow::Ok(put.await?)
+        };
+        while let Err(error) = save().await {
+            tracing::warn!("a forward over channel {channel} waits to be saved: {error:#}");
+            tokio::time::sleep(ASK_AGAIN_AFTER).await;
+        }
     }
 
     /// Fails if the node must not offer this HTLC. It is asked before `channeld` is, which could not take it back.
     pub async fn admit_offer(&'static self, offered: Htlc, is_guarded: bool) -> Result<()> {
         let sources = self.payments.lock().with_hash(offered.payment_hash);
-        let is_repeat = sources.iter().any(|source| self.known_debt(source).is_some());
+        let is_repeat = sources.iter().any(|source| self.debt(source).is_some());
         ensure!(!is_repeat, "a payment with this hash may have been paid onward before");
+        let is_crossing = sources.iter().any(|source| self.guarded(source.channel).is_some() != is_guarded);
+        ensure!(
+            !(is_crossing && self.header.lock().has_recovered),
+            "since the recovery, an unguarded channel may be out of date"
+        );
         if sources.iter().any(|source| is_guarded || self.guarded(source.channel).is_some()) {
             let writer =
                 self.level.get().and(self.writer.get()).context("the cluster has not answered yet")?;
@@ -125,17 +160,18 @@ impl Node {
         self.closing().iter().filter_map(|channel| channel.with(|rules| rules.debt_for(&incoming.htlc))).max()
     }
 
-    pub fn debt(&self, incoming: &Incoming, arrival: Arrival) -> Option<Debt> {
-        let is_unknown =
-            self.level.get().is_none() && arrival == Arrival::Earlier && !self.channels.lock().is_empty();
+    pub fn debt(&self, incoming: &Incoming) -> Option<Debt> {
+        let is_unknown = self.level.get().is_none()
+            && incoming.arrival == Arrival::Earlier
+            && !self.channels.lock().is_empty();
         if is_unknown { Some(Debt::Pending) } else { self.known_debt(incoming) }
     }
 
     /// Returns once the HTLC may be refunded. If it is paid, its channel is closed to claim it, and this never returns.
-    pub async fn await_refund(&'static self, incoming: Incoming, arrival: Arrival) {
-        let Incoming { channel, id, .. } = incoming;
+    pub async fn await_refund(&'static self, incoming: Incoming) {
+        let Incoming { channel, id, arrival, .. } = incoming;
         let mut is_held = false;
-        while let Some(debt) = self.debt(&incoming, arrival) {
+        while let Some(debt) = self.debt(&incoming) {
             if !is_held {
                 match self.onward(&incoming).await {
                     Ok(onward) if refunds::is_cleared(onward, arrival) => return,
@@ -158,13 +194,11 @@ impl Node {
         }
     }
 
-    /// Whether it is paid onward on a closing channel of which the database is not known to be old.
+    /// Whether it is paid onward on a closing channel, and the database is not known to be old.
     pub fn is_paid_by_a_close(&self, incoming: &Incoming) -> bool {
-        self.closing().iter().any(|channel| {
-            channel.with(|rules| {
-                !rules.entry().is_abandoned && rules.debt_for(&incoming.htlc) == Some(Debt::Paid)
-            })
-        })
+        let is_paid =
+            |channel: &Arc<Channel>| channel.with(|rules| rules.debt_for(&incoming.htlc)) == Some(Debt::Paid);
+        !self.header.lock().has_recovered && self.closing().iter().any(is_paid)
     }
 
     /// A claim may close the incoming channel. After a recovery, an unguarded one's commitment may be revoked, so this
@@ -180,7 +214,7 @@ impl Node {
     }
 
     /// The node has failed the HTLC in its database, and can no longer settle it with the peer.
-    pub async fn close_to_claim(&'static self, &Incoming { channel, id, htlc }: &Incoming) {
+    pub async fn close_to_claim(&'static self, &Incoming { channel, id, htlc, .. }: &Incoming) {
         tracing::warn!("closing channel {channel} to claim HTLC {id}, which is paid");
         if let Some(guarded) = self.guarded(channel) {
             self.save_preimages(self.paid().remove(&htlc.payment_hash).into_iter().collect(), Some(&guarded))

@@ -9,6 +9,7 @@ use serde_json::json;
 use tokio::sync::watch;
 
 use super::node::Node;
+use crate::rules::guarded::Guarded;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Ends a walk that misses the close, as after a reorg. No HTLC lasts longer.
@@ -30,6 +31,14 @@ impl Node {
             }
             tokio::time::sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// The close may hold a forward that the database lacks, whose preimage counts until its source expires.
+    pub async fn await_end_of_search(&self, found: &mut watch::Receiver<Found>) {
+        self.level.wait().await;
+        let last = |rules: &mut Guarded| rules.received().map(|htlc| htlc.cltv_expiry).max();
+        let expiry = self.closing().iter().filter_map(|channel| channel.with(last)).max();
+        _ = found.wait_for(|found| Some(found.height) >= expiry).await;
     }
 
     /// It goes back from the tip, so it also covers the blocks of a reorg.
@@ -71,7 +80,7 @@ impl Node {
     async fn save_found(&'static self, preimage: Preimage) {
         self.level.wait().await;
         for channel in self.all() {
-            if channel.with(|rules| rules.has_received(preimage.hash())) {
+            if channel.with(|rules| rules.received().any(|htlc| htlc.payment_hash == preimage.hash())) {
                 tokio::spawn(self.save_preimage(channel.id, preimage));
             }
         }

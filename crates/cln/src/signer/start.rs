@@ -122,11 +122,17 @@ impl Node {
         let events = writer.events();
         self.check_bundle(&listing).await?;
         let (mut survey, strangers) = self.survey().await?;
+        for (id, bytes) in &self.insist(|writer| writer.read_values()).await?.values {
+            self.payments.lock().crossings.read(*id, bytes)?;
+        }
 
         let compare = || {
             self.compare_with_journal(&listing)?;
             if let Some((stranger, _)) = strangers.first() {
                 bail!("the journal lacks channel {}, which the cluster has", stranger.bolt_id);
+            }
+            if !self.header.lock().has_recovered {
+                listing.values().try_for_each(|listed| self.payments.lock().crossings.check(listed))?;
             }
             survey.iter().try_for_each(|(channel, record)| {
                 channel.with(|rules| standing::check(rules.entry(), listing.get(&channel.bolt_id), record))
@@ -149,7 +155,6 @@ impl Node {
         .await;
 
         self.note_earned(&survey, &listing);
-        self.read_receipts(&listing).await?;
         self.drop_finished(&mut survey, &listing).await;
         let resumed: Vec<_> = survey
             .iter()
@@ -256,6 +261,7 @@ impl Node {
                 htlc.payment_hash
             );
         }
+        self.edit_header(|header| header.has_recovered = true).await;
         let dbids = self.rpc().await.dbids().await?;
         for (channel, _) in survey {
             channel.reach(Stage::Closing);
@@ -274,22 +280,13 @@ impl Node {
     fn note_earned(&self, survey: &Survey, listing: &Listing) {
         let preimages = survey.iter().flat_map(|(_, record)| record.preimages());
         let paid: HashMap<_, _> = preimages.map(|preimage| (preimage.hash(), preimage)).collect();
-        let earned = |one: Incoming| Some(((one.channel, one.id), *paid.get(&one.htlc.payment_hash)?));
-        self.payments.lock().earned = incoming(listing).filter_map(earned).collect();
-    }
-
-    async fn read_receipts(&'static self, listing: &Listing) -> Result<()> {
-        let values = self.insist(|writer| writer.read_values()).await?;
-        let pending: HashSet<_> =
-            incoming(listing).map(|one| ((one.channel, one.id), one.htlc.payment_hash)).collect();
         let mut payments = self.payments.lock();
-        for (id, bytes) in &values.values {
-            let (key, preimage) = payments.receipts.read(*id, bytes)?;
-            if pending.contains(&(key, preimage.hash())) {
-                payments.earned.insert(key, preimage);
-            }
-        }
-        Ok(())
+        let earned = |one: Incoming| {
+            let (key, hash) = ((one.channel, one.id), one.htlc.payment_hash);
+            let receipt = payments.crossings.receipt(key).filter(|preimage| preimage.hash() == hash);
+            Some((key, paid.get(&hash).copied().or(receipt)?))
+        };
+        payments.earned = incoming(listing).filter_map(earned).collect();
     }
 
     /// An entry goes once neither the database nor the cluster has its channel.
@@ -325,9 +322,7 @@ impl Node {
 }
 
 fn incoming(listing: &Listing) -> impl Iterator<Item = Incoming> {
-    listing.iter().flat_map(|(&channel, listed)| {
-        listed.htlcs(Direction::Received).map(move |(id, htlc)| Incoming { channel, id, htlc })
-    })
+    listing.values().flat_map(Incoming::all_of)
 }
 
 fn old_state(cause: anyhow::Error) -> anyhow::Error {

@@ -101,13 +101,23 @@ fn new_row(keys: Basepoints, txid: [u8; 32]) -> Result<Row> {
     let commitment =
         Commitment { number: 0, to_holder_sat, to_counterparty_sat, fee_sat: FEE_SAT, htlcs: Arc::new([]) };
     let tx = peers_secrets().own_commitment(&params, &commitment)?.tx;
-    Ok(Row { params, commitment, tx, htlcs: [].into(), next_id: 0, is_reestablished: false, closed_by: None })
+    Ok(Row {
+        params,
+        commitment,
+        tx,
+        htlcs: [].into(),
+        next_id: 0,
+        offers: 0,
+        is_reestablished: false,
+        closed_by: None,
+    })
 }
 
 impl Row {
     pub fn add(&mut self, htlc: Htlc) -> u64 {
         *self.balance(htlc.direction.payer()) -= htlc.amount_sat();
         self.htlcs.insert(self.next_id, (htlc, Fate::Pending));
+        self.offers += u64::from(htlc.direction == Direction::Offered);
         self.next_id += 1;
         self.next_id - 1
     }
@@ -266,12 +276,21 @@ impl Node {
     /// Returns the ids of the incoming HTLC and of the onward one.
     pub fn forward(&mut self, up: u64, down: u64, preimage: Preimage) -> Result<(u64, u64)> {
         let incoming = self.receive(up, preimage)?;
+        Ok((incoming, self.pass_on(up, incoming, down, preimage)?))
+    }
+
+    pub fn pass_on(&mut self, up: u64, incoming: u64, down: u64, preimage: Preimage) -> Result<u64> {
         self.channeld(down).master.tell(offer(preimage)).context("the forward is declined")?;
         let onward = self.commit(down, |row| row.add(htlc(Direction::Offered, preimage)))?;
+        let peer = &mut self.channeld(down).peer;
+        for sent in [message(128, &[&[0; 48], &preimage.hash().0, &[0; 4]]), message(132, &[&[0; 32]])] {
+            peer.daemon.send(sent);
+            peer.outer.hear()?;
+        }
         self.database.lock().forwards.push(json!({
             "in_channel": up.to_string(), "in_htlc_id": incoming, "out_channel": down.to_string(), "out_htlc_id": onward,
         }));
-        Ok((incoming, onward))
+        Ok(onward)
     }
 
     pub fn pay_onward(&mut self, dbid: u64, id: u64, preimage: Preimage) -> Result<()> {

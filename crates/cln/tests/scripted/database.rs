@@ -27,6 +27,7 @@ pub struct Row {
     pub tx: Transaction,
     pub htlcs: BTreeMap<u64, (Htlc, Fate)>,
     pub next_id: u64,
+    pub offers: u64,
     pub is_reestablished: bool,
     /// The cause of its forced close.
     pub closed_by: Option<&'static str>,
@@ -93,6 +94,7 @@ impl Row {
             "peer_id": hex::encode(PEER),
             "state": state,
             "reestablished": self.is_reestablished,
+            "out_payments_offered": self.offers,
             "state_changes": [{ "new_state": state, "cause": self.closed_by.unwrap_or("user") }],
             "short_channel_id": dbid.to_string(),
             "scratch_txid": self.tx.compute_txid().to_string(),

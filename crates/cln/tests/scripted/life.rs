@@ -77,3 +77,20 @@ pub fn an_opening_that_a_crash_has_ended_leaves_its_row_free(node: &mut Node) ->
     node.connect(first)?;
     node.receive(first, PREIMAGE).map(drop)
 }
+
+pub const MOST_HTLCS: u8 = 16;
+
+pub fn a_channel_with_a_full_history_is_shut_down(node: &mut Node) -> Result<()> {
+    let [dbid] = node.start_with()?;
+    for byte in 0..MOST_HTLCS {
+        if byte == MOST_HTLCS / 2 {
+            node.start()?;
+            node.connect(dbid)?;
+        }
+        ensure!(node.database.lock().orders.is_empty(), "it is closed after {byte} HTLCs");
+        let id = node.receive(dbid, channel::Preimage([byte; 32]))?;
+        node.commit(dbid, |row| row.remove(id, channel::Side::Counterparty))?;
+        node.hook("block_added", serde_json::json!({}))?;
+    }
+    node.await_order("close")
+}

@@ -24,8 +24,10 @@ enum Role {
 
 fn trial(name: &str, scene: fn(&mut Node) -> Result<()>) -> Trial {
     Trial::test(name, move || {
-        let played =
-            local_cluster::run(|_| {}, |cluster, folder| scene(&mut Node::new(cluster, folder.join("cln"))?));
+        let played = local_cluster::run(
+            |options| options.limits.max_past_htlcs = life::MOST_HTLCS.into(),
+            |cluster, folder| scene(&mut Node::new(cluster, folder.join("cln"))?),
+        );
         Ok(played.map_err(|error| format!("{error:#}"))?)
     })
 }
@@ -64,8 +66,12 @@ fn main() -> Result<()> {
         unguarded::a_preimage_from_a_close_is_collected_after_the_node_has_died,
         unguarded::a_close_that_the_database_lacks_fails_no_htlc_before_its_expiry,
         unguarded::a_backup_that_lacks_only_the_forward_refunds_nothing,
+        unguarded::nothing_crosses_after_a_recovery,
+        unguarded::a_stray_htlc_holds_back_no_preimage_of_a_channel_opened_since_a_recovery,
+        unguarded::a_backup_repeats_no_forward_while_the_cluster_is_unheard,
         life::a_close_is_at_the_commitment_that_the_node_has_stored,
         life::a_commitment_over_the_limits_is_refused_before_it_is_stored,
+        life::a_channel_with_a_full_history_is_shut_down,
         life::only_the_operators_close_is_an_order,
         life::a_splice_and_a_high_rate_never_reach_channeld,
         life::a_peer_cannot_open_a_second_channel_with_the_same_id,

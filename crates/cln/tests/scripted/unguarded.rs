@@ -4,9 +4,10 @@ use anyhow::{Result, ensure};
 use channel::Side;
 use quorumwatch_cln::protocol::{daemon, message};
 use serde_json::json;
+use trace::Op;
 
 use crate::{
-    channels::{EXPIRY, PAYMENT_SAT, missing, offer},
+    channels::{EXPIRY, missing, offer},
     lightningd::{Backup, Node},
     losses::PREIMAGE,
     wire::A_WHILE,
@@ -55,6 +56,8 @@ pub fn a_recovery_closes_no_channel_that_may_have_moved_on(node: &mut Node) -> R
 
     let mut onchaind = node.onchaind(down)?;
     onchaind.daemon.send(missing(PREIMAGE));
+    // As it would if it recognised the close.
+    onchaind.daemon.send(daemon::found_preimage(PREIMAGE));
     node.database.lock().height = EXPIRY - 18;
     node.hook("block_added", json!({}))?;
     ensure!(
@@ -98,10 +101,82 @@ pub fn a_backup_that_lacks_only_the_forward_refunds_nothing(node: &mut Node) -> 
     let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
     node.connect(down)?;
     let (incoming, backup) = (node.receive(up, PREIMAGE)?, node.backup()?);
+    // Neither of these crashes makes the database old.
     node.channeld(down).master.tell(offer(PREIMAGE))?;
+    node.start()?;
+    node.connect(down)?;
+    node.pass_on(up, incoming, down, PREIMAGE)?;
+    node.start()?;
+
+    node.restore(&backup)?;
+    node.refuses_to_start("the database lacks a forward")?;
     recover(node, &backup)?;
+    node.start()?;
     node.connect(up)?;
-    let refunded_sat = node.order_refund(up, incoming).hear_within(10 * A_WHILE).map_or(0, |_| PAYMENT_SAT);
-    open_bug::expect_failure!("cln-backup-lacks-unguarded-forward", refunded_sat, right: 0, today: PAYMENT_SAT);
+    ensure!(
+        node.commit(up, |row| row.remove(incoming, Side::Counterparty)).is_err(),
+        "the payer is refunded"
+    );
+    let mut onchaind = node.onchaind(down)?;
+    let unknown = message(0xfff0, &[b"Could not find resolution for output 2"]);
+    for finding in [message(5036, &[&[0; 40]]), unknown, daemon::found_preimage(PREIMAGE)] {
+        onchaind.daemon.send(finding);
+        onchaind.outer.hear()?;
+    }
+    onchaind.daemon.send(message(5011, &[]));
+    ensure!(onchaind.outer.hear_within(A_WHILE).is_none(), "the search ends while the payee can claim");
+    node.collects(&[PREIMAGE], EXPIRY)
+}
+
+pub fn nothing_crosses_after_a_recovery(node: &mut Node) -> Result<()> {
+    let (old, [lost]) = (node.add_unguarded()?, node.start_with()?);
+    let backup = node.backup()?;
+    node.receive(lost, PREIMAGE)?;
+    recover(node, &backup)?;
+    node.start()?;
+    node.connect(old)?;
+    let new = node.open(rand::random())?;
+    for (up, down, preimage) in
+        [(old, new, channel::Preimage([8; 32])), (new, old, channel::Preimage([9; 32]))]
+    {
+        node.receive(up, preimage)?;
+        declines(node, down, preimage, "may be out of date")?;
+    }
+    Ok(())
+}
+
+pub fn a_stray_htlc_holds_back_no_preimage_of_a_channel_opened_since_a_recovery(
+    node: &mut Node,
+) -> Result<()> {
+    let (old, [lost]) = (node.add_unguarded()?, node.start_with()?);
+    let backup = node.backup()?;
+    node.receive(lost, channel::Preimage([8; 32]))?;
+    recover(node, &backup)?;
+    node.connect(old)?;
+    let new = node.open(rand::random())?;
+    node.receive(old, PREIMAGE)?;
+    let mut onchaind = node.onchaind(new)?;
+    onchaind.daemon.send(daemon::found_preimage(PREIMAGE));
+    ensure!(onchaind.outer.hear()? == daemon::found_preimage(PREIMAGE));
+    Ok(())
+}
+
+pub fn a_backup_repeats_no_forward_while_the_cluster_is_unheard(node: &mut Node) -> Result<()> {
+    let (up, beside, [down]) = (node.add_unguarded()?, node.add_unguarded()?, node.start_with()?);
+    node.connect(up)?;
+    let (incoming, backup) = (node.receive(up, PREIMAGE)?, node.backup()?);
+    node.pass_on(up, incoming, down, PREIMAGE)?;
+    node.restore(&backup)?;
+    (0..3).try_for_each(|replica| node.cluster.apply(&Op::Kill { replica }))?;
+    node.start()?;
+    node.connect(beside)?;
+    declines(node, beside, PREIMAGE, "may have been paid onward")
+}
+
+fn declines(node: &mut Node, down: u64, preimage: channel::Preimage, cause: &str) -> Result<()> {
+    let master = &mut node.channeld(down).master;
+    master.outer.send(offer(preimage));
+    ensure!(master.daemon.hear_within(A_WHILE).is_none(), "the node pays onward what it may not collect");
+    ensure!(String::from_utf8_lossy(&master.outer.hear()?).contains(cause));
     Ok(())
 }

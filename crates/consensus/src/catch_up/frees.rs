@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use quorum::{Cursor, Listing, REPLICAS, RecordSummary, Request, Time};
+use quorum::{Cursor, Listing, PeerRequest, REPLICAS, RecordSummary, Request, Time};
 
 use crate::{
     change_log::HELD_BACK,
@@ -49,7 +49,7 @@ impl Frees {
             {
                 let id = core.next_id();
                 (peer.asked, peer.list_at) = (Some((id, core.now)), core.now + TIMEOUT);
-                core.ask(replica, id, Request::Changes(peer.cursor));
+                core.ask(replica, id, Request::Peer(PeerRequest::Changes(peer.cursor)));
             }
         }
     }
@@ -82,7 +82,7 @@ impl Frees {
         summaries.retain(
             |listed| matches!(listed, RecordSummary::Value(value) if value.len == 0 && is_held(value.id)),
         );
-        self.fetcher.add_listing(from, summaries);
+        self.fetcher.add_listing(core, from, summaries);
     }
 
     pub fn copied(&mut self, core: &mut Core, from: u8, id: u64, mut fetched: Fetched) {

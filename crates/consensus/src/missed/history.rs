@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use channel::{ChannelName, PastHtlc};
-use quorum::{Gap, HTLCS_BETWEEN_FULL_ROWS, Place, Request, Rows, Time};
+use quorum::{Gap, HTLCS_BETWEEN_FULL_ROWS, PeerRequest, Place, Request, Rows, Time};
 
 use crate::{Action, Notice};
 use crate::{Replica, core::Core};
@@ -60,7 +60,11 @@ fn ask(core: &mut Core, peer: u8, id: ChannelName, reading: &mut Reading) {
     (reading.request, reading.given_up_at) = (core.next_id(), core.now + PATIENCE);
     core.missed.readings.awaited.insert(reading.request, id);
     let wanted = Gap { first: (id, reading.wanted.0), end: (id, reading.wanted.1) };
-    core.ask(peer, reading.request, Request::Rows { wanted, least_saved: 0, receipt: None });
+    core.ask(
+        peer,
+        reading.request,
+        Request::Peer(PeerRequest::Rows { wanted, least_saved: 0, receipt: None }),
+    );
 }
 
 pub(crate) fn awaits(core: &Core, request: u64) -> bool {

@@ -164,8 +164,9 @@ fn a_later_writer_saves_a_tail_again_under_any_limits() {
     bench.limit_all(lax());
     let costly = bench.with_fee(5_000_000, 0);
     bench.pass_only(|_, to, message| {
-        let is_update = is_request(message, |request| matches!(request, Request::Update(..)));
-        !is_request(message, |request| matches!(request, Request::Settle(_)))
+        let is_update =
+            is_request(message, |request| matches!(request, Request::Node(NodeRequest::Update(..))));
+        !is_request(message, |request| matches!(request, Request::Node(NodeRequest::Settle(_))))
             && (!is_update || matches!(to, Address::Replica(0..3)))
     });
     let saved = bench.save(0, A, costly.clone()).unwrap();
@@ -175,7 +176,7 @@ fn a_later_writer_saves_a_tail_again_under_any_limits() {
     bench.pass_only(|from, to, message| {
         from != Address::Client(0)
             && !matches!(to, Address::Replica(0..2))
-            && !is_request(message, |request| matches!(request, Request::Changes(_)))
+            && !is_request(message, |request| matches!(request, Request::Peer(PeerRequest::Changes(_))))
     });
     bench.limit_all(strict());
     let writer = bench.new_writer();
@@ -191,7 +192,8 @@ fn the_newest_step_gets_its_answer_again_from_a_replica_that_missed_it() {
     bench.limit_all(lax());
     let costly = bench.with_fee(5_000_000, 0);
     bench.pass_only(|_, to, message| {
-        to != Address::Replica(0) && !is_request(message, |request| matches!(request, Request::Changes(_)))
+        to != Address::Replica(0)
+            && !is_request(message, |request| matches!(request, Request::Peer(PeerRequest::Changes(_))))
             || is_request(message, |request| matches!(request, Request::Ping))
     });
     let saved = bench.save(0, A, costly.clone()).unwrap();

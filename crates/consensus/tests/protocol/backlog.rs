@@ -82,8 +82,9 @@ fn a_rejoining_replica_does_not_have_facts_sent_again_to_those_that_will_save_th
         Disk { image: Image { meta: bench.disks[4].image.meta, ..Image::default() }, ..Disk::default() };
     bench.advance(0, B, 1);
     // It lacks the channel and cannot fetch it, so it objects.
-    let copies_nothing =
-        |message: &Message| !is_request(message, |request| matches!(request, Request::Fetch(_)));
+    let copies_nothing = |message: &Message| {
+        !is_request(message, |request| matches!(request, Request::Peer(PeerRequest::Fetch(_))))
+    };
     bench.pass_only(move |_, _, message| copies_nothing(message));
     bench.restore(4, before_b);
     bench.wait(100);
@@ -114,7 +115,9 @@ fn a_false_fact_does_not_hold_up_one_that_came_with_it() {
 #[test]
 fn a_replica_that_catches_up_makes_its_peers_check_no_tail_but_one_that_it_wants() {
     let mut bench = Bench::new();
-    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Settle(_))));
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |request| matches!(request, Request::Node(NodeRequest::Settle(_))))
+    });
     (1..3).for_each(|htlcs| bench.advance(0, A, htlcs));
     let source =
         replicas().find(|index| bench.record(*index, A).tail.as_ref().is_some_and(|tail| !tail.checked));
@@ -122,7 +125,7 @@ fn a_replica_that_catches_up_makes_its_peers_check_no_tail_but_one_that_it_wants
     bench.pass_only(move |_, to, _| to != asker);
     for (updates_wanted, has_tail) in [(2, false), (3, true)] {
         let have = Have { summary: Summary::of(&Channel::empty(A)), history_from: None };
-        let body = Body::Request(Request::Fetch(vec![(have, updates_wanted)]));
+        let body = Body::Request(Request::Peer(PeerRequest::Fetch(vec![(have, updates_wanted)])));
         let replica = bench.replicas[usize::from(source)].as_mut().unwrap();
         replica.receive(bench.now, asker, Message { id: 1, head: HEAD, body });
         bench.deliver();
@@ -146,7 +149,7 @@ fn save_beside_stuck_channels(burst: usize) {
     bench.pass_only(|from, to, message| {
         let is_up = |address| !matches!(address, Address::Replica(3..));
         let is_doubted =
-            matches!(&message.body, Body::Request(Request::Read { .. }) if to == Address::Replica(2));
+            matches!(&message.body, Body::Request(Request::Node(NodeRequest::Read { .. })) if to == Address::Replica(2));
         is_up(from) && is_up(to) && !is_doubted
     });
     let (step, stuck) = (bench.next_step(A, 0), bench.opening(ChannelName::of_first_node(100)));

@@ -37,6 +37,8 @@ pub struct Disk {
     pub history: BTreeMap<(ChannelName, u64, u64), HistoryRow>,
     pub gaps: GapList,
     pub values: BTreeMap<ValueName, Value>,
+    /// The puts whose bytes were found wrong. For any other that `values` lacks, the read fails.
+    pub damaged_values: Vec<ValueSummary>,
     /// While it is set, no row can be read.
     pub reads_fail: bool,
     pub rows_written: usize,
@@ -107,7 +109,10 @@ impl History for Disk {
     }
 
     fn value(&self, name: ValueName) -> Result<Option<Value>, Unreadable> {
-        self.image.values.get(name).map(|_| self.values.get(&name).cloned().ok_or(Unreadable)).transpose()
+        let Some(put) = self.image.values.get(name) else { return Ok(None) };
+        let error =
+            if self.damaged_values.contains(put) { Unreadable::Damaged(*put) } else { Unreadable::Failed };
+        self.values.get(&name).cloned().map(Some).ok_or(error)
     }
 
     fn mended(&self, era: u64, gap: Gap) {
@@ -218,7 +223,7 @@ impl Bench {
     }
 
     pub fn found(&mut self, founders: Vector) {
-        self.request(FOUNDER, Request::Found(founders.into()));
+        self.request(FOUNDER, Request::Operator(OperatorRequest::Found(founders.into())));
     }
 
     pub fn bootstrap(&mut self) -> Birth {
@@ -259,7 +264,7 @@ impl Bench {
     }
 
     pub fn decide(&mut self, index: u8, decision: Decision) {
-        self.request(index, Request::Decide(decision));
+        self.request(index, Request::Operator(OperatorRequest::Decide(decision)));
     }
 
     /// The writers so far are heard no more.
@@ -396,7 +401,14 @@ impl Bench {
         self.now += time;
         let measure = || Some(quorum::WalletMeasure { common: COVER, needs: Default::default() });
         self.replicas.iter_mut().flatten().for_each(|replica| replica.set_cover(self.now, measure()));
-        self.replicas.iter_mut().flatten().for_each(|replica| replica.tick(self.now));
+        // The even ones go by their deadlines. The others assert that a tick before the deadline finds nothing to do.
+        for (index, replica) in self.replicas.iter_mut().enumerate() {
+            if let Some(replica) = replica
+                && (index % 2 == 1 || replica.poll_timeout() <= self.now)
+            {
+                replica.tick(self.now);
+            }
+        }
         let due = self.writers.iter_mut().filter(|writer| writer.poll_timeout() <= self.now);
         due.for_each(|writer| writer.tick(self.now));
         self.deliver();
@@ -464,6 +476,10 @@ impl Bench {
                 assert_eq!(replayed.channel, write.channel);
                 if let Change::Gap(gap) = replayed.change {
                     disk.gaps.lock().open([gap]);
+                }
+                if let Change::DamagedValue(value) = replayed.change {
+                    disk.values.remove(&value.id);
+                    disk.damaged_values.push(value);
                 }
                 disk.values.extend(replayed.value.map(|value| (value.id, value)));
                 disk.rows_written += replayed.history.len();

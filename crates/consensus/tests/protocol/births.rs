@@ -177,3 +177,18 @@ fn a_node_does_not_take_another_births_replicas_for_trusted_ones() {
     let Ok(Reply::Status(status)) = bench.run(0, Operation::Status { replica: 0 }) else { panic!() };
     assert_ne!(status.trust, Trust::Trusted);
 }
+
+#[test]
+fn a_replacement_does_not_vote_before_its_peers_know_that_it_is_one() {
+    let mut bench = Bench::new();
+    let replaced = bench.disks[1].image.meta.rejoined.of(0);
+    bench.pass_only(move |_, _, message| match &message.body {
+        Body::Request(Request::Peer(PeerRequest::Page { rejoined, .. })) => rejoined.of(0) <= replaced,
+        _ => true,
+    });
+    bench.restore(0, Disk::default());
+    bench.wait(1000);
+    assert_eq!(bench.trusted(), [1, 2, 3, 4]);
+    bench.heal();
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+}

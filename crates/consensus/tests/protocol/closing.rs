@@ -1,5 +1,7 @@
 //! What a client is told about a close must stay true whichever two replicas are then lost.
 
+use quorum::{Cause, OperatorName};
+
 use crate::bench::prelude::*;
 use crate::bench::*;
 
@@ -36,11 +38,12 @@ fn a_forced_close_after_a_cooperative_one_is_confirmed_only_by_a_majority() {
     // The first replica's seals reach only itself, and nobody copies from it.
     let first = Address::Replica(first_in_turn());
     bench.pass_only(move |from, to, message| {
-        let spreads = is_request(message, |request| matches!(request, Request::Seal { .. }))
-            || matches!(
-                message.body,
-                Body::Answer(Answer::Changes(_) | Answer::Record { copy: Some(_), .. })
-            );
+        let spreads =
+            is_request(message, |request| matches!(request, Request::Peer(PeerRequest::Seal { .. })))
+                || matches!(
+                    message.body,
+                    Body::Answer(Answer::Changes(_) | Answer::Record { copy: Some(_), .. })
+                );
         !(spreads && from == first && to != first)
     });
     bench.run(0, FORCED).unwrap();
@@ -65,7 +68,7 @@ fn with_one_seal() -> Bench {
     let mut bench = Bench::new();
     let intent = Intent::ordered(HEIGHT);
     let seal = Seal { ballot: Ballot::default().next(1), intent, choice: None };
-    bench.disks[0].image.apply(Change::Seal { channel: A, seal });
+    bench.disks[0].image.apply(Change::Seal { channel: A, seal: seal.into() });
     bench.start(0, Condition::Witnessed);
     bench
 }
@@ -75,7 +78,8 @@ fn reach(bench: &mut Bench, side: &'static [u8], updates: &'static [u8]) {
     bench.pass_only(move |from, to, message| match (from, to) {
         (Address::Replica(_), Address::Replica(_)) => false,
         (_, Address::Replica(index)) => {
-            let is_update = is_request(message, |request| matches!(request, Request::Update(..)));
+            let is_update =
+                is_request(message, |request| matches!(request, Request::Node(NodeRequest::Update(..))));
             if is_update { updates } else { side }.contains(&index)
         }
         _ => true,
@@ -216,11 +220,14 @@ fn a_frozen_channel_takes_the_revocation_that_only_its_frozen_state_calls_for() 
     let mut bench = Bench::new();
     bench.wait(100);
     let is_catching_up = |message: &Message| {
-        is_request(message, |asked| matches!(asked, Request::Fetch(_) | Request::Settle(_)))
+        is_request(message, |asked| {
+            matches!(asked, Request::Peer(PeerRequest::Fetch(_)) | Request::Node(NodeRequest::Settle(_)))
+        })
     };
     let reach = move |bench: &mut Bench, updated: u8| {
         bench.pass_only(move |_, to, message| {
-            let is_update = is_request(message, |asked| matches!(asked, Request::Update(..)));
+            let is_update =
+                is_request(message, |asked| matches!(asked, Request::Node(NodeRequest::Update(..))));
             !is_catching_up(message) && (!is_update || to < Address::Replica(updated))
         });
     };
@@ -252,12 +259,16 @@ fn a_step_that_meets_a_frozen_channel_late_has_only_the_rest_of_its_time() {
     let step = bench.next_step(A, 1);
     bench.close(0, A).unwrap();
     bench.pass_only(|_, _, message| {
-        !is_request(message, |asked| matches!(asked, Request::Update(..) | Request::Read { .. }))
+        !is_request(message, |asked| {
+            matches!(asked, Request::Node(NodeRequest::Update(..)) | Request::Node(NodeRequest::Read { .. }))
+        })
     });
     let ticket = bench.submit(0, Operation::Update { channel: A, step });
     bench.wait(6000);
     assert!(!bench.has_ended(ticket));
-    bench.pass_only(|_, _, message| !is_request(message, |asked| matches!(asked, Request::Recall { .. })));
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |asked| matches!(asked, Request::Node(NodeRequest::Recall { .. })))
+    });
     bench.deliver_held();
     bench.wait(4100);
     assert!(bench.has_ended(ticket));
@@ -281,7 +292,7 @@ fn a_close_that_nobody_ordered_stays_so_though_no_replica_knows_the_height() {
     bench.wait(2000);
     bench.run(0, Operation::CloseUnordered { channel: A, within_blocks: 6 }).unwrap();
     bench.wait(100);
-    assert_eq!(intent(&bench, 0).dated(HEIGHT), Intent::unasked(HEIGHT + 6));
+    assert_eq!(intent(&bench, 0).dated(HEIGHT), Intent::unasked(HEIGHT + 6).because(Cause::NodeForPeer));
 }
 
 #[test]
@@ -310,7 +321,9 @@ fn a_close_is_called_refused_though_one_refusal_is_slow() {
 fn a_choice_that_a_rival_may_replace_vouches_for_no_revocation_of_its_newest_commitment() {
     let mut bench = Bench::new();
     bench.pass_only(|_, to, message| match &message.body {
-        Body::Request(Request::Update(..) | Request::Choose { .. }) => to < Address::Replica(2),
+        Body::Request(Request::Node(NodeRequest::Update(..)) | Request::Peer(PeerRequest::Choose { .. })) => {
+            to < Address::Replica(2)
+        }
         _ => true,
     });
     let step = bench.next_step(A, 1);
@@ -350,4 +363,35 @@ fn a_second_order_while_no_height_is_known_gets_its_own_blocks_and_no_fewer() {
             intent(&bench, 0)
         );
     }
+}
+
+#[test]
+fn a_later_order_does_not_replace_the_first_in_the_story() {
+    let mut bench = Bench::new();
+    bench.run(0, FORCED).unwrap();
+    bench.writers.push(Writer::new(Role::Operator, 99, bench.now));
+    let operator = bench.writers.len() - 1;
+    for replica in bench.replicas.iter_mut().flatten() {
+        replica.name_operator(Address::Client(operator as u64), OperatorName::new("alice"));
+    }
+    bench.wait(200);
+    bench.run(operator, Operation::Close { channel: A, within_blocks: 1, closing: None }).unwrap();
+    bench.wait(500);
+    assert!(
+        replicas().all(|index| intent(&bench, index) == Intent::ordered(HEIGHT + 1).because(Cause::Node))
+    );
+}
+
+#[test]
+fn replicas_come_to_agree_on_one_of_two_orders_that_raced() {
+    let mut bench = Bench::new();
+    bench.run(0, FORCED).unwrap();
+    bench.wait(500);
+    let alice = Cause::Operator(OperatorName::new("alice").unwrap());
+    let seal = Seal { ballot: Ballot::default(), intent: intent(&bench, 0).because(alice), choice: None };
+    bench.kill(0);
+    bench.disks[0].image.apply(Change::Seal { channel: A, seal: seal.into() });
+    bench.start(0, Condition::Witnessed);
+    bench.wait(3000);
+    assert!(replicas().all(|index| bench.record(index, A).origin().forced == Some(alice)));
 }

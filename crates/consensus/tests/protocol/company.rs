@@ -1,6 +1,6 @@
 //! What a writer does differently while other nodes load the cluster.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{collections::HashSet, time::Duration};
 
 use channel::{ChannelId, ChannelName, Digest, NodeId, Update};
 
@@ -14,7 +14,7 @@ fn load(bench: &mut Bench, nodes: u64) {
         let update = Update { channel, seq: 0, previous: Digest::NONE, step: Default::default() }.into();
         let proposal =
             Proposal { update, expiry_delta: 36, stamp: Stamp::default(), receipt: None, is_trial: true };
-        let body = Body::Request(Request::Update(proposal, Duties::default()));
+        let body = Body::Request(Request::Node(NodeRequest::Update(proposal, Duties::default())));
         let message = Message { id: 0, head: Head { node: Some(channel.node), ..HEAD }, body };
         for replica in bench.replicas.iter_mut().flatten() {
             replica.receive(bench.now, Address::Client(u64::MAX), message.clone());
@@ -56,7 +56,7 @@ fn in_a_crowd_a_revocation_gets_a_voucher_and_travels_with_updates_but_a_preimag
     bench.pass_only(|_, _, message| {
         !is_request(
             message,
-            |request| matches!(request, Request::Facts(set) if set.voucher.is_none() && !set.has_preimage()),
+            |request| matches!(request, Request::Node(NodeRequest::Facts(set)) if set.voucher.is_none() && !set.has_preimage()),
         )
     });
     let (ticket, began) = (bench.submit(0, revocation), bench.now);
@@ -74,32 +74,29 @@ fn in_a_crowd_a_revocation_gets_a_voucher_and_travels_with_updates_but_a_preimag
 }
 
 #[test]
-fn a_flood_that_meets_a_queue_keeps_few_updates_in_flight_unless_it_is_alone() {
-    let in_flight = |nodes| {
+fn only_a_flood_that_meets_a_queue_in_company_keeps_few_updates_in_flight() {
+    // Each round offers so many updates, and lets those in flight through after 6 ms.
+    let in_flight = |(nodes, offered): (u64, usize)| {
         let mut bench = Bench::new();
-        let channels = Vec::from_iter((100..400).map(ChannelName::of_first_node));
+        let channels = Vec::from_iter((100..700).map(ChannelName::of_first_node));
         channels.iter().for_each(|channel| bench.open(*channel));
         load(&mut bench, nodes);
-        let sent = Rc::new(Cell::new(0));
-        for _ in 0..2 {
-            sent.set(0);
-            let count = sent.clone();
-            bench.pass_only(move |_, to, message| {
-                let is_update = is_request(message, |request| matches!(request, Request::Update(..)));
-                count.set(count.get() + usize::from(is_update && to == Address::Replica(0)));
-                !is_update
-            });
-            for &channel in &channels {
+        let is_update = |message: &Message| {
+            is_request(message, |request| matches!(request, Request::Node(NodeRequest::Update(..))))
+        };
+        let (mut channels, mut sent) = (channels.into_iter().cycle(), HashSet::new());
+        for _ in 0..16 {
+            bench.pass_only(move |_, _, message| !is_update(message) || sent.contains(&message.id));
+            bench.deliver_held();
+            for channel in channels.by_ref().take(offered) {
                 let step = bench.next_step(channel, 0);
                 bench.submit(0, Operation::Update { channel, step });
             }
             bench.deliver();
-            bench.wait(1);
-            bench.heal();
-            bench.deliver_held();
-            bench.wait(1);
+            bench.wait(6);
+            sent = bench.held.iter().map(|(.., message)| message.id).collect();
         }
-        sent.get()
+        sent.len()
     };
-    assert_eq!([1, 40].map(in_flight), [300, 16]);
+    assert_eq!([(1, 300), (40, 300), (40, 100)].map(in_flight), [300, 16, 100]);
 }

@@ -41,11 +41,11 @@ fn connect(
 }
 
 fn is_catching_up(message: &Message) -> bool {
-    matches!(message.body, Body::Request(Request::Changes(_)))
+    matches!(message.body, Body::Request(Request::Peer(PeerRequest::Changes(_))))
 }
 
 fn is_update(message: &Message) -> bool {
-    matches!(message.body, Body::Request(Request::Update(..)))
+    matches!(message.body, Body::Request(Request::Node(NodeRequest::Update(..))))
 }
 
 #[test]

@@ -10,9 +10,12 @@ const CROWD: std::ops::Range<u64> = 100..4100;
 /// The channel that a writer's request is for.
 fn channel_of(message: &Message) -> Option<ChannelName> {
     match &message.body {
-        Body::Request(Request::Read { channel, .. } | Request::Keys { channel, .. }) => Some(*channel),
-        Body::Request(Request::Update(proposal, _)) => Some(proposal.update.channel),
-        Body::Request(Request::Facts(set)) => Some(set.channel),
+        Body::Request(
+            Request::Node(NodeRequest::Read { channel, .. })
+            | Request::Node(NodeRequest::Keys { channel, .. }),
+        ) => Some(*channel),
+        Body::Request(Request::Node(NodeRequest::Update(proposal, _))) => Some(proposal.update.channel),
+        Body::Request(Request::Node(NodeRequest::Facts(set))) => Some(set.channel),
         _ => None,
     }
 }
@@ -42,7 +45,8 @@ fn heavy_channels_have_little_in_flight_and_hold_up_none_of_another_size() {
         let mut bench = Bench::new();
         let step = bench.next_step(B, theirs);
         beside_a_crowd(&mut bench, &step);
-        let in_flight = held(&bench, |request| matches!(request, Request::Read { .. })) / REPLICAS;
+        let in_flight =
+            held(&bench, |request| matches!(request, Request::Node(NodeRequest::Read { .. }))) / REPLICAS;
         assert!(in_flight * theirs < 3000, "{in_flight} of {theirs} HTLCs");
         assert_a_is_saved_at_once(&mut bench, ours);
     }
@@ -69,8 +73,8 @@ fn a_backlog_of_cold_channels_asks_for_no_more_points_than_it_has_updates_in_fli
     let mut bench = Bench::new();
     let step = bench.next_step(B, 2);
     beside_a_crowd(&mut bench, &step);
-    let reads = held(&bench, |request| matches!(request, Request::Read { .. })) / REPLICAS;
-    assert_eq!(held(&bench, |request| matches!(request, Request::Keys { .. })), reads);
+    let reads = held(&bench, |request| matches!(request, Request::Node(NodeRequest::Read { .. }))) / REPLICAS;
+    assert_eq!(held(&bench, |request| matches!(request, Request::Node(NodeRequest::Keys { .. }))), reads);
     assert!((1000..1100).contains(&reads), "{reads}");
 }
 
@@ -103,7 +107,9 @@ fn an_update_that_is_saved_is_not_called_refused_for_want_of_its_point() {
     let mut bench = Bench::new();
     bench.advance(0, A, 1);
     let (cold, step) = (bench.new_writer(), bench.next_step(A, 1));
-    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Keys { .. })));
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |request| matches!(request, Request::Node(NodeRequest::Keys { .. })))
+    });
     assert_eq!(bench.save(cold, A, step.clone()), Err(Error::Unknown));
     bench.heal();
     let saved = bench.save(cold, A, step).unwrap();

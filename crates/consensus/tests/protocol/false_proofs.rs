@@ -14,7 +14,7 @@ fn nothing_that_a_peer_holds_or_makes_up_stops_a_current_cluster() {
     bench.connect_only(&[0, 1, 2]);
     let [older, newest] = [(); 2].map(|()| revoke(&mut bench, A));
     bench.pass_only(|from, to, message| {
-        let lists = is_request(message, |request| matches!(request, Request::Changes(_)));
+        let lists = is_request(message, |request| matches!(request, Request::Peer(PeerRequest::Changes(_))));
         !lists && [from, to].iter().all(|end| !matches!(end, Address::Replica(0 | 1)))
     });
     bench.wait(600);
@@ -40,7 +40,9 @@ fn a_replica_that_only_lags_tells_the_node_of_no_lost_state() {
     let newest = revoke(&mut bench, A);
     // The laggards learn of the state only by the look that the proof sets off.
     bench.pass_only(|_, _, message| {
-        !is_request(message, |request| matches!(request, Request::Changes(_) | Request::Update(..)))
+        !is_request(message, |request| {
+            matches!(request, Request::Peer(PeerRequest::Changes(_)) | Request::Node(NodeRequest::Update(..)))
+        })
     });
     assert_eq!(check(&mut bench, 0, A, newest), Verdict::Current);
     bench.wait(1000);
@@ -54,7 +56,7 @@ fn a_replica_that_only_lags_tells_the_node_of_no_lost_state() {
 }
 
 fn assert_sound(bench: &mut Bench, proofs: &[Proof]) {
-    replicas().for_each(|index| bench.request(index, Request::Prove(proofs.to_vec())));
+    replicas().for_each(|index| bench.request(index, Request::Node(NodeRequest::Prove(proofs.to_vec()))));
     bench.wait(500);
     bench.heal();
     bench.wait(1000);
@@ -98,8 +100,12 @@ fn withhold_a_receipt(bench: &mut Bench) -> [Proof; 2] {
     let saved = bench.record(0, A).saved.clone();
     let update = Arc::new(Update::after(A, saved.as_deref(), bench.next_step(A, 1)));
     bench.pass_only(|_, to, message| match &message.body {
-        Body::Request(Request::Update(..)) => to < Address::Replica(3),
-        Body::Request(Request::Settle(_) | Request::Changes(_) | Request::Prove(_)) => false,
+        Body::Request(Request::Node(NodeRequest::Update(..))) => to < Address::Replica(3),
+        Body::Request(
+            Request::Node(NodeRequest::Settle(_))
+            | Request::Peer(PeerRequest::Changes(_))
+            | Request::Node(NodeRequest::Prove(_)),
+        ) => false,
         _ => true,
     });
     let (number, secret) = bench.save(0, A, update.step.clone()).unwrap().secret.unwrap();
@@ -114,17 +120,18 @@ fn erase_the_tail(bench: &mut Bench, eraser: Eraser, rival: Step, on: std::ops::
     let epoch = bench.disks[0].image.meta.promised.next(1);
     let (digest, previous, receipt) = (saved.digest, saved.previous, bench.signer().receipt(&saved));
     let update = Arc::new(Update::after(A, Some(&saved), rival));
-    let settle = Request::Settle(vec![(A, bench.signer().receipt_for(A, 1, &update.digest()))]);
+    let settle =
+        Request::Node(NodeRequest::Settle(vec![(A, bench.signer().receipt_for(A, 1, &update.digest()))]));
     let proposal = Proposal {
-        update,
+        update: update.into(),
         expiry_delta: 36,
         stamp: Stamp { epoch, attempt: 1 },
         receipt: None,
         is_trial: false,
     };
-    let propose = Request::Update(proposal, Duties::default());
+    let propose = Request::Node(NodeRequest::Update(proposal, Duties::default()));
     let tip = Some(Position { seq: 0, digest, previous, receipt }.into());
-    let veto = Request::Veto { channel: A, epoch, tip };
+    let veto = Request::Node(NodeRequest::Veto { channel: A, epoch, tip });
     let requests = match eraser {
         Eraser::Veto => vec![veto],
         Eraser::Rival => vec![propose],

@@ -118,7 +118,7 @@ fn no_epoch_that_a_node_names_keeps_the_next_node_out() {
                     &mut bench,
                     index,
                     Vector::default(),
-                    Request::Announce(Epoch { counter, random: u64::MAX }),
+                    Request::Node(NodeRequest::Announce(Epoch { counter, random: u64::MAX })),
                 );
             }
         }

@@ -107,7 +107,9 @@ fn a_fork_is_found_even_if_its_receipt_and_the_stand_ins_lists_never_came() {
     bench.silence_writers();
     roll_back(&mut bench, &backups);
     let writer = bench.new_writer();
-    let tells = |request: &Request| matches!(request, Request::Settle(_) | Request::Changes(_));
+    let tells = |request: &Request| {
+        matches!(request, Request::Node(NodeRequest::Settle(_)) | Request::Peer(PeerRequest::Changes(_)))
+    };
     bench.pass_only(move |_, _, message| !is_request(message, tells));
     grow(&mut bench, writer, Branch::Ours(1));
     bench.silence_writers();
@@ -197,7 +199,9 @@ fn lose_a_tail(on_the_images: impl FnOnce(&mut Bench, usize)) -> (Bench, usize) 
     let mut bench = Bench::new();
     let backups = bench.disks.clone();
     let secret = revoke(&mut bench, B);
-    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Settle(_))));
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |request| matches!(request, Request::Node(NodeRequest::Settle(_))))
+    });
     grow(&mut bench, 0, Branch::Ours(1));
     let newest = bench.disks.clone();
     assert!(replicas().all(|index| bench.record(index, A).tail.is_some()));
@@ -250,7 +254,9 @@ fn two_old_stores_with_a_tail_that_was_never_saved_change_nothing() {
     let (opened, step) = (bench.peers[&A].clone(), bench.next_step(A, 1));
     bench.pass_only(|from, to, message| match (from, to) {
         (Address::Replica(from), Address::Replica(to)) => (from < 2) == (to < 2),
-        (_, Address::Replica(2..)) => !is_request(message, |request| matches!(request, Request::Update(..))),
+        (_, Address::Replica(2..)) => {
+            !is_request(message, |request| matches!(request, Request::Node(NodeRequest::Update(..))))
+        }
         _ => true,
     });
     bench.submit(0, Operation::Update { channel: A, step });
@@ -296,7 +302,9 @@ fn three_backups_in_turn_do_not_take_a_step_that_lost_to_a_close_for_saved() {
     let step = bench.next_step(A, 1);
     bench.pass_only(|from, to, message| match (from, to) {
         (Address::Replica(from), Address::Replica(to)) => (from < 2) == (to < 2),
-        (_, Address::Replica(2..)) => !is_request(message, |request| matches!(request, Request::Update(..))),
+        (_, Address::Replica(2..)) => {
+            !is_request(message, |request| matches!(request, Request::Node(NodeRequest::Update(..))))
+        }
         _ => true,
     });
     bench.submit(0, Operation::Update { channel: A, step });
@@ -311,4 +319,11 @@ fn three_backups_in_turn_do_not_take_a_step_that_lost_to_a_close_for_saved() {
     bring_back(&mut bench, &backups, 0..3);
     bench.wait(1000);
     assert!(replicas().all(|index| !bench.record(index, A).is_outdated()));
+}
+
+#[test]
+fn a_store_that_learns_of_the_loss_notes_which_commitments_it_has_revoked() {
+    let (mut bench, ..) = fork(Branch::Theirs(1), Branch::Ours(2));
+    bench.wait(100);
+    assert!(replicas().all(|index| bench.record(index, A).proven.revoked_count == 2));
 }

@@ -6,7 +6,7 @@ use crate::bench::prelude::*;
 use crate::bench::*;
 
 fn is_update(message: &Message) -> bool {
-    is_request(message, |request| matches!(request, Request::Update(..)))
+    is_request(message, |request| matches!(request, Request::Node(NodeRequest::Update(..))))
 }
 
 #[test]
@@ -36,7 +36,9 @@ fn an_update_racing_a_close_never_revokes_the_frozen_state() {
 #[test]
 fn a_freeze_never_settles_on_a_tail_that_fails_its_check() {
     let mut bench = Bench::new();
-    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Withdraw(_))));
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |request| matches!(request, Request::Node(NodeRequest::Withdraw(_))))
+    });
     let bad = with_bad_signature(bench.next_step(A, 1));
     bench.save(0, A, bad).unwrap_err();
     assert!(replicas().all(|index| bench.record(index, A).tail.is_some()));
@@ -49,8 +51,9 @@ fn another_replica_finishes_a_freeze_whose_proposer_died() {
     let mut bench = Bench::new();
     bench.advance(0, A, 1);
     let proposer = replicas().find(|index| turn(A, *index) == 0).unwrap();
-    bench
-        .pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Choose { .. })));
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |request| matches!(request, Request::Peer(PeerRequest::Choose { .. })))
+    });
     bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, Intent::ordered(6));
     bench.deliver();
     bench.kill(proposer);
@@ -109,7 +112,9 @@ fn a_tombstone_spreads_and_the_id_is_never_used_again() {
     bench.close(0, A).unwrap();
     bench.replicas[3].as_mut().unwrap().prune(A);
     bench.wait(500);
-    assert!(replicas().all(|index| *bench.record(index, A) == Channel::tombstone(A)));
+    let origin = quorum::Origin { was_cooperative: false, forced: Some(quorum::Cause::Node) };
+    let tombstone = Channel { story: quorum::PackedStory::of(origin, None), ..Channel::tombstone(A) };
+    assert!(replicas().all(|index| *bench.record(index, A) == tombstone));
     let step = bench.peers[&A].state().step(bench.signer().commitment_point(A, 0));
     let new = bench.new_writer();
     assert_eq!(bench.save(new, A, step), Err(Error::Closing));
@@ -133,33 +138,66 @@ fn a_close_is_not_called_refused_while_another_replica_may_act_on_it() {
 fn a_sealed_channel_whose_unsaved_opening_is_lost_ends_as_a_tombstone() {
     let (mut bench, channel) = (Bench::new(), ChannelName::of_first_node(0xc));
     let seal = Seal { ballot: Ballot::default().next(1), intent: Intent::ordered(6), choice: None };
-    bench.disks[0].image.apply(Change::Seal { channel, seal });
+    bench.disks[0].image.apply(Change::Seal { channel, seal: seal.into() });
     bench.start(0, Condition::Witnessed);
     bench.wait(5000);
     assert!(replicas().all(|index| bench.record(index, channel).pruned));
 }
 
-#[test]
-fn rival_freezes_of_an_unsaved_opening_end_alike() {
+/// The opening reaches replica 4 alone, and a seal from a freeze that died reaches replica 0 alone.
+fn unsaved_opening_with_a_seal() -> (Bench, ChannelName) {
     let (mut bench, channel) = (Bench::new(), ChannelName::of_first_node(0xc));
-    // The opening reaches replica 4 alone, and a seal from a freeze that died reaches replica 0 alone.
     bench.pass_only(|from, to, message| match (from, to) {
         (Address::Replica(one), Address::Replica(other)) => one == other,
         _ => !is_update(message) || to == Address::Replica(4),
     });
     let step = bench.opening(channel);
     bench.submit(0, Operation::Update { channel, step });
-    bench.deliver();
+    bench.wait_until(|bench| bench.disks[4].image.channels.get(&channel).is_some());
     bench.writers.clear();
     let seal = Seal { ballot: Ballot::default().next(1), intent: Intent::ordered(6), choice: None };
-    bench.disks[0].image.apply(Change::Seal { channel, seal });
+    bench.disks[0].image.apply(Change::Seal { channel, seal: seal.into() });
     bench.start(0, Condition::Witnessed);
+    (bench, channel)
+}
 
+#[test]
+fn a_freeze_that_finds_no_state_leaves_no_tombstone_before_three_have_voted() {
+    let (mut bench, channel) = unsaved_opening_with_a_seal();
+    bench.pass_only(|from, to, message| {
+        ![from, to].contains(&Address::Replica(4))
+            && !is_request(message, |r| matches!(r, Request::Peer(PeerRequest::Choose { .. })))
+    });
+    bench.wait(1000);
+    assert!(bench.record(1, channel).seal.is_some());
+    assert!((0..4).all(|index| !bench.record(index, channel).pruned));
+}
+
+#[test]
+fn one_vote_for_no_state_outweighs_an_unsaved_opening() {
+    let (mut bench, channel) = unsaved_opening_with_a_seal();
+    // The two that are away may have voted too.
+    [0, 1].into_iter().for_each(|index| bench.kill(index));
+    let ballot = Ballot::default().next(1);
+    let choice = Some(Choice { ballot, state: Chosen::NoState, certificate: None });
+    let seal = Seal { ballot, intent: Intent::ordered(6), choice };
+    bench.disks[2].image.apply(Change::Seal { channel, seal: seal.into() });
+    bench.start(2, Condition::Witnessed);
+    bench.heal();
+    bench.wait(5000);
+    assert!((2..5).all(|index| bench.record(index, channel).pruned));
+}
+
+#[test]
+fn rival_freezes_of_an_unsaved_opening_end_alike() {
+    let (mut bench, channel) = unsaved_opening_with_a_seal();
     // Replica 0 finds no state under three seals. Nobody hears how its freeze ends.
     let among = |side: [u8; 3]| {
         move |from, to, message: &Message| {
             let is_inside = |address| matches!(address, Address::Replica(index) if side.contains(&index));
-            is_inside(from) && is_inside(to) && !is_request(message, |r| matches!(r, Request::Changes(_)))
+            is_inside(from)
+                && is_inside(to)
+                && !is_request(message, |r| matches!(r, Request::Peer(PeerRequest::Changes(_))))
         }
     };
     bench.pass_only(among([0, 1, 2]));
@@ -263,18 +301,20 @@ fn a_replica_takes_no_lower_ballot_and_no_certificate_for_another_state() {
     bench.connect_only(&[1, 2, 3, 4]);
     bench.advance(0, A, 1);
     bench.close(0, A).unwrap();
-    let choose = |counter| Request::Choose {
-        channel: A,
-        is_saved: true,
-        state: state.clone(),
-        ballot: Ballot { counter, random: 0 },
-        intent: Intent::ordered(6),
+    let choose = |counter| {
+        Request::Peer(PeerRequest::Choose {
+            channel: A,
+            is_saved: true,
+            state: state.clone(),
+            ballot: Ballot { counter, random: 0 },
+            intent: Intent::ordered(6),
+        })
     };
     assert!(matches!(ask_alone(&mut bench, choose(2)), Some(Answer::Vote(_))));
     assert!(matches!(ask_alone(&mut bench, choose(1)), Some(Answer::Outbid(_))));
 
     let certificate = bench.record(1, A).frozen().unwrap().1.clone();
-    ask_alone(&mut bench, Request::Certify { channel: A, certificate });
+    ask_alone(&mut bench, Request::Peer(PeerRequest::Certify { channel: A, certificate }));
     assert!(bench.record(0, A).frozen().is_none());
 }
 
@@ -289,8 +329,13 @@ fn a_replica_keeps_the_choice_of_the_higher_ballot() {
     bench.connect_only(&[1, 2, 3, 4]);
     for (counter, state) in [(1, older), (2, newer)] {
         let ballot = Ballot { counter, random: 0 };
-        let choose =
-            Request::Choose { channel: A, state, is_saved: true, ballot, intent: Intent::ordered(6) };
+        let choose = Request::Peer(PeerRequest::Choose {
+            channel: A,
+            state,
+            is_saved: true,
+            ballot,
+            intent: Intent::ordered(6),
+        });
         assert!(matches!(ask_alone(&mut bench, choose), Some(Answer::Vote(_))));
         assert_eq!(bench.record(0, A).choice().unwrap().ballot, ballot);
     }
@@ -331,7 +376,9 @@ fn slow_rounds_do_not_make_the_others_wait_long_for_a_proposer_that_is_away() {
         let proposer = replicas().find(|index| turn(A, *index) == 0).unwrap();
         bench.pass_only(move |from, _, message| {
             from != Address::Replica(proposer)
-                || !is_request(message, |request| matches!(request, Request::Choose { .. }))
+                || !is_request(message, |request| {
+                    matches!(request, Request::Peer(PeerRequest::Choose { .. }))
+                })
         });
         bench.deliver_held();
         bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, Intent::ordered(6));
@@ -349,7 +396,7 @@ fn failed_tries_do_not_make_the_others_wait_long_for_a_proposer_that_is_away() {
     for apart_ms in (8000..16_000).step_by(1000) {
         let mut bench = Bench::new();
         let proposer = replicas().find(|index| turn(A, *index) == 0).unwrap();
-        let is_choice = |request: &Request| matches!(request, Request::Choose { .. });
+        let is_choice = |request: &Request| matches!(request, Request::Peer(PeerRequest::Choose { .. }));
         bench.pass_only(move |_, _, message| !is_request(message, is_choice));
         bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, Intent::ordered(6));
         bench.deliver();
@@ -369,13 +416,13 @@ fn a_tombstone_that_only_the_last_replica_holds_ends_the_others_freeze() {
     let (mut bench, id) = (Bench::new(), ChannelName::of_first_node(0xc));
     let seal = Seal { ballot: Ballot::default().next(1), intent: Intent::ordered(6), choice: None };
     for disk in &mut bench.disks[..4] {
-        disk.image.apply(Change::Seal { channel: id, seal: seal.clone() });
+        disk.image.apply(Change::Seal { channel: id, seal: seal.clone().into() });
     }
     bench.disks[4].image.apply(Change::Merge { record: Channel::tombstone(id).into(), history: Vec::new() });
     // Nobody follows it, its copy is too slow for a look, and its refusal comes before the third seal.
     bench.pass_only(|from, to, message| match &message.body {
         Body::Answer(Answer::Record { .. } | Answer::Changes(_)) => from != Address::Replica(4),
-        Body::Request(Request::Seal { .. }) => to == from || to == Address::Replica(4),
+        Body::Request(Request::Peer(PeerRequest::Seal { .. })) => to == from || to == Address::Replica(4),
         _ => true,
     });
     replicas().for_each(|index| bench.start(index, Condition::Witnessed));

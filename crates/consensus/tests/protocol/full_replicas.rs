@@ -55,8 +55,9 @@ fn a_replica_that_has_missed_updates_vouches_for_no_fee_wallet() {
     fill(&mut bench, 0..2);
     // As if the Bitcoin nodes of the other three were down.
     bench.pass_only(|_, to, message| {
-        let asks =
-            is_request(message, |request| matches!(request, Request::Inquire(Inquiry::Outlook { .. })));
+        let asks = is_request(message, |request| {
+            matches!(request, Request::Node(NodeRequest::Inquire(Inquiry::Outlook { .. })))
+        });
         !asks || matches!(to, Address::Replica(0 | 1))
     });
     bench.wait(4000);
@@ -91,7 +92,8 @@ fn a_final_close_comes_with_a_preimage_that_no_peer_has_copied_yet() {
     let mut bench = Bench::new();
     let (preimage, _) = offer(&mut bench);
     bench.pass_only(|_, to, message| {
-        to != Address::Replica(0) || !is_request(message, |request| matches!(request, Request::Fetch(_)))
+        to != Address::Replica(0)
+            || !is_request(message, |request| matches!(request, Request::Peer(PeerRequest::Fetch(_))))
     });
     let (now, first) = (bench.now, bench.replicas[0].as_mut().unwrap());
     first.learn_preimages(&[(B, preimage)]);

@@ -19,8 +19,8 @@ fn is_close(message: &Message) -> bool {
 fn two_replicas_that_hang_at_any_step_of_a_freeze_delay_it_little() {
     let hangs: [fn(&Message) -> bool; 4] = [
         |message| is_request(message, |request| matches!(request, Request::Look { .. })),
-        |message| is_request(message, |request| matches!(request, Request::Seal { .. })),
-        |message| is_request(message, |request| matches!(request, Request::Choose { .. })),
+        |message| is_request(message, |request| matches!(request, Request::Peer(PeerRequest::Seal { .. }))),
+        |message| is_request(message, |request| matches!(request, Request::Peer(PeerRequest::Choose { .. }))),
         |message| matches!(message.body, Body::Answer(Answer::Frozen { .. })),
     ];
     for (step, hangs_at) in hangs.into_iter().enumerate() {
@@ -72,4 +72,21 @@ fn a_close_that_a_slow_replica_and_its_stand_in_both_refuse_is_refused() {
     bench.heal();
     bench.deliver_held();
     assert_eq!(bench.result(ticket).err(), Some(Error::Refused(channel::Invalid::UnknownChannel.into())));
+}
+
+#[test]
+fn a_refused_close_names_its_cause_whichever_refusal_comes_last() {
+    let cause = Refusal::from(channel::Invalid::UnknownChannel);
+    for refusals in [[cause.clone(), Refusal::NoMajority], [Refusal::NoMajority, cause.clone()]] {
+        let mut bench = Bench::new();
+        bench.pass_only(|_, _, message| !is_close(message));
+        let ticket = bench.submit(0, close(A));
+        bench.wait(70);
+        assert_eq!(bench.held.len(), 2);
+        for ((_, to, _), refusal) in std::mem::take(&mut bench.held).into_iter().zip(refusals) {
+            let Address::Replica(from) = to else { panic!() };
+            bench.writers[0].receive(bench.now, from, Message::refusal(ticket, refusal));
+        }
+        assert_eq!(bench.result(ticket).err(), Some(Error::Refused(cause.clone())));
+    }
 }

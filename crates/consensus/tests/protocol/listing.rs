@@ -11,7 +11,9 @@ const C: ChannelName = ChannelName::of_first_node(0xc);
 fn without_receipts() -> Bench {
     let mut bench = Bench::new();
     bench.pass_only(|_, _, message| {
-        !is_request(message, |request| matches!(request, Request::Settle(_) | Request::Withdraw(_)))
+        !is_request(message, |request| {
+            matches!(request, Request::Node(NodeRequest::Settle(_)) | Request::Node(NodeRequest::Withdraw(_)))
+        })
     });
     bench
 }
@@ -33,6 +35,16 @@ fn a_list_shows_saved_updates_whose_receipts_were_lost() {
 }
 
 #[test]
+fn openings_are_given_only_where_a_replica_knows_them_to_be_saved() {
+    let mut bench = without_receipts();
+    bench.open(C);
+    bench.advance(0, A, 1);
+    let asked = Operation::Openings(vec![A, C, ChannelName::of_first_node(0xd)]);
+    let Ok(Reply::Openings(openings)) = bench.run(0, asked) else { panic!() };
+    assert_eq!(openings, [(A, bench.record(0, A).current().unwrap().params.clone())].into());
+}
+
+#[test]
 fn an_invalid_opening_is_not_listed_and_does_not_end_the_list() {
     let (mut bench, first) = (without_receipts(), ChannelName::of_first_node(1));
     let opening = with_bad_signature(bench.opening(first));
@@ -41,7 +53,9 @@ fn an_invalid_opening_is_not_listed_and_does_not_end_the_list() {
         (channel::Update::after(first, None, opening).into(), bench.disks[0].image.meta.promised);
     let stamp = Stamp { epoch, attempt: 9 };
     let proposal = Proposal { update, expiry_delta: 36, stamp, receipt: None, is_trial: false };
-    replicas().for_each(|index| bench.request(index, Request::Update(proposal.clone(), Duties::default())));
+    replicas().for_each(|index| {
+        bench.request(index, Request::Node(NodeRequest::Update(proposal.clone(), Duties::default())))
+    });
     assert!(replicas().all(|index| bench.record(index, first).tail.is_some()));
     assert_eq!(list(&mut bench, 1), [(A, Some(0))]);
 }
@@ -65,14 +79,17 @@ fn an_invalid_opening_leaves_no_record() {
 fn a_list_has_the_channels_that_some_replicas_missed_or_it_fails() {
     let mut bench = Bench::new();
     let is_copy = |message: &Message| {
-        is_request(message, |asked| matches!(asked, Request::Changes(_) | Request::Fetch(_)))
+        is_request(message, |asked| {
+            matches!(asked, Request::Peer(PeerRequest::Changes(_)) | Request::Peer(PeerRequest::Fetch(_)))
+        })
     };
     // Each opening misses another two replicas, and none of them catches up.
     for id in 1..10 {
         let missed = [id % 5, (id + 1) % 5].map(Address::Replica);
         bench.pass_only(move |_, to, message| {
             !(is_copy(message)
-                || missed.contains(&to) && is_request(message, |asked| matches!(asked, Request::Update(..))))
+                || missed.contains(&to)
+                    && is_request(message, |asked| matches!(asked, Request::Node(NodeRequest::Update(..)))))
         });
         bench.open(ChannelName::of_first_node(id.into()));
     }

@@ -97,7 +97,7 @@ fn a_backup_does_not_answer_for_what_the_real_disk_had_listed() {
     // Replica 1 is the last holder in reach, and goes back after its page and before its copy.
     let holds_back =
         |wanted: fn(&Request) -> bool| move |_, _, message: &Message| !is_request(message, wanted);
-    bench.pass_only(holds_back(|request| matches!(request, Request::Fetch(_))));
+    bench.pass_only(holds_back(|request| matches!(request, Request::Peer(PeerRequest::Fetch(_)))));
     bench.wait(1000);
     bench.restore(0, Disk::default());
     bench.wait(200);
@@ -143,8 +143,9 @@ fn two_unfinished_rejoins_let_no_third_store_disown_its_real_disk() {
     let mut bench = Bench::new();
     bench.run(0, Operation::PutValue { id: ValueId(1), bytes: [1].into() }).unwrap();
     let real = bench.disks.clone();
-    let is_last =
-        |request: &Request| matches!(request, Request::Page { scope: Scope::From(RecordId::Value(_)), .. });
+    let is_last = |request: &Request| {
+        matches!(request, Request::Peer(PeerRequest::Page { scope: Scope::From(RecordId::Value(_)), .. }))
+    };
     bench.pass_only(move |_, _, message| !is_request(message, is_last));
     for index in 0..3 {
         bench.restore(index, Disk::default());

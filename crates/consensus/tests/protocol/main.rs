@@ -21,6 +21,7 @@ mod forks;
 mod freezing;
 mod full_replicas;
 mod hurried_closes;
+mod idling;
 mod listing;
 mod lost_stores;
 mod mangled;

@@ -86,7 +86,9 @@ fn two_trusted_peers_accept_nobody_even_beside_a_doubted_one() {
 #[test]
 fn no_slot_moves_while_another_is_being_rebuilt() {
     let mut scene = Scene::new();
-    scene.bench.pass_only(|_, _, message| !matches!(message.body, Body::Request(Request::Fetch(_))));
+    scene.bench.pass_only(|_, _, message| {
+        !matches!(message.body, Body::Request(Request::Peer(PeerRequest::Fetch(_))))
+    });
     scene.bench.restore(1, Default::default());
     scene.bench.kill(0);
     scene.claim(0, 1);

@@ -49,33 +49,38 @@ fn a_node_may_name_only_its_own_channels() {
         let proposal =
             Proposal { update, expiry_delta: 36, stamp: Stamp::default(), receipt: None, is_trial: false };
         let revocation = channel::Revocation { number: 0, secret: channel::Secret([1; 32]) };
+        assert!(!Request::Openings(vec![channel, stranger]).allowed_for(Role::Node(channel.node)));
         for request in [
             Request::Look { have: Have::of(&Channel::empty(channel)), trusted_only: true },
             Request::List { from: channel, limit: 1 },
             Request::OnChain(channel),
+            Request::Openings(vec![channel]),
             Request::Close { channel, within_blocks: 6, kind: CloseKind::Ordered },
             Request::Close { channel, within_blocks: 6, kind: CloseKind::Unasked },
-            Request::Keys { channel, first: 0, count: 1 },
-            Request::SignAnnouncement { channel, announcement: channel::Announcement([1; 174]).into() },
-            Request::Read { channel, epoch },
-            Request::Veto { channel, epoch, tip: None },
-            Request::Recall { channel, step: step.into() },
-            Request::Withdraw(channel),
-            Request::Update(proposal, Duties::default()),
-            Request::Facts(FactSet {
+            Request::Node(NodeRequest::Keys { channel, first: 0, count: 1 }),
+            Request::Node(NodeRequest::SignAnnouncement {
+                channel,
+                announcement: channel::Announcement([1; 174]).into(),
+            }),
+            Request::Node(NodeRequest::Read { channel, epoch }),
+            Request::Node(NodeRequest::Veto { channel, epoch, tip: None }),
+            Request::Node(NodeRequest::Recall { channel, step: step.into() }),
+            Request::Node(NodeRequest::Withdraw(channel)),
+            Request::Node(NodeRequest::Update(proposal, Duties::default())),
+            Request::Node(NodeRequest::Facts(FactSet {
                 channel,
                 receipt: None,
                 facts: Vec::new(),
                 least_saved: 0,
                 voucher: None,
-            }),
-            Request::Settle(vec![(channel, receipt)]),
-            Request::Prove(vec![Proof::Secret { channel, revocation }]),
+            })),
+            Request::Node(NodeRequest::Settle(vec![(channel, receipt)])),
+            Request::Node(NodeRequest::Prove(vec![Proof::Secret { channel, revocation }])),
         ] {
             let verdicts = [channel, stranger].map(|asker| request.allowed_for(Role::Node(asker.node)));
             assert_eq!(verdicts, [true, false], "{request:?}");
         }
-        let mixed = Request::Settle(vec![(stranger, receipt), (channel, receipt)]);
+        let mixed = Request::Node(NodeRequest::Settle(vec![(stranger, receipt), (channel, receipt)]));
         assert!(!mixed.allowed_for(Role::Node(stranger.node)));
     }
     let Ok(Reply::List(page)) = bench.run(0, Operation::List { from: A, limit: 9 }) else { panic!() };
@@ -183,8 +188,9 @@ fn no_answer_shows_or_counts_the_channels_of_another() {
     for (writer, troubled, other) in [(0, A, PARIS), (1, P, NodeId::FIRST)] {
         let mut bench = two_nodes();
         bench.advance(writer, troubled, 1);
-        bench
-            .pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Settle(_))));
+        bench.pass_only(|_, _, message| {
+            !is_request(message, |request| matches!(request, Request::Node(NodeRequest::Settle(_))))
+        });
         bench.advance(writer, troubled, 1);
         let replica = bench.replicas[0].as_mut().unwrap();
         replica.flag_misfunded(troubled);
@@ -193,9 +199,12 @@ fn no_answer_shows_or_counts_the_channels_of_another() {
         replica.publish(Event::Resolved { channel: troubled });
         replica.set_chain(ChainStatus { alarms: vec![troubled.to_string()], ..Default::default() });
 
-        for request in
-            [Request::Ping, Request::Status, Request::Unsettled, Request::Events { after: Cursor::default() }]
-        {
+        for request in [
+            Request::Ping,
+            Request::Status,
+            Request::Node(NodeRequest::Unsettled),
+            Request::Events { after: Cursor::default() },
+        ] {
             let shows = [troubled.node, other].map(|node| {
                 format!("{:?}", answer_to(&mut bench, node, request.clone())).contains(&troubled.to_string())
             });
@@ -216,7 +225,9 @@ fn no_answer_shows_or_counts_the_channels_of_another() {
 fn a_look_at_a_tail_promises_its_epoch_to_its_own_node() {
     let mut bench = two_nodes();
     let newest = (0..5).map(|_| bench.writer_of(PARIS).unwrap()).max().unwrap();
-    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Settle(_))));
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |request| matches!(request, Request::Node(NodeRequest::Settle(_))))
+    });
     bench.advance(newest, P, 0);
     let before = bench.disks[0].image.promises(NodeId::FIRST);
     assert!(bench.record(0, P).tail.as_ref().unwrap().stamp.epoch > before.promised);
@@ -231,7 +242,7 @@ fn a_rejoin_drops_a_lone_tail_only_after_a_takeover_of_its_own_node() {
         bench.wait(100);
         bench.pass_only(|_, to, message| {
             to == Address::Replica(4)
-                || !is_request(message, |request| matches!(request, Request::Update(..)))
+                || !is_request(message, |request| matches!(request, Request::Node(NodeRequest::Update(..))))
         });
         let step = bench.next_step(P, 1);
         bench.submit(1, Operation::Update { channel: P, step });
@@ -253,10 +264,13 @@ fn votes_under_suspicion(bench: &mut Bench) -> [bool; 2] {
     let step = bench.next_step(P, 0);
     let (number, secret) = bench.save(1, P, step).unwrap().secret.unwrap();
     let proof = Proof::Secret { channel: P, revocation: channel::Revocation { number, secret } };
-    assert!(matches!(answer_to(bench, PARIS, Request::Prove(vec![proof])), Some(Answer::Behind)));
+    assert!(matches!(
+        answer_to(bench, PARIS, Request::Node(NodeRequest::Prove(vec![proof]))),
+        Some(Answer::Behind)
+    ));
     let votes = [A, P].map(|channel| {
         let (have, intent) = (Have::of(&Channel::empty(channel)), CloseKind::Ordered.within(6));
-        let seal = Request::Seal { have, ballot: Ballot::default().next(1), intent };
+        let seal = Request::Peer(PeerRequest::Seal { have, ballot: Ballot::default().next(1), intent });
         !matches!(answer_to(bench, channel.node, seal), Some(Answer::Behind))
     });
     bench.heal();
@@ -279,7 +293,10 @@ fn after_images_of_different_ages_a_true_proof_holds_every_nodes_closes() {
         let step = bench.next_step(P, 0);
         let (number, secret) = bench.save(1, P, step).unwrap().secret.unwrap();
         bench.wait(500);
-        Request::Prove(vec![Proof::Secret { channel: P, revocation: channel::Revocation { number, secret } }])
+        Request::Node(NodeRequest::Prove(vec![Proof::Secret {
+            channel: P,
+            revocation: channel::Revocation { number, secret },
+        }]))
     };
     let show = |bench: &mut Bench, proof: Request| {
         let message = Message { id: 0, head: Head { node: Some(PARIS), ..HEAD }, body: Body::Request(proof) };

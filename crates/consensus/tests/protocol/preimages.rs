@@ -12,7 +12,9 @@ fn holders(bench: &Bench, fact: &Fact) -> usize {
 }
 
 fn is_copying(message: &Message) -> bool {
-    is_request(message, |request| matches!(request, Request::Changes(_) | Request::Fetch(_)))
+    is_request(message, |request| {
+        matches!(request, Request::Peer(PeerRequest::Changes(_)) | Request::Peer(PeerRequest::Fetch(_)))
+    })
 }
 
 fn avoids(from: Address, to: Address, away: &[u8]) -> bool {
@@ -79,8 +81,8 @@ fn nor_does_one_that_is_behind_a_frozen_state_that_was_never_saved() {
     // The hash returns in a tail on replica 4. Replicas 1 and 3 learn of it only as the freeze's choice.
     let again = theirs(&mut bench, &first);
     bench.pass_only(|from, to, message| match &message.body {
-        Body::Request(Request::Update(..)) => to == Address::Replica(4),
-        Body::Request(Request::Choose { .. }) => to != Address::Replica(0),
+        Body::Request(Request::Node(NodeRequest::Update(..))) => to == Address::Replica(4),
+        Body::Request(Request::Peer(PeerRequest::Choose { .. })) => to != Address::Replica(0),
         _ => !is_copying(message) && avoids(from, to, &[0, 3]),
     });
     bench.submit(0, Operation::Update { channel: A, step: again });
@@ -131,14 +133,14 @@ fn a_copy_takes_away_no_preimage_unless_it_brings_a_later_saved_state() {
     bench.advance(0, A, 0);
     bench.wait(20);
     let fact = Fact::Preimage(channel::Preimage([1; 32]));
-    let ahead = Channel { facts: vec![fact], ..bench.record(0, A).clone() };
+    let ahead = Channel { facts: [fact].into_iter().collect(), ..bench.record(0, A).clone() };
     for (mut mine, theirs) in [(ahead.clone(), &old), (old.clone(), &ahead)] {
         mine.merge(theirs);
         assert_eq!(mine, ahead);
     }
-    let mut behind = Channel { facts: vec![fact], ..old };
+    let mut behind = Channel { facts: [fact].into_iter().collect(), ..old };
     behind.merge(bench.record(0, A));
-    assert_eq!(behind.facts, []);
+    assert_eq!(behind.facts[..], []);
 }
 
 #[test]
@@ -166,7 +168,9 @@ fn a_replica_that_lacks_the_channel_does_not_name_the_cause_of_a_refusal() {
         let (channel, away) = (channel::ChannelName::of_first_node(0xc), Address::Replica(lagging));
         bench.pass_only(move |from, to, message| {
             !is_copying(message)
-                && (to != away || from == to || !is_request(message, |r| matches!(r, Request::Update(..))))
+                && (to != away
+                    || from == to
+                    || !is_request(message, |r| matches!(r, Request::Node(NodeRequest::Update(..)))))
         });
         bench.open(channel);
         let facts = vec![Fact::Preimage(channel::Preimage([1; 32]))];
@@ -181,7 +185,10 @@ fn a_fact_that_a_call_repeats_is_sent_once() {
     bench.advance(0, A, 0);
     let facts = vec![Fact::Revocation(bench.peers[&A].state().revocation_of(0)); MAX_FACTS];
     bench.pass_only(|_, _, message| {
-        !is_request(message, |request| matches!(request, Request::Facts(set) if set.facts.len() > 1))
+        !is_request(
+            message,
+            |request| matches!(request, Request::Node(NodeRequest::Facts(set)) if set.facts.len() > 1),
+        )
     });
     bench.run(0, Operation::Facts { channel: A, facts }).unwrap();
 }
@@ -191,7 +198,9 @@ fn nor_does_one_that_only_suspects_the_cluster_to_be_behind() {
     let unused = Refusal::from(channel::Invalid::UnknownPaymentHash);
     for (suspecting, cause) in [(1, unused.clone()), (2, Refusal::ClusterBehind)] {
         let mut bench = Bench::new();
-        bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Facts(_))));
+        bench.pass_only(|_, _, message| {
+            !is_request(message, |request| matches!(request, Request::Node(NodeRequest::Facts(_))))
+        });
         let facts = vec![Fact::Preimage(channel::Preimage([1; 32]))];
         let ticket = bench.submit(0, Operation::Facts { channel: A, facts });
         bench.wait(2);

@@ -135,10 +135,15 @@ fn one_replica_s_proof_stops_all_five_and_outlasts_its_reboot() {
     let Rollback { mut bench, secrets, .. } = rollback();
     bench
         .pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::Pong { loss: Some(_), .. })));
-    bench.request(0, Request::Prove(vec![Proof::Secret { channel: A, revocation: secrets[0] }]));
+    bench.request(
+        0,
+        Request::Node(NodeRequest::Prove(vec![Proof::Secret { channel: A, revocation: secrets[0] }])),
+    );
     assert_eq!(behind(&bench), [0]);
     bench.start(0, Condition::Unproven);
-    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Changes(_))));
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |request| matches!(request, Request::Peer(PeerRequest::Changes(_))))
+    });
     bench.wait(1000);
     assert_eq!((behind(&bench).len(), bench.trusted().len()), (5, 0));
 }

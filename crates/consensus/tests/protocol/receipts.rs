@@ -6,7 +6,7 @@ use crate::bench::prelude::*;
 use crate::bench::*;
 
 fn is_receipt(message: &Message) -> bool {
-    is_request(message, |request| matches!(request, Request::Settle(_)))
+    is_request(message, |request| matches!(request, Request::Node(NodeRequest::Settle(_))))
 }
 
 fn tails(bench: &Bench, id: ChannelName) -> usize {
@@ -134,7 +134,7 @@ fn a_tail_that_was_copied_under_a_later_writer_is_not_settled_by_a_look() {
     bench.wait_until(|bench| tails(bench, A) == 5);
     assert!(!a_look_settles(&mut bench, true));
     let later = bench.disks[2].image.meta.promised.next(1);
-    replicas().for_each(|index| bench.request(index, Request::Promise(later)));
+    replicas().for_each(|index| bench.request(index, Request::Node(NodeRequest::Promise(later))));
     assert!(!a_look_settles(&mut bench, true));
 }
 
@@ -181,7 +181,9 @@ fn found_saved(events: &[Then]) -> Option<u64> {
     let mut bench = Bench::new();
     bench.advance(0, A, 1);
     bench.wait(100);
-    let settles = |request: &Request| matches!(request, Request::Settle(_) | Request::Unsettled);
+    let settles = |request: &Request| {
+        matches!(request, Request::Node(NodeRequest::Settle(_)) | Request::Node(NodeRequest::Unsettled))
+    };
     bench.pass_only(move |_, _, message| !is_request(message, settles));
     bench.advance(0, A, 0);
     for &event in events {
@@ -237,8 +239,10 @@ fn three_shares_under_two_vectors_settle_nothing() {
     let step = removal(&mut bench, A);
     let let_update_reach = |bench: &mut Bench, some: &'static [u8]| {
         bench.pass_only(move |_, to, message| match message.body {
-            Body::Request(Request::Update(..)) => some.iter().any(|one| to == Address::Replica(*one)),
-            Body::Request(Request::Look { .. } | Request::Unsettled) => false,
+            Body::Request(Request::Node(NodeRequest::Update(..))) => {
+                some.iter().any(|one| to == Address::Replica(*one))
+            }
+            Body::Request(Request::Look { .. } | Request::Node(NodeRequest::Unsettled)) => false,
             _ => true,
         });
         bench.wait(2000);

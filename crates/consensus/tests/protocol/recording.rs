@@ -56,7 +56,8 @@ impl Recording {
                 tap.borrow_mut().push(Heard { from, milliseconds: 0, message: message.clone() });
             }
             // Its peers keep their tails, so that some of the copies have one.
-            to == Address::Replica(0) || !matches!(message.body, Body::Request(Request::Settle(_)))
+            to == Address::Replica(0)
+                || !matches!(message.body, Body::Request(Request::Node(NodeRequest::Settle(_))))
         });
         for millisecond in 0..120 {
             match millisecond {

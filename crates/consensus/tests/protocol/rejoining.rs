@@ -25,9 +25,13 @@ fn a_share_given_just_before_a_disk_was_lost_does_not_count() {
     // Replica 0 accepts and loses its disk. It rejoins before 1 and 2 hear of the update.
     let reaches = |side: &'static [u8]| {
         move |_, to, message: &Message| {
-            !is_request(message, |request| matches!(request, Request::Update(..) | Request::Changes(_)))
-                || (matches!(to, Address::Replica(index) if side.contains(&index))
-                    && is_request(message, |request| matches!(request, Request::Update(..))))
+            !is_request(message, |request| {
+                matches!(
+                    request,
+                    Request::Node(NodeRequest::Update(..)) | Request::Peer(PeerRequest::Changes(_))
+                )
+            }) || (matches!(to, Address::Replica(index) if side.contains(&index))
+                && is_request(message, |request| matches!(request, Request::Node(NodeRequest::Update(..)))))
         }
     };
     bench.pass_only(reaches(&[0]));
@@ -116,13 +120,13 @@ fn a_true_fact_is_not_refused_for_what_a_doubted_disk_lacked() {
     let state = bench.peers[&A].state();
     let facts =
         vec![Fact::Revocation(state.revocation_of(1)), Fact::Preimage(state.preimages().next().unwrap())];
-    let body = Body::Request(Request::Facts(FactSet {
+    let body = Body::Request(Request::Node(NodeRequest::Facts(FactSet {
         voucher: None,
         channel: A,
         receipt: None,
         facts,
         least_saved: 0,
-    }));
+    })));
     let replica = bench.replicas[0].as_mut().unwrap();
     replica.receive(bench.now, Address::Client(0), Message { id: 7, head: HEAD, body });
     let Some(Action::Run(check)) = replica.take_effects().now.pop() else { panic!("no check was begun") };
@@ -167,15 +171,18 @@ fn a_rejoin_takes_no_copy_from_a_peer_that_has_lost_its_disk_since_its_page() {
     bench.connect_only(&[0, 1, 2]);
     bench.advance(0, A, 1);
     // Of those that answer replica 0, only 1 holds the update. Nobody catches up, and 0's fetch is held.
-    let is_copying =
-        |message: &Message| is_request(message, |r| matches!(r, Request::Changes(_) | Request::Fetch(_)));
+    let is_copying = |message: &Message| {
+        is_request(message, |r| {
+            matches!(r, Request::Peer(PeerRequest::Changes(_)) | Request::Peer(PeerRequest::Fetch(_)))
+        })
+    };
     let is_cut_off = |address| matches!(address, Address::Replica(2) | Address::Client(_));
     bench.pass_only(move |from, to, message| !is_cut_off(from) && !is_cut_off(to) && !is_copying(message));
     bench.restore(0, backups[0].clone());
     bench.wait(20);
     bench.held.retain(|(from, to, message)| {
         (*from, *to) == (Address::Replica(0), Address::Replica(1))
-            && is_request(message, |r| matches!(r, Request::Fetch(_)))
+            && is_request(message, |r| matches!(r, Request::Peer(PeerRequest::Fetch(_))))
     });
     assert_eq!(bench.held.len(), 1);
     let (from, _, fetch) = bench.held.remove(0);
@@ -204,7 +211,7 @@ fn a_blackout_takes_one_page_of_many_channels() {
         *bench.disks[disk].image.channels.slot(ChannelName::of_first_node(id)) =
             Channel::tombstone(ChannelName::of_first_node(id)).into();
     }
-    let is_later_page = |request: &Request| matches!(request, Request::Page { scope: Scope::From(id), .. } if *id > RecordId::default());
+    let is_later_page = |request: &Request| matches!(request, Request::Peer(PeerRequest::Page { scope: Scope::From(id), .. }) if *id > RecordId::default());
     bench.pass_only(move |_, _, message| !is_request(message, is_later_page));
     replicas().for_each(|index| bench.start(index, Condition::Unproven));
     bench.wait(200);
@@ -218,7 +225,7 @@ fn a_rejoin_that_has_stalled_after_its_first_page_counts_as_an_outage() {
         (1000..).take(SCAN_CHANNELS).for_each(|id| replica.prune(ChannelName::of_first_node(id)));
     }
     bench.wait(500);
-    let is_later_page = |request: &Request| matches!(request, Request::Page { scope: Scope::From(id), .. } if *id > RecordId::default());
+    let is_later_page = |request: &Request| matches!(request, Request::Peer(PeerRequest::Page { scope: Scope::From(id), .. }) if *id > RecordId::default());
     bench.pass_only(move |_, _, message| !is_request(message, is_later_page));
     bench.start(2, Condition::Unproven);
     bench.wait(500);
@@ -237,7 +244,8 @@ fn a_rejoin_that_has_stalled_after_its_first_page_counts_as_an_outage() {
 fn a_peer_that_sends_no_copies_does_not_hold_up_a_rejoin() {
     let mut bench = Bench::new();
     bench.pass_only(|_, to, message| {
-        to != Address::Replica(1) || !is_request(message, |request| matches!(request, Request::Fetch(_)))
+        to != Address::Replica(1)
+            || !is_request(message, |request| matches!(request, Request::Peer(PeerRequest::Fetch(_))))
     });
     bench.restore(0, Disk::default());
     bench.wait(400);
@@ -294,8 +302,10 @@ fn a_rejoin_does_not_wait_for_a_peer_whose_disk_hangs_after_its_page() {
     let (rejoining, hanging) = (Address::Replica(0), Address::Replica(1));
     // Only the replica that is about to hang holds this update, so no other's copy makes its own needless.
     bench.pass_only(move |from, to, message| match &message.body {
-        Body::Request(Request::Update(..)) => to == hanging,
-        Body::Request(Request::Changes(_) | Request::Fetch(_)) => to != hanging || from == to,
+        Body::Request(Request::Node(NodeRequest::Update(..))) => to == hanging,
+        Body::Request(Request::Peer(PeerRequest::Changes(_)) | Request::Peer(PeerRequest::Fetch(_))) => {
+            to != hanging || from == to
+        }
         _ => true,
     });
     let step = bench.next_step(A, 1);
@@ -305,7 +315,7 @@ fn a_rejoin_does_not_wait_for_a_peer_whose_disk_hangs_after_its_page() {
     bench.restore(0, Disk::default());
     bench.wait_until(|bench| {
         bench.held.iter().any(|(from, _, message)| {
-            *from == rejoining && is_request(message, |r| matches!(r, Request::Fetch(_)))
+            *from == rejoining && is_request(message, |r| matches!(r, Request::Peer(PeerRequest::Fetch(_))))
         })
     });
     let hung = DiskStatus { is_hung: true, ..DiskStatus::default() };

@@ -92,7 +92,7 @@ fn a_freeze_that_only_its_name_is_left_of_ends_at_the_same_state() {
     bench.wait(200);
     // Only replica 4 gets the next update, which a freeze that saw no choice would take.
     bench.pass_only(|from, to, message| match &message.body {
-        Body::Request(Request::Update(..)) => to == Address::Replica(4),
+        Body::Request(Request::Node(NodeRequest::Update(..))) => to == Address::Replica(4),
         _ => from != Address::Replica(4),
     });
     let step = bench.next_step(id, 100);
@@ -100,7 +100,9 @@ fn a_freeze_that_only_its_name_is_left_of_ends_at_the_same_state() {
     bench.wait(20);
     assert!(bench.record(4, id).tail.is_some());
     bench.kill(4);
-    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Update(..))));
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |request| matches!(request, Request::Node(NodeRequest::Update(..))))
+    });
     assert_eq!(bench.close(0, id), Ok(1));
     assert!(!has_logged_a_grown_state(&bench, &[id]));
 
@@ -146,7 +148,7 @@ fn a_preimage_outlasts_the_older_states_that_its_full_replica_copies_later() {
         bench.wait(2000);
         assert_eq!(bench.record(0, A).saved_count(), saved_count);
     }
-    assert!([0, 1, 4].iter().all(|index| bench.record(*index, A).facts == [Fact::Preimage(preimage)]));
+    assert!([0, 1, 4].iter().all(|index| bench.record(*index, A).facts[..] == [Fact::Preimage(preimage)]));
 }
 
 #[test]

@@ -26,8 +26,9 @@ fn close_over_thin_lines(are_peers_old: bool) -> (u64, u64) {
 
     let (credit, states) = (Rc::new(RefCell::new([0; REPLICAS])), Rc::new(RefCell::new(0)));
     let (lines, sent) = (credit.clone(), states.clone());
-    let is_by_digest =
-        |message: &Message| is_request(message, |request| matches!(request, Request::ChooseHeld { .. }));
+    let is_by_digest = |message: &Message| {
+        is_request(message, |request| matches!(request, Request::Peer(PeerRequest::ChooseHeld { .. })))
+    };
     bench.pass_only(move |from, to, message| {
         let bytes = borsh::object_length(message).unwrap() as i64;
         let (Address::Replica(sender), true) = (from, from != to && bytes >= BULK_BYTES) else {
@@ -37,8 +38,9 @@ fn close_over_thin_lines(are_peers_old: bool) -> (u64, u64) {
         let passes = *credit >= 0;
         if passes {
             *credit -= bytes;
-            *sent.borrow_mut() +=
-                u64::from(is_request(message, |request| matches!(request, Request::Choose { .. })));
+            *sent.borrow_mut() += u64::from(is_request(message, |request| {
+                matches!(request, Request::Peer(PeerRequest::Choose { .. }))
+            }));
         }
         passes
     });
@@ -75,8 +77,9 @@ fn states_that_a_thin_line_makes_late_still_count() {
 #[test]
 fn a_freezer_that_is_not_getting_through_says_so() {
     let mut bench = Bench::new();
-    bench
-        .pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Choose { .. })));
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |request| matches!(request, Request::Peer(PeerRequest::Choose { .. })))
+    });
     bench.submit(0, Operation::Close { channel: A, within_blocks: 6, closing: None });
     bench.wait(5000);
     assert!(replicas().all(|index| bench.status(index).vitals.freezer_stalled_ms > 4900));

@@ -31,7 +31,8 @@ fn with_ballast(holders: &[u8]) -> Bench {
 
 fn ask_for_page(bench: &mut Bench) {
     let scope = Scope::From(RecordId::default());
-    let body = Body::Request(Request::Page { scope, rejoined: Box::default(), readmit: false });
+    let body =
+        Body::Request(Request::Peer(PeerRequest::Page { scope, rejoined: Box::default(), readmit: false }));
     let head = Head { vector: bench.disks[1].image.meta.vector, ..HEAD };
     receive(bench, 0, PEER, Message { id: PAGE_ID, head, body });
 }
@@ -96,7 +97,7 @@ fn a_page_claims_nothing_that_became_true_while_it_was_listed() {
         &mut bench,
         0,
         Address::Client(9),
-        Message { id: 0, head: HEAD, body: Body::Request(Request::Promise(later)) },
+        Message { id: 0, head: HEAD, body: Body::Request(Request::Node(NodeRequest::Promise(later))) },
     );
     let [page] = &pages_in(turns(&mut bench, 0))[..] else { panic!("not one page") };
     assert_eq!(

@@ -101,6 +101,20 @@ fn twins_that_both_answer_at_the_address_outbid_each_other_ever_more_slowly() {
 }
 
 #[test]
+fn a_replica_that_is_outbid_again_and_again_waits_after_its_second_bid() {
+    let mut bench = Bench::new();
+    let bids = |_: &u8| {
+        let (before, mut vector) = (life(&bench, 4), bench.disks[4].image.meta.vector);
+        vector.0[4].counter += 1;
+        let news = Message { id: 0, head: Head { vector, ..HEAD }, body: Body::Answer(Answer::Doubted) };
+        bench.replicas[4].as_mut().unwrap().receive(bench.now, Address::Replica(0), news);
+        bench.wait(100);
+        life(&bench, 4) > before
+    };
+    assert_eq!((0..10).filter(bids).count(), 2);
+}
+
+#[test]
 fn a_restart_is_no_twin() {
     let mut bench = Bench::new();
     for _ in 0..20 {

@@ -93,7 +93,7 @@ fn facts_are_checked_and_a_frozen_channel_takes_them() {
         assert!(matches!(result, Err(Error::Refused(Refusal::Invalid(_)))), "{result:?}");
     }
     bench.run(0, Operation::Facts { channel: A, facts: facts.clone() }).unwrap();
-    assert!(replicas().all(|index| bench.record(index, A).facts == facts));
+    assert!(replicas().all(|index| bench.record(index, A).facts[..] == facts));
 }
 
 #[test]
@@ -123,8 +123,9 @@ fn a_wrong_fact_fails_alone_in_its_batch() {
     assert!(matches!(bench.result(right), Ok(Reply::FactsSaved)));
     assert!(matches!(bench.result(wrong), Err(Error::Refused(Refusal::Invalid(_)))));
     assert!(
-        replicas()
-            .all(|index| bench.record(index, A).facts.is_empty() && bench.record(index, B).facts == [fact])
+        replicas().all(
+            |index| bench.record(index, A).facts.is_empty() && bench.record(index, B).facts[..] == [fact]
+        )
     );
 }
 
@@ -139,10 +140,9 @@ fn a_backlog_waits_in_the_writer_and_is_refused_unsent_when_the_majority_goes() 
         })
         .collect();
     bench.wait(100);
-    let reads = bench
-        .held
-        .iter()
-        .filter(|(_, _, message)| is_request(message, |r| matches!(r, Request::Read { .. })));
+    let reads = bench.held.iter().filter(|(_, _, message)| {
+        is_request(message, |r| matches!(r, Request::Node(NodeRequest::Read { .. })))
+    });
     assert_eq!(reads.count(), 1024 * REPLICAS);
     bench.wait(700);
     for ticket in tickets {
@@ -183,7 +183,7 @@ fn a_replica_that_is_behind_does_not_keep_waiting_for_peers_whose_disks_hang() {
     for round in 0..40 {
         bench.pass_only(|_, to, message| {
             to != Address::Replica(2)
-                || !is_request(message, |request| matches!(request, Request::Update(..)))
+                || !is_request(message, |request| matches!(request, Request::Node(NodeRequest::Update(..))))
         });
         bench.advance(0, A, 1);
         bench.pass_only(move |from, _, message| !hangs(from, message));
@@ -202,7 +202,9 @@ fn a_replica_that_is_behind_soon_repeats_the_fetches_that_a_broken_connection_lo
     bench.advance(0, A, 1);
     let is_up = |address| !matches!(address, Address::Replica(3 | 4));
     bench.pass_only(move |from, to, message| {
-        is_up(from) && is_up(to) && !is_request(message, |request| matches!(request, Request::Fetch(_)))
+        is_up(from)
+            && is_up(to)
+            && !is_request(message, |request| matches!(request, Request::Peer(PeerRequest::Fetch(_))))
     });
     let (started, step) = (bench.now, bench.next_step(A, 2));
     let ticket = bench.submit(0, Operation::Update { channel: A, step });
@@ -219,7 +221,7 @@ fn a_replica_stops_following_two_peers_whose_disks_hang() {
     for lists in [true, false] {
         let mut bench = Bench::new();
         bench.pass_only(move |from, to, message| match &message.body {
-            Body::Request(Request::Update(..)) => to != Address::Replica(2),
+            Body::Request(Request::Node(NodeRequest::Update(..))) => to != Address::Replica(2),
             Body::Answer(Answer::Changes(_)) if lists => true,
             Body::Answer(Answer::Changes(_) | Answer::Copies { .. }) => {
                 !matches!(from, Address::Replica(3 | 4))

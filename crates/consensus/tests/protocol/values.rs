@@ -25,7 +25,7 @@ fn held(bench: &Bench, replica: u8, id: u32) -> Option<&[u8]> {
 }
 
 fn is_put(message: &Message) -> bool {
-    is_request(message, |request| matches!(request, Request::PutValues { .. }))
+    is_request(message, |request| matches!(request, Request::Node(NodeRequest::PutValues { .. })))
 }
 
 fn is_value_fetch(message: &Message) -> bool {
@@ -78,8 +78,8 @@ fn the_next_writer_reads_the_last_put_of_each_value_and_none_is_a_channel() {
 fn an_operator_can_neither_read_nor_write_a_value() {
     let epoch = Epoch::default();
     let requests = [
-        Request::PutValues { epoch, values: Vec::new() },
-        Request::ListValues { epoch, from: ValueId(0).into() },
+        Request::Node(NodeRequest::PutValues { epoch, values: Vec::new() }),
+        Request::Node(NodeRequest::ListValues { epoch, from: ValueId(0).into() }),
         Request::FetchValues(Vec::new()),
     ];
     assert!(
@@ -98,7 +98,7 @@ fn a_put_that_was_on_its_way_during_a_takeover_is_never_acknowledged() {
     bench.deliver();
     let epoch = Epoch { counter: 9, random: 9 };
     for replica in bench.replicas.iter_mut().flatten() {
-        let body = Body::Request(Request::ListValues { epoch, from: ValueId(0).into() });
+        let body = Body::Request(Request::Node(NodeRequest::ListValues { epoch, from: ValueId(0).into() }));
         replica.receive(bench.now, Address::Client(u64::MAX), Message { id: 0, head: HEAD, body });
     }
     bench.heal();
@@ -320,6 +320,7 @@ fn damage(bench: &mut Bench, damaged: &[usize], id: u32) {
     for &at in damaged {
         let mut gaps = Gaps::default();
         gaps.values.push(bench.disks[at].values.remove(&ValueId(id).into()).unwrap().summary());
+        bench.disks[at].damaged_values.extend(&gaps.values);
         bench.replicas[at].as_mut().unwrap().set_disk(DiskStatus::default(), &gaps);
     }
 }
@@ -388,18 +389,163 @@ fn a_value_that_is_damaged_everywhere_keeps_no_other_node_from_its_own() {
         bench.restore(replica, Disk::default());
         bench.wait(10_000);
     }
-    let read = bench.run(paris, Operation::ReadValues).map(drop);
-    open_bug::expect_failure!("lost-value-holds-every-rejoin", read, right: Ok(()), today: Err(Error::Refused(Refusal::NoMajority)));
+    assert_eq!(read(&mut bench, paris), [(1, b"saved".to_vec())]);
+    assert_eq!(bench.trusted().len(), 5);
+    // Three stores that never had the bytes must not call the value absent.
+    [3, 4].into_iter().for_each(|replica| bench.kill(replica));
+    let ticket = bench.submit(0, Operation::ReadValues);
+    bench.wait(30_000);
+    assert!(bench.result(ticket).is_err());
+    put(&mut bench, 0, 1, b"again").unwrap();
+    assert_eq!(read(&mut bench, 0), [(1, b"again".to_vec())]);
+}
+
+#[test]
+fn a_rejoin_does_without_a_values_bytes_only_once_no_peer_has_them() {
+    for is_left_on_one in [true, false] {
+        let mut bench = Bench::new();
+        (0..600).for_each(|id| put(&mut bench, 0, id, b"kept").unwrap());
+        (100..500).for_each(|id| damage(&mut bench, &[0, 1, 2, 3][usize::from(is_left_on_one)..], id));
+        bench.kill(0);
+        bench.restore(4, Disk::default());
+        bench.wait(10_000);
+        assert!(bench.status(4).trust != Trust::Trusted && bench.disks[4].damaged_values.is_empty());
+        bench.start(0, Condition::Witnessed);
+        bench.wait_until(|bench| bench.status(4).trust == Trust::Trusted);
+        let Disk { image, values, .. } = &bench.disks[4];
+        assert_eq!((image.values.in_use(), values.len()), (600, if is_left_on_one { 600 } else { 200 }));
+    }
+}
+
+#[test]
+fn a_value_that_no_peer_can_give_keeps_no_replica_from_catching_up() {
+    let mut bench = Bench::new();
+    bench.kill(4);
+    (0..3).for_each(|id| put(&mut bench, 0, id, b"saved").unwrap());
+    damage(&mut bench, &[0, 1, 2, 3], 1);
+    bench.start(4, Condition::Witnessed);
+    bench.wait(3000);
+    bench.connect_only(&[0, 1, 2, 3]);
+    bench.advance(0, A, 2);
+    put(&mut bench, 0, 3, b"later").unwrap();
+    bench.wait(3000);
+    bench.heal();
+    bench.wait(5000);
+    let saved = |at: usize| bench.disks[at].image.channels[&A].saved_count();
+    assert_eq!(saved(4), saved(0));
+    assert!([0, 2, 3].iter().all(|id| held(&bench, 4, *id).is_some()));
+}
+
+fn unsaved_put_damaged_on_two() -> Bench {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 1, b"saved").unwrap();
+    let reaches_two = |to, message: &Message| !is_put(message) || matches!(to, Address::Replica(0 | 1));
+    bench.pass_only(move |_, to, message| reaches_two(to, message) && !is_value_fetch(message));
+    bench.submit(0, put_of(1, b"never saved"));
+    bench.wait(10);
+    bench.silence_writers();
+    damage(&mut bench, &[0, 1], 1);
+    bench.heal();
+    bench.wait(3000);
+    bench
+}
+
+#[test]
+fn a_rejoin_gives_up_no_saved_bytes_for_a_put_that_is_damaged_on_the_only_two_that_have_it() {
+    let mut bench = unsaved_put_damaged_on_two();
+    bench.restore(4, Disk::default());
+    bench.wait(10_000);
+    assert_eq!([2, 3].map(|replica| held(&bench, replica, 1)), [Some(&b"saved"[..]); 2]);
+    let trusted = bench.trusted().len();
+    let next = bench.new_writer();
+    put(&mut bench, next, 1, b"again").unwrap();
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    open_bug::expect_failure!("put-damaged-on-two-holds-a-rejoin", trusted, right: 5, today: 4);
+}
+
+#[test]
+fn a_put_that_is_damaged_on_the_only_two_that_have_it_displaces_no_saved_bytes_and_holds_nobody_up() {
+    let mut bench = unsaved_put_damaged_on_two();
+    bench.connect_only(&[0, 1, 2, 3]);
+    let next = bench.new_writer();
+    put(&mut bench, next, 2, b"later").unwrap();
+    bench.silence_writers();
+    bench.heal();
+    bench.wait(3000);
+    assert_eq!(Vec::from_iter((2..5).map(|replica| held(&bench, replica, 1))), [Some(&b"saved"[..]); 3]);
+    assert_eq!(held(&bench, 4, 2), Some(&b"later"[..]));
+}
+
+#[test]
+fn a_rejoin_does_not_keep_a_lone_damaged_put_from_being_forgotten() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 1, b"saved").unwrap();
+    put_on_one(&mut bench, 1, b"never saved");
+    bench.silence_writers();
+    // Its store has yet to tell the replica.
+    let lone = bench.disks[0].values.remove(&ValueId(1).into()).unwrap();
+    bench.disks[0].damaged_values.push(lone.summary());
+    bench.heal();
+    bench.restore(4, Disk::default());
+    bench.wait(3000);
+    bench.disks[0].values.insert(lone.id, lone);
+    damage(&mut bench, &[0], 1);
+    bench.wait(3000);
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    let next = bench.new_writer();
+    assert_eq!(read(&mut bench, next), [(1, b"saved".to_vec())]);
+}
+
+#[test]
+fn a_lone_damaged_put_holds_up_no_rejoin_if_the_one_before_it_is_damaged_too() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 1, b"saved").unwrap();
+    put_on_one(&mut bench, 1, b"never saved");
+    bench.silence_writers();
+    damage(&mut bench, &[0, 1, 2, 3, 4], 1);
+    let saved = bench.disks[1].damaged_values[0];
+    bench.heal();
+    bench.restore(4, Disk::default());
+    bench.wait(10_000);
+    assert_eq!(bench.trusted().len(), 5);
+    assert!(bench.disks.iter().all(|disk| disk.image.values.get(saved.id) == Some(&saved)));
+}
+
+/// Adds nodes in turn, each of which fills its quota and its reserve. Returns how many values each has put.
+fn fill_in_turn(nodes: u8, room_in_values: u64) -> Vec<u64> {
+    let (mut bench, bytes) = (Bench::new(), Arc::<[u8]>::from(vec![1; MAX_VALUE_BYTES]));
+    let total_bytes = room_in_values * MAX_VALUE_BYTES as u64;
+    let fill = |node: u8| {
+        let writer = if node == 0 { 0 } else { writer_of(&mut bench, NodeId(node.into())) };
+        let fits = |id: &u32| {
+            let available_bytes = total_bytes - bench.status(0).value_bytes;
+            for replica in bench.replicas.iter_mut().flatten() {
+                let disk = DiskStatus { available_bytes, total_bytes, ..DiskStatus::default() };
+                replica.set_disk(disk, &Gaps::default());
+            }
+            bench.wait(100);
+            let put = Operation::PutValueInReserve { id: ValueId(*id), bytes: bytes.clone() };
+            available_bytes > 0 && bench.run(writer, put).is_ok()
+        };
+        (0..).take_while(fits).count() as u64
+    };
+    (0..nodes).map(fill).collect()
 }
 
 #[test]
 fn nodes_within_their_quotas_cannot_fill_a_disk() {
-    let percent_taken = |nodes, room: u64| {
-        (1..=nodes).fold(0, |taken, so_far| taken + quorum::ValueQuota::of_one(so_far, room, taken).0) * 100
-            / room
-    };
-    let taken = [percent_taken(2, 4 << 30), percent_taken(4, 400 << 30)];
-    open_bug::expect_failure!("quotas-of-values-exceed-the-disk", taken, right: [..100, ..100], today: [150, 104]);
+    let taken = fill_in_turn(4, 1600);
+    assert!(taken.iter().sum::<u64>() <= 1200, "{taken:?}");
+    assert!(taken[0] >= 800 && !taken.contains(&0), "{taken:?}");
+}
+
+#[test]
+fn nodes_that_go_to_their_hard_limits_leave_a_quarter_of_any_disk() {
+    for room in [400 << 20, 4 << 30, 400 << 30] {
+        let limit =
+            |nodes, taken| quorum::ValueQuota::of_one(nodes, room, taken).within(room, taken).hard_limit();
+        assert!((1..=1000).fold(0, |taken, nodes| taken + limit(nodes, taken)) <= room / 4 * 3);
+    }
 }
 
 const PARIS: NodeId = NodeId(0x9a);
@@ -454,8 +600,8 @@ fn a_request_that_names_another_nodes_value_means_the_askers_own() {
         };
         for request in [
             Request::FetchValues(vec![value.id]),
-            Request::ListValues { epoch, from: value.id },
-            Request::PutValues { epoch, values: vec![value] },
+            Request::Node(NodeRequest::ListValues { epoch, from: value.id }),
+            Request::Node(NodeRequest::PutValues { epoch, values: vec![value] }),
         ] {
             let message =
                 Message { id: 0, head: Head { node: Some(ROME), ..HEAD }, body: Body::Request(request) };
@@ -495,4 +641,48 @@ fn a_node_that_fills_its_quota_takes_nothing_from_the_others() {
     assert!((share..share + 500).contains(&fitted.count()));
     assert_eq!(put(&mut bench, 1, 9999, b"x"), Err(Refusal::ValuesFull.into()));
     [0, 2].into_iter().for_each(|writer| put(&mut bench, writer, 9999, b"x").unwrap());
+}
+
+#[test]
+fn a_value_is_listed_only_after_its_flush() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, _, message| !is_put(message));
+    bench.submit(0, put_of(1, b"new"));
+    bench.deliver();
+    let (from, _, put) = bench.held.remove(0);
+    let Body::Request(Request::Node(NodeRequest::PutValues { epoch, .. })) = put.body else { panic!() };
+    let body = Body::Request(Request::Node(NodeRequest::ListValues { epoch, from: ValueId(0).into() }));
+    let replica = bench.replicas[0].as_mut().unwrap();
+    for message in [put, Message { id: 0, head: HEAD, body }] {
+        replica.receive(bench.now, from, message);
+    }
+    let is_list = |action: &Action| {
+        matches!(action, Action::Send(_, Message { body: Body::Answer(Answer::ValuePage { .. }), .. }))
+    };
+    let Effects { now, after_flush, .. } = replica.take_effects();
+    assert!(!now.iter().any(is_list) && after_flush.iter().any(is_list));
+}
+
+#[test]
+fn a_new_epoch_does_not_stamp_an_earlier_put_above_a_later_one_that_has_gone_out() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, _, message| !is_put(message));
+    let puts = [b"old", b"new"].map(|bytes| bench.submit(0, put_of(1, bytes)));
+    bench.deliver();
+    // A rival gets promises, and never announces itself.
+    let rival = Epoch { counter: 9, random: 9 };
+    let list = NodeRequest::ListValues { epoch: rival, from: ValueId(0).into() };
+    replicas().for_each(|index| bench.request(index, Request::Node(list.clone())));
+    bench.pass_only(move |_, _, message| {
+        !matches!(message.body, Body::Request(Request::Node(NodeRequest::PutValues { epoch, .. })) if epoch > rival)
+    });
+    bench.deliver_held();
+    bench.wait(500);
+    let sent_again = Vec::from_iter(bench.held.iter().flat_map(|(.., message)| match &message.body {
+        Body::Request(Request::Node(NodeRequest::PutValues { values, .. })) => &values[..],
+        _ => &[],
+    }));
+    assert!(!sent_again.is_empty() && sent_again.iter().all(|value| *value.bytes == *b"new"));
+    bench.heal();
+    assert!(puts.into_iter().all(|put| bench.result(put).is_ok()));
 }

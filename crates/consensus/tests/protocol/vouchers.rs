@@ -21,7 +21,7 @@ fn offer(signer: &Signer, disk: &Disk, condition: Condition, sets: Vec<FactSet>)
     replica.take_effects();
     let head = Head { birth: disk.image.meta.birth, ..Head::default() };
     for set in sets {
-        let message = Message { id: 1, head, body: Body::Request(Request::Facts(set)) };
+        let message = Message { id: 1, head, body: Body::Request(Request::Node(NodeRequest::Facts(set))) };
         replica.receive(Time::ZERO, Address::Client(0), message);
     }
     let (mut answers, mut took_worker) = (String::new(), false);
@@ -38,7 +38,7 @@ fn offer(signer: &Signer, disk: &Disk, condition: Condition, sets: Vec<FactSet>)
             }
         }
     }
-    let kept = replica.image().channels.values().flat_map(|record| record.facts.clone()).collect();
+    let kept = replica.image().channels.values().flat_map(|record| record.facts.to_vec()).collect();
     (Verdict { answers, kept }, took_worker)
 }
 
@@ -99,7 +99,7 @@ fn amid_many_updates_a_revocation_is_vouched_for_and_is_saved_even_if_nobody_vou
         let sent = Rc::new(RefCell::new(Vec::new()));
         let seen = sent.clone();
         bench.pass_only(move |_, _, message| {
-            if let Body::Request(Request::Facts(set)) = &message.body {
+            if let Body::Request(Request::Node(NodeRequest::Facts(set))) = &message.body {
                 seen.borrow_mut().push(set.voucher.is_some());
             }
             vouchers_pass || !matches!(message.body, Body::Answer(Answer::Vouchers(_)))
@@ -111,7 +111,7 @@ fn amid_many_updates_a_revocation_is_vouched_for_and_is_saved_even_if_nobody_vou
         bench.run(0, Operation::Facts { channel: A, facts: vec![fact] }).unwrap();
         assert!(bench.now - start < Duration::from_millis(10));
         assert_eq!(*sent.borrow(), [vouchers_pass; 5]);
-        assert_eq!(bench.record(0, A).facts, [fact]);
+        assert_eq!(bench.record(0, A).facts[..], [fact]);
     }
 }
 

@@ -7,7 +7,7 @@ use crate::bench::*;
 fn promise_to_a_dead_rival(bench: &mut Bench) {
     let epoch = Epoch { counter: 50, random: 1 };
     for replica in bench.replicas.iter_mut().flatten() {
-        let body = Body::Request(Request::Promise(epoch));
+        let body = Body::Request(Request::Node(NodeRequest::Promise(epoch)));
         replica.receive(bench.now, Address::Client(0), Message { id: 1, head: HEAD, body });
     }
 }
@@ -37,7 +37,7 @@ fn a_new_writer_keeps_a_tail_that_may_have_been_saved() {
     // The receipt never reaches the replicas, and only one of the next majority holds the update.
     bench.pass_only(|from, to, message| match (from, to) {
         (Address::Client(_), Address::Replica(index)) => {
-            index < 3 && !is_request(message, |r| matches!(r, Request::Settle(_)))
+            index < 3 && !is_request(message, |r| matches!(r, Request::Node(NodeRequest::Settle(_))))
         }
         (Address::Replica(_), Address::Replica(_)) => false,
         _ => true,

@@ -27,7 +27,11 @@ use lightning::{
 use parking_lot::{Mutex, RwLock};
 
 use self::closes::HeldBack;
-use crate::{adopted::Adoption, convert::LdkChannelId, desk::Desk, proofs, stalls};
+use crate::{
+    adopted::Adoption,
+    convert::LdkChannelId,
+    desk::{Desk, proofs, stalls},
+};
 
 /// The `PeerManager`'s `chan_handler`, from [`Guard::channel_handler`](crate::Guard::channel_handler).
 ///
@@ -71,8 +75,11 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
     fn take_messages(&self) -> Vec<MessageSendEvent> {
         self.has_cells_to_free.store(false, Ordering::Relaxed);
         let take = || self.manager.get_cm().get_and_clear_pending_msg_events();
-        let mut messages =
-            self.desk.commits.as_ref().map_or_else(take, |commits| commits.completions.ask(take));
+        let mut messages = self
+            .desk
+            .commits
+            .as_ref()
+            .map_or_else(take, |commits| commits.traffic.leave(|| commits.completions.ask(take)));
         self.desk.end_keyless_openings(&mut messages, self.manager.get_cm());
         self.desk.limiting.terms.lower_our_slots(&mut messages, self.manager.get_cm());
         for message in &messages {
@@ -109,8 +116,15 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
     }
 
     fn take_commitment(&self, link: (PublicKey, LdkChannelId), take: impl FnOnce()) {
-        self.desk.take_commitment(link, self.manager.get_cm(), take);
+        self.arrive(|| self.desk.take_commitment(link, self.manager.get_cm(), take));
         self.desk.bursts.lock().signed(link);
+    }
+
+    /// A commit gives way to a message that will need one.
+    fn arrive(&self, take: impl FnOnce()) {
+        let Some(commits) = &self.desk.commits else { return take() };
+        commits.traffic.arrive(take);
+        self.desk.news.notifier.notify();
     }
 
     fn is_stalled(&self, peer: PublicKey, id: LdkChannelId) -> bool {
@@ -184,12 +198,12 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
             let mut early = self.early.lock();
             early.messages.extend(self.take_messages());
         }
-        self.ldk().handle_update_fulfill_htlc(peer, fulfil);
+        self.arrive(|| self.ldk().handle_update_fulfill_htlc(peer, fulfil));
     }
 
     fn handle_update_add_htlc(&self, peer: PublicKey, htlc: &msgs::UpdateAddHTLC) {
         self.desk.bursts.lock().added((peer, htlc.channel_id), htlc.amount_msat);
-        self.ldk().handle_update_add_htlc(peer, htlc);
+        self.arrive(|| self.ldk().handle_update_add_htlc(peer, htlc));
     }
 
     fn handle_commitment_signed(&self, peer: PublicKey, commitment: &msgs::CommitmentSigned) {
@@ -228,7 +242,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     fn handle_revoke_and_ack(&self, peer: PublicKey, revocation: &msgs::RevokeAndACK) {
         let link = (peer, revocation.channel_id);
         self.desk.prepare_for_revocation(link, self.manager.get_cm());
-        self.ldk().handle_revoke_and_ack(peer, revocation);
+        self.arrive(|| self.ldk().handle_revoke_and_ack(peer, revocation));
         self.desk.bursts.lock().end_revocation(link);
     }
 
@@ -270,7 +284,7 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         let is_stuck = self.desk.is_store_stuck();
         if is_stuck || !self.desk.stalls.is_empty() {
             for channel in self.manager.get_cm().list_channels_with_counterparty(&peer) {
-                if is_stuck && stalls::may_time_out(&channel) || self.is_stalled(peer, channel.channel_id) {
+                if stalls::may_time_out(&channel) && (is_stuck || self.is_stalled(peer, channel.channel_id)) {
                     closes.park(peer, channel.channel_id);
                 }
             }

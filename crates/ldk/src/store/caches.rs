@@ -17,7 +17,7 @@ pub(crate) struct Caches(Mutex<HashMap<Key, Unsaved>>);
 /// `None` once the key has been removed.
 type Unsaved = Option<Bytes>;
 
-pub(super) fn is_cache(primary: &str, key: &str) -> bool {
+pub(crate) fn is_cache(primary: &str, key: &str) -> bool {
     primary.is_empty() && [NETWORK_GRAPH_PERSISTENCE_KEY, SCORER_PERSISTENCE_KEY].contains(&key)
 }
 

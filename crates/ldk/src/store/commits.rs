@@ -14,15 +14,13 @@ use std::{
     time::{Duration, Instant},
 };
 
+use channel::{ChannelId, Revocation};
 use futures_util::{FutureExt, future::OptionFuture};
 use lightning::{
-    io,
-    util::{
-        persist::{
-            ARCHIVED_CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as ARCHIVE,
-            CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as MONITORS,
-        },
-        ser::{Writeable, Writer},
+    ln::channelmanager::AChannelManager,
+    util::persist::{
+        ARCHIVED_CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as ARCHIVE,
+        CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as MONITORS,
     },
 };
 use parking_lot::Mutex;
@@ -31,14 +29,16 @@ use tokio::{sync::oneshot, time::timeout};
 use super::{
     appender::Appender,
     caches::Caches,
-    completions::Completions,
+    completions::{Completions, Saved},
+    cut::Cut,
     delta::{Bytes, Chunked},
     keys,
     log::{Change, Key},
-    monitors::Prepared,
-    repeated_claims::{Fields, RepeatedClaims},
+    pacing::{Begin, Imminent, Pacing, Traffic},
+    prepared::Prepared,
+    repeated_claims::RepeatedClaims,
 };
-use crate::{TIMINGS, convert::LdkChannelId, desk::Desk};
+use crate::{TIMINGS, convert::LdkChannelId, guarded::Guarded, revoking::Revoking};
 
 /// How long a change of the manager alone waits for a monitor's, which would otherwise have to wait for it.
 const MANAGER_ALONE_AFTER: Duration = Duration::from_millis(100);
@@ -60,11 +60,20 @@ pub(crate) struct Staged {
     pub large: BTreeMap<Key, (Bytes, Vec<Key>)>,
     /// The updates that LDK is waiting for.
     pub updates: Vec<(LdkChannelId, u64)>,
+    /// And those that are complete as soon as the cluster has their facts, if that comes first.
+    pub revocations: Vec<LoneRevocation>,
     pub steps: Vec<Prepared>,
-    /// Something here holds a channel up.
-    pub is_urgent: bool,
-    has_timer: bool,
+    due_at: Option<Instant>,
     waiting: Vec<oneshot::Sender<()>>,
+}
+
+pub(crate) struct LoneRevocation {
+    pub fact: (ChannelId, Revocation),
+    pub update: (LdkChannelId, u64),
+}
+
+fn revoked_by(steps: &[Prepared]) -> Vec<Arc<Guarded>> {
+    steps.iter().filter(|step| step.has_revocation).map(|step| step.channel.clone()).collect()
 }
 
 fn change_of((key, bytes): (Key, Option<Bytes>)) -> Change {
@@ -76,15 +85,17 @@ fn change_of((key, bytes): (Key, Option<Bytes>)) -> Change {
 
 pub(crate) struct Commits {
     pub appender: Arc<Appender>,
-    /// See [`crate::migration::PROOFS`].
+    /// See [`super::PROOFS`].
     pub old_proofs: Option<Arc<[u8]>>,
     pub staged: Mutex<Staged>,
     pub completions: Completions,
     pub caches: Arc<Caches>,
     repeated_claims: Mutex<RepeatedClaims>,
     manager: Mutex<Chunked>,
-    /// How long LDK took to encode it.
-    encoding: Mutex<Duration>,
+    pacing: Mutex<Pacing>,
+    pub traffic: Traffic,
+    /// Of the last commit.
+    steps: Mutex<Arc<[Prepared]>>,
     is_in_flight: AtomicBool,
     unsaved_since: Mutex<Option<Instant>>,
     /// The thread that last came to make a commit.
@@ -97,7 +108,7 @@ impl Commits {
     pub fn new(appender: Arc<Appender>, old_proofs: Option<Arc<[u8]>>) -> Self {
         let manager = Mutex::new(Chunked::of(appender.log().get(&keys::manager()).unwrap_or_default()));
         let has_run = AtomicBool::new(appender.log().get(keys::HAS_RUN).is_some());
-        let (staged, completions, caches, repeated_claims, encoding, is_in_flight) = Default::default();
+        let (staged, completions, caches, repeated_claims, pacing, steps, is_in_flight) = Default::default();
         Self {
             appender,
             old_proofs,
@@ -106,7 +117,9 @@ impl Commits {
             caches,
             repeated_claims,
             manager,
-            encoding,
+            pacing,
+            traffic: Traffic::default(),
+            steps,
             is_in_flight,
             unsaved_since: Mutex::default(),
             committer: Mutex::default(),
@@ -129,18 +142,34 @@ impl Commits {
         self.appender.log().get(keys::MOVING).is_some()
     }
 
+    pub fn commit_now(&self) {
+        self.commit_within(Duration::ZERO);
+    }
+
     /// Sees to it that a commit follows before long.
-    pub fn commit_soon(self: &Arc<Self>) {
-        if !mem::replace(&mut self.staged.lock().has_timer, true) {
-            let commits = self.clone();
-            self.appender.cluster.runtime.spawn(async move {
-                tokio::time::sleep(MANAGER_ALONE_AFTER).await;
-                let mut staged = commits.staged.lock();
-                // A commit since then has taken the timer with it.
-                staged.is_urgent |= staged.has_timer;
-                commits.appender.news.notifier.notify();
-            });
+    pub fn commit_soon(&self) {
+        self.commit_within(MANAGER_ALONE_AFTER);
+    }
+
+    fn commit_within(&self, time: Duration) {
+        let (due_at, mut staged) = (Instant::now() + time, self.staged.lock());
+        if staged.due_at.is_none_or(|other| due_at < other) {
+            staged.due_at = Some(due_at);
+            drop(staged);
+            self.wake_at(due_at);
         }
+    }
+
+    /// Has the node call `process`.
+    fn wake_at(&self, time: Instant) {
+        let news = self.appender.news.clone();
+        if time <= Instant::now() {
+            return news.notifier.notify();
+        }
+        self.appender.cluster.runtime.spawn(async move {
+            tokio::time::sleep_until(time.into()).await;
+            news.notifier.notify();
+        });
     }
 
     /// Saves the guard's writes in one entry, and blocks meanwhile. It is for when no manager is loaded.
@@ -157,12 +186,8 @@ impl Commits {
     /// The same for a caller that cannot wait. The node's loop is woken once it has the answer.
     pub fn save_next(&self) -> Saving {
         let (waiting, saved) = oneshot::channel();
-        {
-            let mut staged = self.staged.lock();
-            staged.waiting.push(waiting);
-            staged.is_urgent = true;
-        }
-        self.appender.news.notifier.notify();
+        self.staged.lock().waiting.push(waiting);
+        self.commit_now();
         saved
     }
 
@@ -195,19 +220,28 @@ impl Commits {
     /// LDK's background processor encodes the manager again as soon as its last write has returned, which stops every
     /// channel. A write that takes three times as long leaves most of the time to them.
     pub fn pace_manager_writes(&self) -> impl Future<Output = ()> + use<> {
-        let time = Some(*self.encoding.lock() * 3).filter(|time| *time >= SHORTEST_PAUSE);
+        let time = Some(self.pacing.lock().encoding() * 3).filter(|time| *time >= SHORTEST_PAUSE);
         let runtime = &self.appender.cluster.runtime;
         let pause = time.map(|time| runtime.spawn(async move { tokio::time::sleep(time).await }));
         OptionFuture::from(pause).map(drop)
     }
 
     pub fn collect_completed(&self) -> Vec<(LdkChannelId, u64)> {
-        let mut completed = self.completions.take_of_commit();
-        if !completed.is_empty() {
+        let Saved { by_commit, as_facts } = self.completions.take_saved();
+        if !by_commit.is_empty() {
             self.end_flight();
         }
-        completed.extend(self.completions.take_from_before_start());
-        completed
+        [by_commit, as_facts, self.completions.take_from_before_start()].concat()
+    }
+
+    /// The cluster has saved the revocation. Its update still goes into the next commit, as all that LDK does on it will.
+    pub fn complete_revocation(&self, channel: ChannelId, revocation: Revocation) {
+        let mut staged = self.staged.lock();
+        if let Some(place) = staged.revocations.iter().position(|lone| lone.fact == (channel, revocation)) {
+            self.completions.add_revocation(staged.revocations.swap_remove(place).update);
+            drop(staged);
+            self.appender.news.notifier.notify();
+        }
     }
 
     fn end_flight(&self) {
@@ -215,26 +249,62 @@ impl Commits {
         self.appender.news.notifier.notify();
     }
 
+    fn imminent(&self, manager: &impl AChannelManager) -> Imminent {
+        let steps = self.steps.lock().clone();
+        let revoked = revoked_by(&self.staged.lock().steps);
+        let answers = steps.iter().any(|step| step.channel.ledger.lock().next_work().is_some())
+            || self.appender.news.has_answers()
+            || revoked.iter().any(|channel| channel.ledger.lock().revoking == Revoking::Sent)
+            || self.completions.has_revocations();
+        let (departures, arrivals) = (self.traffic.is_leaving(), self.traffic.is_arriving());
+        Imminent { departures, arrivals, answers, forwards: manager.get_cm().needs_pending_htlc_processing() }
+    }
+
     /// One is in flight at a time, so a busy node's commits grow and do not multiply.
-    pub fn commit_if_due(self: &Arc<Self>, desk: &Arc<Desk>, manager: &impl Writeable) {
+    /// `facts` gives what its updates must also wait for.
+    pub fn commit_if_due<F: Future<Output = ()> + Send + 'static>(
+        self: &Arc<Self>,
+        manager: &impl AChannelManager,
+        send_deferred_revocation: impl Fn(&Arc<Guarded>),
+        facts: impl FnOnce() -> Option<F>,
+    ) {
         *self.committer.lock() = Some(thread::current().id());
-        if !self.staged.lock().is_urgent || self.is_in_flight.swap(true, Ordering::Acquire) {
+        let (mut last, now) = (self.manager.lock(), Instant::now());
+        if self.staged.lock().due_at.is_none_or(|due| now < due) || self.is_in_flight.load(Ordering::Acquire)
+        {
             return;
         }
-        let mut last = self.manager.lock();
-        let mut cut = Cut {
-            staged: &self.staged,
-            taken: None,
-            fields: Fields::default(),
-            manager: Vec::with_capacity(last.len() * 9 / 8),
+        let imminent = self.imminent(manager);
+        // A caller that waits for this commit takes a late start for none.
+        let is_awaited = !self.staged.lock().waiting.is_empty();
+        let begin = if is_awaited { Begin::Now } else { self.pacing.lock().begin(imminent, now) };
+        let tentative_bytes = match begin {
+            Begin::Now => 0,
+            // After that, beginning again would cost those who wait more than it saves.
+            Begin::Tentatively => last.len() / 2,
+            Begin::Later(latest) => return self.wake_at(latest),
         };
-        manager.write(&mut cut).expect("encoding to memory cannot fail");
-        let (staged, started) = cut.taken.expect("a manager has a first byte");
-        *self.encoding.lock() = started.elapsed();
+        // This commit may hold forwards that the last one's revocations have freed, and their steps must wait for those.
+        let revoked = revoked_by(&self.steps.lock());
+        revoked.iter().for_each(send_deferred_revocation);
+        match Cut::take(manager.get_cm(), &self.staged, &self.traffic, last.len(), tentative_bytes) {
+            Some(cut) => self.save(cut, &mut last, facts),
+            None => self.wake_at(now),
+        }
+    }
+
+    fn save<F: Future<Output = ()> + Send + 'static>(
+        self: &Arc<Self>,
+        Cut { mut staged, mut manager, fields, started }: Cut,
+        last: &mut Chunked,
+        facts: impl FnOnce() -> Option<F>,
+    ) {
+        self.is_in_flight.store(true, Ordering::Relaxed);
+        self.pacing.lock().encoded(started.elapsed());
         tracing::trace!(target: TIMINGS, encoding_us = started.elapsed().as_micros());
 
-        self.repeated_claims.lock().blank_out(&mut cut.manager, cut.fields);
-        let manager = Arc::new(cut.manager);
+        self.repeated_claims.lock().blank_out(&mut manager, fields);
+        let manager = Arc::new(manager);
         let mut changes = vec![Change::Patch(keys::manager(), manager.clone(), last.replace(manager))];
         changes.extend(staged.writes.into_iter().map(change_of));
         if !self.has_run.swap(true, Ordering::Relaxed) {
@@ -246,16 +316,19 @@ impl Commits {
             self.appender.append_monitor(key, monitor, updates.into_iter().map(Change::Remove).collect());
         }
 
-        // No signature stands between a guarded channel's revocation and a forward on an adopted one.
-        let facts = (!desk.adopted.lock().is_empty()).then(|| desk.barrier.earlier_facts());
+        let facts = facts();
+        staged.updates.extend(staged.revocations.iter().map(|lone| lone.update));
+        let steps = Arc::<[_]>::from(staged.steps);
+        *self.steps.lock() = steps.clone();
         let commits = self.clone();
-        desk.cluster.runtime.spawn(async move {
+        self.appender.cluster.runtime.spawn(async move {
             let appender = &commits.appender;
             // A step that outlived its commit could close the channel at a commitment that the store lacks.
             appender.saved(ticket).await?;
             *commits.unsaved_since.lock() = None;
             tracing::trace!(target: TIMINGS, commit_us = began.elapsed().as_micros());
-            staged.steps.iter().for_each(Prepared::send);
+            commits.pacing.lock().saving = began.elapsed();
+            steps.iter().for_each(Prepared::send);
             staged.waiting.into_iter().for_each(|waiting| waiting.send(()).unwrap_or_default());
             if let Some(facts) = facts {
                 facts.await;
@@ -269,34 +342,5 @@ impl Commits {
             }
             Ok::<_, client::Error>(())
         });
-    }
-}
-
-/// LDK writes the manager under the lock that every change of a channel takes. So at its first byte, exactly the
-/// monitor updates and records that it has led to are staged.
-struct Cut<'a> {
-    staged: &'a Mutex<Staged>,
-    taken: Option<(Staged, Instant)>,
-    manager: Vec<u8>,
-    fields: Fields,
-}
-
-impl Cut<'_> {
-    #[cold]
-    fn take_staged(&mut self) {
-        self.taken = Some((mem::take(&mut *self.staged.lock()), Instant::now()));
-    }
-}
-
-impl Writer for Cut<'_> {
-    /// LDK calls this for each field of each channel, mostly with a few bytes whose number the compiler knows.
-    #[inline(always)]
-    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if self.taken.is_none() {
-            self.take_staged();
-        }
-        self.fields.note(self.manager.len(), bytes.len());
-        self.manager.extend_from_slice(bytes);
-        Ok(())
     }
 }

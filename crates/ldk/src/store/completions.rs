@@ -17,15 +17,29 @@ thread_local! {
 type Updates = Vec<(LdkChannelId, u64)>;
 
 #[derive(Default)]
+pub(super) struct Saved {
+    pub by_commit: Updates,
+    pub as_facts: Updates,
+}
+
+#[derive(Default)]
 pub(crate) struct Completions {
-    of_commit: Mutex<Updates>,
+    saved: Mutex<Saved>,
     from_before_start: Mutex<Updates>,
     only_when_asked: AtomicBool,
 }
 
 impl Completions {
     pub fn add(&self, updates: Updates) {
-        *self.of_commit.lock() = updates;
+        self.saved.lock().by_commit = updates;
+    }
+
+    pub fn add_revocation(&self, update: (LdkChannelId, u64)) {
+        self.saved.lock().as_facts.push(update);
+    }
+
+    pub fn has_revocations(&self) -> bool {
+        !self.saved.lock().as_facts.is_empty()
     }
 
     /// The manager that is saved with a new monitor is still waiting for it, and a start does not end that wait.
@@ -46,9 +60,9 @@ impl Completions {
         outcome
     }
 
-    pub fn take_of_commit(&self) -> Updates {
+    pub(super) fn take_saved(&self) -> Saved {
         let is_held = self.only_when_asked.load(Ordering::Relaxed) && !IS_ASKING.get();
-        if is_held { Updates::new() } else { mem::take(&mut self.of_commit.lock()) }
+        if is_held { Saved::default() } else { mem::take(&mut self.saved.lock()) }
     }
 
     pub fn take_from_before_start(&self) -> Updates {

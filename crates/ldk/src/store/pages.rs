@@ -1,4 +1,7 @@
 //! Byte strings of any length, spread over the cluster's values. Each page says what it is part of.
+//!
+//! A page's header has the format, the writer's epoch, a serial number, the page's kind and its place. In format 2,
+//! entries and snapshots are LZ4 blocks, each after its length in 4 little-endian bytes. Format 1 has no compression.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

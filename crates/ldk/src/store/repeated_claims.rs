@@ -17,8 +17,8 @@ use std::collections::HashSet;
 /// The lengths of the last writes, a byte for each, the newest lowest.
 type Shape = u64;
 
-/// Eight zeros and the channel's id.
-const CHANNEL: (Shape, Shape) = (0x08_20, 0xff_ff);
+/// The user's id for a channel, eight zeros and the channel's id. The last two alone would fit each of its 49 secrets.
+const CHANNEL: (Shape, Shape) = (0x08_08_20, 0xff_ff_ff);
 /// An incoming HTLC's id, amount, expiry and hash, then `LocalRemoved`, `Fulfill` and the preimage.
 const FULFILLED: (Shape, Shape) = (0x08_08_04_20_01_01_20, 0xff_ff_ff_ff_ff_ff_ff);
 const FULFILLED_TAGS: [u8; 2] = [4, 2];
@@ -109,7 +109,7 @@ mod tests {
     const PREIMAGE: [u8; 32] = [7; 32];
 
     fn channel(id: u8) -> Vec<Vec<u8>> {
-        vec![vec![0; 8], vec![id; 32], vec![0; 4]]
+        vec![vec![9; 8], vec![0; 8], vec![id; 32], vec![0; 4]]
     }
 
     fn fulfilled(id: u8) -> Vec<Vec<u8>> {

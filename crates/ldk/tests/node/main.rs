@@ -16,6 +16,7 @@ mod proofs;
 mod recoveries;
 mod refunds;
 mod repeats;
+mod revocations;
 mod store;
 mod unordered_closes;
 mod waiting_closes;
@@ -128,6 +129,7 @@ fn main() -> Result<()> {
         cooperation::a_shutdown_does_not_overtake_an_htlc,
         cooperation::a_close_that_waits_for_the_chain_holds_up_no_other_channel,
         waiting_closes::a_close_outlasts_an_outage_that_holds_its_last_update,
+        waiting_closes::a_close_outlasts_an_outage_that_holds_its_last_step,
         waiting_closes::a_close_outlasts_an_outage_that_holds_its_shutdown,
         waiting_closes::an_adopted_channels_close_outlasts_an_outage,
         declines::a_burst_is_forwarded_only_as_far_as_the_wallet_covers_it,
@@ -155,11 +157,18 @@ fn main() -> Result<()> {
         moves::a_second_greeting_on_an_adopted_channel_proves_nothing,
         moves::the_node_can_sign_for_every_output_that_is_its_to_sweep,
         openings::no_funding_goes_out_before_the_cluster_has_a_commitment,
+        openings::a_channel_is_announced_at_the_first_block_after_a_late_signature,
+        openings::an_announcement_does_not_overtake_channel_ready,
         openings::an_opening_that_never_reached_the_cluster_is_closed,
         openings::the_static_backup_names_each_peer_also_on_a_new_host,
         openings::a_backup_that_lacks_an_unused_channel_is_refused,
         preimages::a_second_payment_with_a_saved_hash_is_collected_while_the_node_is_off,
         repeats::a_fulfil_that_is_repeated_late_is_claimed_once,
+        revocations::a_payment_is_claimable_once_the_cluster_has_its_revocation_and_no_sooner,
+        revocations::a_cheat_is_punished_although_the_standby_lacks_the_revocation,
+        revocations::an_adopted_channels_revocation_waits_for_its_commit,
+        revocations::a_revocation_that_restored_stores_cannot_save_frees_nothing,
+        revocations::a_forward_waits_for_a_revocation_that_seemed_to_free_nothing,
         store::no_step_sets_out_before_its_commit_is_saved,
         preimages::a_node_that_cannot_start_still_saves_its_preimages,
         openings::a_crash_while_the_first_record_is_written_leaves_a_node_that_starts,

@@ -4,6 +4,7 @@
 //! whether it runs, and never mistakes another process that has got its id.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     path::Path,
     process::{Child, Command, ExitStatus, Stdio},
@@ -44,7 +45,7 @@ impl Process {
             return Ok(None);
         }
         wire::create_private_folder(&run)?;
-        let lock = File::options().create(true).read(true).append(true).open(run.join(LOCK))?;
+        let lock = open_to_append(&run.join(LOCK))?;
         if lock.try_lock().is_err() {
             return Ok(None);
         }
@@ -97,7 +98,7 @@ pub(super) fn freshness(replica: &Replica) -> (Freshness, usize) {
 }
 
 pub(super) fn has_new_candidates(replica: &Replica) -> bool {
-    Inputs::of(replica).is_ok_and(|now| now.candidates > Inputs::at_start(replica).candidates)
+    Inputs::of(replica).is_ok_and(|now| !now.candidates.is_subset(&Inputs::at_start(replica).candidates))
 }
 
 fn command(replica: &Replica, cluster_file: &Path) -> Result<Command> {
@@ -112,12 +113,15 @@ fn command(replica: &Replica, cluster_file: &Path) -> Result<Command> {
         .arg(cluster_file);
     if let Some(logs) = &host.logs {
         wire::create_private_folder(logs)?;
-        command.stderr(
-            File::options().create(true).append(true).open(logs.join(format!("{}.log", replica.id)))?,
-        );
+        command.stderr(open_to_append(&logs.join(format!("{}.log", replica.id)))?);
     }
     command.stdout(Stdio::null());
     Ok(command)
+}
+
+fn open_to_append(path: &Path) -> Result<File> {
+    let file = File::options().create(true).read(true).append(true).open(path);
+    file.with_context(|| format!("cannot open {}", path.display()))
 }
 
 /// What a replica reads only at its start.
@@ -126,7 +130,7 @@ struct Inputs {
     /// Changes with the command, the program and the settings.
     build: String,
     siblings: usize,
-    candidates: usize,
+    candidates: BTreeSet<String>,
 }
 
 impl Inputs {
@@ -134,7 +138,8 @@ impl Inputs {
         let command = &replica.site.host.command;
         let program = fs::metadata(&command[0]).with_context(|| command[0].clone())?;
         let mut file = replica.cluster_file()?;
-        let candidates = file.replicas.iter_mut().flat_map(|entry| entry.candidates.drain(..)).count();
+        let candidates = file.replicas.iter_mut().flat_map(|entry| entry.candidates.drain(..));
+        let candidates = candidates.map(|address| address.to_string()).collect();
         let settings = file.to_toml().map_err(|cause| anyhow!(cause))?;
         let siblings = wire::read_text(&replica.bundle().join(SIBLINGS_FILE))?;
         Ok(Self {

@@ -16,6 +16,8 @@ use crate::{Control, Layout, Name, etcd::SERVER_NAME, layout::to_bind};
 
 const KEY_FILE: &str = "etcd-key.pem";
 const CERTIFICATE_FILE: &str = "etcd.pem";
+/// Has the authority, and in a bundle the certificate, of etcd's members among themselves. They check no rights.
+pub(super) const MEMBERS: &str = "members";
 const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
 pub(super) fn create_authority(authority: &Path) -> Result<()> {
@@ -27,30 +29,28 @@ pub(super) fn create_authority(authority: &Path) -> Result<()> {
     put(&authority.join(CERTIFICATE_FILE), &params.self_signed(&key)?.pem()).map(drop)
 }
 
-/// Gives the bundle a certificate for five years, unless it has one that is under a year old. Only a control's
-/// can serve.
-pub(super) fn certify(
-    authority: &Path,
-    bundle: &Path,
-    name: &Name,
-    serves: Option<&Control>,
-) -> Result<bool> {
+/// Gives the bundle a certificate for five years, unless it has one from this authority that is under a year old.
+/// Only a control's can serve.
+pub(super) fn certify(authority: &Path, bundle: &Path, user: &str, serves: Option<&Control>) -> Result<bool> {
     let written = fs::metadata(bundle.join(IDENTITY_FILE)).and_then(|found| found.modified());
-    if written.is_ok_and(|at| at.elapsed().is_ok_and(|age| age < YEAR)) {
+    let trusted = read_text(&authority.join(CERTIFICATE_FILE))?;
+    if written.is_ok_and(|at| at.elapsed().is_ok_and(|age| age < YEAR))
+        && read_text(&bundle.join(TRUSTED_FILE)).is_ok_and(|old| old == trusted)
+    {
         return Ok(false);
     }
-    let trusted = read_text(&authority.join(CERTIFICATE_FILE))?;
     let signer = KeyPair::from_pem(&read_text(&authority.join(KEY_FILE))?).context(KEY_FILE)?;
     let issuer = Issuer::from_ca_cert_pem(&trusted, signer).context(CERTIFICATE_FILE)?;
     let names =
         serves.into_iter().flat_map(|control| [SERVER_NAME, control.address.trim_matches(['[', ']'])]);
-    let mut params = parameters(names.map(str::to_owned).collect(), &name.to_string(), 5 * YEAR)?;
+    let mut params = parameters(names.map(str::to_owned).collect(), user, 5 * YEAR)?;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages =
         [Use::ClientAuth].into_iter().chain(serves.map(|_| Use::ServerAuth)).collect();
     let key = KeyPair::generate()?;
-    put(&bundle.join(TRUSTED_FILE), &trusted)?;
-    put(&bundle.join(IDENTITY_FILE), &(params.signed_by(&key, &issuer)?.pem() + &key.serialize_pem()))
+    put(&bundle.join(IDENTITY_FILE), &(params.signed_by(&key, &issuer)?.pem() + &key.serialize_pem()))?;
+    // Last, since it shows whose the certificate is.
+    put(&bundle.join(TRUSTED_FILE), &trusted).map(|_| true)
 }
 
 fn parameters(names: Vec<String>, name: &str, lifetime: Duration) -> Result<CertificateParams> {
@@ -66,12 +66,14 @@ pub(super) fn etcd_settings(layout: &Layout, name: &Name, control: &Control) -> 
     let bound = |port: u16| format!("https://{}", std::net::SocketAddr::new(to_bind(&control.address), port));
     let members =
         layout.named_controls().map(|(name, member)| format!("{name}={}", url(member, member.peer_port)));
-    let tls = json!({
-        "cert-file": IDENTITY_FILE,
-        "key-file": IDENTITY_FILE,
-        "trusted-ca-file": TRUSTED_FILE,
-        "client-cert-auth": true,
-    });
+    let tls = |folder: &Path| {
+        json!({
+            "cert-file": folder.join(IDENTITY_FILE),
+            "key-file": folder.join(IDENTITY_FILE),
+            "trusted-ca-file": folder.join(TRUSTED_FILE),
+            "client-cert-auth": true,
+        })
+    };
     let settings = json!({
         "name": name,
         "data-dir": control.data,
@@ -80,8 +82,10 @@ pub(super) fn etcd_settings(layout: &Layout, name: &Name, control: &Control) -> 
         "listen-peer-urls": bound(control.peer_port.get()),
         "initial-advertise-peer-urls": url(control, control.peer_port),
         "initial-cluster": Vec::from_iter(members).join(","),
-        "client-transport-security": tls,
-        "peer-transport-security": tls,
+        "client-transport-security": tls(Path::new("")),
+        "peer-transport-security": tls(Path::new(MEMBERS)),
+        // It would act for any caller with the control's own certificate.
+        "enable-grpc-gateway": false,
         // Every report is a new revision.
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "5m",

@@ -14,7 +14,12 @@ use anyhow::{Context, Result, ensure};
 use wire::{CLUSTER_FILE, IDENTITY_FILE, Member, SEED_FILE, SIBLINGS_FILE, TRUSTED_FILE, read_text};
 
 pub use self::cells::{is_born, make_siblings};
-use crate::{Host, LAYOUT_FILE, Layout, Name, Overview, layout::NAME_FILE};
+use self::control::MEMBERS;
+use crate::{
+    Host, HostState, LAYOUT_FILE, Layout, Name, Overview,
+    etcd::access::{ROOT, user_of},
+    layout::NAME_FILE,
+};
 
 /// Has a folder for each cell, here and in each bundle.
 pub const CELLS: &str = "cells";
@@ -41,8 +46,8 @@ impl Folder {
             path.display()
         );
         put(&path.join(MASTER_SEED), &(hex::encode(rand::random::<[u8; 32]>()) + "\n"))?;
-        control::create_authority(&path.join(AUTHORITY))?;
-        Ok(Self { _lock: lock(path)?, path: path.to_owned(), layout })
+        let folder = Self { _lock: lock(path)?, path: path.to_owned(), layout };
+        folder.replace_etcd_authorities().map(|()| folder)
     }
 
     pub fn open(path: &Path) -> Result<Self> {
@@ -83,6 +88,39 @@ impl Folder {
         self.layout.check()
     }
 
+    /// Only one that holds no replica, and to which none can be on its way.
+    pub fn remove_host(&mut self, name: &Name, running: &Overview) -> Result<()> {
+        let Some(place) = self.layout.hosts.iter().position(|host| host.name == *name) else {
+            // So that an interrupted command can be run again.
+            return self.layout.present_or_former_host(name).map(drop);
+        };
+        for cell in &running.cells {
+            let mut hosts = cell
+                .slots
+                .iter()
+                .map(|slot| &slot.host)
+                .chain(cell.moving.iter().flat_map(|moving| [&moving.from, &moving.to]));
+            ensure!(
+                hosts.all(|host| host != name),
+                "{} still needs {name}. Run `pool drain {name}`, and wait until it is empty",
+                cell.name
+            );
+        }
+        let seen = running.hosts.iter().find(|host| host.name == *name);
+        ensure!(
+            seen.is_some_and(|host| host.draining || host.state == HostState::Lost),
+            "{name} still takes replicas. Run `pool drain {name}` first"
+        );
+        self.layout.former_hosts.push(self.layout.hosts.remove(place));
+        Ok(())
+    }
+
+    /// etcd can revoke no single certificate. The next [`save`](Self::save) gives every bundle a new one.
+    pub fn replace_etcd_authorities(&self) -> Result<()> {
+        control::create_authority(&self.path.join(AUTHORITY))?;
+        control::create_authority(&self.path.join(AUTHORITY).join(MEMBERS))
+    }
+
     /// Renews the standbys, brings every bundle up to date, and returns the machines whose bundles have changed.
     pub fn save(&mut self, running: Option<&Overview>) -> Result<BTreeSet<Name>> {
         standbys::renew(&mut self.layout, running);
@@ -92,32 +130,43 @@ impl Folder {
         put(&self.path.join(LAYOUT_FILE), &text)?;
         self.update_cells()?;
 
-        let common = |bundle: &Path, name: &Name, serves| {
+        let authority = self.path.join(AUTHORITY);
+        let common = |bundle: &Path, name: &Name, user: &str, serves| {
             anyhow::Ok(
-                control::certify(&self.path.join(AUTHORITY), bundle, name, serves)?
+                control::certify(&authority, bundle, user, serves)?
                     | put(&bundle.join(NAME_FILE), &format!("{name}\n"))?
                     | put(&bundle.join(LAYOUT_FILE), &text)?,
             )
         };
         let mut changed = BTreeSet::new();
         for host in &self.layout.hosts {
-            if self.hand_out_cells(host)? | common(&self.host(&host.name), &host.name, None)? {
+            let (bundle, user) = (self.host(&host.name), user_of(&host.name));
+            if self.hand_out_cells(host)? | common(&bundle, &host.name, &user, None)? {
                 changed.insert(host.name.clone());
             }
+        }
+        for bundle in
+            self.layout.former_hosts.iter().map(|host| self.host(&host.name)).filter(|at| at.exists())
+        {
+            fs::remove_dir_all(&bundle).with_context(|| format!("cannot remove {}", bundle.display()))?;
         }
         for (name, member) in self.layout.named_controls() {
             let (bundle, settings) =
                 (self.control(&name), control::etcd_settings(&self.layout, &name, member));
             if read_text(&bundle.join(ETCD_FILE)).is_ok_and(|old| old != settings) {
-                // Its certificate names its address.
+                // Its certificates name its address.
                 _ = fs::remove_file(bundle.join(IDENTITY_FILE));
+                _ = fs::remove_file(bundle.join(MEMBERS).join(IDENTITY_FILE));
             }
-            if put(&bundle.join(ETCD_FILE), &settings)? | common(&bundle, &name, Some(member))? {
+            if put(&bundle.join(ETCD_FILE), &settings)?
+                | control::certify(&authority.join(MEMBERS), &bundle.join(MEMBERS), ROOT, Some(member))?
+                | common(&bundle, &name, ROOT, Some(member))?
+            {
                 changed.insert(name);
             }
         }
         let operator = OPERATOR.parse()?;
-        changed.extend(common(&self.operator(), &operator, None)?.then_some(operator));
+        changed.extend(common(&self.operator(), &operator, ROOT, None)?.then_some(operator));
         Ok(changed)
     }
 

@@ -29,7 +29,8 @@ pub async fn run(bundle: &Path) -> Result<()> {
     let _endpoint = wire::monitoring::Endpoint::start(listener, move |path| served.lock().page_at(path))?;
 
     let (etcd, started) = (Etcd::new(bundle, &layout), Instant::now());
-    let mut candidate = Candidate { name, etcd, started, in_office: None, orders: Orders::default() };
+    let mut candidate =
+        Candidate { name, etcd, started, in_office: None, orders: Orders::default(), restricted: Vec::new() };
     loop {
         match Layout::load(&bundle.join(LAYOUT_FILE)) {
             Ok(newer) => layout = newer,
@@ -52,6 +53,8 @@ struct Candidate {
     in_office: Option<Placer>,
     /// The newest that it has seen. Unlike the map, they cannot be made again from the reports.
     orders: Orders,
+    /// The hosts whose rights in etcd it last set.
+    restricted: Vec<Name>,
 }
 
 impl Candidate {
@@ -68,6 +71,11 @@ impl Candidate {
         if self.etcd.campaign(&snapshot, &self.name).await? {
             if in_office.is_none() {
                 info!("elected");
+            }
+            let hosts = Vec::from_iter(layout.hosts.iter().map(|host| host.name.clone()));
+            if in_office.is_none() || snapshot.placer.is_none() || hosts != self.restricted {
+                self.etcd.restrict_hosts(layout).await?;
+                self.restricted = hosts;
             }
             let mut placer = in_office.unwrap_or_default();
             let map = placer.decide(self.started.elapsed(), layout, &snapshot);

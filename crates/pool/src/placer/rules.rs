@@ -61,7 +61,8 @@ impl<'a> Plan<'a> {
     fn need(&self, cell: &Name, slot: usize) -> Option<Reason> {
         let holder = &self.view.cells[cell].slots[slot];
         let host = &holder.host.name;
-        if self.map.hosts[host] == HostState::Lost && !holder.is_ready {
+        let is_lost = self.map.hosts.get(host).is_none_or(|state| *state == HostState::Lost);
+        if is_lost && !holder.is_ready {
             Some(Reason::Repair)
         } else if self.view.snapshot.orders.draining.contains(host) {
             Some(Reason::Drain)

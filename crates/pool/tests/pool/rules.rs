@@ -15,6 +15,14 @@ fn loads(world: &World) -> Vec<usize> {
 }
 
 #[test]
+fn a_pool_has_not_settled_between_the_first_election_and_the_first_map() {
+    let mut world = World::new(5, 1);
+    world.run(LONG);
+    world.etcd.map = Default::default();
+    assert!(world.overview().placer.is_some() && !world.overview().settled);
+}
+
+#[test]
 fn a_new_pool_is_even_and_gives_each_seed_to_eight_hosts() {
     let mut world = World::new(15, 12);
     world.run(LONG);

@@ -53,6 +53,6 @@ pub fn marks_for_setback(image: &Image) -> Vec<Change> {
         record: Channel { displaced, ..Channel::empty(record.id) }.into(),
         history: Vec::new(),
     };
-    let done = Change::Meta(Meta { setback: Setback::Marked, ..image.meta });
+    let done = Change::Meta(Meta { setback: Setback::Marked, ..image.meta }.into());
     image.channels.values().filter(|record| !record.pruned).map(mark).chain([done]).collect()
 }

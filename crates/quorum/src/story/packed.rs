@@ -7,16 +7,24 @@ use bitcoin::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::Funding;
 
-use super::{Confirmed, ConfirmedClose, Story, TransactionKind};
+use super::{Confirmed, ConfirmedClose, Origin, Story, TransactionKind};
 
-/// Empty for no story. It is stored, so fields may only be added at the end.
+/// The origin, and then any story. Empty if neither is known. It is stored, so fields may only be added at the end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PackedStory(Box<[u8]>);
 
 impl PackedStory {
-    pub fn of(Story { close, transactions }: &Story) -> Self {
+    pub fn of(origin: Origin, story: Option<&Story>) -> Self {
+        if !origin.is_known() && story.is_none() {
+            return Self::default();
+        }
+        let origin = borsh::to_vec(&origin).expect("an origin can be encoded");
+        Self([origin, story.map(Self::pack).unwrap_or_default()].concat().into())
+    }
+
+    fn pack(Story { close, transactions, holder_is_funder }: &Story) -> Vec<u8> {
         let ConfirmedClose { swept_sat, fees_sat, by, number, txid, height, funding } = *close;
-        let mut bytes = [&[by as u8][..], &txid, &funding.txid].concat();
+        let mut bytes = [&[by as u8, u8::from(*holder_is_funder)][..], &txid, &funding.txid].concat();
         put(&mut bytes, [funding.vout.into(), funding.value_sat, height.into(), transactions.len() as u64]);
         put(&mut bytes, [swept_sat, or_zero(fees_sat), or_zero(number)]);
         for one in transactions {
@@ -27,12 +35,21 @@ impl PackedStory {
             let later_by = one.height.wrapping_sub(height);
             put(&mut bytes, [later_by.into(), one.claimed_sat, one.swept_sat, or_zero(one.fee_sat)]);
         }
-        Self(bytes.into())
+        bytes
+    }
+
+    pub(crate) fn origin(&self) -> Origin {
+        self.parts().map(|(origin, _)| origin).unwrap_or_default()
+    }
+
+    fn parts(&self) -> Option<(Origin, &[u8])> {
+        let mut bytes = Some(&*self.0).filter(|bytes| !bytes.is_empty())?;
+        Some((Origin::deserialize(&mut bytes).ok()?, bytes))
     }
 
     pub fn unpack(&self) -> Option<Story> {
-        let bytes = &mut Some(&*self.0).filter(|bytes| !bytes.is_empty())?;
-        let (by, txid, funding_txid) = BorshDeserialize::deserialize(bytes).ok()?;
+        let bytes = &mut Some(self.parts()?.1).filter(|bytes| !bytes.is_empty())?;
+        let (by, holder_is_funder, txid, funding_txid) = BorshDeserialize::deserialize(bytes).ok()?;
         let [vout, value_sat, height, count, swept_sat, fees_sat, number] = take(bytes)?;
         let (funding, height) = (Funding { txid: funding_txid, vout: vout as u16, value_sat }, height as u32);
         let (fees_sat, number) = (fees_sat.checked_sub(1), number.checked_sub(1));
@@ -47,6 +64,7 @@ impl PackedStory {
         Some(Story {
             close: ConfirmedClose { swept_sat, fees_sat, by, number, txid, height, funding },
             transactions,
+            holder_is_funder,
         })
     }
 
@@ -54,8 +72,8 @@ impl PackedStory {
         self.0.is_empty()
     }
 
-    pub(crate) fn fuller(&self, other: &Self) -> Self {
-        std::cmp::max_by_key(self, other, |story| (story.unpack(), &story.0)).clone()
+    pub(crate) fn fuller(&self, other: &Self, origin: Origin) -> Self {
+        Self::of(origin, self.unpack().max(other.unpack()).as_ref())
     }
 }
 

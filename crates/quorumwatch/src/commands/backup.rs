@@ -3,13 +3,15 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use channel::NodeId;
+use bitcoin::ScriptBuf;
+use channel::{ChannelId, Funding, NodeId};
+use signer::{Seed, Signer};
 use tokio::runtime::Runtime;
-use wire::ReplicaConfig;
+use wire::SeedBytes;
 
 use crate::{
-    backups::{NamedBackup, signer_of},
-    operator::{Bundle, OfNode, all_channels},
+    backups::{NamedBackup, of_birth},
+    operator::{Bundle, OfNode, pick_channels},
     output::say,
     text::{count, grouped, quoted},
 };
@@ -74,9 +76,10 @@ async fn verify(args: Verify, OfNode { bundle, node: named }: &OfNode) -> anyhow
     let (channels, mut faults) = (&backup.contents.channels, Vec::from_iter(backup.damage()));
     faults.extend(backup.contents.origin.is_none().then(|| "its first line is lost".to_owned()));
     if let Some(replica) = &args.replica {
-        let config = ReplicaConfig::load(replica).context("cannot read the bundle that --replica names")?;
-        ensure!(config.identity.cluster == cluster, "the two bundles are of different clusters");
-        let signer = signer_of(&config, backup.birth);
+        // Only the seed, since the offline copy of a bundle has no password for the chain.
+        let seed =
+            SeedBytes::load(replica, cluster).context("cannot read the bundle that --replica names")?;
+        let signer = of_birth(Signer::new(&Seed(seed.0), 0, ScriptBuf::new()), backup.birth);
         let foreign =
             channels.iter().find(|(id, params)| !signer.owns(node.channel(**id), &params.holder.keys));
         faults.extend(foreign.map(|(id, _)| format!("the seed does not give the keys of channel {id}")));
@@ -86,10 +89,9 @@ async fn verify(args: Verify, OfNode { bundle, node: named }: &OfNode) -> anyhow
             (backup.birth != Some(birth)).then(|| format!("the cluster runs on another birth, {birth}")),
         );
         let held = |id| channels.get(id).map(|params| params.funding);
-        let lacking =
-            Vec::from_iter(listed.iter().filter(|it| it.funding.is_some() && it.funding != held(&it.id)));
+        let lacking = Vec::from_iter(listed.iter().filter(|(id, funding)| held(id) != Some(*funding)));
         let number = count(lacking.len() as u64, "channel");
-        faults.extend(lacking.first().map(|first| format!("it lacks {number}, such as {}", first.id)));
+        faults.extend(lacking.first().map(|(id, _)| format!("it lacks {number}, such as {id}")));
     }
     ensure!(faults.is_empty(), "{}", faults.join("; "));
     say!("It is whole{}.", if args.offline { "" } else { ", and has every channel of the cluster" })?;
@@ -99,9 +101,12 @@ async fn verify(args: Verify, OfNode { bundle, node: named }: &OfNode) -> anyhow
 async fn ask_cluster(
     bundle: &Bundle,
     node: NodeId,
-) -> anyhow::Result<(client::Birth, Vec<client::ChannelBrief>)> {
+) -> anyhow::Result<(client::Birth, Vec<(ChannelId, Funding)>)> {
     let (_, operator) = bundle.connect().await?;
-    Ok((operator.birth().await?, all_channels(&operator.of_node(node)).await?))
+    Ok((
+        operator.birth().await?,
+        pick_channels(&operator.of_node(node), |it| Some((it.id, it.funding?))).await?,
+    ))
 }
 
 fn describe(NamedBackup { path, contents, .. }: &NamedBackup) -> anyhow::Result<()> {

@@ -5,16 +5,17 @@ mod on_chain;
 use anyhow::Context;
 use channel::{Commitment, Direction};
 use client::View;
-use quorum::{ChannelBrief, HistoryReport, OnChain, Spender};
+use quorum::{ChannelBrief, HistoryReport, OnChain, Origin, Spender};
 use serde::Serialize;
 
 use self::on_chain::{Chain, Transaction};
 use crate::{
     channel_names::ChannelRef,
     commands::status::history,
-    operator::{Directory, OfNode, all_channels, outpoint},
+    operator::{Directory, OfNode, channels_named, outpoint, pick_channels},
     output,
     text::{count, grouped, table},
+    words::Order,
 };
 
 #[derive(clap::Args)]
@@ -103,6 +104,9 @@ struct Details {
     lost: bool,
     /// What the cluster is working for. `None` once a close has confirmed.
     close: Option<Close>,
+    /// `None` while nobody has ordered a close.
+    #[serde(serialize_with = "as_order")]
+    order: Option<Origin>,
     transactions: Vec<Transaction>,
     commitments: Vec<CommitmentView>,
 }
@@ -137,20 +141,23 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (_, operator) = args.bundle.connect().await?;
     let output = match args.action {
         Action::List { phase, ids } => {
-            let channels = all_channels(&operator).await?;
-            let lines =
-                channels.iter().map(Line::new).filter(|line| phase.is_none_or(|only| line.phase == only));
+            let line = |brief| phase.is_none_or(|only| Phase::of(&brief) == only).then(|| Line::new(&brief));
             match (ids, args.json) {
-                (true, _) => lines.map(|line| line.id).collect(),
-                (_, true) => lines.map(|line| serde_json::to_string(&line)).collect::<Result<_, _>>()?,
-                _ => vec![list_table(lines)],
+                (true, _) => pick_channels(&operator, |brief| Some(line(brief)?.id)).await?,
+                (_, true) => {
+                    let lines = pick_channels(&operator, |brief| Some(serde_json::to_string(&line(brief)?)));
+                    lines.await?.into_iter().collect::<Result<_, _>>()?
+                }
+                _ => vec![list_table(pick_channels(&operator, |brief| line(brief).map(cells)).await?)],
             }
         }
         Action::Show { channel: name } => {
             let id = match name {
                 ChannelRef::Id(id) => id,
                 ChannelRef::Funding(_) => {
-                    Directory::of(&all_channels(&operator).await?).find(&operator, name).await?
+                    Directory::of(&channels_named(&operator, &[name].into(), false).await?)
+                        .find(&operator, name)
+                        .await?
                 }
             };
             // In this order, a channel that is pruned in between still has its story.
@@ -169,22 +176,27 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn list_table(lines: impl Iterator<Item = Line>) -> String {
-    let rows = lines.map(|line| {
-        let [closed_by, swept, txid] = Chain::cells(line.chain.as_ref());
-        [
-            line.id,
-            line.phase.name().to_owned(),
-            line.holder_number.map_or("-".to_owned(), |number| number.to_string())
-                + if line.undecided { " (undecided)" } else { "" },
-            grouped(line.capacity_sat),
-            grouped(line.to_holder_sat),
-            line.htlc_count.to_string(),
-            closed_by,
-            swept,
-            txid,
-        ]
-    });
+fn as_order<S: serde::Serializer>(origin: &Option<Origin>, serializer: S) -> Result<S::Ok, S::Error> {
+    origin.map(Order::from).serialize(serializer)
+}
+
+fn cells(line: Line) -> [String; 9] {
+    let [closed_by, swept, txid] = Chain::cells(line.chain.as_ref());
+    [
+        line.id,
+        line.phase.name().to_owned(),
+        line.holder_number.map_or("-".to_owned(), |number| number.to_string())
+            + if line.undecided { " (undecided)" } else { "" },
+        grouped(line.capacity_sat),
+        grouped(line.to_holder_sat),
+        line.htlc_count.to_string(),
+        closed_by,
+        swept,
+        txid,
+    ]
+}
+
+fn list_table(rows: Vec<[String; 9]>) -> String {
     table(
         [
             "CHANNEL",
@@ -262,6 +274,7 @@ impl Details {
                 cooperative: intent.is_cooperative(),
                 deadline_height: intent.is_dated().then_some(intent.height()),
             }),
+            order: record.is_closing().then(|| record.origin()),
             transactions: transactions.map(Transaction::new).collect(),
             commitments: ours.into_iter().chain(theirs).collect(),
         }
@@ -282,6 +295,7 @@ impl Details {
         if self.lost {
             lines.push("Lost      It is newer than the stores. Ask its peer to force-close.".to_owned());
         }
+        lines.extend(self.order.map(|origin| format!("Order     {origin}")));
         if let Some(Close { cooperative, deadline_height }) = self.close {
             let how = if cooperative { "cooperative" } else { "forced" };
             lines.push(match deadline_height {

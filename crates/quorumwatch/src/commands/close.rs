@@ -16,7 +16,7 @@ use self::cost::Cost;
 use crate::{
     channel_names::{ChannelRef, read_list},
     commands::fee_wallet::is_confirmed,
-    operator::{Directory, OfNode, all_channels},
+    operator::{Directory, OfNode, channels_named, pick_channels},
     output::{self, say},
     text::{count, grouped},
 };
@@ -61,7 +61,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let (_, operator) = args.bundle.connect().await?;
     let patience = Duration::from_secs(args.timeout.into());
-    let (ids, channels) = resolve(&operator, &names, patience).await?;
+    let (ids, channels) = resolve(&operator, &names, names.len() > 1 || args.dry_run, patience).await?;
     if ids.len() > 1 || args.dry_run {
         weigh_cost(&operator, &ids, &channels, &args).await?;
     }
@@ -103,8 +103,9 @@ async fn weigh_cost(
     let mut channels = channels.to_vec();
     for (node, view) in super::status::nodes::gather(operator, &statuses).await {
         if node != operator.node() && view.closing > 0 {
-            let theirs = all_channels(&operator.of_node(node)).await.context("nothing was closed")?;
-            channels.extend(theirs.into_iter().filter(|channel| channel.frozen));
+            let frozen =
+                pick_channels(&operator.of_node(node), |channel| channel.frozen.then_some(channel)).await;
+            channels.extend(frozen.context("nothing was closed")?);
         }
     }
     let Some(cost) = Cost::of(ids, &channels, &statuses) else {
@@ -131,6 +132,7 @@ async fn weigh_cost(
 async fn resolve(
     operator: &Operator,
     names: &[(String, ChannelRef)],
+    with_frozen: bool,
     patience: Duration,
 ) -> anyhow::Result<(BTreeSet<ChannelId>, Vec<ChannelBrief>)> {
     // Very slow disks count as hung for a part of each flush, and closes get through in between.
@@ -144,7 +146,10 @@ async fn resolve(
         }
         is_passing
     };
-    let channels = retry(|| all_channels(operator), is_passing).await.context("nothing was closed")?;
+    let wanted = names.iter().map(|(_, name)| *name).collect();
+    let channels = retry(|| channels_named(operator, &wanted, with_frozen), is_passing)
+        .await
+        .context("nothing was closed")?;
     let directory = &Directory::of(&channels);
     let (mut ids, mut unknown) = (BTreeSet::new(), Vec::new());
     let find = |name| retry(move || directory.find(operator, name), is_passing);

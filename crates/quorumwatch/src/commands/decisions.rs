@@ -6,7 +6,6 @@ use anyhow::{Context, bail, ensure};
 use client::{Decision, Operator, Status};
 use quorum::{MAJORITY, REPLICAS, Trust};
 use tokio::time::{Instant, sleep};
-use wire::Member;
 
 use crate::{operator::Bundle, output::say, text::named};
 
@@ -162,7 +161,9 @@ fn obstacle_to_excluding(absent: u8, answers: &[Status]) -> Option<String> {
     let name = |statuses: &[&Status]| {
         named("replica", &Vec::from_iter(statuses.iter().map(|status| status.replica)))
     };
-    if answers.iter().any(|status| status.live_peers.contains(&absent)) {
+    if answers.is_empty() {
+        Some("no other replica answers, and `quorumwatch status` says why".to_owned())
+    } else if answers.iter().any(|status| status.live_peers.contains(&absent)) {
         Some(format!("replica {absent} is still running, and would rejoin at once, so stop it"))
     } else if answers.iter().filter(can_copy).count() < MAJORITY {
         Some("fewer than three other replicas are trusted, writable and of this release".to_owned())
@@ -177,8 +178,8 @@ pub(super) async fn connect(bundle: &Bundle) -> anyhow::Result<Operator> {
     let (config, operator) = bundle.connect().await?;
     let member = config.identity.member;
     ensure!(
-        member == Member::Operator,
-        "only the operator's bundle may decide this, and this is the {member}'s"
+        member.role() == quorum::Role::Operator,
+        "only the operator's bundle may decide this, and this one is for {member}"
     );
     Ok(operator)
 }

@@ -5,6 +5,7 @@ mod bootstrap;
 mod certificates;
 mod chain;
 mod channel;
+mod claims;
 mod close;
 mod completions;
 mod decisions;
@@ -12,6 +13,7 @@ mod demo;
 mod fee_wallet;
 mod gateway;
 mod init;
+mod ledger;
 mod moves;
 mod node;
 pub mod pool;
@@ -49,6 +51,10 @@ pub enum Command {
     Pool(pool::Args),
     /// List channels, or show one
     Channel(channel::Args),
+    /// List every node's transactions that have yet to confirm
+    Claims(claims::Args),
+    /// Export what reached the sweep address and what the fee wallet paid, as CSV or JSON
+    Ledger(ledger::Args),
     /// Force-close channels
     Close(close::Args),
     /// Say that a lost store's disk is gone for good, when `status` asks for that
@@ -67,7 +73,7 @@ pub enum Command {
     Backup(backup::Args),
     /// Get the money out of a cluster whose stores are lost
     Recover(recover::Args),
-    /// Renew certificates, or replace their authority
+    /// Add an operator, or list, revoke, renew or rotate certificates
     Certificates(certificates::Args),
     /// Serve a simulated chain over Bitcoin Core's JSON-RPC
     Chain(chain::Args),
@@ -109,6 +115,8 @@ impl Command {
             Self::Node(args) => block_on(node::run(args)),
             Self::Pool(args) => pool::run(args),
             Self::Channel(args) => block_on(channel::run(args)),
+            Self::Claims(args) => block_on(claims::run(args)),
+            Self::Ledger(args) => block_on(ledger::run(args)),
             Self::Close(args) => block_on(close::run(args)),
             Self::Replace(args) => block_on(decisions::replace(args)),
             Self::Attest(args) => block_on(decisions::attest(args)),

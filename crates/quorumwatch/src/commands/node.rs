@@ -30,7 +30,7 @@ pub struct Args {
 enum Action {
     /// Write a bundle for another node. No replica needs a restart
     Add { name: NodeName },
-    /// List the nodes, and which replicas each reaches
+    /// List the nodes, and which replicas each reaches. --dir may also be an operator's bundle
     List {
         /// Print JSON, one line for each node
         #[arg(long)]
@@ -64,7 +64,7 @@ pub async fn run(Args { action, dir, cell }: Args) -> anyhow::Result<()> {
 }
 
 async fn connect(dir: &Path) -> anyhow::Result<Operator> {
-    let config = ClientConfig::load(&dir.join(Member::Operator.to_string()))
+    let config = ClientConfig::load(&crate::operator::bundle_at(dir))
         .context("--dir must name the folder that `init` made")?;
     Ok(Operator::connect(&config).await?)
 }

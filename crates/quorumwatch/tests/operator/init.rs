@@ -2,7 +2,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use crate::support::{Ran, run_in};
 
-const ADDRESS: &str = "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4";
+pub const ADDRESS: &str = "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4";
 
 /// Runs `init` on the sample layout, after an edit.
 fn init(folder: &Path, edit: impl Fn(String) -> String) -> Ran {
@@ -115,7 +115,11 @@ fn a_fleets_clusters_are_siblings_and_a_later_one_can_join_them() {
     let folder = tempfile::tempdir().unwrap();
     let at = |name: &str| folder.path().join(name);
     init(folder.path(), |layout| layout.replace("password_file", "# password_file")).output();
-    ["a.toml", "b.toml"].into_iter().for_each(|name| _ = fs::copy(at("layout.toml"), at(name)).unwrap());
+    let layout = fs::read_to_string(at("layout.toml")).unwrap();
+    for name in ["a", "b"] {
+        fs::write(at(&format!("{name}.toml")), layout.replace("example", &format!("{name}.example")))
+            .unwrap();
+    }
     let said = run_in(folder.path(), ["init", "fleet", "--layout", "a.toml", "--layout", "b.toml"]).output();
     let siblings = |bundle: &str| wire::ReplicaConfig::load(&at(bundle)).map(|config| config.siblings);
     let of_fleet = siblings("fleet/b/replica4").unwrap();
@@ -137,4 +141,38 @@ fn a_fleets_clusters_are_siblings_and_a_later_one_can_join_them() {
     assert_eq!(siblings(bundle).unwrap(), all);
     fs::write(&file, text + "bc1qtypo").unwrap();
     assert_eq!(siblings(bundle).unwrap_err().cause, "line 5 is not a fee address on bitcoin");
+}
+
+#[test]
+fn a_named_cluster_may_not_take_the_durable_witness_of_one_with_no_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let sample = run_in(folder.path(), ["init", "--sample-layout"]).output();
+    fs::write(folder.path().join("copy.toml"), sample.replace("YOUR ADDRESS", ADDRESS)).unwrap();
+    let refusal = run_in(folder.path(), ["init", "--layout", "copy.toml", "--name", "eu"]);
+    refusal.fails_with("Make it /mnt/witness/quorumwatch-eu-replica0");
+}
+
+#[test]
+fn named_clusters_share_hosts_but_no_unit_folder_or_port() {
+    let folder = tempfile::tempdir().unwrap();
+    let write = |name: &str, ports: &str| {
+        let sample = run_in(folder.path(), ["init", "--sample-layout", "--name", name]).output();
+        let layout = sample.replace("YOUR ADDRESS", ADDRESS).replace(":97", ports);
+        fs::write(folder.path().join(format!("{name}.toml")), layout).unwrap();
+    };
+    let init_both = || run_in(folder.path(), ["init", "--layout", "eu.toml", "--layout", "us.toml"]);
+    ["eu", "us"].into_iter().for_each(|name| write(name, ":97"));
+    init_both().fails_with("port 9750 on qw0.example.net is named twice");
+    write("us", ":98");
+    assert!(init_both().output().contains("quorumwatch-replica@us-replica0"));
+
+    for unit in ["replica0/quorumwatch-NAME-replica0.service", "node/quorumwatch-NAME-gateway.service"] {
+        let read = |name| {
+            fs::read_to_string(folder.path().join(format!("cluster/NAME/{unit}").replace("NAME", name)))
+        };
+        let [eu, us] = ["eu", "us"].map(|name| read(name).unwrap());
+        let names_a_folder = |line: &&str| line.contains("/quorumwatch") || line.contains("quorumwatch/");
+        let shared = eu.lines().filter(names_a_folder).find(|line| us.lines().any(|other| other == *line));
+        assert_eq!(shared, None);
+    }
 }

@@ -94,15 +94,7 @@ impl Site {
     }
 
     pub fn gateway_with(&self, options: &[&str]) -> Gateway {
-        let mut process = Command::new(BINARY)
-            .args(["gateway", "--log", "error", "--listen", "127.0.0.1:0", "--dir"])
-            .arg(self.cluster.bundle(Member::Node))
-            .args(options)
-            .stdout(Stdio::piped())
-            .spawn()
-            .unwrap();
-        let announced = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-        Gateway { process, address: announced.strip_prefix("listening on ").unwrap().parse().unwrap() }
+        Gateway::start(BINARY.as_ref(), &self.cluster.bundle(Member::Node), options)
     }
 }
 
@@ -116,11 +108,23 @@ pub fn open(writer: &Writer, seed: u64, htlcs: usize) -> Peer {
 }
 
 pub struct Gateway {
-    process: Child,
+    pub process: Child,
     pub address: SocketAddr,
 }
 
 impl Gateway {
+    pub fn start(program: &Path, bundle: &Path, options: &[&str]) -> Self {
+        let mut process = Command::new(program)
+            .args(["gateway", "--log", "error", "--listen", "127.0.0.1:0", "--dir"])
+            .arg(bundle)
+            .args(options)
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let announced = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        Self { process, address: announced.strip_prefix("listening on ").unwrap().parse().unwrap() }
+    }
+
     pub async fn connect(&self, bundle: &Path) -> Channel {
         self.connect_with(tls(bundle).await)
     }

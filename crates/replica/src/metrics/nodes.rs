@@ -4,7 +4,7 @@ use prometheus_client::{
     metrics::{family::Family, gauge::Gauge},
     registry::Registry,
 };
-use quorum::NodeReport;
+use quorum::{NodeReport, Trouble};
 
 type Figure = fn(&NodeReport) -> u64;
 
@@ -31,4 +31,18 @@ pub(super) fn register(registry: &mut Registry, nodes: &[NodeReport]) {
         }
         registry.register(name, help, family);
     }
+    let troubles = Family::<[(&str, String); 3], Gauge>::default();
+    for node in nodes {
+        for trouble in &node.troubles {
+            let kind = match trouble {
+                Trouble::SlowLink { .. } => "slow_link",
+                Trouble::GatewayFenced => "gateway_fenced",
+                Trouble::LockedOut => "locked_out",
+            };
+            let labels =
+                [("node", node.shown_name()), ("node_id", node.node.to_string()), ("kind", kind.to_owned())];
+            troubles.get_or_create(&labels).set(1);
+        }
+    }
+    registry.register("node_trouble", "Present while the node reports it", troubles);
 }

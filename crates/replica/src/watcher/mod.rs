@@ -12,7 +12,7 @@ mod story;
 use std::{
     sync::Arc,
     thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use claims::{Command, Effects, Engine};
@@ -28,9 +28,8 @@ use wire::ReplicaConfig;
 use self::coin_file::CoinFile;
 pub(crate) use self::inbox::Inbox;
 pub use self::{node::RpcNode, story::log as log_milestone};
-use crate::{Error, Handle, workers::lower_priority};
+use crate::{Error, Handle, handle::Load, ticks::tick_if_due, workers::lower_priority};
 
-const TICK: Duration = Duration::from_millis(20);
 /// Updates wait while these are applied.
 const COMMANDS_PER_LOCK: usize = 16;
 
@@ -69,7 +68,7 @@ impl Watcher {
             .build()?;
         let (running, stopped) = watch::channel(());
         let node = RpcNode::new(&config.chain, config.cluster.network, urgent.handle().clone(), stopped)?;
-        let mut engine = Engine::new(config.index, &replica.signer(), Duration::ZERO);
+        let mut engine = Engine::new(config.index, &replica.signer(), replica.clock().now());
         engine.set_siblings(config.siblings.iter().cloned());
         engine.set_mass_close(config.cluster.mass_close);
         let coins = CoinFile::load(&config.data, &mut engine)?;
@@ -101,18 +100,23 @@ fn watch(
     [urgent, routine]: [&Runtime; 2],
     tools: &Arc<Tools>,
 ) {
-    let started = Instant::now();
+    let (clock, mut due) = (replica.clock(), Duration::ZERO);
+    let mut ticked = Duration::ZERO;
     loop {
-        let mail = tools.inbox.take(TICK);
+        let mail = tools.inbox.take(clock.zero() + due);
         if mail.is_stopping {
             return;
         }
-        let now = started.elapsed();
+        let now = clock.now();
+        for (at, heartbeat) in mail.repeats {
+            engine.notice((at - clock.zero()).max(ticked), heartbeat);
+        }
         engine.follow_sweep_address(&replica.signer());
         engine.changed_all(&mail.records.into_values().collect::<Vec<_>>());
         mail.notices.into_iter().for_each(|notice| engine.notice(now, notice));
         mail.reports.into_iter().for_each(|report| engine.finished(now, report));
         engine.tick(now);
+        (ticked, due) = (now, engine.poll_timeout());
         coins.follow(&engine, now, routine);
 
         let Effects { commands, tasks, milestones } = engine.take_effects();
@@ -129,7 +133,15 @@ fn watch(
         let mut commands = commands.into_iter();
         while commands.len() > 0 {
             let some: Vec<_> = commands.by_ref().take(COMMANDS_PER_LOCK).collect();
-            replica.drive(|machine, now| some.into_iter().for_each(|command| command.apply(machine, now)));
+            // A heartbeat and a ping fall due together, and then share a packet.
+            let may_tick = some.iter().any(|command| matches!(command, Command::Beat(_)))
+                && replica.load() != Load::Stalled;
+            replica.drive(|machine, now| {
+                some.into_iter().for_each(|command| command.apply(machine, now));
+                if may_tick {
+                    tick_if_due(machine, now);
+                }
+            });
         }
     }
 }

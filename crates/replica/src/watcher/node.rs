@@ -6,7 +6,9 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use bitcoin::{Amount, Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid, block};
+use bitcoin::{
+    Amount, Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, TxOut, Txid, block,
+};
 use bitcoind::{
     BlockRates, Client, Coin, Error, Header, Login, MempoolEntry, MempoolInfo, Rejection, Spender, Tip,
     Unspent,
@@ -47,11 +49,7 @@ impl RpcNode {
         running: watch::Receiver<()>,
     ) -> Result<Self, Error> {
         let ChainAccess { url, user, password_file, cookie_file } = access.clone();
-        let login = match (cookie_file, password_file) {
-            (Some(path), _) => Login::Cookie(path),
-            (None, Some(path)) => Login::PasswordFile { user, path },
-            (None, None) => Login::Password { user, password: String::new() },
-        };
+        let login = Login::from_files(user, password_file, cookie_file);
         let client = Client::with_login(&url, login)?;
         let [needed, look_ups, sends] = [NEEDED, LOOK_UP, SEND].map(|limit| client.with_patience(limit));
         Ok(Self { needed, look_ups, sends, delay: Mutex::default(), network, runtime, running })
@@ -124,8 +122,8 @@ impl Node for RpcNode {
         self.wait(self.optional().block_rates(hash))
     }
 
-    fn spent_scripts(&self, hash: BlockHash) -> Result<Vec<Vec<ScriptBuf>>, Error> {
-        self.wait(self.needed.spent_scripts(hash))
+    fn spent_outputs(&self, hash: BlockHash) -> Result<Vec<Vec<TxOut>>, Error> {
+        self.wait(self.needed.spent_outputs(hash))
     }
 
     fn mined_fee(&self, txid: Txid, height: u32) -> Result<Option<Amount>, Error> {

@@ -77,7 +77,7 @@ impl Cluster {
     /// For a store that has no witness on this machine.
     pub fn attest(&self, index: usize) {
         let decision = quorum::Decision::Attest { run: self.status(index).recovery.run.unwrap() };
-        let body = Body::Request(quorum::Request::Decide(decision));
+        let body = Body::Request(quorum::Request::Operator(quorum::OperatorRequest::Decide(decision)));
         let message = quorum::Message { id: 0, head: Head::default(), body };
         let replica = self.servers[index].as_ref().unwrap().handle();
         replica.drive(|machine, now| machine.receive(now, quorum::Address::Client(u64::MAX), message));

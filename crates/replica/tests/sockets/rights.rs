@@ -1,6 +1,6 @@
 use channel::ChannelName;
 use client::{ConnectError, Refusal, Writer};
-use quorum::{Answer, Body, Cursor, Epoch, Request, Trust, Vector};
+use quorum::{Answer, Body, Cursor, Epoch, NodeRequest, PeerRequest, Request, Trust, Vector};
 
 use crate::cluster::Cluster;
 
@@ -9,14 +9,21 @@ async fn a_request_outside_the_certificates_role_is_refused() {
     let mut cluster = Cluster::running().await;
     // The real replica 4 would take its route back.
     cluster.stop(4);
-    let keys = || Body::Request(Request::Keys { channel: ChannelName::of_first_node(1), first: 0, count: 1 });
-    let promise = || Body::Request(Request::Promise(Epoch::default()));
-    let changes = || Body::Request(Request::Changes(Cursor::default()));
+    let keys = || {
+        Body::Request(Request::Node(NodeRequest::Keys {
+            channel: ChannelName::of_first_node(1),
+            first: 0,
+            count: 1,
+        }))
+    };
+    let promise = || Body::Request(Request::Node(NodeRequest::Promise(Epoch::default())));
+    let changes = || Body::Request(Request::Peer(PeerRequest::Changes(Cursor::default())));
     for (member, forbidden) in [
         ("operator", keys()),
         ("operator", promise()),
         ("operator", changes()),
         ("node", changes()),
+        ("node", Body::Request(Request::Claims(ChannelName::MIN))),
         ("node", Body::Answer(Answer::FactsSaved(None))),
         ("replica4", promise()),
     ] {

@@ -44,6 +44,41 @@ async fn values_outlast_a_checkpoint_a_restart_of_all_and_a_lost_disk() {
 }
 
 #[tokio::test]
+async fn values_that_are_gone_from_every_disk_hold_up_no_rejoin_and_return_with_one_copy() {
+    let mut cluster = Cluster::running().await;
+    let values = fill(&cluster.writer().await, 40, 50_000).await;
+    until(async || (0..5).all(|index| cluster.status(index).values == 40).then_some(())).await;
+    (0..5).for_each(|index| cluster.stop(index));
+    let folders = [0, 1, 2, 3, 4].map(|index| cluster.config(index).data.join("values"));
+    for (index, folder) in folders.iter().enumerate() {
+        let mut config = quorumwatch_replica::store_config(&cluster.config(index));
+        config.sizes.checkpoint_bytes = 1 << 16;
+        let mut store = store::open(&config).unwrap().store;
+        store.flush().unwrap();
+        store.upkeep().run(store::Chore::Checkpoint).unwrap();
+        std::fs::rename(folder, cluster.bundle(&format!("values{index}"))).unwrap();
+    }
+    std::fs::remove_dir_all(cluster.config(2).data).unwrap();
+    (0..5).for_each(|index| cluster.start(index));
+    let is_trusted = |status: quorum::Status, damaged: &[&str]| {
+        (status.trust == Trust::Trusted && status.values == 40 && status.disk.damaged == damaged)
+            .then_some(())
+    };
+    until(async || is_trusted(cluster.status(2), &["values"])).await;
+    cluster.stop(2);
+    cluster.start(2);
+    until(async || is_trusted(cluster.status(2), &["values"])).await;
+
+    cluster.stop(0);
+    std::fs::rename(cluster.bundle("values0"), &folders[0]).unwrap();
+    cluster.start(0);
+    until(async || (1..5).try_for_each(|index| is_trusted(cluster.status(index), &[]))).await;
+    [0, 1].into_iter().for_each(|index| cluster.stop(index));
+    let writer = cluster.writer().await;
+    assert!(settled(|| writer.read_values()).await.unwrap().values == values);
+}
+
+#[tokio::test]
 #[ignore = "a benchmark, which needs 12 GB of memory"]
 async fn time_puts_and_a_new_writers_read() {
     for (count, len) in [(10_000, 3_000), (24_000, 64_000)] {

@@ -1,7 +1,7 @@
 //! Spends that the holder can sign alone: penalties, claims on the counterparty's HTLC outputs, and balances.
 
 use bitcoin::{
-    Amount, OutPoint, ScriptBuf, Sequence, Transaction, Weight, Witness, absolute::LockTime,
+    Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxOut, Weight, Witness, absolute::LockTime,
     secp256k1::SecretKey, sighash::SighashCache,
 };
 use channel::{
@@ -71,13 +71,14 @@ impl Lock {
 }
 
 impl Signer {
-    /// Moves outputs of one closed channel to the sweep address. They pay the fee.
+    /// Moves outputs of one closed channel to the sweep address. They pay the fee, and any `refill` of the fee wallet.
     pub fn sign_sweep(
         &self,
         (channel, params): (ChannelName, &ChannelParams),
         basis: Basis,
         inputs: &[Swept],
         fee: Amount,
+        refill: Option<Amount>,
     ) -> Result<Transaction, ClaimError> {
         let secrets = self.secrets(channel);
         // The scripts and the key that depend on the commitment's point.
@@ -125,7 +126,7 @@ impl Signer {
             sweep.input.push(input(swept.outpoint, sequence));
             openings.push((script, key, path));
         }
-        self.finish_sweep(sweep, inputs, openings, fee)
+        self.finish_sweep(sweep, inputs, openings, fee, refill)
     }
 
     /// The same for balances on the counterparty's commitments, of which only the key is known.
@@ -137,7 +138,7 @@ impl Signer {
     ) -> Result<Transaction, ClaimError> {
         let mut sweep = empty_transaction();
         sweep.input.extend(inputs.iter().map(|swept| input(swept.outpoint, ONE_CONFIRMATION)));
-        self.finish_sweep(sweep, inputs, vec![self.open_balance(key); inputs.len()], fee)
+        self.finish_sweep(sweep, inputs, vec![self.open_balance(key); inputs.len()], fee, None)
     }
 
     /// Moves a whole channel between two of our nodes to the sweep address. No state is involved, so none can be revoked.
@@ -167,9 +168,11 @@ impl Signer {
         inputs: &[Swept],
         openings: Vec<Opening>,
         fee: Amount,
+        refill: Option<Amount>,
     ) -> Result<Transaction, ClaimError> {
         let value = inputs.iter().map(|swept| swept.value).sum();
-        sweep.output.push(remainder(value, fee, self.payout_script())?);
+        sweep.output.push(remainder(value, fee + refill.unwrap_or_default(), self.payout_script())?);
+        sweep.output.extend(refill.map(|value| TxOut { value, script_pubkey: self.fee_script().to_owned() }));
 
         let mut cache = SighashCache::new(&mut sweep);
         for (index, (swept, (script, key, path))) in inputs.iter().zip(openings).enumerate() {

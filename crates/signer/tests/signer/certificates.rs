@@ -45,11 +45,14 @@ fn bad_votes() {
         refuses(&|c| c.votes[index].0 = 5, SignError::NoMajority);
         refuses(&|c| c.votes[index] = (1, c.votes[other].1), SignError::ForgedVote);
         refuses(&|c| c.votes[index].1.0[31] ^= 1, SignError::ForgedVote);
-        refuses(&|c| c.votes[index] = (1, signers(2)[1].vote(&c.motion)), SignError::ForgedVote);
+        refuses(
+            &|c| c.votes[index] = (1, signers(2)[1].vote(&c.motion).after_flush()),
+            SignError::ForgedVote,
+        );
         let from_another_ballot = |c: &mut Certificate| {
             let mut motion = c.motion;
             motion.context = Digest([0; 32]);
-            c.votes[index] = (1, channel.signers[1].vote(&motion));
+            c.votes[index] = (1, channel.signers[1].vote(&motion).after_flush());
         };
         refuses(&from_another_ballot, SignError::ForgedVote);
     }

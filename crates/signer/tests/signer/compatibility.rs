@@ -13,8 +13,8 @@ fn keys_shares_and_votes_are_those_of_the_first_version() {
     let motion = Motion { state: digest, context: Digest([3; 32]) };
     let derived = [
         Digest::of(&(signers[0].original_basepoints(channel), signers[0].commitment_point(channel, 42))),
-        Digest::of(&signers.each_ref().map(|signer| signer.share(&attempt))),
-        Digest::of(&signers.each_ref().map(|signer| signer.vote(&motion))),
+        Digest::of(&signers.each_ref().map(|signer| signer.share(&attempt).after_flush())),
+        Digest::of(&signers.each_ref().map(|signer| signer.vote(&motion).after_flush())),
     ];
     assert_eq!(
         derived.map(|digest| format!("{digest:?}")),

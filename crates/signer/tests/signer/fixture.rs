@@ -113,7 +113,8 @@ impl Channel {
         let motion = Motion { state: Digest::of(self.state()), context: Digest([8; 32]) };
         Certificate {
             motion,
-            votes: [4, 0, 2].map(|replica| (replica, self.signers[replica as usize].vote(&motion))),
+            votes: [4, 0, 2]
+                .map(|replica| (replica, self.signers[replica as usize].vote(&motion).after_flush())),
         }
     }
 }

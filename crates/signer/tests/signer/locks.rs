@@ -6,7 +6,7 @@ use quorumwatch_signer::{Attempt, LockedRelease, Receipt, Release, Seed, Share};
 use crate::fixture::{Channel, signers};
 
 fn shares(channel: &Channel, attempt: &Attempt, replicas: [u8; 3]) -> [(u8, Share); 3] {
-    replicas.map(|replica| (replica, channel.signers[replica as usize].share(attempt)))
+    replicas.map(|replica| (replica, channel.signers[replica as usize].share(attempt).after_flush()))
 }
 
 fn locked(channel: &Channel) -> LockedRelease {
@@ -53,7 +53,10 @@ fn shares_of_different_attempts_do_not_combine() {
         assert_eq!(locked(&channel).open([first, second, others[2]]), None);
         assert_eq!(locked(&channel).open(others), None);
     }
-    assert_eq!(locked(&channel).open([first, second, (2, signers(2)[2].share(&attempt))]), None);
+    assert_eq!(
+        locked(&channel).open([first, second, (2, signers(2)[2].share(&attempt).after_flush())]),
+        None
+    );
 }
 
 #[test]

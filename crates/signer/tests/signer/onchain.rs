@@ -82,7 +82,7 @@ fn a_sweep_pays_only_the_operator_and_opens_only_what_its_basis_allows() {
     let sign = |basis, lock, fee_sat| {
         let swept = Swept { outpoint: OutPoint::null(), value: Amount::from_sat(10_000), lock };
         let payment = Payment { coins: Vec::new(), ..payment(fee_sat) };
-        channel.signers[0].sign_sweep((state.id, &state.params), basis, &[swept], payment.fee)
+        channel.signers[0].sign_sweep((state.id, &state.params), basis, &[swept], payment.fee, None)
     };
     assert_eq!(paid(&sign(Basis::Unknown, Lock::ToRemote, 1000).unwrap()), [(9_000, &*sweep_script())]);
     assert_eq!(sign(Basis::Unknown, Lock::ToRemote, 9_900), Err(ClaimError::Dust));

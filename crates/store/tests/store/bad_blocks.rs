@@ -125,7 +125,7 @@ fn so_is_a_damaged_store_with_no_witness() {
 #[test]
 fn so_is_one_that_was_lost_already() {
     let (machine, mut store, mut model) = filled();
-    store.append([model.apply(Change::Meta(model.image.meta.lost()))]).unwrap();
+    store.append([model.apply(Change::Meta(model.image.meta.lost().into()))]).unwrap();
     store.flush().unwrap();
     assert_eq!(lost_by(&start_without(&machine, 5)), None);
 }

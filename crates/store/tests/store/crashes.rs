@@ -138,7 +138,7 @@ impl World {
     fn meta(&self, model: &Model, trusted: bool) -> Change {
         let Change::Meta(meta) = traffic::admitted(self.lives, trusted) else { unreachable!() };
         let was_lost = model.image.meta.blank || self.answered.image.meta.blank;
-        Change::Meta(Meta { blank: was_lost && !trusted, ..meta })
+        Change::Meta(Meta { blank: was_lost && !trusted, ..*meta }.into())
     }
 
     fn work(&mut self, store: &mut Store, model: &mut Model, mut trusted: bool) -> Result<()> {

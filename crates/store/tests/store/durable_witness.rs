@@ -125,8 +125,8 @@ fn a_seal_and_a_promise_are_witnessed_before_they_are_answered() {
         let (machine, mut store, mut model) = trusted_replica(seed);
         let backup = machine.snapshot();
         let change = match seed % 2 {
-            0 => Change::Seal { channel: ChannelName::of_first_node(1), seal: seal.clone() },
-            _ => Change::Meta(Meta { promised: Epoch::default().next(1), ..model.image.meta }),
+            0 => Change::Seal { channel: ChannelName::of_first_node(1), seal: seal.clone().into() },
+            _ => Change::Meta(Meta { promised: Epoch::default().next(1), ..model.image.meta }.into()),
         };
         store.append([model.apply(change)]).unwrap();
         store.flush().unwrap();

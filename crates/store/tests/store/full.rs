@@ -198,8 +198,10 @@ fn every_channel_can_be_frozen_on_a_full_disk_whatever_its_size_and_after_a_rebo
             let choice = Some(Choice { ballot, state: held.saved.clone().into(), certificate: None });
             let seal = Seal { ballot, intent, choice };
             let record = Arc::new(Channel { seal: Some(Arc::new(seal.clone())), ..held });
-            for change in [Change::Seal { channel: id, seal }, Change::Merge { record, history: Vec::new() }]
-            {
+            for change in [
+                Change::Seal { channel: id, seal: seal.into() },
+                Change::Merge { record, history: Vec::new() },
+            ] {
                 store.append([model.apply(change)]).unwrap();
                 store.flush().unwrap();
             }

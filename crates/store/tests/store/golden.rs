@@ -30,7 +30,10 @@ fn changes(model: &mut Model, first: u64) -> Vec<Write> {
         Change::Judge { channel: open, valid: true },
         traffic::fact(&model.image, open),
         Change::Facts { channel: open, facts: vec![Fact::Preimage(Preimage([5; 32]))] },
-        Change::Seal { channel: frozen, seal: Seal { ballot, intent: Intent::cooperative(6), choice } },
+        Change::Seal {
+            channel: frozen,
+            seal: Seal { ballot, intent: Intent::cooperative(6), choice }.into(),
+        },
         Change::Certify { channel: frozen, certificate },
         Change::Merge { record, history: Vec::new() },
     ];

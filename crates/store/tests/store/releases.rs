@@ -11,9 +11,10 @@ use crate::{files::Folders, traffic};
 const ID: ChannelName = ChannelName::of_first_node(1);
 
 fn changed_update(image: &Image, change: impl FnOnce(&mut Update)) -> Change {
-    let Change::Accept { mut update, stamp } = traffic::accept(image, ID) else { unreachable!() };
-    change(Arc::make_mut(&mut update));
-    Change::Accept { update, stamp }
+    let Change::Accept { update, stamp } = traffic::accept(image, ID) else { unreachable!() };
+    let mut update = Update::clone(&update);
+    change(&mut update);
+    Change::Accept { update: update.into(), stamp }
 }
 
 #[test]

@@ -54,7 +54,8 @@ fn reads_that_fail_under_a_running_store_stop_nothing_and_leave_no_gap() {
 #[test]
 fn no_bad_sector_stops_a_start_or_passes_for_a_torn_end() {
     let (mut harmless, mut harmful) = (0, 0);
-    for seed in 0..6 {
+    // A durable witness would expose a short log by itself.
+    for (seed, has_witness) in (0..6).flat_map(|seed| [(seed, true), (seed, false)]) {
         let (machine, _, model) = worked(seed);
         let (whole, lengths) =
             (machine.snapshot(), machine.edit_segments(|all| Vec::from_iter(all.iter().map(Vec::len))));
@@ -62,6 +63,9 @@ fn no_bad_sector_stops_a_start_or_passes_for_a_torn_end() {
             for offset in (0..len).step_by(112) {
                 machine.restore_image(&whole);
                 machine.power_loss();
+                if !has_witness {
+                    machine.lose_durable_witness();
+                }
                 machine.spoil_sector(segment, offset);
                 let opened = machine.open().unwrap();
                 assert_eq!(opened.image.meta.birth, model.image.meta.birth);

@@ -74,7 +74,7 @@ pub fn accept_with(image: &Image, id: ChannelName, htlcs: u64) -> Change {
         revocation: number.checked_sub(2).map(|number| revocation(id, number)),
     };
     Change::Accept {
-        update: Arc::new(Update { channel: id, seq: number, previous, step }),
+        update: Update { channel: id, seq: number, previous, step }.into(),
         stamp: Stamp::default(),
     }
 }
@@ -86,12 +86,14 @@ pub fn fact(image: &Image, id: ChannelName) -> Change {
 }
 
 pub fn meta(counter: u32, trusted: bool) -> Change {
-    Change::Meta(Meta { vector: Vector([Incarnation { counter, random: 7 }; 5]), trusted, ..Meta::default() })
+    Change::Meta(
+        Meta { vector: Vector([Incarnation { counter, random: 7 }; 5]), trusted, ..Meta::default() }.into(),
+    )
 }
 
 /// The same from a store whose rejoin has had its first pages.
 #[allow(dead_code, reason = "the examples share this file")]
 pub fn admitted(counter: u32, trusted: bool) -> Change {
     let Change::Meta(meta) = meta(counter, trusted) else { unreachable!() };
-    Change::Meta(Meta { admitted: meta.vector.of(0), ..meta })
+    Change::Meta(Meta { admitted: meta.vector.of(0), ..*meta }.into())
 }

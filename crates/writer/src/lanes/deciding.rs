@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use channel::ChannelName;
-use quorum::{Epoch, Refusal, Request, Time, replicas};
+use quorum::{Epoch, NodeRequest, Refusal, Request, Time, replicas};
 
 use super::{Lane, Lanes, Task};
 use crate::{
@@ -117,8 +117,11 @@ impl Lanes {
                         return self.answer_first(link, channel, Err(Refusal::Overloaded.into()));
                     }
                 }
-                let veto =
-                    Request::Veto { channel, epoch, tip: self.tips.position(channel).cloned().map(Box::new) };
+                let veto = Request::Node(NodeRequest::Veto {
+                    channel,
+                    epoch,
+                    tip: self.tips.position(channel).cloned().map(Box::new),
+                });
                 self.begin_task(link, channel, Task::Veto(Call::new(link, veto).into()));
             }
             Certainty::Decided => {

@@ -4,7 +4,9 @@ mod read;
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use quorum::{Answer, Epoch, Refusal, Request, Stamp, Time, Value, ValueId, Vector, check_value_size};
+use quorum::{
+    Answer, Epoch, NodeRequest, Refusal, Request, Stamp, Time, Value, ValueId, Vector, check_value_size,
+};
 use rustc_hash::FxHashMap;
 
 use self::read::Read;
@@ -137,7 +139,7 @@ impl ValueCalls {
                 stamp: Stamp { epoch, attempt: request },
                 bytes: put.bytes.clone(),
             };
-            Call::new(link, Request::PutValues { epoch, values: vec![value] })
+            Call::new(link, Request::Node(NodeRequest::PutValues { epoch, values: vec![value] }))
         });
         self.bytes_in_flight += put.bytes.len();
         self.puts.insert(request, put);

@@ -5,8 +5,8 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use quorum::{
-    Answer, Epoch, MAJORITY, REPLICAS, Refusal, Registers, ReplicaSet, Request, Time, VALUE_BYTES_PER_ANSWER,
-    Value, ValueName, ValueSummary, Vector, doubled, replicas,
+    Answer, Epoch, MAJORITY, NodeRequest, REPLICAS, Refusal, Registers, ReplicaSet, Request, Time,
+    VALUE_BYTES_PER_ANSWER, Value, ValueName, ValueSummary, Vector, doubled, replicas,
 };
 
 use crate::{
@@ -110,7 +110,9 @@ impl Read {
         loop {
             self.stage = match &mut self.stage {
                 Stage::Idle => {
-                    let call = Call::new(link, Request::ListValues { epoch, from: self.from }).into();
+                    let call =
+                        Call::new(link, Request::Node(NodeRequest::ListValues { epoch, from: self.from }))
+                            .into();
                     Stage::Listing { id: link.next_id(), call, agreed_at: None }
                 }
                 Stage::Listing { id, call, agreed_at } => {
@@ -186,7 +188,7 @@ impl Read {
 impl Page {
     fn of(call: &Call) -> Self {
         let answers = || {
-            call.poll.answers().filter_map(|(replica, answer)| match answer {
+            call.answers().filter_map(|(replica, answer)| match answer {
                 Answer::ValuePage { summaries, end } => Some((replica, summaries, *end)),
                 _ => None,
             })
@@ -237,7 +239,7 @@ fn listed(link: &mut Link, id: u64, call: &mut Call, agreed_at: &mut Option<Time
     let page = Page::of(call);
     let serving = replicas().filter(|replica| link.peers.is_serving(*replica, link.now)).count();
     let has_heard_enough = page.newest.values().all(|(_, holders)| holders.len() >= MAJORITY)
-        || call.poll.answers().count() >= serving
+        || call.answers().count() >= serving
         || link.now >= *agreed_at.get_or_insert(link.now) + WAIT_FOR_ALL;
     has_heard_enough.then_some(page)
 }
@@ -253,7 +255,11 @@ fn write_backs(
     let on_page = held.starting_at(from).take_while(|value| page.end.is_none_or(|end| value.id < end));
     let on_too_few = on_page.filter(|value| !page.shows_on_majority(value)).cloned();
     let batches = in_batches(on_too_few, |value| value.bytes.len()).into_iter();
-    batches.map(|values| (link.next_id(), Call::new(link, Request::PutValues { epoch, values }))).collect()
+    batches
+        .map(|values| {
+            (link.next_id(), Call::new(link, Request::Node(NodeRequest::PutValues { epoch, values })))
+        })
+        .collect()
 }
 
 /// Each batch fits one answer, and one request.

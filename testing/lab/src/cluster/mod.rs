@@ -79,7 +79,7 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once all five replicas are trusted and follow the chain.
     pub fn start(options: &ClusterOptions) -> Result<Self> {
-        let (site, mut ports) = (Site::start(options)?, Ports::default());
+        let (site, mut ports) = (Site::start(options, &[])?, Ports::default());
         let Site { home, memory, .. } = &site;
         let mut layout = bundles::layout(&mut ports, site.chain_address, memory)?;
         (layout.exclude_after, layout.limits) = (options.exclude_after, options.limits);

@@ -28,13 +28,14 @@ pub struct Site {
     pub chain: Control,
     chain_process: Mutex<Process>,
     group: i32,
+    prefix: &'static [&'static str],
     janitor: Mutex<Option<Janitor>>,
     _port: Ports,
 }
 
 impl Site {
-    /// Returns once the chain answers.
-    pub fn start(options: &ClusterOptions) -> Result<Self> {
+    /// Returns once the chain answers. Each process is run through the command `prefix`.
+    pub fn start(options: &ClusterOptions, prefix: &'static [&'static str]) -> Result<Self> {
         let folder = std::path::absolute(&options.folder)?;
         let (home, logs) = (folder.join("cluster"), folder.join("logs"));
         fs::create_dir_all(&logs).with_context(|| format!("creating {}", logs.display()))?;
@@ -46,7 +47,7 @@ impl Site {
         let (chain_address, group) = (port.reserve()?, janitor.group());
         let address = chain_address.to_string();
         let mut chain_process =
-            process(&logs, group, "chain", &options.binary, &[&"chain", &"--listen", &address]);
+            process(&logs, group, prefix, "chain", &options.binary, &[&"chain", &"--listen", &address]);
         chain_process.start()?;
         let site = Self {
             home,
@@ -56,6 +57,7 @@ impl Site {
             chain: Control::new(&url(chain_address))?,
             chain_process: Mutex::new(chain_process),
             group,
+            prefix,
             janitor: Mutex::new(Some(janitor)),
             _port: port,
         };
@@ -65,7 +67,7 @@ impl Site {
 
     /// One that is not started yet.
     pub fn process(&self, name: &str, program: &Path, arguments: &[&dyn AsRef<OsStr>]) -> Process {
-        process(&self.logs, self.group, name, program, arguments)
+        process(&self.logs, self.group, self.prefix, name, program, arguments)
     }
 
     pub fn wait_for(
@@ -93,14 +95,18 @@ impl Site {
     }
 }
 
-fn process(logs: &Path, group: i32, name: &str, program: &Path, arguments: &[&dyn AsRef<OsStr>]) -> Process {
+fn process(
+    logs: &Path,
+    group: i32,
+    prefix: &[&str],
+    name: &str,
+    program: &Path,
+    arguments: &[&dyn AsRef<OsStr>],
+) -> Process {
+    let own = [program.as_os_str()].into_iter().chain(arguments.iter().map(|argument| argument.as_ref()));
+    let mut words = Vec::from_iter(prefix.iter().map(OsStr::new).chain(own).map(OsStr::to_owned));
     let log = logs.join(format!("{name}.log"));
     // A log left by an earlier run would mislead.
     let _ = fs::remove_file(&log);
-    Process::new(
-        program.into(),
-        arguments.iter().map(|argument| argument.as_ref().into()).collect(),
-        log,
-        group,
-    )
+    Process::new(words.remove(0).into(), words, log, group)
 }

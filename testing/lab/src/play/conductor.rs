@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use crossbeam_channel::unbounded;
+use crossbeam_channel::{bounded, unbounded};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -143,14 +143,19 @@ impl Conductor<'_> {
     fn in_bulk(&self, planner: &mut Planner, orders: impl Iterator<Item = Order> + Send) {
         let stage = self.stage;
         thread::scope(|scope| {
-            let feeder = scope.spawn(|| {
+            // The next batch is prepared while this one is saved.
+            let (prepared, batches) = bounded(0);
+            scope.spawn(move || {
                 let mut orders = orders.peekable();
-                while let Some(jobs) = feed::next_batch(stage, planner, &mut orders, || ()) {
-                    poll_until(Duration::MAX, || stage.tally.outstanding() < IN_BULK);
-                    for mut job in jobs {
-                        job.order.t = stage.clock.now();
-                        self.traffic.offer(job);
-                    }
+                while let Some(jobs) = feed::next_in_bulk(stage, planner, &mut orders) {
+                    let _ = prepared.send(jobs);
+                }
+            });
+            let feeder = scope.spawn(|| {
+                for mut job in batches.into_iter().flatten() {
+                    poll_until(Duration::MAX, || stage.tally.outstanding() < 2 * IN_BULK);
+                    job.order.t = stage.clock.now();
+                    self.traffic.offer(job);
                 }
             });
             self.drain_or_give_up(|| feeder.is_finished());

@@ -19,8 +19,9 @@ use super::{
     traffic::{Act, Traffic},
 };
 
-/// A sleeping thread wakes about this late, so with cores to spare it wakes early and spins.
-const SPIN: Duration = Duration::from_micros(100);
+/// With cores to spare the thread wakes early and spins: by as much as three in four sleeps overrun, up to this.
+const LONGEST_SPIN: Duration = Duration::from_micros(100);
+const SPIN_STEP: Duration = Duration::from_nanos(250);
 const CORES_TO_SPIN: usize = 16;
 /// How often a long sleep looks whether the run has ended.
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
@@ -31,6 +32,19 @@ pub struct Dispatcher<'a, 'f> {
     pub hands: &'a Hands<'f>,
 }
 
+struct Spin {
+    length: Duration,
+    most: Duration,
+}
+
+impl Spin {
+    fn learn(&mut self, has_overslept: bool) {
+        let length =
+            if has_overslept { self.length + 3 * SPIN_STEP } else { self.length.saturating_sub(SPIN_STEP) };
+        self.length = length.min(self.most);
+    }
+}
+
 impl Dispatcher<'_, '_> {
     /// Starts the clock. Returns how late the events were set off.
     pub fn run(&self, cues: Vec<(u64, Event)>, batches: Receiver<Vec<Job>>) -> Times {
@@ -38,7 +52,8 @@ impl Dispatcher<'_, '_> {
         let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
         let has_spare_cores =
             std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= CORES_TO_SPIN);
-        let spin = if has_spare_cores { SPIN } else { Duration::ZERO };
+        let most = if has_spare_cores { LONGEST_SPIN } else { Duration::ZERO };
+        let spin = &mut Spin { length: most / 2, most };
         let (mut cues, mut jobs, mut lateness) =
             (VecDeque::from(cues), VecDeque::<Job>::new(), Times::default());
         self.stage.clock.start();
@@ -70,15 +85,18 @@ impl Dispatcher<'_, '_> {
     }
 
     /// Returns how late it is, in milliseconds.
-    fn wait_until(&self, t: f64, spin: Duration) -> f64 {
+    fn wait_until(&self, t: f64, spin: &mut Spin) -> f64 {
         let due = self.stage.clock.instant_of(t);
         loop {
             let now = Instant::now();
             match due.checked_duration_since(now) {
                 None => return (now - due).as_secs_f64() * 1000.0,
-                Some(left) if left <= spin => std::hint::spin_loop(),
+                Some(left) if left <= spin.length => std::hint::spin_loop(),
                 Some(_) if self.stage.has_failed() => return 0.0,
-                Some(left) => std::thread::sleep((left - spin).min(LONGEST_SLEEP)),
+                Some(left) => {
+                    std::thread::sleep((left - spin.length).min(LONGEST_SLEEP));
+                    spin.learn(Instant::now() > due);
+                }
             }
         }
     }

@@ -20,6 +20,8 @@ use super::{
 
 /// Enough to keep many cores busy, and little enough to be a small part of any window.
 const BATCH_BYTES: usize = 2048 * window::bytes_for(2);
+/// Outside the trace, so many of a node's requests go together, and share their messages and flushes.
+const BULK_BYTES_PER_NODE: usize = 48 * window::bytes_for(0);
 
 /// Prepares every order of the trace. Sets `primed` once it is as far ahead as it can get.
 pub fn run(
@@ -32,7 +34,9 @@ pub fn run(
     let events = reader.map_while(|event| event.map_err(|error| stage.fail(error.into())).ok());
     let mut orders =
         (0..).zip(events).filter_map(|(place, event)| order(place, event, &mut height)).peekable();
-    while let Some(batch) = next_batch(stage, planner, &mut orders, || primed.store(true, SeqCst)) {
+    while let Some(batch) =
+        next_batch(stage, planner, &mut orders, BATCH_BYTES, || primed.store(true, SeqCst))
+    {
         let _ = jobs.send(batch);
     }
     if !stage.has_failed() {
@@ -42,16 +46,29 @@ pub fn run(
     primed.store(true, SeqCst);
 }
 
-/// `None` when there are no orders left, or the run has ended.
-pub fn next_batch(
+/// For orders that have no times of their own, node by node.
+pub fn next_in_bulk(
     stage: &Stage,
     planner: &mut Planner,
     orders: &mut Peekable<impl Iterator<Item = Order>>,
+) -> Option<Vec<Job>> {
+    let bytes = BATCH_BYTES.max(BULK_BYTES_PER_NODE * stage.nodes.count() as usize);
+    let mut jobs = next_batch(stage, planner, orders, bytes, || ())?;
+    jobs.sort_by_cached_key(|job| stage.nodes.number_of(job.order.ch));
+    Some(jobs)
+}
+
+/// `None` when there are no orders left, or the run has ended.
+fn next_batch(
+    stage: &Stage,
+    planner: &mut Planner,
+    orders: &mut Peekable<impl Iterator<Item = Order>>,
+    most_bytes: usize,
     on_full: impl Fn(),
 ) -> Option<Vec<Job>> {
     orders.peek().filter(|_| !stage.nodes.is_over())?;
     let (mut batch, mut bytes) = (Vec::new(), 0);
-    while let Some(order) = orders.next_if(|_| bytes < BATCH_BYTES) {
+    while let Some(order) = orders.next_if(|_| bytes < most_bytes) {
         bytes += order.window_bytes();
         batch.push(order);
     }

@@ -5,7 +5,7 @@ use client::{ClientConfig, StageWaits};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use trace::Header;
 
-use super::session::Session;
+use super::{answers::Answers, session::Session};
 
 /// Enough to hide the round trips of a handshake and a takeover. More would only share this machine's cores.
 const CONNECTING_AT_ONCE: usize = 48;
@@ -16,12 +16,13 @@ pub struct Nodes {
 }
 
 impl Nodes {
-    pub async fn connect(header: Header, configs: &[ClientConfig]) -> Result<Self> {
-        let connect = async |config: &ClientConfig| {
-            let session = Session::connect(config.clone(), header.nodes).await;
+    pub async fn connect(header: Header, configs: &[ClientConfig], answers: &Answers) -> Result<Self> {
+        let connect = async |(node, config): (usize, &ClientConfig)| {
+            let session = Session::connect(config.clone(), header.nodes, answers.reader_of(node)).await;
             session.with_context(|| format!("connecting as {}", config.identity.member))
         };
-        let sessions = stream::iter(configs).map(connect).buffered(CONNECTING_AT_ONCE).try_collect().await?;
+        let sessions =
+            stream::iter(configs).enumerate().map(connect).buffered(CONNECTING_AT_ONCE).try_collect().await?;
         Ok(Self { header, sessions })
     }
 
@@ -35,6 +36,10 @@ impl Nodes {
 
     pub fn owner_of(&self, ch: u32) -> &Session {
         &self.sessions[self.header.node_of(ch) as usize]
+    }
+
+    pub fn number_of(&self, ch: u32) -> u32 {
+        self.header.node_of(ch)
     }
 
     pub fn cell_of(&self, ch: u32) -> usize {

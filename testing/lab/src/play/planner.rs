@@ -26,10 +26,10 @@ const LIMITS: ChannelLimits = ChannelLimits { feerate_sat_vb: 3, htlcs_each_way:
 /// A request for this many points takes a replica a few milliseconds.
 const POINTS_PER_FETCH: u32 = 256;
 /// Bounds the memory of answers on their way into the plans.
-const CHANNELS_PER_ROUND: usize = 16_384;
+const CHANNELS_PER_ROUND: usize = 65_536;
 /// Requests for keys in flight: few while waits are timed, so as not to be a load of their own.
 const TIMED_FETCHES: usize = 16;
-const UNTIMED_FETCHES: usize = 256;
+const UNTIMED_FETCHES_PER_CELL: usize = 256;
 
 /// A request that takes its turn in a channel's queue.
 #[derive(Clone, Copy)]
@@ -196,10 +196,22 @@ fn fetch<I, T>(
     channel: impl Fn(&I) -> u32,
     request: impl Fn(&Writer, &I) -> Pending<T>,
 ) -> Result<Vec<T>, Error> {
-    let at_once = if stage.workers.is_timed() { TIMED_FETCHES } else { UNTIMED_FETCHES };
-    let calls = stream::iter(items)
-        .map(|item| stage.nodes.owner_of(channel(item)).call(|writer| request(writer, item)));
-    stage.runtime.block_on(calls.buffered(at_once).inspect(|_| stage.tally.progress()).try_collect())
+    let at_once = if stage.workers.is_timed() {
+        TIMED_FETCHES
+    } else {
+        UNTIMED_FETCHES_PER_CELL * stage.observers.len()
+    };
+    // A node's requests share their messages if they go together.
+    let mut by_node = Vec::from_iter(items.iter().enumerate());
+    by_node.sort_by_key(|(_, item)| stage.nodes.number_of(channel(item)));
+    let calls = stream::iter(by_node).map(async |(place, item)| {
+        let answer = stage.nodes.owner_of(channel(item)).call(|writer| request(writer, item)).await;
+        stage.tally.progress();
+        answer.map(|answer| (place, answer))
+    });
+    let mut answers: Vec<_> = stage.runtime.block_on(calls.buffer_unordered(at_once).try_collect())?;
+    answers.sort_by_cached_key(|(place, _)| *place);
+    Ok(answers.into_iter().map(|(_, answer)| answer).collect())
 }
 
 fn sign(state: &State, point: Point, expected: Expected) -> SignedUpdate {

@@ -18,7 +18,9 @@ use trace::{
 };
 
 use super::{
-    News, ReplayOptions, audit,
+    News, ReplayOptions,
+    answers::Answers,
+    audit,
     chain_record::ChainRecord,
     conductor::Conductor,
     miner::{self, Task},
@@ -33,8 +35,8 @@ use super::{
 };
 use crate::{poll_until, wallet};
 
-/// Answers take a few microseconds each, and the client checks each secret on the thread that takes it.
-const ANSWER_THREADS: usize = 4;
+/// For reading answers and taking them. The client checks each secret on the thread that takes it.
+const CORES_PER_THREAD: usize = 4;
 
 pub fn play(
     options: &ReplayOptions,
@@ -52,18 +54,20 @@ pub fn play(
     coins.flush()?;
     let chain_record = ChainRecord::from_now_on(&venue.chain)?;
 
-    let threads = thread::available_parallelism()?.get().div_ceil(2).min(ANSWER_THREADS);
+    let threads = thread::available_parallelism()?.get() / CORES_PER_THREAD + 1;
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let answers = Answers::start(threads)?;
     let sweep_script = venue.nodes[0].cluster.sweep_script();
     let name = options.trace.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     // The window bounds the first queue, and the trace's cues and mutual closes the second.
     let ((audit, entries), (miner, tasks)) = (unbounded(), unbounded());
     let stage = Arc::new(Stage {
         clock: Default::default(),
-        nodes: runtime.block_on(Nodes::connect(script.header, &venue.nodes))?,
+        nodes: runtime.block_on(Nodes::connect(script.header, &venue.nodes, &answers))?,
         chain: venue.chain.clone(),
         observers: venue.observers.clone(),
         runtime: runtime.handle().clone(),
+        answers,
         window: Window::new(options.window_bytes),
         workers: Workers::new()?,
         tally: Default::default(),

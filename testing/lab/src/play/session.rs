@@ -7,8 +7,11 @@ use std::{
 
 use anyhow::{Context, Result};
 use channel::NodeId;
-use client::{ChannelId, ClientConfig, ConnectError, Error, Pending, Refusal, Saved, Step, Writer};
+use client::{
+    ChannelId, ClientConfig, ConnectError, Connecting, Error, Pending, Refusal, Saved, Step, Writer,
+};
 use tokio::{
+    runtime::Handle,
     sync::{Mutex, Notify, Semaphore, watch},
     task::spawn_blocking,
     time::sleep,
@@ -35,6 +38,7 @@ enum Link {
 pub struct Session {
     pub node: NodeId,
     config: ClientConfig,
+    reader: Handle,
     probe_every: Duration,
     link: watch::Sender<Link>,
     update_slots: Semaphore,
@@ -45,11 +49,11 @@ pub struct Session {
 }
 
 impl Session {
-    pub async fn connect(config: ClientConfig, nodes: u32) -> Result<Self> {
+    pub async fn connect(config: ClientConfig, nodes: u32, reader: Handle) -> Result<Self> {
         let node = config.identity.member.node().context("this is not a node's bundle")?;
         let deadline = Instant::now() + CONNECT_PATIENCE;
         let writer = loop {
-            match Writer::connect(&config).await {
+            match Connecting::start_on(&config, None, reader.clone())?.connected().await {
                 Err(ConnectError::Cluster { cause, .. })
                     if cause.is_transient() && Instant::now() < deadline =>
                 {
@@ -65,6 +69,7 @@ impl Session {
         Ok(Self {
             node,
             config,
+            reader,
             probe_every,
             link,
             update_slots,
@@ -112,6 +117,9 @@ impl Session {
     }
 
     async fn send<T>(&self, request: impl Fn(&Writer) -> Pending<T>) -> Option<Pending<T>> {
+        if let Link::Connected(writer) = &*self.link.borrow() {
+            return Some(request(writer));
+        }
         let mut link = self.link.subscribe();
         match &*link.wait_for(|link| !matches!(link, Link::Connecting)).await.ok()? {
             Link::Connected(writer) => Some(request(writer)),
@@ -138,8 +146,10 @@ impl Session {
         self.replace(Link::Connecting);
         while !self.is_over() {
             // Reading the bundle and making keys must not hold up the other nodes' events and answers.
-            let config = self.config.clone();
-            match spawn_blocking(move || Writer::connect_blocking(&config)).await? {
+            let (config, reader) = (self.config.clone(), self.reader.clone());
+            let connect =
+                move || reader.block_on(Connecting::start_on(&config, None, reader.clone())?.connected());
+            match spawn_blocking(connect).await? {
                 Ok(writer) => {
                     self.replace(Link::Connected(writer));
                     break;

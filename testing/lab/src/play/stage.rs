@@ -6,7 +6,6 @@ use std::sync::{
 };
 
 use anyhow::Result;
-use async_task::Runnable;
 use client::Operator;
 use crossbeam_channel::Sender;
 use hdrhistogram::Histogram;
@@ -18,6 +17,7 @@ use trace::record::{ClientLine, Outcome, Request, Run};
 
 use super::{
     News,
+    answers::Answers,
     audit::{Entry, Evidence},
     clock::Clock,
     dues::Dues,
@@ -35,6 +35,7 @@ pub struct Stage {
     /// For each cell.
     pub observers: Vec<Operator>,
     pub runtime: Handle,
+    pub answers: Answers,
     pub window: Window,
     pub workers: Workers,
     pub tally: Tally,
@@ -107,16 +108,10 @@ impl Stage {
         let _context = self.runtime.enter();
         let stage = Arc::clone(self);
         self.tally.begin();
-        let work = async move {
+        self.answers.launch(async move {
             work.await;
             stage.tally.end();
-        };
-        // A tokio task would wake a thread at once, only to find that there is no answer yet.
-        let runtime = self.runtime.clone();
-        let go_on = move |rest: Runnable| drop(runtime.spawn(async { rest.run() }));
-        let (start, task) = async_task::spawn(work, go_on);
-        task.detach();
-        start.run();
+        });
     }
 }
 

@@ -44,6 +44,12 @@ use crate::{
     fee_script, is_ready, wallet,
 };
 
+/// A few of the player's threads stand for the machines of all nodes, and would starve among the hosts' hundreds. The
+/// replicas' own background threads still have ten steps below this.
+const BELOW_THE_PLAYER: &[&str] = &["nice", "-n", "9"];
+/// A smaller pool keeps its priority, since other programs may share its machine.
+const MANY_NODES: u32 = 64;
+
 /// A running pool. It stops when dropped, and when this process ends in any way.
 pub struct Pool {
     parts: Arc<Parts>,
@@ -97,7 +103,8 @@ impl Pool {
     /// Returns once every cell has five voters. `options.channels` counts those of all cells.
     pub fn start(options: &ClusterOptions, header: Header) -> Result<Self> {
         Command::new("etcd").arg("--version").output().context("a pool needs `etcd` on the PATH")?;
-        let (site, (callers, questions)) = (Site::start(options)?, Callers::new());
+        let prefix = if header.nodes > MANY_NODES { BELOW_THE_PLAYER } else { &[] };
+        let (site, (callers, questions)) = (Site::start(options, prefix)?, Callers::new());
         let machines =
             (0..header.host_count()).map(|_| Machine { harm: Default::default(), agent: None }).collect();
         let roster =

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use bitcoin::secp256k1::PublicKey;
+use bitcoin::{Amount, ScriptBuf, TxOut, secp256k1::PublicKey};
 use ldk_rig::{
     chain,
     services::ROUTING_FEE_MSAT,
@@ -21,6 +21,7 @@ use lightning::{
     ln::{
         channel_state::ChannelDetails,
         channelmanager::{PaymentId, RecipientOnionFields},
+        funding::SpliceContribution,
         types::ChannelId,
     },
     routing::router::{Path, Route, RouteHop},
@@ -46,6 +47,7 @@ pub struct App<S: Signer> {
     chain: Control,
     pub is_in_storm: bool,
     pub is_stopping: AtomicBool,
+    is_forcing_closes: AtomicBool,
     /// How many more channels each peer is to be offered.
     to_open: Mutex<HashMap<PublicKey, usize>>,
     ids: Mutex<HashMap<Name, PublicKey>>,
@@ -75,6 +77,7 @@ impl<S: Signer> App<S> {
             chain,
             is_in_storm: settings.storm.is_some(),
             is_stopping: false.into(),
+            is_forcing_closes: false.into(),
             to_open: <_>::default(),
             ids: <_>::default(),
             ready: <_>::default(),
@@ -129,6 +132,7 @@ impl<S: Signer> App<S> {
                 manager.claim_funds(preimage);
             }
             Event::PaymentClaimed { payment_hash, .. } => Report::Claimed(payment_hash.0).send(),
+            Event::SpliceFailed { .. } => Report::SpliceFailed.send(),
             Event::PaymentSent { payment_hash, .. } => Report::Sent(payment_hash.0).send(),
             Event::PaymentFailed { payment_id, .. } => Report::Failed(payment_id.0).send(),
             Event::ChannelReady { channel_id, .. } if self.is_in_storm && self.node.store.is_none() => {
@@ -151,7 +155,9 @@ impl<S: Signer> App<S> {
             // A real node would add a child that pays more. The cluster does that for the guarded channels.
             Event::BumpTransaction(BumpTransactionEvent::ChannelClose {
                 channel_id, commitment_tx, ..
-            }) if guard.is_some_and(|guard| guard.is_adopted(channel_id)) => {
+            }) if self.is_forcing_closes.load(Ordering::Relaxed)
+                || guard.is_some_and(|guard| guard.is_adopted(channel_id)) =>
+            {
                 self.node.host.outgoing.lock().push(commitment_tx);
             }
             _ => {}
@@ -203,6 +209,26 @@ impl<S: Signer> App<S> {
                         .close_channel(&channel.channel_id, &channel.counterparty.node_id)
                         .map_err(refused)?;
                 }
+            }
+            Command::ForceCloseAll => {
+                self.is_forcing_closes.store(true, Ordering::Relaxed);
+                manager.force_close_all_channels_broadcasting_latest_txn("told to close".to_owned());
+            }
+            Command::SpliceOut(sat) => {
+                for channel in manager.list_usable_channels() {
+                    let output =
+                        TxOut { value: Amount::from_sat(sat), script_pubkey: ScriptBuf::new().to_p2wsh() };
+                    let (out, rate) = (
+                        SpliceContribution::SpliceOut { outputs: vec![output] },
+                        *self.node.host.feerate.lock(),
+                    );
+                    manager
+                        .splice_channel(&channel.channel_id, &channel.counterparty.node_id, out, rate, None)
+                        .map_err(refused)?;
+                }
+            }
+            Command::CountAnnounced => {
+                Report::Announced(self.node.gossip.network_graph().read_only().channels().len()).send()
             }
             Command::ListChannels => {
                 Report::Channels(manager.list_channels().iter().map(describe).collect()).send()

@@ -71,6 +71,10 @@ pub enum Command {
         is_forced: bool,
     },
     CloseAll,
+    ForceCloseAll,
+    /// Tries to take this much out of each channel.
+    SpliceOut(u64),
+    CountAnnounced,
     /// Keeps writing values of this size to the store.
     WriteLargeValues {
         bytes: usize,
@@ -98,6 +102,9 @@ pub enum Report {
     /// With how many milliseconds each stage of the start took.
     Routing(Vec<(String, u128)>),
     Channels(Vec<Channel>),
+    /// How many channels its graph has.
+    Announced(usize),
+    SpliceFailed,
     Invoices(Vec<Invoice>),
     Sent(Hash),
     Failed(Hash),

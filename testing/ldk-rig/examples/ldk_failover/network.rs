@@ -204,13 +204,19 @@ impl Network {
 
     /// Each payer opens zero-conf channels to the router, and the router to each payee.
     pub fn open(&mut self, channels: usize) -> Result<()> {
-        let (count, payers) = (self.peers.len(), self.peers.len() / 2);
-        for (place, peer) in self.peers.iter().enumerate() {
+        let count = self.peers.len();
+        self.open_each(&Vec::from_iter((0..count).map(|place| (channels + place) / count)))
+    }
+
+    /// The same, with a number for each peer.
+    pub fn open_each(&mut self, counts: &[usize]) -> Result<()> {
+        let payers = self.peers.len() / 2;
+        for (place, (peer, &channels)) in self.peers.iter().zip(counts).enumerate() {
             let (opener, other) =
                 if place < payers { (&peer.process, ROUTER) } else { (self.router(), peer.name) };
-            opener.tell(&Command::Open { peer: other, channels: (channels + place) / count })?;
+            opener.tell(&Command::Open { peer: other, channels })?;
         }
-        self.channels += channels;
+        self.channels += counts.iter().sum::<usize>();
         self.await_channels(
             "the channels to be usable with no block",
             |channel| channel.is_usable,
@@ -393,6 +399,7 @@ impl Network {
             }
             Report::Dropped(reason) => self.dropped.push(reason),
             Report::Lied => self.lies += 1,
+            Report::Announced(_) | Report::SpliceFailed => {}
             Report::Fenced => heard.is_fenced = true,
             Report::Gone if is_needed => bail!("a node has stopped, while the check waited for {awaited}"),
             Report::Gone => heard.is_gone = true,

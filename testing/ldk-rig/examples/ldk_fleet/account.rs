@@ -8,6 +8,9 @@ use lightning::types::payment::PaymentHash;
 
 use crate::samples::{self, Metric};
 
+/// How LDK refuses to send on a channel with no free HTLC slot.
+const CHANNEL_IS_FULL: &str = "next-HTLC maximum - 0 msat";
+
 pub struct Payment {
     pub payer: Name,
     pub payee: Name,
@@ -19,6 +22,8 @@ struct UnderWay {
     started: Instant,
     is_forwarded: bool,
     is_claimed: bool,
+    /// Why the payer's own LDK did not offer it to the router.
+    unsent: Option<String>,
 }
 
 #[derive(Default)]
@@ -31,6 +36,7 @@ pub struct Account {
     router_gone_since: Option<Instant>,
     has_lost_router: bool,
     pub expects_closes: bool,
+    pub expects_full_channels: bool,
     /// The first thing that went wrong.
     pub miss: Option<anyhow::Error>,
 }
@@ -46,7 +52,10 @@ impl Account {
 
     pub fn set_out(&mut self, hash: PaymentHash, payment: Payment) {
         let started = Instant::now();
-        self.under_way.insert(hash, UnderWay { payment, started, is_forwarded: false, is_claimed: false });
+        self.under_way.insert(
+            hash,
+            UnderWay { payment, started, is_forwarded: false, is_claimed: false, unsent: None },
+        );
     }
 
     /// A standby may send it again.
@@ -78,9 +87,21 @@ impl Account {
         Ok(())
     }
 
+    pub fn unsent(&mut self, hash: PaymentHash, cause: String) {
+        if let Some(payment) = self.under_way.get_mut(&hash) {
+            payment.unsent = Some(cause);
+        }
+    }
+
     pub fn failed(&mut self, hash: PaymentHash) -> Result<()> {
-        ensure!(!self.end(hash)?.is_claimed, "a payee was paid, and its payer refunded");
-        ensure!(self.has_lost_router, "a payment has failed, though its router has never been away");
+        let UnderWay { is_claimed, unsent, .. } = self.end(hash)?;
+        ensure!(!is_claimed, "a payee was paid, and its payer refunded");
+        let cause = unsent.as_deref().unwrap_or("it came back");
+        ensure!(
+            self.has_lost_router || (self.expects_full_channels && cause.contains(CHANNEL_IS_FULL)),
+            "a payment has failed, though its router has never been away: {cause}, with {} under way",
+            self.under_way()
+        );
         samples::note(Metric::Failure, self.router, 1);
         Ok(())
     }

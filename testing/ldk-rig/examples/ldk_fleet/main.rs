@@ -1,4 +1,4 @@
-//! Many LDK routers with no disks, on one cluster or on one each, between stock peers. See docs/fleet.md.
+//! Many LDK routers with no disks, on one cluster or on one each, between stock peers. See the rig's README.
 
 mod account;
 mod hosts;

@@ -50,6 +50,9 @@ pub struct Load {
     seconds: u32,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Let a payer find its channel full, as it will while the cluster has no majority
+    #[arg(long)]
+    outages: bool,
 }
 
 struct Neighbours {
@@ -97,6 +100,7 @@ pub fn run(plan: Plan, machine: usize, load: Load, half_way: impl FnOnce() + Sen
 
 async fn attend(plan: &Plan, router: usize, load: Load, together: &Barrier) -> Result<()> {
     let mut neighbours = Neighbours::start(plan, router).await?;
+    neighbours.account.lock().expects_full_channels = load.outages;
     neighbours.open(plan.channels).await?;
     together.wait().await;
     neighbours.confirm(plan.channels).await?;

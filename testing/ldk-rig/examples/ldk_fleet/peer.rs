@@ -21,7 +21,7 @@ use ldk_rig::{
     },
 };
 use lightning::{
-    events::Event,
+    events::{Event, PathFailure},
     ln::channelmanager::{PaymentId, RecipientOnionFields},
     routing::router::{Path, Route, RouteHop},
     sign::KeysManager,
@@ -134,6 +134,10 @@ impl Peer {
                 Ok(())
             }
             Event::PaymentSent { payment_hash, .. } => self.account.lock().arrived(payment_hash),
+            Event::PaymentPathFailed { payment_hash, failure: PathFailure::InitialSend { err }, .. } => {
+                self.account.lock().unsent(payment_hash, format!("{err:?}"));
+                Ok(())
+            }
             Event::PaymentFailed { payment_id, .. } => self.account.lock().failed(PaymentHash(payment_id.0)),
             Event::ChannelClosed { reason, .. } if !self.account.lock().expects_closes => {
                 bail!("a channel has closed: {reason}")

@@ -46,7 +46,7 @@ pub fn print(folders: &[PathBuf], every: Option<u64>) -> Result<()> {
         fleet[0]
     );
     println!(
-        "{} payments arrived through {counted} routers, and {} came back unpaid from one that had been killed. \
+        "{} payments arrived through {counted} routers, and {} failed after a kill or in an outage. \
          None of {channels} channels closed until told to, and all coins on chain are right to the satoshi.",
         total(Metric::Payment),
         total(Metric::Failure),

@@ -1,9 +1,9 @@
 //! One router: a guarded node with a loop of its own. It accepts channels and forwards, and takes no orders.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use lightning::events::Event;
+use lightning::events::{Event, EventsProvider};
 use quorumwatch_ldk::{Guard, Notice, TIMINGS};
 
 use ldk_rig::tcp::{
@@ -73,15 +73,22 @@ async fn route(guard: &Guard, node: &Node<Guard>) -> Result<()> {
         }
         Ok(())
     };
+    let mut polled_at = Instant::now();
     loop {
-        // LDK takes up a finished commit here, and the forwards that this frees must not miss the next.
+        attend_to(guard, node)?;
+        // This sends what the cluster has answered. LDK also takes up what is saved, which frees forwards for the next commit.
         node.peers.process_events();
         if node.manager.needs_pending_htlc_processing() {
             node.manager.process_pending_htlc_forwards();
         }
         attend_to(guard, node)?;
-        // The rest visits every channel three times, so it comes once the commit is on its way.
-        node.take_turn(&handle);
+        // This visits every monitor, so it comes once the commit is on its way.
+        node.manager.process_pending_events(&handle);
+        // So does this, and only blocks bring its events.
+        if polled_at.elapsed() >= POLL_EVERY {
+            node.monitors.process_pending_events(&handle);
+            polled_at = Instant::now();
+        }
         // The router funds nothing, and each peer broadcasts its own close.
         node.host.outgoing.lock().clear();
         tokio::select! {

@@ -6,8 +6,8 @@ use std::{collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
 
 use channel::ChannelName;
 use quorum::{
-    Address, Body, Bootstrap, Decision, FOUNDER, Head, Message, Placement, ReplicaSet, Request, Tenancy,
-    Time, replicas,
+    Address, Body, Bootstrap, Decision, FOUNDER, Head, Message, OperatorRequest, Placement, ReplicaSet,
+    Request, Tenancy, Time, replicas,
 };
 use signer::Signer;
 use writer::{Operation, Reply, Ticket};
@@ -89,7 +89,7 @@ impl Moves {
         let Ok(Bootstrap::Found(founders)) = Bootstrap::of(&std::array::from_fn(lineage)) else {
             unreachable!("all are empty")
         };
-        self.tell(FOUNDER.into(), Request::Found(founders.into()));
+        self.tell(FOUNDER.into(), Request::Operator(OperatorRequest::Found(founders.into())));
         (0..100).for_each(|_| self.site.step());
         let founder = &self.site.hosts[0].process.as_ref().expect("it runs").replica;
         self.signer.bind_to_birth(founder.lineage().birth.expect("it is founded").0);
@@ -184,7 +184,7 @@ impl Moves {
                 status.and_then(|status| status.recovery.run.filter(|_| status.recovery.awaits_replace));
             if let Some(run) = awaited.filter(|_| self.trouble == Trouble::Blackouts) {
                 self.record.path(true, "a blackout in a move needs `replace`");
-                self.tell(at, Request::Decide(Decision::Replace { run }));
+                self.tell(at, Request::Operator(OperatorRequest::Decide(Decision::Replace { run })));
             }
         }
         let is_well = |host: &Host| self.site.now >= host.paused_until.max(host.cut_from.1) + ms(1000);

@@ -108,12 +108,15 @@ impl Oracle {
         let disk = &mut self.disks[usize::from(index)];
         let (mut rejoined, before) = (false, disk.meta);
         for write in writes {
-            if let Change::Meta(meta) = write.change {
+            if let Change::Meta(meta) = &write.change {
                 rejoined |= meta.trusted && !disk.meta.trusted;
-                disk.meta = meta;
+                disk.meta = **meta;
             }
             if let Change::Promises(node, promises) = write.change {
                 disk.promises.insert(node, promises);
+            }
+            if let Change::DamagedValue(value) = write.change {
+                disk.values.merge(value);
             }
             disk.channels.extend(write.channel.clone().map(|record| (record.id, record)));
             write.value.iter().for_each(|value| _ = disk.values.merge(value.summary()));

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use channel::{ChannelName, NodeId};
-use quorum::{Address, Answer, Body, Epoch, Event, Insight, Message, NodeReport, Promises, Request};
+use quorum::{
+    Address, Answer, Body, Epoch, Event, Insight, Message, NodeReport, NodeRequest, Promises, Request,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Disk, Oracle};
@@ -36,20 +38,21 @@ struct NodeTruth {
 /// The oracle's own reading of a node's request, which shares nothing with the replicas'.
 pub fn channel_named_by(request: &Request) -> Option<ChannelName> {
     match request {
-        Request::Update(proposal, _) => Some(proposal.update.channel),
-        Request::Facts(set) => Some(set.channel),
+        Request::Node(NodeRequest::Update(proposal, _)) => Some(proposal.update.channel),
+        Request::Node(NodeRequest::Facts(set)) => Some(set.channel),
+        Request::Openings(channels) => channels.last().copied(),
         Request::Look { have, .. } => Some(have.summary.id),
-        Request::Settle(saved) => saved.last().map(|(channel, _)| *channel),
-        Request::Prove(proofs) => proofs.last().map(|proof| proof.claim().0),
-        Request::Read { channel, .. }
-        | Request::Veto { channel, .. }
-        | Request::SignAnnouncement { channel, .. }
-        | Request::Recall { channel, .. }
-        | Request::Keys { channel, .. }
+        Request::Node(NodeRequest::Settle(saved)) => saved.last().map(|(channel, _)| *channel),
+        Request::Node(NodeRequest::Prove(proofs)) => proofs.last().map(|proof| proof.claim().0),
+        Request::Node(NodeRequest::Read { channel, .. })
+        | Request::Node(NodeRequest::Veto { channel, .. })
+        | Request::Node(NodeRequest::SignAnnouncement { channel, .. })
+        | Request::Node(NodeRequest::Recall { channel, .. })
+        | Request::Node(NodeRequest::Keys { channel, .. })
         | Request::Close { channel, .. }
         | Request::List { from: channel, .. }
         | Request::OnChain(channel)
-        | Request::Withdraw(channel) => Some(*channel),
+        | Request::Node(NodeRequest::Withdraw(channel)) => Some(*channel),
         _ => None,
     }
 }
@@ -69,6 +72,7 @@ pub fn channel_of(event: &Event) -> Option<ChannelName> {
 pub fn channels_shown_by(answer: &Answer) -> Vec<ChannelName> {
     match answer {
         Answer::List(briefs) => briefs.iter().map(|brief| brief.id).collect(),
+        Answer::Openings(openings) => openings.iter().map(|(id, _)| *id).collect(),
         Answer::Events { events, .. } => events.iter().filter_map(channel_of).collect(),
         Answer::Unsettled(channels) => channels.clone(),
         Answer::Record { copy, .. } => copy.iter().map(|copy| copy.record.id).collect(),
@@ -148,7 +152,7 @@ impl Oracle {
     pub(super) fn check_nodes(&mut self, from: Address, to: Address, message: &Message) -> bool {
         match (&message.body, self.node_of(from), self.node_of(to), from) {
             (Body::Request(request), Some(node), ..) => {
-                if let Request::Promise(epoch) = request {
+                if let Request::Node(NodeRequest::Promise(epoch)) = request {
                     self.by_node.truths.entry(node).or_default().bidders.insert(epoch.random);
                 }
                 let is_foreign = channel_named_by(request).is_some_and(|channel| channel.node != node);

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use channel::NodeId;
 use quorum::{
-    Address, Body, Epoch, MAJORITY, Message, Registers, ReplicaSet, Request, Stamp, Value, ValueId,
-    ValueName, ValueSummary, Vector,
+    Address, Body, Epoch, MAJORITY, Message, NodeRequest, Registers, ReplicaSet, Request, Stamp, Value,
+    ValueId, ValueName, ValueSummary, Vector,
 };
 use rustc_hash::FxHashMap;
 use writer::{Error, Reply, Values};
@@ -78,7 +78,7 @@ impl Oracle {
 
     /// Puts are judged in their writer's order. They leave replica by replica, so a later one may leave first.
     pub fn queued(&mut self, from: Address, message: &Message) {
-        if let Body::Request(Request::PutValues { epoch, values }) = &message.body
+        if let Body::Request(Request::Node(NodeRequest::PutValues { epoch, values })) = &message.body
             && !self.is_foreign(message.head.birth)
         {
             self.values_sent((from, message.id), *epoch, values);

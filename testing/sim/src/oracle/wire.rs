@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use channel::{ChannelName, ChannelState, Digest, Update};
-use quorum::{Address, Answer, Body, Epoch, MAJORITY, Message, ReplicaSet, Request, Stamp, Vector};
+use quorum::{
+    Address, Answer, Body, Epoch, MAJORITY, Message, NodeRequest, PeerRequest, ReplicaSet, Request, Stamp,
+    Vector,
+};
 use rustc_hash::FxHashMap;
 use signer::{LockedRelease, Release, Share};
 
@@ -79,24 +82,30 @@ impl Oracle {
 
     fn requested(&mut self, key: (Address, u64), request: &Request) {
         match request {
-            Request::Read { epoch, .. } | Request::ListValues { epoch, .. } => self.epoch_used(key.0, *epoch),
-            Request::PutValues { epoch, values } => {
+            Request::Node(NodeRequest::Read { epoch, .. })
+            | Request::Node(NodeRequest::ListValues { epoch, .. }) => self.epoch_used(key.0, *epoch),
+            Request::Node(NodeRequest::PutValues { epoch, values }) => {
                 self.epoch_used(key.0, *epoch);
                 self.values_sent(key, *epoch, values);
             }
-            Request::Update(proposal, _) if !self.attempts.contains_key(&key) => {
+            Request::Node(NodeRequest::Update(proposal, _)) if !self.attempts.contains_key(&key) => {
                 self.epoch_used(key.0, proposal.stamp.epoch);
                 let (update, digest) = (proposal.update.clone(), proposal.update.digest());
                 self.step_of.insert(digest, Digest::of(&update.step));
                 let (shares, locks) = Default::default();
                 self.attempts.insert(key, (digest, proposal.stamp));
                 self.record.path(self.updates.contains_key(&digest), "an update is sent under a new stamp");
-                self.updates.entry(digest).or_insert(Answers { update, shares, locks, opened: false });
+                self.updates.entry(digest).or_insert(Answers {
+                    update: Arc::clone(&update),
+                    shares,
+                    locks,
+                    opened: false,
+                });
             }
             Request::Look { .. } => {
                 _ = self.looks_sent.entry(key).or_insert((self.record.now.get(), ReplicaSet::default()))
             }
-            Request::Choose { channel, state, .. } => {
+            Request::Peer(PeerRequest::Choose { channel, state, .. }) => {
                 let differs = |other: &Election| other.channel == *channel && other.state != *state;
                 self.record
                     .path(self.elections.values().any(differs), "rival freezes choose different states");

@@ -1,7 +1,7 @@
 //! Any number of stores are restored, emptied or moved to new machines, in any order, and their witnesses expose them.
 //! The operator is tired, and gives `replace` at random. Nothing may be lost, and the real disks must always resume.
 
-use quorum::{Decision, MAJORITY, REPLICAS, ReplicaSet, Request, Trust, replicas};
+use quorum::{Decision, MAJORITY, OperatorRequest, REPLICAS, ReplicaSet, Request, Trust, replicas};
 use store::sim::Snapshot;
 
 use super::{CHANNELS, Restores, Stores};
@@ -136,7 +136,7 @@ impl Restores {
     pub(super) fn decide(&mut self, index: u8, decision: fn(u64) -> Decision) {
         let status = self.cluster.statuses().find(|status| status.replica == index);
         if let Some(run) = status.and_then(|status| status.recovery.run) {
-            self.cluster.tell(index, Request::Decide(decision(run)));
+            self.cluster.tell(index, Request::Operator(OperatorRequest::Decide(decision(run))));
         }
     }
 

@@ -15,7 +15,8 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 
 use channel::{ChannelId, ChannelName, NodeId};
 use quorum::{
-    Bootstrap, Channel, FOUNDER, MAJORITY, REPLICAS, Refusal, ReplicaSet, Request, Trust, Verdict, replicas,
+    Bootstrap, Channel, FOUNDER, MAJORITY, OperatorRequest, REPLICAS, Refusal, ReplicaSet, Request, Trust,
+    Verdict, replicas,
 };
 use signer::Signer;
 use store::sim::Snapshot;
@@ -106,7 +107,7 @@ impl Restores {
         self.cluster.step();
         let lineages = [0, 1, 2, 3, 4].map(|index| self.cluster.replica(index).expect("it runs").lineage());
         let Ok(Bootstrap::Found(founders)) = Bootstrap::of(&lineages) else { unreachable!("all are empty") };
-        self.cluster.tell(FOUNDER, Request::Found(founders.into()));
+        self.cluster.tell(FOUNDER, Request::Operator(OperatorRequest::Found(founders.into())));
         self.await_trust();
         self.cluster
             .statuses()

@@ -1,10 +1,14 @@
 //! What Bitcoin Core says about blocks and confirmed coins, with the fields that other clients read too.
 
-use bitcoin::{Block, BlockHash, OutPoint};
+use bitcoin::consensus::serialize;
+use bitcoin::hex::DisplayHex;
+use bitcoin::{Block, BlockHash, OutPoint, TxOut};
 use bitcoind::RpcError;
+use parking_lot::RwLockReadGuard;
 use serde_json::{Value, json};
 
 use super::call::{Call, Outcome, invalid_parameter, not_found};
+use super::queries::only;
 use crate::{Chain, Node};
 
 /// Every regtest block adds the same work.
@@ -57,22 +61,30 @@ pub(super) fn header(chain: &Chain, hash: BlockHash) -> Outcome {
     Ok(reply)
 }
 
-pub(super) fn summary(chain: &Chain, block: &Block) -> Outcome {
-    let mut reply = header(chain, block.block_hash())?;
+/// `getblock`, which of each input gives only the output that it spends.
+///
+/// A full block is written out with no lock held. Between submissions, a pool's replicas would get it one at a time.
+pub(super) fn block(chain: RwLockReadGuard<'_, Chain>, call: &Call) -> Outcome {
+    let (hash, verbosity) = (call.required(0)?, call.optional(1)?.unwrap_or(1u8));
+    only(matches!(verbosity, 0 | 1 | 3), "verbosity 0, 1 and 3")?;
+    let (block, mut reply) = (chain.block(hash).ok_or_else(no_block)?, header(&chain, hash)?);
+    let spent = (verbosity == 3).then(|| chain.spent_outputs(hash).ok_or_else(no_block)).transpose()?;
+    drop(chain);
+    if verbosity == 0 {
+        return Ok(serialize(&*block).to_lower_hex_string().into());
+    }
+    let txids = block.txdata.iter().map(|tx| json!(tx.compute_txid()));
+    let with_prevouts = |(txid, spent): (Value, Vec<TxOut>)| {
+        let prevout =
+            |it: &TxOut| json!({"value": it.value.to_btc(), "scriptPubKey": {"hex": it.script_pubkey}});
+        let inputs = spent.iter().map(|output| json!({"prevout": prevout(output)}));
+        Value::from_iter([("txid", txid), ("vin", inputs.collect())])
+    };
     reply["weight"] = json!(block.weight());
-    reply["tx"] = block.txdata.iter().map(|tx| json!(tx.compute_txid())).collect();
-    Ok(reply)
-}
-
-/// Of each input it gives only the script that it spends.
-pub(super) fn with_prevouts(chain: &Chain, block: &Block) -> Outcome {
-    let mut reply = summary(chain, block)?;
-    let spent = chain.spent_scripts(block.block_hash()).ok_or_else(no_block)?;
-    let transactions = block.txdata.iter().zip(spent).map(|(tx, scripts)| {
-        let inputs = scripts.iter().map(|script| json!({"prevout": {"scriptPubKey": {"hex": script}}}));
-        json!({"txid": tx.compute_txid(), "vin": Vec::from_iter(inputs)})
-    });
-    reply["tx"] = transactions.collect();
+    reply["tx"] = match spent {
+        Some(spent) => txids.zip(spent).map(with_prevouts).collect(),
+        None => txids.collect(),
+    };
     Ok(reply)
 }
 

@@ -99,6 +99,7 @@ impl Server {
         let answer = |(call, submission): (&Call, Option<Result<Submission, RpcError>>)| match submission {
             Some(submission) => submission?.submit(self, sender),
             None if call.method.starts_with("sim_") => simulation::answer(self, call),
+            None if call.method == "getblock" => blocks::block(self.chain.read(), call),
             None => queries::answer(self.chain.read().node(place), call),
         };
         let outcomes: Vec<_> = calls.iter().zip(submissions).map(answer).collect();

@@ -41,16 +41,6 @@ pub(super) fn answer(node: Node, call: &Call) -> Outcome {
         "getblockheader" => {
             json!(hex::encode(serialize(&chain.block(call.required(0)?).ok_or_else(no_block)?.header)))
         }
-        "getblock" => {
-            let verbosity = call.optional(1)?.unwrap_or(1u8);
-            only(matches!(verbosity, 0 | 1 | 3), "verbosity 0, 1 and 3")?;
-            let block = chain.block(call.required(0)?).ok_or_else(no_block)?;
-            match verbosity {
-                0 => json!(hex::encode(serialize(&*block))),
-                1 => blocks::summary(chain, &block)?,
-                _ => blocks::with_prevouts(chain, &block)?,
-            }
-        }
         "getblockstats" => blocks::stats(node, call)?,
         "gettxout" => blocks::unspent_output(node, call)?,
         "estimatesmartfee" => match call.required::<i64>(0)? {
@@ -144,6 +134,6 @@ fn raw_descriptor(text: &str) -> Result<ScriptBuf, RpcError> {
     script.ok_or_else(|| not_found("The simulated chain supports only raw(HEX) descriptors"))
 }
 
-fn only(holds: bool, what: &str) -> Result<(), RpcError> {
+pub(super) fn only(holds: bool, what: &str) -> Result<(), RpcError> {
     if holds { Ok(()) } else { Err(invalid_parameter(format!("The simulated chain supports only {what}"))) }
 }

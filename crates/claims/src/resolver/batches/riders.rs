@@ -7,7 +7,7 @@ use bitcoin::OutPoint;
 use signer::onchain::{FeeCoin, HtlcClaim, Lock};
 
 use super::{Claimable, Group, Grouping, Path, Setback, Worth, value, weight};
-use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE, just_above};
+use crate::plan::budget::{OVERHEAD_WEIGHT, WHOLE, just_above};
 
 /// So few outputs that cannot pay for a transaction of their own ride with better ones. More would cost those too much.
 const MAX_RIDERS: usize = 8;

@@ -8,7 +8,7 @@ use channel::{ChannelName, Direction, Htlc};
 use quorum::{Channel, Time};
 
 use super::{GRACE, GRACE_BLOCKS, Key, key};
-use crate::tracker::deadlines::LAST_CALL;
+use crate::plan::deadlines::LAST_CALL;
 use crate::tracker::index::Arrival;
 
 #[derive(Default)]

@@ -13,8 +13,8 @@ use quorum::{Channel, MAJORITY, Time};
 
 use crate::engine::Engine;
 use crate::gossip::Gossip;
+use crate::plan::deadlines::{NEAR, closing_htlcs};
 use crate::tracker::Tracker;
-use crate::tracker::deadlines::{NEAR, closing_htlcs};
 
 const TELL_EVERY: Duration = Duration::from_millis(250);
 /// A replica that starts listens for this many tellings, once it may close at all.
@@ -83,6 +83,10 @@ impl Lateness {
                 || (is_late_here && !opinions.clone().any(|opinion| opinion.counted.contains(print)))
         };
         candidates.into_iter().filter(|(print, _)| is_late(print)).map(|(_, htlc)| htlc).collect()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.own.is_empty() && self.heard.is_empty() && self.tellings_listened >= TELLINGS_AWAITED
     }
 }
 

@@ -54,6 +54,8 @@ pub struct Machine {
     flushes: VecDeque<Flush>,
     /// What a slow node has yet to answer, and when it will.
     late_reports: Vec<(Time, Report)>,
+    /// The engine's deadline, or zero after an event.
+    tick_at: Time,
 }
 
 fn page<'a>(rows: impl Iterator<Item = &'a HistoryRow>, mut max_htlcs: usize) -> Vec<HistoryRow> {
@@ -100,12 +102,14 @@ impl Machine {
             flush_time: Duration::ZERO,
             flushes: VecDeque::new(),
             late_reports: Vec::new(),
+            tick_at: Time::ZERO,
         }
     }
 
     pub(super) fn start(&mut self, condition: Condition, random_seed: u64, now: Time) {
         assert!(self.flushes.is_empty(), "a crash during a flush is not modelled");
         self.late_reports.clear();
+        self.tick_at = Time::ZERO;
         let mut engine = Engine::new(self.index, &self.signer, now);
         engine.set_siblings(self.siblings.clone());
         self.disk.image.channels.values().for_each(|record| engine.changed(record.clone()));
@@ -155,8 +159,14 @@ impl Machine {
             self.late_reports.push((now + for_calls + for_broadcast + for_blocks, report));
         }
         let due = self.late_reports.extract_if(.., |(at, _)| *at <= now);
-        due.for_each(|(_, report)| engine.finished(now, report));
-        engine.tick(now);
+        for (_, report) in due {
+            engine.finished(now, report);
+            self.tick_at = Time::ZERO;
+        }
+        if self.tick_at <= now {
+            engine.tick(now);
+            self.tick_at = engine.poll_timeout();
+        }
         let effects = engine.take_effects();
         effects.commands.into_iter().for_each(|command| command.apply(replica, now));
         *tasks = effects.tasks;
@@ -183,6 +193,7 @@ impl Machine {
                 let Some(record) = write.channel else { continue };
                 rows.extend(write.history.into_iter().map(|row| (record.id, row)));
                 engine.changed(record);
+                self.tick_at = Time::ZERO;
             }
             if has_writes || !effects.after_flush.is_empty() {
                 let end = if has_writes { now + self.flush_time } else { now };
@@ -201,6 +212,7 @@ impl Machine {
                     Action::Run(job) => job.run(&self.signer, &self.disk),
                     Action::Notify(notice) => {
                         engine.notice(now, notice);
+                        self.tick_at = Time::ZERO;
                         continue;
                     }
                 };

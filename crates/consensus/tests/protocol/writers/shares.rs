@@ -123,7 +123,7 @@ fn assert_outlasts_images(save: impl FnOnce(&mut Bench, Step)) {
 }
 
 fn is_update(message: &Message) -> bool {
-    is_request(message, |request| matches!(request, Request::Update(..)))
+    is_request(message, |request| matches!(request, Request::Node(NodeRequest::Update(..))))
 }
 
 #[test]
@@ -144,7 +144,9 @@ fn a_share_still_counts_once_its_replica_has_given_a_later_one() {
         save_on(SIDES[0])(bench, step);
         bench.silence_writers();
         let (from, _, mut again) = bench.held.iter().find(|(.., held)| is_update(held)).unwrap().clone();
-        let Body::Request(Request::Update(proposal, _)) = &mut again.body else { unreachable!() };
+        let Body::Request(Request::Node(NodeRequest::Update(proposal, _))) = &mut again.body else {
+            unreachable!()
+        };
         proposal.stamp.attempt += 1;
         let stamp = proposal.stamp;
         bench.replicas[0].as_mut().unwrap().receive(bench.now, from, again);
@@ -198,7 +200,8 @@ fn five_shares_of_an_invalid_update_stop_nothing() {
     for (index, disk) in replicas().zip(&real) {
         // A peer's fetch would have the tail checked.
         bench.pass_only(move |_, to, message| {
-            to != Address::Replica(index) || !is_request(message, |r| matches!(r, Request::Fetch(_)))
+            to != Address::Replica(index)
+                || !is_request(message, |r| matches!(r, Request::Peer(PeerRequest::Fetch(_))))
         });
         put_back(&mut bench, index, disk);
     }

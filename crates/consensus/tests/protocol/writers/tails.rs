@@ -16,7 +16,9 @@ const OUT_OF_ORDER: Error = Error::Refused(Refusal::Invalid(Invalid::OutOfOrder)
 pub(super) fn strand(bench: &mut Bench, channel: ChannelName, step: Step) {
     bench.pass_only(|from, to, message| match (from, to) {
         (Address::Replica(from), Address::Replica(to)) => (from < 2) == (to < 2),
-        (_, Address::Replica(2..)) => !is_request(message, |r| matches!(r, Request::Update(..))),
+        (_, Address::Replica(2..)) => {
+            !is_request(message, |r| matches!(r, Request::Node(NodeRequest::Update(..))))
+        }
         _ => true,
     });
     bench.submit(0, Operation::Update { channel, step });
@@ -105,7 +107,9 @@ fn a_read_waits_for_a_step_whose_caller_has_given_up() {
     let mut bench = Bench::new();
     bench.pass_only(|_, to, message| {
         to == Address::Replica(4)
-            || !is_request(message, |r| matches!(r, Request::Update(..) | Request::Changes(_)))
+            || !is_request(message, |r| {
+                matches!(r, Request::Node(NodeRequest::Update(..)) | Request::Peer(PeerRequest::Changes(_)))
+            })
     });
     let step = bench.next_step(A, 1);
     assert_eq!(bench.save(0, A, step), Err(Error::Unknown));
@@ -213,10 +217,16 @@ fn a_veto_that_one_replica_holds_decides_nothing() {
     let step = bench.next_step(A, 1);
     strand(&mut bench, A, step);
     let writer = bench.new_writer();
-    let copies = |request: &Request| matches!(request, Request::Changes(_) | Request::Fetch(_));
+    let copies = |request: &Request| {
+        matches!(request, Request::Peer(PeerRequest::Changes(_)) | Request::Peer(PeerRequest::Fetch(_)))
+    };
     bench.pass_only(move |from, to, message| match (from, to) {
         (Address::Replica(0 | 1), _) | (_, Address::Replica(0 | 1)) => false,
-        (_, Address::Replica(2 | 3)) if is_request(message, |r| matches!(r, Request::Veto { .. })) => false,
+        (_, Address::Replica(2 | 3))
+            if is_request(message, |r| matches!(r, Request::Node(NodeRequest::Veto { .. }))) =>
+        {
+            false
+        }
         _ => !is_request(message, copies),
     });
     bench.submit(writer, Operation::Read { channel: A });
@@ -311,7 +321,9 @@ fn lists_and_an_operators_reads_show_nothing_undecided_as_saved() {
     strand(&mut bench, A, step);
     bench.pass_only(|from, to, message| {
         let is_away = |address| matches!(address, Address::Replica(0 | 4));
-        !is_away(from) && !is_away(to) && !is_request(message, |r| matches!(r, Request::Fetch(_)))
+        !is_away(from)
+            && !is_away(to)
+            && !is_request(message, |r| matches!(r, Request::Peer(PeerRequest::Fetch(_))))
     });
     bench.writers.push(Writer::new(Role::Operator, 99, bench.now));
     bench.run(1, Operation::Connect).unwrap();
@@ -394,7 +406,9 @@ fn no_read_overtakes_a_step_just_after_a_blackout() {
     bench.submit(writer, Operation::Update { channel: A, step });
     bench.pass_only(|from, to, message| {
         let is_away = |address| matches!(address, Address::Replica(0 | 1));
-        !is_away(from) && !is_away(to) && !is_request(message, |r| matches!(r, Request::Update(..)))
+        !is_away(from)
+            && !is_away(to)
+            && !is_request(message, |r| matches!(r, Request::Node(NodeRequest::Update(..))))
     });
     let ticket = bench.submit(writer, Operation::Read { channel: A });
     bench.wait(1000);
@@ -424,7 +438,9 @@ fn a_step_that_a_read_has_not_shown_does_not_come_back_with_an_old_disk() {
     for (count, rejoin_ms) in [(1, 0), (2, 0), (2, 5000)] {
         let (mut bench, old) = read_past_old_disks();
         (0..count).zip(old).for_each(|(index, disk)| bench.restore(index, disk));
-        bench.pass_only(|_, _, message| !is_request(message, |r| matches!(r, Request::Page { .. })));
+        bench.pass_only(|_, _, message| {
+            !is_request(message, |r| matches!(r, Request::Peer(PeerRequest::Page { .. })))
+        });
         bench.wait(rejoin_ms);
         assert_eq!(number_in_the_end(&mut bench), 0, "{count} disks, {rejoin_ms} ms");
     }
@@ -491,7 +507,9 @@ fn a_saved_update_that_is_a_tail_everywhere_outlasts_every_rejoin() {
         let before = bench.disks.clone();
         bench.pass_only(|from, to, message| {
             let is_away = |address| matches!(address, Address::Replica(3..));
-            !is_away(from) && !is_away(to) && !is_request(message, |r| matches!(r, Request::Settle(_)))
+            !is_away(from)
+                && !is_away(to)
+                && !is_request(message, |r| matches!(r, Request::Node(NodeRequest::Settle(_))))
         });
         let step = bench.next_step(A, 1);
         assert!(bench.save(0, A, step).unwrap().secret.is_some());
@@ -500,12 +518,105 @@ fn a_saved_update_that_is_a_tail_everywhere_outlasts_every_rejoin() {
         assert!(bench.record(2, A).tail.is_some());
         // Without a later writer no rejoin drops anything.
         let later = bench.disks[2].image.meta.promised.next(1);
-        replicas().for_each(|index| bench.request(index, Request::Promise(later)));
+        replicas().for_each(|index| bench.request(index, Request::Node(NodeRequest::Promise(later))));
         rolled_back.for_each(|index: usize| bench.disks[index] = before[index].clone());
         rebooted.for_each(|index| bench.start(index, Condition::Unproven));
-        bench.pass_only(|_, _, message| !is_request(message, |r| matches!(r, Request::Changes(_))));
+        bench.pass_only(|_, _, message| {
+            !is_request(message, |r| matches!(r, Request::Peer(PeerRequest::Changes(_))))
+        });
         bench.wait_until(|bench| bench.trusted().len() == 5);
         let writer = bench.new_writer();
         assert_eq!(read(&mut bench, writer).holder_number(), Some(1));
     }
+}
+
+#[test]
+fn a_new_writer_sends_no_step_on_the_word_of_two_replicas() {
+    let mut bench = Bench::new();
+    let writer = restart(&mut bench);
+    bench.pass_only(|_, to, message| {
+        matches!(to, Address::Replica(0 | 1))
+            || !is_request(message, |r| matches!(r, Request::Node(NodeRequest::Read { .. })))
+    });
+    let step = bench.next_step(A, 1);
+    let update = bench.submit(writer, Operation::Update { channel: A, step });
+    bench.wait(200);
+    assert!(replicas().all(|index| bench.record(index, A).states().all(|state| state.seq == 0)));
+    bench.heal();
+    bench.result(update).unwrap();
+}
+
+#[test]
+fn a_new_writer_is_shown_no_invalid_tail() {
+    let mut bench = Bench::new();
+    // Those that were to check it never get it, and the others store it unchecked.
+    bench.sheds = |_| true;
+    let step = with_bad_signature(bench.next_step(A, 1));
+    bench.submit(0, Operation::Update { channel: A, step });
+    bench.deliver();
+    bench.silence_writers();
+    bench.sheds = |_| false;
+    let holder = replicas().find(|index| bench.record(*index, A).unchecked_tail().is_some()).unwrap();
+    let epoch = bench.record(holder, A).tail.as_ref().unwrap().stamp.epoch;
+
+    let replica = bench.replicas[usize::from(holder)].as_mut().unwrap();
+    let body = Body::Request(Request::Node(NodeRequest::Read { channel: A, epoch }));
+    replica.receive(bench.now, Address::Client(0), Message { id: 0, head: HEAD, body });
+    bench.pass_only(|_, to, _| matches!(to, Address::Replica(_)));
+    bench.deliver();
+    let shows_a_tail = bench.held.iter().filter_map(|(.., message)| match &message.body {
+        Body::Answer(Answer::Tip { tail, .. }) => Some(tail.is_some()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(shows_a_tail), [false]);
+}
+
+#[test]
+fn a_tail_with_a_lower_stamp_is_worth_copying_for_the_commitment_that_it_accepted() {
+    let stranded = |has_ours: bool| {
+        let mut bench = Bench::new();
+        // The other tail gets the later stamp.
+        (0..usize::from(!has_ours)).for_each(|_| bench.advance(0, B, 1));
+        let step = bench.next_step(A, 1);
+        let step = if has_ours {
+            Step { holder: step.holder, ..Step::default() }
+        } else {
+            Step { holder: None, ..step }
+        };
+        strand(&mut bench, A, step);
+        bench.record(0, A).clone()
+    };
+    let (ours, theirs) = (stranded(true), stranded(false));
+    assert!(ours.tail.as_ref().unwrap().stamp < theirs.tail.as_ref().unwrap().stamp);
+    assert!(Summary::of(&ours).adds_to(&Summary::of(&theirs)));
+}
+
+#[test]
+fn a_replica_that_rejoins_beside_an_old_disk_does_not_copy_its_tail() {
+    let mut bench = Bench::new();
+    bench.pass_only(|from, to, message| match (from, to) {
+        (Address::Replica(from), Address::Replica(to)) => (from == 0) == (to == 0),
+        _ => {
+            to == Address::Replica(0)
+                || !is_request(message, |r| matches!(r, Request::Node(NodeRequest::Update(..))))
+        }
+    });
+    let step = bench.next_step(A, 1);
+    bench.submit(0, Operation::Update { channel: A, step });
+    bench.wait_until(|bench| bench.record(0, A).tail.is_some());
+    bench.silence_writers();
+    let is_page =
+        |message: &Message| is_request(message, |r| matches!(r, Request::Peer(PeerRequest::Page { .. })));
+    // The old disk's page comes before the last trusted one, and its own rejoin gets nowhere.
+    bench.pass_only(move |from, to, message| {
+        !is_page(message) || from != Address::Replica(0) && to != Address::Replica(4)
+    });
+    bench.start(0, Condition::Unproven);
+    bench.wait(500);
+    bench.start(1, Condition::Unproven);
+    bench.wait(500);
+    bench.pass_only(move |from, _, message| !is_page(message) || from != Address::Replica(0));
+    bench.wait(3000);
+    assert_eq!(bench.trusted(), [1, 2, 3, 4]);
+    assert_eq!(Vec::from_iter(replicas().filter(|index| bench.record(*index, A).tail.is_some())), [0]);
 }

@@ -3,6 +3,7 @@
 pub(super) mod systemd;
 
 use std::{
+    collections::HashSet,
     fs::OpenOptions,
     io::Write,
     net::{Ipv4Addr, SocketAddr},
@@ -14,7 +15,7 @@ use anyhow::{Context, ensure};
 use bitcoin::{Address, Network, Script, ScriptBuf, opcodes::OP_TRUE};
 use claims::Reserve;
 use signer::{Seed, Signer};
-use wire::{ClusterFile, ClusterId, Member, ReplicaEntry, SeedBytes};
+use wire::{ClusterFile, ClusterId, Member, NodeName, ReplicaEntry, SeedBytes};
 
 use crate::{
     output::say,
@@ -32,9 +33,16 @@ pub struct Args {
     #[arg(default_value = super::DEFAULT_CLUSTER)]
     dir: PathBuf,
     /// A cluster file naming five real hosts. Without one, the cluster runs on this machine, on regtest.
-    /// Repeat it for a fleet of siblings, each in a folder that is named after its file
+    /// Repeat it for a fleet of siblings, each named after its file
     #[arg(long, value_name = "FILE")]
     layout: Vec<PathBuf>,
+    /// Keeps this cluster's units and folders apart from those of others on the same hosts. Give it with
+    /// --sample-layout too
+    #[arg(long)]
+    name: Option<NodeName>,
+    /// Write the package's template units into the folder, and create nothing else
+    #[arg(long, hide = true, conflicts_with = "layout")]
+    packaged_units: bool,
     /// Print a cluster file to edit, and create nothing
     #[arg(long, conflicts_with = "layout")]
     sample_layout: bool,
@@ -45,33 +53,86 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     if args.sample_layout {
-        say!("{}", SAMPLE_LAYOUT.trim_end())?;
+        say!("{}", sample_layout(args.name).trim_end())?;
         return Ok(());
     }
+    if args.packaged_units {
+        let write = |(name, text)| {
+            let path = args.dir.join(name);
+            std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
+        };
+        return systemd::packaged_units()?.into_iter().try_for_each(write);
+    }
+    ensure!(args.name.is_none() || args.layout.len() == 1, "--name goes with one --layout");
     // Everything that can be refused is refused before the first file is written.
     let mut clusters = Vec::new();
     for path in &args.layout {
         let name = path.file_stem().filter(|_| args.layout.len() > 1);
         let dir = name.map_or_else(|| args.dir.clone(), |name| args.dir.join(name));
-        let is_taken = dir.exists() || clusters.iter().any(|(other, _)| *other == dir);
+        let is_taken = dir.exists() || clusters.iter().any(|(other, _, _)| *other == dir);
         ensure!(
             name.is_none() || !is_taken,
             "{} is taken; give {} another name",
             dir.display(),
             path.display()
         );
-        clusters.push((dir, real_layout(path)?));
+        let name = name.map(|name| name.to_string_lossy().parse()).transpose();
+        let name = name.with_context(|| format!("{} cannot name a cluster", path.display()))?.or(args.name);
+        clusters.push((dir, name, real_layout(path, name)?));
+    }
+    require_apart(clusters.iter().flat_map(|(_, _, (layout, _))| &layout.replicas))?;
+    if let (Some(name), [(_, _, (layout, _))]) = (args.name, &clusters[..]) {
+        require_own_witnesses(name, layout)?;
     }
     if clusters.is_empty() {
-        clusters.push((args.dir.clone(), (local_layout(), Vec::new())));
+        clusters.push((args.dir.clone(), None, (local_layout(), Vec::new())));
     }
-    let dirs = Vec::from_iter(clusters.iter().map(|(dir, _)| dir.clone()));
-    for (dir, (layout, units)) in clusters {
-        create(Args { dir, layout: Vec::new(), ..args }, layout, units)?;
+    let dirs = Vec::from_iter(clusters.iter().map(|(dir, ..)| dir.clone()));
+    for (dir, name, (layout, units)) in clusters {
+        create(Args { dir, name, layout: Vec::new(), ..args }, layout, units)?;
     }
     if dirs.len() > 1 {
         pool::make_siblings(&dirs)?;
         say!("\nThe {} clusters are siblings, and do not outbid each other.", dirs.len())?;
+    }
+    Ok(())
+}
+
+fn sample_layout(name: Option<NodeName>) -> String {
+    let Some(name) = name else { return SAMPLE_LAYOUT.to_owned() };
+    SAMPLE_LAYOUT
+        .replace("quorumwatch-replica", &format!("quorumwatch-{name}-replica"))
+        .replace("--layout", &format!("--name {name} --layout"))
+}
+
+/// Replicas on one host, of one cluster or of several, share no port and no folder.
+fn require_apart<'a>(entries: impl Iterator<Item = &'a ReplicaEntry>) -> anyhow::Result<()> {
+    let mut taken = HashSet::new();
+    for entry in entries {
+        let (host, port) = entry.address.as_str().rsplit_once(':').expect("an address has a port");
+        let ports = [Some(port.to_owned()), entry.metrics.map(|metrics| metrics.port().to_string())];
+        let folders = [&entry.data, &entry.witness, &entry.durable_witness].into_iter().flatten();
+        let folders = folders
+            .filter(|folder| folder.is_absolute())
+            .map(|folder| format!("the folder {}", folder.display()));
+        for place in ports.into_iter().flatten().map(|port| format!("port {port}")).chain(folders) {
+            ensure!(taken.insert((host, place.clone())), "{place} on {host} is named twice");
+        }
+    }
+    Ok(())
+}
+
+/// After a reboot, whichever of two replicas with one witness folder started first would lock the other out.
+fn require_own_witnesses(name: NodeName, layout: &ClusterFile) -> anyhow::Result<()> {
+    for (entry, member) in layout.replicas.iter().zip(Member::all()) {
+        let [[.., unnamed], [.., own]] =
+            [None, Some(name)].map(|name| systemd::usual_folders(&systemd::instance(name, member)));
+        ensure!(
+            entry.durable_witness.as_ref() != Some(&unnamed),
+            "{member}: the durable_witness {} is that of a cluster with no name. Make it {}",
+            unnamed.display(),
+            own.display()
+        );
     }
     Ok(())
 }
@@ -96,8 +157,19 @@ fn create(args: Args, layout: ClusterFile, units: Vec<Unit>) -> anyhow::Result<(
             say!("Put Bitcoin Core's RPC password in {file:?} in each replica's bundle.")?;
         }
         say!("If you have made other clusters for this chain, run `quorumwatch siblings` on them all.")?;
-        say!("Copy each bundle to {}/ on its host, and enable the unit in it.", systemd::BUNDLES)?;
+        print_installation(args.name, &layout)?;
         say!("When all five run: quorumwatch bootstrap --dir {}", quoted(&args.dir.join("operator")))?;
+    }
+    Ok(())
+}
+
+fn print_installation(name: Option<NodeName>, layout: &ClusterFile) -> anyhow::Result<()> {
+    let (instance, bundles) = (|member| systemd::instance(name, member), systemd::BUNDLES);
+    let (first, node) = (instance(Member::Replica(0)), instance(Member::Node));
+    say!("Copy each bundle to its host, as {bundles}/{first} and so on, and enable the unit in it.")?;
+    let mut replicas = layout.replicas.iter().zip(Member::all());
+    if replicas.all(|(entry, member)| systemd::fits_packaged_unit(entry, &instance(member))) {
+        say!("With the package, enable quorumwatch-replica@{first} or quorumwatch-gateway@{node} instead.")?;
     }
     Ok(())
 }
@@ -131,16 +203,18 @@ fn check_addresses(entry: &ReplicaEntry) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn real_layout(file: &Path) -> anyhow::Result<(ClusterFile, Vec<Unit>)> {
+fn real_layout(file: &Path, name: Option<NodeName>) -> anyhow::Result<(ClusterFile, Vec<Unit>)> {
     let mut layout = ClusterFile::load(file)?;
     require_guarded_sweep(&layout).with_context(|| file.display().to_string())?;
-    let path = format!("{}/quorumwatch-gateway.service", Member::Node);
-    let mut units = vec![Unit { path, text: systemd::gateway_unit() }];
+    let prefix = name.map_or_else(String::new, |name| format!("{name}-"));
+    let path = format!("{}/quorumwatch-{prefix}gateway.service", Member::Node);
+    let mut units = vec![Unit { path, text: systemd::gateway_unit(&systemd::instance(name, Member::Node)) }];
     for (entry, member) in layout.replicas.iter_mut().zip(Member::all()) {
         check_addresses(entry).with_context(|| format!("{}: {member}", file.display()))?;
-        systemd::place_folders(entry, member);
-        let path = format!("{member}/quorumwatch-{member}.service");
-        units.push(Unit { path, text: systemd::replica_unit(entry, member)? });
+        let instance = systemd::instance(name, member);
+        systemd::place_folders(entry, &instance);
+        let path = format!("{member}/quorumwatch-{instance}.service");
+        units.push(Unit { path, text: systemd::replica_unit(entry, &instance)? });
     }
     Ok((layout, units))
 }
@@ -183,7 +257,7 @@ fn print_bundles(layout: &ClusterFile) -> anyhow::Result<()> {
     }
     say!("  node/       for the routing node, or its gateway")?;
     say!("  operator/   for bootstrap, status, channel and close")?;
-    say!("  authority/  for no host; keep it offline, to rotate certificates")?;
+    say!("  authority/  for no host; keep it offline, to issue and revoke certificates")?;
     Ok(())
 }
 

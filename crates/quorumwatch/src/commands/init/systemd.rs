@@ -1,16 +1,15 @@
-//! The systemd units that go into the bundles of real hosts.
+//! The systemd units that go into the bundles of real hosts, and into the package.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use wire::{Member, ReplicaEntry};
+use wire::{Member, NodeName, ReplicaEntry};
 
-/// Where the units expect each bundle, in a folder named after its member.
+/// Where the units expect each bundle, in a folder named after its [`instance`].
 pub const BUNDLES: &str = "/etc/quorumwatch";
 pub const HOST_BUNDLE: &str = "/etc/quorumwatch/host";
 pub const CONTROL_BUNDLE: &str = "/etc/quorumwatch/control";
 const AGENT_CGROUP: &str = "/sys/fs/cgroup/system.slice/quorumwatch-agent.service";
-const PROGRAMS: &str = "/usr/local/bin";
 const STATE: &str = "/var/lib";
 const RUNTIME: &str = "/run";
 
@@ -47,18 +46,54 @@ SystemCallArchitectures=native
 SystemCallFilter=@system-service
 ";
 
-/// Puts a replica's data and witness where systemd manages them, unless the layout chose other places.
-pub fn place_folders(entry: &mut ReplicaEntry, member: Member) {
-    entry.data.get_or_insert_with(|| format!("{STATE}/quorumwatch/{member}").into());
-    entry.witness.get_or_insert_with(|| format!("{RUNTIME}/quorumwatch/{member}").into());
+/// What a member is called on its host, where other clusters may have members too.
+pub fn instance(cluster: Option<NodeName>, member: Member) -> String {
+    cluster.map_or_else(|| member.to_string(), |cluster| format!("{cluster}-{member}"))
 }
 
-pub fn replica_unit(entry: &ReplicaEntry, member: Member) -> anyhow::Result<String> {
-    let bundle = bundle(member);
-    let mut lines = folders_of(entry, &bundle)?;
+/// The data, the witness and the durable witness, where the package's unit expects them.
+pub fn usual_folders(instance: &str) -> [PathBuf; 3] {
+    [
+        format!("{STATE}/quorumwatch/"),
+        format!("{RUNTIME}/quorumwatch/"),
+        "/mnt/witness/quorumwatch-".to_owned(),
+    ]
+    .map(|start| (start + instance).into())
+}
+
+/// Puts a replica's data and witness where systemd manages them, unless the layout chose other places.
+pub fn place_folders(entry: &mut ReplicaEntry, instance: &str) {
+    let [data, witness, _] = usual_folders(instance);
+    entry.data.get_or_insert(data);
+    entry.witness.get_or_insert(witness);
+}
+
+pub fn fits_packaged_unit(entry: &ReplicaEntry, instance: &str) -> bool {
+    [&entry.data, &entry.witness, &entry.durable_witness].map(Clone::clone)
+        == usual_folders(instance).map(Some)
+}
+
+/// The package's template units, by their names.
+pub fn packaged_units() -> anyhow::Result<[(&'static str, String); 2]> {
+    // No folder may have a percent sign.
+    const STAND_IN: &str = "INSTANCE";
+    let [data, witness, durable_witness] = usual_folders(STAND_IN);
+    let replica = replica_unit_with(folders(Some(&data), Some(&witness), &durable_witness)?, STAND_IN);
+    let template = |unit: String| unit.replace(STAND_IN, "%i").replace("ExecStart=", "ExecStart=/usr/bin/");
+    Ok([
+        ("quorumwatch-replica@.service", template(replica)),
+        ("quorumwatch-gateway@.service", template(gateway_unit(STAND_IN))),
+    ])
+}
+
+pub fn replica_unit(entry: &ReplicaEntry, instance: &str) -> anyhow::Result<String> {
+    Ok(replica_unit_with(folders_of(entry, &bundle(instance))?, instance))
+}
+
+fn replica_unit_with(mut lines: String, instance: &str) -> String {
     lines +=
         &format!("# It has moved to another host.\nRestartPreventExitStatus={}\n", wire::EXIT_SUPERSEDED);
-    Ok(unit(&member.to_string(), &ours("quorumwatch-server", &bundle), &lines))
+    unit(instance, &ours("quorumwatch-server", &bundle(instance)), &lines)
 }
 
 pub fn agent_unit(host: &pool::Host, adopted: &[ReplicaEntry]) -> anyhow::Result<String> {
@@ -123,20 +158,28 @@ fn folders(data: Option<&Path>, witness: Option<&Path>, durable_witness: &Path) 
     Ok(lines + &writable(&durable_witness, "-"))
 }
 
-pub fn gateway_unit() -> String {
-    let folders = format!(
-        "# It writes the cluster's birth there.\nReadWritePaths={}\n",
-        bundle(Member::Node).display()
+pub fn gateway_unit(instance: &str) -> String {
+    let lines = format!(
+        "Environment=\"OPTIONS=--metrics 127.0.0.1:9771\"\n\
+         # For other options, such as OPTIONS=\"--listen 127.0.0.1:9780\" beside another gateway.\n\
+         EnvironmentFile=-/etc/default/quorumwatch-{instance}\n\
+         # It writes the cluster's birth there.\nReadWritePaths={}\n",
+        bundle(instance).display()
     );
-    unit("gateway", &ours("quorumwatch gateway", &bundle(Member::Node)), &folders)
+    unit(
+        &format!("gateway of {instance}"),
+        &(ours("quorumwatch gateway", &bundle(instance)) + " $OPTIONS"),
+        &lines,
+    )
 }
 
-fn bundle(member: Member) -> PathBuf {
-    Path::new(BUNDLES).join(member.to_string())
+fn bundle(instance: &str) -> PathBuf {
+    Path::new(BUNDLES).join(instance)
 }
 
+/// systemd looks for the program in /usr/local/bin, and then in /usr/bin.
 fn ours(command: &str, bundle: &Path) -> String {
-    format!("{PROGRAMS}/{command} --dir {}", bundle.display())
+    format!("{command} --dir {}", bundle.display())
 }
 
 fn unit(name: &str, command: &str, folders: &str) -> String {

@@ -46,14 +46,20 @@ pub enum Action {
         #[command(flatten)]
         at: At,
     },
-    /// Add a host
+    /// Add or remove a host
     #[command(subcommand)]
     Host(HostAction),
     /// Add a cell
     #[command(subcommand)]
     Cell(CellAction),
     /// Give each cell a standby in each zone again, and bring every bundle up to date
-    Renew(At),
+    Renew {
+        /// Also replace every certificate for etcd, to shut out a stolen one. etcd must then be emptied and restarted
+        #[arg(long)]
+        new_etcd_authority: bool,
+        #[command(flatten)]
+        at: At,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -62,6 +68,12 @@ pub enum HostAction {
     Add {
         /// A file with the keys of one [[host]] table
         file: PathBuf,
+        #[command(flatten)]
+        at: At,
+    },
+    /// Take a host that is drained, or lost and replaced, out of the pool for good
+    Remove {
+        host: Name,
         #[command(flatten)]
         at: At,
     },
@@ -117,6 +129,10 @@ pub async fn run(action: Action) -> Result<()> {
             systemd::agent_unit(&host, &[])?;
             at.change(|folder, _| folder.add_host(host)).await
         }
+        Action::Host(HostAction::Remove { host, at }) => {
+            at.change(|folder, running| folder.remove_host(&host, require_running(running)?)).await?;
+            Ok(say!("Then stop {host}, and erase its disks, which hold seeds.").map(drop)?)
+        }
         Action::Cell(CellAction::Add { reserve, at }) => {
             let add = |folder: &mut Folder, running: Option<&_>| {
                 folder.add_cell(Some(require_running(running)?)).map(|cell| (folder.cell(&cell), cell))
@@ -125,7 +141,12 @@ pub async fn run(action: Action) -> Result<()> {
             say!("Then run `quorumwatch pool bootstrap`.")?;
             introduce(&cell, &home, &reserve)
         }
-        Action::Renew(at) => at.change(|_, _| Ok(())).await,
+        Action::Renew { new_etcd_authority: false, at } => at.change(|_, _| Ok(())).await,
+        Action::Renew { new_etcd_authority: true, at } => {
+            at.change(|folder, _| folder.replace_etcd_authorities()).await?;
+            say!("Then stop etcd on every control machine, empty its data, and start it again.")?;
+            Ok(say!("Restart the placers and the agents. The cells serve throughout.").map(drop)?)
+        }
     }
 }
 
@@ -133,7 +154,7 @@ fn init(dir: &Path, file: &Path, cells: u16, reserve: &Reserve) -> Result<()> {
     let layout = Layout::load(file)?;
     // A refusal halfway must leave nothing behind.
     let parent = std::path::absolute(dir)?.parent().context("a pool needs a folder of its own")?.to_owned();
-    std::fs::create_dir_all(&parent)?;
+    std::fs::create_dir_all(&parent).with_context(|| format!("cannot create {}", parent.display()))?;
     let draft = tempfile::Builder::new().prefix(".pool-").tempdir_in(&parent)?;
     let folder =
         create(&draft.path().join("pool"), layout, cells).with_context(|| file.display().to_string())?;
@@ -192,11 +213,11 @@ impl At {
         let told: Result<Overview> = match &self.status {
             Some(file) => Ok(serde_json::from_str(&wire::read_text(file)?)
                 .with_context(|| format!("{} is not the output of `pool status --json`", file.display()))?),
-            None => (Pool::at(&folder.operator())?.overview().await)
+            None => (Pool::at(&folder.operator())?.overview_once_heard().await)
                 .context("cannot ask the pool where its replicas are, and there is no --status"),
         };
         let overview = match told {
-            Ok(told) if told.placer.is_some() && told.zones_down.len() < layout.zones().len() => told,
+            Ok(told) if told.hears_hosts() => told,
             _ if !layout.cells.iter().any(|cell| folder.is_born(&cell.name)) => {
                 crate::output::note(format_args!(
                     "The pool does not answer, so this takes it never to have run. If it has, give --status."
@@ -206,7 +227,11 @@ impl At {
             Ok(_) => bail!("no placer hears the hosts, so nobody knows where the replicas are"),
             Err(cause) => return Err(cause),
         };
-        let hosts = overview.hosts.iter().map(|host| &host.name).filter(|host| layout.host(host).is_err());
+        let hosts = overview
+            .hosts
+            .iter()
+            .map(|host| &host.name)
+            .filter(|host| layout.present_or_former_host(host).is_err());
         let cells = overview.cells.iter().map(|cell| &cell.name).filter(|cell| layout.cell(cell).is_err());
         let unknown = Vec::from_iter(hosts.chain(cells).chain(&overview.unknown_here));
         // A new cell would get the seed of one that exists.
@@ -222,7 +247,7 @@ impl At {
 /// An old copy of the folder would give a new cell the name and the seed of one that exists.
 fn require_running(running: Option<&Overview>) -> Result<&Overview> {
     running.context(
-        "nothing was changed: only a running pool can tell which cells exist. Start it, or give --status",
+        "nothing was changed: only a running pool can tell which cells exist, and where. Start it, or give --status",
     )
 }
 
@@ -239,7 +264,7 @@ fn write_units(folder: &Folder) -> Result<()> {
     for cell in &layout.cells {
         pool::put(
             &folder.cell(&cell.name).join("node/quorumwatch-gateway.service"),
-            &systemd::gateway_unit(),
+            &systemd::gateway_unit(&wire::Member::Node.to_string()),
         )?;
     }
     Ok(())
@@ -247,9 +272,10 @@ fn write_units(folder: &Folder) -> Result<()> {
 
 /// What `--dir` and `--cell` name together: the folder that `init` made, or a cell's within a pool's.
 pub fn cluster_folder(dir: PathBuf, cell: Option<&Name>) -> Result<PathBuf> {
+    let layout = dir.join(pool::LAYOUT_FILE);
     match cell {
-        Some(cell) => Folder::open(&dir).and_then(|pool| Ok(pool.cell(&pool.layout().cell(cell)?.name))),
-        None if Folder::is_at(&dir) => bail!("that is a pool's folder, so give --cell"),
+        Some(cell) => Ok(dir.join(pool::CELLS).join(&Layout::load(&layout)?.cell(cell)?.name)),
+        None if layout.exists() => bail!("that is a pool's folder, so give --cell"),
         None => Ok(dir),
     }
 }

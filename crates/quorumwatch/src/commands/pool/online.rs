@@ -19,6 +19,7 @@ use crate::{
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 const CLEAR_WITHIN_S: u32 = 2;
+const HEARD_WITHIN_S: u32 = 10;
 /// For every agent to report a program that has just been installed.
 const NOTICE_WITHIN: Duration = Duration::from_secs(3);
 
@@ -140,6 +141,14 @@ impl Pool {
 
     pub async fn overview(&mut self) -> Result<Overview> {
         Ok(Overview::of(&self.layout, &self.etcd.snapshot().await?))
+    }
+
+    /// A placer that was just elected has heard no host yet, and gets a moment for that.
+    pub async fn overview_once_heard(&mut self) -> Result<Overview> {
+        match self.overview().await? {
+            leaderless if leaderless.placer.is_none() => Ok(leaderless),
+            _ => self.watch(HEARD_WITHIN_S, Overview::hears_hosts).await,
+        }
     }
 
     /// The first overview that will do, or else the last.

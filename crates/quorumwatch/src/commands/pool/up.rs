@@ -51,7 +51,7 @@ pub fn run(args: Args) -> Result<()> {
     let root = std::path::absolute(scratch.path())?;
     let (home, logs) = (root.join("pool"), root.join("logs"));
     ensure!(!home.exists(), "{} already exists: remove it, or choose another folder", home.display());
-    std::fs::create_dir_all(&logs)?;
+    std::fs::create_dir_all(&logs).with_context(|| format!("cannot create {}", logs.display()))?;
     let memory = tempfile::Builder::new().prefix("quorumwatch-").tempdir_in("/dev/shm")?.keep();
     let janitor = Janitor::start(&[&memory, &home])?;
 

@@ -7,6 +7,9 @@ use crate::text::{count, grouped};
 /// Most of a day of history at 3,000 updates a second. A small disk is warned of at a tenth of its size.
 const LOW_BYTES: u64 = 10 << 30;
 
+/// deploy/alerts.yml has the same.
+const SLOW_FLUSH_MS: u32 = 200;
+
 const HUNG: &str = "The log is not being flushed. Check the disk, or replace the machine.";
 const FULL: &str =
     "The disk is full, so the replica takes no updates, and may not finish a rejoin. Make room.";
@@ -16,6 +19,7 @@ pub fn summary(disk: &DiskStatus) -> Option<String> {
         DiskStatus { is_full: true, .. } => Some("full".to_owned()),
         DiskStatus { is_hung: true, .. } => Some("hung".to_owned()),
         _ if !disk.damaged.is_empty() => Some("damaged".to_owned()),
+        _ if disk.flush_ms >= SLOW_FLUSH_MS => Some("slow".to_owned()),
         _ => (disk.available_bytes * 100).checked_div(disk.total_bytes).map(|free| format!("{free}% free")),
     }
 }
@@ -48,7 +52,13 @@ pub fn warnings(Status { replica, disk, .. }: &Status) -> impl Iterator<Item = S
         let cause = if disk.witness_folder_is_full { "is full" } else { "cannot be written" };
         format!("Replica {replica} has no witness, because its witness folder {cause}. A restart would take a rejoin.")
     });
-    low.into_iter().chain(mended).chain(no_witness)
+    let slow = (disk.flush_ms >= SLOW_FLUSH_MS).then(|| {
+        format!(
+            "Replica {replica}'s disk takes {} ms to flush. Updates wait for the third quickest disk.",
+            grouped(disk.flush_ms.into())
+        )
+    });
+    slow.into_iter().chain(low).chain(mended).chain(no_witness)
 }
 
 /// The replicas whose disks keep the cluster from serving, and what to do.

@@ -1,4 +1,7 @@
 //! The list of what the channels' files hold. Without it, a file that is missing or cut short would go unnoticed.
+//!
+//! It is borsh with a BLAKE3 hash at its end, and gives each file's length and its runs of sound pages. One that is
+//! older than the generation which the table or the log names makes all of history a gap.
 
 use std::{collections::BTreeMap, fs::File, io::Write, ops::Range, path::Path, sync::Arc};
 

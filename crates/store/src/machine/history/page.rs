@@ -1,4 +1,14 @@
 //! One page of a channel's file: as many rows as fit in a disk block, under a checksum of their own.
+//!
+//! | bytes | field |
+//! | --- | --- |
+//! | 8 | XXH3-64 of the rest, seeded by the page's [`Address`] |
+//! | 1 | 1 if the first row began in the page before, plus 2 if the last goes on in the next |
+//! | 2 | the count of rows |
+//! | 1 for each row | its [`FIELDS`], followed by a LEB128 number for each that is all ones |
+//! | 33 to 37 for each HTLC | LEB128 of twice the zigzag step in expiry plus the direction, then the payment hash |
+//!
+//! Steps count from the row or HTLC before, and from zero at the start of a page.
 
 use channel::ChannelName;
 use quorum::Place;

@@ -1,0 +1,102 @@
+//! How much the fee wallet should hold.
+
+use bitcoin::{Amount, FeeRate};
+use policy::MassClose;
+use policy::Prices;
+use quorum::{ChainStatus, Cover, Status};
+use signer::onchain::FeeCoin;
+
+use crate::plan::market::{HIGHEST_BELIEVED, fee_at};
+use crate::plan::wallet::worth;
+
+/// A fee wallet, split into coins ahead of need. A close takes one coin until it confirms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reserve {
+    pub coins: usize,
+    pub coin_sat: u64,
+}
+
+impl Reserve {
+    /// Pays for one close at 540 sat/vB.
+    pub const COIN_SAT: u64 = 250_000;
+    /// The least cover for HTLCs, which is room for about a thousand forwards.
+    const SPARE_COINS: u64 = 100;
+    /// Two blocks' worth. A close that must wait for another's change is signed only after a block, and the next may
+    /// come at once.
+    const CLOSES_AT_ONCE: u64 = 4_400;
+
+    /// For the default mass close, with no HTLC pending.
+    pub fn recommended(channels: usize) -> Self {
+        Self::covering(MassClose::default(), channels as u64, 0, 0)
+    }
+
+    /// For what a replica holds now.
+    pub fn recommended_for(status: &Status) -> Self {
+        let chain = &status.chain;
+        Self::covering(chain.mass_close, unclosed(status), chain.htlc_cover_sat, chain.fee_reserve_needed_sat)
+    }
+
+    /// The promised closes and the HTLCs' cover, and at least twice what is `needed` at today's rate.
+    pub fn covering(mass_close: MassClose, channels: u64, htlc_cover_sat: u64, needed_sat: u64) -> Self {
+        let close_sat = Prices::at_sat_vb(mass_close.feerate_sat_vb.into()).close_sat(0);
+        let sat = Cover::with_margin(mass_close.closes(channels) * close_sat);
+        let at_once = mass_close.closes(channels).min(Self::CLOSES_AT_ONCE);
+        let coins = (Self::SPARE_COINS + sat.div_ceil(Self::COIN_SAT)).max(at_once)
+            + htlc_cover_sat.div_ceil(Self::COIN_SAT);
+        let coins = coins.max(needed_sat.saturating_mul(2).div_ceil(Self::COIN_SAT));
+        Self { coins: coins as usize, coin_sat: Self::COIN_SAT }
+    }
+
+    /// Whether a rise in fees by half would leave pending HTLCs or claims unpaid.
+    pub fn is_nearly_short(chain: &ChainStatus) -> bool {
+        chain.fee_reserve_sat < chain.fee_reserve_needed_sat.saturating_mul(3) / 2
+    }
+
+    pub fn total_sat(&self) -> u64 {
+        self.coins as u64 * self.coin_sat
+    }
+}
+
+pub(crate) fn prices_at(rate: FeeRate) -> Prices {
+    Prices { sat_per_kwu: rate.to_sat_per_kwu() }
+}
+
+/// What one forced close without HTLCs costs at `rate`, the commitment's own fee included.
+pub fn close_cost(rate: FeeRate) -> Amount {
+    Amount::from_sat(prices_at(rate).close_sat(0))
+}
+
+/// How many such closes evenly split coins can have in the mempool at once. An ordered close may spend that much.
+pub fn closes_payable(coins: u64, total_sat: u64, rate: FeeRate) -> u64 {
+    let each = worth(Amount::from_sat(total_sat / coins.max(1)), rate).to_sat();
+    if each == 0 || rate >= HIGHEST_BELIEVED {
+        return 0;
+    }
+    let without_coins = close_cost(rate) - fee_at(rate, FeeCoin::INPUT_WEIGHT);
+    coins / without_coins.to_sat().div_ceil(each).max(1)
+}
+
+/// The same for a replica's wallet, in which a large coin does not make up for many worn ones.
+pub fn closes_payable_by(chain: &ChainStatus, rate: FeeRate) -> u64 {
+    chain.fee_coin_sizes.iter().map(|(coins, sat)| closes_payable(*coins, *sat, rate)).sum()
+}
+
+fn unclosed(status: &Status) -> u64 {
+    (status.open + status.sealed + status.frozen).saturating_sub(status.chain.confirmed_closes)
+}
+
+/// The promised closes, at the highest rate at which a replica's wallet covers them beside its HTLCs.
+pub fn mass_close_covered_by(status: &Status) -> MassClose {
+    let (chain, closes) = (&status.chain, status.chain.mass_close.closes(unclosed(status)));
+    let is_covered = |sat_vb: &u32| {
+        let prices = Prices::at_sat_vb((*sat_vb).into());
+        let input_sat = prices.fee_sat(FeeCoin::INPUT_WEIGHT.to_wu());
+        let useful = chain.fee_coin_sizes.iter().filter(|(coins, sat)| *sat > coins * input_sat);
+        let (coins, held_sat) = useful.fold((0, 0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
+        let needed_sat = Cover::with_margin(closes * prices.close_sat(0)) + chain.htlc_cover_sat;
+        // A close's cost includes the input of only one coin.
+        needed_sat + u64::saturating_sub(coins, closes) * input_sat <= held_sat
+    };
+    let rates = Vec::from_iter(1..MassClose::HIGHEST_SAT_VB);
+    MassClose { channels: closes as u32, feerate_sat_vb: rates.partition_point(is_covered) as u32 }
+}

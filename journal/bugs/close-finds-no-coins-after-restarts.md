@@ -1,0 +1,10 @@
+# After restarts and a reorg, a close can wait for fee coins that the wallet has
+
+- State: seen
+- Harm: minor
+- Found by: the simulator
+- Test: none in CI. `quorumwatch-sim --replay 3874` showed it at 32de9388, in one of 6,000 seeds
+
+**How it showed.** All five replicas had restarted, and a reorg followed. A commitment then went out with no child, and was late. For five blocks, which took 2 s, no replica's plan counted any of the wallet's 90 coins.
+
+**Cause.** Not known. Perhaps no scan had ended, which would be [a stated limit](../../docs/on-chain.md#limits-of-our-own). The seed passes since the timing after a reorg changed, which does not show that the cause is gone.
