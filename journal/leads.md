@@ -14,7 +14,7 @@ Most came from reading the code. Each was checked against the code of d23ed0c, a
 | A failed emptying keeps the rows that it rewrote, and a table's count of runs overflows its byte. | Both ended with [the fix to mending](bugs/many-bad-files-never-mended.md). |
 | A write error in a merge passes for a read error. | It does, since the engine does not say which it met. The old files stay in use, and the merge is logged and tried again. No answer rests on a merge. |
 | Two channels on one funding output are never tested. | `a_channel_that_names_the_funding_of_another_does_not_hinder_its_penalty` and `a_close_whose_funding_is_anothers_output_is_neither_pending_nor_an_alarm` do that. |
-| The LDK guard does not stop a wrong refund on an adopted channel. | It [contests those HTLCs too](bugs/ldk-standby-refunds-paid.md). A recovery still has [known issues](../docs/known-issues.md). |
+| The LDK guard does not stop a wrong refund on an adopted channel. | It [contests those HTLCs too](bugs/ldk-standby-refunds-paid.md). A recovery still has [known issues](../README.md#known-issues). |
 | `close` does not retry its look-up of a `txid:vout`. | It does since 798142b, with no test of its own. |
 | `ProtectHome=tmpfs` hides a `cookie_file` under `/home`. | It does. The replica then says that it is not watching the chain, and [the manual](../docs/chain.md#using-a-real-node) says to move the cookie. |
 | The folder from `init` is called the whole backup, but no command gets funds back from it. | That takes the loss of all five stores, which is past the covered faults. There is still no such command, and [the manual](../docs/operations.md#backups) now says so. |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes docs/known-issues.md, and the README's count of them, from the open bugs in journal/bugs."""
+"""Writes the README's last section from the open bugs and the limits in journal/bugs."""
 
 import argparse
 import re
@@ -18,32 +18,33 @@ HARMS = {
     "stops": "stop work or close a channel needlessly",
     "minor": "break a lesser promise",
 }
-INTRODUCTION = """# Known issues
-
-Worst first. Each has a test that is [expected to fail](testing.md#open-bugs), and its link gives the cause and what was tried.
-What no design can fix is a limit, and is stated with [the promises](promises.md) or [on chain](on-chain.md#limits).
+# A limit with one of these harms neither loses money nor breaks a main promise.
+LESSER_HARMS = ("stops", "minor")
+HEADING = "## Known issues\n"
+INTRODUCTION = """
+Open bugs, worst first. Each has a test that is [expected to fail](docs/testing.md#open-bugs), and its link gives the cause and what was tried.
 """
-COUNT = "[Open bugs](docs/known-issues.md): "
-MARK = re.compile(r'expect_(?:failure|race)!?\(\s*"([a-z0-9-]+)"')
+LIMITS = "Limits that can lose money or break a promise"
+MARK = re.compile(r'expect_(?:failure|race|wrong)!?\(\s*"([a-z0-9-]+)"')
 
 
 @dataclass(frozen=True)
 class Bug:
     name: str
     title: str
+    state: str
     harm: str
 
 
-def open_bugs() -> list[Bug]:
+def read_bugs() -> list[Bug]:
     bugs = []
     for path in sorted(ROOT.glob("journal/bugs/*.md")):
         text = path.read_text()
         fields = dict(re.findall(r"^- (State|Harm): (.*)$", text, re.MULTILINE))
         if fields.get("State") not in ("open", "fixed", "limit") or fields.get("Harm") not in HARMS:
             raise SystemExit(f"{path} needs a State of open, fixed or limit, and a Harm out of {list(HARMS)}")
-        if fields["State"] == "open":
-            bugs.append(Bug(path.stem, text.splitlines()[0].removeprefix("# "), fields["Harm"]))
-    return bugs
+        bugs.append(Bug(path.stem, text.splitlines()[0].removeprefix("# "), fields["State"], fields["Harm"]))
+    return sorted(bugs, key=lambda bug: list(HARMS).index(bug.harm))
 
 
 def marked_in_tests() -> set[str]:
@@ -53,29 +54,32 @@ def marked_in_tests() -> set[str]:
     return {name for text in texts for name in MARK.findall(text)}
 
 
-def pages(bugs: list[Bug]) -> dict[Path, str]:
-    page, counts = INTRODUCTION, []
+def listed(title: str, bugs: list[Bug]) -> str:
+    lines = "".join(f"- [{bug.title}](journal/bugs/{bug.name}.md).\n" for bug in bugs)
+    return lines and f"\n### {title}\n\n{lines}"
+
+
+def section(bugs: list[Bug]) -> str:
+    text = HEADING + INTRODUCTION
     for harm, deed in HARMS.items():
-        if lines := [
-            f"- [{bug.title}](../journal/bugs/{bug.name}.md).\n" for bug in bugs if bug.harm == harm
-        ]:
-            page += f"\n## Bugs that can {deed}\n\n" + "".join(lines)
-            counts.append(f"{len(lines)} can {deed}")
-    readme = ROOT / "README.md"
-    counted = re.sub(re.escape(COUNT) + ".*", f"{COUNT}{', '.join(counts) or 'none'}.", readme.read_text())
-    return {ROOT / "docs/known-issues.md": page, readme: counted}
+        text += listed(
+            f"Bugs that can {deed}", [bug for bug in bugs if (bug.state, bug.harm) == ("open", harm)]
+        )
+    return text + listed(
+        LIMITS, [bug for bug in bugs if bug.state == "limit" and bug.harm not in LESSER_HARMS]
+    )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--check", action="store_true", help="write nothing, and check the tests' marks too")
-    checks, bugs = parser.parse_args().check, open_bugs()
-    for path, text in pages(bugs).items():
-        if not checks:
-            path.write_text(text)
-        elif path.read_text() != text:
-            raise SystemExit(f"{path} is out of date: run scripts/known_issues.py")
-    if checks and (odd := marked_in_tests() ^ {bug.name for bug in bugs}):
+    readme, bugs = ROOT / "README.md", read_bugs()
+    text = readme.read_text().partition(HEADING)[0] + section(bugs)
+    if not parser.parse_args().check:
+        readme.write_text(text)
+    elif readme.read_text() != text:
+        raise SystemExit(f"{readme} is out of date: run scripts/known_issues.py")
+    elif odd := marked_in_tests() ^ {bug.name for bug in bugs if bug.state == "open"}:
         raise SystemExit(f"open with no marked test, or marked and not open: {sorted(odd)}")
 
 
