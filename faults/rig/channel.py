@@ -21,6 +21,7 @@ from faults.rig.transaction import (
     sha256,
     sign,
 )
+from faults.rig.waiting import resent
 
 BASEPOINTS = ("funding", "revocation", "payment", "delayed_payment", "htlc")
 
@@ -60,7 +61,7 @@ class Channel:
         """`fund` pays an amount to a script. Without it, the funding counts as confirmed long ago."""
         self.cluster, self.sat, self.we_fund = cluster, sat, we_fund
         self.our_delay, self.their_delay, self.limits = our_delay, their_delay, limits
-        keys = cluster.writer.new_channel()
+        keys = resent(cluster.writer.new_channel)
         self.id, self.node, self.next_point = keys.channel, keys.basepoints, keys.points[0]
         self.secrets = {name: os.urandom(32) for name in (*BASEPOINTS, "commitments")}
         self.peer = pb.Basepoints(**{name: point_of(self.secrets[name]) for name in BASEPOINTS})
@@ -72,7 +73,7 @@ class Channel:
         self.seq: int | None = None
         # Our secrets that the cluster has handed out, by number.
         self.released: dict[int, bytes] = {}
-        self.update(to_us)
+        resent(lambda: self.update(to_us))
 
     def revocation(self, number: int) -> pb.Revocation:
         """The peer's."""

@@ -9,8 +9,9 @@ import subprocess
 import tempfile
 import threading
 import urllib.request
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from faults.rig.chain import Chain, Parsed
@@ -212,6 +213,8 @@ class Node:
         self.resume()
 
     def resume(self) -> None:
+        # After a blackout the gateway may redial later than the pool settles.
+        until(lambda: self.cluster.writer.read(self.channel.id), "the gateway's majority")
         self.stop.clear()
         self.paying = ThreadPoolExecutor().submit(self._pay)
 
@@ -259,4 +262,19 @@ def end_group(leader: subprocess.Popen[bytes]) -> None:
     """Until the leader has been waited for, no other group can get its id."""
     if leader.returncode is None:
         os.killpg(leader.pid, signal.SIGKILL)
+        # A killed process still finishes its call, which may make a file in a folder that is about to go.
+        until(lambda: not any(map(is_running, members_of(leader.pid))), "the group to end")
         leader.wait()
+
+
+def members_of(group: int) -> Iterator[Path]:
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(ProcessLookupError):
+            if os.getpgid(int(process.name)) == group:
+                yield process
+
+
+def is_running(process: Path) -> bool:
+    """False for a zombie. Raises if a thread ends meanwhile."""
+    states = (stat.read_text().rpartition(") ")[2][0] for stat in process.glob("task/*/stat"))
+    return any(state != "Z" for state in states)

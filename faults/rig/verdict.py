@@ -1,5 +1,9 @@
 """Keeps a wrong result apart from a scene that could not be set, and marks open bugs."""
 
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 import pytest
 
 
@@ -24,3 +28,14 @@ def expect_failure(bug: str, found: object, *, right: object, today: object) -> 
     """The same for a bug that shows on every run, so that the right result fails the test too."""
     assert found != right, f"the open bug {bug} did not show: if it is fixed, unmark this test"
     expect_race(bug, found, right=right, today=today)
+
+
+@contextmanager
+def expect_wrong(bug: str, *, today: str, is_race: bool = False) -> Iterator[None]:
+    """The same for a scene that judges with `require`. Only a verdict that matches `today` is excused."""
+    verdict = None
+    try:
+        yield
+    except WrongResult as wrong:
+        verdict = today if re.search(today, str(wrong)) else str(wrong)
+    (expect_race if is_race else expect_failure)(bug, verdict, right=None, today=today)

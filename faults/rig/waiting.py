@@ -6,10 +6,12 @@ from contextlib import suppress
 from typing import TypeVar
 
 import quorumwatch
+from quorumwatch import pb
 
 Found = TypeVar("Found")
 # Only a hang reaches this.
 PATIENCE = 120.0
+PASSING_CAUSES = (pb.CAUSE_NO_MAJORITY, pb.CAUSE_OVERLOADED)
 
 
 def within(seconds: float, probe: Callable[[], Found | None]) -> Found | None:
@@ -30,3 +32,16 @@ def until(probe: Callable[[], Found | None], what: str, seconds: float = PATIENC
     if found is None:
         raise TimeoutError(f"waited {seconds:.0f} s for {what}")
     return found
+
+
+def resent(call: Callable[[], Found]) -> Found:
+    """Sends a call of the set-up again for as long as its answer allows that, as a node must."""
+    end = time.monotonic() + PATIENCE
+    while True:
+        try:
+            return call()
+        except quorumwatch.Error as error:
+            passes = isinstance(error, quorumwatch.Unknown) or error.cause in PASSING_CAUSES
+            if not passes or time.monotonic() > end:
+                raise
+        time.sleep(0.05)
