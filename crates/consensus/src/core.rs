@@ -73,6 +73,8 @@ pub(super) struct Core {
     /// What this replica's rejoin waits for, if that is more than answers.
     pub lack: Option<Lack>,
     pub suspicions: Suspicions,
+    /// The [wait for a proof](crate::proof_wait) lasts.
+    pub awaits_proof: bool,
     pub census: Census,
     pub adviser: Adviser,
     pub hashes: Hashes,
@@ -82,7 +84,7 @@ pub(super) struct Core {
     pub doubted_tails: DoubtedTails,
     pub missed: Missed,
     pub reserve: Reserve,
-    /// Channels whose seal has changed, and whether each was frozen before.
+    /// Channels whose seal or held close has changed, and whether each was frozen before.
     pub seal_changes: Vec<(ChannelName, bool)>,
     /// Channels to fetch at once, with the peer to ask if it matters.
     pub lacking: Vec<(Option<u8>, Want)>,
@@ -131,6 +133,7 @@ impl Core {
             has_life: true,
             lack: None,
             suspicions: Suspicions::default(),
+            awaits_proof: true,
             missed: Missed::default(),
             reserve: Reserve::default(),
             changes: ChangeLog::default(),
@@ -272,7 +275,10 @@ impl Core {
             self.late_tails.note(&write.change, &before, after, promised);
             self.adviser.note(after);
             self.hashes.note(self.now, &write.change, &before, after, self.trusted.every_channel());
-            if before.seal.as_ref().map(Arc::as_ptr) != after.seal.as_ref().map(Arc::as_ptr) || after.pruned {
+            if before.seal.as_ref().map(Arc::as_ptr) != after.seal.as_ref().map(Arc::as_ptr)
+                || after.pruned
+                || before.held_close() != after.held_close()
+            {
                 self.seal_changes.push((after.id, before.frozen().is_some()));
             }
             let summary = Summary::of(after);

@@ -50,6 +50,10 @@ impl Incoming {
         if !is_within_limit(core, reply, set.facts.len()) {
             return;
         }
+        if set.facts.iter().any(|fact| matches!(fact, Fact::KeepUntil(_) | Fact::HeldClose(_))) {
+            let why = "only a replica makes such a fact".into();
+            return core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
+        }
         receipt.iter().for_each(|receipt| acceptor::settle(core, channel, receipt));
         if least_saved > 0 && Standing::of(&core.record(channel)).saved_count < least_saved {
             if !core.disk.is_full {
@@ -123,7 +127,7 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
     facts.retain(|fact| is_new(&record, fact));
     let record = reserve::with_unstored(core, record);
     let passes_by_voucher = |fact: &Fact| match (fact, &record.saved, &voucher) {
-        (Fact::Preimage(_) | Fact::Fee(_) | Fact::KeepUntil(_), ..) => true,
+        (Fact::Preimage(_) | Fact::Fee(_) | Fact::KeepUntil(_) | Fact::HeldClose(_), ..) => true,
         (Fact::Revocation(revocation), Some(saved), Some(voucher)) => {
             let is_its_point = |point: &_| core.signer.is_vouched_for(&revocation.secret, point, voucher);
             saved.check_revocation_by(revocation, is_its_point).is_ok()
@@ -176,11 +180,14 @@ fn conclude(core: &mut Core, Offered { reply, channel, trusted, facts, standing,
 
 /// What the tail holds does not count as known, since a tail may yet be replaced.
 fn is_new(record: &Channel, fact: &Fact) -> bool {
-    let in_saved_state = match (fact, &record.saved) {
+    let is_covered = match (fact, &record.saved) {
         (Fact::Revocation(revocation), Some(saved)) => {
             saved.revocations.get(revocation.number) == Some(revocation.secret)
         }
+        (Fact::HeldClose(intent), _) => {
+            record.facts.last().and_then(Fact::held_close).is_some_and(|held| held.covers(*intent))
+        }
         _ => false,
     };
-    !record.pruned && !in_saved_state && record.facts.binary_search(fact).is_err()
+    !record.pruned && !is_covered && record.facts.binary_search(fact).is_err()
 }

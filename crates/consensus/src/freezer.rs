@@ -4,16 +4,17 @@ use std::{cmp::Reverse, collections::BinaryHeap, mem, sync::Arc, time::Duration}
 
 use channel::{ChannelName, Invalid};
 use quorum::{
-    Answer, Ballot, Change, Channel, Choice, Chosen, Intent, Proven, Refusal, ReplicaSet, Request, Seal,
-    Time, doubled, replicas, turn,
+    Answer, Ballot, Change, Channel, Choice, Chosen, Fact, Intent, Proven, Refusal, ReplicaSet, Request,
+    Seal, Time, doubled, replicas, turn,
 };
 use rustc_hash::FxHashMap;
 use signer::Certificate;
 
 use super::{
     core::Core,
-    forks,
+    facts, forks,
     orders::{Order, Stage},
+    proof_wait,
     reserve::{self, Room},
     rounds::{Agreed, Ended, Failure, Phase, Purpose, Rounds},
     voter,
@@ -102,7 +103,6 @@ impl Freezer {
         self.start_if_due(core, rounds, id);
     }
 
-    /// A seal with no certificate is a freeze that somebody must finish.
     pub fn seal_changed(&mut self, core: &mut Core, id: ChannelName) {
         let record = core.record(id);
         if let Some(seal) = record.seal.as_ref().filter(|_| record.frozen().is_none()) {
@@ -115,6 +115,8 @@ impl Freezer {
             }
         } else if let Some(task) = self.tasks.get_mut(&id) {
             task.hasten_if_frozen(core, &record);
+        } else if is_unfinished(core, &record) {
+            self.task(core, id, core.now + TURN * place(core, id));
         }
         self.conclude(core, id);
     }
@@ -277,7 +279,7 @@ impl Freezer {
         task.orders
             .extract_if(.., |order| order.is_met_by(&record))
             .for_each(|order| order.confirm(core, &record));
-        let unfinished = record.seal.is_some() && !is_frozen;
+        let unfinished = is_unfinished(core, &record);
         if task.due.is_some() && task.orders.is_empty() && task.wanted.is_none() && !unfinished {
             self.tasks.remove(&id);
             if is_frozen || record.pruned {
@@ -342,10 +344,17 @@ impl Task {
         self.wanted.take_if(|_| core.now > self.wanted_at + REASON_KEEPS + patience);
         let seal = view.seal.as_deref();
         let mut asked = Vec::from_iter(self.wanted.into_iter().chain(seal.map(|seal| seal.intent)));
+        asked.extend(view.held_close().filter(|_| !core.awaits_proof));
         let state = state.whole().map(Arc::as_ref);
         self.orders.retain(|order| order.intent(core, state).map(|intent| asked.push(intent)).is_some());
         self.undated = asked.iter().copied().filter(|intent| !intent.is_dated()).reduce(Intent::merged);
         let intent = asked.into_iter().reduce(Intent::merged)?;
+        if proof_wait::holds(core, &view, intent) {
+            self.wanted = None;
+            facts::keep(core, view.id, vec![Fact::HeldClose(intent)]);
+            self.orders.drain(..).for_each(|order| core.answer(order.reply, Answer::Held));
+            return None;
+        }
         let promised = seal.map(|seal| seal.ballot).unwrap_or_default();
         let ballot = if view.frozen().is_some() {
             if self.orders.is_empty() && seal.is_some_and(|seal| seal.intent == intent) {
@@ -367,6 +376,13 @@ impl Task {
         view.merge_seal(&Seal { ballot, intent, choice: None });
         Some((view, Phase::Seal { ballot, intent }))
     }
+}
+
+/// Whether the record has a freeze that somebody must finish now: a seal with no certificate, or a close that was held.
+pub(super) fn is_unfinished(core: &Core, record: &Channel) -> bool {
+    let sealed = record.seal.as_ref().filter(|_| record.frozen().is_none()).map(|seal| seal.intent);
+    sealed.is_some_and(|intent| !proof_wait::holds(core, record, intent))
+        || (!core.awaits_proof && record.held_close().is_some())
 }
 
 /// A choice that may have three votes must stand. Otherwise the newest state is the only safe one: three

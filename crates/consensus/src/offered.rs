@@ -60,8 +60,8 @@ impl Offered {
             Fact::Preimage(_) => Err(Invalid::UnknownPaymentHash),
             // It can only make the limits stricter.
             Fact::Fee(_) => Ok(()),
-            // It only puts off dropping preimages.
-            Fact::KeepUntil(_) => Ok(()),
+            // A request with one of these is refused as it comes.
+            Fact::KeepUntil(_) | Fact::HeldClose(_) => Ok(()),
             Fact::Revocation(_) if self.is_vouched_for => Ok(()),
             // A tail may be junk, with any point in it. A freeze's choice is valid and follows a saved state, and the
             // node may have been told that it is saved.

@@ -5,13 +5,21 @@
 
 use std::time::Duration;
 
-use quorum::{Change, Meta, PROOF_WAIT, Time};
+use quorum::{Change, Channel, Intent, Meta, PROOF_WAIT, Time};
 
-use super::core::Core;
+use super::{core::Core, freezer};
 use crate::{Action, Notice};
 
 /// A longer gap between two ticks is a pause, in which nothing could be shown to this replica.
 const LONGEST_TICK: Duration = Duration::from_secs(1);
+
+/// Whether a freeze with this intent, which includes the seal's, has to wait. Once a state is chosen for a forced close,
+/// three stores were sealed, and so none can have gone on.
+pub(super) fn holds(core: &Core, record: &Channel, intent: Intent) -> bool {
+    let is_decided =
+        record.seal.as_ref().is_some_and(|seal| seal.choice.is_some() && !seal.intent.is_cooperative());
+    core.awaits_proof && intent.is_unasked() && !is_decided
+}
 
 /// A store that is not proven starts with the whole wait ahead of it, and a proven one with what it had left. Each takes
 /// the word of any peer that has less.
@@ -69,6 +77,10 @@ impl ProofWait {
 
     fn end(&mut self, core: &mut Core) {
         if self.left.take().is_some() {
+            core.awaits_proof = false;
+            let held = core.image.channels.unordered().filter(|record| freezer::is_unfinished(core, record));
+            let held = Vec::from_iter(held.map(|record| (record.id, record.frozen().is_some())));
+            core.seal_changes.extend(held);
             core.effects.now.push(Action::Notify(Notice::ProofWaitOver));
         }
     }

@@ -8,8 +8,8 @@ use channel::Closing;
 /// The last that a lock time can name. It leaves room to add any delay.
 const LAST_HEIGHT: u32 = 499_999_999;
 
-/// All that has been asked of one channel's close, merged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// All that has been asked of one channel's close, merged. Its order serves only for sorting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Intent {
     pub(crate) manner: Manner,
     pub(crate) deadline: Deadline,

@@ -345,6 +345,8 @@ pub enum Answer {
     Insight(Insight) = 48,
     /// The veto is flushed here.
     Vetoed = 53,
+    /// The close is flushed here as a [`Fact::HeldClose`].
+    Held = 54,
     Shipment(Shipment) = 55,
     Nodes(Vec<NodeReport>) = 70,
 }

@@ -62,6 +62,8 @@ pub enum Fact {
     Fee(FeeMark),
     /// No preimage is dropped until this many updates are saved. A full disk stores it in place of those updates.
     KeepUntil(u64),
+    /// A close that nobody ordered, asked for during the wait for a proof. It seals nothing.
+    HeldClose(Intent),
 }
 
 /// A sealed channel takes no update, ever again.
@@ -106,6 +108,10 @@ impl From<Option<Arc<ChannelState>>> for Chosen {
 impl Fact {
     pub fn fee(&self) -> Option<FeeMark> {
         if let Self::Fee(mark) = self { Some(*mark) } else { None }
+    }
+
+    pub fn held_close(&self) -> Option<Intent> {
+        if let Self::HeldClose(intent) = self { Some(*intent) } else { None }
     }
 
     pub fn preimage(&self) -> Option<Preimage> {
@@ -222,6 +228,13 @@ impl Channel {
         self.seal.is_some() || self.pruned
     }
 
+    /// A close that was held, and has yet to be sealed. It goes on waiting while its commitment would be revoked.
+    pub fn held_close(&self) -> Option<Intent> {
+        let held = self.facts.last()?.held_close()?;
+        let is_sealed = self.seal.as_ref().is_some_and(|seal| seal.intent.covers(held));
+        (!is_sealed && !self.is_outdated()).then_some(held)
+    }
+
     /// Whether the channel is proven to have been opened, and not even its opening is left.
     pub fn is_wholly_lost(&self) -> bool {
         self.states().next().is_none() && self.is_outdated()
@@ -320,6 +333,10 @@ impl Channel {
                 *kept = *later;
                 true
             }
+            (Fact::HeldClose(one), Fact::HeldClose(other)) => {
+                *kept = Fact::HeldClose(one.merged(other));
+                true
+            }
             (later, kept) => later == kept,
         });
     }
@@ -327,12 +344,14 @@ impl Channel {
     pub(crate) fn drop_spent_facts(&mut self) {
         let revoked = self.saved.as_ref().map_or(0, |state| state.revocations.count());
         let live = if self.preimages().next().is_some() { self.live_hashes() } else { FxHashSet::default() };
-        let is_behind =
-            matches!(self.facts.last(), Some(Fact::KeepUntil(count)) if self.saved_count() < *count);
+        let is_behind = self
+            .facts
+            .iter()
+            .any(|fact| matches!(fact, Fact::KeepUntil(count) if self.saved_count() < *count));
         self.facts.retain(|fact| match fact {
             Fact::Revocation(revocation) => revocation.number >= revoked,
             Fact::Preimage(preimage) => is_behind || live.contains(&preimage.hash()),
-            Fact::Fee(_) => true,
+            Fact::Fee(_) | Fact::HeldClose(_) => true,
             Fact::KeepUntil(_) => is_behind,
         });
     }

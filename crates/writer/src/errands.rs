@@ -42,6 +42,8 @@ struct Errand {
     asked_twice: ReplicaSet,
     /// Those who were asked and have said nothing at all.
     silent: ReplicaSet,
+    /// Those who keep a close until their wait for a proof ends.
+    holders: ReplicaSet,
     waiting_for: Option<u8>,
     /// Only these lengthen the wait. Laps of quick refusals say nothing of how long the work takes.
     unanswered: u8,
@@ -108,7 +110,12 @@ impl Errands {
     pub fn hear(&mut self, link: &mut Link, id: u64, from: u8, answer: Answer) {
         let Some(errand) = self.errands.get_mut(&id) else { return };
         errand.silent.remove(from);
+        if matches!(answer, Answer::Held) {
+            errand.holders.insert(from);
+        }
         let result = match answer {
+            // It cannot be lost now, and must not keep an ordered close out of the window.
+            Answer::Held if errand.holders.len() >= MAJORITY => Err(Error::Unknown),
             Answer::Keys { basepoints, points } => Ok(Reply::Keys { basepoints, points }),
             Answer::Frozen { holder_number, signature } => {
                 // An earlier replica's answer says that the wait was too short.
@@ -129,7 +136,7 @@ impl Errands {
                 Err(errand.failure(refusal))
             }
             answer => {
-                if !matches!(answer, Answer::Behind) {
+                if !matches!(answer, Answer::Behind | Answer::Held) {
                     errand.declined(from);
                 }
                 if errand.waiting_for.take_if(|replica| *replica == from).is_some() {
@@ -203,6 +210,7 @@ impl Errand {
             asked,
             asked_twice,
             silent,
+            holders: ReplicaSet::default(),
             waiting_for: None,
             unanswered: 0,
             has_place: false,

@@ -54,7 +54,7 @@ pub(super) fn gravest(call: &Call) -> Result<Reply, Error> {
 pub(super) fn show_refused(link: &mut Link, set: &FactSet) {
     let secrets = set.facts.iter().filter_map(|fact| match *fact {
         Fact::Revocation(revocation) => Some(Proof::Secret { channel: set.channel, revocation }),
-        Fact::Preimage(_) | Fact::Fee(_) | Fact::KeepUntil(_) => None,
+        _ => None,
     });
     let proofs: Vec<_> = secrets.take(MAX_PROOFS).collect();
     if !proofs.is_empty() {

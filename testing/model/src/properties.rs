@@ -27,6 +27,8 @@ pub enum Property {
     ReadStaysTrue,
     /// No proof trips a cluster that has lost nothing.
     SoundNeverTrips,
+    /// A close that waits for a proof is not forgotten.
+    HeldCloseIsKept,
     /// Whatever has run in their place, the cluster can go on once the real disks are back.
     RealDisksResume,
     /// A replica that answers and does not drain keeps its slot, and no earlier process wins that back.

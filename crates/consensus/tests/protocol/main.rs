@@ -20,6 +20,7 @@ mod first_release;
 mod forks;
 mod freezing;
 mod full_replicas;
+mod held_closes;
 mod hurried_closes;
 mod listing;
 mod lost_stores;

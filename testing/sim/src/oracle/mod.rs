@@ -328,7 +328,7 @@ impl Oracle {
 fn is_of_use(fact: &Fact, state: &ChannelState) -> bool {
     match fact {
         Fact::Revocation(revocation) => revocation.number >= state.revocations.count(),
-        Fact::Fee(_) => true,
+        Fact::Fee(_) | Fact::HeldClose(_) => true,
         Fact::KeepUntil(count) => state.seq + 1 < *count,
         Fact::Preimage(preimage) => {
             let hash = preimage.hash();

@@ -90,7 +90,7 @@ impl Oracle {
             for fact in facts {
                 match fact {
                     Fact::Preimage(preimage) => self.preimage_shown(*preimage),
-                    Fact::Fee(_) | Fact::KeepUntil(_) => {}
+                    Fact::Fee(_) | Fact::KeepUntil(_) | Fact::HeldClose(_) => {}
                     Fact::Revocation(revocation) => {
                         _ = self.shown_revocations.insert((*channel, revocation.number))
                     }
