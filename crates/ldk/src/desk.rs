@@ -62,6 +62,8 @@ pub(crate) struct Desk {
     /// False until LDK's channels have been compared with the cluster's, and for good if they are behind.
     pub may_sign: watch::Sender<bool>,
     pub has_stopped: AtomicBool,
+    /// See [`crate::hearing`].
+    pub is_hearing: AtomicBool,
     pub proof_turns: Semaphore,
     pub earned: Mutex<Earned>,
     pub unknown_payments: Mutex<UnknownPayments>,
@@ -129,6 +131,7 @@ impl Desk {
             store,
             persister: if commits.is_some() { Persister::Guards } else { Persister::Nodes },
             has_stopped: AtomicBool::new(false),
+            is_hearing: AtomicBool::new(false),
             proof_turns: Semaphore::new(proofs::AT_ONCE),
             commits,
             stalls: Stalls::default(),

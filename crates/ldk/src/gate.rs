@@ -22,7 +22,7 @@ pub struct PeerGate(pub(crate) Arc<Desk>);
 
 impl BaseMessageHandler for PeerGate {
     fn peer_connected(&self, peer: PublicKey, _: &Init, _: bool) -> Result<(), ()> {
-        if !*self.0.may_sign.borrow() {
+        if !*self.0.may_sign.borrow() && !self.0.only_listens() {
             return Err(());
         }
         self.0.require_handler()?;

@@ -2,7 +2,7 @@
 
 use std::{
     ops::Deref,
-    sync::{Arc, Once, OnceLock},
+    sync::{Arc, Once, OnceLock, atomic::Ordering},
     time::Duration,
 };
 
@@ -28,7 +28,7 @@ use crate::{
     convert::{self, LdkChannelId},
     desk::Desk,
     directory::Directory,
-    durability,
+    durability, hearing,
     home::{Home, Place},
     keys::{KEYLESS, KeyPool},
     ledger::{CloseWish, Ledger},
@@ -69,7 +69,7 @@ impl Guard {
     ) -> Result<Self, StartError> {
         let sweep = config.cluster.sweep_script().try_into().map_err(|_| StartError::SweepAddress)?;
         let standing = Standing::read(&store)?;
-        standing.allow_start()?;
+        standing.allow_start(commits.is_some())?;
         let given_up = migration::given_up(&store, commits.as_deref())?;
         let desk = Desk::new(connection.cluster.clone(), news, store, commits.clone());
         desk.cluster.block_on(async |cluster| cluster.insist(Writer::ask_before_forwarding).await)?;
@@ -78,6 +78,10 @@ impl Guard {
             Adoption::new(earlier, ClusterStore { desk: desk.clone(), commits }, standing, given_up)
         };
         let adoption = earlier.zip(commits).map(adopt).transpose()?;
+        if let (Standing::Hearing(channel), Some(adoption)) = (standing, &adoption) {
+            desk.stop_signing();
+            hearing::begin(&adoption.store, LdkChannelId::from_bytes(channel));
+        }
         // So the first `process` declines forwards, if it must, before a peer can ask for one.
         let asker = desk.clone();
         desk.cluster.block_on(async move |cluster| cluster.insist(|_| asker.ask_admission()).await)?;
@@ -255,7 +259,9 @@ impl Guard {
     /// fails, because a standby may still send the payment.
     pub fn may_have_been_paid(&self, id: PaymentId, hash: Option<PaymentHash>) -> bool {
         let is_unknown = self.desk.unknown_payments.lock().contains(id.0, hash.map(|hash| hash.0));
-        is_unknown || self.desk.commits.iter().any(|commits| !commits.is_current_within(FAILURE_PATIENCE))
+        is_unknown
+            || self.desk.has_stopped.load(Ordering::SeqCst)
+            || self.desk.commits.iter().any(|commits| !commits.is_current_within(FAILURE_PATIENCE))
     }
 
     /// Whether the channel's keys are in the node, which must then handle its `BumpTransaction` and

@@ -102,6 +102,8 @@ pub(crate) struct Ledger {
     /// The secret in the peer's last greeting, which may be false.
     pub greeting: Option<Revocation>,
     pub is_proof_queued: bool,
+    /// Since the start, the peer has sent a greeting that proves no loss.
+    pub is_greeted: bool,
     pub signing: Ask<Arc<CounterpartyCommitment>, CommitmentSignatures>,
     /// Of the newest commitment of theirs that LDK has built.
     pub their_base_fee_sat: u64,
@@ -126,6 +128,12 @@ impl Ledger {
             Some((number, secret)) => [Some(Revocation { number, secret }), None],
             None => [self.greeting, self.outbox.released],
         }
+    }
+
+    /// Puts the newest secret into the outbox, and returns whether that lacked it.
+    pub fn note_released(&mut self) -> bool {
+        let newest = self.secret.map(|(number, secret)| Revocation { number, secret });
+        newest.is_some_and(|newest| self.outbox.released.replace(newest) != Some(newest))
     }
 
     /// Whether that secret, if it is ours, shows the node to have lost state that it still relies on.

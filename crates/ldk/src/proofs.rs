@@ -7,11 +7,10 @@ use client::{Error, Verdict, Writer};
 use lightning::{ln::msgs::ChannelReestablish, sign::ChannelSigner};
 
 use crate::{
-    Notice,
     adopted::Adoption,
     convert::{self, KeysId, LdkChannelId},
     desk::{Desk, Guarded},
-    standing::Standing,
+    hearing,
 };
 
 /// Few enough that the channels' steps do not queue behind them.
@@ -125,25 +124,8 @@ impl Adoption {
             learn(numbers).is_some_and(|ours| Some(ours) <= numbers.revoked)
         };
         if is_revoked && self.store.desk.stop_signing() {
-            self.keep_proof(channel);
+            hearing::begin(&self.store, channel);
         }
         is_revoked
-    }
-
-    /// A peer that has closed shows it to no later start, and the node may exit as soon as it is told.
-    fn keep_proof(&self, channel: LdkChannelId) {
-        let (store, ticket) = (self.store.clone(), Standing::save_proof(&self.store, channel));
-        self.store.desk.cluster.runtime.spawn(async move {
-            let saved = || store.commits.appender.saved(ticket);
-            if tokio::time::timeout(PATIENCE, saved()).await.is_err() {
-                let text = format!(
-                    "the proof that our commitment of channel {channel} is revoked is not saved yet: if the node \
-                     ends now, start it again only to recover"
-                );
-                store.desk.news.tell(Notice::Alarm { text });
-                drop(saved().await);
-            }
-            store.desk.news.tell(Notice::Behind { channel });
-        });
     }
 }

@@ -28,6 +28,11 @@ pub(crate) fn recover(cluster: &Cluster, store: &Store, commits: Option<&Commits
     let Survey { channels, .. } = Survey::take(cluster, store, commits.is_some_and(Commits::has_run))?;
     let channels: Vec<_> = channels.into_iter().map(|(record, ledger)| (record, ledger.outbox)).collect();
     let preimages = claimed::known(store, channels.iter().map(|(_, outbox)| outbox))?;
+    let open = channels.iter().map(|(record, _)| record).filter(|record| needs_close(record));
+    let open: Vec<_> = open.map(|record| record.id.id).collect();
+    if !open.is_empty() && Standing::doubts_cluster(store)? {
+        return Err(StartError::ClusterInDoubt(open));
+    }
     Standing::Recovering.write(store);
 
     let to_close = channels.clone();
@@ -61,6 +66,11 @@ fn is_closable(record: &Channel) -> bool {
     record.current().is_some_and(|state| state.holder.is_some())
 }
 
+/// Only its peer can close one whose commitment is known to be revoked.
+fn needs_close(record: &Channel) -> bool {
+    is_closable(record) && record.frozen().is_none() && !record.is_outdated()
+}
+
 /// Ends once the channel is frozen, and has the facts that only the store may have held.
 async fn close(
     cluster: &Cluster,
@@ -79,8 +89,7 @@ async fn close(
             Err(error) => return Err(error),
         }
     }
-    // Only its peer can close one whose commitment is known to be revoked.
-    if record.frozen().is_none() && !record.is_outdated() {
+    if needs_close(&record) {
         cluster.insist_unless_lost(id, |writer| writer.close(id, FORCE_CLOSE_BLOCKS.into())).await?;
     }
     Ok(())

@@ -21,11 +21,32 @@ pub(crate) enum Standing {
     Recovering,
     /// The peer of this adopted channel has shown a secret that the store has not released.
     ProvenOld([u8; 32]),
+    /// The same, and the peers of some guarded channels have yet to say whether the whole cluster is old.
+    Hearing([u8; 32]),
 }
 
 impl Standing {
     pub fn read(store: &Store) -> Result<Self, StartError> {
-        for key in [PROOF_KEY, KEY] {
+        Self::read_first(store, &[PROOF_KEY, KEY])
+    }
+
+    /// Whether an adopted peer's proof may mean that the machines were rolled back. Against a store that had been
+    /// current it can mean nothing else, whatever the other peers say.
+    pub fn doubts_cluster(store: &Store) -> Result<bool, StartError> {
+        Ok(match Self::read(store)? {
+            Self::Hearing(_) => true,
+            Self::ProvenOld(_) => Self::read_first(store, &[KEY])? == Self::Current,
+            Self::Unknown | Self::Current | Self::Recovering => false,
+        })
+    }
+
+    /// A copy of a current store is only a backup.
+    pub fn stays_behind(namespace: &str, key: &str, value: &[u8]) -> bool {
+        (namespace, key) == (NAMESPACE, KEY) && value == Self::Current.encode()
+    }
+
+    fn read_first(store: &Store, keys: &[&str]) -> Result<Self, StartError> {
+        for key in keys {
             let standing = match store.0.read(NAMESPACE, "", key) {
                 Err(cause) if cause.kind() == ErrorKind::NotFound => continue,
                 Err(cause) => Err(cause.to_string()),
@@ -36,11 +57,15 @@ impl Standing {
         Ok(Self::Unknown)
     }
 
-    pub fn allow_start(self) -> Result<(), StartError> {
+    /// Only a store in the cluster can go on with a hearing.
+    pub fn allow_start(self, is_in_cluster: bool) -> Result<(), StartError> {
         match self {
             Self::Unknown | Self::Current => Ok(()),
+            Self::Hearing(_) if is_in_cluster => Ok(()),
             Self::Recovering => Err(StartError::RecoveryUnfinished),
-            Self::ProvenOld(channel) => Err(StartError::Behind(vec![LdkChannelId::from_bytes(channel)])),
+            Self::ProvenOld(channel) | Self::Hearing(channel) => {
+                Err(StartError::Behind(vec![LdkChannelId::from_bytes(channel)]))
+            }
         }
     }
 
@@ -49,8 +74,8 @@ impl Standing {
     }
 
     /// It goes beside the commits, which have stopped.
-    pub fn save_proof(store: &ClusterStore, channel: LdkChannelId) -> Ticket {
-        store.append(NAMESPACE, PROOF_KEY, Self::ProvenOld(channel.0).encode())
+    pub fn save_proof(self, store: &ClusterStore) -> Ticket {
+        store.append(NAMESPACE, PROOF_KEY, self.encode())
     }
 
     pub fn remove_proof(store: &Store) {

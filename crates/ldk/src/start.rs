@@ -37,6 +37,12 @@ pub enum StartError {
          state, or if that is lost, ask the guard to recover, which closes every channel", .0.len(), .0[0]
     )]
     Behind(Vec<LdkChannelId>),
+    #[error(
+        "a peer has proved the node's state old, and the cluster may be as old, so a recovery could publish revoked \
+         commitments of {} channels, such as {}: bring the replicas' real disks back, or have the peers close \
+         those channels", .0.len(), .0[0]
+    )]
+    ClusterInDoubt(Vec<ChannelId>),
     #[error("a recovery of the node's store has not finished: ask the guard to recover again")]
     RecoveryUnfinished,
     #[error(

@@ -55,8 +55,8 @@ async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Ar
         }
         record => record?,
     };
-    let newest = record.newest().and_then(|state| state.holder_number());
-    if let Some(released) = outbox.released.filter(|released| newest <= Some(released.number))
+    // Also one that proves nothing now, since the writer keeps it for replicas that restart.
+    if let Some(released) = outbox.released
         && !(record.pruned || record.is_outdated())
         && cluster.insist(|writer| writer.check_secret(id, released)).await? == Verdict::Behind
     {

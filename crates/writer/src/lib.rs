@@ -320,6 +320,7 @@ impl Writer {
         self.link.peers.heard(replica, now);
         self.link.ping(ReplicaSet::of(replica));
         self.ask_again(replica);
+        self.lanes.receipts.show_again(replica);
         self.errands.ask_again(replica);
     }
 

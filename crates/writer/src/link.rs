@@ -25,6 +25,8 @@ pub(super) struct Link {
     pub peers: Peers,
     pub tracker: Tracker,
     pub stages: StageWaits,
+    /// Ours, as checks have found since the last pong.
+    pub genuine_secrets: Vec<(channel::ChannelName, channel::Revocation)>,
     pub random: ChaCha8Rng,
     pub sends: Vec<(ReplicaSet, Message)>,
     pub results: Vec<(Ticket, Result<Reply, Error>)>,
@@ -48,6 +50,7 @@ impl Link {
             peers: Peers::new(now),
             tracker,
             stages: StageWaits::default(),
+            genuine_secrets: Vec::new(),
             random,
             sends,
             results,

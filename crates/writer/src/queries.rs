@@ -228,7 +228,7 @@ impl Queries {
                 }
                 _ => Ok(Reply::FactsSaved),
             },
-            (Some(Ending::Agreed), Request::Prove(_)) => proofs::gravest(call),
+            (Some(Ending::Agreed), Request::Prove(_)) => proofs::conclude(link, call),
             (Some(Ending::Agreed), Request::Promise(epoch)) if *epoch == Epoch::default() => {
                 Ok(Reply::LastWriter(super::takeover::last_writer(call)))
             }

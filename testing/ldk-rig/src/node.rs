@@ -88,6 +88,11 @@ pub struct Node<S: Signing> {
 impl<S: Signing> Node<S> {
     /// Starts from what a disk holds, which for a new node is nothing.
     pub fn start(identity: Identity, image: Image, cluster: &Cluster) -> Result<Self> {
+        Self::start_on(identity, image, cluster, cluster)
+    }
+
+    /// The same, with the blocks of `miner`'s chain.
+    pub fn start_on(identity: Identity, image: Image, cluster: &Cluster, miner: &Cluster) -> Result<Self> {
         let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
         let seconds = now.as_secs() as u32;
         let keys = Arc::new(KeysManager::new(&identity.seed, now.as_secs(), now.subsec_nanos(), true));
@@ -122,7 +127,7 @@ impl<S: Signing> Node<S> {
             for monitor in saved {
                 // The cluster's store has each monitor as of the block at which LDK last wrote it.
                 for height in monitor.current_best_block().height + 1..=manager.current_best_block().height {
-                    let block = chain::block(cluster.chain(), height)?;
+                    let block = chain::block(miner.chain(), height)?;
                     let txs: Vec<_> = block.txdata.iter().enumerate().collect();
                     monitor.block_connected(&block.header, &txs, height, h(), h(), &host);
                 }
@@ -131,8 +136,7 @@ impl<S: Signing> Node<S> {
             }
             manager
         } else {
-            let chain =
-                ChainParameters { network: Network::Regtest, best_block: chain::tip(cluster.chain())? };
+            let chain = ChainParameters { network: Network::Regtest, best_block: chain::tip(miner.chain())? };
             let (signer, watch) = (signing.clone(), monitors.clone());
             ChannelManager::new(fees, watch, h(), h(), router, h(), k(), k(), signer, config, chain, seconds)
         });

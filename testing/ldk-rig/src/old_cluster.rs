@@ -49,6 +49,16 @@ pub fn go_back(world: &mut World<Guard>) -> Result<(Path, Image)> {
     Ok((path, image))
 }
 
+/// Returns the cluster's name for that channel.
+pub fn await_trust(world: &mut World<Guard>, hop: &Hop) -> Result<client::ChannelId> {
+    let mut id = world.cluster_id(hop);
+    world.run_until("the replicas to be trusted", |world| {
+        id = world.cluster_id(hop);
+        id.is_ok()
+    })?;
+    id
+}
+
 pub fn is_proven_behind(world: &World<Guard>) -> bool {
     let status = |replica| world.cluster.observer().status_of(replica).wait();
     (0..5).all(|replica| status(replica).is_ok_and(|status| status.recovery.behind.is_some()))

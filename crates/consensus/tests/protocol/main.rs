@@ -7,6 +7,7 @@ mod bad_blocks;
 mod batching;
 mod bench;
 mod births;
+mod checked_secrets;
 mod closing;
 mod company;
 mod disks;

@@ -146,8 +146,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         let (id, secret) = (greeting.channel_id, proofs::secret_in(greeting));
         let adopted = self.desk.adopted.lock().keys_of(id);
         let ours = adopted.and_then(|_| self.adopted_number(peer, id));
-        let Some(secret) = secret else { return true };
-        if let Some((adoption, keys_id)) = self.adoption.as_ref().zip(adopted)
+        if let Some(((adoption, keys_id), secret)) = self.adoption.as_ref().zip(adopted).zip(secret)
             && !adoption.is_written_off(keys_id)
             && !adoption.hear_secret(id, keys_id, secret, ours)
         {
@@ -156,7 +155,11 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         // For a closed one LDK would have the peer close, which then never sends its proof again.
         let guarded =
             self.desk.named(peer, id).map_or_else(|| self.desk.closed_with_id(id), |open| vec![open]);
-        guarded.iter().all(|channel| self.desk.hear_secret(channel, secret))
+        guarded.iter().all(|channel| {
+            let is_harmless = secret.is_none_or(|secret| self.desk.hear_secret(channel, secret));
+            channel.ledger.lock().is_greeted |= is_harmless;
+            is_harmless
+        })
     }
 }
 
@@ -168,7 +171,12 @@ impl<M> Drop for ChannelHandler<M> {
 
 impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler<M> {
     fn handle_channel_reestablish(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) {
-        if !self.admits(peer, greeting) || !self.has_point_for(peer, greeting) {
+        let is_admitted = self.admits(peer, greeting);
+        // The peer's next greeting may be the one that stops the cluster.
+        if self.desk.only_listens() {
+            return;
+        }
+        if !is_admitted || !self.has_point_for(peer, greeting) {
             // The manager would send an error for a channel that it has closed, and the peer would never greet again.
             let action = msgs::ErrorAction::DisconnectPeer { msg: None };
             return self.early.lock().messages.push(MessageSendEvent::HandleError { node_id: peer, action });
@@ -254,6 +262,10 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         messages.extend(self.take_messages());
         let channels_with = |peer: &_| self.manager.get_cm().list_channels_with_counterparty(peer);
         closes.sift(&mut messages, channels_with, || self.desk.commits.as_ref().map(|it| it.save_next()));
+        // A peer would close on an old greeting or an error, and then never greet again.
+        if self.desk.only_listens() {
+            messages.clear();
+        }
         messages
     }
 

@@ -21,7 +21,7 @@ use lightning_persister::fs_store::FilesystemStore;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::{delta::Bytes, keys, log::Key};
-use crate::StartError;
+use crate::{StartError, standing::Standing};
 
 /// Ends the name of whatever is put aside.
 const MOVED: &str = "_moved_to_quorumwatch";
@@ -56,6 +56,9 @@ impl<S: MigratableKVStore + 'static> OldStore<'_, S> {
                 io::ErrorKind::NotFound => StartError::StillRunning,
                 _ => failed(format!("{primary}/{secondary}/{key}: {cause}")),
             })?;
+            if Standing::stays_behind(&primary, &key, &value) {
+                continue;
+            }
             let primary = primary.strip_suffix(MOVED).unwrap_or(&primary);
             contents.insert(keys::checked(primary, &secondary, &key).map_err(failed)?, Arc::new(value));
         }

@@ -33,7 +33,7 @@ use crate::refunds;
 const SAT: u64 = 1_000_000;
 const SAVE: Duration = Duration::from_secs(1);
 
-fn adopt(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
+pub fn adopt(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
     let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
     let adopted = stock.open_path()?;
     Ok((stock.move_in()?, adopted))
@@ -57,7 +57,7 @@ fn move_a_backup_in(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment)> {
 }
 
 /// Has LDK ask for its commitment until that is signed.
-fn signs_the_close_within(world: &mut Guarded, hop: &Hop, patience: Duration) -> Result<bool> {
+pub fn signs_the_close_within(world: &mut Guarded, hop: &Hop, patience: Duration) -> Result<bool> {
     let started = Instant::now();
     while started.elapsed() < patience {
         world.b().monitors.rebroadcast_pending_claims();

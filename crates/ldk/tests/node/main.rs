@@ -7,6 +7,7 @@ mod declines;
 mod example;
 mod fees;
 mod history;
+mod images;
 mod keys;
 mod lost_forwards;
 mod moves;
@@ -167,6 +168,14 @@ fn main() -> Result<()> {
         store::writes_that_wait_count_as_much_as_saved_ones,
         store::a_monitor_grows_by_at_most_169_bytes_for_a_lone_payment,
         declines::the_first_forward_after_a_start_is_declined,
+        proofs::the_last_secret_of_a_received_payment_stops_the_cluster,
+        images::an_idle_node_stops_them_with_its_own_store,
+        images::an_idle_standby_stops_them_with_no_peer,
+        images::an_idle_standby_stops_them_beside_its_peers,
+        images::an_adopted_proof_keeps_no_guarded_one_out,
+        images::a_restart_after_an_adopted_proof_still_hears_the_guarded_one,
+        images::no_greeting_clears_a_cluster_whose_current_store_is_proven_old,
+        images::a_copy_of_a_current_store_is_a_backup,
         example::forwards_is_replaced_and_closes,
     ];
     libtest_mimic::run(&arguments, trials).exit()

@@ -18,7 +18,7 @@ use trace::Op;
 
 use crate::refunds;
 
-fn roll_back(world: &mut Guarded) -> Result<()> {
+pub fn roll_back(world: &mut Guarded) -> Result<()> {
     old_cluster::restore_images(world)?;
     world.on(0..5, |replica| Op::Start { replica })
 }
@@ -85,9 +85,21 @@ fn lose_one_commitment(cluster: &Arc<Cluster>, is_b_the_payee: bool) -> Result<(
     Ok((world, path, image))
 }
 
-/// B has written nothing since it released its last secret.
+pub fn the_last_secret_of_a_received_payment_stops_the_cluster(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, image) = lose_one_commitment(cluster, true)?;
+    let id = old_cluster::await_trust(&mut world, &path.bc)?;
+    ensure!(world.start_b(image).is_err(), "B has started on a cluster that is behind");
+    old_cluster::expect_no_broadcast(&mut world, id, &path.bc)
+}
+
+/// Release 0.5.0 could leave a store without its last secret.
 pub fn a_peers_proof_is_shown_though_the_node_is_current(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, _, image) = lose_one_commitment(cluster, true)?;
+    let (mut world, _, mut image) = lose_one_commitment(cluster, true)?;
+    for (_, record) in image.iter_mut().filter(|((namespace, _), _)| namespace == quorumwatch_ldk::NAMESPACE)
+    {
+        // A record ends with an optional number and secret.
+        *record = Arc::new([&record[..record.len() - 41], &[0]].concat());
+    }
     world.start_b(image)?;
     world.b().handler.handle_channel_reestablish(world.c.id(), &by_hand::connect(&world.c, world.b())?);
     world.run_until("the proof", is_proven_behind)
@@ -95,8 +107,7 @@ pub fn a_peers_proof_is_shown_though_the_node_is_current(cluster: &Arc<Cluster>)
 
 pub fn a_recovery_shows_the_stores_secrets_before_it_closes(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, path, image) = lose_one_commitment(cluster, false)?;
-    world.run_until("the replicas to be trusted", |world| world.cluster_id(&path.bc).is_ok())?;
-    let id = world.cluster_id(&path.bc)?;
+    let id = old_cluster::await_trust(&mut world, &path.bc)?;
     ensure!(world.recover_b(image).is_err(), "B has recovered on a cluster that is behind");
     old_cluster::expect_no_broadcast(&mut world, id, &path.bc)
 }

@@ -1,0 +1,65 @@
+//! What follows an adopted peer's proof that the store is old.
+//!
+//! The store may be a backup that was moved in, or the whole cluster may have been rolled back. The replicas can check
+//! only a guarded channel's secret, and those come in greetings. So the node stays up, mute, until it has had them all.
+
+use std::{sync::atomic::Ordering, time::Duration};
+
+use crate::{
+    ClusterStore, Notice, convert::LdkChannelId, desk::Desk, ledger::Stage, proofs::PATIENCE,
+    standing::Standing, store::Ticket,
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// The node signs nothing any more. It is told to stop only at the end, since it may exit at once.
+pub(crate) fn begin(store: &ClusterStore, channel: LdkChannelId) {
+    let (store, proven) = (store.clone(), Standing::ProvenOld(channel.0));
+    let is_needed = store.desk.awaits_greeting();
+    store.desk.is_hearing.store(is_needed, Ordering::SeqCst);
+    let ticket = if is_needed { Standing::Hearing(channel.0) } else { proven }.save_proof(&store);
+    store.desk.cluster.runtime.clone().spawn(async move {
+        await_saving(&store, ticket, channel).await;
+        if is_needed {
+            let text = format!(
+                "the peer of channel {channel} has proved the node's state old, and the cluster may be as old. The \
+                 node now only listens, until the peer of each guarded channel has connected. If the replicas' \
+                 machines were rolled back, stop their Bitcoin nodes at once"
+            );
+            store.desk.news.tell(Notice::Alarm { text });
+            while store.desk.awaits_greeting() {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+            await_saving(&store, proven.save_proof(&store), channel).await;
+        }
+        store.desk.news.tell(Notice::Behind { channel });
+    });
+}
+
+/// A peer that has closed shows its proof to no later start.
+async fn await_saving(store: &ClusterStore, ticket: Ticket, channel: LdkChannelId) {
+    let saved = || store.commits.appender.saved(ticket);
+    if tokio::time::timeout(PATIENCE, saved()).await.is_err() {
+        let text = format!(
+            "the proof that our commitment of channel {channel} is revoked is not saved yet: if the node ends now, \
+             start it again only to recover"
+        );
+        store.desk.news.tell(Notice::Alarm { text });
+        drop(saved().await);
+    }
+}
+
+impl Desk {
+    /// Whether the cluster could still publish a commitment that only a peer can show to be revoked.
+    fn awaits_greeting(&self) -> bool {
+        let scripts = self.from_before_start.get().into_iter().flat_map(|all| all.values().flatten());
+        scripts.filter_map(|script| self.funded_by(&script.to_p2wsh())).any(|channel| {
+            let ledger = channel.ledger.lock();
+            ledger.is_closable && ledger.stage == Stage::Open && !ledger.is_greeted
+        })
+    }
+
+    pub fn only_listens(&self) -> bool {
+        self.is_hearing.load(Ordering::SeqCst)
+    }
+}
