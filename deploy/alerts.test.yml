@@ -201,9 +201,9 @@ tests:
       - {series: 'quorumwatch_feerate_sat_per_vbyte{instance="r2"}', values: 10x20 100x20}
       - {series: 'quorumwatch_feerate_sat_per_vbyte{instance="r3"}', values: 10x20 100x20}
       - {series: 'quorumwatch_feerate_sat_per_vbyte{instance="r4"}', values: 10x20 100x20}
-      - {series: 'quorumwatch_fee_reserve_sat{instance="r2"}', values: 1000x40}
-      - {series: 'quorumwatch_fee_reserve_sat{instance="r3"}', values: 1000x40}
-      - {series: 'quorumwatch_fee_reserve_sat{instance="r4"}', values: 1000x40}
+      - {series: 'quorumwatch_fee_reserve_usable_sat{instance="r2"}', values: 1000x40}
+      - {series: 'quorumwatch_fee_reserve_usable_sat{instance="r3"}', values: 1000x40}
+      - {series: 'quorumwatch_fee_reserve_usable_sat{instance="r4"}', values: 1000x40}
       - {series: 'quorumwatch_fee_reserve_needed_sat{instance="r2"}', values: 600x20 700x20}
       - {series: 'quorumwatch_fee_reserve_needed_sat{instance="r3"}', values: 600x20 700x20}
       - {series: 'quorumwatch_fee_reserve_needed_sat{instance="r4"}', values: 600x20 700x20}

@@ -214,7 +214,7 @@ groups:
           action: Send coins to the fee address that `quorumwatch status` shows.
 
       - alert: QuorumwatchFeeReserveNearlyShort
-        expr: count by (cluster) (quorumwatch_fee_reserve_sat < 1.5 * quorumwatch_fee_reserve_needed_sat) >= 3
+        expr: count by (cluster) (quorumwatch_fee_reserve_usable_sat < 1.5 * quorumwatch_fee_reserve_needed_sat) >= 3
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -307,7 +307,7 @@ impl Engine {
         let mut draft = self.take_sighting(claim, sighting, market)?;
         self.record_spends(claim, sighting, &draft, market);
         self.pending.current(claim)?;
-        if self.replaces_batch(claim, sighting, &draft) {
+        if self.replaces_batch(claim, sighting, &draft) || self.replaces_split(claim, sighting, &draft) {
             draft = draft.outbidding_our_own();
         }
         let yields = self.yields(claim, sighting, &draft);

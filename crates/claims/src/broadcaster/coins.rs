@@ -87,7 +87,7 @@ impl Engine {
     }
 
     pub(crate) fn found_leaving(&mut self, coins: Result<Vec<OutPoint>, Error>) {
-        if self.wallet.leaving.answered(self.now, coins.ok()) {
+        if self.wallet.leaving.answered(self.now, self.tracker.height(), coins.ok()) {
             self.forecast.cover.report_at_once();
             self.attempts.wallet_changed();
         }

@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use bitcoin::{Amount, FeeRate};
+use bitcoin::{Amount, FeeRate, OutPoint};
+use rustc_hash::FxHashSet;
 use signer::onchain::FeeCoin;
 
 use crate::broadcaster::pending::{Entry, Pending};
@@ -15,7 +16,7 @@ use crate::plan::price::Cause;
 use crate::resolver::budget::less;
 use crate::resolver::claim::Claim;
 use crate::resolver::wallet::{MIN_CHANGE, worth, worth_of};
-use crate::tracker::deadlines::RECEIVED_LEAD;
+use crate::tracker::deadlines::{PREIMAGE_MARGIN, PROMPT, RECEIVED_LEAD};
 
 /// One miner may leave anything out. After so many blocks, they are taken to hold a rival.
 const PINNED_AFTER: u32 = 3;
@@ -41,6 +42,10 @@ pub(super) fn for_further_coins(coins: usize, rate: FeeRate) -> Amount {
 }
 
 impl Pending {
+    pub fn held_coins(&self) -> FxHashSet<OutPoint> {
+        self.of_channels().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect()
+    }
+
     pub fn pinned_coins(&self) -> BTreeSet<FeeCoin> {
         self.of_channels()
             .filter(|entry| entry.seems_pinned)
@@ -84,6 +89,27 @@ impl Entry {
         }
     }
 
+    /// For each HTLC, the blocks that can be lost before a payer could time it out.
+    fn blocks_to_spare(&self, height: u32) -> impl Iterator<Item = i64> {
+        let (lead, blocks) =
+            if self.claim.is_commitment() { (PREIMAGE_MARGIN + PROMPT, 2) } else { (PREIMAGE_MARGIN, 1) };
+        self.claim
+            .stake
+            .contested
+            .iter()
+            .map(move |htlc| i64::from(htlc.due) + i64::from(lead) - i64::from(height + blocks))
+    }
+
+    pub(super) fn is_last_chance(&self, height: u32) -> bool {
+        self.claim.takes_coins() && self.blocks_to_spare(height).any(|spare| spare == 0)
+    }
+
+    /// Whether its budget would follow a rise in fees to this rate.
+    pub(crate) fn can_follow(&self, rate: FeeRate, height: u32) -> bool {
+        self.claim.limit(height, rate, rate) + self.claim.parent.fee
+            >= fee_at(rate, self.claim.usual_weight())
+    }
+
     /// The least of `fee` that could get it mined.
     pub(super) fn least_fee(&self, bid: Bid, fee: Amount, least_rate: FeeRate) -> Amount {
         let least = fee_at(bid.going_rate.min(least_rate), self.claim.usual_weight());
@@ -95,6 +121,7 @@ impl Entry {
         grants: &mut Grants,
         height: u32,
         [rate, least_rate]: [FeeRate; 2],
+        change: Amount,
     ) -> Holder {
         let fees = self.bid.and_then(|bid| {
             let fee = self.fee_from_coins(bid)?;
@@ -110,7 +137,8 @@ impl Entry {
         let [wanted, least] = fees.unwrap_or_default();
         let is_due = self.claim.stake.contested.iter().any(|htlc| htlc.due <= height + BLOCKS_WITH_SPLIT);
         let kind = match self.need(height) {
-            _ if self.claim.is_unpinnable(height) => Kind::Unpinnable,
+            Need::AtRisk if self.is_last_chance(height) => Kind::LastChance,
+            Need::AtRisk if self.blocks_to_spare(height).all(|spare| spare < 0) => Kind::Late,
             Need::AtRisk if is_due => Kind::Pressed,
             Need::Outbid => Kind::Hopeless,
             Need::PricedOut if self.grant.reserved == Amount::ZERO => Kind::Hopeless,
@@ -118,7 +146,9 @@ impl Entry {
             _ => Kind::CanWait,
         };
         let reserved = self.grant.reserved + self.grant.for_later;
-        Holder { reserved, held: worth_of(&self.coins, rate), wanted, least, kind }
+        let cap = self.claim.stake.contested_value().max(reserved).max(wanted * 2) + change;
+        let is_pinnable = grants.ledger.reserved_sat > 0 && !self.claim.is_unpinnable(height);
+        Holder { reserved, held: worth_of(&self.coins, rate), wanted, least, cap, is_pinnable, kind }
     }
 
     /// Whether a funded claim with this need may take its coins. One that is about to confirm gives its change back

@@ -145,7 +145,9 @@ impl Engine {
             let room = less(grant.holding.most, worth_of(&coins, rate)).min(grant.holding.more);
             let fitting = plan.free_coins.iter().rposition(|coin| worth(coin.value, rate) <= room);
             let gives_way = |other: &Entry| {
-                grant.holding.may_take_from(other.grant.reserved)
+                // The coin that it was provided with may be free only in this replica's view.
+                let is_as_good = other.grant.reserved == Amount::ZERO && worth_of(&other.coins, rate) <= room;
+                (is_as_good || grant.holding.may_take_from(other.grant.reserved))
                     && other.gives_way_to(need, fair_price, height)
             };
             if is_climb && fitting.is_none() && !plan.free_coins.is_empty() {
@@ -165,7 +167,7 @@ impl Engine {
                     idle.filter(|_| new_coins.iter().all(|new: &Probe| new.spender != spender))
                 {
                     draft.standing.conflicts += idle.fee;
-                    draft.standing.top_rate = draft.standing.top_rate.max(Some(idle.rate));
+                    draft.standing.add_other(Some(idle.rate));
                 }
                 new_coins.push(Probe { outpoint: coin.outpoint, spender });
                 grant.holding.more -= worth(coin.value, rate);
@@ -175,7 +177,7 @@ impl Engine {
                 replaced.push((other.claim.clone(), other.coins.clone(), other.paid));
                 grant.most += other.frees_for(claim, height, rate);
                 draft.standing.coins = None;
-                draft.standing.top_rate = draft.standing.top_rate.max(other.rate_paid());
+                draft.standing.add_other(other.rate_paid());
                 other.coins.retain(|coin| !coins.contains(coin));
                 coins.append(&mut other.coins);
                 // The parts of one batch replace the same transaction.

@@ -22,9 +22,10 @@ use crate::plan::bids::{Bidder, bids};
 use crate::plan::charges::Charges;
 use crate::plan::exposure::{Exposure, RESERVED_PERCENT};
 use crate::plan::grants::Grants;
-use crate::plan::holdings::{Funds, Holder, holdings};
+use crate::plan::holdings::{Funds, Holder, Holdings, holdings};
 use crate::plan::ledger::Ledger;
 use crate::plan::market::{Market, fee_at};
+use crate::plan::price::Cause;
 use crate::priority::Priority;
 use crate::resolver::budget::less;
 use crate::resolver::claim::{Key, Split};
@@ -51,8 +52,9 @@ pub(crate) struct Plan {
     pub surplus: Amount,
     /// Some claim has found no coin that it may hold.
     pub is_any_left_out: bool,
-    /// What would make such coins.
+    /// What would make such coins, and the least that each has to be.
     pub split: Option<Split>,
+    pub pieces_needed: Vec<Amount>,
     /// What the closes with no HTLC of ours will take from the wallet, at the going rate.
     pub idle_cost: Amount,
     pub idle_cost_by_node: BTreeMap<NodeId, Amount>,
@@ -164,6 +166,7 @@ impl Planner<'_> {
         ranked.sort_by_cached_key(|entry| {
             (
                 entry.need(self.height),
+                !entry.is_last_chance(self.height),
                 entry.deadline(self.height),
                 Reverse(entry.claim.stake.contested_value()),
             )
@@ -174,7 +177,7 @@ impl Planner<'_> {
         share_among_nodes(&mut ranked, &shares, grants.ledger, self.charges, self.height);
 
         let least_rate = FeeRate::from_sat_per_kwu(self.exposure.rates().least.sat_per_kwu);
-        if grants.ledger.reserved_sat > 0 {
+        if ranked.iter().any(|entry| entry.claim.takes_coins()) {
             self.limit_holdings(&mut plan, &mut ranked, &shares, grants.clone(), least_rate);
         }
 
@@ -251,16 +254,19 @@ impl Planner<'_> {
         due.sort_by_key(|(rank, _)| *rank);
         plan.queue = due.into_iter().map(|(_, claim)| claim).collect();
         (plan.yielding, plan.surplus) = (yielding.concat(), grants.surplus);
-        plan.free_coins = shares.into_free_coins(self.peers.me, self.wallet);
+        plan.free_coins = shares.into_free_coins(self.peers.me, self.wallet, going_rate);
         plan
     }
 
-    /// A split that blocks pass over, or that cannot get in, is of no use to the claims that wait for its coins.
+    /// A split that blocks pass over although it pays enough, or that cannot get in, is of no use to the claims that wait for its coins.
     /// But taking its coin serves only one of them, so for several it first gets a block at a higher bid.
     fn is_split_stuck(&self, ranked: &[&mut Entry]) -> bool {
         let patience = u32::from(ranked.iter().filter(|entry| entry.lacks_coins()).nth(1).is_some());
         ranked.iter().any(|entry| {
-            entry.claim.key.channel.is_none() && (entry.waited(self.height) > patience || entry.was_blocked)
+            let can_catch_up = entry.miss.is_some_and(|miss| miss.cause == Cause::TooCheap)
+                && entry.bid.is_none_or(|bid| !bid.is_priced_out);
+            entry.claim.key.channel.is_none()
+                && (entry.waited(self.height) > patience && !can_catch_up || entry.was_blocked)
         })
     }
 
@@ -275,9 +281,20 @@ impl Planner<'_> {
         let (rate, is_split_stuck) = (self.market.planning_rate(), self.is_split_stuck(ranked));
         let is_live =
             |entry: &Entry| entry.coins.iter().all(|coin| self.wallet.coin(coin.outpoint).is_some());
+        let split = ranked.iter().find(|entry| entry.claim.key.channel.is_none());
+        let split_fee = split.map_or(Amount::ZERO, |split| split.fee_out(rate));
         let entries = Vec::from_iter(ranked.iter_mut().filter(|entry| entry.claim.takes_coins()));
+        let change = if is_split_stuck { Amount::MAX_MONEY } else { self.wallet.most_change(rate) };
+        let half = if is_split_stuck { change } else { change.min(self.wallet.can_pay(rate) / 2) };
         let holders = Vec::from_iter(entries.iter().map(|entry| {
-            let holder = entry.as_holder(&mut grants, self.height, [rate, least_rate]);
+            // One that a small rise would price out must leave some of a small wallet.
+            let is_sturdy = half == change || entry.can_follow(self.exposure.rates().risen(), self.height);
+            let holder = entry.as_holder(
+                &mut grants,
+                self.height,
+                [rate, least_rate],
+                if is_sturdy { change } else { half },
+            );
             // A block has spent its coin, and has most likely ended it too.
             let none = Amount::ZERO;
             if is_live(entry) { holder } else { Holder { held: none, wanted: none, least: none, ..holder } }
@@ -286,13 +303,24 @@ impl Planner<'_> {
         let (reserved, surplus) =
             (Amount::from_sat(reserved_sat), SignedAmount::from_sat(surplus_sat as i64));
         let free = BTreeSet::from_iter(shares.free());
-        let splitting =
-            BTreeSet::from_iter(self.wallet.splitting.iter().filter_map(|coin| self.wallet.coin(*coin)));
+        let is_held = |coin: &FeeCoin| entries.iter().any(|entry| entry.coins.contains(coin));
+        let splitting = self.wallet.splitting.iter().filter_map(|coin| self.wallet.coin(*coin));
+        let splitting = BTreeSet::from_iter(splitting.filter(|coin| !free.contains(coin) && !is_held(coin)));
         let splittable = free.union(&splitting).map(|coin| worth(coin.value, rate)).sum();
-        let holdings =
-            holdings(&holders, Funds { free, splittable, reserved, surplus, is_short, is_split_stuck, rate });
-        entries.into_iter().zip(holdings.each).for_each(|(entry, holding)| entry.grant.holding = holding);
-        (plan.is_any_left_out, plan.split) = (holdings.left_out.is_some(), holdings.split);
+        let funds = Funds {
+            free,
+            splitting,
+            split_fee,
+            splittable,
+            reserved,
+            surplus,
+            is_short,
+            is_split_stuck,
+            rate,
+        };
+        let Holdings { each, left_out, needs, split } = holdings(&holders, funds);
+        entries.into_iter().zip(each).for_each(|(entry, holding)| entry.grant.holding = holding);
+        (plan.is_any_left_out, plan.split, plan.pieces_needed) = (left_out.is_some(), split, needs);
     }
 
     /// Each node's at the going rate, and all at twice that. A close that is not worth the first takes nothing.
@@ -313,9 +341,8 @@ impl Planner<'_> {
         (by_node, all_doubled)
     }
 
-    /// Whether a claim gets no further until the wallet's only coin has been split. Either it has no coin, and blocks
-    /// pass the split over or it has none to spare, or it has taken that coin, and cannot afford to outbid a split of
-    /// ours that only miners have. A rushed split is always made for a claim that waits.
+    /// Whether a claim gets no further until the split has confirmed. Either the last plan had no coin for it, or it has
+    /// taken the split's, and cannot afford to outbid a split of ours that only miners have.
     fn is_split_awaited(&self, ranked: &[&mut Entry]) -> bool {
         let Some(split) = ranked.iter().find(|entry| entry.claim.key.channel.is_none()) else { return false };
         let is_skipped = |entry: &Entry| {
@@ -323,13 +350,12 @@ impl Planner<'_> {
             entry.waited(self.height) > SKIPS_BEFORE_OUTBIDDING_SPLIT
                 && self.market.block_took.is_some_and(|took| paid > Some(took))
         };
-        let waits = |entry: &Entry| {
-            let is_pressed = split.since.is_some() || entry.deadline(self.height) <= self.height + 2;
-            if entry.coins.is_empty() { entry.lacks_coins() && is_pressed } else { is_skipped(entry) }
-        };
+        let has_its_coin =
+            |entry: &Entry| entry.coins.iter().any(|coin| self.wallet.splitting.contains(&coin.outpoint));
         split.claim.is_rushed
-            || self.wallet.usable(false).next().is_none()
-                && ranked.iter().any(|entry| entry.claim.takes_coins() && waits(entry))
+            || ranked
+                .iter()
+                .any(|entry| entry.grant.holding.awaits_split || has_its_coin(entry) && is_skipped(entry))
     }
 
     fn set_bids(&self, ranked: &mut [&mut Entry], headroom: u64) {

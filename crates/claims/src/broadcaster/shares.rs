@@ -61,13 +61,12 @@ impl Shares {
         rate: FeeRate,
     ) -> Self {
         let mut shares = Self::default();
-        for coin in wallet.usable(is_split_stuck) {
-            let worth = worth(coin.value, rate);
-            let Some(user) = spenders.user_of(coin.outpoint).filter(|_| worth > Amount::ZERO) else {
+        for coin in wallet.usable(rate, is_split_stuck, |coin| held.contains(&coin)) {
+            let Some(user) = spenders.user_of(coin.outpoint) else {
                 continue;
             };
             let share = &mut shares.0[usize::from(user)];
-            share.left.push(worth);
+            share.left.push(worth(coin.value, rate));
             if !held.contains(&coin.outpoint) && !wallet.is_taken(coin.outpoint) {
                 share.free.push(coin);
             }
@@ -115,12 +114,12 @@ impl Shares {
     }
 
     /// To be taken from the end: the replica's own, and then what it may borrow.
-    pub fn into_free_coins(mut self, replica: u8, wallet: &Wallet) -> Vec<FeeCoin> {
+    pub fn into_free_coins(mut self, replica: u8, wallet: &Wallet, rate: FeeRate) -> Vec<FeeCoin> {
         let Share { free: mut own, lenders, .. } = std::mem::take(&mut self.0[usize::from(replica)]);
         let lent = self.0.into_iter().zip(lenders).filter(|(_, lends)| *lends);
         let mut coins: Vec<_> = lent.flat_map(|(share, _)| share.free).collect();
-        coins.sort_by_cached_key(|coin| wallet.preference(coin));
-        own.sort_by_cached_key(|coin| wallet.preference(coin));
+        wallet.sort_for_taking(&mut coins, rate);
+        wallet.sort_for_taking(&mut own, rate);
         coins.append(&mut own);
         coins
     }

@@ -1,13 +1,36 @@
 //! Choosing the one split of fee coins that is pending at a time.
 
+use std::sync::Arc;
+
+use bitcoin::Amount;
+
+use crate::broadcaster::draft::Draft;
+use crate::broadcaster::pending::Entry;
+use crate::broadcaster::survey::{MempoolSpend, Sighting};
 use crate::engine::Engine;
-use crate::resolver::claim::Claim;
+use crate::plan::market::fee_at;
+use crate::resolver::budget::less;
+use crate::resolver::claim::{CHANGE_WEIGHT, Claim, Recipe, Split};
+
+impl Entry {
+    /// Whether this split is on its way, and gives each of `needs` a piece, or several that add up to most of it.
+    fn provides(&self, needs: &[Amount]) -> bool {
+        let Recipe::Split { pieces, .. } = &self.claim.recipe else { return false };
+        let largest = pieces.iter().max().map_or(1, |piece| piece.to_sat());
+        let taken: u64 = needs.iter().map(|need| (need.to_sat() * 4 / 5).div_ceil(largest)).sum();
+        taken <= pieces.len() as u64 && !self.was_blocked && self.bid.is_none_or(|bid| !bid.is_priced_out)
+    }
+}
 
 impl Engine {
     /// After a block. A split that claims wait for keeps its climb, until the plan shows whether they still do.
     pub(super) fn split_for_reserve(&mut self) {
         let wanted = if self.keeps_reserve { self.coins_wanted() } else { 0 };
-        let split = self.wallet.plan_split(wanted, self.tracker.height());
+        let (rate, held) = (self.forecast.going_rate(), self.pending.held_coins());
+        let spare =
+            less(self.wallet.can_pay(rate), Amount::from_sat(self.forecast.exposure.sums().reserved_sat));
+        let split =
+            self.wallet.plan_split(wanted, spare, (self.tracker.height(), rate), |coin| held.contains(&coin));
         let may_go_on =
             |old: &Claim| old.is_rushed && old.outpoints.iter().all(|coin| self.wallet.coin(*coin).is_some());
         if split.is_none() && self.pending.split().is_some_and(may_go_on) {
@@ -17,13 +40,36 @@ impl Engine {
         }
     }
 
-    /// After a plan. The choice stands until the next block, or until no claim waits for it.
+    /// After a plan. The choice stands until the next block, while it provides for the claims that wait.
     pub(super) fn split_for_claims(&mut self) {
         let plan = &mut self.attempts.plan;
-        let is_needless = !plan.is_any_left_out && self.pending.split().is_some_and(|split| split.is_rushed);
-        if self.wallet.splitting.is_empty() || is_needless {
+        let old = self.pending.entries.values().next().filter(|entry| entry.claim.key.channel.is_none());
+        let is_needless = !plan.is_any_left_out && old.is_some_and(|old| old.claim.is_rushed);
+        let is_outdone = old.zip(plan.split.as_ref()).is_some_and(|(old, new)| {
+            // One that was made for claims gives way only to a larger one, or it would be remade with each plan.
+            let is_larger = Split::weight(new.coins.len(), new.pieces.len()) > old.claim.weight;
+            !old.provides(&plan.pieces_needed)
+                && (!old.claim.is_rushed || is_larger || new.budget > old.claim.own_means * 2)
+        });
+        if self.wallet.splitting.is_empty() || is_needless || is_outdone {
             let split = plan.split.take().map(|split| Claim::split(split, plan.height + 1));
             self.set_split(split.map(|split| Claim { is_rushed: true, ..split }));
+        }
+    }
+
+    /// Whether the mempool has a split of another size that will not do. Passing its fee alone might not replace it.
+    pub(super) fn replaces_split(&mut self, claim: &Arc<Claim>, sighting: &Sighting, draft: &Draft) -> bool {
+        let entry = self.pending.current(claim).filter(|_| claim.key.channel.is_none());
+        let (Some(entry), [MempoolSpend { is_ours: true, fee, weight, .. }]) =
+            (entry, sighting.spends.as_slice())
+        else {
+            return false;
+        };
+        let has_missed = entry.passed_over_at().is_some_and(|(missed, _)| missed == *fee);
+        if *weight > claim.weight {
+            claim.is_rushed && *fee <= fee_at(draft.bid.to_beat, *weight)
+        } else {
+            *weight + CHANGE_WEIGHT <= claim.weight && (claim.is_rushed || has_missed)
         }
     }
 

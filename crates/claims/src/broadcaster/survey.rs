@@ -27,6 +27,8 @@ pub(crate) struct Standing {
     pub conflicts: Amount,
     /// The highest rate among those.
     pub top_rate: Option<FeeRate>,
+    /// The same among those of ours that may be smaller than the new one, so that passing their fee is not enough.
+    pub other_rate: Option<FeeRate>,
     /// One of those is the peer's, and no child of ours could help it instead.
     pub has_rival: bool,
     /// Miners may lack what we paid for. A node tells no peer of the same bytes twice, so it takes a replacement.
@@ -142,10 +144,16 @@ impl Standing {
         paid: Some(Amount::ZERO),
         conflicts: Amount::ZERO,
         top_rate: None,
+        other_rate: None,
         has_rival: false,
         needs_announcing: false,
         coins: None,
     };
+
+    /// Counts a transaction of ours that loses its coin to the new one.
+    pub fn add_other(&mut self, rate: Option<FeeRate>) {
+        (self.top_rate, self.other_rate) = (self.top_rate.max(rate), self.other_rate.max(rate));
+    }
 
     fn add(&mut self, entry: &MempoolEntry, is_ours: bool) {
         self.paid = self.paid.filter(|_| is_ours).map(|paid| paid + entry.fees.base);

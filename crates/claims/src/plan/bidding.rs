@@ -288,6 +288,9 @@ impl Bid {
             if let Some(rate) = standing.top_rate.filter(|_| standing.paid.is_none()) {
                 replacing = replacing.max(fee_at(rate, weight));
             }
+            if let Some(rate) = standing.other_rate {
+                replacing = replacing.max(less(fee_at(rate, weight), claim.parent.fee));
+            }
             least = least.max(after_refusals(replacing, refusals, standing.paid.is_some()));
         }
         if let Some(paid) = standing.paid {

@@ -33,7 +33,7 @@ pub(crate) struct Bidder<'a> {
     /// The blocks since its first bid.
     pub waited: u32,
     pub miss: Option<Miss>,
-    /// It is a split of the wallet's only coin, which another claim is waiting for.
+    /// It is a split that another claim is waiting for.
     pub holds_others_up: bool,
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bitcoin::FeeRate;
 use channel::{ChannelName, NodeId};
 use policy::Prices;
 use quorum::Cover;
@@ -23,6 +24,11 @@ pub(crate) struct Rates {
 impl Rates {
     pub fn reserved(self) -> Prices {
         self.going.times_percent(RESERVED_PERCENT)
+    }
+
+    /// The highest rate that admission allows for.
+    pub fn risen(self) -> FeeRate {
+        FeeRate::from_sat_per_kwu(Cover::with_margin(self.stress().sat_per_kwu))
     }
 
     /// What admission goes by.

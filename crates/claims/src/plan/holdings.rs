@@ -1,5 +1,6 @@
 //! How much of the fee wallet each pending transaction may hold, change included.
 //!
+//! None holds much more than it could ever pay, since a rise in fees may price it out with all that it holds.
 //! A pin holds up a transaction's change along with its fee. So one that a peer can pin holds only its own reservation
 //! and the surplus. If every free coin is too large for that, one is split for it first.
 
@@ -26,15 +27,21 @@ pub(crate) struct Holder {
     /// For its bid, and for the going rate.
     pub wanted: Amount,
     pub least: Amount,
+    /// What it could ever pay, and the change that it may have beside that.
+    pub cap: Amount,
+    /// A pin could hold up coins of its own that others have reserved.
+    pub is_pinnable: bool,
     pub kind: Kind,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
-    /// Nobody else can spend what it claims.
-    Unpinnable,
-    /// Waiting a block for a split could lose its HTLC.
+    /// Waiting a block for a split would lose its HTLC.
+    LastChance,
+    /// It could.
     Pressed,
+    /// Only the peer's silence can still save its HTLCs.
+    Late,
     CanWait,
     /// Blocks keep leaving it out, so it may have given its coins up to another that is worth more.
     Pinned,
@@ -49,6 +56,8 @@ pub(crate) struct Holding {
     /// The part of that which it does not hold yet. Coins that it loses to another claim do not add to it.
     pub more: Amount,
     pub provision: Provision,
+    /// It has found no coin that it may hold, and a split could make one.
+    pub awaits_split: bool,
 }
 
 /// What there are coins for, or a split will make them for. That decides whose coins a claim may take instead.
@@ -61,8 +70,12 @@ pub(crate) enum Provision {
 }
 
 impl Holding {
-    pub const ANY: Self =
-        Self { most: Amount::MAX_MONEY, more: Amount::MAX_MONEY, provision: Provision::TooLittle };
+    pub const ANY: Self = Self {
+        most: Amount::MAX_MONEY,
+        more: Amount::MAX_MONEY,
+        provision: Provision::TooLittle,
+        awaits_split: false,
+    };
 
     /// A claim with a reservation would turn to the coins that others have reserved.
     pub fn may_take_from(&self, reserved: Amount) -> bool {
@@ -78,6 +91,8 @@ pub(crate) struct Holdings {
     pub each: Vec<Holding>,
     /// The highest class with a claim that has found no coin which it may hold.
     pub left_out: Option<Class>,
+    /// The least that each claim needs of a split, and the split that makes as many of those as it can.
+    pub needs: Vec<Amount>,
     pub split: Option<Split>,
 }
 
@@ -91,7 +106,10 @@ pub(crate) enum Class {
 #[derive(Clone)]
 pub(crate) struct Funds {
     pub free: BTreeSet<FeeCoin>,
-    /// Their worth, and that of the coins which are being split.
+    /// Those of the pending split that no claim may take, and what that split pays.
+    pub splitting: BTreeSet<FeeCoin>,
+    pub split_fee: Amount,
+    /// The worth of both.
     pub splittable: Amount,
     pub reserved: Amount,
     /// Negative while pinnable claims hold more than their due.
@@ -99,6 +117,13 @@ pub(crate) struct Funds {
     pub is_short: bool,
     pub is_split_stuck: bool,
     pub rate: FeeRate,
+}
+
+/// A coin that a split makes for one claim.
+struct Piece {
+    least: Amount,
+    /// With room for climbs, and still within its cap after a fall in fees.
+    most: Amount,
 }
 
 impl Holder {
@@ -125,82 +150,96 @@ impl Funds {
             more => more + per_piece,
         };
         let mut wanted_later: Amount = holders.iter().take(MAX_PIECES).map(from_surplus).sum();
-        let pressed_piece = |holder: &Holder| match holder.kind {
-            Kind::Pressed if holder.held < holder.least => holder.wanted.max(holder.reserved) + per_piece,
-            _ => Amount::ZERO,
+        let piece_if = |kind: Kind, holder: &Holder| match holder.kind == kind && holder.held < holder.least {
+            true => holder.wanted.max(holder.reserved) + per_piece,
+            false => Amount::ZERO,
         };
-        let mut pressed_later: Amount = holders.iter().take(MAX_PIECES).map(pressed_piece).sum();
+        let [mut pressed_later, mut late_later] = [Kind::Pressed, Kind::Late]
+            .map(|kind| holders.iter().take(MAX_PIECES).map(|holder| piece_if(kind, holder)).sum::<Amount>());
         let (mut each, mut pieces, mut left_out) = (Vec::with_capacity(holders.len()), Vec::new(), None);
-        for (place, holder @ &Holder { reserved, held, wanted, least, kind }) in holders.iter().enumerate() {
+        for (place, holder @ &Holder { reserved, held, wanted, least, cap, is_pinnable, kind }) in
+            holders.iter().enumerate()
+        {
             wanted_later = less(wanted_later, from_surplus(holder));
-            pressed_later = less(pressed_later, pressed_piece(holder));
+            pressed_later = less(pressed_later, piece_if(Kind::Pressed, holder));
+            late_later = less(late_later, piece_if(Kind::Late, holder));
             let provision = |got: Amount| match got {
                 _ if got < least => Provision::TooLittle,
                 _ if got + trifle < wanted => Provision::GoingRate,
                 _ => Provision::Bid,
             };
-            if kind == Kind::Unpinnable {
-                let got = self.take(held, [wanted, Amount::ZERO], Amount::MAX_MONEY);
-                self.count(holder, held, got);
-                each.push(Holding { provision: provision(got), ..Holding::ANY });
-                continue;
-            }
             let own = reserved.max(held);
             let overdrawn = if kind == Kind::Pinned { positive(-self.surplus) } else { Amount::ZERO };
-            let room = less(own + self.spare(own - held), overdrawn);
+            let mut room = cap.max(own);
+            if is_pinnable {
+                room = room.min(less(own + self.spare(own - held), overdrawn));
+            }
             let mut most = room;
-            if Some(holder.class()) <= sparing && held < wanted {
+            if is_pinnable && Some(holder.class()) <= sparing && held < wanted {
                 let smallest = self.free.range(below(wanted - held + input)..).next();
                 most = most.min(less(room, wanted_later).max(own).max(wanted * 2));
                 most = most.min(smallest.map_or(most, |coin| held + worth(coin.value, self.rate)));
             }
             let enough = less(wanted, if held == Amount::ZERO { trifle } else { Amount::ZERO }).max(least);
-            let mut got = self.take(held, [enough, least], most);
-            if kind == Kind::Pressed {
+            let mut got =
+                self.take(held, if is_pinnable { [enough, least] } else { [wanted, Amount::ZERO] }, most);
+            if matches!(kind, Kind::LastChance | Kind::Pressed | Kind::Late) {
                 // A whole coin serves one claim a block, and a split serves all that are as pressed in the next.
-                let fair = got + less(self.splittable, pressed_later);
+                let for_others =
+                    pressed_later + if kind == Kind::LastChance { Amount::ZERO } else { late_later };
+                let fair = got + less(self.splittable, for_others);
                 let most = if self.is_split_stuck { Amount::MAX_MONEY } else { fair };
+                let most = if kind == Kind::LastChance { most } else { most.min(cap.max(own)) };
                 got = self.take(got, [least, Amount::ZERO], most);
-            } else if holder.class() == Class::Reserved && kind != Kind::Pinned {
-                got = self.take(got, [least.min(reserved); 2], room.max(reserved + self.not_worth_a_split()));
+            } else if is_pinnable && holder.class() == Class::Reserved && kind != Kind::Pinned {
+                let most = room.max(cap.min(reserved + self.not_worth_a_split()));
+                got = self.take(got, [least.min(reserved); 2], most);
             }
-            let most = got.max(reserved.min(room));
+            let most = got.max(if is_pinnable { reserved.min(room) } else { room });
             // Only a claim that is within its reservation may have a split at the cost of the reservations.
             let for_split = if pieces.is_empty() { trifle } else { per_piece };
             let assured = if kind == Kind::Pinned { Amount::ZERO } else { reserved };
             let reachable = wanted.min(less(room, for_split).max(assured));
             let lacks = got < least || less(reachable, got) > trifle;
+            let mut awaits_split = false;
             // With a block's worth ahead of it, it may as well wait for their change.
-            if lacks && kind != Kind::Hopeless && place < MAX_PIECES {
+            if lacks
+                && kind != Kind::Hopeless
+                && place < MAX_PIECES
+                && (is_pinnable || self.splittable > trifle)
+            {
                 left_out = left_out.max(Some(holder.class()));
                 if reachable.min(got + self.splittable) >= least && self.splittable > trifle {
                     let piece =
                         less(reachable.max(less(assured, input + MIN_CHANGE)), got).min(self.splittable);
-                    self.splittable -= piece;
-                    pieces.push((piece + input + MIN_CHANGE).max(MIN_COIN));
+                    (self.splittable, awaits_split) = (self.splittable - piece, true);
+                    let least = (piece + input + MIN_CHANGE).max(MIN_COIN);
+                    pieces.push(Piece { least, most: least.max(less(cap, got) / 2) });
                     (got, self.surplus) = (got + piece, self.surplus - signed(for_split));
                 }
             }
             self.count(holder, held, got);
-            each.push(Holding { most, more: less(most, held), provision: provision(got) });
+            each.push(Holding { most, more: less(most, held), provision: provision(got), awaits_split });
         }
         if pieces.is_empty() {
             let part = self.spare(Amount::ZERO) / holders.len().max(1) as u64;
-            each.iter_mut().for_each(|holding| {
+            each.iter_mut().zip(holders).for_each(|(holding, holder)| {
+                let part = part.min(less(holder.cap, holding.most));
                 (holding.most, holding.more) = (holding.most + part, holding.more + part)
             });
         }
         // A close without HTLCs has no pin to outbid, and would only leave small change.
         let all_may_climb = holders.iter().all(|holder| holder.class() == Class::Reserved);
         let for_climbs = if all_may_climb { positive(self.surplus) } else { Amount::ZERO };
-        Holdings { each, left_out, split: self.split(pieces, for_climbs) }
+        let split = self.split(&mut pieces, for_climbs);
+        Holdings { each, left_out, needs: pieces.iter().map(|piece| piece.least).collect(), split }
     }
 
     /// Leaves only the reservations that have no coin yet, and the surplus that no pin can hold up.
     fn count(&mut self, holder: &Holder, had: Amount, has: Amount) {
         let its_own = has.min(holder.reserved) - had.min(holder.reserved);
         self.reserved = less(self.reserved, its_own);
-        if holder.kind != Kind::Unpinnable {
+        if holder.is_pinnable {
             self.surplus -= signed(has - had - its_own);
         }
     }
@@ -235,23 +274,26 @@ impl Funds {
     }
 
     /// Makes as many of `pieces` as the free coins have room for. They and the change share what is there `for_climbs`.
-    fn split(mut self, mut pieces: Vec<Amount>, for_climbs: Amount) -> Option<Split> {
+    fn split(mut self, pieces: &mut Vec<Piece>, for_climbs: Amount) -> Option<Split> {
         let (mut coins, mut total) = (Vec::new(), Amount::ZERO);
-        let mut needed = pieces.iter().copied().sum::<Amount>() + MIN_CHANGE;
+        let mut needed = pieces.iter().map(|piece| piece.least).sum::<Amount>() + MIN_CHANGE;
         while total < needed + self.split_cost(coins.len(), pieces.len()) {
-            match self.free.pop_last().filter(|_| coins.len() < pieces.len().min(MAX_SPLIT_COINS)) {
+            let has_room = coins.len() < pieces.len().min(MAX_SPLIT_COINS);
+            match self.splitting.pop_last().or_else(|| self.free.pop_last()).filter(|_| has_room) {
                 Some(coin) => {
                     total += coin.value;
                     coins.push(coin);
                 }
-                None => needed -= pieces.pop()?,
+                None => needed -= pieces.pop()?.least,
             }
         }
         let (cost, count) = (self.split_cost(coins.len(), pieces.len()), pieces.len() as u64);
         let extra = less(for_climbs.min(total - needed - cost), self.trifle()) / (count + 1);
-        pieces.iter_mut().for_each(|piece| *piece += extra);
-        let most = fee_at(self.rate, Split::weight(coins.len(), pieces.len())) * REACH;
-        (count > 0).then(|| Split { coins, pieces, budget: (total - needed - extra * count).min(most) })
+        let pieces = Vec::from_iter(pieces.iter().map(|piece| (piece.least + extra).min(piece.most)));
+        let most =
+            (fee_at(self.rate, Split::weight(coins.len(), pieces.len())) * REACH).max(self.split_fee * 9 / 8);
+        let budget = (total - pieces.iter().copied().sum() - MIN_CHANGE).min(most);
+        (count > 0).then_some(Split { coins, pieces, budget })
     }
 
     fn input_fee(&self) -> Amount {

@@ -20,7 +20,7 @@ const SETTLING: Duration = Duration::from_millis(150);
 /// A floor of over so many times the going rate is that node's own affair.
 const WILD_FLOOR: u64 = 2;
 /// How far a bid goes beyond the going rate while nothing is at risk. That allows for it to double twice more.
-pub(super) const REACH: u64 = 4;
+pub(crate) const REACH: u64 = 4;
 /// With only estimates to go by, which may be far too low: so many times the estimate, and this much more.
 /// The factor meets a tenfold jump, and the sum a jump from the floor to a busy day's rate.
 const BLIND_REACH: (u64, FeeRate) = (12, FeeRate::from_sat_per_vb_u32(50));

@@ -78,7 +78,7 @@ pub(crate) struct Urgency {
     pub is_insured: bool,
     /// The most that it pays on one block's word, while it has time to see another.
     pub most_for_one_block: FeeRate,
-    /// A split of the wallet's only coin, which another claim is waiting for.
+    /// A split that another claim is waiting for.
     pub holds_others_up: bool,
 }
 
@@ -86,7 +86,7 @@ impl Urgency {
     /// The blocks that the claim can count on.
     fn target(&self, claim: &Claim) -> u32 {
         let blocks = self.slack.map_or(self.blocks_left, |slack| slack + 1);
-        if claim.is_penalty { 1 } else { blocks.try_into().unwrap_or(0) }
+        if claim.is_penalty || self.holds_others_up { 1 } else { blocks.try_into().unwrap_or(0) }
     }
 
     /// Whether one more block that leaves the claim out would make it late, or one that is behind it. A backlog keeps

@@ -26,8 +26,7 @@ impl Engine {
         }
         alarms.extend(plan.short_of_coins.map(Alarm::TooFewCoins));
         alarms.extend(plan.priced_out.map(Alarm::PricedOut));
-        let (needed, held) =
-            (self.reserve_needed(), self.wallet.unspent().map(|coin| coin.value).sum::<Amount>());
+        let (needed, held) = (self.reserve_needed(), self.wallet.can_pay(self.forecast.going_rate()));
         let htlcs = self.forecast.exposure.sums().htlcs;
         if htlcs > 0
             && held < needed

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bitcoin::Amount;
+use bitcoin::{Amount, FeeRate};
 use channel::ChannelName;
 use policy::MassClose;
 use quorum::{Cover, Time};
@@ -41,6 +41,13 @@ pub(crate) struct Forecast {
     pub as_of: Option<Time>,
     round: Option<Round>,
     next_step: Time,
+}
+
+impl Forecast {
+    /// What the wallet is valued at.
+    pub fn going_rate(&self) -> FeeRate {
+        FeeRate::from_sat_per_kwu(self.exposure.rates().going.sat_per_kwu)
+    }
 }
 
 struct Round {

@@ -7,7 +7,7 @@ use quorum::{ChainStatus, Cover, Status};
 use signer::onchain::FeeCoin;
 
 use crate::plan::market::{HIGHEST_BELIEVED, fee_at};
-use crate::resolver::wallet::worth;
+use crate::resolver::wallet::{is_spendable, worth};
 
 /// A fee wallet, split into coins ahead of need. A close takes one coin until it confirms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,7 +20,7 @@ impl Reserve {
     /// Pays for one close at 540 sat/vB.
     pub const COIN_SAT: u64 = 250_000;
     /// The least cover for HTLCs, which is room for about a thousand forwards.
-    const SPARE_COINS: u64 = 100;
+    pub(crate) const SPARE_COINS: u64 = 100;
     /// Two blocks' worth. A close that must wait for another's change is signed only after a block, and the next may
     /// come at once.
     const CLOSES_AT_ONCE: u64 = 4_400;
@@ -49,7 +49,19 @@ impl Reserve {
 
     /// Whether a rise in fees by half would leave pending HTLCs or claims unpaid.
     pub fn is_nearly_short(chain: &ChainStatus) -> bool {
-        chain.fee_reserve_sat < chain.fee_reserve_needed_sat.saturating_mul(3) / 2
+        Self::usable_sat(chain) < chain.fee_reserve_needed_sat.saturating_mul(3) / 2
+    }
+
+    /// What a replica's wallet is worth at the going rate, after its coins have paid for their inputs.
+    pub fn usable_sat(chain: &ChainStatus) -> u64 {
+        let rate =
+            FeeRate::from_sat_per_vb(chain.feerate_sat_vb).unwrap_or(FeeRate::MAX).min(HIGHEST_BELIEVED);
+        let sizes =
+            chain.fee_coin_sizes.iter().map(|(coins, sat)| (*coins, Amount::from_sat(sat / coins.max(&1))));
+        sizes
+            .filter(|(_, value)| is_spendable(*value, rate))
+            .map(|(coins, value)| coins * worth(value, rate).to_sat())
+            .sum()
     }
 
     pub fn total_sat(&self) -> u64 {

@@ -2,6 +2,7 @@
 
 mod leaving;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::constants::COINBASE_MATURITY;
@@ -9,9 +10,11 @@ use bitcoin::{Amount, FeeRate, OutPoint, Txid};
 use signer::onchain::FeeCoin;
 
 use self::leaving::Leaving;
-use crate::plan::market::fee_at;
-use crate::resolver::claim::{Claim, Split};
-use crate::resolver::reserve::Reserve;
+use crate::plan::exposure::RESERVED_PERCENT;
+use crate::plan::market::{REACH, fee_at};
+use crate::resolver::claim::{CHANGE_WEIGHT, Claim, Split};
+use crate::resolver::reserve::{Reserve, close_cost};
+use crate::resolver::withdrawal::{first_to_leave, order_of_keeping};
 use crate::tracker::deadlines::{BURIED, PROMPT};
 
 /// A smaller coin costs about as much to spend as it brings.
@@ -20,12 +23,23 @@ pub(crate) const MIN_COIN: Amount = Amount::from_sat(1_000);
 pub(crate) const MIN_CHANGE: Amount = Amount::from_sat(330);
 /// Keeps a split under two thirds of the largest standard transaction.
 pub(crate) const MAX_PIECES: usize = 2_000;
-/// A split may spend a tenth of what it splits off on its fee.
+/// A split may spend a tenth of what it splits off on its fee, or [`REACH`] times the going rate.
 const SPLIT_BUDGET_PER_PIECE: u64 = Reserve::COIN_SAT / 10;
 /// What a split takes for each piece.
 pub(crate) const ONE_MORE_COIN: Amount = Amount::from_sat(Reserve::COIN_SAT + SPLIT_BUDGET_PER_PIECE);
-/// Enough for two coins and their share of the fee.
-const SPLITTABLE: Amount = Amount::from_sat(3 * Reserve::COIN_SAT);
+/// So many times a piece are enough for two and their share of the fee.
+const SPLITTABLE: u64 = 3;
+
+/// What a split ahead of need makes: the usual coin, or as many in one as pay for a close.
+fn piece_at(rate: FeeRate) -> Amount {
+    let coins = (close_cost(rate) * RESERVED_PERCENT / 100).to_sat().div_ceil(Reserve::COIN_SAT);
+    Amount::from_sat(coins.max(1) * Reserve::COIN_SAT)
+}
+
+/// Whether a coin still brings anything to a bid with a premium. One that does not counts for nothing.
+pub(crate) fn is_spendable(value: Amount, rate: FeeRate) -> bool {
+    value > fee_at(rate, FeeCoin::INPUT_WEIGHT) * RESERVED_PERCENT / 100
+}
 
 /// What a coin brings to a fee at `rate`, after paying for its own input.
 pub(crate) fn worth(value: Amount, rate: FeeRate) -> Amount {
@@ -38,7 +52,8 @@ pub(crate) fn worth_of(coins: &[FeeCoin], rate: FeeRate) -> Amount {
 
 /// What a coin counts for towards forwards. One that is not split ahead of need pays for only one transaction a block.
 pub(crate) fn backing(value: Amount) -> Amount {
-    if value < SPLITTABLE { value.min(Amount::from_sat(Reserve::COIN_SAT)) } else { value }
+    let usual = Amount::from_sat(Reserve::COIN_SAT);
+    if value < usual * SPLITTABLE { value.min(usual) } else { value }
 }
 
 #[derive(Clone, Copy)]
@@ -216,11 +231,24 @@ impl Wallet {
         self.coins.entry(coin).and_modify(|coin| coin.was_offered = true);
     }
 
-    /// A claim takes the highest first. A coin that takes a replacement to get comes last, and one that may take a
-    /// replacement at the miners comes after any other of half its size.
-    pub fn preference(&self, coin: &FeeCoin) -> (bool, Amount) {
-        let was_offered = self.coins.get(&coin.outpoint).is_some_and(|coin| coin.was_offered);
-        (self.idle_spend(coin.outpoint).is_none(), if was_offered { coin.value / 2 } else { coin.value })
+    /// Claims take from the end. A coin that takes a replacement to get is taken last, and one that may take a
+    /// replacement at the miners after any other of half its size.
+    pub fn sort_for_taking(&self, coins: &mut [FeeCoin], rate: FeeRate) {
+        if coins.len() < 2 {
+            return;
+        }
+        // Miners may hold a withdrawal that our nodes have dropped, so the coins that any would keep go first.
+        let may_leave = first_to_leave(&Vec::from_iter(self.staying()), Reserve::recommended(0).total_sat());
+        let ample = if may_leave.is_some() { piece_at(rate) } else { Amount::MAX_MONEY };
+        coins.sort_by_cached_key(|coin| {
+            let was_offered = self.coins.get(&coin.outpoint).is_some_and(|coin| coin.was_offered);
+            (
+                !self.leaving.may_be_at_miners(coin.outpoint),
+                self.idle_spend(coin.outpoint).is_none(),
+                coin.value.min(ample) / if was_offered { 2 } else { 1 },
+                Reverse(may_leave.map(|_| order_of_keeping(coin))),
+            )
+        });
     }
 
     pub fn spent_in_mempool(&self) -> impl Iterator<Item = OutPoint> {
@@ -243,9 +271,24 @@ impl Wallet {
         self.unspent().filter(|coin| !self.leaving.contains(coin.outpoint))
     }
 
-    /// What they can pay in fees that each include the input of one coin.
+    /// Those of them that count at this rate.
+    pub fn spendable(&self, rate: FeeRate) -> impl Iterator<Item = FeeCoin> {
+        self.staying().filter(move |coin| is_spendable(coin.value, rate))
+    }
+
+    /// The one valuation of the wallet. `part` says how much of each coin's value counts.
+    pub fn worth(&self, rate: FeeRate, part: impl Fn(FeeCoin) -> Amount) -> Amount {
+        self.spendable(rate).map(|coin| worth(part(coin), rate)).sum()
+    }
+
+    /// How much a claim may hold beyond what it could pay: a coin that is not split ahead of need, or one of a hundred.
+    pub fn most_change(&self, rate: FeeRate) -> Amount {
+        (piece_at(rate) * SPLITTABLE).max(self.worth(rate, |coin| coin.value) / Reserve::SPARE_COINS)
+    }
+
+    /// What it can pay in fees that each include the input of one coin.
     pub fn can_pay(&self, rate: FeeRate) -> Amount {
-        let net: Amount = self.staying().map(|coin| worth(coin.value, rate)).sum();
+        let net = self.worth(rate, |coin| coin.value);
         let with_one_input = net + fee_at(rate, FeeCoin::INPUT_WEIGHT).min(net);
         with_one_input.checked_sub(MIN_CHANGE).unwrap_or(Amount::ZERO)
     }
@@ -265,6 +308,7 @@ impl Wallet {
 
     pub fn forget_buried(&mut self, tip: u32) {
         self.coins.retain(|_, coin| !matches!(coin.state, State::Spent { height } if height + BURIED < tip));
+        self.leaving.forget_expired(tip);
     }
 
     pub fn coin(&self, outpoint: OutPoint) -> Option<FeeCoin> {
@@ -278,33 +322,60 @@ impl Wallet {
         unspent.map(|(outpoint, coin)| FeeCoin { value: coin.value, outpoint: *outpoint })
     }
 
-    pub fn usable(&self, is_split_stuck: bool) -> impl Iterator<Item = FeeCoin> {
-        self.staying().filter(move |coin| is_split_stuck || !self.splitting.contains(&coin.outpoint))
+    /// What claims may take. While a large coin can be split for them, that leaves out those that would go mostly on their
+    /// own inputs, which no budget allows for.
+    pub fn usable(
+        &self,
+        rate: FeeRate,
+        is_split_stuck: bool,
+        is_held: impl Fn(OutPoint) -> bool,
+    ) -> Vec<FeeCoin> {
+        let (large, input) = (piece_at(rate) * SPLITTABLE, fee_at(rate, FeeCoin::INPUT_WEIGHT));
+        let has_large = self.staying().any(|coin| coin.value >= large && !is_held(coin.outpoint));
+        let coins = self.spendable(rate).filter(|coin| !has_large || coin.value >= input * 3);
+        coins.filter(|coin| is_split_stuck || !self.splitting.contains(&coin.outpoint)).collect()
     }
 
     /// The number and the sum of the coins in each power of two.
     pub fn sizes(&self) -> Vec<(u64, u64)> {
         let mut sizes = BTreeMap::new();
-        for sat in self.unspent().map(|coin| coin.value.to_sat()) {
+        for sat in self.staying().map(|coin| coin.value.to_sat()) {
             let (coins, sum) = sizes.entry(sat.ilog2()).or_insert((0, 0));
             (*coins, *sum) = (*coins + 1, *sum + sat);
         }
         sizes.into_values().collect()
     }
 
-    /// Splits the largest coin while the wallet has fewer than `wanted`. A worn coin counts for what is left of it.
-    pub fn plan_split(&self, wanted: usize, height: u32) -> Option<Claim> {
-        let held: u64 = self.staying().map(|coin| coin.value.to_sat().min(Reserve::COIN_SAT)).sum();
-        let missing =
-            wanted.checked_sub((held / Reserve::COIN_SAT) as usize).filter(|missing| *missing > 0)?;
-        let largest = self.staying().max().filter(|coin| coin.value >= SPLITTABLE && self.is_ready())?;
+    /// Splits the largest coin while the wallet has fewer than `wanted`. A worn coin counts for what it brings. Making
+    /// and spending the pieces takes no more than `spare`, so no HTLC pays for them.
+    pub fn plan_split(
+        &self,
+        wanted: usize,
+        spare: Amount,
+        (height, rate): (u32, FeeRate),
+        is_held: impl Fn(OutPoint) -> bool,
+    ) -> Option<Claim> {
+        let (usual, piece) = (Amount::from_sat(Reserve::COIN_SAT), piece_at(rate));
+        let held =
+            self.worth(rate, |coin| coin.value.min(piece)).to_sat() / worth(usual, rate).to_sat().max(1);
+        let missing = (wanted as u64).checked_sub(held).filter(|missing| *missing > 0)?;
+        let large = self.staying().filter(|coin| coin.value >= piece * SPLITTABLE && self.is_ready());
+        let largest = large.max_by_key(|coin| (!is_held(coin.outpoint), *coin))?;
         // The change is a coin too, and pays the fee.
-        let affordable = (largest.value.to_sat() - Reserve::COIN_SAT) / ONE_MORE_COIN.to_sat();
-        let pieces = affordable.min(missing.next_power_of_two().min(MAX_PIECES) as u64);
-        let budget = Amount::from_sat(pieces * SPLIT_BUDGET_PER_PIECE);
+        let (overhead, each) = (fee_at(rate, Split::weight(1, 0)), fee_at(rate, CHANGE_WEIGHT));
+        let budget = |pieces: u64| {
+            ((overhead + each * pieces) * REACH).max(Amount::from_sat(pieces * SPLIT_BUDGET_PER_PIECE))
+        };
+        let most =
+            missing.next_power_of_two().div_ceil(piece.to_sat() / usual.to_sat()).min(MAX_PIECES as u64);
+        let count = (1..=most).rfind(|pieces| piece * *pieces + budget(*pieces) + usual <= largest.value)?;
+        if overhead + (each + fee_at(rate, FeeCoin::INPUT_WEIGHT)) * count > spare {
+            return None;
+        }
         // The coin may be months old when more are wanted. Its deadline moves on, alike on every replica.
         let age = height.saturating_sub(self.coins[&largest.outpoint].height);
-        let pieces = vec![Amount::from_sat(Reserve::COIN_SAT); pieces as usize];
-        Some(Claim::split(Split { coins: vec![largest], pieces, budget }, height + PROMPT - age % PROMPT))
+        let split =
+            Split { coins: vec![largest], pieces: vec![piece; count as usize], budget: budget(count) };
+        Some(Claim::split(split, height + PROMPT - age % PROMPT))
     }
 }

@@ -211,7 +211,7 @@ fn worth_as_reserve(coin: &FeeCoin) -> u64 {
     if coin.value < MIN_COIN { 0 } else { coin.value.to_sat().min(Reserve::COIN_SAT) }
 }
 
-fn order_of_keeping(coin: &FeeCoin) -> impl Ord + use<> {
+pub(crate) fn order_of_keeping(coin: &FeeCoin) -> impl Ord + use<> {
     (coin.value < MIN_COIN, coin.value.to_sat().abs_diff(Reserve::COIN_SAT), *coin)
 }
 

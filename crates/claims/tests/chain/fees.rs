@@ -126,8 +126,8 @@ fn splitting_an_old_coin_is_no_emergency() {
     let going = world.chain.estimate_fee() * split.weight();
     assert!(fee < going * 4 / 3, "{fee} where the going rate asks {going}");
 
-    // Past its budget, so that it stays in the mempool.
-    world.set_fees(900, 1);
+    // Past any rate that it believes, so that it stays in the mempool.
+    world.set_fees(5_000, 1);
     for _ in 0..8 {
         world.mine(1);
         assert_eq!((world.status(0).claims_pending, world.status(0).claims_near_deadline), (1, 0));
@@ -187,7 +187,6 @@ fn a_lone_coin_that_a_leftover_child_keeps_from_being_split_pays_for_the_htlc() 
     assert!(world.chain.mempool_spender(OutPoint::new(package[0].compute_txid(), vout as u32)).is_some());
 }
 
-/// Past 800 sat/vB the split is over its budget.
 #[test]
 fn a_coin_that_is_stuck_in_its_split_pays_for_a_close() {
     let mut world = World::with_wallet(&[1_000_000]);

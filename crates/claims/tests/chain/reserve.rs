@@ -385,7 +385,7 @@ fn hundredth_of_the_idle_reserve() -> usize {
 #[test]
 fn far_htlcs_leave_the_promised_closes_their_fees() {
     let late = late_beside_far_htlcs(hundredth_of_the_idle_reserve());
-    open_bug::expect_failure!("far-htlcs-starve-a-mass-close", late, right: 0, today: 10..=16);
+    open_bug::expect_failure!("far-htlcs-starve-a-mass-close", late, right: 0, today: 1..=16);
 }
 
 #[test]

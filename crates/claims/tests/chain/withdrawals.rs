@@ -7,7 +7,7 @@ use writer::Operation;
 
 use crate::world::World;
 
-/// The coins that leave are the largest, which a claim tries first.
+/// The coins that leave are the largest.
 fn world_that_will_keep(coins: usize) -> World {
     World::with_wallet(&[vec![Reserve::COIN_SAT; coins], vec![2 * Reserve::COIN_SAT; 500]].concat())
 }
@@ -70,10 +70,15 @@ fn a_close_whose_coin_a_withdrawal_takes_loses_one_block() {
     let mut world = world_that_will_keep(101);
     let id = world.open();
     world.set_fees(50, 1);
-    let planned = plan(&mut world, 101, 75);
+    let mut planned = plan(&mut world, 101, 75);
     world.close(&[id], 6);
     world.wait(500);
     let child = world.sent[0].package[1].compute_txid();
+    // A claim takes such a coin only once those that are kept have run out.
+    let outpoint = world.sent[0].package[1].input[1].previous_output;
+    planned.payments[0]
+        .coins
+        .push(signer::onchain::FeeCoin { outpoint, value: Amount::from_sat(Reserve::COIN_SAT) });
     let withdrawal = world.signer().sign_withdrawal(&planned.payments[0]).unwrap();
     world.chain.broadcast(&[withdrawal]).unwrap();
     assert!(world.chain.mempool_entry(child).is_none());

@@ -86,6 +86,7 @@ pub(super) fn render(
         ("feerate_sat_per_vbyte", "The fee rate that a close would pay now", chain.feerate_sat_vb as f64),
         ("fee_coins", "Coins in the fee wallet", chain.fee_coins as f64),
         ("fee_reserve_sat", "Value of the fee wallet", chain.fee_reserve_sat as f64),
+        ("fee_reserve_usable_sat", "What it can pay at that rate", claims::Reserve::usable_sat(chain) as f64),
         ("fee_reserve_needed_sat", "Cost of pending HTLCs and claims", chain.fee_reserve_needed_sat as f64),
         ("fee_reserve_covers_sat_per_vbyte", "Rate at which it covers the promised closes", covered.into()),
         ("htlcs_pending", "HTLCs that are not resolved", chain.pending_htlcs as f64),

@@ -2,7 +2,7 @@
 //!
 //! Asking about every coin is a large call. So a few are watched, and all are asked about once one of those leaves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bitcoin::OutPoint;
@@ -10,6 +10,8 @@ use quorum::Time;
 
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 const COINS_PER_WATCH: usize = 100;
+/// Bitcoin Core keeps a transaction for two weeks.
+const MEMPOOL_EXPIRY: u32 = 2016;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Question {
@@ -20,6 +22,8 @@ enum Question {
 #[derive(Default)]
 pub(crate) struct Leaving {
     coins: BTreeSet<OutPoint>,
+    /// Those whose withdrawal has left our mempool, and the height at which it did.
+    dropped: BTreeMap<OutPoint, u32>,
     asked: Option<Question>,
     /// The height at which all coins were last asked about, unless that has to be done again.
     searched_at: Option<u32>,
@@ -30,6 +34,14 @@ pub(crate) struct Leaving {
 impl Leaving {
     pub fn contains(&self, coin: OutPoint) -> bool {
         self.coins.contains(&coin)
+    }
+
+    pub fn may_be_at_miners(&self, coin: OutPoint) -> bool {
+        self.dropped.contains_key(&coin)
+    }
+
+    pub fn forget_expired(&mut self, tip: u32) {
+        self.dropped.retain(|_, height| tip < *height + MEMPOOL_EXPIRY);
     }
 
     pub fn is_asking(&self) -> bool {
@@ -69,10 +81,11 @@ impl Leaving {
     }
 
     /// `None` if the node failed, which proves nothing gone from the mempool. Returns whether anything has changed.
-    pub fn answered(&mut self, now: Time, found: Option<Vec<OutPoint>>) -> bool {
+    pub fn answered(&mut self, now: Time, height: u32, found: Option<Vec<OutPoint>>) -> bool {
         match (self.asked.take(), found) {
             (Some(Question::All), Some(found)) => {
                 let found = BTreeSet::from_iter(found);
+                self.dropped.extend(self.coins.difference(&found).map(|coin| (*coin, height)));
                 std::mem::replace(&mut self.coins, found) != self.coins
             }
             (Some(Question::All), None) => {
