@@ -8,7 +8,7 @@ use std::{
 use tracing::error;
 use wire::ReplicaConfig;
 
-use crate::Handle;
+use crate::{Handle, server::store_config};
 
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 
@@ -33,19 +33,18 @@ pub(crate) async fn keep_checking(replica: Handle, bundle: PathBuf, cluster_file
 
 fn obstacle_in(bundle: &Path, cluster_file: &Path) -> Option<String> {
     match ReplicaConfig::load_with(bundle, cluster_file) {
-        Ok(config) => check_places(&config).err().map(|cause| cause.to_string()),
+        Ok(config) => check_places(&config).err().map(|cause| match cause {
+            store::Error::WitnessMisplaced(..) => format!("it could only punish, since {cause}"),
+            _ => cause.to_string(),
+        }),
         Err(cause) => Some(cause.to_string()),
     }
 }
 
-/// Checks where the witnesses lie, and writes nothing. Coins that are worthless may do with one disk.
-pub(crate) fn check_places(config: &ReplicaConfig) -> store::Result<()> {
+/// Checks where the witnesses lie, and writes nothing.
+fn check_places(config: &ReplicaConfig) -> store::Result<()> {
     store::require_in_memory(&config.witness)?;
-    store::require_outside(&config.durable_witness, &config.data)?;
-    match config.cluster.network {
-        bitcoin::Network::Bitcoin => store::require_other_device(&config.durable_witness, &config.data),
-        _ => Ok(()),
-    }
+    store::require_well_placed(&store_config(config))
 }
 
 /// Also makes the durable witness's folder and writes there. The replica may be running meanwhile.

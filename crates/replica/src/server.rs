@@ -22,9 +22,7 @@ use tracing::{info, warn};
 use wire::{Credentials, ReplicaConfig};
 
 use crate::{
-    Handle,
-    bundle_check::check_places,
-    disk,
+    Handle, disk,
     dispatch::Dispatcher,
     metrics,
     moves::{self, Ousted},
@@ -211,12 +209,22 @@ pub fn store_config(config: &ReplicaConfig) -> store::Config {
         Some(true) => AfterReboot::Trust,
         _ => AfterReboot::Rejoin,
     };
-    store::Config { data, witness, durable_witness, after_reboot, owner, sizes: store::Sizes::default() }
+    // Coins that are worthless may do with one disk.
+    let needs_second_device = config.cluster.network == bitcoin::Network::Bitcoin;
+    store::Config {
+        data,
+        witness,
+        durable_witness,
+        needs_second_device,
+        after_reboot,
+        owner,
+        sizes: store::Sizes::default(),
+    }
 }
 
 fn open_store(config: &ReplicaConfig) -> Result<Opened, Error> {
-    let opened = check_places(config)
-        .and_then(|()| store::open(&store_config(config)))
+    let opened = store::require_in_memory(&config.witness)
+        .and_then(|()| store::open_unflushed(&store_config(config)))
         .map_err(|cause| Error::Store { data: config.data.clone(), cause })?;
     if opened.is_exposed {
         warn!(

@@ -132,6 +132,7 @@ fn main() {
         data: data.path().into(),
         witness: witness.path().into(),
         after_reboot: Default::default(),
+        needs_second_device: false,
         durable_witness: data.path().join("witness"),
         owner,
         sizes,

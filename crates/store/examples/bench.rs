@@ -208,6 +208,7 @@ fn main() {
         data: folder.join(replica.to_string()),
         witness: memory.path().join(replica.to_string()),
         after_reboot: Default::default(),
+        needs_second_device: false,
         durable_witness: folder.join(format!("witness-{replica}")),
         owner: Owner { cluster: [0; 32], replica },
         sizes: Sizes::default(),

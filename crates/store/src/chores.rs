@@ -16,9 +16,6 @@ use crate::{Chore, Error, Result, Upkeep, error::end_process};
 /// this.
 const HELD_BACK: Duration = Duration::from_millis(500);
 
-/// The durable witness gathers writes for this long, which leaves its flush 10 ms to end within 50.
-const WITNESS_GATHERS: Duration = Duration::from_millis(40);
-
 /// For a chore that a full disk or damage has put off.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -97,7 +94,7 @@ impl Shared {
 
     fn do_when_due(&self, chore: Chore) -> Result<()> {
         let upkeep = &self.upkeep;
-        if self.is_rejoining && chore != Chore::Witness {
+        if self.is_rejoining {
             thread::sleep((upkeep.disk.open_for() / 2).min(HELD_BACK));
         }
         let mut last_done = Instant::now();
@@ -106,14 +103,10 @@ impl Shared {
                 thread::park();
                 continue;
             }
-            if chore == Chore::Witness {
-                // Not parked, or every flush of the log would wake it.
-                thread::sleep(WITNESS_GATHERS);
-            }
             let takes_turns = match chore {
                 Chore::Compaction | Chore::Pruning => true,
                 Chore::Checkpoint => last_done.elapsed() > CHECKPOINTS_TAKE_TURNS_ABOVE,
-                Chore::Segments | Chore::Salvage | Chore::Reclaim | Chore::Witness => false,
+                Chore::Segments | Chore::Salvage | Chore::Reclaim => false,
             };
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             if takes_turns && !self.sleep(until_turn(self.replica, now)) {
@@ -125,7 +118,6 @@ impl Shared {
                 Chore::Reclaim => _ = self.sleep(RETRY_AFTER),
                 // All that can be left is to try unread parts again.
                 Chore::Salvage if !upkeep.stored_history.table.has_flaws() => _ = self.sleep(RETRY_AFTER),
-                Chore::Witness => {}
                 _ if is_done => {}
                 // It makes no room, and would only take the last.
                 Chore::Segments => while self.sleep(RETRY_AFTER) && upkeep.has_little_room() {},

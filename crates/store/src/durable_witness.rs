@@ -1,15 +1,11 @@
 //! The witness that outlasts a reboot, on a device that is never backed up. It exposes a store that was put back.
 //!
 //! Each store has its own, so that no empty disk takes the real one's. It names only frames whose flush has returned,
-//! or a power cut could leave it ahead of a sound log.
+//! or a power cut could leave it ahead of a sound log, which would then look just like a backup.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::Mutex;
 use quorum::Incarnation;
 
 use crate::{
@@ -20,7 +16,7 @@ use crate::{
     witness::StoreName,
 };
 
-/// One is durable, one is being flushed and one takes the writes, so no power cut tears them all.
+/// They take the writes in turn, so no power cut tears the newest that is durable.
 const SLOTS: usize = 3;
 const SLOT_BYTES: usize = 4096;
 
@@ -61,31 +57,34 @@ pub(crate) struct DurableWitness {
     folder: Arc<dyn WitnessFolder>,
     store: StoreName,
     /// `None` while there is no file that speaks for the store.
-    held: Mutex<Option<Held>>,
+    held: Option<Held>,
     /// The last file that spoke for it, wherever that has gone since.
-    last_file: Mutex<Option<Arc<dyn WitnessFile>>>,
-    flushing: Mutex<()>,
-    has_unflushed: AtomicBool,
+    last_file: Option<Arc<dyn WitnessFile>>,
 }
 
-#[derive(Clone)]
 struct Held {
     file: Arc<dyn WitnessFile>,
     testimony: Testimony,
-    /// The one that takes the writes.
+    /// The one that holds it.
     slot: usize,
+    /// The last process may have left it in the page cache.
+    is_as_found: bool,
 }
 
-fn newest_in(file: &dyn WitnessFile) -> Result<Option<(usize, Testimony)>> {
+fn newest_in(bytes: &[u8]) -> Option<(usize, Testimony)> {
     let parse = |mut slot: &[u8]| Testimony::try_from_slice(unseal(&Vec::deserialize(&mut slot).ok()?)?).ok();
-    let bytes = file.read()?;
     let whole = bytes.chunks(SLOT_BYTES).enumerate().filter_map(|(at, slot)| Some((at, parse(slot)?)));
-    Ok(whole.max_by_key(|(_, testimony)| testimony.anchor.link.number))
+    whole.max_by_key(|(_, testimony)| testimony.anchor.link.number)
 }
 
 impl Held {
-    fn write(&self) -> Result<()> {
-        self.file.write(self.slot * SLOT_BYTES, &encode(&seal(&self.testimony)))
+    fn flush_as_found(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.is_as_found) { self.file.flush() } else { Ok(()) }
+    }
+
+    fn save(&self) -> Result<()> {
+        self.file.write(self.slot * SLOT_BYTES, &encode(&seal(&self.testimony)))?;
+        self.file.flush()
     }
 }
 
@@ -105,85 +104,71 @@ impl Testimony {
 
 impl DurableWitness {
     pub fn new(folder: Arc<dyn WitnessFolder>, store: StoreName) -> Self {
-        let (held, last_file, flushing, has_unflushed) = Default::default();
-        Self { folder, store, held, last_file, flushing, has_unflushed }
+        Self { folder, store, held: None, last_file: None }
     }
 
-    /// Changes nothing in the folder.
-    pub fn judge(&self, chain: &[Link], known: Anchor, admitted: Incarnation) -> Verdict {
-        let judged = self.folder.open(self.store).and_then(|file| {
-            let Some(file) = file else { return Ok(Verdict::Unwitnessed) };
-            let Some((slot, testimony)) = newest_in(&*file)? else { return Ok(Verdict::Unwitnessed) };
-            match testimony.judge(chain, known, admitted) {
-                Verdict::Whole if testimony.file != file.fingerprint() => Ok(Verdict::Unwitnessed),
-                Verdict::Whole => {
-                    // The last process may have left it in the page cache.
-                    file.flush()?;
-                    *self.last_file.lock() = Some(file.clone());
-                    *self.held.lock() = Some(Held { file, testimony, slot: (slot + 1) % SLOTS });
-                    Ok(Verdict::Whole)
-                }
-                verdict => Ok(verdict),
+    /// It only reads, so that a device whose writes hang holds up no start.
+    pub fn judge(&mut self, chain: &[Link], known: Anchor, admitted: Incarnation) -> Verdict {
+        let Ok(found) = self.folder.open(self.store).inspect_err(|error| tracing::error!("{error}")) else {
+            return Verdict::Unclear;
+        };
+        let Some((file, bytes)) = found else { return Verdict::Unwitnessed };
+        let Some((slot, testimony)) = newest_in(&bytes) else { return Verdict::Unwitnessed };
+        match testimony.judge(chain, known, admitted) {
+            Verdict::Whole if testimony.file != file.fingerprint() => Verdict::Unwitnessed,
+            Verdict::Whole => {
+                self.last_file = Some(file.clone());
+                self.held = Some(Held { file, testimony, slot, is_as_found: true });
+                Verdict::Whole
             }
-        });
-        judged.inspect_err(|error| tracing::error!("{error}")).unwrap_or(Verdict::Unclear)
+            verdict => verdict,
+        }
     }
 
     pub fn anchor(&self) -> Option<Anchor> {
-        self.held.lock().as_ref().map(|held| held.testimony.anchor)
+        self.held.as_ref().map(|held| held.testimony.anchor)
     }
 
     /// Puts a new file in the place of any other, durably. It counts once the store has logged its id.
-    pub fn begin(&self, link: Link, admitted: Incarnation) -> Result<()> {
-        let _turn = self.flushing.lock();
+    fn begin(&mut self, link: Link, admitted: Incarnation) -> Result<Held> {
         let file = self.folder.create(self.store, SLOTS * SLOT_BYTES)?;
         // The hash is as random as the start of this process.
         let id = blake3::keyed_hash(&link.hash, &file.fingerprint()).into();
         let testimony = Testimony { anchor: Anchor { id, link }, file: file.fingerprint(), admitted };
-        let held = Held { file, testimony, slot: 0 };
-        held.write()?;
-        held.file.flush()?;
-        if let Some(last) = self.last_file.lock().replace(held.file.clone()) {
+        let held = Held { file, testimony, slot: 0, is_as_found: false };
+        held.save()?;
+        if let Some(last) = self.last_file.replace(held.file.clone()) {
             // One that was moved or mounted over would vouch for a backup of this moment. A dead one vouches for none.
             _ = last.write(0, &[0; SLOTS * SLOT_BYTES]).and_then(|()| last.flush());
         }
-        *self.held.lock() = Some(Held { slot: 1, ..held });
-        Ok(())
+        Ok(held)
     }
 
     /// Leaves a file that says nothing.
-    pub fn withdraw(&self) -> Result<()> {
-        let _turn = self.flushing.lock();
-        *self.held.lock() = None;
+    pub fn withdraw(&mut self) -> Result<()> {
+        self.held = None;
         self.folder.create(self.store, SLOTS * SLOT_BYTES).map(drop)
     }
 
-    /// Says whether there was a file to write to. One that fails is given up.
-    pub fn record(&self, link: Link, admitted: Incarnation) -> Result<bool> {
-        let mut place = self.held.lock();
-        let Some(held) = place.as_mut() else { return Ok(false) };
-        (held.testimony.anchor.link, held.testimony.admitted) = (link, admitted);
-        held.write().inspect_err(|_| *place = None)?;
-        self.has_unflushed.store(true, Relaxed);
-        Ok(true)
-    }
-
-    pub fn has_unflushed(&self) -> bool {
-        self.has_unflushed.load(Relaxed)
-    }
-
-    /// Makes all that was recorded durable, and says whether it is. Writes go on meanwhile.
-    pub fn flush(&self) -> Result<bool> {
-        let _turn = self.flushing.lock();
-        let file = match (&mut *self.held.lock(), self.has_unflushed.swap(false, Relaxed)) {
-            (Some(held), true) => {
+    /// Durable on return. A file that fails is given up, since the kernel then counts its pages as clean.
+    pub fn record(&mut self, link: Link, admitted: Incarnation) -> Result<()> {
+        let held = match self.held.take() {
+            Some(mut held) => {
+                held.flush_as_found()?;
+                (held.testimony.anchor.link, held.testimony.admitted) = (link, admitted);
                 held.slot = (held.slot + 1) % SLOTS;
-                held.file.clone()
+                held.save().map(|()| held)
             }
-            (held, _) => return Ok(held.is_some()),
+            None => self.begin(link, admitted),
         };
-        // After a failed flush the kernel counts the page as clean, so only a new file will do.
-        file.flush().inspect_err(|_| *self.held.lock() = None).map(|()| true)
+        self.held = Some(held?);
+        Ok(())
+    }
+
+    /// No answer rests on what the last process left unflushed, so a failure can only cost a rejoin.
+    pub fn flush_as_found(&mut self) -> Result<()> {
+        let flushed = self.held.as_mut().map_or(Ok(()), Held::flush_as_found);
+        flushed.or_else(|error| if error.is_passing() { Ok(()) } else { Err(error) })
     }
 
     /// A file that is left behind, as on a disk that is not mounted, would vouch for a backup of this moment.
@@ -208,21 +193,13 @@ impl DurableWitness {
     }
 
     fn named_as_exact(&self) -> Result<Option<WitnessId>> {
-        let bytes = self.folder.open(EXACT)?.map(|file| file.read()).transpose()?;
-        Ok(bytes.and_then(|bytes| bytes.try_into().ok()))
-    }
-
-    /// Names the flush that is under way, if one is.
-    pub fn flush_under_way(&self) -> Option<usize> {
-        self.held.lock().as_ref().map(|held| held.slot).filter(|_| self.flushing.is_locked())
+        Ok(self.folder.open(EXACT)?.and_then(|(_, bytes)| bytes.try_into().ok()))
     }
 
     /// Whether the next start would find what was last recorded. If not, the file is given up.
-    pub fn is_in_place(&self) -> bool {
-        let mut held = self.held.lock();
-        held.take_if(
-            |held| !matches!(newest_in(&*held.file), Ok(Some((_, found))) if found == held.testimony),
-        );
-        held.is_some()
+    pub fn is_in_place(&mut self) -> bool {
+        let found = |held: &Held| Some(newest_in(&held.file.read().ok()?)?.1);
+        self.held.take_if(|held| found(held) != Some(held.testimony));
+        self.held.is_some()
     }
 }

@@ -11,7 +11,7 @@ use parking_lot::{Condvar, Mutex};
 use quorum::{Record, Write};
 
 use crate::{
-    Chore, Result, Store,
+    Result, Store,
     chores::{Chores, spawn},
     spacing::Spacing,
 };
@@ -75,7 +75,7 @@ impl<T: Send + 'static> Flusher<T> {
         done: impl FnMut(Drain<T>) + Send + 'static,
         observe: impl FnMut(FlushReport) + Send + 'static,
     ) -> Self {
-        // A store that started on a full disk has a flush to make before any answer.
+        // A store that has just started may have a flush to make before any answer.
         let unflushed = usize::from(store.needs_flush());
         let shared = Arc::new(Shared {
             queue: Mutex::new(Queue {
@@ -196,7 +196,6 @@ impl<T> Shared<T> {
         }
         self.flush_when_there_is_room(&mut store, &chores)?;
         store.tend()?;
-        store.upkeep().run(Chore::Witness)?;
         chores.stop();
         Ok(())
     }

@@ -46,7 +46,7 @@ pub use flusher::{FlushReport, Flusher};
 pub use health::Lag;
 pub use history::HistoryReader;
 pub use identity::{FORMAT_VERSION, Owner};
-pub use machine::{require_in_memory, require_other_device, require_outside, require_writable};
+pub use machine::{require_in_memory, require_well_placed, require_writable};
 pub use recovery::Opened;
 pub use store::{Sizes, Store};
 pub use survivor::Survivor;
@@ -61,6 +61,8 @@ pub struct Config {
     pub witness: PathBuf,
     /// Its own folder on a device that is never backed up. Created if it is missing.
     pub durable_witness: PathBuf,
+    /// Whether that device must be another than the store's.
+    pub needs_second_device: bool,
     pub after_reboot: AfterReboot,
     pub owner: Owner,
     pub sizes: Sizes,
@@ -69,8 +71,20 @@ pub struct Config {
 /// Locks the folders, verifies and loads the data, and flushes anything that may not have been. After an error
 /// that [is passing](Error::is_passing), it may be called again.
 pub fn open(config: &Config) -> Result<Opened> {
-    let disk = Arc::new(machine::Folder::open(&config.data)?);
+    let mut opened = open_unflushed(config)?;
+    opened.store.try_first_flush().map(|()| opened)
+}
+
+/// Leaves the first flush to a [`Flusher`], so that a replica whose durable witness hangs still starts, and punishes.
+pub fn open_unflushed(config: &Config) -> Result<Opened> {
+    let disk: Arc<dyn medium::Disk> = Arc::new(machine::Folder::open(&config.data)?);
     let memory = Box::new(machine::Tmpfs::open(&config.witness)?);
-    let folder = Box::new(machine::DurableFolder::new(&config.durable_witness, &config.witness)?);
+    let folder = Box::new(machine::DurableFolder::new(config));
+    // A store that exists may have cheats to punish, which takes no witness.
+    if let Some(refusal) = folder.refusal()
+        && disk.read_identity()?.is_none()
+    {
+        return Err(refusal);
+    }
     recovery::open(disk, (memory, folder, config.after_reboot), config.owner, config.sizes, rand::random())
 }

@@ -336,9 +336,13 @@ pub trait WitnessMemory: Send {
 /// Tells a file from its copies, as far as the machine can.
 pub type Fingerprint = [u8; 32];
 
-/// A folder that outlives the boot, and that no restore of the data folder brings back.
+/// A file, and what it holds.
+pub type FoundWitness = (Arc<dyn WitnessFile>, Vec<u8>);
+
+/// A folder that outlives the boot, and that no restore of the data folder brings back. A start calls only `open` and
+/// `leaves_none_behind`, which give up on a device that hangs.
 pub trait WitnessFolder: Send + Sync {
-    fn open(&self, store: StoreName) -> Result<Option<Arc<dyn WitnessFile>>>;
+    fn open(&self, store: StoreName) -> Result<Option<FoundWitness>>;
     /// Makes a file of zeros, durably, in the place of any that the store had.
     fn create(&self, store: StoreName, len: usize) -> Result<Arc<dyn WitnessFile>>;
     /// Tells later processes of this boot that this is the folder in use.

@@ -21,7 +21,7 @@ use crate::{
     trail::{Trail, undecodable},
     values::Values,
     witness::{Testimony, Witness, name_of},
-    witnesses::{AfterReboot, Naming, Pace, Standing, Witnesses},
+    witnesses::{AfterReboot, Naming, Standing, Witnesses},
 };
 
 pub struct Opened {
@@ -49,6 +49,7 @@ struct Recovered {
     damaged_ranges: Option<Vec<(RecordId, RecordId)>>,
 }
 
+/// The store has its first flush still to make.
 pub(crate) fn open(
     disk: Arc<dyn Disk>,
     (memory, folder, after_reboot): (Box<dyn WitnessMemory>, Box<dyn WitnessFolder>, AfterReboot),
@@ -89,7 +90,7 @@ pub(crate) fn open(
         recovered;
 
     let (name, meta) = (name_of(&salt), image.meta);
-    let (durable, incarnation) = (Arc::new(DurableWitness::new(folder, name)), meta.vector.of(owner.replica));
+    let (mut durable, incarnation) = (DurableWitness::new(folder, name), meta.vector.of(owner.replica));
     let verdict = durable.judge(&trail.chain, anchor, meta.admitted);
     let is_exposed = verdict == Verdict::Exposed
         || testimony.is_some_and(|t| t.shows_old(&salt, incarnation, trail.end.link));
@@ -122,14 +123,7 @@ pub(crate) fn open(
         memory.spend()?;
     }
     let log = Log::resume(disk.clone(), salt, sizes.segment_bytes, trail);
-    let upkeep = Upkeep::new(
-        (disk, durable.clone()),
-        (&log, checkpoint),
-        records,
-        history,
-        backlog.history.clone(),
-        sizes,
-    );
+    let upkeep = Upkeep::new(disk, (&log, checkpoint), records, history, backlog.history.clone(), sizes);
     if damage.is_some() {
         upkeep.health.found_damage();
     }
@@ -144,7 +138,7 @@ pub(crate) fn open(
         trusted_in,
         naming,
         after_reboot,
-        pace: Pace::default(),
+        declared: None,
     };
     let mut store = Store::new(log, witnesses, backlog, upkeep, owner.replica, sizes);
     let first_meta = match condition {
@@ -201,7 +195,7 @@ fn confine(
     if testimony.is_some_and(|memory| memory.shows_old(salt, meta.vector.of(owner.replica), trail.end.link)) {
         return None;
     }
-    let witness = DurableWitness::new(folder.clone(), name_of(salt));
+    let mut witness = DurableWitness::new(folder.clone(), name_of(salt));
     let is_whole = witness.judge(&trail.chain, *anchor, meta.admitted) == Verdict::Whole;
     Some((damage, witness.anchor().filter(|_| is_whole)?))
 }

@@ -79,7 +79,7 @@ impl Store {
         }
     }
 
-    /// Flushes a random record first. It parts this life's chain from whatever an earlier life, or another
+    /// Logs a random record first. It parts this life's chain from whatever an earlier life, or another
     /// copy of the disk, wrote from the same place.
     pub(crate) fn start(&mut self, random: [u8; 32], new_meta: Option<Meta>) -> Result<()> {
         self.log.push(&(OPENED, random));
@@ -87,7 +87,10 @@ impl Store {
             self.log.push(&(CHANGE, Change::Meta(meta)));
             self.backlog.meta = meta;
         }
-        self.upkeep.guarded(|| self.measure_space())?;
+        self.upkeep.guarded(|| self.measure_space())
+    }
+
+    pub(crate) fn try_first_flush(&mut self) -> Result<()> {
         match self.flush() {
             // Nothing that needs a flush is answered before this one has succeeded.
             Err(error) if !error.is_passing() => Err(error),
@@ -227,10 +230,8 @@ impl Store {
         let is_owed = self.owes_checkpoint();
         let Self { backlog, upkeep, log, witnesses, .. } = self;
         let interval = self.checkpoint_bytes / if upkeep.disk.is_slow() { 2 } else { 1 };
-        if (is_owed || backlog.weight() >= interval)
-            && !upkeep.is_due(Chore::Checkpoint)
-            && let Some(anchor) = witnesses.anchor_for_checkpoint()?
-        {
+        if (is_owed || backlog.weight() >= interval) && !upkeep.is_due(Chore::Checkpoint) {
+            let anchor = witnesses.anchor_for_checkpoint()?;
             upkeep.offer(|| {
                 backlog.log_bytes = 0;
                 let next = with_room_of(&backlog.dirty);

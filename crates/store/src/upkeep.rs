@@ -11,7 +11,6 @@ use quorum::{DiskStatus, Gaps};
 use crate::{
     Error, HistoryReader, Result, Sizes,
     checkpoint::{Checkpoint, Tables},
-    durable_witness::DurableWitness,
     health::{Health, Lag, Writer},
     identity::Salt,
     log::{Log, Position},
@@ -38,26 +37,16 @@ pub enum Chore {
     Salvage,
     /// Gives back the room of freed values and replaced records, a few files at a time.
     Reclaim,
-    /// Flushes the durable witness.
-    Witness,
 }
 
 impl Chore {
-    pub const ALL: [Self; 7] = [
-        Self::Segments,
-        Self::Checkpoint,
-        Self::Pruning,
-        Self::Compaction,
-        Self::Salvage,
-        Self::Reclaim,
-        Self::Witness,
-    ];
+    pub const ALL: [Self; 6] =
+        [Self::Segments, Self::Checkpoint, Self::Pruning, Self::Compaction, Self::Salvage, Self::Reclaim];
 }
 
-/// Left undone, upkeep makes the store slower, and leaves the durable witness further behind at a power cut.
+/// Left undone, upkeep makes the store slower.
 pub struct Upkeep {
     pub(crate) disk: Arc<dyn Disk>,
-    witness: Arc<DurableWitness>,
     history: HistoryReader,
     pub(crate) segments: Arc<Segments>,
     pub(crate) records: Arc<dyn Table>,
@@ -82,7 +71,7 @@ pub struct Upkeep {
 
 impl Upkeep {
     pub(crate) fn new(
-        (disk, witness): (Arc<dyn Disk>, Arc<DurableWitness>),
+        disk: Arc<dyn Disk>,
         (log, checkpoint): (&Log, Position),
         records: Arc<dyn Table>,
         stored_history: Arc<StoredHistory>,
@@ -92,7 +81,6 @@ impl Upkeep {
         let values = history.values.clone();
         Self {
             disk,
-            witness,
             history,
             segments: log.segments.clone(),
             health: Health::default(),
@@ -122,7 +110,6 @@ impl Upkeep {
             }
             Chore::Pruning => self.stored_history.table.has_pruned_files(),
             Chore::Reclaim => self.reclaim.lock().is_due(self.is_full(), self.least_free),
-            Chore::Witness => self.witness.has_unflushed(),
         }
     }
 
@@ -143,7 +130,7 @@ impl Upkeep {
                 Chore::Checkpoint => self.health.set_out_of_room(Writer::Checkpoint, has_no_room),
                 // Or only a checkpoint would bring another try, and a quiet or full store has none.
                 Chore::Compaction => _ = self.compaction_due.fetch_or(outcome.is_err(), Ordering::AcqRel),
-                Chore::Pruning | Chore::Salvage | Chore::Reclaim | Chore::Witness => {}
+                Chore::Pruning | Chore::Salvage | Chore::Reclaim => {}
             }
             is_done = outcome.is_ok();
             match outcome {
@@ -152,8 +139,6 @@ impl Upkeep {
                     self.health.suspects_damage.store(true, Ordering::Relaxed);
                     Ok(())
                 }
-                // The next flush of the log makes a new one.
-                Err(Error::WitnessFailed(_)) => Ok(()),
                 _ if has_no_room => Ok(()),
                 outcome => outcome,
             }
@@ -205,7 +190,6 @@ impl Upkeep {
                 self.stored_history.table.free_pruned()
             }
             Chore::Reclaim => self.reclaim(),
-            Chore::Witness => self.witness.flush().map(drop),
         }
     }
 

@@ -1,9 +1,7 @@
-//! When a running store writes to its two witnesses, and when its answers wait for the durable one.
+//! When a running store writes to its two witnesses. No answer leaves before the durable one is flushed.
 //!
 //! A store that has not been admitted writes to neither. So a backup that is started by mistake leaves the real disk
 //! all that it needs to prove itself.
-
-use std::sync::Arc;
 
 use quorum::{Change, Incarnation, Meta};
 
@@ -14,20 +12,16 @@ use crate::{
     witness::{StoreName, Witness},
 };
 
-/// Answers stop once one flush of the durable witness has outlasted this many calls of `tend`, which is a second.
-const MOST_TENDS_IN_A_FLUSH: u32 = 5;
-
 /// What becomes of a whole store after a reboot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum AfterReboot {
     #[default]
     Rejoin,
-    /// Every answer waits for the durable witness's flush, so that it alone proves the store. That ends nearly all
-    /// stalls after reboots, and a blackout needs only three machines back.
+    /// The durable witness alone proves the store. That ends nearly all stalls after reboots, and a blackout needs only
+    /// three machines back.
     ///
-    /// It is off because one machine that is rolled back with both devices can then have a revoked state signed, and
-    /// each update waits for a second flush. Turn it on for hosts that are never restored from images. See
-    /// journal/durable-witness.md.
+    /// It is off because one machine that is rolled back with both devices can then have a revoked state signed. Turn it
+    /// on for hosts that are never restored from images. See journal/durable-witness.md.
     Trust,
 }
 
@@ -45,7 +39,7 @@ pub(crate) enum Standing {
 
 pub(crate) struct Witnesses {
     pub memory: Witness,
-    pub durable: Arc<DurableWitness>,
+    pub durable: DurableWitness,
     pub name: StoreName,
     /// What the store last knew of a durable witness.
     pub anchor: Anchor,
@@ -54,7 +48,8 @@ pub(crate) struct Witnesses {
     pub trusted_in: Option<Incarnation>,
     pub naming: Naming,
     pub after_reboot: AfterReboot,
-    pub pace: Pace,
+    /// The witness of which the folder has been told whether it is exact.
+    pub declared: Option<WitnessId>,
 }
 
 /// When the store logs a new witness's id, which is what makes it whole.
@@ -65,36 +60,17 @@ pub(crate) enum Naming {
     OnceTrusted,
 }
 
-#[derive(Default)]
-pub(crate) struct Pace {
-    next_answer_waits: bool,
-    /// The witness of which the folder has been told whether it is exact.
-    declared: Option<WitnessId>,
-    /// The flush that was under way at the last `tend`, and for how many.
-    watched: (Option<usize>, u32),
-}
-
 impl Witnesses {
     /// `before` is the replica's record as this change finds it.
     pub fn note(&mut self, change: &Change, before: &Meta, replica: u8) {
-        match change {
-            Change::Meta(meta) => {
-                self.trusted_in = meta.trusted.then(|| meta.vector.of(replica));
-                if meta.admitted != before.admitted {
-                    self.standing = Standing::Admitted;
-                }
-                let are_its_own = self.standing == Standing::Admitted || self.durable.anchor().is_some();
-                if meta.tripwire != before.tripwire && meta.tripwire.tripped().is_some() && are_its_own {
-                    self.standing = Standing::Tripped;
-                }
-                self.pace.next_answer_waits |= (meta.promised, meta.announced, meta.admitted)
-                    != (before.promised, before.announced, before.admitted);
-            }
-            Change::Promises(..) => self.pace.next_answer_waits = true,
-            // A commitment may be broadcast within a millisecond of the vote.
-            Change::Seal { .. } => self.pace.next_answer_waits = true,
-            Change::Merge { record, .. } => self.pace.next_answer_waits |= record.seal.is_some(),
-            _ => {}
+        let Change::Meta(meta) = change else { return };
+        self.trusted_in = meta.trusted.then(|| meta.vector.of(replica));
+        if meta.admitted != before.admitted {
+            self.standing = Standing::Admitted;
+        }
+        let are_its_own = self.standing == Standing::Admitted || self.durable.anchor().is_some();
+        if meta.tripwire != before.tripwire && meta.tripwire.tripped().is_some() && are_its_own {
+            self.standing = Standing::Tripped;
         }
     }
 
@@ -114,23 +90,16 @@ impl Witnesses {
                 return Ok(None);
             }
             (None, Standing::New) => {
-                self.durable.begin(link, admitted)?;
+                self.durable.record(link, admitted)?;
                 self.standing = Standing::Waiting;
                 return Ok(self.id_to_log());
             }
         }
-        let is_exact = self.after_reboot == AfterReboot::Trust;
-        self.pace.next_answer_waits |= is_exact;
-        let is_recorded =
-            self.durable.record(link, admitted)? && (!self.pace.next_answer_waits || self.durable.flush()?);
-        if !is_recorded {
-            self.durable.begin(link, admitted)?;
-        }
-        self.pace.next_answer_waits = false;
+        self.durable.record(link, admitted)?;
         let id = self.durable.anchor().map(|anchor| anchor.id);
-        if self.pace.declared.is_none() || self.pace.declared != id {
-            self.durable.declare(is_exact)?;
-            self.pace.declared = id;
+        if self.declared != id {
+            self.durable.declare(self.after_reboot == AfterReboot::Trust)?;
+            self.declared = id;
         }
         if self.trusted_in.is_some() {
             self.naming = Naming::AtOnce;
@@ -144,19 +113,16 @@ impl Witnesses {
         Some(self.anchor.id)
     }
 
-    /// What a checkpoint is to keep, once no power cut can leave the witness behind it. `None` if it must wait.
-    pub fn anchor_for_checkpoint(&mut self) -> Result<Option<Anchor>> {
+    /// What a checkpoint is to keep, once no power cut can leave the witness behind it.
+    pub fn anchor_for_checkpoint(&mut self) -> Result<Anchor> {
+        self.durable.flush_as_found()?;
         self.anchor =
             self.durable.anchor().filter(|anchor| anchor.id == self.anchor.id).unwrap_or(self.anchor);
-        Ok((self.standing != Standing::Admitted || self.durable.flush()?).then_some(self.anchor))
+        Ok(self.anchor)
     }
 
     /// Says whether the durable witness has to be written again.
     pub fn tend_durable(&mut self) -> bool {
-        let (under_way, (before, tends)) = (self.durable.flush_under_way(), self.pace.watched);
-        let tends = if under_way.is_some() && under_way == before { tends + 1 } else { 0 };
-        self.pace.watched = (under_way, tends);
-        self.pace.next_answer_waits |= tends >= MOST_TENDS_IN_A_FLUSH;
         self.standing == Standing::Admitted && !self.durable.is_in_place()
     }
 }

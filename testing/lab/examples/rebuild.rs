@@ -174,8 +174,15 @@ impl Filling {
         let (after_reboot, owner) =
             (store::AfterReboot::Rejoin, store::Owner { cluster: [0; 32], replica: 0 });
         let sizes = store::Sizes { checkpoint_bytes: 1024, ..Default::default() };
-        let Opened { mut store, mut image, .. } =
-            store::open(&store::Config { data, witness, durable_witness, after_reboot, owner, sizes })?;
+        let Opened { mut store, mut image, .. } = store::open(&store::Config {
+            data,
+            witness,
+            durable_witness,
+            needs_second_device: false,
+            after_reboot,
+            owner,
+            sizes,
+        })?;
         store.append([
             image.apply(Change::Merge { record: Channel::empty(id).into(), history: self.rows.clone() })
         ])?;

@@ -18,7 +18,9 @@ pub enum WitnessRule {
     UnwitnessedIsLost,
     /// The witness names only frames whose flush has returned.
     LogFirst,
-    /// A vote to freeze waits for the witness's flush.
+    /// A share of an update's secret waits for the witness's flush.
+    UpdateWaits,
+    /// So does a vote to freeze.
     FreezeWaits,
     /// A lost store leaves the witness alone until it has the pages to rejoin.
     LostStoreWritesNoWitness,
@@ -31,11 +33,9 @@ pub enum WitnessRule {
     /// Assumed: the operator attests no backup.
     TrueAttest,
     /// Assumed: at most two machines are old unnoticed, and `replace` is not given beside one. That takes a rollback of
-    /// both devices, or a power cut between the two flushes of the first update that a backup lacks.
+    /// both devices.
     FewSilentDisks,
-    /// With `trust_after_reboot`, every vote waits for the witness's flush.
-    EveryVoteWaits,
-    /// Assumed with that setting: no machine is rolled back with both devices.
+    /// Assumed with `trust_after_reboot`: no machine is rolled back with both devices.
     NoImages,
 }
 
@@ -65,11 +65,13 @@ struct Witness {
     flushed: Log,
     /// The backup has written to it, so the real disk has left its path.
     follows_backup: bool,
+    /// It came back with an image of its machine.
+    is_rolled_back: bool,
 }
 
 impl Witness {
     fn at(log: Log) -> Self {
-        Self { written: log, flushed: log, follows_backup: false }
+        Self { written: log, flushed: log, follows_backup: false, is_rolled_back: false }
     }
 }
 
@@ -196,17 +198,12 @@ impl Witnesses {
         self.is_lost(machine) && (!is_attested || machine.stage == Stage::HalfRejoined)
     }
 
-    /// How many are old with no fault of the rules: their witness has been rolled back, or has lost a mere update.
+    /// How many are old with no fault of the rules: their witness has been rolled back.
     fn silent(&self, site: &Site) -> usize {
         let is_silent = |machine: &&Machine| {
-            let may_be_lost = machine.real_disk.is_some_and(|real| !real.has_freeze)
-                || self.holds(WitnessRule::FreezeWaits);
             machine.stage == Stage::Doubted
                 && !machine.is_current()
-                && may_be_lost
-                && machine
-                    .witness
-                    .is_some_and(|witness| !witness.follows_backup && machine.store.passes(witness.flushed))
+                && machine.witness.is_some_and(|witness| witness.is_rolled_back)
         };
         site.machines.iter().filter(is_silent).count()
     }
@@ -219,13 +216,8 @@ impl Witnesses {
             }
             for has_freeze in [false, true] {
                 let (mut next, log) = (*site, Log { has_update: !has_freeze, has_freeze });
-                let flushed = if (has_freeze && self.holds(WitnessRule::FreezeWaits))
-                    || self.switch_brings(WitnessRule::EveryVoteWaits)
-                {
-                    log
-                } else {
-                    Log::default()
-                };
+                let waits = if has_freeze { WitnessRule::FreezeWaits } else { WitnessRule::UpdateWaits };
+                let flushed = if self.holds(waits) { log } else { Log::default() };
                 for at in three.clone() {
                     let witness = Some(Witness { flushed, ..Witness::at(log) });
                     next.machines[at] = Machine { store: log, witness, ..site.machines[at] };
@@ -255,9 +247,9 @@ impl Witnesses {
         if machine.real_disk.is_none() && machine.stage != Stage::HalfRejoined {
             let restored = Machine { store: Log::default(), real_disk: Some(machine.store), ..rebooted };
             change(restored, "a store is put back to its backup");
-            // Without the first, an image could not be told from the loss that the search is after.
-            if self.holds(WitnessRule::FreezeWaits) && !self.switch_brings(WitnessRule::NoImages) {
-                change(with(Witness::at(Log::default()), restored), "a machine is put back to its image");
+            if !self.switch_brings(WitnessRule::NoImages) {
+                let imaged = Witness { is_rolled_back: true, ..Witness::at(Log::default()) };
+                change(with(imaged, restored), "a machine is put back to its image");
             }
         }
     }

@@ -23,7 +23,7 @@ fn every_rule_of_the_durable_witness_is_needed() {
             LogFirst | LostStoreWritesNoWitness | AttestLifts => Property::RealDisksResume,
             _ => Property::NeverRevoked,
         };
-        let violation = explore_witnesses(matches!(rule, EveryVoteWaits | NoImages), Some(*rule)).violation;
+        let violation = explore_witnesses(*rule == NoImages, Some(*rule)).violation;
         assert_eq!(violation.map(|violation| violation.property), Some(expected), "without {rule:?}");
     }
 }

@@ -1,5 +1,5 @@
 //! Faults that the durable witness must meet, in any number: stores that are put back to backups, original disks on
-//! new machines, and a witness's device that fails.
+//! new machines, and a witness's device that fails or stalls.
 
 use quorum::{Decision, Time, replicas};
 use store::{AfterReboot, sim::Snapshot};
@@ -12,17 +12,15 @@ use crate::{
 
 const KEPT: usize = 4;
 
-/// Copies of a machine's store that its durable witness has to expose.
+/// Copies of a machine's store that its durable witness has to expose: each lacks a frame that was answered for.
 #[derive(Default)]
 pub struct Backups {
-    /// It lacks a frame that was answered for, but a power cut could still leave the witness without that frame.
-    pub newest: Option<Snapshot>,
     old: Vec<Snapshot>,
 }
 
 impl Backups {
-    pub fn witness_flushed(&mut self) {
-        self.old.extend(self.newest.take());
+    pub fn keep(&mut self, backup: Snapshot) {
+        self.old.push(backup);
         if self.old.len() > KEPT {
             self.old.remove(1);
         }

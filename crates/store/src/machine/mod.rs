@@ -4,6 +4,7 @@ mod devices;
 mod flaws;
 mod folder;
 mod history;
+mod impatience;
 mod lsm;
 mod manifest;
 mod pace;
@@ -28,7 +29,7 @@ pub(crate) use folder::Folder;
 pub(crate) use tmpfs::Tmpfs;
 pub use tmpfs::require_in_memory;
 pub(crate) use witness_folder::DurableFolder;
-pub use witness_folder::{require_other_device, require_outside, require_writable};
+pub use witness_folder::{require_well_placed, require_writable};
 
 use crate::{Error, Result, error::Doing};
 

@@ -17,19 +17,25 @@ use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 
 use super::{
-    FolderLock, create_folder, create_whole, devices, is_at, lock_folder, nearest, private::make_private,
-    sync_folder, tmpfs::is_in_memory,
+    FolderLock, create_folder, create_whole, devices, impatience::Impatience, is_at, lock_folder, nearest,
+    private::make_private, sync_folder, tmpfs::is_in_memory,
 };
 use crate::{
-    Error, Result,
+    Config, Error, Result,
     error::Doing,
-    medium::{Fingerprint, WitnessFile, WitnessFolder},
+    medium::{Fingerprint, FoundWitness, WitnessFile, WitnessFolder},
     sealed::{encode, seal, unseal},
     witness::StoreName,
 };
 
 pub(crate) struct DurableFolder {
-    path: PathBuf,
+    home: Arc<Home>,
+    impatience: Impatience,
+}
+
+/// Any call of it may hang.
+struct Home {
+    config: Config,
     /// A file in memory, with the path, the device and the inode of the folder in use.
     note: PathBuf,
     /// `None` while the folder cannot be made.
@@ -43,7 +49,15 @@ struct DurableFile {
 }
 
 /// Refuses a folder that a restore of the store's device would take back with it, or that a reboot would empty.
-pub fn require_other_device(folder: &Path, data: &Path) -> Result<()> {
+pub fn require_well_placed(config: &Config) -> Result<()> {
+    require_outside(&config.durable_witness, &config.data)?;
+    match config.needs_second_device {
+        true => require_other_device(&config.durable_witness, &config.data),
+        false => Ok(()),
+    }
+}
+
+fn require_other_device(folder: &Path, data: &Path) -> Result<()> {
     let device = |path| fs::metadata(nearest(path)).map(|found| found.dev()).doing("inspect", path);
     if is_in_memory(folder)? {
         return Err(Error::WitnessMisplaced(folder.to_owned(), "in memory"));
@@ -54,7 +68,7 @@ pub fn require_other_device(folder: &Path, data: &Path) -> Result<()> {
     Ok(())
 }
 
-pub fn require_outside(folder: &Path, data: &Path) -> Result<()> {
+fn require_outside(folder: &Path, data: &Path) -> Result<()> {
     let resolved = |path: &Path| {
         let path = std::path::absolute(path).doing("resolve", path)?;
         let existing = nearest(&path);
@@ -82,19 +96,34 @@ fn passing<T>(outcome: Result<T>) -> Result<T> {
 }
 
 impl DurableFolder {
-    pub fn new(path: &Path, memory: &Path) -> Result<Self> {
-        let folder =
-            Self { path: path.to_owned(), note: memory.join("durable-witness"), lock: Mutex::default() };
-        match folder.take() {
-            Ok(()) | Err(Error::Io { .. }) => Ok(folder),
-            Err(refusal) => Err(refusal),
-        }
+    pub fn new(config: &Config) -> Self {
+        let note = config.witness.join("durable-witness");
+        let home = Arc::new(Home { config: config.clone(), note, lock: Mutex::default() });
+        Self { home, impatience: Impatience::default() }
     }
 
+    /// Takes the folder, or says why it must not be used. A device that fails is no such cause.
+    pub fn refusal(&self) -> Option<Error> {
+        self.unless_hung(Home::take)?.err().filter(|cause| !matches!(cause, Error::Io { .. }))
+    }
+
+    fn unless_hung<T: Send + 'static>(&self, call: impl FnOnce(&Home) -> T + Send + 'static) -> Option<T> {
+        let home = self.home.clone();
+        self.impatience.call(move || call(&home))
+    }
+}
+
+impl Home {
+    fn path(&self) -> &Path {
+        &self.config.durable_witness
+    }
+
+    /// No file is believed or made without this, since a disk may be unmounted at any time.
     fn take(&self) -> Result<()> {
         let mut lock = self.lock.lock();
-        if !lock.as_ref().is_some_and(|lock| is_at(&lock.0, &self.path)) {
-            let path = std::path::absolute(&self.path).doing("resolve", &self.path)?;
+        if !lock.as_ref().is_some_and(|lock| is_at(&lock.0, self.path())) {
+            require_well_placed(&self.config)?;
+            let path = std::path::absolute(self.path()).doing("resolve", self.path())?;
             let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
             create_folder(&path)?;
             path.ancestors().skip(1).take(missing).try_for_each(sync_folder)?;
@@ -105,7 +134,7 @@ impl DurableFolder {
     }
 
     fn path_of(&self, store: StoreName) -> PathBuf {
-        self.path.join(file_name(store))
+        self.path().join(file_name(store))
     }
 
     /// `None` unless its path still leads to that very folder.
@@ -113,6 +142,29 @@ impl DurableFolder {
         let noted = Place::try_from_slice(unseal(&fs::read(&self.note).ok()?)?).ok()?;
         let path = PathBuf::from(OsStr::from_bytes(&noted.0));
         (place_of(&path)? == noted).then_some(path)
+    }
+
+    fn open(&self, store: StoreName) -> Result<Option<FoundWitness>> {
+        self.take()?;
+        let path = self.path_of(store);
+        let file = match OpenOptions::new().write(true).open(&path) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
+            opened => opened.doing("open", &path)?,
+        };
+        let bytes = fs::read(&path).doing("read", &path)?;
+        Ok(Some((hold(file, path)?, bytes)))
+    }
+
+    fn leaves_none_behind(&self, store: StoreName) -> bool {
+        let Some(last) = self.last_in_use().filter(|_| self.take().is_ok()) else { return false };
+        let is_gone = || {
+            fs::remove_file(last.join(file_name(store)))
+                .err()
+                .is_none_or(|cause| cause.kind() == ErrorKind::NotFound)
+        };
+        // A twin that took the note along must leave the running replica its file.
+        place_of(&last) == place_of(self.path())
+            || lock_folder(&last).is_ok_and(|_lock| is_gone() && sync_folder(&last).is_ok())
     }
 }
 
@@ -128,35 +180,28 @@ fn file_name(store: StoreName) -> String {
 }
 
 impl WitnessFolder for DurableFolder {
-    fn open(&self, store: StoreName) -> Result<Option<Arc<dyn WitnessFile>>> {
-        let path = self.path_of(store);
-        match OpenOptions::new().write(true).open(&path) {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
-            opened => passing(opened.doing("open", &path).and_then(|file| hold(file, path))).map(Some),
-        }
+    fn open(&self, store: StoreName) -> Result<Option<FoundWitness>> {
+        let hangs = || Error::WitnessFailed(format!("{} does not answer", self.home.path().display()));
+        passing(self.unless_hung(move |home| home.open(store)).ok_or_else(hangs)?)
     }
 
     fn create(&self, store: StoreName, len: usize) -> Result<Arc<dyn WitnessFile>> {
-        let path = self.path_of(store);
-        let created = self.take().and_then(|()| create_whole(&path, |file| file.write_all(&vec![0; len])));
+        let path = self.home.path_of(store);
+        let created =
+            self.home.take().and_then(|()| create_whole(&path, |file| file.write_all(&vec![0; len])));
         passing(created.and_then(|file| hold(file, path)))
     }
 
     fn note_in_use(&self) {
         // Without the note, a move only takes a rejoin.
-        _ = fs::write(&self.note, place_of(&self.path).map(|place| seal(&place)).unwrap_or_default());
+        _ = fs::write(
+            &self.home.note,
+            place_of(self.home.path()).map(|place| seal(&place)).unwrap_or_default(),
+        );
     }
 
     fn leaves_none_behind(&self, store: StoreName) -> bool {
-        let Some(last) = self.last_in_use() else { return false };
-        let is_gone = || {
-            fs::remove_file(last.join(file_name(store)))
-                .err()
-                .is_none_or(|cause| cause.kind() == ErrorKind::NotFound)
-        };
-        // A twin that took the note along must leave the running replica its file.
-        place_of(&last) == place_of(&self.path)
-            || lock_folder(&last).is_ok_and(|_lock| is_gone() && sync_folder(&last).is_ok())
+        self.unless_hung(move |home| home.leaves_none_behind(store)) == Some(true)
     }
 }
 

@@ -75,13 +75,14 @@ impl Machine {
             state.rng.random()
         };
         let parts = FakeParts(self.state.clone());
-        let opened = recovery::open(
+        let mut opened = recovery::open(
             Arc::new(parts.clone()),
             (Box::new(parts.clone()), Box::new(parts), self.after_reboot),
             self.owner,
             self.sizes,
             random,
         )?;
+        opened.store.try_first_flush()?;
         let state = &mut *self.state.lock();
         if std::mem::take(&mut state.remaps_at_start) {
             for (segment, start) in std::mem::take(&mut state.files.bad_sectors) {
@@ -92,7 +93,7 @@ impl Machine {
         Ok(opened)
     }
 
-    /// Lets `writes` more writes to the disk or a witness succeed, and fails the next. A flush makes three.
+    /// Lets `writes` more writes to the disk or a witness succeed, and fails the next. A flush makes four.
     pub fn fail_after(&self, writes: u32, failure: Failure) {
         self.state.lock().armed = Some((writes, failure));
     }
@@ -192,6 +193,11 @@ impl Machine {
     /// No durable witness can be read or written while it does.
     pub fn set_witness_device_fails(&self, fails: bool) {
         self.state.lock().witness_device_fails = fails;
+    }
+
+    /// Writes to a durable witness still reach the page cache meanwhile.
+    pub fn set_witness_flushes_fail(&self, fail: bool) {
+        self.state.lock().witness_flushes_fail = fail;
     }
 
     pub fn snapshot(&self) -> Snapshot {

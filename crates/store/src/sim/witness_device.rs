@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     Error, Result,
-    medium::{Fingerprint, WitnessFile, WitnessFolder},
+    medium::{Fingerprint, FoundWitness, WitnessFile, WitnessFolder},
     witness::StoreName,
 };
 
@@ -56,15 +56,25 @@ fn device(state: &mut State) -> Result<&mut BTreeMap<StoreName, FakeFile>> {
     }
 }
 
+fn check_flush(state: &State) -> Result<()> {
+    match state.witness_flushes_fail {
+        true => Err(Error::WitnessFailed("the simulated flush fails".to_owned())),
+        false => Ok(()),
+    }
+}
+
 impl WitnessFolder for FakeParts {
-    fn open(&self, store: StoreName) -> Result<Option<Arc<dyn WitnessFile>>> {
+    fn open(&self, store: StoreName) -> Result<Option<FoundWitness>> {
         let found = device(&mut self.0.lock())?.get(&store).map(|file| file.fingerprint);
-        Ok(found.map(|fingerprint| Arc::new(Handle { state: self.0.clone(), store, fingerprint }) as _))
+        let Some(fingerprint) = found else { return Ok(None) };
+        let file = Handle { state: self.0.clone(), store, fingerprint };
+        file.read().map(|bytes| Some((Arc::new(file) as _, bytes)))
     }
 
     fn create(&self, store: StoreName, len: usize) -> Result<Arc<dyn WitnessFile>> {
         let state = &mut *self.0.lock();
         device(state)?;
+        check_flush(state)?;
         let fingerprint = state.rng.random();
         let file = FakeFile { fingerprint, flushed: Arc::new(vec![0; len]), unflushed: BTreeMap::new() };
         state.atomically(false, |state| _ = state.witness_device.0.insert(store, file))?;
@@ -108,6 +118,7 @@ impl WitnessFile for Handle {
     }
 
     fn flush(&self) -> Result<()> {
+        check_flush(&self.state.lock())?;
         self.change(|file| file.write_back(|| true))
     }
 }

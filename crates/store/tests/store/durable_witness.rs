@@ -5,7 +5,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
 use channel::ChannelName;
 use quorum::{Ballot, Change, Condition, Epoch, Intent, Meta, Seal};
 use quorumwatch_store::{
-    AfterReboot, Chore, Config, Error, Store, open, require_other_device, require_outside,
+    AfterReboot, Chore, Config, Error, Store, open, require_well_placed,
     sim::{Failure, Machine, Snapshot},
 };
 
@@ -39,7 +39,6 @@ fn backed_up(seed: u64) -> (Machine, Snapshot, Snapshot) {
     let (machine, mut store, mut model) = trusted_replica(seed);
     let backup = machine.snapshot();
     save(&mut store, &mut model);
-    store.upkeep().run(Chore::Witness).unwrap();
     let real = machine.snapshot();
     (machine, backup, real)
 }
@@ -111,7 +110,7 @@ fn no_power_cut_leaves_a_sound_store_exposed_or_unwitnessed() {
         let mut work = |round: u64| {
             store.append(model.update(1))?;
             store.flush()?;
-            store.upkeep().run(if round % 5 == seed % 7 { Chore::Witness } else { Chore::Checkpoint })
+            if round % 5 == seed % 7 { Ok(()) } else { store.upkeep().run(Chore::Checkpoint) }
         };
         assert!((0..).try_for_each(&mut work).is_err());
         assert_eq!(after_reboot(&machine), Condition::Unproven, "seed {seed}, {writes} writes");
@@ -132,6 +131,23 @@ fn a_seal_and_a_promise_are_witnessed_before_they_are_answered() {
         store.flush().unwrap();
         machine.restore(&backup);
         assert_eq!(after_reboot(&machine), Condition::Blank);
+    }
+}
+
+#[test]
+fn an_update_is_witnessed_before_it_is_answered_whatever_becomes_of_the_witnesss_flush() {
+    for seed in 0..40 {
+        let (machine, mut store, mut model) = trusted_replica(seed);
+        let backup = machine.snapshot();
+        store.append(model.update(1)).unwrap();
+        if seed % 2 == 1 {
+            machine.set_witness_flushes_fail(true);
+            assert!(store.flush().unwrap_err().is_passing() && store.needs_flush());
+            machine.set_witness_flushes_fail(false);
+        }
+        store.flush().unwrap();
+        machine.restore(&backup);
+        assert_eq!(after_reboot(&machine), Condition::Blank, "seed {seed}");
     }
 }
 
@@ -257,16 +273,38 @@ fn a_witness_that_was_copied_along_with_its_store_vouches_for_nothing() {
 #[test]
 fn a_folder_that_a_restore_or_a_reboot_would_take_along_is_refused() {
     let config = &Folders::new().config;
+    let place = |durable_witness, needs_second_device| {
+        require_well_placed(&Config { durable_witness, needs_second_device, ..config.clone() })
+    };
     let refusals = [
-        require_outside(&config.data.join("witness"), &config.data),
-        require_other_device(&config.durable_witness, &config.data),
-        require_other_device(&config.witness, &config.data),
+        place(config.data.join("witness"), false),
+        place(config.durable_witness.clone(), true),
+        place(config.witness.clone(), true),
     ];
     assert!(
         refusals.iter().all(|refusal| matches!(refusal, Err(Error::WitnessMisplaced(..)))),
         "{refusals:?}"
     );
-    require_outside(&config.durable_witness, &config.data).unwrap();
+    place(config.durable_witness.clone(), false).unwrap();
+}
+
+#[test]
+fn a_misplaced_witness_is_neither_believed_nor_written_and_stops_only_an_empty_store() {
+    let (folders, store, mut model) = Folders::filled(3);
+    drop(store);
+    let misplaced = Config { needs_second_device: true, ..folders.config.clone() };
+    assert_eq!(open(&misplaced).unwrap().condition, Condition::Unwitnessed);
+    assert_eq!(open(&folders.config).unwrap().condition, Condition::Witnessed);
+
+    let away = unmount(&folders.config);
+    let mut store = open(&misplaced).unwrap().store;
+    store.append([model.apply(traffic::admitted(2, true))]).unwrap();
+    assert!(store.flush().unwrap_err().is_passing() && !misplaced.durable_witness.exists());
+    assert!(store.upkeep().status().0.durable_witness_failure.unwrap().contains("cannot expose"));
+    drop(store);
+
+    let empty = Config { data: away.with_file_name("empty"), ..misplaced };
+    assert!(matches!(open(&empty), Err(Error::WitnessMisplaced(..))));
 }
 
 #[test]

@@ -24,6 +24,7 @@ pub fn config(data: PathBuf, witness: PathBuf) -> Config {
         data,
         witness,
         durable_witness,
+        needs_second_device: false,
         after_reboot: Default::default(),
         owner: Owner { cluster: [9; 32], replica: 2 },
         sizes,

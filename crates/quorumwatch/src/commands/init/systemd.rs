@@ -118,8 +118,9 @@ fn folders(data: Option<&Path>, witness: Option<&Path>, durable_witness: &Path) 
     }
     let durable_witness = plain(durable_witness)?;
     lines += "# The durable witness exposes a restored store. Never back it up. Without it, the replica still punishes.\n";
-    lines +=
-        &(mount(&durable_witness) + &create(&durable_witness)).replace("ExecStartPre=+", "ExecStartPre=-+");
+    // The wait for a dead disk is as long as the whole start may take.
+    let optional = "ExecStartPre=-+/usr/bin/timeout -s KILL 20 ";
+    lines += &(mount(&durable_witness) + &create(&durable_witness)).replace("ExecStartPre=+", optional);
     Ok(lines + &writable(&durable_witness, "-"))
 }
 
