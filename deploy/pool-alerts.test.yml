@@ -2,7 +2,7 @@
 rule_files: [pool-alerts.yml]
 evaluation_interval: 1m
 tests:
-  - name: a new placer, an empty host that is gone and two moves in a row raise nothing
+  - name: a new placer, a drained host that is gone and two moves in a row raise nothing
     interval: 1m
     input_series:
       - {series: 'quorumwatch_pool_placer_elected{instance="p0"}', values: 1x20 stale}
@@ -11,6 +11,7 @@ tests:
       - {series: 'quorumwatch_trusted{instance="r0",cluster="cell0"}', values: 1x120}
       - {series: 'quorumwatch_pool_host_up{host="a0"}', values: 0x120}
       - {series: 'quorumwatch_pool_host_replicas{host="a0"}', values: 0x120}
+      - {series: 'quorumwatch_pool_host_draining{host="a0"}', values: 1x120}
       - {series: 'quorumwatch_pool_moving{cluster="cell0",slot="0",generation="1"}', values: 1x50 stale}
       - {series: 'quorumwatch_pool_moving{cluster="cell0",slot="1",generation="1"}', values: _x50 1x50 stale}
     promql_expr_test:
@@ -51,3 +52,13 @@ tests:
         eval_time: 8m
         exp_samples: &no_placer [{labels: '{alertname="QuorumwatchNoPlacer"}', value: 1}]
       - {expr: *firing, eval_time: 2h, exp_samples: *no_placer}
+
+  - name: a dead host is still told once its replicas are made again, since its zone has lost a standby
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_pool_placer_elected{instance="p0"}', values: 1x200}
+      - {series: 'quorumwatch_pool_host_up{host="a0"}', values: 0x200}
+      - {series: 'quorumwatch_pool_host_replicas{host="a0"}', values: 1x10 0x190}
+      - {series: 'quorumwatch_pool_host_draining{host="a0"}', values: 0x200}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 3h, exp_samples: [{labels: '{alertname="QuorumwatchHostSilent"}', value: 1}]}

@@ -22,12 +22,13 @@ groups:
 
       - alert: QuorumwatchHostSilent
         expr: >
-          max by (host) (quorumwatch_pool_host_up) == 0 and max by (host) (quorumwatch_pool_host_replicas) > 0
+          max by (host) (quorumwatch_pool_host_up) == 0
+          unless (max by (host) (quorumwatch_pool_host_draining) == 1 and max by (host) (quorumwatch_pool_host_replicas) == 0)
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: The agent on {{ $labels.host }} does not report.
-          action: Bring the host back, or let the pool replace it.
+          action: Bring the host back. If it is gone for good, drain it and add another.
 
       - alert: QuorumwatchMoveWaits
         expr: max by (cluster) (quorumwatch_pool_move_waits) == 1

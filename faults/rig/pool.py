@@ -52,6 +52,10 @@ class Pool:
         return self
 
     def init(self, hosts: list[str], cells: int, controls: int = 1, keep_old_stores: int = 86_400) -> None:
+        self.create(hosts, cells, controls, keep_old_stores)
+        self.boot(len(hosts), controls)
+
+    def create(self, hosts: list[str], cells: int, controls: int = 1, keep_old_stores: int = 86_400) -> None:
         text = f"version = 1\nrepair_after_s = {REPAIR_AFTER}\nkeep_old_stores_s = {keep_old_stores}\n"
         text += f'[settings]\nnetwork = "regtest"\nsweep_address = "{SWEEP_ADDRESS}"\n'
         text += "".join(f'[[slot]]\nzone = "{z}"\nchain.url = "http://{self.chain.address}"\n' for z in ZONES)
@@ -64,10 +68,12 @@ class Pool:
         # As an editor on Windows saves it.
         (self.folder / "layout.toml").write_text(text, encoding="utf-8-sig", newline="\r\n")
         succeed("pool", "init", self.home, "--layout", self.folder / "layout.toml", "--cells", str(cells))
+
+    def boot(self, hosts: int, controls: int = 1) -> None:
         for control in range(controls):
             self.start_etcd(control)
             self.start_placer(control)
-        self.start_agents(*range(len(hosts)))
+        self.start_agents(*range(hosts))
 
     def free_port(self) -> str:
         return reserve_address(self.cleanup).split(":")[1]

@@ -41,8 +41,8 @@ pub struct Snapshot {
     pub orders: Orders,
     pub reports: BTreeMap<Name, Report>,
     pub placer: Option<Name>,
-    /// `pool upgrade` is running.
-    pub is_upgrading: bool,
+    /// By cell, the slot that `pool upgrade` lets restart.
+    pub upgrades: BTreeMap<Name, usize>,
     pub revisions: BTreeMap<String, Revision>,
 }
 
@@ -85,7 +85,10 @@ impl Etcd {
                 MAP => all.map = decode(&key, value).unwrap_or_default(),
                 ORDERS => all.orders = decode(&key, value).unwrap_or_default(),
                 PLACER => all.placer = record.metadata().lease.and_then(|_| decode(&key, value)),
-                UPGRADE => all.is_upgrading = record.metadata().lease.is_some(),
+                UPGRADE => {
+                    all.upgrades =
+                        record.metadata().lease.and_then(|_| decode(&key, value)).unwrap_or_default()
+                }
                 _ => {
                     let host = key.strip_prefix(REPORTS).and_then(|name| name.parse::<Name>().ok());
                     all.reports.extend(host.and_then(|host| Some((host, decode(&key, value)?))));
@@ -109,10 +112,10 @@ impl Etcd {
         }
     }
 
-    /// Lets the placer restart outdated replicas for a few seconds more.
-    pub async fn keep_upgrading(&mut self) -> Result<()> {
+    /// Lets the placer restart one slot of each cell, so nothing further restarts once the caller has ended.
+    pub async fn grant_upgrades(&mut self, slots: &BTreeMap<Name, usize>) -> Result<()> {
         let lease = self.lease().await?;
-        self.put(UPGRADE, &true, Some(lease), Vec::new).await.map(drop)
+        self.put(UPGRADE, slots, Some(lease), Vec::new).await.map(drop)
     }
 
     pub(crate) async fn map(&mut self) -> Result<Map> {

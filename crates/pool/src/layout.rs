@@ -164,16 +164,30 @@ impl Layout {
         (0..).map(|index| format!("control{index}").parse().expect("it is a name")).zip(&self.controls)
     }
 
-    /// A new cell's, but for its addresses.
+    /// A new cell's, but for its addresses. Fails if a replica on any host would refuse its own.
     pub fn cluster_file(&self) -> Result<ClusterFile> {
+        let file = self.cluster_file_with(&self.slots[0].chain)?;
+        for host in &self.hosts {
+            let own = host.chain.as_ref().map(|chain| self.cluster_file_with(chain));
+            own.transpose().with_context(|| format!("host {}", host.name))?;
+        }
+        Ok(file)
+    }
+
+    fn cluster_file_with(&self, chain: &ChainEntry) -> Result<ClusterFile> {
         let replicas = (1..).zip(&self.slots).map(|(port, slot)| ReplicaEntry {
             chain: Some(slot.chain.clone()),
             ..ReplicaEntry::new(at("localhost", port), slot.zone.to_string())
         });
         let mut table = self.settings.clone();
-        table.insert("version".into(), 1.into());
-        table.insert("chain".into(), toml::Value::try_from(&self.slots[0].chain)?);
-        table.insert("replica".into(), toml::Value::try_from(Vec::from_iter(replicas))?);
+        let (chain, replicas) =
+            (toml::Value::try_from(chain)?, toml::Value::try_from(Vec::from_iter(replicas))?);
+        for (key, value) in [("version", 1.into()), ("chain", chain), ("replica", replicas)] {
+            ensure!(
+                table.insert(key.into(), value).is_none(),
+                "settings takes no `{key}`, which the pool sets itself"
+            );
+        }
         // The line that a refusal names is in no file of the operator's.
         let refusal = |cause: String| anyhow!("{}", cause.split_once(": ").map_or(&*cause, |(_, why)| why));
         table.to_string().parse().map_err(refusal)

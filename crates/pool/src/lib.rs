@@ -15,6 +15,7 @@ mod name;
 mod overview;
 pub mod placer;
 mod seating;
+mod service;
 mod view;
 
 pub use etcd::{Etcd, Snapshot};

@@ -22,7 +22,7 @@ pub struct Map {
 pub enum HostState {
     Up,
     Silent,
-    /// Silent for so long that its replicas are made again elsewhere.
+    /// Has been silent for the whole wait before a repair, and has not been heard since.
     Lost,
 }
 
@@ -77,6 +77,9 @@ pub enum Wait {
     NoRoom,
     UnknownHost,
     OtherSuccessor,
+    Leftover,
+    Turn,
+    NotBegun,
 }
 
 impl fmt::Display for Wait {
@@ -89,7 +92,20 @@ impl fmt::Display for Wait {
             Self::NoRoom => "no standby in the zone has room; run `pool renew`, or add a host",
             Self::UnknownHost => "a replica runs on a host that the placer's pool.toml lacks",
             Self::OtherSuccessor => "another successor waits for its peers' votes, or for `admit`",
+            Self::Leftover => "its standby still has another replica of the cell, whose log says why",
+            Self::NotBegun => "its last successor was not accepted in time",
+            Self::Turn => "its standby is busy with another move",
         })
+    }
+}
+
+impl Map {
+    /// A repair rests on a silence that only a placer which is still listening can vouch for.
+    pub(crate) fn without_repairs(mut self) -> Self {
+        for cell in self.cells.values_mut() {
+            cell.work.take_if(|work| matches!(work, Work::Move(moving) if moving.reason == Reason::Repair));
+        }
+        self
     }
 }
 
@@ -112,8 +128,6 @@ pub struct Report {
     /// By cell.
     pub replicas: BTreeMap<Name, Running>,
     pub old_stores: usize,
-    /// By cell, how many successors in a row have been refused there.
-    pub refusals: BTreeMap<Name, u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -122,6 +136,8 @@ pub struct Running {
     pub generation: u64,
     pub pid: Option<u32>,
     pub freshness: Freshness,
+    /// What would stop its next start.
+    pub fault: Option<String>,
     /// How many cells it shares block space with, its own included.
     pub siblings: usize,
     /// `None` if it does not answer.
@@ -134,7 +150,7 @@ pub struct Running {
 pub enum Freshness {
     Current,
     LacksSibling,
-    /// Another program or other settings are installed, which only `pool upgrade` puts to use.
+    /// Another program or other settings are installed, or may be, which only `pool upgrade` puts to use.
     Outdated,
 }
 

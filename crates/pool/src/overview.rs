@@ -1,13 +1,13 @@
 //! The state of a pool, for its operator. `pool status --json` prints this.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use wire::{HostPort, REPLICAS};
 
 use crate::{
     Cell, CellMap, Freshness, Host, HostState, Layout, Name, Reason, Snapshot, Wait,
-    placer::rules::next_map,
+    placer::{attempts::Attempts, rules::next_map},
     seating::Seating,
     view::{Silences, View, zones_down},
 };
@@ -17,7 +17,7 @@ pub struct Overview {
     pub placer: Option<Name>,
     pub paused: bool,
     pub zones_down: Vec<Name>,
-    /// Every replica is ready on a host that is up, and none is about to move or restart.
+    /// Every replica is ready on a host that is known to be up and could start again, and none is about to move or restart.
     pub settled: bool,
     pub hosts: Vec<HostView>,
     pub cells: Vec<CellView>,
@@ -62,6 +62,10 @@ pub struct SlotView {
     pub pinned: bool,
     pub pid: Option<u32>,
     pub outdated: bool,
+    /// The cell could do without it during a restart.
+    pub spare: bool,
+    /// What would stop its next start.
+    pub fault: Option<String>,
     pub siblings: usize,
 }
 
@@ -92,7 +96,7 @@ impl Overview {
         }));
         let view = View::new(layout, snapshot, &silences);
         // The placer may not have seen the newest order yet.
-        let (next, seating) = (next_map(&view), view.seating());
+        let (next, seating) = (next_map(&view, &Attempts::default()), view.seating());
         let hosts = Vec::from_iter(layout.hosts.iter().map(|host| HostView {
             name: host.name.clone(),
             zone: host.zone.clone(),
@@ -101,8 +105,9 @@ impl Overview {
             replicas: seating.load(host),
             old_stores: view.report(&host.name).map_or(0, |report| report.old_stores),
         }));
-        let cells =
-            layout.cells.iter().map(|cell| CellView::of(cell, &view, &seating, next.cells[&cell.name].waits));
+        let cells = Vec::from_iter(
+            layout.cells.iter().map(|cell| CellView::of(cell, &view, &seating, next.cells[&cell.name].waits)),
+        );
         let only_in = |one: &crate::Map, other: &crate::Map| {
             let hosts = one.hosts.keys().filter(|host| !other.hosts.contains_key(host));
             let cells = one.cells.keys().filter(|cell| !other.cells.contains_key(cell));
@@ -113,16 +118,35 @@ impl Overview {
             paused: snapshot.orders.paused,
             zones_down: zones_down(layout, &silences).into_iter().cloned().collect(),
             settled: snapshot.placer.is_some()
+                && layout.hosts.iter().all(|host| snapshot.map.hosts.contains_key(&host.name))
+                && cells.iter().flat_map(|cell| &cell.slots).all(|slot| slot.fault.is_none())
                 && zones_down(layout, &silences).is_empty()
                 && hosts.iter().all(|host| host.state == HostState::Up || host.replicas == 0)
                 && view.cells.values().all(|cell| cell.ready() == REPLICAS && !cell.has_candidate)
                 && next.cells.values().all(|cell| cell.work.is_none() && cell.waits.is_none())
                 && snapshot.map.cells.values().all(|cell| cell.work.is_none()),
-            cells: cells.collect(),
+            cells,
             hosts,
             unknown_here: only_in(&snapshot.map, &next),
             unknown_to_placer: only_in(&next, &snapshot.map),
         }
+    }
+
+    /// Whether a placer has judged that host to be up.
+    pub fn hears(&self, host: &Name) -> bool {
+        let is_up = self.hosts.iter().any(|seen| seen.name == *host && seen.state == HostState::Up);
+        is_up && self.placer.is_some() && !self.unknown_to_placer.contains(host)
+    }
+
+    /// Only then does this show where the replicas are.
+    pub fn hears_hosts(&self) -> bool {
+        self.hosts.iter().any(|host| self.hears(&host.name))
+    }
+
+    /// By cell, the outdated slot that may restart now.
+    pub fn next_upgrades(&self) -> BTreeMap<Name, usize> {
+        let next = |cell: &CellView| cell.slots.iter().position(|slot| slot.outdated && slot.spare);
+        self.cells.iter().filter_map(|cell| Some((cell.name.clone(), next(cell)?))).collect()
     }
 }
 
@@ -140,6 +164,8 @@ impl CellView {
                 pinned: view.pin(name, slot).is_some(),
                 pid: holder.running.and_then(|running| running.pid),
                 outdated: holder.running.is_some_and(|running| running.freshness == Freshness::Outdated),
+                spare: standing.is_spare(slot),
+                fault: holder.running.and_then(|running| running.fault.clone()),
                 siblings: holder.running.map_or(0, |running| running.siblings),
             }
         });

@@ -8,7 +8,11 @@ use std::{
 use quorum::{SlotReport, Tenancy};
 use wire::REPLICAS;
 
-use crate::{Cell, Host, Layout, Name, Place, Report, Running, Snapshot, seating::Seating};
+use crate::{
+    Cell, Host, Layout, Name, Place, Report, Running, Snapshot,
+    seating::Seating,
+    service::{self, Service},
+};
 
 /// For how long each host that is not up has been silent.
 pub(crate) type Silences = BTreeMap<Name, Duration>;
@@ -41,11 +45,19 @@ impl Holder<'_> {
     pub fn place(&self) -> Place {
         Place { host: self.host.name.clone(), generation: self.generation }
     }
+
+    pub fn answers(&self) -> bool {
+        self.running.is_some_and(|running| running.says.is_some())
+    }
 }
 
 impl Standing<'_> {
     pub fn ready(&self) -> usize {
         self.slots.iter().filter(|holder| holder.is_ready).count()
+    }
+
+    pub fn is_spare(&self, slot: usize) -> bool {
+        service::is_spare(&self.slots.each_ref().map(|at| Service::of(at.is_ready, at.is_trusted)), slot)
     }
 }
 
@@ -59,6 +71,10 @@ impl<'a> View<'a> {
     /// `None` unless the host is up.
     pub fn report(&self, host: &Name) -> Option<&'a Report> {
         self.snapshot.reports.get(host).filter(|_| !self.silences.contains_key(host))
+    }
+
+    pub fn is_given_up(&self, host: &Name) -> bool {
+        self.silences.get(host).is_some_and(|silence| *silence >= self.layout.repair_after())
     }
 
     pub fn takes_replicas(&self, host: &Name) -> bool {

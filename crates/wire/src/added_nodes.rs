@@ -7,7 +7,7 @@ use std::{
 };
 
 use crate::{
-    BIRTH_FILE, CLUSTER_FILE, Member, NO_BIRTH_YET, NodeName, authority,
+    BIRTH_FILE, CLUSTER_FILE, Member, NO_BIRTH_YET, NodeName, ROSTER_FILE, authority,
     files::{ConfigError, InFile, create_private_folder, read_text, write_private},
 };
 
@@ -45,6 +45,10 @@ pub fn add_node(dir: &Path, name: NodeName) -> Result<PathBuf, ConfigError> {
         write_private(&bundle.join(BIRTH_FILE), &birth)?;
     }
     write_private(&bundle.join(CLUSTER_FILE), &layout)?;
+    // No move edits the cluster file.
+    if operator.join(ROSTER_FILE).exists() {
+        write_private(&bundle.join(ROSTER_FILE), &read_text(&operator.join(ROSTER_FILE))?)?;
+    }
     write_private(
         &bundle.join(GATEWAY_NAME_FILE),
         &format!("{}.quorumwatch\n", Member::AddedNode(name).label()),

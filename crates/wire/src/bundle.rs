@@ -216,8 +216,7 @@ impl ReplicaConfig {
 }
 
 fn load_seed(path: &Path, cluster: ClusterId) -> Result<SeedBytes, ConfigError> {
-    require_private(path)?;
-    let seed = hex::FromHex::from_hex(read_text(path)?.trim());
+    let seed = hex::FromHex::from_hex(read_secret(path)?.trim());
     let seed = seed.map_err(|_| ConfigError::new(path, "a seed is 64 hexadecimal digits"))?;
     if ClusterId::of_seed(&seed) != cluster {
         return Err(ConfigError::new(
@@ -237,4 +236,8 @@ pub(crate) fn require_private(path: &Path) -> Result<(), ConfigError> {
         ));
     }
     Ok(())
+}
+
+pub fn read_secret(path: &Path) -> Result<String, ConfigError> {
+    require_private(path).and_then(|()| read_text(path))
 }

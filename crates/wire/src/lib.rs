@@ -37,7 +37,7 @@ pub use authority::{RotationStep, renew_certificates, rotate_authority};
 pub use batch::{Batch, Item};
 pub use bundle::{
     BIRTH_FILE, CLUSTER_FILE, ChainAccess, ClientConfig, NO_BIRTH_YET, ReplicaConfig, SEED_FILE, SeedBytes,
-    provision, provision_with_seed,
+    provision, provision_with_seed, read_secret,
 };
 pub use cluster_file::{ChainEntry, ClusterFile, HostPort, REPLICAS, ReplicaEntry};
 pub use connection::{Connection, LinkError, SILENCE_LIMIT};

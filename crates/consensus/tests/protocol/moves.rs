@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use crate::bench::{Bench, prelude::*};
+use crate::{
+    bench::{Bench, prelude::*},
+    disks::set_disk,
+};
 
 struct Scene {
     bench: Bench,
@@ -173,4 +176,26 @@ fn a_client_can_pass_a_generation_on_and_cannot_make_one_up() {
     roster.0[0] = roster.0[1].clone();
     scene.replica(0).hear_roster(now, roster);
     assert_eq!(scene.pass(100), [0, 1, 0, 0, 0]);
+}
+
+#[test]
+fn a_replica_whose_disk_has_long_hung_gives_up_its_slot() {
+    let mut scene = Scene::new();
+    set_disk(&mut scene.bench, 0, &DiskStatus { is_hung: true, ..DiskStatus::default() });
+    scene.fitness[0].is_ready = false;
+    scene.claim(0, 1);
+    open_bug::expect_failure!("hung-host-is-never-replaced", scene.pass(600_000)[0], right: 1, today: 0);
+}
+
+#[test]
+fn a_store_that_is_never_rebuilt_holds_up_neither_its_own_drain_nor_a_repair() {
+    let mut scene = Scene::new();
+    scene.bench.pass_only(|_, _, message| !matches!(message.body, Body::Request(Request::Fetch(_))));
+    scene.bench.restore(0, Default::default());
+    scene.fitness[0] = Fitness { is_ready: false, is_draining: true };
+    scene.bench.kill(2);
+    scene.claim(0, 1);
+    scene.claim(2, 1);
+    let moves: u64 = scene.pass(60_000).iter().sum();
+    open_bug::expect_failure!("move-to-a-full-disk", moves, right: 1.., today: 0);
 }

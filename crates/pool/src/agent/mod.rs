@@ -27,7 +27,10 @@ use self::{
     process::Process,
     replica::{Replica, Site, Stage},
 };
-use crate::{Etcd, Freshness, Layout, Map, Name, Reason, Report, Running, Work};
+use crate::{
+    CellMap, Etcd, Freshness, Layout, Map, Name, Reason, Report, Running, Work,
+    service::{Service, is_spare},
+};
 
 const TURN_EVERY: Duration = Duration::from_millis(300);
 /// For a placer to be elected and withdraw the repairs that etcd has kept through an outage.
@@ -43,10 +46,10 @@ pub async fn run(bundle: &Path, cgroup: Option<PathBuf>) -> Result<()> {
     let (mut etcd, host) = (Etcd::through(bundle, members), site.host.name.clone());
     let layout = site.layout.clone();
     let http = reqwest::Client::builder().no_proxy().timeout(ANSWER_WITHIN).build()?;
-    let mut agent = Agent { site, cgroup, http, processes: BTreeMap::new(), refusals: BTreeMap::new() };
+    let mut agent = Agent { site, cgroup, http, processes: BTreeMap::new() };
     // What ran here before does not wait for etcd.
     agent.tend_all(&Map::default()).await;
-    let map = watch::Sender::new(without_repairs(etcd.map().await.unwrap_or_default()));
+    let map = watch::Sender::new(etcd.map().await.unwrap_or_default().without_repairs());
     let report = watch::Sender::new(agent.report().await);
     tokio::select! {
         never = agent.supervise(&map, &report) => match never {},
@@ -94,16 +97,9 @@ async fn correspond(
         in_touch_since = newest.is_ok().then(|| in_touch_since.unwrap_or_else(Instant::now));
         let is_reviewed = in_touch_since.is_some_and(|since| since.elapsed() >= review_takes);
         let newest = newest.unwrap_or_default();
-        map.send_replace(if is_reviewed { newest } else { without_repairs(newest) });
+        map.send_replace(if is_reviewed { newest } else { newest.without_repairs() });
         sleep(TURN_EVERY).await;
     }
-}
-
-fn without_repairs(mut map: Map) -> Map {
-    for cell in map.cells.values_mut() {
-        cell.work.take_if(|work| matches!(work, Work::Move(moving) if moving.reason == Reason::Repair));
-    }
-    map
 }
 
 struct Agent {
@@ -111,7 +107,6 @@ struct Agent {
     cgroup: Option<PathBuf>,
     http: reqwest::Client,
     processes: BTreeMap<Id, Process>,
-    refusals: BTreeMap<Name, u32>,
 }
 
 impl Agent {
@@ -149,11 +144,6 @@ impl Agent {
             let process = self.processes.entry(replica.id.clone()).or_default();
             let work = map.cells.get(&replica.id.cell).and_then(|cell| cell.work.as_ref());
             complain(&replica, keep_running(&replica, process, self.cgroup.as_deref()));
-            if replica.stage() == Stage::Absent {
-                *self.refusals.entry(replica.id.cell.clone()).or_default() += 1;
-            } else if replica.is_kept() {
-                self.refusals.remove(&replica.id.cell);
-            }
             let is_leaving = matches!(work, Some(Work::Move(moving)) if moving.slot == replica.id.slot
                 && moving.reason != Reason::Repair
                 && moving.to.generation > replica.id.generation);
@@ -171,15 +161,15 @@ impl Agent {
             // In this order, what a stopped process said is never credited to its replacement.
             let ((freshness, siblings), pid) = (process::freshness(&replica), process::pid(&replica));
             let says = ask_own(&self.http, &replica).await;
+            let fault = self.processes.get(&replica.id).and_then(|process| process.fault(&replica));
             let Id { cell, slot, generation } = replica.id;
-            (cell, Running { slot, generation, pid, freshness, siblings, says })
+            (cell, Running { slot, generation, pid, freshness, fault, siblings, says })
         });
         Some(Report {
             beat: 0,
             bundles: self.site.bundles(),
             replicas: join_all(replicas).await.into_iter().collect(),
             old_stores: self.site.known().filter(|replica| replica.stage() == Stage::Retired).count(),
-            refusals: self.refusals.clone(),
         })
     }
 
@@ -204,6 +194,10 @@ impl Agent {
 }
 
 fn keep_running(replica: &Replica, process: &mut Process, cgroup: Option<&Path>) -> Result<()> {
+    if replica.is_astray() {
+        info!(replica = %replica.id, "its disks are from another host, so it is retired");
+        return replica.retire();
+    }
     if let Some(status) = process.reap() {
         cgroup.inspect(|parent| cgroup::remove(parent, &replica.id));
         match status.code().and_then(|code| u8::try_from(code).ok()) {
@@ -225,14 +219,36 @@ fn keep_running(replica: &Replica, process: &mut Process, cgroup: Option<&Path>)
 /// The map alone is never a reason: something must have changed on this host, and the replica must be spare.
 async fn needs_restart(http: &reqwest::Client, replica: &Replica<'_>, map: &Map) -> bool {
     let Some(mapped) = map.cells.get(&replica.id.cell) else { return false };
-    let sees_ready = async |count| ask_own(http, replica).await.is_some_and(|says| says.ready.len() == count);
     if mapped.slots[replica.id.slot].generation > replica.id.generation {
         // Its peers may all have left for hosts that it has not heard of, so that none can tell it of its successor.
-        return process::has_new_candidates(replica) && sees_ready(0).await;
+        return process::has_new_candidates(replica)
+            && ask_own(http, replica).await.is_some_and(|says| says.ready.is_empty());
     }
     mapped.work == Some(Work::Restart { slot: replica.id.slot })
         && process::freshness(replica).0 != Freshness::Current
-        && sees_ready(REPLICAS).await
+        && services(http, replica, mapped).await.is_some_and(|cell| is_spare(&cell, replica.id.slot))
+}
+
+/// The replica tells which of the five are ready, and the others whether they are trusted.
+async fn services(
+    http: &reqwest::Client,
+    replica: &Replica<'_>,
+    mapped: &CellMap,
+) -> Option<[Service; REPLICAS]> {
+    let own = ask_own(http, replica).await?;
+    let is_trusted = async |slot: usize| {
+        if slot == replica.id.slot {
+            return Some(own.is_trusted);
+        }
+        let host = replica.site.layout.host(&mapped.slots[slot].host).ok()?;
+        let says = ask(http, host.metrics_of(replica.cell, slot)).await?;
+        Some(says.is_trusted && says.generation == own.placements[slot].generation)
+    };
+    let all = (0..REPLICAS).map(async |slot| {
+        let is_ready = own.ready.contains(&(slot as u8));
+        Service::of(is_ready, is_ready || is_trusted(slot).await == Some(true))
+    });
+    join_all(all).await.try_into().ok()
 }
 
 async fn ask_own(http: &reqwest::Client, replica: &Replica<'_>) -> Option<SlotReport> {

@@ -30,6 +30,7 @@ pub(super) struct Process {
     /// `None` also if an earlier agent started it. One that was superseded says so again at its next start.
     child: Option<Child>,
     last_restart: Option<Instant>,
+    fails_check: bool,
 }
 
 impl Process {
@@ -50,13 +51,15 @@ impl Process {
         }
         _ = fs::remove_file(run.join(PID));
         let mut command = command(replica, &run.join(CLUSTER_FILE))?;
-        put(&run.join(STARTED_WITH), &serde_json::to_string(&Inputs::of(replica)?)?)?;
+        let inputs = serde_json::to_string(&Inputs::of(replica)?)?;
         let child = command.stdin(lock).spawn();
         let pid = self
             .child
             .insert(child.with_context(|| format!("cannot start {:?}", command.get_program()))?)
             .id();
         info!(replica = %replica.id, pid, "started");
+        self.fails_check = false;
+        put(&run.join(STARTED_WITH), &inputs)?;
         put(&run.join(PID), &pid.to_string()).map(|_| Some(pid))
     }
 
@@ -65,18 +68,27 @@ impl Process {
         if self.last_restart.is_some_and(|at| at.elapsed() < RESTART_EVERY) {
             return Ok(());
         }
+        wire::create_private_folder(&replica.run_folder())?;
         let mut check =
             tokio::process::Command::from(command(replica, &replica.run_folder().join("next.toml"))?);
         let checked = check.arg("--check").stdin(Stdio::null()).kill_on_drop(true).status();
         let checked = tokio::time::timeout(CHECK_WITHIN, checked).await;
         self.last_restart = Some(Instant::now());
-        ensure!(
-            matches!(checked, Ok(Ok(status)) if status.success()),
-            "it is not restarted, since --check fails"
-        );
-        let pid = pid(replica).and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
+        self.fails_check = !matches!(checked, Ok(Ok(status)) if status.success());
+        ensure!(!self.fails_check, "it is not restarted, since --check fails");
+        let pid = self.child.as_ref().map(Child::id).or_else(|| pid(replica));
+        let pid = pid.and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
         info!(replica = %replica.id, "restarting");
         Ok(kill_process(pid.context("its process is unknown")?, Signal::TERM)?)
+    }
+
+    /// What is known to stand in the way of its next start.
+    pub fn fault(&self, replica: &Replica) -> Option<String> {
+        match Inputs::of(replica) {
+            Err(cause) => Some(format!("{cause:#}")),
+            Ok(_) => (self.fails_check && freshness(replica).0 != Freshness::Current)
+                .then(|| "--check fails, and its log says why".to_owned()),
+        }
     }
 }
 
@@ -90,8 +102,8 @@ pub(super) fn freshness(replica: &Replica) -> (Freshness, usize) {
     let then = Inputs::at_start(replica);
     let freshness = match Inputs::of(replica) {
         Ok(now) if now.siblings > then.siblings => Freshness::LacksSibling,
-        Ok(now) if now.build != then.build => Freshness::Outdated,
-        _ => Freshness::Current,
+        Ok(now) if now.build == then.build => Freshness::Current,
+        _ => Freshness::Outdated,
     };
     (freshness, then.siblings)
 }
@@ -132,13 +144,18 @@ struct Inputs {
 impl Inputs {
     fn of(replica: &Replica) -> Result<Self> {
         let command = &replica.site.host.command;
-        let program = fs::metadata(&command[0]).with_context(|| command[0].clone())?;
+        which::which(&command[0]).with_context(|| command[0].clone())?;
+        // The first may be only a wrapper, such as `nice`.
+        let programs = command.iter().filter_map(|word| which::which(word).ok());
+        let programs =
+            programs.map(|path| fs::metadata(path).and_then(|found| Ok((found.len(), found.modified()?))));
+        let programs = programs.collect::<std::io::Result<Vec<_>>>()?;
         let mut file = replica.cluster_file()?;
         let candidates = file.replicas.iter_mut().flat_map(|entry| entry.candidates.drain(..)).count();
         let settings = file.to_toml().map_err(|cause| anyhow!(cause))?;
         let siblings = wire::read_text(&replica.bundle().join(SIBLINGS_FILE))?;
         Ok(Self {
-            build: serde_json::to_string(&(command, program.len(), program.modified()?, settings))?,
+            build: serde_json::to_string(&(command, programs, settings))?,
             siblings: siblings.lines().filter(|line| line.starts_with(char::is_alphanumeric)).count(),
             candidates,
         })

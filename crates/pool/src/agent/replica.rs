@@ -215,12 +215,26 @@ impl Replica<'_> {
         wire::create_private_folder(&self.home())?;
         fs::File::open(&self.site.host.data)?.sync_all()?;
         // It has run here before, so its store may be on a disk that is not mounted, and will need that witness.
-        if self.witnesses().iter().any(|witness| witness.exists()) { self.keep() } else { Ok(()) }
+        if self.witnesses().iter().any(|witness| witness.exists()) {
+            return self.keep();
+        }
+        self.witnesses().iter().try_for_each(|witness| put(&trial_mark(witness), "").map(drop))
     }
 
     /// From now on its store may count, so a refusal does not remove it.
     pub fn keep(&self) -> Result<()> {
-        put(&self.home().join(KEPT), "").map(drop)
+        self.end_trial().and_then(|()| put(&self.home().join(KEPT), "").map(drop))
+    }
+
+    fn end_trial(&self) -> Result<()> {
+        let marks = self.witnesses().map(|witness| trial_mark(&witness));
+        let remove = |mark: &PathBuf| fs::remove_file(mark).with_context(|| mark.display().to_string());
+        marks.iter().filter(|mark| mark.exists()).try_for_each(remove)
+    }
+
+    /// Generation 0 runs only where the cell began.
+    pub fn is_astray(&self) -> bool {
+        self.id.generation == 0 && self.cell.first[self.id.slot] != self.site.host.name
     }
 
     pub fn is_kept(&self) -> bool {
@@ -253,7 +267,10 @@ impl Replica<'_> {
 
     /// For a successor that was never accepted, and so holds nothing.
     pub fn forget(&self) -> Result<()> {
-        self.delete_store().and_then(|()| remove(&self.run_folder())).and_then(|()| remove(&self.home()))
+        let witnesses = self.witnesses();
+        let own = witnesses.iter().filter(|witness| trial_mark(witness).exists());
+        own.chain(&[self.run_folder(), self.home()]).try_for_each(|folder| remove(folder))?;
+        self.end_trial()
     }
 
     /// Takes over a retired replica's store, with the witnesses that vouch for it.
@@ -266,6 +283,12 @@ impl Replica<'_> {
         self.keep()?;
         Ok(fs::remove_file(self.home().join(RETIRED))?)
     }
+}
+
+/// Lies beside a witness that was made for a successor which is not yet accepted. A disk that is mounted later, with a
+/// real witness at that path, lacks it.
+fn trial_mark(witness: &Path) -> PathBuf {
+    witness.with_added_extension("trial")
 }
 
 fn remove(folder: &Path) -> Result<()> {

@@ -21,7 +21,7 @@ impl Folder {
         for (slot, (entry, host)) in file.replicas.iter_mut().zip(&cell.first).enumerate() {
             entry.address = self.layout.host(host)?.address_of(&cell, slot);
         }
-        let master = <[u8; 32]>::from_hex(read_text(&self.path.join(MASTER_SEED))?.trim());
+        let master = <[u8; 32]>::from_hex(wire::read_secret(&self.path.join(MASTER_SEED))?.trim());
         let master = master.ok().with_context(|| format!("{MASTER_SEED} is not 64 hexadecimal digits"))?;
         let material = [&master[..], &cell.number.to_le_bytes()].concat();
         let seed = SeedBytes(blake3::derive_key("quorumwatch cell seed v1", &material));
@@ -109,15 +109,30 @@ impl Folder {
         with_it.check().map(|()| cell)
     }
 
-    /// The cell's operator's bundle moves into the pool's, so that one folder serves for every command.
     fn enter(&mut self, cell: Cell) -> Result<Name> {
-        let (own, all) = (self.cell(&cell.name).join(OPERATOR), Path::new(OPERATOR).join(CELLS));
-        wire::create_private_folder(&self.path.join(&all))?;
-        fs::rename(&own, self.path.join(&all).join(&cell.name))
-            .and_then(|()| symlink(Path::new("../..").join(&all).join(&cell.name), &own))
-            .with_context(|| format!("cannot move {}", own.display()))?;
+        self.link_operator(&cell.name)?;
         self.layout.cells.push(cell.clone());
         Ok(cell.name)
+    }
+
+    /// The cell's operator's bundle lies in the pool's, so that one folder serves for every command. A copy of the
+    /// pool's folder may have lost the link, or have a second folder in its place.
+    pub(super) fn link_operator(&self, cell: &Name) -> Result<()> {
+        let (own, in_pools) = (self.cell(cell).join(OPERATOR), Path::new(OPERATOR).join(CELLS).join(cell));
+        if own.is_symlink() {
+            return Ok(());
+        }
+        let kept = self.path.join(&in_pools);
+        if own.exists() {
+            // Certificates are issued through the link, but `pool bootstrap` writes the birth directly.
+            if kept.join(BIRTH_FILE).exists() && is_born(&kept) {
+                _ = fs::remove_file(own.join(BIRTH_FILE));
+            }
+            copy_files(&own, &kept, u32::MAX)?;
+            fs::remove_dir_all(&own).with_context(|| format!("cannot remove {}", own.display()))?;
+        }
+        symlink(Path::new("../..").join(in_pools), &own)
+            .with_context(|| format!("cannot link {}", own.display()))
     }
 
     /// Tells every bundle of the other cells, and of the hosts that its replicas may move to.

@@ -1,6 +1,6 @@
 //! etcd's authority, certificates and settings. They open nothing in any cell.
 
-use std::{fs, path::Path, time::Duration};
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use rcgen::{
@@ -35,12 +35,11 @@ pub(super) fn certify(
     name: &Name,
     serves: Option<&Control>,
 ) -> Result<bool> {
-    let written = fs::metadata(bundle.join(IDENTITY_FILE)).and_then(|found| found.modified());
-    if written.is_ok_and(|at| at.elapsed().is_ok_and(|age| age < YEAR)) {
+    if time_left(&bundle.join(IDENTITY_FILE)).is_some_and(|left| left > 4 * YEAR) {
         return Ok(false);
     }
     let trusted = read_text(&authority.join(CERTIFICATE_FILE))?;
-    let signer = KeyPair::from_pem(&read_text(&authority.join(KEY_FILE))?).context(KEY_FILE)?;
+    let signer = KeyPair::from_pem(&wire::read_secret(&authority.join(KEY_FILE))?).context(KEY_FILE)?;
     let issuer = Issuer::from_ca_cert_pem(&trusted, signer).context(CERTIFICATE_FILE)?;
     let names =
         serves.into_iter().flat_map(|control| [SERVER_NAME, control.address.trim_matches(['[', ']'])]);
@@ -51,6 +50,11 @@ pub(super) fn certify(
     let key = KeyPair::generate()?;
     put(&bundle.join(TRUSTED_FILE), &trusted)?;
     put(&bundle.join(IDENTITY_FILE), &(params.signed_by(&key, &issuer)?.pem() + &key.serialize_pem()))
+}
+
+fn time_left(identity: &Path) -> Option<time::Duration> {
+    let (_, pem) = x509_parser::pem::parse_x509_pem(read_text(identity).ok()?.as_bytes()).ok()?;
+    pem.parse_x509().ok()?.validity().time_to_expiration()
 }
 
 fn parameters(names: Vec<String>, name: &str, lifetime: Duration) -> Result<CertificateParams> {

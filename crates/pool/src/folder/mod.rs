@@ -47,7 +47,12 @@ impl Folder {
 
     pub fn open(path: &Path) -> Result<Self> {
         ensure!(Self::is_at(path), "{} is not the folder that `pool init` made", path.display());
-        Ok(Self { _lock: lock(path)?, path: path.to_owned(), layout: Layout::load(&path.join(LAYOUT_FILE))? })
+        let folder = Self {
+            _lock: lock(path)?,
+            path: path.to_owned(),
+            layout: Layout::load(&path.join(LAYOUT_FILE))?,
+        };
+        folder.layout.cells.iter().try_for_each(|cell| folder.link_operator(&cell.name)).map(|()| folder)
     }
 
     pub fn is_at(path: &Path) -> bool {
@@ -87,6 +92,7 @@ impl Folder {
     pub fn save(&mut self, running: Option<&Overview>) -> Result<BTreeSet<Name>> {
         standbys::renew(&mut self.layout, running);
         self.layout.check()?;
+        self.layout.cluster_file()?;
         let text = toml::to_string(&self.layout)?;
         // First, so that no host gets a seed without a record of it.
         put(&self.path.join(LAYOUT_FILE), &text)?;
@@ -99,9 +105,9 @@ impl Folder {
                     | put(&bundle.join(LAYOUT_FILE), &text)?,
             )
         };
-        let mut changed = BTreeSet::new();
+        let mut changed = self.hand_out()?;
         for host in &self.layout.hosts {
-            if self.hand_out_cells(host)? | common(&self.host(&host.name), &host.name, None)? {
+            if common(&self.host(&host.name), &host.name, None)? {
                 changed.insert(host.name.clone());
             }
         }
@@ -119,6 +125,13 @@ impl Folder {
         let operator = OPERATOR.parse()?;
         changed.extend(common(&self.operator(), &operator, None)?.then_some(operator));
         Ok(changed)
+    }
+
+    /// Gives the hosts what has changed in the cells' own folders, and returns those that got something.
+    pub fn hand_out(&self) -> Result<BTreeSet<Name>> {
+        let changed =
+            self.layout.hosts.iter().map(|host| Ok(self.hand_out_cells(host)?.then(|| host.name.clone())));
+        changed.filter_map(Result::transpose).collect()
     }
 
     /// A host gets every slot of its zone, so that it can stand by for either.

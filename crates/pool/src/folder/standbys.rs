@@ -14,11 +14,12 @@ use crate::{
 pub fn first_hosts(layout: &Layout, running: Option<&Overview>) -> Result<[Name; REPLICAS]> {
     let (seating, mut chosen) = (seating(layout, running), Vec::new());
     for zone in layout.slots.iter().map(|slot| &slot.zone) {
-        let free =
-            seating.open_in(zone).filter(|host| seating.has_room(host) && !chosen.contains(&host.name));
+        let up = seating.open_in(zone).filter(|host| running.is_none_or(|pool| pool.hears(&host.name)));
+        let free = up.filter(|host| seating.has_room(host) && !chosen.contains(&host.name));
         let host = free.min_by_key(|host| seating.load(host));
-        let host =
-            host.with_context(|| format!("zone {zone} has no room: add a host, or raise max_replicas"))?;
+        let host = host.with_context(|| {
+            format!("zone {zone} has no room on a host that is up: add a host, or raise max_replicas")
+        })?;
         chosen.push(host.name.clone());
     }
     Ok(chosen.try_into().expect("the layout was checked"))

@@ -9,7 +9,7 @@ use prometheus_client::{
 use serde_json::json;
 use wire::monitoring::Page;
 
-use crate::{HostState, Name, Overview};
+use crate::{HostState, Name, Overview, Wait};
 
 #[derive(Default)]
 pub(super) struct Published {
@@ -48,7 +48,9 @@ impl Published {
             gauge("paused", "1 while the operator has stopped moves")(&[], overview.paused.into());
             let (up, load) =
                 (gauge("host_up", "1 if its agent reports"), gauge("host_replicas", "Slots that it holds"));
+            let draining = gauge("host_draining", "1 if the operator has drained it");
             for host in &overview.hosts {
+                draining(&[("host", &host.name), ("zone", &host.zone)], host.draining.into());
                 up(&[("host", &host.name), ("zone", &host.zone)], (host.state == HostState::Up).into());
                 load(&[("host", &host.name), ("zone", &host.zone)], host.replicas);
             }
@@ -59,7 +61,7 @@ impl Published {
             for cell in &overview.cells {
                 let cluster: (_, &dyn ToString) = ("cluster", &cell.name);
                 ready(&[cluster], cell.ready);
-                waits(&[cluster], cell.waits.is_some().into());
+                waits(&[cluster], cell.waits.is_some_and(|wait| wait != Wait::Turn).into());
                 cell.lacks_standby.iter().for_each(|zone| lacks(&[cluster, ("zone", zone)], 1));
                 if let Some(under_way) = &cell.moving {
                     moving(&[cluster, ("slot", &under_way.slot), ("generation", &under_way.generation)], 1);

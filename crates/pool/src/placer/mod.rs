@@ -1,5 +1,6 @@
 //! The placer, which decides what moves. [`Placer`] has no I/O and reads no clock, and [`run`] is its process.
 
+pub(crate) mod attempts;
 mod metrics;
 mod process;
 pub(crate) mod rules;
@@ -9,6 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 pub use process::run;
 use wire::REPLICAS;
 
+use self::attempts::Attempts;
 use crate::{
     Layout, Map, Name, Snapshot,
     view::{Silences, View, zones_down},
@@ -17,9 +19,13 @@ use crate::{
 /// All that a placer remembers: since when it has seen what it sees.
 #[derive(Default)]
 pub struct Placer {
+    first_turn: Option<Duration>,
     last_turn: Duration,
     contacts: BTreeMap<Name, Contact>,
     ready_since: BTreeMap<Name, Duration>,
+    attempts: Attempts,
+    /// It has heard every host, or has listened long enough to call the others silent.
+    knows_hosts: bool,
 }
 
 struct Contact {
@@ -37,8 +43,16 @@ impl Placer {
         }
         self.last_turn = now;
         let silences = self.listen(now, layout, snapshot);
+        let first_turn = *self.first_turn.get_or_insert(now);
+        self.knows_hosts |= silences.is_empty() || now >= first_turn + layout.silent_after();
+        if !self.knows_hosts {
+            let mut last = snapshot.map.clone().without_repairs();
+            last.cells.values_mut().for_each(|cell| cell.drops_old_stores = false);
+            return last;
+        }
         let view = View::new(layout, snapshot, &silences);
-        let mut map = rules::next_map(&view);
+        let mut map = rules::next_map(&view, &self.attempts);
+        self.attempts.expire(now, &mut map);
         for (name, cell) in &mut map.cells {
             if view.cells[name].ready() == REPLICAS && cell.moving().is_none() {
                 let since = *self.ready_since.entry(name.clone()).or_insert(now);

@@ -1,22 +1,20 @@
 //! What should move or restart next, as a pure function of what the placer sees.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use quorum::MAJORITY;
 use wire::REPLICAS;
 
+use super::attempts::Attempts;
 use crate::{
     CellMap, Freshness, Host, HostState, Map, Move, Name, Place, Reason, Wait, Work,
     seating::{Seating, Step},
     view::{Holder, View, zones_down},
 };
 
-pub(crate) fn next_map(view: &View) -> Map {
-    let mut plan = Plan::new(view);
-    plan.keep_unfinished_work();
-    for reason in [Reason::Repair, Reason::Drain, Reason::Order] {
-        plan.vacate(reason);
-    }
+pub(crate) fn next_map(view: &View, attempts: &Attempts) -> Map {
+    let mut plan = Plan::new(view, attempts);
+    plan.keep_unfinished_moves();
+    plan.vacate();
     if plan.halt().is_none() {
         view.layout.zones().into_iter().for_each(|zone| plan.spread(zone));
         plan.restart();
@@ -25,29 +23,31 @@ pub(crate) fn next_map(view: &View) -> Map {
 }
 
 fn host_states(view: &View) -> BTreeMap<Name, HostState> {
+    let was_lost = |host: &Host| view.snapshot.map.hosts.get(&host.name) == Some(&HostState::Lost);
     let state = |host: &Host| match view.silences.get(&host.name) {
         None => HostState::Up,
-        Some(silence) if *silence < view.layout.repair_after() => HostState::Silent,
-        Some(_) => HostState::Lost,
+        Some(_) if view.is_given_up(&host.name) || was_lost(host) => HostState::Lost,
+        Some(_) => HostState::Silent,
     };
     view.layout.hosts.iter().map(|host| (host.name.clone(), state(host))).collect()
 }
 
 struct Plan<'a> {
     view: &'a View<'a>,
+    attempts: &'a Attempts,
     seating: Seating<'a>,
     map: Map,
 }
 
 impl<'a> Plan<'a> {
-    fn new(view: &'a View<'a>) -> Self {
+    fn new(view: &'a View<'a>, attempts: &'a Attempts) -> Self {
         let seating = view.seating();
         let cells = view.cells.iter().map(|(&name, cell)| {
             let slots = cell.slots.each_ref().map(Holder::place);
             let waits = cell.has_stranger.then_some(Wait::UnknownHost);
             (name.clone(), CellMap { slots, work: None, waits, drops_old_stores: false })
         });
-        Self { view, map: Map { hosts: host_states(view), cells: cells.collect() }, seating }
+        Self { view, attempts, map: Map { hosts: host_states(view), cells: cells.collect() }, seating }
     }
 
     fn halt(&self) -> Option<Wait> {
@@ -61,7 +61,7 @@ impl<'a> Plan<'a> {
     fn need(&self, cell: &Name, slot: usize) -> Option<Reason> {
         let holder = &self.view.cells[cell].slots[slot];
         let host = &holder.host.name;
-        if self.map.hosts[host] == HostState::Lost && !holder.is_ready {
+        if self.view.is_given_up(host) && !holder.is_ready {
             Some(Reason::Repair)
         } else if self.view.snapshot.orders.draining.contains(host) {
             Some(Reason::Drain)
@@ -70,22 +70,19 @@ impl<'a> Plan<'a> {
         }
     }
 
-    fn keep_unfinished_work(&mut self) {
+    fn keep_unfinished_moves(&mut self) {
         for &cell in self.view.cells.keys() {
-            match self.view.snapshot.map.cells.get(cell).and_then(|mapped| mapped.work.as_ref()) {
-                Some(Work::Move(moving)) => {
-                    if let Some(to) = self.target_if_unfinished(cell, moving) {
-                        self.seating.take(Step { cell, slot: moving.slot, to });
-                        self.cell(cell).work = Some(Work::Move(moving.clone()));
-                    }
-                }
-                // Once it has stopped, the cell lacks five ready replicas, and that holds back the next.
-                Some(&Work::Restart { slot }) if self.wants_restart(cell, slot) && !self.needs_move(cell) => {
-                    self.cell(cell).work = Some(Work::Restart { slot });
-                }
-                _ => {}
+            if let Some(Work::Move(moving)) = self.last_work(cell)
+                && let Some(to) = self.target_if_unfinished(cell, moving)
+            {
+                self.seating.take(Step { cell, slot: moving.slot, to });
+                self.cell(cell).work = Some(Work::Move(moving.clone()));
             }
         }
+    }
+
+    fn last_work(&self, cell: &Name) -> Option<&'a Work> {
+        self.view.snapshot.map.cells.get(cell)?.work.as_ref()
     }
 
     /// The move comes from etcd, so nothing about it is taken on trust.
@@ -95,8 +92,7 @@ impl<'a> Plan<'a> {
         let needs_repair = (0..REPLICAS).any(|slot| self.need(cell, slot) == Some(Reason::Repair));
         if holder.place() == moving.to {
             // It may never be ready, as without its Bitcoin node, so a repair waits only for its copying.
-            let is_copying =
-                !holder.is_trusted && holder.running.is_some_and(|running| running.says.is_some());
+            let is_copying = !holder.is_trusted && holder.answers();
             let is_unfinished = if needs_repair { is_copying } else { !holder.is_ready };
             return (is_unfinished && need.is_none()).then_some(holder.host);
         }
@@ -105,29 +101,26 @@ impl<'a> Plan<'a> {
             && holder.generation.checked_add(1) == Some(moving.to.generation)
             && self.halt().is_none()
             && !blocks_repair;
-        let standbys = || self.seating.standbys(cell, &holder.host.zone);
-        let to = standbys().find(|host| is_wanted && host.name == moving.to.host)?;
-        let has_better = matches!(moving.reason, Reason::Repair | Reason::Drain)
-            && standbys().any(|other| self.refusals(other, cell) < self.refusals(to, cell));
-        (!has_better).then_some(to)
+        self.seating.standbys(cell, &holder.host.zone).find(|host| is_wanted && host.name == moving.to.host)
     }
 
-    fn vacate(&mut self, reason: Reason) {
-        for &cell in self.view.cells.keys() {
-            for slot in 0..REPLICAS {
-                if self.has_no_work(cell) && self.need(cell, slot) == Some(reason) {
-                    match self.target(cell, slot, reason) {
-                        Ok(Some(to)) => self.start(Step { cell, slot, to }, reason),
-                        Ok(None) => {}
-                        Err(wait) => _ = self.cell(cell).waits.get_or_insert(wait),
-                    }
+    /// Gives each need a move or a wait. A slot whose moves have failed lets the others go first.
+    fn vacate(&mut self) {
+        let slots = self.view.cells.keys().flat_map(|&cell| (0..REPLICAS).map(move |slot| (cell, slot)));
+        let needs = BTreeSet::from_iter(slots.filter_map(|(cell, slot)| {
+            Some((self.need(cell, slot)?, self.attempts.failures(cell, slot, |_| true), cell, slot))
+        }));
+        for (reason, _, cell, slot) in needs {
+            if self.has_no_work(cell) {
+                match self.target(cell, slot, reason) {
+                    Ok(to) => self.start(Step { cell, slot, to }, reason),
+                    Err(wait) => _ = self.cell(cell).waits.get_or_insert(wait),
                 }
             }
         }
     }
 
-    /// `None` while it is another move's turn.
-    fn target(&self, cell: &Name, slot: usize, reason: Reason) -> Result<Option<&'a Host>, Wait> {
+    fn target(&self, cell: &Name, slot: usize, reason: Reason) -> Result<&'a Host, Wait> {
         self.halt().or_else(|| self.obstacle(cell, slot, reason)).map_or(Ok(()), Err)?;
         let is_pin = |host: &Host| self.view.pin(cell, slot) == Some(&host.name);
         let standbys = self.seating.standbys(cell, &self.view.layout.slots[slot].zone);
@@ -135,48 +128,50 @@ impl<'a> Plan<'a> {
         let best = allowed
             .min_by_key(|host| {
                 (
-                    self.has_leftover(host, cell),
-                    self.refusals(host, cell),
+                    self.has_leftover(host, cell, slot),
+                    self.attempts.failures(cell, slot, |tried| *tried == host.name),
                     !is_pin(host),
                     self.seating.load(host),
                 )
             })
             .ok_or(Wait::NoRoom)?;
-        Ok(self.can_receive(best, cell, reason).then_some(best))
+        self.check_receiver(Step { cell, slot, to: best }, reason).map(|()| best)
     }
 
     fn obstacle(&self, cell: &Name, slot: usize, reason: Reason) -> Option<Wait> {
         let standing = &self.view.cells[cell];
         let holder = &standing.slots[slot];
         let others_ready = standing.ready() - usize::from(holder.is_ready);
-        let trusted = standing.slots.iter().filter(|other| other.is_trusted).count();
         match reason {
-            Reason::Repair => (trusted < MAJORITY).then_some(Wait::TooFewReady),
+            Reason::Repair => (!standing.is_spare(slot)).then_some(Wait::TooFewReady),
             _ if standing.has_candidate => Some(Wait::OtherSuccessor),
-            _ if others_ready < REPLICAS - 1 => Some(Wait::TooFewReady),
+            // Its peers vote out one that runs only while all four are ready.
+            _ if !standing.is_spare(slot) || holder.answers() && others_ready < REPLICAS - 1 => {
+                Some(Wait::TooFewReady)
+            }
             _ => self.view.report(&holder.host.name).is_none().then_some(Wait::HostSilent),
         }
     }
 
     /// A host copies one store at a time, unless a cell is short of a replica. What is leaving it still takes room.
-    fn can_receive(&self, host: &Host, cell: &Name, reason: Reason) -> bool {
+    fn check_receiver(&self, Step { cell, slot, to: host }: Step, reason: Reason) -> Result<(), Wait> {
+        if self.has_leftover(host, cell, slot) {
+            return Err(Wait::Leftover);
+        }
         let cells = || self.map.cells.values();
         let is_coming = |mapped: &CellMap| mapped.moving().is_some_and(|moving| moving.to.host == host.name);
         let present =
             cells().filter(|mapped| is_coming(mapped) || mapped.slots.iter().any(|at| at.host == host.name));
-        present.count() < host.max_replicas.get().into()
-            && (reason == Reason::Repair || !cells().any(is_coming))
-            && !self.has_leftover(host, cell)
+        let is_free = present.count() < host.max_replicas.get().into()
+            && (reason == Reason::Repair || !cells().any(is_coming));
+        if is_free { Ok(()) } else { Err(Wait::Turn) }
     }
 
-    /// An agent runs one replica of a cell at a time.
-    fn has_leftover(&self, host: &Host, cell: &Name) -> bool {
-        self.view.report(&host.name).is_some_and(|report| report.replicas.contains_key(cell))
-    }
-
-    /// The cell's replicas may be unable to reach a host that the placer hears.
-    fn refusals(&self, host: &Host, cell: &Name) -> u32 {
-        self.view.report(&host.name).and_then(|report| report.refusals.get(cell).copied()).unwrap_or(0)
+    /// An agent runs one replica of a cell at a time. The successor of an earlier attempt is the one that is sought.
+    fn has_leftover(&self, host: &Host, cell: &Name, slot: usize) -> bool {
+        let sought = (slot, self.view.cells[cell].slots[slot].generation.saturating_add(1));
+        let running = self.view.report(&host.name).and_then(|report| report.replicas.get(cell));
+        running.is_some_and(|running| (running.slot, running.generation) != sought)
     }
 
     fn spread(&mut self, zone: &Name) {
@@ -185,19 +180,33 @@ impl<'a> Plan<'a> {
         if hosts.any(|host| self.map.hosts[&host.name] == HostState::Silent && self.seating.load(host) > 0) {
             return;
         }
-        while let Some(step) = self.seating.spreading(zone).into_iter().find(|step| {
-            self.is_idle(step.cell)
-                && self.obstacle(step.cell, step.slot, Reason::Spread).is_none()
-                && self.can_receive(step.to, step.cell, Reason::Spread)
-        }) {
+        while let Some(step) = self
+            .seating
+            .spreading(zone)
+            .into_iter()
+            .filter(|step| {
+                self.is_idle(step.cell)
+                    && self.obstacle(step.cell, step.slot, Reason::Spread).is_none()
+                    && self.check_receiver(*step, Reason::Spread).is_ok()
+            })
+            .min_by_key(|step| self.attempts.failures(step.cell, step.slot, |tried| *tried == step.to.name))
+        {
             self.start(step, Reason::Spread);
         }
     }
 
+    /// Comes last in each turn, so a restart that cannot go ahead holds up no move.
     fn restart(&mut self) {
         for (&cell, standing) in &self.view.cells {
-            if self.is_idle(cell) && standing.ready() == REPLICAS {
-                let slot = (0..REPLICAS).find(|slot| self.wants_restart(cell, *slot));
+            let is_due = |slot: &usize| self.wants_restart(cell, *slot);
+            let slot = match self.last_work(cell) {
+                // It may be stopping already, so no other takes its turn.
+                Some(Work::Restart { slot }) if is_due(slot) => {
+                    Some(*slot).filter(|slot| standing.is_spare(*slot))
+                }
+                _ => (0..REPLICAS).filter(is_due).find(|slot| standing.is_spare(*slot)),
+            };
+            if self.is_idle(cell) {
                 self.cell(cell).work = slot.map(|slot| Work::Restart { slot });
             }
         }
@@ -208,14 +217,8 @@ impl<'a> Plan<'a> {
         running.is_some_and(|running| match running.freshness {
             Freshness::Current => false,
             Freshness::LacksSibling => true,
-            Freshness::Outdated => self.view.snapshot.is_upgrading,
+            Freshness::Outdated => self.view.snapshot.upgrades.get(cell) == Some(&slot),
         })
-    }
-
-    /// A restart that cannot go ahead must not keep a cell from being mended.
-    fn needs_move(&self, cell: &Name) -> bool {
-        let slots = &self.view.cells[cell].slots;
-        (0..REPLICAS).any(|slot| !slots[slot].is_ready && self.need(cell, slot).is_some())
     }
 
     fn is_idle(&self, cell: &Name) -> bool {

@@ -8,6 +8,22 @@ use crate::world::{REPAIR_AFTER, World, host};
 
 #[test]
 fn any_history_ends_repaired_drained_even_and_at_rest() {
+    play_histories(disturb);
+}
+
+#[test]
+fn so_does_one_in_which_placers_restart_and_successors_cannot_start() {
+    play_histories(|world, random| {
+        match random.random_range(0..4) {
+            0 => world.restart_placer(),
+            1 => _ = world.broken.entry(host(random.random_range(0..15))).or_default(),
+            _ => {}
+        }
+        disturb(world, random);
+    });
+}
+
+fn play_histories(disturb: impl Fn(&mut World, &mut ChaCha8Rng)) {
     let seeds = std::env::var("QUORUMWATCH_SEEDS").map_or(150, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         println!("seed {seed}");
@@ -70,6 +86,7 @@ fn scramble_map(world: &mut World, random: &mut ChaCha8Rng) {
 fn calm_down(world: &mut World) {
     (world.etcd.orders.paused, world.etcd.orders.pins) = (false, Vec::new());
     world.mute.clear();
+    world.broken.clear();
     world.run(5);
     let is_stuck = |world: &World| {
         let is_up =

@@ -226,7 +226,7 @@ fn a_new_sibling_restarts_replicas_by_itself_and_a_new_program_only_on_request()
     };
     world.run(LONG);
     assert_eq!(left(&world), 5);
-    world.etcd.is_upgrading = true;
+    world.is_upgrading = true;
     world.run(LONG);
     assert_eq!(left(&world), 0);
 }

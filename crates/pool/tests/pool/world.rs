@@ -56,6 +56,15 @@ pub struct Replica {
     pub place: Place,
     pub ready_at: u64,
     pub freshness: Freshness,
+    pub ailment: Option<Ailment>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Ailment {
+    /// It is trusted and not ready, until it restarts with a larger budget.
+    Full,
+    /// It ends at every start.
+    Failed,
 }
 
 pub struct World {
@@ -67,10 +76,15 @@ pub struct World {
     pub down: BTreeSet<Name>,
     /// Their replicas run, and their agents do not.
     pub mute: BTreeSet<Name>,
+    /// Their replicas run on, but none can start there, which leaves each successor behind.
+    pub broken: BTreeMap<Name, BTreeMap<Name, Move>>,
     pub has_control: bool,
+    /// `pool upgrade` is running.
+    pub is_upgrading: bool,
     /// Every move that was ordered.
     pub moves: Vec<Move>,
     placer: Placer,
+    listens_since: u64,
     /// When each host was last heard or last could not have been.
     excused_at: BTreeMap<Name, u64>,
     alive_at: BTreeMap<Name, u64>,
@@ -94,6 +108,7 @@ impl World {
             place: Place { host, generation: 0 },
             ready_at: 0,
             freshness: Freshness::Current,
+            ailment: None,
         };
         let cells =
             layout.cells.iter().map(|cell| (cell.name.clone(), cell.first.clone().map(born))).collect();
@@ -105,9 +120,12 @@ impl World {
             cells,
             down,
             mute,
+            broken: BTreeMap::new(),
             has_control: true,
+            is_upgrading: false,
             moves,
             placer,
+            listens_since: 0,
             excused_at,
             alive_at,
             last_unready,
@@ -118,6 +136,10 @@ impl World {
 
     pub fn overview(&self) -> Overview {
         Overview::of(&self.layout, &self.etcd)
+    }
+
+    pub fn restart_placer(&mut self) {
+        (self.placer, self.listens_since) = (Placer::default(), self.now);
     }
 
     pub fn renew(&mut self) {
@@ -139,8 +161,11 @@ impl World {
     }
 
     pub fn ready(&self, cell: &Name) -> Vec<u8> {
-        let is_ready =
-            |replica: &Replica| replica.ready_at <= self.now && !self.down.contains(&replica.place.host);
+        let is_ready = |replica: &Replica| {
+            replica.ailment.is_none()
+                && replica.ready_at <= self.now
+                && !self.down.contains(&replica.place.host)
+        };
         (0..).zip(&self.cells[cell]).filter(|(_, replica)| is_ready(replica)).map(|(slot, _)| slot).collect()
     }
 
@@ -148,12 +173,17 @@ impl World {
         for _ in 0..seconds {
             self.now += 1;
             self.report();
+            if self.is_upgrading {
+                self.etcd.upgrades = self.overview().next_upgrades();
+            }
             if self.has_control {
                 let map = self.placer.decide(Duration::from_secs(self.now), &self.layout, &self.etcd);
                 self.judge(&map);
                 // Agents act on the last map, so each order stands for a turn before it is obeyed.
                 let last = std::mem::replace(&mut self.etcd.map, map);
                 self.obey(&last);
+            } else {
+                self.listens_since = self.now;
             }
         }
     }
@@ -179,7 +209,6 @@ impl World {
                         .filter_map(|cell| Some((cell.name.clone(), self.running(cell, host)?)))
                         .collect(),
                     old_stores: 0,
-                    refusals: BTreeMap::new(),
                 };
                 self.etcd.reports.insert(host.name.clone(), report);
             }
@@ -191,6 +220,18 @@ impl World {
 
     fn running(&self, cell: &Cell, host: &Host) -> Option<Running> {
         let replicas = &self.cells[&cell.name];
+        let mute = |slot, generation, freshness| Running {
+            slot,
+            generation,
+            pid: None,
+            freshness,
+            fault: None,
+            siblings: self.cells.len(),
+            says: None,
+        };
+        if let Some(tried) = self.broken.get(&host.name).and_then(|successors| successors.get(&cell.name)) {
+            return Some(mute(tried.slot, tried.to.generation, Freshness::Current));
+        }
         let slot = replicas.iter().position(|replica| replica.place.host == host.name)?;
         let placements = std::array::from_fn(|slot| match &replicas[slot].place {
             Place { generation: 0, .. } => Placement::default(),
@@ -199,7 +240,7 @@ impl World {
                 Placement { generation: *generation, address }
             }
         });
-        let Replica { place: Place { generation, .. }, freshness, .. } = replicas[slot];
+        let Replica { place: Place { generation, .. }, freshness, ailment, .. } = replicas[slot];
         let says = SlotReport {
             replica: slot as u8,
             generation,
@@ -211,33 +252,52 @@ impl World {
             channels_trusted: 0,
             channels: 0,
         };
-        Some(Running { slot, generation, pid: None, freshness, siblings: self.cells.len(), says: Some(says) })
+        Some(Running {
+            says: (ailment != Some(Ailment::Failed)).then_some(says),
+            ..mute(slot, generation, freshness)
+        })
     }
 
     fn obey(&mut self, last: &Map) {
         for (cell, mapped) in &self.etcd.map.cells {
             let ready = self.ready(cell);
             let replicas = self.cells.get_mut(cell).unwrap();
+            // A wrong map stands until a placer has heard the hosts.
+            let is_possible = |Move { slot, to, .. }: &Move| {
+                replicas.get(*slot).is_some_and(|at| at.place.generation + 1 == to.generation)
+                    && replicas.iter().all(|at| at.place.host != to.host)
+                    && self.layout.cell(cell).unwrap().hosts.contains(&to.host)
+                    && self.layout.host(&to.host).unwrap().zone == self.layout.slots[*slot].zone
+            };
             match mapped
                 .work
                 .as_ref()
                 .filter(|_| last.cells.get(cell).is_some_and(|last| last.work == mapped.work))
             {
-                Some(Work::Move(Move { slot, to, reason, .. })) if replicas[*slot].place != *to => {
+                Some(Work::Move(moving @ Move { slot, to, reason, .. })) if is_possible(moving) => {
                     let others = ready.iter().filter(|other| usize::from(**other) != *slot).count();
                     let from = &replicas[*slot].place.host;
-                    let gives_way = match self.down.contains(from) {
-                        true => others >= 3,
-                        false => others == 4 && *reason != Reason::Repair && !self.mute.contains(from),
-                    };
-                    if gives_way && !self.down.contains(&to.host) && !self.mute.contains(&to.host) {
+                    let gives_way =
+                        match self.down.contains(from) || replicas[*slot].ailment == Some(Ailment::Failed) {
+                            true => others >= 3,
+                            false => others == 4 && *reason != Reason::Repair && !self.mute.contains(from),
+                        };
+                    if let Some(successors) = self.broken.get_mut(&to.host) {
+                        successors.entry(cell.clone()).or_insert(moving.clone());
+                    } else if gives_way && !self.down.contains(&to.host) && !self.mute.contains(&to.host) {
                         let (place, ready_at) = (to.clone(), self.now + REBUILD);
-                        replicas[*slot] = Replica { place, ready_at, freshness: Freshness::Current };
+                        replicas[*slot] =
+                            Replica { place, ready_at, freshness: Freshness::Current, ailment: None };
                     }
                 }
-                Some(Work::Restart { slot }) if ready.len() == 5 => {
-                    (replicas[*slot].ready_at, replicas[*slot].freshness) =
-                        (self.now + RESTART, Freshness::Current);
+                Some(Work::Restart { slot })
+                    if replicas.get(*slot).is_some_and(|at| at.freshness != Freshness::Current)
+                        && !self.broken.contains_key(&replicas[*slot].place.host)
+                        && (ready.len() == 5 || replicas[*slot].ailment == Some(Ailment::Full)) =>
+                {
+                    let replica = &mut replicas[*slot];
+                    (replica.ready_at, replica.freshness, replica.ailment) =
+                        (self.now + RESTART, Freshness::Current, None);
                 }
                 _ => {}
             }
@@ -253,6 +313,14 @@ impl World {
                 "{cell} drops old stores early"
             );
             let before = self.etcd.map.cells.get(cell);
+            let has_listened = self.now > self.listens_since + self.layout.silent_after().as_secs() + 1;
+            let must_leave = |at: &Place| self.etcd.orders.draining.contains(&at.host);
+            assert!(
+                !(has_listened && mapped.slots.iter().any(must_leave))
+                    || mapped.work.is_some()
+                    || mapped.waits.is_some(),
+                "{cell} must move, with no work and no stated wait"
+            );
             if let Some(work) = &mapped.work
                 && before.is_none_or(|before| before.work != mapped.work)
             {

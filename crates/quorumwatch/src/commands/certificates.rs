@@ -1,10 +1,10 @@
 //! Replaces the certificates in the bundles that `init` made.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use wire::{IDENTITY_FILE, RotationStep, TRUSTED_FILE};
 
-use crate::output::say;
+use crate::{output::say, text::named};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -13,7 +13,7 @@ pub struct Args {
     /// The folder that `init` made, with `authority` in it
     #[arg(long, global = true, default_value = super::DEFAULT_CLUSTER)]
     dir: PathBuf,
-    /// Which cell, if that is a pool's folder. Run `pool renew` afterwards
+    /// Which cell, if that is a pool's folder
     #[arg(long, global = true)]
     cell: Option<pool::Name>,
 }
@@ -27,8 +27,9 @@ enum Action {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let dir = super::pool::cluster_folder(args.dir, args.cell.as_ref())?;
+    let dir = super::pool::cluster_folder(args.dir.clone(), args.cell.as_ref())?;
     let again = "\nWhen every host has them, run this command again.";
+    let report = |done, next| report(done, args.cell.as_ref().map(|cell| (&*args.dir, cell)), next);
     match args.action {
         Action::Renew => {
             wire::renew_certificates(&dir)?;
@@ -46,7 +47,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn report(done: &str, next: &str) -> anyhow::Result<()> {
-    say!("{done}\nCopy {TRUSTED_FILE} and {IDENTITY_FILE} from each bundle to its host.{next}")?;
+fn report(done: &str, in_pool: Option<(&Path, &pool::Name)>, next: &str) -> anyhow::Result<()> {
+    let copy = match in_pool {
+        None => format!("Copy {TRUSTED_FILE} and {IDENTITY_FILE} from each bundle to its host."),
+        Some((folder, cell)) => {
+            let folder = pool::Folder::open(folder)?;
+            folder.hand_out()?;
+            let hosts = named("host", &Vec::from_iter(&folder.layout().cell(cell)?.hosts));
+            format!(
+                "Copy the bundles of the operator, of each node of {cell} and of {hosts} to their machines."
+            )
+        }
+    };
+    say!("{done}\n{copy}{next}")?;
     Ok(())
 }

@@ -143,6 +143,12 @@ pub async fn admit(AdmitArgs { replica, at, yes, bundle }: AdmitArgs) -> anyhow:
         roster.placement(replica).generation
     );
     ensure!(
+        placement.address.eq_ignore_ascii_case(at.as_str()),
+        "nothing was changed: the process at {at} tells its peers to find it at {}. Give that as --at, or correct it \
+         with `quorumwatch move --to`",
+        placement.address
+    );
+    ensure!(
         !is_running().await,
         "nothing was changed: replica {replica} is still running elsewhere, so stop that one first"
     );

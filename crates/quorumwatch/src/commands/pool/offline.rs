@@ -189,15 +189,20 @@ impl At {
     /// `None` for a pool that has yet to run.
     async fn running(&self, folder: &Folder) -> Result<Option<Overview>> {
         let layout = folder.layout();
+        let has_run = layout.cells.iter().any(|cell| folder.is_born(&cell.name));
+        let ask = async |mut pool: Pool| match pool.overview().await {
+            Err(cause) if !has_run => Err(cause),
+            _ => pool.heard_overview().await,
+        };
         let told: Result<Overview> = match &self.status {
             Some(file) => Ok(serde_json::from_str(&wire::read_text(file)?)
                 .with_context(|| format!("{} is not the output of `pool status --json`", file.display()))?),
-            None => (Pool::at(&folder.operator())?.overview().await)
+            None => (ask(Pool::at(&folder.operator())?).await)
                 .context("cannot ask the pool where its replicas are, and there is no --status"),
         };
         let overview = match told {
-            Ok(told) if told.placer.is_some() && told.zones_down.len() < layout.zones().len() => told,
-            _ if !layout.cells.iter().any(|cell| folder.is_born(&cell.name)) => {
+            Ok(told) if told.hears_hosts() => told,
+            _ if !has_run => {
                 crate::output::note(format_args!(
                     "The pool does not answer, so this takes it never to have run. If it has, give --status."
                 ));
@@ -214,6 +219,15 @@ impl At {
             unknown.is_empty(),
             "this is an old copy of the folder, which lacks the {}",
             named("name", &unknown)
+        );
+        let born = overview.cells.iter().filter(|cell| cell.ready > 0).map(|cell| &cell.name);
+        let unrecorded = Vec::from_iter(born.filter(|cell| !folder.is_born(cell)));
+        // The next copy of the operator's bundle would erase those births.
+        ensure!(
+            unrecorded.is_empty(),
+            "this folder lacks the birth of {}. Copy the bundle that ran `pool bootstrap` back to {}",
+            named("cell", &unrecorded),
+            folder.operator().display()
         );
         Ok(Some(overview))
     }

@@ -6,8 +6,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::try_join_all;
-use pool::{CELLS, Etcd, HostState, LAYOUT_FILE, Layout, Name, Overview, Pin};
+use futures_util::future::join_all;
+use pool::{CELLS, Etcd, LAYOUT_FILE, Layout, Name, Overview, Pin};
 use tokio::time::{Instant, sleep};
 
 use super::screen;
@@ -19,6 +19,8 @@ use crate::{
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 const CLEAR_WITHIN_S: u32 = 2;
+/// For etcd to get over a stall or an election, and then a placer.
+const CONTROL_WITHIN_S: u32 = 20;
 /// For every agent to report a program that has just been installed.
 const NOTICE_WITHIN: Duration = Duration::from_secs(3);
 
@@ -97,7 +99,7 @@ pub async fn run(action: Action) -> Result<()> {
         Action::Drain { host, cancel, at } => Pool::at(&at.dir)?.drain(host, cancel).await,
         Action::Move { cell, slot, host, at, .. } => Pool::at(&at.dir)?.pin(cell, slot.into(), host).await,
         Action::Pause { cancel, at } => {
-            Pool::at(&at.dir)?.etcd.change_orders(|orders| orders.paused = !cancel).await?;
+            Pool::at(&at.dir)?.order(|orders| orders.paused = !cancel).await?;
             say!(
                 "{}",
                 if cancel { "The pool goes on." } else { "Nothing moves until `pool pause --cancel`." }
@@ -142,13 +144,31 @@ impl Pool {
         Ok(Overview::of(&self.layout, &self.etcd.snapshot().await?))
     }
 
-    /// The first overview that will do, or else the last.
+    /// For a pool that is known to run.
+    pub async fn heard_overview(&mut self) -> Result<Overview> {
+        self.watch(CONTROL_WITHIN_S, Overview::hears_hosts).await
+    }
+
+    async fn order(&mut self, change: impl Fn(&mut pool::Orders)) -> Result<()> {
+        self.insist(CONTROL_WITHIN_S, async |pool| pool.etcd.change_orders(&change).await, |()| true).await
+    }
+
     async fn watch(&mut self, seconds: u32, will_do: impl Fn(&Overview) -> bool) -> Result<Overview> {
+        self.insist(seconds, async |pool| pool.overview().await, will_do).await
+    }
+
+    /// The first answer that will do, or else the last.
+    async fn insist<T>(
+        &mut self,
+        seconds: u32,
+        ask: impl AsyncFn(&mut Self) -> Result<T>,
+        will_do: impl Fn(&T) -> bool,
+    ) -> Result<T> {
         let deadline = Instant::now() + Duration::from_secs(seconds.into());
         loop {
-            let overview = self.overview().await;
-            if overview.as_ref().is_ok_and(&will_do) || Instant::now() >= deadline {
-                return overview;
+            let answer = ask(self).await;
+            if answer.as_ref().is_ok_and(&will_do) || Instant::now() >= deadline {
+                return answer;
             }
             sleep(ASK_EVERY).await;
         }
@@ -169,7 +189,7 @@ impl Pool {
                 birth.with_context(|| cell.to_string())?
             )?)
         });
-        try_join_all(births).await?;
+        join_all(births).await.into_iter().collect::<Result<Vec<_>>>()?;
         say!("Keep the births with the seeds' backup: every channel's keys derive from both.")?;
         Ok(())
     }
@@ -198,10 +218,10 @@ impl Pool {
     async fn drain(&mut self, host: Name, cancel: bool) -> Result<()> {
         self.layout.host(&host)?;
         if cancel {
-            self.etcd.change_orders(|orders| _ = orders.draining.remove(&host)).await?;
+            self.order(|orders| _ = orders.draining.remove(&host)).await?;
             say!("{host} takes replicas again.")?;
         } else {
-            self.etcd.change_orders(|orders| _ = orders.draining.insert(host.clone())).await?;
+            self.order(|orders| _ = orders.draining.insert(host.clone())).await?;
             say!("{host} is draining. Keep it up until `quorumwatch pool status --wait 3600` succeeds.")?;
         }
         Ok(())
@@ -218,7 +238,11 @@ impl Pool {
             let is_fit =
                 |seen: &pool::CellView| seen.slots[slot].host == *host || seen.standbys.contains(host);
             ensure!(
-                self.overview().await?.cells.iter().any(|seen| seen.name == cell && is_fit(seen)),
+                self.watch(CONTROL_WITHIN_S, |_| true)
+                    .await?
+                    .cells
+                    .iter()
+                    .any(|seen| seen.name == cell && is_fit(seen)),
                 "{host} is no standby for {cell}. It must be up, have room, hold no other slot of the cell, and have \
                  its bundles: add it to the cell's `hosts` in pool.toml, and run `pool renew`"
             );
@@ -228,7 +252,7 @@ impl Pool {
             orders.pins.retain(|pin| (&pin.cell, pin.slot) != (&cell, slot));
             orders.pins.extend(pin.clone());
         };
-        self.etcd.change_orders(change).await?;
+        self.order(change).await?;
         match &pin {
             Some(Pin { host, .. }) => {
                 say!("Slot {slot} of {cell} goes to {host}, and stays until `--cancel`.")?
@@ -243,13 +267,18 @@ impl Pool {
         sleep(NOTICE_WITHIN).await;
         let (mut left, mut progress_at) = (0, Instant::now());
         loop {
-            self.etcd.keep_upgrading().await?;
-            let overview = self.overview().await?;
+            let grant = async |pool: &mut Self| {
+                let overview = pool.overview().await?;
+                pool.etcd.grant_upgrades(&overview.next_upgrades()).await.map(|()| overview)
+            };
+            let overview = self.insist(CONTROL_WITHIN_S, grant, |_| true).await?;
             ensure!(!overview.paused, "the pool is paused");
             let slots = || overview.cells.iter().flat_map(|cell| &cell.slots);
-            let outdated = slots().filter(|slot| slot.outdated).count();
+            let cells = overview.cells.len();
+            let outdated =
+                slots().filter(|slot| slot.outdated || slot.pid.is_some() && slot.siblings < cells).count();
             let all_report =
-                overview.hosts.iter().all(|host| host.state == HostState::Up || host.replicas == 0);
+                overview.hosts.iter().all(|host| overview.hears(&host.name) || host.replicas == 0);
             if outdated == 0 && all_report && slots().all(|slot| slot.ready) {
                 return Ok(say!("Every replica runs what is installed on its host.").map(drop)?);
             }

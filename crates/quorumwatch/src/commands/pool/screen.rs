@@ -79,6 +79,13 @@ fn warnings(pool: &Overview) -> Vec<String> {
         lines.extend((!names.is_empty()).then(|| format!("{before} {}{after}", named(noun, &names))));
     };
     about("zone", pool.zones_down.iter().collect(), "No host reports in", ", so nothing moves.");
+    let silent = pool.hosts.iter().filter(|host| host.state != HostState::Up && !host.draining);
+    about(
+        "host",
+        silent.map(|host| &host.name).collect(),
+        "Nothing is heard from",
+        ". Drain one that is gone for good.",
+    );
     let unready = cells_where(pool, |cell| cell.ready + usize::from(cell.moving.is_some()) < REPLICAS);
     about("cell", unready, "A replica is not ready in", ". `quorumwatch status --cell` says why.");
     let lacking = cells_where(pool, |cell| !cell.lacks_standby.is_empty());
@@ -89,5 +96,15 @@ fn warnings(pool: &Overview) -> Vec<String> {
     about("name", pool.unknown_to_placer.iter().collect(), "The placer's bundle is old, and lacks the", ".");
     let waiting =
         pool.cells.iter().filter_map(|cell| Some(format!("A move of {} waits: {}.", cell.name, cell.waits?)));
-    lines.into_iter().chain(waiting).collect()
+    let faults = pool.cells.iter().flat_map(|cell| {
+        cell.slots.iter().filter_map(|slot| {
+            Some(format!(
+                "The replica of {} on {} would not start again: {}.",
+                cell.name,
+                slot.host,
+                slot.fault.as_ref()?
+            ))
+        })
+    });
+    lines.into_iter().chain(waiting).chain(faults).collect()
 }

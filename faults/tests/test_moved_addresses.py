@@ -1,0 +1,53 @@
+"""Every member finds the replicas where they are now."""
+
+import quorumwatch
+
+from faults.rig.cluster import Cluster
+from faults.rig.moves import SUPERSEDED, Host, first_hosts
+from faults.rig.verdict import expect_failure, require
+from faults.rig.waiting import PATIENCE, within
+
+
+def moved(host: Host, address: str | None = None) -> Host:
+    cluster, new = host.cluster, host._copy(address)
+    cluster.must("move", str(host.replica), "--to", new.address, "--bundle", new.bundle)
+    new.start()
+    assert host.exit_status() == SUPERSEDED
+    new.wait_for_five()
+    cluster.wait_until_ready()
+    return new
+
+
+def is_served(cluster: Cluster, node: str, seconds: float) -> bool:
+    address = cluster.free_address()
+    cluster.spawn(f"gateway-{node}", "gateway", "--dir", cluster.bundle(node), "--listen", address)
+    with quorumwatch.connect(address, cluster.bundle(node)) as connection:
+        return within(seconds, quorumwatch.Writer(connection, timeout=5).new_channel) is not None
+
+
+def test_a_node_that_is_added_after_all_five_have_moved_reaches_them(cluster: Cluster) -> None:
+    for host in first_hosts(cluster):
+        moved(host)
+    cluster.node_command("add", "paris").check_returncode()
+    require(is_served(cluster, "paris", PATIENCE), "the new bundle reaches no replica")
+
+
+def test_admit_refuses_a_successor_that_names_another_address(cluster: Cluster) -> None:
+    old, typo = first_hosts(cluster)[0], cluster.free_address()
+    old.kill()
+    new = old.move_by_hand()
+    cluster.must("move", "0", "--to", typo, "--listen", new.address, "--bundle", new.bundle)
+    new.start()
+    admit = ("admit", "0", "--at", new.address, "--yes")
+    require(within(PATIENCE, lambda: typo in cluster.command(*admit).stderr), "the wrong address was entered")
+
+
+def test_a_standby_that_slept_while_replicas_traded_hosts_finds_them(cluster: Cluster) -> None:
+    hosts = first_hosts(cluster)
+    cluster.end("gateway")
+    for one, other in [(0, 1), (2, 3)]:
+        on_spare = moved(hosts[one])
+        moved(hosts[other], cluster.addresses[one])
+        moved(on_spare, cluster.addresses[other])
+    hosts[4].kill()
+    expect_failure("traded-addresses-teach-nothing", is_served(cluster, "node", 15), right=True, today=False)
