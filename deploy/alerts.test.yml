@@ -81,6 +81,29 @@ tests:
         eval_time: 4m
         exp_samples: [{labels: '{node_id="a"}', value: 1}]
 
+  - name: one node of several that is cut off from a zone has no spare, and is stopped by a hung disk
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_trusted{instance="r0"}', values: 1x14}
+      - {series: 'quorumwatch_trusted{instance="r1"}', values: 1x14}
+      - {series: 'quorumwatch_trusted{instance="r2"}', values: 1x14}
+      - {series: 'quorumwatch_trusted{instance="r3"}', values: 1x14}
+      - {series: 'quorumwatch_trusted{instance="r4"}', values: 1x14}
+      - {series: 'quorumwatch_node_writer_connected{instance="r0",node_id="b"}', values: 0x14}
+      - {series: 'quorumwatch_node_writer_connected{instance="r1",node_id="b"}', values: 0x14}
+      - {series: 'quorumwatch_node_writer_connected{instance="r2",node_id="b"}', values: 1x14}
+      - {series: 'quorumwatch_node_writer_connected{instance="r3",node_id="b"}', values: 1x14}
+      - {series: 'quorumwatch_node_writer_connected{instance="r4",node_id="b"}', values: 1x14}
+      - {series: 'quorumwatch_node_channels_open{instance="r0",node_id="b"}', values: 1x14}
+      - {series: 'quorumwatch_disk_hung{instance="r2"}', values: 0x9 1x4}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="QuorumwatchNodeHasNoSpare"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 14m
+        exp_samples: [{labels: '{alertname="QuorumwatchNodeGone"}', value: 1}]
+
   - name: a node that is cut off from a zone has no spare, and is stopped by a hung disk
     interval: 1m
     input_series:

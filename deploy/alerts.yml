@@ -22,6 +22,11 @@ groups:
       - record: quorumwatch:replicas_saving_for_node
         expr: sum by (cluster) (quorumwatch:saving unless quorumwatch_node_connected == 0) or quorumwatch:clusters
 
+      - record: quorumwatch:replicas_saving_for_each_node
+        expr: >
+          sum by (cluster, node_id) (quorumwatch_node_writer_connected and on (cluster, instance) quorumwatch:saving == 1)
+          and max by (cluster, node_id) (quorumwatch_node_channels_open) > 0
+
       - alert: QuorumwatchNoMajority
         expr: quorumwatch:trusted_replicas < 3
         for: 30s
@@ -43,7 +48,9 @@ groups:
           action: Check that the node or its gateway runs, the addresses in its cluster file, and its firewall.
 
       - alert: QuorumwatchNodeHasNoSpare
-        expr: quorumwatch:replicas_saving_for_node == 3 and quorumwatch:trusted_replicas > 3
+        expr: >
+          (quorumwatch:replicas_saving_for_node == 3 or min by (cluster) (quorumwatch:replicas_saving_for_each_node == 3))
+          and quorumwatch:trusted_replicas > 3
         for: 5m
         labels: {severity: page}
         annotations:
@@ -248,13 +255,12 @@ groups:
 
       - alert: QuorumwatchNodeGone
         expr: >
-          sum by (cluster, node_id) (quorumwatch_node_writer_connected) < 3
-          and max by (cluster, node_id) (quorumwatch_node_channels_open) > 0
+          quorumwatch:replicas_saving_for_each_node < 3
           and on (cluster) quorumwatch:replicas_saving_for_node >= 3
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "The node {{ $labels.node_id }} has open channels, and reaches only {{ $value }} replicas."
+          summary: "The node {{ $labels.node_id }} has open channels, and reaches only {{ $value }} replicas that can save."
           action: Find its name with `quorumwatch node list --json`, and check the node or its gateway. Its channels stay guarded.
 
       - alert: QuorumwatchWritersDuel

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import quorumwatch
 from quorumwatch import pb
 
-from faults.rig.bolt3 import IN, OUT, Htlc
+from faults.rig.bolt3 import IN, OUT, Htlc, to_remote_script
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.node_proxy import Json
@@ -113,3 +113,9 @@ def highest_fee_offered(cluster: Cluster) -> int:
 def with_estimate(reply: Json, sat_vb: float) -> Json:
     """Replaces the rate in a reply to `estimatesmartfee`."""
     return reply | {"result": {"blocks": reply["result"]["blocks"], "feerate": round(sat_vb / 1e5, 8)}}
+
+
+def peer_closes(channel: Channel) -> Outpoint:
+    """Returns our balance."""
+    channel.cluster.chain.hand_to_miner(channel.theirs[-1].tx)
+    return channel.theirs[-1].find(to_remote_script(channel.node))

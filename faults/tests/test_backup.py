@@ -79,6 +79,10 @@ def test_an_old_damaged_or_foreign_backup_is_told(cluster: Cluster, cleanup: Exi
 
     other = Cluster(cleanup, awaits_wallet=False)
     assert "is a backup of cluster" in fault_in(other, copy)
+    # The offline copy of a bundle lacks what was added on its host.
+    (offline := cluster.folder / "offline").mkdir()
+    shutil.copy(cluster.bundle(0) / "seed", offline)
+    cluster.must("backup", "verify", copy, "--replica", offline)
     cluster.kill(0)
     for option, path, cause in [
         ("--backup", copy, "is a backup of cluster"),

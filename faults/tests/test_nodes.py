@@ -17,10 +17,9 @@ from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, PROGRAM, SWEEP, Cluster
 from faults.rig.events import Listener
 from faults.rig.restores import back_up_all, restore_all
-from faults.rig.scenes import channels, cheat, cheatable
+from faults.rig.scenes import channels, cheat, cheatable, peer_closes
 from faults.rig.verdict import require
 from faults.rig.waiting import PATIENCE, until, within
-from faults.tests.test_recover import peer_closes
 
 
 def reached(cluster: Cluster) -> dict[str, list[int]]:

@@ -10,24 +10,17 @@ from pathlib import Path
 
 import pytest
 
-from faults.rig import bolt3
 from faults.rig.backups import Ruin, backup_of, wallet
 from faults.rig.bolt3 import IN, OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, SWEEP, Cluster
 from faults.rig.disks import back_up
-from faults.rig.scenes import channels, cheat, cheatable, owed, pay_onward
+from faults.rig.scenes import channels, cheat, cheatable, owed, pay_onward, peer_closes
 from faults.rig.transaction import Outpoint, named
 from faults.rig.verdict import require
 from faults.rig.waiting import PATIENCE, until, within
 
 CHANNELS = int(os.environ.get("RECOVER_CHANNELS", "40"))
-
-
-def peer_closes(channel: Channel) -> Outpoint:
-    """Returns our balance."""
-    channel.cluster.chain.hand_to_miner(channel.theirs[-1].tx)
-    return channel.theirs[-1].find(bolt3.to_remote_script(channel.node))
 
 
 def test_every_balance_comes_back_with_no_store_left(cleanup: ExitStack) -> None:

@@ -63,6 +63,7 @@ pub async fn serve(
     let succession =
         tenure.begin().context("the gateway needs a folder to write in (--state names another folder)")?;
     let writer = service::Seat::default();
+    let _flush = FlushBackupOnDrop(writer.clone());
     let (mark, connecting) = (succession.mark, Connecting::start(config, Some(succession))?);
     let _metrics = metrics.map(|listener| metrics::serve(listener, writer.clone())).transpose()?;
     let (reporter, health) = tonic_health::server::health_reporter();
@@ -97,6 +98,15 @@ pub async fn serve(
     tokio::select! {
         () = listener::serve(listener, credentials, routes, threads) => Ok(()),
         failure = write => failure,
+    }
+}
+
+/// The process ends without waiting for the threads that hold the writer's other clones.
+struct FlushBackupOnDrop(service::Seat);
+
+impl Drop for FlushBackupOnDrop {
+    fn drop(&mut self) {
+        self.0.get().into_iter().flatten().for_each(Writer::flush_backup);
     }
 }
 

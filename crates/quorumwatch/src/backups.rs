@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use client::{BACKUP_PREFIX, Backup, Birth, NodeId, Origin};
 use signer::{Seed, Signer};
 use wire::{ClusterId, ReplicaConfig};
@@ -20,10 +20,8 @@ pub struct NamedBackup {
 }
 
 impl NamedBackup {
-    /// `path` is the file or its folder.
     pub fn load(path: &Path, cluster: ClusterId) -> anyhow::Result<Self> {
-        let path = if path.is_dir() { only_file_in(path)? } else { path.to_owned() };
-        let contents = Backup::load(&path)?;
+        let (contents, path) = (Backup::load(path)?, path.to_owned());
         if let Some(origin) = &contents.origin {
             let (path, theirs) = (quoted(&path), &origin.cluster);
             ensure!(
@@ -37,12 +35,6 @@ impl NamedBackup {
         Ok(Self { birth, node: node.map_or(NodeId::FIRST, NodeId::named), path, contents })
     }
 
-    /// A folder may hold those of many nodes.
-    pub fn load_all(path: &Path, cluster: ClusterId) -> anyhow::Result<Vec<Self>> {
-        let files = if path.is_dir() { files_in(path)? } else { vec![path.to_owned()] };
-        files.iter().map(|file| Self::load(file, cluster)).collect()
-    }
-
     pub fn damage(&self) -> Option<String> {
         let lines = &self.contents.damaged_lines;
         let (path, damaged) = (quoted(&self.path), count(lines.len() as u64, "damaged line"));
@@ -50,11 +42,14 @@ impl NamedBackup {
     }
 }
 
-fn only_file_in(folder: &Path) -> anyhow::Result<PathBuf> {
-    match &*files_in(folder)? {
-        [only] => Ok(only.clone()),
-        several => bail!("{} holds several backups, so name one: {several:?}", quoted(folder)),
-    }
+/// For a file that cannot be read.
+pub fn node_in_name(path: &Path) -> Option<NodeId> {
+    Origin::in_file_name(path.file_name()?.to_str()?).map(|(_, node)| NodeId::named(node))
+}
+
+/// `path` is one backup, or a folder with those of many nodes.
+pub fn files_at(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    if path.is_dir() { files_in(path) } else { Ok(vec![path.to_owned()]) }
 }
 
 fn files_in(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
@@ -70,7 +65,10 @@ fn files_in(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
 }
 
 pub fn signer_of(config: &ReplicaConfig, birth: Option<Birth>) -> Signer {
-    let signer = Signer::new(&Seed(config.seed.0), config.index, config.cluster.sweep_script());
+    of_birth(Signer::new(&Seed(config.seed.0), config.index, config.cluster.sweep_script()), birth)
+}
+
+pub fn of_birth(signer: Signer, birth: Option<Birth>) -> Signer {
     birth.filter(|birth| *birth != Birth::FIRST_RELEASE).inspect(|birth| signer.bind_to_birth(birth.0));
     signer
 }

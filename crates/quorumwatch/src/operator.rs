@@ -1,15 +1,15 @@
 //! What the commands that talk to a running cluster share.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{OutPoint, Txid, hashes::Hash};
 use channel::{ChannelId, Funding, NodeId};
-use client::{ChannelBrief, Operator};
-use futures_util::future::select_ok;
+use client::{ChannelBrief, Error, Operator, Refusal};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use pool::{LAYOUT_FILE, Layout};
 use wire::ClientConfig;
 
@@ -44,6 +44,15 @@ impl Bundle {
         (pool.join(LAYOUT_FILE).exists() && pool.join(pool::CELLS).exists()).then(|| pool.to_owned())
     }
 
+    /// Where `authority` is, if the bundle still lies in the folder that `init` or `pool init` made.
+    pub fn home(&self, config: &ClientConfig) -> Option<PathBuf> {
+        let bundle = config.bundle.canonicalize().ok()?;
+        Some(match self.pool() {
+            Some(pool) => pool.with_file_name(pool::CELLS).join(bundle.file_name()?),
+            None => bundle.parent()?.to_owned(),
+        })
+    }
+
     fn dir(&self) -> &Path {
         let default = if self.cell.is_some() { DEFAULT_OPERATOR } else { "cluster/operator" };
         self.dir.as_deref().unwrap_or(default.as_ref())
@@ -72,17 +81,46 @@ impl OfNode {
         let (config, operator) = self.bundle.connect().await?;
         let Some(name) = &self.node else { return Ok((config, operator)) };
         let node = NodeId::named(name);
-        let knows = async |replica| {
-            let reports = operator.nodes_of(replica).await.unwrap_or_default();
-            reports.into_iter().find(|report| report.node == node).ok_or(())
+        let on_file = match config.identity.member.node() {
+            Some(own) => vec![own],
+            None => {
+                let added = self.bundle.home(&config).and_then(|home| wire::added_nodes(&home).ok());
+                added.into_iter().flatten().map(|name| name.id()).chain([NodeId::FIRST]).collect()
+            }
         };
-        let is_known = select_ok(quorum::replicas().map(|replica| Box::pin(knows(replica)))).await.is_ok();
         ensure!(
-            is_known,
-            "no replica that answers knows a node {name:?} for this bundle. See `quorumwatch node list`"
+            on_file.contains(&node) || known_nodes(&operator, Some(node)).await?.contains_key(&node),
+            "no replica that answers knows a node {name:?} for this bundle. Perhaps the name is wrong, \
+             or that node has never connected. See `quorumwatch node list`"
         );
         Ok((config, operator.of_node(node)))
     }
+}
+
+/// Each with the most channels that a replica has of it. One replica can show the `sought` node, but only a majority
+/// can show that there is no other.
+pub async fn known_nodes(
+    operator: &Operator,
+    sought: Option<NodeId>,
+) -> anyhow::Result<BTreeMap<NodeId, u64>> {
+    let mut answers =
+        FuturesUnordered::from_iter(quorum::replicas().map(|replica| operator.nodes_of(replica)));
+    let (mut nodes, mut answered) = (BTreeMap::<_, u64>::new(), 0);
+    while let Some(answer) = answers.next().await {
+        answered += usize::from(answer.is_ok());
+        if let Err(removed @ Error::Refused(Refusal::NodeRemoved)) = answer {
+            bail!(removed);
+        }
+        for report in answer.into_iter().flatten() {
+            let channels = nodes.entry(report.node).or_default();
+            *channels = (report.open + report.closing).max(*channels);
+        }
+        if sought.is_some_and(|node| nodes.contains_key(&node)) {
+            return Ok(nodes);
+        }
+    }
+    ensure!(answered >= quorum::MAJORITY, Error::Refused(Refusal::NoMajority));
+    Ok(nodes)
 }
 
 pub async fn all_channels(operator: &Operator) -> anyhow::Result<Vec<ChannelBrief>> {

@@ -44,6 +44,8 @@ struct Errand {
     silent: ReplicaSet,
     /// Those who keep a close until their wait for a proof ends.
     holders: ReplicaSet,
+    /// Why it fails, if it does. A later replica that only finds no majority must not hide a cause.
+    refusal: Refusal,
     waiting_for: Option<u8>,
     /// Only these lengthen the wait. Laps of quick refusals say nothing of how long the work takes.
     unanswered: u8,
@@ -130,10 +132,11 @@ impl Errands {
             Answer::Sealed => Err(Error::Closing),
             Answer::Refused(refusal) if !matches!(refusal, Refusal::NoMajority | Refusal::Overloaded) => {
                 errand.declined(from);
+                errand.refusal = refusal;
                 if errand.await_the_others(link.now) {
                     return self.drive(link, id);
                 }
-                Err(errand.failure(refusal))
+                Err(errand.failure())
             }
             answer => {
                 if !matches!(answer, Answer::Behind | Answer::Held) {
@@ -211,6 +214,7 @@ impl Errand {
             asked_twice,
             silent,
             holders: ReplicaSet::default(),
+            refusal: Refusal::NoMajority,
             waiting_for: None,
             unanswered: 0,
             has_place: false,
@@ -238,7 +242,7 @@ impl Errand {
         // Each replica that the client reaches has found no majority, as in a three-way split.
         let all_refused = is_close && next.is_none() && self.may_have_acted.is_empty();
         if now >= self.give_up || live().next().is_none() || all_refused {
-            return Err(self.failure(Refusal::NoMajority));
+            return Err(self.failure());
         }
         let is_last = live().filter(|replica| !self.tried.contains(*replica)).count() == 1;
         let is_gone = |replica: u8| !peers.is_live(replica, now);
@@ -309,9 +313,9 @@ impl Errand {
     }
 
     /// A refusal says that nothing changed, which only every replica that was asked can vouch for.
-    fn failure(&self, refusal: Refusal) -> Error {
+    fn failure(&self) -> Error {
         let may_close = matches!(self.request, Request::Close { .. }) && !self.may_have_acted.is_empty();
-        if may_close { Error::Unknown } else { refusal.into() }
+        if may_close { Error::Unknown } else { self.refusal.clone().into() }
     }
 
     /// A request that is for no channel, or for an update that has its own place, counts as one of its own.

@@ -4,7 +4,7 @@ use std::{
     fs::{self, DirBuilder, File, OpenOptions},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
     io::{self, BufWriter, ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -112,8 +112,7 @@ impl BackupFile {
     fn locked(&mut self, work: impl FnOnce(&mut Self) -> io::Result<()>) -> Result<(), BackupError> {
         let attempt = || {
             if !self.folder.is_dir() {
-                DirBuilder::new().mode(0o700).create(&self.folder)?;
-                File::open(self.folder.join(".."))?.sync_all()?;
+                create_folder(&self.folder)?;
             }
             let folder = File::open(&self.folder)?;
             folder.lock()?;
@@ -157,7 +156,17 @@ impl BackupFile {
             fs::copy(&self.path, &aside)?;
             tracing::warn!(lines = damaged, kept_as = ?aside, "the backup was damaged, and is written anew");
         }
-        if damaged > 0 || !has_origin || 4 * (lines - needed) > lines { self.rewrite() } else { Ok(()) }
+        if damaged > 0 || !has_origin || self.lacks_line_end()? || 4 * (lines - needed) > lines {
+            self.rewrite()
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The next line would join the last.
+    fn lacks_line_end(&self) -> io::Result<bool> {
+        let (file, mut last) = (File::open(&self.path)?, [0]);
+        file.read_exact_at(&mut last, file.metadata()?.len().saturating_sub(1)).map(|()| last != *b"\n")
     }
 
     fn rewrite(&self) -> io::Result<()> {
@@ -179,6 +188,17 @@ impl BackupFile {
         fs::rename(&name, &self.path)?;
         File::open(&self.folder)?.sync_all()
     }
+}
+
+/// A missing parent is not made, since it may be a disk that is not mounted.
+fn create_folder(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().mode(0o700).create(folder).map_err(|cause| match (cause.kind(), folder.parent()) {
+        (kind @ ErrorKind::NotFound, Some(parent)) => {
+            io::Error::new(kind, format!("the folder {} does not exist", parent.display()))
+        }
+        _ => cause,
+    })?;
+    File::open(folder.join(".."))?.sync_all()
 }
 
 #[cfg(test)]
@@ -250,6 +270,15 @@ mod tests {
         second.add(&[opening(6)]).unwrap();
         assert_eq!(ids(&first), [1, 2, 3, 4, 5, 6]);
         assert_eq!(fs::read_to_string(&first.path).unwrap().lines().count(), 8);
+    }
+
+    #[test]
+    fn a_copy_without_its_last_line_end_loses_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut file = filled(folder.path());
+        fs::write(&file.path, fs::read_to_string(&file.path).unwrap().trim_end()).unwrap();
+        file.add(&[opening(4)]).unwrap();
+        assert_eq!(ids(&file), [1, 2, 3, 4]);
     }
 
     #[test]

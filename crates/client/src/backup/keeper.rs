@@ -5,6 +5,7 @@
 use std::{
     mem,
     path::Path,
+    pin::pin,
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
@@ -12,7 +13,10 @@ use std::{
 use channel::{ChannelId, ChannelParams};
 use parking_lot::{Condvar, Mutex};
 use quorum::Refusal;
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
 
 use super::{
     BackupError, BackupState, Origin,
@@ -26,6 +30,8 @@ use crate::{Error, thread::Handle};
 const REFRESH_EVERY: Duration = Duration::from_secs(3600);
 /// Openings that come in a burst share a flush.
 const BETWEEN_FLUSHES: Duration = Duration::from_millis(50);
+/// A write may wait for the whole file to be read, which takes seconds at a million channels.
+const HUNG_AFTER: Duration = Duration::from_secs(30);
 const LINES_PER_FLUSH: usize = 1 << 15;
 /// Room to name each of a million channels at once, while the disk is away.
 const MAX_UNWRITTEN: usize = 1 << 21;
@@ -93,16 +99,23 @@ impl Keeper {
     pub fn name_peer(&self, id: ChannelId, peer: &str) -> Result<(), Refusal> {
         self.0.queue(Line::Peer(id, peer.to_owned()))
     }
+
+    /// Gives up on a disk that fails or hangs.
+    pub fn wait_until_written(&self) {
+        let is_writing =
+            |work: &mut Work| !work.unwritten.is_empty() && !matches!(work.state, BackupState::Failing(_));
+        let wait = self.0.written.wait_while_for(&mut self.0.work.lock(), is_writing, HUNG_AFTER);
+        if wait.timed_out() {
+            self.0.report_hang();
+        }
+    }
 }
 
 impl Drop for Keeper {
     /// A program may end right after an opening.
     fn drop(&mut self) {
-        let mut work = self.0.work.lock();
-        let is_writing =
-            |work: &mut Work| !work.unwritten.is_empty() && !matches!(work.state, BackupState::Failing(_));
-        self.0.written.wait_while_for(&mut work, is_writing, CHECK_EVERY);
-        work.is_stopping = true;
+        self.wait_until_written();
+        self.0.work.lock().is_stopping = true;
         self.0.queued.notify_one();
     }
 }
@@ -144,7 +157,14 @@ impl Shared {
                 self.queued.notified().await;
             } else {
                 let shared = self.clone();
-                sleep(threads::blocking(move || shared.flush(&lines)).await).await;
+                let mut flush = pin!(threads::blocking(move || shared.flush(&lines)));
+                let pause = loop {
+                    match timeout(HUNG_AFTER, &mut flush).await {
+                        Ok(pause) => break pause,
+                        Err(_) => self.report_hang(),
+                    }
+                };
+                sleep(pause).await;
             }
         }
     }
@@ -196,15 +216,26 @@ impl Shared {
                 }
             }
             Err(BackupError::Cluster(Error::Fenced | Error::Stopped)) => return,
-            Err(BackupError::Cluster(_)) if is_due => self.enter(BackupState::Unchecked),
+            Err(BackupError::Cluster(_)) if is_due && !self.is_failing() => {
+                self.enter(BackupState::Unchecked)
+            }
             Err(BackupError::Cluster(_)) => {}
             Err(error) => self.enter(BackupState::Failing(error.to_string())),
         }
         *self.checker.lock() = Some(checker);
     }
 
+    fn report_hang(&self) {
+        self.enter(BackupState::Failing(format!("a write has not ended in {HUNG_AFTER:?}")));
+    }
+
+    fn is_failing(&self) -> bool {
+        matches!(self.work.lock().state, BackupState::Failing(_))
+    }
+
     fn enter(&self, state: BackupState) {
         let before = mem::replace(&mut self.work.lock().state, state.clone());
+        self.written.notify_all();
         match (before, state) {
             (BackupState::Failing(_), BackupState::Failing(_)) => {}
             (BackupState::Failing(_), _) => tracing::info!("the backup of channels can be written again"),

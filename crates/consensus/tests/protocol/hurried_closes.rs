@@ -73,3 +73,20 @@ fn a_close_that_a_slow_replica_and_its_stand_in_both_refuse_is_refused() {
     bench.deliver_held();
     assert_eq!(bench.result(ticket).err(), Some(Error::Refused(channel::Invalid::UnknownChannel.into())));
 }
+
+#[test]
+fn a_refused_close_names_its_cause_whichever_refusal_comes_last() {
+    let cause = Refusal::from(channel::Invalid::UnknownChannel);
+    for refusals in [[cause.clone(), Refusal::NoMajority], [Refusal::NoMajority, cause.clone()]] {
+        let mut bench = Bench::new();
+        bench.pass_only(|_, _, message| !is_close(message));
+        let ticket = bench.submit(0, close(A));
+        bench.wait(70);
+        assert_eq!(bench.held.len(), 2);
+        for ((_, to, _), refusal) in std::mem::take(&mut bench.held).into_iter().zip(refusals) {
+            let Address::Replica(from) = to else { panic!() };
+            bench.writers[0].receive(bench.now, from, Message::refusal(ticket, refusal));
+        }
+        assert_eq!(bench.result(ticket).err(), Some(Error::Refused(cause.clone())));
+    }
+}

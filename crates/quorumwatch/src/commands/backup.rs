@@ -2,14 +2,15 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use channel::NodeId;
+use signer::{Seed, Signer};
 use tokio::runtime::Runtime;
-use wire::ReplicaConfig;
+use wire::SeedBytes;
 
 use crate::{
-    backups::{NamedBackup, signer_of},
-    operator::{Bundle, OfNode, all_channels},
+    backups::{NamedBackup, files_at, node_in_name, of_birth},
+    operator::{OfNode, all_channels, known_nodes},
     output::say,
     text::{count, grouped, quoted},
 };
@@ -32,7 +33,7 @@ enum Action {
 
 #[derive(clap::Args)]
 struct Verify {
-    /// The file, or its folder
+    /// One node's file, or a folder, which needs every node's unless --node names one
     path: PathBuf,
     /// Also check that the seed in this replica's bundle gives every channel's keys
     #[arg(long, value_name = "BUNDLE")]
@@ -51,32 +52,70 @@ pub fn run(Args { action, bundle }: Args) -> anyhow::Result<()> {
             let own = config.identity.member.node().map(|_| config.identity.member.to_string());
             let node = bundle.node.as_deref().or(own.as_deref()).unwrap_or(NodeId::FIRST_NAME);
             let path = operator.save_backup(config.identity.cluster, node, &folder)?;
-            describe(&NamedBackup::load(&path, config.identity.cluster)?)
+            let backup = NamedBackup::load(&path, config.identity.cluster)?;
+            backup.damage().map_or_else(|| describe(&backup), |damage| bail!(damage))
         }
     }
 }
 
+const CANNOT_COMPARE: &str = "cannot compare with the cluster; --offline checks the rest";
+
 async fn verify(args: Verify, OfNode { bundle, node: named }: &OfNode) -> anyhow::Result<()> {
-    let cluster = bundle.load()?.identity.cluster;
-    let node = NamedBackup::load(&args.path, cluster)?.node;
-    ensure!(named.as_deref().is_none_or(|name| NodeId::named(name) == node), "this is another node's backup");
-    // Before the file is read again, so that it has had time for the newest of them.
-    let running = match args.offline {
-        true => None,
-        false => Some(
-            ask_cluster(bundle, node)
-                .await
-                .context("cannot compare with the cluster; --offline checks the rest")?,
-        ),
-    };
-    let backup = NamedBackup::load(&args.path, cluster)?;
-    describe(&backup)?;
+    let (cluster, named) = (bundle.load()?.identity.cluster, named.as_deref().map(NodeId::named));
+    let seed = args.replica.as_deref().map(|replica| SeedBytes::load(replica, cluster)).transpose();
+    let seed = seed.context("cannot use the seed in the bundle that --replica names")?;
+    let operator = if args.offline { None } else { Some(bundle.connect().await.context(CANNOT_COMPARE)?.1) };
+    let (mut covered, mut faults) = (Vec::new(), Vec::new());
+    for path in files_at(&args.path)? {
+        let loaded = NamedBackup::load(&path, cluster).map(|backup| backup.node);
+        let owner = loaded.as_ref().ok().copied().or_else(|| node_in_name(&path));
+        if named.zip(owner).is_some_and(|(named, owner)| named != owner) {
+            continue;
+        }
+        covered.extend(owner);
+        let Ok(node) = loaded.inspect_err(|cause| faults.push(format!("{cause:#}"))) else { continue };
+        // Before the file is read again, so that it has had time for the newest of them.
+        let running = match &operator {
+            Some(operator) => Some(ask_cluster(operator, node).await.context(CANNOT_COMPARE)?),
+            None => None,
+        };
+        let found = faults_of(&NamedBackup::load(&path, cluster)?, seed.as_ref(), running)?;
+        faults.extend((!found.is_empty()).then(|| format!("{}: {}", quoted(&path), found.join("; "))));
+    }
+    let is_for_all = named.is_none() && args.path.is_dir() && bundle.load()?.identity.member.node().is_none();
+    if let Some(operator) = operator.filter(|_| is_for_all) {
+        let nodes = known_nodes(&operator, None).await.context(CANNOT_COMPARE)?;
+        let lacking = nodes.iter().filter(|(node, channels)| **channels > 0 && !covered.contains(node));
+        faults.extend(lacking.map(|(node, channels)| {
+            format!("it has no file for the {} of the node with id {node}", count(*channels, "channel"))
+        }));
+    }
+    ensure!(faults.is_empty(), "{}", faults.join("\n"));
+    ensure!(!covered.is_empty(), "this is another node's backup");
+    say!(
+        "It is whole{}.",
+        match (args.offline, is_for_all) {
+            (true, _) => "",
+            (false, true) => ", and has every channel of the cluster",
+            (false, false) => ", and has every channel of its node",
+        }
+    )?;
+    Ok(())
+}
+
+type Running = (client::Birth, Vec<client::ChannelBrief>);
+
+fn faults_of(
+    backup: &NamedBackup,
+    seed: Option<&SeedBytes>,
+    running: Option<Running>,
+) -> anyhow::Result<Vec<String>> {
+    describe(backup)?;
     let (channels, mut faults) = (&backup.contents.channels, Vec::from_iter(backup.damage()));
     faults.extend(backup.contents.origin.is_none().then(|| "its first line is lost".to_owned()));
-    if let Some(replica) = &args.replica {
-        let config = ReplicaConfig::load(replica).context("cannot read the bundle that --replica names")?;
-        ensure!(config.identity.cluster == cluster, "the two bundles are of different clusters");
-        let signer = signer_of(&config, backup.birth);
+    if let Some(seed) = seed {
+        let (signer, node) =
+            (of_birth(Signer::new(&Seed(seed.0), 0, Default::default()), backup.birth), backup.node);
         let foreign =
             channels.iter().find(|(id, params)| !signer.owns(node.channel(**id), &params.holder.keys));
         faults.extend(foreign.map(|(id, _)| format!("the seed does not give the keys of channel {id}")));
@@ -91,16 +130,10 @@ async fn verify(args: Verify, OfNode { bundle, node: named }: &OfNode) -> anyhow
         let number = count(lacking.len() as u64, "channel");
         faults.extend(lacking.first().map(|first| format!("it lacks {number}, such as {}", first.id)));
     }
-    ensure!(faults.is_empty(), "{}", faults.join("; "));
-    say!("It is whole{}.", if args.offline { "" } else { ", and has every channel of the cluster" })?;
-    Ok(())
+    Ok(faults)
 }
 
-async fn ask_cluster(
-    bundle: &Bundle,
-    node: NodeId,
-) -> anyhow::Result<(client::Birth, Vec<client::ChannelBrief>)> {
-    let (_, operator) = bundle.connect().await?;
+async fn ask_cluster(operator: &client::Operator, node: NodeId) -> anyhow::Result<Running> {
     Ok((operator.birth().await?, all_channels(&operator.of_node(node)).await?))
 }
 

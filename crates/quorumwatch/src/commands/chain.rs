@@ -30,7 +30,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let listener =
         TcpListener::bind(args.listen).await.with_context(|| format!("cannot listen on {}", args.listen))?;
     tracing::info!(address = %listener.local_addr()?, "serving a simulated chain");
-    simchain::serve_nodes(listener, args.record.as_deref(), &args.node)
-        .await
-        .context("cannot write the chain's record")
+    simchain::serve_nodes(listener, args.record.as_deref(), &args.node).await.with_context(|| {
+        format!("cannot write the chain's record {}", args.record.unwrap_or_default().display())
+    })
 }

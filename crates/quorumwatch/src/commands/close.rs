@@ -59,11 +59,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         None => args.channels.iter().map(|&name| (String::new(), name)).collect(),
     };
-    let (_, operator) = args.bundle.connect().await?;
     let patience = Duration::from_secs(args.timeout.into());
-    let (ids, channels) = resolve(&operator, &names, patience).await?;
+    let is_passing = &passing_within(patience);
+    let (_, operator) = retry(|| args.bundle.connect(), is_passing).await?;
+    let (ids, channels) = resolve(&operator, &names, is_passing).await?;
     if ids.len() > 1 || args.dry_run {
-        weigh_cost(&operator, &ids, &channels, &args).await?;
+        retry(|| weigh_cost(&operator, &ids, &channels, &args), is_passing).await?;
     }
     if args.dry_run {
         output::print(ids.iter().map(ChannelId::to_string).collect::<Vec<_>>().join("\n"))?;
@@ -131,19 +132,8 @@ async fn weigh_cost(
 async fn resolve(
     operator: &Operator,
     names: &[(String, ChannelRef)],
-    patience: Duration,
+    is_passing: &impl Fn(&anyhow::Error) -> bool,
 ) -> anyhow::Result<(BTreeSet<ChannelId>, Vec<ChannelBrief>)> {
-    // Very slow disks count as hung for a part of each flush, and closes get through in between.
-    let (give_up, told) = (Instant::now() + patience, Once::new());
-    let is_passing = |error: &anyhow::Error| {
-        let is_passing = Instant::now() < give_up && error.downcast_ref().is_some_and(may_pass);
-        if is_passing {
-            told.call_once(|| {
-                output::note(format_args!("Retrying for up to {patience:?}, after: {error:#}"))
-            });
-        }
-        is_passing
-    };
     let channels = retry(|| all_channels(operator), is_passing).await.context("nothing was closed")?;
     let directory = &Directory::of(&channels);
     let (mut ids, mut unknown) = (BTreeSet::new(), Vec::new());
@@ -159,6 +149,21 @@ async fn resolve(
         bail!("nothing was closed:\n{}", first_few(&unknown));
     }
     Ok((ids, channels))
+}
+
+/// Every question before the freeze shares one deadline. Very slow disks count as hung for a part of each flush, and
+/// closes get through in between.
+fn passing_within(patience: Duration) -> impl Fn(&anyhow::Error) -> bool {
+    let (give_up, told) = (Instant::now() + patience, Once::new());
+    move |error| {
+        let is_passing = Instant::now() < give_up && error.downcast_ref().is_some_and(may_pass);
+        if is_passing {
+            told.call_once(|| {
+                output::note(format_args!("Retrying for up to {patience:?}, after: {error:#}"))
+            });
+        }
+        is_passing
+    }
 }
 
 /// A proven loss ends only with other disks, if at all.

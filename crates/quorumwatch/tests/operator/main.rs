@@ -11,6 +11,7 @@ mod gateway_answers;
 mod init;
 mod node_links;
 mod nodes;
+mod paths;
 mod pipes;
 mod settings;
 mod support;

@@ -56,3 +56,18 @@ fn a_node_is_added_shown_and_removed_with_no_restart() {
         .fails_with("only the operator's");
     first.confirm().wait().unwrap();
 }
+
+#[test]
+fn a_node_that_has_never_connected_has_no_channels() {
+    let site = Site::start();
+    site.run("node add paris").output();
+    for whose in ["paris", "node", "paris --dir cluster/paris"] {
+        assert_eq!(site.run(&format!("channel list --ids --node {whose}")).output().trim(), "");
+    }
+
+    site.run("node add lyon").output();
+    site.run("channel list --node lyon --dir cluster/paris").fails_with("knows a node");
+    let folder = site.folder.path();
+    std::fs::rename(folder.join("cluster/authority"), folder.join("offline")).unwrap();
+    site.run("channel list --node lyon").fails_with("has never connected");
+}

@@ -59,6 +59,11 @@ impl Site {
     }
 }
 
+/// A slow replica leaves the outcome unknown, and a node then asks again.
+fn decided<T>(ask: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+    (0..20).map(|_| ask()).find(|answer| !matches!(answer, Err(Error::Unknown))).expect("a known outcome")
+}
+
 #[test]
 fn an_address_that_a_minority_names_gets_no_penalty_close_or_withdrawal() {
     let (site, other) = (Site::start(), other_address(1));
@@ -83,7 +88,8 @@ fn an_address_that_a_minority_names_gets_no_penalty_close_or_withdrawal() {
     for peer in (0..CHEATS).map(|seed| open(&writer, 100 + seed, 0)) {
         let close = |script| writer.close_cooperatively(peer.id(), peer.state().closing(script), 6).wait();
         let astray = other.script_pubkey();
-        assert!(matches!(close(&astray), Err(Error::Refused(Refusal::BadClosing(_)))));
+        let answer = decided(|| close(&astray));
+        assert!(matches!(answer, Err(Error::Refused(Refusal::BadClosing(_)))), "{answer:?}");
         close(&sweep).unwrap();
     }
 }
@@ -105,9 +111,7 @@ fn with_no_majority_for_any_address_penalties_pay_the_fee_wallet_until_a_third_a
     let peer = open(&writer, 100, 0);
     let close = |script| writer.close_cooperatively(peer.id(), peer.state().closing(script), 6).wait();
     for script in &named {
-        // A slow replica is asked twice, and its one refusal then proves nothing. A node asks again.
-        let answer = (0..20).map(|_| close(script)).find(|answer| *answer != Err(Error::Unknown));
-        assert_eq!(answer, Some(Err(Error::Refused(Refusal::NoMajority))));
+        assert_eq!(decided(|| close(script)), Err(Error::Refused(Refusal::NoMajority)));
     }
     site.restart_with(4, |file| file.sweep_address = second.clone());
     wait_until("the close", || close(&named[1]).is_ok());

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use lab::{Replay, ReplayOptions, Target};
 use trace::{Scenario, Size};
 
@@ -56,8 +56,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn write_trace(out: &Path) -> anyhow::Result<PathBuf> {
     let (scenario, trace) = (out.join("demo.scenario"), out.join("demo.jsonl"));
     let is_large = std::thread::available_parallelism()?.get() >= CORES_FOR_FULL_SIZE;
-    fs::write(&scenario, SCENARIO)?;
+    let cannot_write = |path: &Path| format!("cannot write {}", path.display());
+    fs::write(&scenario, SCENARIO).with_context(|| cannot_write(&scenario))?;
     let scenario = Scenario::read(&scenario, if is_large { Size::Full } else { Size::Ci })?;
-    scenario.prepare().map_err(|cause| anyhow!(cause))?.write(File::create(&trace)?)?;
+    let prepared = scenario.prepare().map_err(|cause| anyhow!(cause))?;
+    File::create(&trace).and_then(|file| prepared.write(file)).with_context(|| cannot_write(&trace))?;
     Ok(trace)
 }

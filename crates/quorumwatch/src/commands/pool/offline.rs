@@ -133,7 +133,7 @@ fn init(dir: &Path, file: &Path, cells: u16, reserve: &Reserve) -> Result<()> {
     let layout = Layout::load(file)?;
     // A refusal halfway must leave nothing behind.
     let parent = std::path::absolute(dir)?.parent().context("a pool needs a folder of its own")?.to_owned();
-    std::fs::create_dir_all(&parent)?;
+    std::fs::create_dir_all(&parent).with_context(|| format!("cannot create {}", parent.display()))?;
     let draft = tempfile::Builder::new().prefix(".pool-").tempdir_in(&parent)?;
     let folder =
         create(&draft.path().join("pool"), layout, cells).with_context(|| file.display().to_string())?;

@@ -96,7 +96,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Err(obstacle) = &no_cluster {
         output::note(format!("warning: {obstacle:#}."));
     }
-    let added_nodes = added_nodes(&remains, &args.node, &client.bundle)?;
+    let homes = Vec::from_iter(args.bundle.home(&client).into_iter().chain([args.replica.join("..")]));
+    let added_nodes = added_nodes(&remains, &args.node, &homes)?;
     if !added_nodes.is_empty() {
         say!(
             "It looks for the money of the first node and of {}.",
@@ -124,15 +125,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let awaits_others = !args.leave_open && progress.open + progress.negligible_claims > 0;
         progress.claims == 0 && progress.blocks_to_wait == 0 && !awaits_others
     };
-    tell_what_is_left(&watch::until(is_done, rescue, (remains.stores, &node), &runtime)?)?;
+    tell_what_is_left(&watch::until(is_done, rescue, (remains.stores, &node), &runtime)?, remains.unread)?;
     wallet::empty(&args, &signer_of(&config, None), &patient, &runtime)
         .context("the fee wallet was not emptied")
 }
 
 /// A removed node's peers may have closed too.
-fn added_nodes(remains: &Remains, named: &[NodeName], bundle: &Path) -> anyhow::Result<BTreeSet<NodeId>> {
-    let cluster = bundle.join("..");
-    let names = [wire::added_nodes(&cluster)?, wire::removed_nodes(&cluster)?, named.to_vec()].concat();
+fn added_nodes(remains: &Remains, named: &[NodeName], homes: &[PathBuf]) -> anyhow::Result<BTreeSet<NodeId>> {
+    if !homes.iter().any(|home| home.join("authority").exists()) {
+        output::note(
+            "No folder `authority` lies beside the bundles. Give --node for each added node that has no backup here.",
+        );
+    }
+    let mut names = named.to_vec();
+    for home in homes {
+        names.extend([wire::added_nodes(home)?, wire::removed_nodes(home)?].concat());
+    }
     let all = names.iter().map(NodeName::id).chain(remains.nodes.iter().copied());
     Ok(all.filter(|node| *node != NodeId::FIRST).collect())
 }
@@ -147,12 +155,13 @@ fn read_ids(path: &Path) -> anyhow::Result<Vec<ChannelName>> {
     read_list(path)?.into_iter().map(id).collect()
 }
 
-fn tell_what_is_left(progress: &Progress) -> anyhow::Result<()> {
+fn tell_what_is_left(progress: &Progress, unread: usize) -> anyhow::Result<()> {
     for (number, noun, fate) in [
         (progress.open.saturating_sub(progress.unfunded), "channel", "still open"),
         (progress.unfunded, "channel", "whose funding is in no block"),
         (progress.with_unknown_htlcs, "close", "with HTLCs that only a newer store could claim"),
         (progress.negligible_claims, "claim", "not worth today's fee"),
+        (unread, "file", "that could not be used"),
     ] {
         if number > 0 {
             say!("Left: {} {fate}.", count(number as u64, noun))?;

@@ -14,7 +14,7 @@ use store::Survivor;
 use wire::ReplicaConfig;
 
 use crate::{
-    backups::{NamedBackup, signer_of},
+    backups::{NamedBackup, files_at, node_in_name, signer_of},
     output,
     text::quoted,
 };
@@ -27,6 +27,8 @@ pub struct Remains {
     pub stores: Stores,
     /// Those that any backup or store names.
     pub nodes: BTreeSet<NodeId>,
+    /// The backups and stores that could not be used.
+    pub unread: usize,
 }
 
 /// Each may have rows that the others lack.
@@ -40,14 +42,26 @@ impl Remains {
         stores: &[PathBuf],
         known_birth: Option<Birth>,
     ) -> anyhow::Result<Self> {
-        let load = |path: &PathBuf| NamedBackup::load_all(path, config.identity.cluster);
-        let folders: Vec<_> = backups.iter().map(load).collect::<Result<_, _>>()?;
-        let backups = Vec::from_iter(folders.into_iter().flatten());
-        let survivors: Vec<_> =
-            stores.iter().map(|path| read_store(config, path)).collect::<Result<_, _>>()?;
+        for path in backups.iter().chain(stores) {
+            std::fs::metadata(path).with_context(|| quoted(path))?;
+        }
+        let files = backups.iter().map(|path| files_at(path)).collect::<Result<Vec<_>, _>>()?.concat();
+        let mut failures = Vec::new();
+        let load = |path: &PathBuf| NamedBackup::load(path, config.identity.cluster);
+        let backups = Vec::from_iter(
+            files.iter().filter_map(|path| load(path).map_err(|cause| failures.push(cause)).ok()),
+        );
+        let read = |path| Some((read_store(config, path).map_err(|cause| failures.push(cause)).ok()?, path));
+        let (survivors, stores): (Vec<_>, Vec<&Path>) =
+            stores.iter().map(PathBuf::as_path).filter_map(read).unzip();
+        let unread = failures.len();
+        if backups.is_empty() && survivors.is_empty() && unread > 0 {
+            return Err(failures.remove(0));
+        }
+        failures.iter().for_each(|cause| output::note(format!("warning: {cause:#}. The others are used.")));
 
         let of_stores = survivors.iter().map(|store| store.image.meta.birth).zip(stores);
-        let named = backups.iter().map(|backup| (backup.birth, &backup.path)).chain(of_stores);
+        let named = backups.iter().map(|backup| (backup.birth, &*backup.path)).chain(of_stores);
         let births = BTreeMap::from_iter(named.filter_map(|(birth, path)| Some((birth?, quoted(path)))));
         if let [first, second, ..] = *Vec::from_iter(births.values()) {
             bail!("{first} and {second} are of different births, so recover each by itself");
@@ -63,7 +77,13 @@ impl Remains {
         }
         let promised = survivors.iter().flat_map(|store| store.image.nodes()).map(|(node, _)| node);
         let recorded = records.keys().map(|channel| channel.node);
-        let nodes = backups.iter().map(|backup| backup.node).chain(promised).chain(recorded).collect();
+        let nodes = backups
+            .iter()
+            .map(|backup| backup.node)
+            .chain(files.iter().filter_map(|path| node_in_name(path)))
+            .chain(promised)
+            .chain(recorded)
+            .collect();
         let mut peers = BTreeMap::new();
         for backup in backups {
             backup.damage().inspect(|damage| output::note(format!("warning: {damage}. The rest is used.")));
@@ -84,7 +104,7 @@ impl Remains {
                 }
             }
         }
-        Ok(Self { birth, signer, records, peers, nodes, stores: Stores(survivors) })
+        Ok(Self { birth, signer, records, peers, nodes, unread, stores: Stores(survivors) })
     }
 }
 

@@ -16,6 +16,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{bail, ensure};
 use console::Term;
+use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::{operator::Bundle, output};
@@ -44,6 +45,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (config, operator) = args.bundle.connect().await?;
+    ensure_not_removed(&config, &operator).await?;
     let assess = async || {
         let mut statuses = operator.status().await;
         let nodes = Vec::from_iter(nodes::gather(&operator, statuses.iter().flatten()).await.into_values());
@@ -95,4 +97,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Some(seconds) if !assessment.all_ready => bail!("not every replica was ready within {seconds} s"),
         _ => Ok(()),
     }
+}
+
+/// Its refusals would otherwise pass for silence.
+async fn ensure_not_removed(config: &wire::ClientConfig, operator: &client::Operator) -> anyhow::Result<()> {
+    if config.identity.member.node().is_some() && operator.status().await.iter().any(Option::is_none) {
+        let removed = client::Error::Refused(client::Refusal::NodeRemoved);
+        let answers = join_all(quorum::replicas().map(|replica| operator.status_of(replica))).await;
+        ensure!(answers.iter().all(|answer| answer.as_ref().err() != Some(&removed)), removed);
+    }
+    Ok(())
 }

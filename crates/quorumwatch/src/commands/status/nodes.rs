@@ -107,7 +107,8 @@ pub fn judge_by_worst_placed(statuses: &mut [Option<Status>], nodes: &[NodeView]
 
 pub fn warning(nodes: &[NodeView]) -> Option<String> {
     let stopped = Vec::from_iter(nodes.iter().filter(|node| node.is_gone() || node.is_cut_off()));
-    let first = stopped.first().filter(|_| nodes.len() > 1)?;
+    // The first line already tells of a lone node that is cut off from some replicas.
+    let first = stopped.first().filter(|first| nodes.len() > 1 || first.is_gone())?;
     let (name, number) = (inert(&first.name), count(stopped.len() as u64, "node"));
     Some(format!(
         "No majority is reached by {number}, such as {name}. The channels stay guarded, and take no update."

@@ -1,0 +1,12 @@
+# Rations hold up the step that settles an HTLC, and the cluster closes the channel for that HTLC
+
+- State: open
+- Harm: stops
+- Found by: a tester of the clients
+- Test: `faults/tests/open/test_rations_close_a_channel.py`
+
+**How it showed.** The settling step also had to sign the payer's next HTLC, and got `CAUSE_DISKS_FULL`. While the node resent it, the cluster froze the honest channel. It takes rations in force, and any distant payer: 990 failed payments, and one paid invoice with 18 blocks to live.
+
+**Cause.** A ration lasts until the next block (crates/writer/src/admission.rs), but the grace is 10 s, and only outages extend it (crates/claims/src/tracker/expiries.rs).
+
+**Left to try.** Never ration a step that removes an HTLC whose preimage is saved.

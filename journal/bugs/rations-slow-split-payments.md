@@ -1,0 +1,12 @@
+# Rations slow a channel on which one payment in four succeeds, if payments come in parts
+
+- State: open
+- Harm: minor
+- Found by: a tester of the clients
+- Test: `faults/tests/open/test_rations_slow_split_payments.py`
+
+**How it showed.** After 1,968 HTLCs, a quarter of them settled with their preimages saved, a step was refused as `CAUSE_DISKS_FULL`. It takes plain use with rations in force: payments of four parts.
+
+**Cause.** Each part is charged, but a call credits only one HTLC for each hash (crates/writer/src/admission.rs). By reading, credit is also lost whenever a channel has no debt (crates/policy/src/rations.rs), so successes before failures count for nothing.
+
+**Left to try.** Credit each received HTLC that a step removes with its preimage saved, and let credit accumulate up to a cap.

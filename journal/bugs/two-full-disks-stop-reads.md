@@ -1,0 +1,12 @@
+# Two full disks beside one absent replica stop all reads, though three full disks do not
+
+- State: open
+- Harm: minor
+- Found by: a tester of the core
+- Test: `faults/tests/open/test_two_full_disks_stop_reads.py`
+
+**How it showed.** Four trusted replicas answer, yet every `Read` ends as `CAUSE_NO_MAJORITY`, so the node cannot read its preimages. With a third disk full, the read brings them. It takes one replica down, two disks full, and a restart of the node or gateway.
+
+**Cause.** The code in crates/writer/src/lanes/deciding.rs serves an undecided read only if three of the five say that they are full (peers.rs). A veto is just as impossible when fewer than three serving replicas have room.
+
+**Left to try.** Use `!link.has_majority_with_room()` there, as the refusal of updates does.
