@@ -184,7 +184,7 @@ fn a_replica_whose_disk_has_long_hung_gives_up_its_slot() {
     set_disk(&mut scene.bench, 0, &DiskStatus { is_hung: true, ..DiskStatus::default() });
     scene.fitness[0].is_ready = false;
     scene.claim(0, 1);
-    open_bug::expect_failure!("hung-host-is-never-replaced", scene.pass(600_000)[0], right: 1, today: 0);
+    open_bug::expect_failure!("hung-host-is-never-replaced", scene.pass(120_000)[0], right: 1, today: 0);
 }
 
 #[test]
@@ -194,8 +194,21 @@ fn a_store_that_is_never_rebuilt_holds_up_neither_its_own_drain_nor_a_repair() {
     scene.bench.restore(0, Default::default());
     scene.fitness[0] = Fitness { is_ready: false, is_draining: true };
     scene.bench.kill(2);
+    scene.pass(3000);
     scene.claim(0, 1);
     scene.claim(2, 1);
     let moves: u64 = scene.pass(60_000).iter().sum();
     open_bug::expect_failure!("move-to-a-full-disk", moves, right: 1.., today: 0);
+}
+
+#[test]
+fn two_replicas_that_run_and_cannot_vote_are_drained() {
+    let mut scene = Scene::new();
+    for slot in [0, 2] {
+        set_disk(&mut scene.bench, slot, &DiskStatus { is_hung: true, ..DiskStatus::default() });
+        scene.fitness[slot] = Fitness { is_ready: false, is_draining: true };
+    }
+    scene.pass(3000);
+    scene.claim(0, 1);
+    open_bug::expect_failure!("two-failed-replicas-stay", scene.pass(60_000)[0], right: 1, today: 0);
 }

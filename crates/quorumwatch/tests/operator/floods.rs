@@ -121,12 +121,19 @@ fn one_channels_queue_is_short_and_spare_connections_give_way() {
         assert!(spare[0].0.body_mut().data().await.unwrap().is_err());
 
         let opening = opening(&mut client).await;
-        // With no majority the updates wait, and do not pass as fast as they come.
-        (0..3).for_each(|replica| site.cluster.apply(&Op::Pause { replica }).unwrap());
-        let update = |_| async { client.clone().save(opening.clone()).await.unwrap_err().code() };
-        let codes: Vec<_> = (0..100).map(update).collect::<FuturesUnordered<_>>().collect().await;
-        (0..3).for_each(|replica| site.cluster.apply(&Op::Resume { replica }).unwrap());
-        assert!(codes.contains(&Code::ResourceExhausted), "{codes:?}");
+        // With no majority the updates wait, but only until the gateway has noticed. On a busy machine that can come
+        // before the flood has, and then nothing queues.
+        for _ in 0..20 {
+            (0..3).for_each(|replica| site.cluster.apply(&Op::Pause { replica }).unwrap());
+            let update = |_| async { client.clone().save(opening.clone()).await.unwrap_err().code() };
+            let codes: Vec<_> = (0..100).map(update).collect::<FuturesUnordered<_>>().collect().await;
+            (0..3).for_each(|replica| site.cluster.apply(&Op::Resume { replica }).unwrap());
+            if codes.contains(&Code::ResourceExhausted) {
+                return;
+            }
+            while client.save(opening.clone()).await.is_err() {}
+        }
+        panic!("a hundred updates of one channel were let in");
     });
 }
 

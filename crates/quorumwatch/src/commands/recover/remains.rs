@@ -42,8 +42,10 @@ impl Remains {
         stores: &[PathBuf],
         known_birth: Option<Birth>,
     ) -> anyhow::Result<Self> {
-        for path in backups.iter().chain(stores) {
-            std::fs::metadata(path).with_context(|| quoted(path))?;
+        for (kind, paths) in [("backup", backups), ("store", stores)] {
+            if let Some(path) = paths.iter().find(|path| !path.exists()) {
+                bail!("cannot find a {kind} at {}", quoted(path));
+            }
         }
         let files = backups.iter().map(|path| files_at(path)).collect::<Result<Vec<_>, _>>()?.concat();
         let mut failures = Vec::new();
