@@ -1,0 +1,67 @@
+""" "Keep each store that is left, however old or damaged", "Give --store once for each store", "no backup or
+store is too old for it".
+
+Whole images have served for a moment, and saved steps of one channel. The cluster is then given up, and
+`recover` gets a real disk and an image's store. The real disk alone is enough for the claim, so one more
+store must not take it away.
+"""
+
+from pathlib import Path
+
+from faults.rig.backups import Ruin
+from faults.rig.channel import Channel
+from faults.rig.cluster import ALL, Cluster
+from faults.rig.restores import as_it_is_now, back_up_all, restore_unnoticed
+from faults.rig.scenes import cheat, owed
+from faults.rig.verdict import expect_wrong, require
+from faults.rig.waiting import until
+
+
+def recover_after_images(as_backed_up: Channel, stores: list[str]) -> None:
+    cluster = as_backed_up.cluster
+    restore_unnoticed(cluster)
+    for _ in range(4):
+        draft = as_backed_up.our_step(1_000_000)
+        until(lambda: as_backed_up.save(draft), "a step on the images")  # noqa: B023
+    cluster.wait_until_ready()
+    remains: list[str | Path] = []
+    for name in stores:
+        remains += ["--store", cluster.data(0).with_name(name)]
+    Ruin(cluster, survivors=ALL).recover(*remains)
+    until(lambda: "1 open" in cluster.log("recover"), "its report")
+
+
+def play(cluster: Cluster, stores: list[str]) -> None:
+    channel = Channel(cluster, to_us=1_000_000)
+    back_up_all(cluster)
+    as_backed_up = as_it_is_now(channel)
+    channel.update(9_000_000)
+    channel.update(9_100_000)
+    # The newest step then counts as saved on every store.
+    channel.read()
+    recover_after_images(as_backed_up, stores)
+    stolen = cheat(channel)
+    cluster.chain.mine()
+    require(cluster.offers_claim(stolen), "no penalty for 9,000,000 sat, though a store has the revocation")
+
+
+def play_htlc(cluster: Cluster, stores: list[str]) -> None:
+    channel = Channel(cluster, to_us=1_000_000)
+    back_up_all(cluster)
+    as_backed_up = as_it_is_now(channel)
+    htlc = owed(channel, 2_000_000, 600, to_us=1_000_000)
+    recover_after_images(as_backed_up, stores)
+    cluster.chain.hand_to_miner(channel.theirs[-1].tx)
+    cluster.chain.mine()
+    is_claimed = cluster.offers_claim(channel.theirs[-1].outpoint(htlc))
+    require(is_claimed, "no claim on 2,000,000 sat, though a store has the commitment and the preimage")
+
+
+def test_one_more_store_takes_no_penalty_away(cluster: Cluster) -> None:
+    with expect_wrong("recover-drops-a-forks-revocation", today="no penalty"):
+        play(cluster, ["real", "data"])
+
+
+def test_nor_an_htlc(cluster: Cluster) -> None:
+    with expect_wrong("recover-drops-a-forks-revocation", today="no claim"):
+        play_htlc(cluster, ["real", "data"])
