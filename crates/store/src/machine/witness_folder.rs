@@ -156,7 +156,7 @@ impl Home {
     }
 
     fn leaves_none_behind(&self, store: StoreName) -> bool {
-        let Some(last) = self.last_in_use().filter(|_| self.take().is_ok()) else { return false };
+        let Some(last) = self.last_in_use() else { return false };
         let is_gone = || {
             fs::remove_file(last.join(file_name(store)))
                 .err()

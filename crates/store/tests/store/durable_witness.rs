@@ -292,9 +292,10 @@ fn a_folder_that_a_restore_or_a_reboot_would_take_along_is_refused() {
 fn a_misplaced_witness_is_neither_believed_nor_written_and_stops_only_an_empty_store() {
     let (folders, store, mut model) = Folders::filled(3);
     drop(store);
+    fs::remove_dir_all(&folders.config.witness).unwrap();
     let misplaced = Config { needs_second_device: true, ..folders.config.clone() };
     assert_eq!(open(&misplaced).unwrap().condition, Condition::Unwitnessed);
-    assert_eq!(open(&folders.config).unwrap().condition, Condition::Witnessed);
+    assert_eq!(open(&folders.config).unwrap().condition, Condition::Unproven);
 
     let away = unmount(&folders.config);
     let mut store = open(&misplaced).unwrap().store;
