@@ -16,6 +16,8 @@ pub struct Header {
     pub is_recovery_ordered: bool,
     /// The `cltv_expiry_delta` that the last run stated.
     pub delta: Option<u16>,
+    /// From a recovery on, any unguarded channel may be at a commitment that is revoked.
+    pub has_recovered: bool,
 }
 
 /// One guarded channel.

@@ -15,7 +15,8 @@ use crate::{
 };
 
 /// The names end with the format's number, and the values are in Borsh.
-const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header 1");
+const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header 2");
+const HEADER_1: TableDefinition<(), &[u8]> = TableDefinition::new("header 1");
 const CHANNELS: TableDefinition<u64, &[u8]> = TableDefinition::new("channels 1");
 const CACHE_BYTES: usize = 16 << 20;
 /// The signer of a node that has just died may still have the file.
@@ -52,9 +53,24 @@ impl Journal {
                     std::thread::sleep(LAST_RUN_ENDS / 100)
                 }
                 Err(DatabaseError::DatabaseAlreadyOpen) => bail!("{path:?} is in use: stop the node first"),
-                opened => return opened.map(Self).with_context(|| format!("cannot open {path:?}")),
+                opened => {
+                    let journal = opened.map_err(Into::into).and_then(Self::migrated);
+                    return journal.with_context(|| format!("cannot open {path:?}"));
+                }
             }
         }
+    }
+
+    fn migrated(database: Database) -> Result<Self> {
+        let change = database.begin_write()?;
+        if let Some(old) = change.open_table(HEADER_1)?.get(())? {
+            let (unguarded, is_recovery_ordered, delta) = borsh::from_slice(old.value())?;
+            let header = Header { unguarded, is_recovery_ordered, delta, ..Header::default() };
+            change.open_table(HEADER)?.insert((), &borsh::to_vec(&header)?[..])?;
+        }
+        change.delete_table(HEADER_1)?;
+        change.commit()?;
+        Ok(Self(database))
     }
 
     pub fn read(&self) -> Result<(Header, Vec<Entry>)> {
@@ -93,4 +109,27 @@ impl Journal {
 
 fn header(table: &impl ReadableTable<(), &'static [u8]>) -> Result<Header> {
     Ok(borsh::from_slice(table.get(())?.context("it has no header")?.value())?)
+}
+
+#[cfg(test)]
+mod tests {
+    use redb::backends::InMemoryBackend;
+
+    use super::*;
+    use crate::protocol::peer::BoltId;
+
+    #[test]
+    fn a_journal_of_0_5_keeps_its_header() -> Result<()> {
+        let database = Database::builder().create_with_backend(InMemoryBackend::new())?;
+        let change = database.begin_write()?;
+        let stored = [&[1, 1, 0, 0, 0][..], &[7; 32], &[1], &[1, 72, 0]].concat();
+        change.open_table(HEADER_1)?.insert((), &stored[..])?;
+        change.open_table(CHANNELS)?;
+        change.commit()?;
+
+        let header = Journal::migrated(Journal::migrated(database)?.0)?.read()?.0;
+        assert_eq!(header.unguarded, Some([BoltId([7; 32])].into()));
+        assert_eq!((header.is_recovery_ordered, header.delta, header.has_recovered), (true, Some(72), false));
+        Ok(())
+    }
 }

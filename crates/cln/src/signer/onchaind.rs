@@ -60,9 +60,15 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
                     held.spawn(tell_found(node, found.clone(), stub, frame, lightningd.clone()));
                     continue;
                 }
-                (Some(Finding::Preimage(preimage)), None) => {
-                    // The cluster does not watch this channel, and a payer that is away is sent nothing.
-                    tokio::spawn(node.save_preimages(vec![preimage], None));
+                (Some(Finding::Preimage(preimage)), _) => {
+                    if guarded.is_none() {
+                        // The cluster does not watch this channel, and a payer that is away is sent nothing.
+                        tokio::spawn(node.save_preimages(vec![preimage], None));
+                    }
+                    if predates_a_recovery(node, guarded.as_deref()) {
+                        held.spawn(tell(node, Some(preimage), frame, lightningd.clone()));
+                        continue;
+                    }
                 }
                 (Some(Finding::AllResolved), _) => while held.join_next().await.is_some() {},
                 _ => {}
@@ -73,6 +79,12 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
         }
     };
     tokio::select! { () = down => {}, () = up => {} }
+}
+
+/// Whether the channel's forwards may have come from a commitment that is revoked by now.
+fn predates_a_recovery(node: &Node, guarded: Option<&Channel>) -> bool {
+    let has_recovered = node.header.lock().has_recovered;
+    guarded.map_or(has_recovered, |channel| channel.with(|rules| rules.entry().is_abandoned))
 }
 
 /// `onchaind` misses every HTLC in a close that it does not recognise. The node would take that for a failure, and

@@ -110,6 +110,11 @@ impl Node {
         let sources = self.payments.lock().with_hash(offered.payment_hash);
         let is_repeat = sources.iter().any(|source| self.known_debt(source).is_some());
         ensure!(!is_repeat, "a payment with this hash may have been paid onward before");
+        let is_crossing = sources.iter().any(|source| self.guarded(source.channel).is_some() != is_guarded);
+        ensure!(
+            !(is_crossing && self.header.lock().has_recovered),
+            "since the recovery, an unguarded channel may be out of date"
+        );
         if sources.iter().any(|source| is_guarded || self.guarded(source.channel).is_some()) {
             let writer =
                 self.level.get().and(self.writer.get()).context("the cluster has not answered yet")?;
@@ -160,11 +165,13 @@ impl Node {
 
     /// Whether it is paid onward on a closing channel of which the database is not known to be old.
     pub fn is_paid_by_a_close(&self, incoming: &Incoming) -> bool {
-        self.closing().iter().any(|channel| {
-            channel.with(|rules| {
-                !rules.entry().is_abandoned && rules.debt_for(&incoming.htlc) == Some(Debt::Paid)
+        let has_recovered = self.header.lock().has_recovered;
+        !has_recovered
+            && self.closing().iter().any(|channel| {
+                channel.with(|rules| {
+                    !rules.entry().is_abandoned && rules.debt_for(&incoming.htlc) == Some(Debt::Paid)
+                })
             })
-        })
     }
 
     /// A claim may close the incoming channel. After a recovery, an unguarded one's commitment may be revoked, so this

@@ -256,6 +256,7 @@ impl Node {
                 htlc.payment_hash
             );
         }
+        self.edit_header(|header| header.has_recovered = true).await;
         let dbids = self.rpc().await.dbids().await?;
         for (channel, _) in survey {
             channel.reach(Stage::Closing);

@@ -100,6 +100,8 @@ fn roll_the_cluster_back(node: &mut Node) -> Result<(u64, Backup, Vec<u8>)> {
     all(|replica| Op::Restore { replica })?;
     all(|replica| Op::Start { replica })?;
     until("the cluster", || lab::is_ready(cluster.observer()))?;
+    // A client learns that they are trusted only from its next ping.
+    until("the operator's majority", || node.cluster_id(dbid).is_ok())?;
     Ok((dbid, backup, secret))
 }
 

@@ -12,7 +12,7 @@ use crate::{
     wire::A_WHILE,
 };
 
-fn recover(node: &mut Node, backup: &Backup) -> Result<()> {
+pub fn recover(node: &mut Node, backup: &Backup) -> Result<()> {
     node.restore(backup)?;
     node.command(&["recover"])?;
     node.start()
@@ -55,6 +55,8 @@ pub fn a_recovery_closes_no_channel_that_may_have_moved_on(node: &mut Node) -> R
 
     let mut onchaind = node.onchaind(down)?;
     onchaind.daemon.send(missing(PREIMAGE));
+    // As it would if it recognised the close.
+    onchaind.daemon.send(daemon::found_preimage(PREIMAGE));
     node.database.lock().height = EXPIRY - 18;
     node.hook("block_added", json!({}))?;
     ensure!(
@@ -103,5 +105,46 @@ pub fn a_backup_that_lacks_only_the_forward_refunds_nothing(node: &mut Node) -> 
     node.connect(up)?;
     let refunded_sat = node.order_refund(up, incoming).hear_within(10 * A_WHILE).map_or(0, |_| PAYMENT_SAT);
     open_bug::expect_failure!("cln-backup-lacks-unguarded-forward", refunded_sat, right: 0, today: PAYMENT_SAT);
+    Ok(())
+}
+
+pub fn nothing_crosses_after_a_recovery(node: &mut Node) -> Result<()> {
+    let (old, [lost]) = (node.add_unguarded()?, node.start_with()?);
+    let backup = node.backup()?;
+    node.receive(lost, PREIMAGE)?;
+    recover(node, &backup)?;
+    node.start()?;
+    node.connect(old)?;
+    let new = node.open(rand::random())?;
+    for (up, down, preimage) in
+        [(old, new, channel::Preimage([8; 32])), (new, old, channel::Preimage([9; 32]))]
+    {
+        node.receive(up, preimage)?;
+        declines(node, down, preimage, "may be out of date")?;
+    }
+    Ok(())
+}
+
+pub fn a_stray_htlc_holds_back_no_preimage_of_a_channel_opened_since_a_recovery(
+    node: &mut Node,
+) -> Result<()> {
+    let (old, [lost]) = (node.add_unguarded()?, node.start_with()?);
+    let backup = node.backup()?;
+    node.receive(lost, channel::Preimage([8; 32]))?;
+    recover(node, &backup)?;
+    node.connect(old)?;
+    let new = node.open(rand::random())?;
+    node.receive(old, PREIMAGE)?;
+    let mut onchaind = node.onchaind(new)?;
+    onchaind.daemon.send(daemon::found_preimage(PREIMAGE));
+    ensure!(onchaind.outer.hear()? == daemon::found_preimage(PREIMAGE));
+    Ok(())
+}
+
+pub fn declines(node: &mut Node, down: u64, preimage: channel::Preimage, cause: &str) -> Result<()> {
+    let master = &mut node.channeld(down).master;
+    master.outer.send(offer(preimage));
+    ensure!(master.daemon.hear_within(A_WHILE).is_none(), "the node pays onward what it may not collect");
+    ensure!(String::from_utf8_lossy(&master.outer.hear()?).contains(cause));
     Ok(())
 }
