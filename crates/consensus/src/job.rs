@@ -283,7 +283,7 @@ impl Job {
             htlcs_left: HTLCS_PER_ANSWER,
             read_history: false,
         };
-        let answer = match self.work {
+        let mut answer = match self.work {
             Work::Check { attempt, state, unchecked } => {
                 let checked =
                     unchecked.map_or(Ok(()), |u| signer.check(u.previous.as_deref(), &u.update, &state));
@@ -359,6 +359,12 @@ impl Job {
             }
             Work::SignClosing { record, closing } => sign_closing(signer, &record, &closing),
         };
+        // A client of 0.5.0 could not read the record.
+        for copy in answer.copies_mut().iter_mut().filter(|_| matches!(self.reply.to, Address::Client(_))) {
+            if copy.record.facts.last().is_some_and(|fact| fact.held_close().is_some()) {
+                Arc::make_mut(&mut copy.record).facts.pop();
+            }
+        }
         if runner.read_history {
             return (None, Some(Outcome(Finding::Copied(self.reply, Box::new(answer), runner.verdicts))));
         }

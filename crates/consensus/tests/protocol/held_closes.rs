@@ -91,7 +91,8 @@ fn a_held_close_holds_up_no_read_and_no_order() {
     let began = bench.now;
     assert_eq!(peer_sends_error(&mut bench, writer, A), Some(Error::Unknown));
     let writer = bench.new_writer();
-    bench.run(writer, Operation::Read { channel: A }).unwrap();
+    let read = bench.run(writer, Operation::Read { channel: A });
+    assert!(matches!(read, Ok(Reply::Channel(view)) if view.facts.is_empty()), "0.5.0 knows no such fact");
     assert!(replicas().all(|index| bench.status(index).vitals.freezer_stalled_ms == 0));
     assert_eq!(bench.close(writer, A), Ok(0));
     assert_eq!(peer_sends_error(&mut bench, writer, A), None);
