@@ -155,6 +155,10 @@ pub(super) fn answer(core: &mut Core, reply: ReplyTo, inquiry: Inquiry) {
             let after = if run == core.run { read } else { 0 };
             Answer::Insight(Insight::Outlook(outlook(core, reply.node, after).into()))
         }
+        Inquiry::Incoming(hashes) if hashes.len() > HASHES_PER_PAGE => {
+            let why = format!("{} hashes in one request, and the limit is {HASHES_PER_PAGE}", hashes.len());
+            Answer::Refused(quorum::Refusal::BadRequest(why))
+        }
         // A saved HTLC is on a majority, but only of disks that are current.
         Inquiry::Incoming(_) if !core.trusted.every_channel() => Answer::Doubted,
         Inquiry::Incoming(hashes) => Answer::Insight(Insight::Incoming(

@@ -8,12 +8,14 @@ use std::{collections::BTreeMap, mem};
 use channel::{ChannelName, Invalid, Secret};
 use quorum::{Answer, Cadence, Change, Channel, Fact, FactSet, MAX_FACTS, Refusal, Standing};
 
-use super::{acceptor, core::Core, fetcher::Want, reserve, suspicions};
+use super::{acceptor, core::Core, fetcher::Want, hashes, reserve, suspicions};
 use crate::job::{ReplyTo, Work};
-use crate::offered::Offered;
+use crate::offered::{HTLCS_SEARCHED_PER_SIGNATURE, Offered};
 
-/// About 30 µs of searching for preimages' HTLCs. More would hold up every update, and goes to a worker.
-const MAX_HTLCS_SEARCHED_IN_PLACE: usize = 16_384;
+/// More would hold up every update, and goes to a worker.
+const MAX_HTLCS_SEARCHED_IN_PLACE: usize = HTLCS_SEARCHED_PER_SIGNATURE;
+/// The preimages that a record takes on the word of tails alone, which may be junk. One tail has fewer HTLCs.
+const MAX_UNFOUNDED: usize = 2 * MAX_FACTS;
 /// Checking this many takes one worker about half a millisecond.
 const FACTS_PER_JOB: usize = 32;
 
@@ -56,7 +58,8 @@ impl Incoming {
         }
         receipt.iter().for_each(|receipt| acceptor::settle(core, channel, receipt));
         if least_saved > 0 && Standing::of(&core.record(channel)).saved_count < least_saved {
-            if !core.disk.is_full {
+            // A full disk too must see that much, if only in memory. On the node's word it would keep preimages for ever.
+            if Standing::of(&reserve::with_unstored(core, core.record(channel))).saved_count < least_saved {
                 core.lacking.push((None, Want::reaching(channel, least_saved)));
                 return core.answer_now(reply, Answer::Behind);
             }
@@ -96,11 +99,23 @@ impl Incoming {
     pub fn write(&mut self, core: &mut Core) {
         // Keeping facts copies those already kept, so a channel's sets are kept together.
         let mut good: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for offered in self.checked.drain(..) {
-            let channel = offered.channel;
-            good.entry(channel).or_default().extend(conclude(core, offered));
+        // A rejoin may have begun since a request came, and then its check is void.
+        let vector = core.vector();
+        for offered in self.checked.iter().filter(|offered| offered.reply.vector == vector) {
+            good.entry(offered.channel).or_default().extend(offered.facts.iter().flatten());
         }
-        good.into_iter().for_each(|(channel, facts)| keep(core, channel, facts));
+        good.retain(|channel, facts| keep_within_bounds(core, *channel, mem::take(facts)));
+        hashes::share_preimages(core);
+        for offered in self.checked.drain(..) {
+            let (channel, has_preimage) = (offered.channel, offered.standing.is_some());
+            let is_unfinished =
+                has_preimage && (!good.contains_key(&channel) || core.hashes.is_sharing(channel.node));
+            if offered.reply.vector != vector || is_unfinished {
+                core.answer_now(ReplyTo { vector, ..offered.reply }, Answer::Behind);
+            } else {
+                conclude(core, offered);
+            }
+        }
     }
 
     fn begin_check(&mut self, core: &mut Core) {
@@ -108,6 +123,26 @@ impl Incoming {
             core.work_now(first.reply, Work::CheckFacts(mem::take(&mut self.unchecked)));
         }
     }
+}
+
+/// Returns whether it has kept them all. What it leaves out is taken once a saved state has its HTLC.
+pub(super) fn keep_within_bounds(core: &mut Core, channel: ChannelName, mut facts: Vec<Fact>) -> bool {
+    let mut fit = core.record(channel).facts.len() + facts.len() <= MAX_UNFOUNDED;
+    if !fit {
+        let (stored, known) = (core.record(channel), reserve::with_unstored(core, core.record(channel)));
+        let founded = Channel { tail: None, ..Channel::clone(&known) }.live_hashes();
+        facts.sort_unstable();
+        facts.dedup();
+        facts.retain(|fact| is_new(&stored, fact));
+        let offered = facts.len();
+        if stored.facts.len() + offered > founded.len() + MAX_UNFOUNDED {
+            facts.retain(|fact| fact.preimage().is_none_or(|preimage| founded.contains(&preimage.hash())));
+        }
+        fit = facts.len() == offered;
+        core.lacking.extend((!fit).then(|| (None, Want::reaching(channel, known.saved_count() + 1))));
+    }
+    keep(core, channel, facts);
+    fit
 }
 
 pub(super) fn keep(core: &mut Core, channel: ChannelName, mut facts: Vec<Fact>) {
@@ -140,14 +175,8 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
     Offered { reply, channel, trusted, against: Some(record), is_vouched_for, facts, standing }
 }
 
-/// Answers, and returns the facts that must be kept before the effects are taken.
-fn conclude(core: &mut Core, Offered { reply, channel, trusted, facts, standing, .. }: Offered) -> Vec<Fact> {
-    // A rejoin may have begun since the request came, and then the check is void.
-    let current = ReplyTo { vector: core.vector(), ..reply };
-    if current.vector != reply.vector {
-        core.answer_now(current, Answer::Behind);
-        return Vec::new();
-    }
+/// Answers, once the good facts are written.
+fn conclude(core: &mut Core, Offered { reply, channel, trusted, facts, standing, .. }: Offered) {
     if facts.is_err() {
         // This replica may just be behind, which is why a writer needs three refusals.
         let known = reserve::with_unstored(core, core.record(channel));
@@ -175,7 +204,6 @@ fn conclude(core: &mut Core, Offered { reply, channel, trusted, facts, standing,
             core.answer_now(reply, Answer::Doubted);
         }
     }
-    facts.unwrap_or_default()
 }
 
 /// What the tail holds does not count as known, since a tail may yet be replaced.

@@ -8,22 +8,19 @@
 
 mod index;
 mod order;
+mod sharing;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
     sync::Arc,
 };
 
 use channel::{ChannelName, Direction, HistoryRow, Htlc, NodeId, PaymentHash, Preimage};
-use quorum::{Change, Channel, Event, Fact, HashPrefix, Time, prefix};
+use quorum::{Change, Channel, Fact, HashPrefix, Time, prefix};
 use smallvec::SmallVec;
 
-use self::{index::HashIndex, order::Order};
-use super::{Replica, facts};
-use crate::{Action, Notice};
-
-const EVERY_NODES: RangeInclusive<ChannelName> = ChannelName::MIN..=ChannelName::MAX;
+pub(super) use self::sharing::share_preimages;
+use self::{index::HashIndex, order::Order, sharing::Backlog};
 
 struct Known {
     preimage: Preimage,
@@ -61,10 +58,14 @@ pub(super) struct Hashes {
     /// Received HTLCs that came after their preimage, and that we have neither paid onward nor settled. Any
     /// payer can send those, and giving them up costs us nothing, so they set no deadline.
     late: BTreeMap<ChannelName, Vec<Htlc>>,
+    late_by_hash: HashIndex,
     /// The channels whose late HTLCs the watcher has yet to be told.
     retold: BTreeSet<ChannelName>,
     /// Preimages that a channel with their hash may lack.
     to_share: Vec<(ChannelName, Preimage)>,
+    backlogs: BTreeMap<NodeId, Backlog>,
+    /// The work done on each node's backlog since the last tick.
+    spent: BTreeMap<NodeId, usize>,
     /// The preimages of HTLCs that we offered on closing channels, which the node has yet to be told.
     to_tell: Vec<(ChannelName, Preimage)>,
 }
@@ -80,7 +81,7 @@ impl Hashes {
     }
 
     pub fn is_received(&self, node: NodeId, hash: HashPrefix) -> bool {
-        self.received.channels(hash, node.channels()).next().is_some()
+        self.received.has_prefix(hash, node)
     }
 
     pub fn has_preimage(&self, node: NodeId, hash: &PaymentHash) -> bool {
@@ -135,7 +136,7 @@ impl Hashes {
         for htlc in htlcs.filter(|htlc| htlc.direction == Direction::Offered) {
             if let Some(known) = self.known.get_mut(&htlc.payment_hash) {
                 known.learned_at = self.now;
-                self.count_in(node.channels(), &htlc.payment_hash);
+                self.count_in(node, &htlc.payment_hash);
             }
         }
     }
@@ -173,10 +174,11 @@ impl Hashes {
                 Direction::Received => {}
             }
         }
+        self.late_by_hash.replace(id, Direction::Received, &[&told], &[&late]);
         self.retold.extend((late != told).then_some(id));
         self.late.extend((!late.is_empty()).then_some((id, late)));
         if self.has_late_htlcs() {
-            forwarded.iter().for_each(|hash| self.count_in(id.node.channels(), hash));
+            forwarded.iter().for_each(|hash| self.count_in(id.node, hash));
         }
     }
 
@@ -198,7 +200,7 @@ impl Hashes {
             known.to(after.id.node).channels -= 1;
             if known.nodes.iter().all(|one| one.channels == 0) {
                 self.known.remove(&hash);
-                self.count_in(EVERY_NODES, &hash);
+                self.count_in_everywhere(&hash);
             }
         }
     }
@@ -211,86 +213,17 @@ impl Hashes {
             self.share(id, preimage);
         }
         if self.has_late_htlcs() {
-            self.count_in(id.node.channels(), &hash);
+            self.count_in(id.node, &hash);
         }
         // It may have overtaken its HTLC, which is then among the copies still to come. It has if there is none.
         self.known.entry(hash).and_modify(|known| known.learned_at = self.now);
-        if !self.received.has(prefix(&hash), id) && !self.offered.has(prefix(&hash), id) {
+        if !self.received.has(&hash, id) && !self.offered.has(&hash, id) {
             self.order.break_at(self.now);
-        }
-    }
-
-    fn share(&mut self, from: ChannelName, preimage: Preimage) {
-        let (hash, own) = (preimage.hash(), from.node.channels());
-        // The other nodes were given it when it first became known.
-        let receivers = if self.known.contains_key(&hash) { own.clone() } else { EVERY_NODES };
-        let received = self.received.channels(prefix(&hash), receivers);
-        let others = received.chain(self.offered.channels(prefix(&hash), own)).filter(|id| *id != from);
-        self.to_share.extend(others.map(|id| (id, preimage)));
-    }
-
-    /// Has every HTLC with this hash set its deadline: we may have paid for any of them.
-    fn count_in(&mut self, among: RangeInclusive<ChannelName>, hash: &PaymentHash) {
-        let channels: Vec<_> =
-            self.received.channels(prefix(hash), among).filter(|id| self.late.contains_key(id)).collect();
-        for id in channels {
-            let late = self.late.entry(id).or_default();
-            late.retain(|htlc| htlc.payment_hash != *hash);
-            if late.is_empty() {
-                self.late.remove(&id);
-            }
-            self.retold.insert(id);
         }
     }
 
     fn has_late_htlcs(&self) -> bool {
         !self.late.is_empty()
-    }
-}
-
-impl Replica {
-    /// Keeps the preimages that the closes of these channels have shown, on every channel with an HTLC for one.
-    /// A channel's whole record is gone through once for each call, so they should come together.
-    pub fn learn_preimages(&mut self, shown: &[(ChannelName, Preimage)]) {
-        for of_one in shown.chunk_by(|(one, _), (other, _)| one == other) {
-            self.core.hashes.to_share.extend(of_one);
-            of_one.iter().for_each(|&(id, preimage)| self.core.hashes.share(id, preimage));
-            // It may have missed the HTLC for good, and its peers copy the preimage from here.
-            if self.core.disk.is_full {
-                let facts = of_one.iter().map(|(_, preimage)| Fact::Preimage(*preimage));
-                facts::keep(&mut self.core, of_one[0].0, facts.collect());
-            }
-        }
-        self.share_preimages();
-    }
-
-    pub(super) fn follow_hashes(&mut self) {
-        self.share_preimages();
-        let core = &mut self.core;
-        (core.hashes.now, core.hashes.order.current_as_of) = (core.now, self.catch_up.current_as_of());
-        for (channel, preimage) in core.hashes.to_tell.drain(..) {
-            self.events.push(Event::Preimage { channel, preimage });
-        }
-        while let Some(id) = core.hashes.retold.pop_first() {
-            let htlcs = core.hashes.late.get(&id).cloned().unwrap_or_default();
-            core.effects.now.push(Action::Notify(Notice::LateHtlcs { id, htlcs }));
-        }
-    }
-
-    /// Saves each preimage on every channel that has its hash, in the flush that saves it on the first.
-    pub(super) fn share_preimages(&mut self) {
-        let core = &mut self.core;
-        while !core.hashes.to_share.is_empty() {
-            let mut wanted: BTreeMap<_, Vec<_>> = BTreeMap::new();
-            for (id, preimage) in core.hashes.to_share.drain(..) {
-                wanted.entry(id).or_default().push(preimage);
-            }
-            for (id, preimages) in wanted {
-                let live = core.record(id).live_hashes();
-                let useful = preimages.into_iter().filter(|preimage| live.contains(&preimage.hash()));
-                facts::keep(core, id, useful.map(Fact::Preimage).collect());
-            }
-        }
     }
 }
 
@@ -329,5 +262,5 @@ fn lists(record: &Channel) -> SmallVec<[&[Htlc]; 6]> {
 }
 
 pub(super) fn received_by(record: &Channel) -> Vec<HashPrefix> {
-    index::hashes(&lists(record), Direction::Received).into_vec()
+    index::hashes(&lists(record), Direction::Received, prefix).into_vec()
 }

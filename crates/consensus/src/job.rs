@@ -17,11 +17,13 @@ use quorum::{
 use signer::{Attempt, Signer};
 
 use crate::RowCount;
-use crate::offered::Offered;
+use crate::offered::{HTLCS_SEARCHED_PER_SIGNATURE, Offered};
 
 /// Keeps an answer to a fetch near a megabyte, so that it does not block its stream for long.
 const HTLCS_PER_ANSWER: usize = 16_384;
-/// For the same reason.
+/// A record counts by its bytes, whatever they hold.
+const BYTES_PER_HTLC: usize = 64;
+/// Likewise near a megabyte.
 pub(crate) const SHIPMENT_BYTES: usize = 1 << 20;
 
 /// Where an answer goes, and the vector that the replica held when it took the request.
@@ -229,7 +231,11 @@ impl Job {
                 of_tail(record)
             }
             Work::List(page) => page.len() / 16,
-            Work::CheckFacts(offered) => offered.len() / 2,
+            Work::CheckFacts(offered) => {
+                offered.len() / 2
+                    + offered.iter().map(Offered::htlcs_to_search).sum::<usize>()
+                        / HTLCS_SEARCHED_PER_SIGNATURE
+            }
             Work::Vouch(secrets) => secrets.len() / 2,
             // Five basepoints come with the points, and each is half a signature.
             Work::Keys { count, .. } => (5 + *count as usize) / 2,
@@ -474,8 +480,8 @@ impl Runner<'_> {
         let gap_at = gap.map(|gap| gap.first.1).filter(|place| *place < record.history_end());
         let more_from = more_from.into_iter().chain(gap_at).min();
         history.retain(|row| row.seq < saved_count && gap_at.is_none_or(|gap| (row.number, row.seq) < gap));
-        let live: usize = record.states().map(|state| state.live_htlcs().count()).sum();
-        self.htlcs_left = self.htlcs_left.saturating_sub(htlcs + live);
+        let bytes = borsh::object_length(&record).expect("a record can be encoded");
+        self.htlcs_left = self.htlcs_left.saturating_sub(htlcs + bytes / BYTES_PER_HTLC);
         RecordCopy { record, history, more_from, is_doubted: export.is_doubted }
     }
 

@@ -259,6 +259,7 @@ impl Replica {
             return;
         }
         self.demand.tick(now);
+        core.hashes.renew_allowances();
         self.facts.write(core);
         core.flush_old_receipts();
         self.saving.tick(core);

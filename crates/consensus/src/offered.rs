@@ -7,6 +7,9 @@ use quorum::{Channel, Fact, Standing};
 
 use crate::job::ReplyTo;
 
+/// Searching this many for preimages takes about 30 µs.
+pub(crate) const HTLCS_SEARCHED_PER_SIGNATURE: usize = 16_384;
+
 /// One channel's facts.
 pub(crate) struct Offered {
     pub reply: ReplyTo,

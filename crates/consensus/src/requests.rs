@@ -1,6 +1,6 @@
 //! Hands each request to the role that answers it.
 
-use quorum::{Address, Answer, Head, Loss, Refusal, Request, Setback};
+use quorum::{Address, Answer, Head, Loss, MAX_RECEIPTS, Refusal, Request, Setback};
 
 use super::{
     Replica, acceptor, advice, exclusion, facts, hung, kinship, mender, orders::Order, source, suspicions,
@@ -121,7 +121,7 @@ impl Replica {
                 acceptor::accept(core, reply, proposal, duties);
             }
             Request::Settle(saved) => {
-                saved.iter().for_each(|(id, receipt)| acceptor::settle(core, *id, receipt))
+                saved.iter().take(MAX_RECEIPTS).for_each(|(id, receipt)| acceptor::settle(core, *id, receipt))
             }
             Request::Unsettled => source::unsettled(core, reply),
             Request::Withdraw(channel) => acceptor::withdraw(core, reply, channel),

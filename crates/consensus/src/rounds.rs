@@ -271,10 +271,24 @@ impl Round {
     /// A valid tail that three accept is saved, even if its writer did not live to send the receipt.
     fn settle_if_saved(&mut self, core: &mut Core) {
         let Some(valid) = &self.view.tail else { return };
-        let accepting = self.tails.answers().filter(|(_, stamp)| **stamp == Some(valid.stamp)).count();
+        // A node that keeps no rule may send several updates under one stamp. An unchecked one comes with its shares.
+        let is_another = |peer: u8| {
+            self.shares[usize::from(peer)].as_ref().is_some_and(|gave| gave.update != valid.state.digest)
+        };
+        let accepting = self
+            .tails
+            .answers()
+            .filter(|(peer, stamp)| **stamp == Some(valid.stamp) && !is_another(*peer))
+            .count();
         let id = self.view.id;
         let is_saved = accepting >= MAJORITY || GivenShares::saved(&self.shares, valid.state.digest);
-        if is_saved && core.record(id).tail.as_ref().is_some_and(|tail| tail.stamp == valid.stamp) {
+        if is_saved
+            && core
+                .record(id)
+                .tail
+                .as_ref()
+                .is_some_and(|tail| tail.stamp == valid.stamp && tail.state.digest == valid.state.digest)
+        {
             core.commit(Change::Settle(id));
             self.view.merge(&core.record(id));
         }

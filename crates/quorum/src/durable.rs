@@ -187,15 +187,13 @@ impl Change {
     /// The record after this change, and its new history. `state` spares an `Accept` working it out again.
     fn applied_to(
         &self,
-        mut record: Channel,
+        before: &Channel,
         vector: &Vector,
         state: Option<Arc<ChannelState>>,
     ) -> Result<(Channel, Vec<HistoryRow>), Breach> {
-        let mut rows = Vec::new();
+        let (mut record, mut rows) = (before.clone(), Vec::new());
         // An invalid tail never had a secret or a receipt.
-        let may_displace = record.tail.is_some() && !matches!(self, Self::Judge { .. } | Self::Settle(_));
-        let accepted = may_displace.then(|| record.held());
-        let tail_before = record.tail_digest();
+        let may_displace = before.tail.is_some() && !matches!(self, Self::Judge { .. } | Self::Settle(_));
         match self {
             Self::Meta(_)
             | Self::Promises(..)
@@ -254,10 +252,10 @@ impl Change {
                 rows.clone_from(history);
             }
         }
-        if let Some(accepted) = accepted.filter(|_| !record.pruned) {
-            record.keep_accepted(accepted);
+        if may_displace && !record.pruned {
+            record.keep_accepted(before.states());
         }
-        if record.tail_digest() != tail_before {
+        if record.tail_digest() != before.tail_digest() {
             record.shares.forget_own();
         }
         if let (Self::Accept { .. } | Self::AcceptAgain(_), Some(tail)) = (self, &record.tail) {
@@ -331,8 +329,7 @@ impl Image {
         };
         let broken = |what| BrokenInvariant { channel: id, what };
         let slot = self.channels.slot(id);
-        let (record, history) =
-            change.applied_to(Channel::clone(slot), &self.meta.vector, state).map_err(broken)?;
+        let (record, history) = change.applied_to(slot, &self.meta.vector, state).map_err(broken)?;
         invariants::check(slot, &record).map_err(broken)?;
         let before = mem::replace(slot, Arc::new(record));
         Ok((Write { change, channel: Some(slot.clone()), history, value }, Some(before)))

@@ -26,6 +26,8 @@ use crate::{
 pub const HEAVY_SIGNATURES: usize = channel::MAX_HTLCS_ON_ONE_THREAD;
 /// A preimage for each HTLC, and the revocations, with room to spare.
 pub const MAX_FACTS: usize = 1024;
+/// A replica reads no more of one [`Request::Settle`], which keeps it to about a millisecond.
+pub const MAX_RECEIPTS: usize = 1024;
 /// Keeps one request for points to about 10 ms of a worker's time.
 pub const MAX_POINTS: u32 = 1024;
 

@@ -1,5 +1,7 @@
 //! Proof that the cluster once saved more than it holds, and what the replicas keep of it.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelName, ChannelState, Digest, Revocation};
 use signer::{Receipt, Signer};
@@ -124,6 +126,10 @@ impl Tripwire {
     }
 }
 
+fn furthest<'a>(states: impl Iterator<Item = &'a Arc<ChannelState>>) -> Proven {
+    states.map(|state| Proven::by(state)).fold(Proven::default(), Proven::merged)
+}
+
 impl Channel {
     /// Whether restored stores and the stores that they stood in for each went on in their own way.
     pub fn is_forked(&self) -> bool {
@@ -132,7 +138,7 @@ impl Channel {
 
     /// How far the states that it holds have come, saved or not.
     pub fn held(&self) -> Proven {
-        self.states().map(|state| Proven::by(state)).fold(Proven::default(), Proven::merged)
+        furthest(self.states())
     }
 
     /// The highest `seq` and commitment of ours that it has ever accepted.
@@ -140,8 +146,10 @@ impl Channel {
         self.held().merged(self.displaced)
     }
 
-    /// Keeps [`Self::accepted`] from falling below what it was before a change.
-    pub(crate) fn keep_accepted(&mut self, before: Proven) {
+    /// Keeps [`Self::accepted`] from ever falling below these states, which were held before a change. An unchecked tail
+    /// stands in for no other, since it goes without a trace if it is invalid.
+    pub(crate) fn keep_accepted<'a>(&mut self, before: impl Iterator<Item = &'a Arc<ChannelState>>) {
+        let gone = furthest(before.filter(|old| self.states().all(|held| held.digest != old.digest)));
         let beyond = |mark: Proven, base: Proven| {
             let above = |count, base| if count > base { count } else { 0 };
             Proven {
@@ -149,7 +157,7 @@ impl Channel {
                 revoked_count: above(mark.revoked_count, base.revoked_count),
             }
         };
-        let displaced = self.displaced.merged(beyond(before, self.held()));
+        let displaced = self.displaced.merged(beyond(gone, furthest(self.valid_states())));
         self.displaced = beyond(displaced, self.saved.as_deref().map(Proven::by).unwrap_or_default());
     }
 

@@ -357,15 +357,15 @@ impl Channel {
     }
 
     /// What a tombstone keeps: the preimages of the HTLCs that we offered, without which they would read as failed.
-    /// One whose HTLC this record has missed may be among them.
+    /// Until it is frozen, one whose HTLC this record has missed may be among them.
     fn paid_facts(&self) -> Vec<Fact> {
         let htlcs = self.states().flat_map(|state| state.live_htlcs());
-        let mut only_received = self.live_hashes();
-        for offered in htlcs.filter(|htlc| htlc.direction == Direction::Offered) {
-            only_received.remove(&offered.payment_hash);
-        }
-        let paid = self.preimages().filter(|preimage| !only_received.contains(&preimage.hash()));
-        paid.map(Fact::Preimage).collect()
+        let offered = htlcs.filter(|htlc| htlc.direction == Direction::Offered);
+        let (offered, live) =
+            (FxHashSet::from_iter(offered.map(|htlc| htlc.payment_hash)), self.live_hashes());
+        let may_have_missed = self.frozen().is_none() || self.is_outdated();
+        let is_paid = |hash| offered.contains(&hash) || (may_have_missed && !live.contains(&hash));
+        self.preimages().filter(|preimage| is_paid(preimage.hash())).map(Fact::Preimage).collect()
     }
 
     /// Keeps the highest of everything and the union of facts. It never lifts a seal.
@@ -385,7 +385,7 @@ impl Channel {
             self.expiry_deltas.clone_from(&other.expiry_deltas);
         }
         self.displaced = self.displaced.merged(other.displaced);
-        let accepted = self.held().merged(other.held());
+        let held = Vec::from_iter(self.states().cloned());
         let order = other.saved_count().cmp(&self.saved_count());
         match order {
             Ordering::Greater => {
@@ -404,7 +404,7 @@ impl Channel {
         if let Some(theirs) = &other.seal {
             self.merge_seal(theirs);
         }
-        self.keep_accepted(accepted);
+        self.keep_accepted(held.iter().chain(other.states()));
         self.shares.drop_reached(self.saved.as_deref());
         // Only a later saved state can make a fact useless, so those of the record that is ahead all stay.
         let mut ahead = other.facts.clone();

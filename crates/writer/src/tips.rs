@@ -145,8 +145,8 @@ impl Tips {
                 receipts.extend(self.take_receipt(channel).map(|receipt| (channel, receipt)));
             }
         }
-        if !receipts.is_empty() {
-            link.tell_the_live(Request::Settle(receipts));
+        for some in receipts.chunks(quorum::MAX_RECEIPTS) {
+            link.tell_the_live(Request::Settle(some.to_vec()));
         }
     }
 }

@@ -16,6 +16,8 @@ const EPOCHS: u8 = 2;
 pub enum ProofRule {
     LookAtThree,
     KeepDisplaced,
+    /// An unchecked rival stands in for no tail that it displaces.
+    KeepBesideUnchecked,
     MergeDisplaced,
     AcceptedInSummary,
     /// Its birth, its channel and its `seq`.
@@ -45,6 +47,8 @@ struct Record {
     is_saved: bool,
     epoch: u8,
     update: Update,
+    /// It will fail its check, which comes before the record is shown.
+    is_invalid: bool,
     displaced: Update,
 }
 
@@ -60,6 +64,7 @@ struct State {
     replicas: [Replica; REPLICAS],
     /// What the client sends under each epoch, once it has chosen.
     sent: Option<[Update; EPOCHS as usize]>,
+    is_last_invalid: bool,
     has_receipt: [bool; EPOCHS as usize],
     proof: Update,
 }
@@ -67,6 +72,10 @@ struct State {
 impl Record {
     fn accepted(self) -> Update {
         self.update.max(self.displaced)
+    }
+
+    fn checked(self) -> Self {
+        if self.is_invalid { Self { displaced: self.displaced, ..Self::default() } } else { self }
     }
 
     fn outranks(self, other: Self) -> bool {
@@ -87,12 +96,17 @@ impl Proofs {
         if !theirs.outranks(mine) && !lacks_a_tail && shown <= mine.accepted() {
             return mine;
         }
+        let theirs = theirs.checked();
         let brought = if self.keeps(ProofRule::MergeDisplaced) { theirs.accepted() } else { Update::None };
-        Self::in_place_of(if theirs.outranks(mine) { theirs } else { mine }, mine.accepted().max(brought))
+        match theirs.outranks(mine) {
+            true => self.in_place_of(theirs, mine.accepted().max(brought)),
+            false => self.in_place_of(mine, mine.displaced.max(brought)),
+        }
     }
 
-    fn in_place_of(record: Record, accepted: Update) -> Record {
-        Record { displaced: if accepted > record.update { accepted } else { Update::None }, ..record }
+    fn in_place_of(&self, record: Record, accepted: Update) -> Record {
+        let held = if self.keeps(ProofRule::KeepBesideUnchecked) { record.checked() } else { record };
+        Record { displaced: if accepted > held.update { accepted } else { Update::None }, ..record }
     }
 
     fn view(&self, state: &State, peers: &[usize]) -> Record {
@@ -102,13 +116,14 @@ impl Proofs {
     fn accept(&self, mut state: State, at: usize, epoch: u8) -> Option<State> {
         let (turn, held) = (usize::from(epoch - 1), state.replicas[at].record);
         let update = state.sent?[turn];
-        let new = Record { epoch, update, ..Record::default() };
+        let is_invalid = state.is_last_invalid && epoch == EPOCHS;
+        let new = Record { epoch, update, is_invalid, ..Record::default() };
         if held.outranks(new) {
             return None;
         }
         let kept = if self.keeps(ProofRule::KeepDisplaced) { held.accepted() } else { held.displaced };
-        state.replicas[at].record = Self::in_place_of(new, kept);
-        state.replicas[at].has_shared[turn] = update != Update::None;
+        state.replicas[at].record = self.in_place_of(new, kept);
+        state.replicas[at].has_shared[turn] = update != Update::None && !is_invalid;
         if state.replicas.iter().filter(|replica| replica.has_shared[turn]).count() > REPLICAS / 2 {
             (state.has_receipt[turn], state.proof) = (true, state.proof.max(update));
         }
@@ -154,6 +169,10 @@ impl Model for Proofs {
         for sent in updates.into_iter().flat_map(|first| updates.map(|second| [first, second])) {
             let chosen = state.sent.is_none().then_some(State { sent: Some(sent), ..*state });
             step(chosen, format_args!("the client will send {sent:?}"));
+            let spoilt = chosen
+                .filter(|_| sent == [Update::Ours; 2])
+                .map(|state| State { is_last_invalid: true, ..state });
+            step(spoilt, format_args!("the client will send an update, and an invalid rival"));
         }
         for at in 0..REPLICAS {
             for epoch in 1..=EPOCHS {

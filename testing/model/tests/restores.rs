@@ -37,7 +37,14 @@ fn no_client_trips_a_sound_cluster() {
 
 #[test]
 fn every_rule_for_proofs_is_needed() {
-    for rule in [LookAtThree, KeepDisplaced, MergeDisplaced, AcceptedInSummary, ReceiptNamesItsUpdate] {
+    for rule in [
+        LookAtThree,
+        KeepDisplaced,
+        KeepBesideUnchecked,
+        MergeDisplaced,
+        AcceptedInSummary,
+        ReceiptNamesItsUpdate,
+    ] {
         assert!(explore_proofs(Some(rule)).violation.is_some(), "nothing goes wrong without {rule:?}");
     }
 }

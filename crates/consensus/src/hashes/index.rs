@@ -1,41 +1,76 @@
 //! The channels that have an HTLC with a given hash, in one direction.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{collections::BTreeSet, iter, ops::Bound};
 
-use channel::{ChannelName, Direction, Htlc};
+use channel::{ChannelId, ChannelName, Direction, Htlc, NodeId, PaymentHash};
 use quorum::{HashPrefix, prefix};
 use smallvec::SmallVec;
 
+/// What follows a hash's prefix. Without it, a node could have every search find thousands of channels in vain.
+type Rest = [u64; 3];
+type Entry = (HashPrefix, NodeId, Rest, ChannelId);
+
+fn split(hash: &PaymentHash) -> (HashPrefix, Rest) {
+    (prefix(hash), [1, 2, 3].map(|word| u64::from_le_bytes(hash.0.as_chunks().0[word])))
+}
+
+fn entry((start, rest): (HashPrefix, Rest), name: ChannelName) -> Entry {
+    (start, name.node, rest, name.id)
+}
+
 #[derive(Default)]
-pub(super) struct HashIndex(BTreeSet<(HashPrefix, ChannelName)>);
+pub(super) struct HashIndex(BTreeSet<Entry>);
 
 impl HashIndex {
-    pub fn channels(
-        &self,
-        hash: HashPrefix,
-        among: RangeInclusive<ChannelName>,
-    ) -> impl Iterator<Item = ChannelName> {
-        self.0.range((hash, *among.start())..=(hash, *among.end())).map(|(_, id)| *id)
+    /// Those of one node, from this one on.
+    pub fn channels(&self, hash: &PaymentHash, from: ChannelName) -> impl Iterator<Item = ChannelName> {
+        let [first, last] = [from, *from.node.channels().end()].map(|name| entry(split(hash), name));
+        self.0.range(first..=last).map(|(_, node, _, id)| node.channel(*id))
     }
 
-    pub fn has(&self, hash: HashPrefix, id: ChannelName) -> bool {
-        self.0.contains(&(hash, id))
+    /// Each node that has a hash with this prefix, once.
+    pub fn nodes(&self, start: HashPrefix) -> impl Iterator<Item = NodeId> {
+        let first_from = move |bound| {
+            self.0
+                .range((bound, Bound::Unbounded))
+                .next()
+                .filter(|found| found.0 == start)
+                .map(|found| found.1)
+        };
+        let first = first_from(Bound::Included(entry((start, [0; 3]), ChannelName::MIN)));
+        iter::successors(first, move |node| {
+            first_from(Bound::Excluded(entry((start, [u64::MAX; 3]), *node.channels().end())))
+        })
+    }
+
+    pub fn has_prefix(&self, start: HashPrefix, node: NodeId) -> bool {
+        let next = self.0.range((start, node, [0; 3], ChannelId(0))..).next();
+        next.is_some_and(|found| (found.0, found.1) == (start, node))
+    }
+
+    pub fn has(&self, hash: &PaymentHash, id: ChannelName) -> bool {
+        self.0.contains(&entry(split(hash), id))
     }
 
     /// `old` and `new` are the HTLCs of each of the channel's commitments.
     pub fn replace(&mut self, id: ChannelName, direction: Direction, old: &[&[Htlc]], new: &[&[Htlc]]) {
-        let (old, new) = (hashes(old, direction), hashes(new, direction));
+        let (old, new) = (hashes(old, direction, split), hashes(new, direction, split));
         for gone in old.iter().filter(|hash| new.binary_search(hash).is_err()) {
-            self.0.remove(&(*gone, id));
+            self.0.remove(&entry(*gone, id));
         }
-        self.0.extend(new.iter().filter(|hash| old.binary_search(hash).is_err()).map(|hash| (*hash, id)));
+        self.0
+            .extend(new.iter().filter(|hash| old.binary_search(hash).is_err()).map(|hash| entry(*hash, id)));
     }
 }
 
 /// Sorted, and each once.
-pub(super) fn hashes(lists: &[&[Htlc]], direction: Direction) -> SmallVec<[HashPrefix; 16]> {
+pub(super) fn hashes<K: Ord>(
+    lists: &[&[Htlc]],
+    direction: Direction,
+    key: impl Fn(&PaymentHash) -> K,
+) -> SmallVec<[K; 16]> {
     let htlcs = lists.iter().copied().flatten().filter(|htlc| htlc.direction == direction);
-    let mut hashes: SmallVec<_> = htlcs.map(|htlc| prefix(&htlc.payment_hash)).collect();
+    let mut hashes: SmallVec<_> = htlcs.map(|htlc| key(&htlc.payment_hash)).collect();
     hashes.sort_unstable();
     hashes.dedup();
     hashes

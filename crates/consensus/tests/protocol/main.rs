@@ -22,6 +22,7 @@ mod forks;
 mod freezing;
 mod full_replicas;
 mod held_closes;
+mod hostile_nodes;
 mod hurried_closes;
 mod listing;
 mod lost_stores;
