@@ -20,5 +20,21 @@ Three details were not in the first plan:
 - A rejoin drops tails after it has copied the page, and no longer before. Only then does the third disk know of the other two.
 - A replica also gives a share for an update that it knows to be saved. It now flushes that knowledge first.
 
-**What is left.** Release 0.4.0 dropped no tail in a rejoin, so one real disk was enough there if the node had only connected. Now three must return that gave their shares, and the replicas must have copied from each other.
+To bring the update back, three must return that gave their shares, and the replicas must have copied from each other.
 If the third gives way before it hears of both others, or the images saved a rival, the channel is left to its peer.
+
+## Orphaned shares
+
+With fewer than three, [a revoked state was signed](bugs/four-real-disks-lose-their-update.md). Nothing proves such an update, so any rule also stops some close that was safe. The aim was that only an image can bring that about.
+
+| option | result |
+| --- | --- |
+| Count a store that was lost since as a giver | It misses the image that simply stays, and every replaced disk counts. |
+| Doubt whenever two other replicas have begun a new life | Sound, but a zone's outage and two reboots would strand a channel (`OnlyAfterImage`, `OnlyIfForgotten`). That was [a bug](bugs/old-backup-strands-channel.md) already. |
+| Count three returning disks of one era | Those that gave no share know nothing of the channel, so it needs a new record of every return. |
+| Keep the tail in doubt | A step that a read denied would come back. |
+| **Doubt a share that an image of its own store never knew** | One giver's disk is enough. The model passes, and fails without any of its four rules. |
+
+A store that opens whole passes half of its last incarnation's random number on to the next, and a lost one draws it anew. So a returning disk can tell whether its stand-in took itself for that disk. A mere backup sees the same, but its replica has kept the share since. An orphan is stored as the attempt's hash without its lowest bit, which was always set, so no format changes.
+
+**What is left.** The first real disk to return notices no image whose incarnation ranks below its own, as after reboots that the images lack. Its vector then makes the others take later ones, so every further disk does. Nor does a disk notice an image that was emptied before it came back.

@@ -70,6 +70,9 @@ pub(super) struct Core {
     pub is_unwitnessed: bool,
     /// False while a lost store waits to take its own incarnation. The one in its vector is then another store's.
     pub has_life: bool,
+    /// The store was known to be lost as it opened, so no life that it takes continues an earlier one.
+    pub opened_blank: bool,
+    pub vector_at_start: Vector,
     /// What this replica's rejoin waits for, if that is more than answers.
     pub lack: Option<Lack>,
     pub suspicions: Suspicions,
@@ -118,6 +121,8 @@ impl Core {
             adviser: Adviser::of(image.channels.unordered().map(Arc::as_ref)),
             summaries: image.channels.unordered().map(|record| Summary::of(record)).collect(),
             live_nodes: image.live_nodes().count() as u64,
+            opened_blank: false,
+            vector_at_start: image.meta.vector,
             image,
             effects: Effects::default(),
             trusted: Trusted::all(),

@@ -1,7 +1,7 @@
 //! A tail that gives way leaves this store's [shares](quorum::Shares) behind.
 
-use channel::ChannelName;
-use quorum::{Change, Channel, Proven};
+use channel::{ChannelName, ChannelState};
+use quorum::{Change, Channel, Incarnation, MAJORITY, Proven, Shares};
 
 use super::core::Core;
 
@@ -30,14 +30,34 @@ fn gives_way(core: &Core, theirs: &Channel) -> bool {
     }
 }
 
+/// Another store has rejoined as this replica. If that was an image of this one, so may any peer's be that has begun
+/// a life since, and with two of those nobody can tell that this store's tails were never saved.
+pub(super) fn meet_stand_in(core: &mut Core, its_life: Incarnation) {
+    let is_in_new_life = |peer: &u8| {
+        let known = core.vector_at_start.of(*peer);
+        ![known, known.retired()].contains(&core.vector().of(*peer))
+    };
+    let may_have_forgotten = 1 + core.peers().filter(is_in_new_life).count();
+    if its_life.has_inherited_from(core.image.meta.admitted) && may_have_forgotten >= MAJORITY {
+        let given = core.image.channels.values().filter(|record| record.shares.has_own());
+        for id in Vec::from_iter(given.map(|record| record.id)) {
+            keep_as(core, id, Shares::to_orphan);
+        }
+    }
+}
+
 pub(super) fn keep_shares(core: &mut Core, id: ChannelName) {
+    keep_as(core, id, Shares::to_keep);
+}
+
+fn keep_as(core: &mut Core, id: ChannelName, form: fn(&Shares, u8, &ChannelState) -> Shares) {
     // Any number of replicas may have flushed an invalid update.
     if core.record(id).shares.has_own() {
         core.check_tail_now(id);
     }
     let record = core.record(id);
     if let Some(tail) = record.tail.as_ref().filter(|_| record.shares.has_own()) {
-        let shares = record.shares.to_keep(core.index, &tail.state);
+        let shares = form(&record.shares, core.index, &tail.state);
         let kept = Channel { shares, ..Channel::empty(id) };
         if record.is_changed_by(&kept) {
             // `commit` would call this again.

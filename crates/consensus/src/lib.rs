@@ -150,6 +150,7 @@ impl Replica {
         let mut core = Core::new(index, signer, image, random_seed, now);
         marks_for_setback(&core.image).into_iter().for_each(|mark| core.commit(mark));
         core.is_unwitnessed = condition == Condition::Unwitnessed;
+        core.opened_blank = condition == Condition::Blank;
         let mut replica = Self {
             rounds: Rounds::default(),
             freezer: Freezer::default(),
@@ -396,6 +397,9 @@ impl Replica {
         let (meta, me) = (self.core.image.meta, self.core.index);
         let rejoined = meta.rejoined.merged(theirs);
         if rejoined != meta.rejoined && !tripwire::disregards(&self.core, peer, theirs) {
+            if rejoined.of(me) != meta.rejoined.of(me) {
+                displaced_tails::meet_stand_in(&mut self.core, rejoined.of(me));
+            }
             // In one record, or a crash could leave the store with no sign that it is old.
             let is_exposed = rejoined.of(me) != meta.rejoined.of(me) && meta != meta.lost();
             let meta = if is_exposed { meta.lost() } else { meta };

@@ -47,7 +47,7 @@ pub(super) fn drop_unless_proven(core: &mut Core, lone: &[ChannelName], end: Opt
     for &id in lone.iter().filter(|id| end.is_none_or(|end| RecordId::Channel(**id) < end)) {
         if is_still_doubted(core, &core.record(id)) {
             displaced_tails::keep_shares(core, id);
-            if !(Channel { tail: None, ..Channel::clone(&core.record(id)) }).is_outdated() {
+            if !(Channel { tail: None, ..Channel::clone(&core.record(id)) }).is_below_proof() {
                 core.commit(Change::DropTail(id));
             }
         }

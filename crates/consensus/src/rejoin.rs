@@ -244,7 +244,9 @@ fn step(core: &mut Core, merge: &mut Merge) -> Result<Step, Lack> {
 /// Takes an incarnation, which voids every vote still in flight, and asks for the first page.
 fn new_life(core: &mut Core) -> Merge {
     let mut meta = core.image.meta;
-    meta.vector.0[usize::from(core.index)] = meta.vector.of(core.index).next(core.random());
+    let (newest, random) = (meta.vector.of(core.index), core.random());
+    meta.vector.0[usize::from(core.index)] =
+        if core.opened_blank { newest.next(random) } else { newest.next_inheriting(meta.admitted, random) };
     core.commit(Change::Meta(meta));
     core.has_life = true;
     Merge::new(core, Scope::From(RecordId::default()))

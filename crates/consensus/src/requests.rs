@@ -64,7 +64,7 @@ impl Replica {
                 let events = self.events_after(reply.node, after);
                 self.core.answer(reply, events)
             }
-            Request::Close { channel, .. } if suspicions::is_behind_on(core, channel) => {
+            Request::Close { channel, .. } if core.record(channel).is_outdated() => {
                 core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind))
             }
             Request::Close { channel, .. } if voter::stands_aside(core, channel, reply.to) => {

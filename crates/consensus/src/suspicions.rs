@@ -73,7 +73,7 @@ pub(super) fn holds_closes(core: &Core, node: NodeId) -> bool {
 
 /// Whether the channel is proven to have come further than this store shows.
 pub(super) fn is_behind_on(core: &Core, id: ChannelName) -> bool {
-    core.image.channels.get(&id).is_some_and(|record| record.is_outdated())
+    core.image.channels.get(&id).is_some_and(|record| record.is_below_proof())
 }
 
 /// Whether this replica gives no share for a new update of the channel. Counts order only one history, so an update

@@ -71,6 +71,15 @@ impl Epoch {
 }
 
 impl Incarnation {
+    /// The next life of a store that passed for whole. It keeps the upper half of its `last` one's random number.
+    pub fn next_inheriting(self, last: Self, random: u64) -> Self {
+        self.next(last.random >> 32 << 32 | random >> 32)
+    }
+
+    pub fn has_inherited_from(self, earlier: Self) -> bool {
+        self != earlier && self.random >> 32 == earlier.random >> 32
+    }
+
     /// Ranks above every life with this counter and below the next, and is never lived. So all who retire one life
     /// agree on the number, and its replica must rejoin when it hears of it.
     pub fn retired(self) -> Self {

@@ -216,9 +216,18 @@ impl Channel {
         self.pruned || proven.is_reached_by(self.current().map(Arc::as_ref))
     }
 
-    /// Whether the state at which it would close is known to be revoked, which takes the loss of three stores.
+    /// Whether the state at which it would close may be revoked, so that only the peer can close it.
     pub fn is_outdated(&self) -> bool {
-        let least = self.proven.merged(Proven { saved_count: self.saved_count(), revoked_count: 0 });
+        self.is_below_proof()
+            || self.falls_short_of(Proven { saved_count: 0, revoked_count: self.shares.doubted_count() })
+    }
+
+    /// Whether that is known, which takes the loss of three stores. A mere doubt stops no update, and the next one ends it.
+    pub fn is_below_proof(&self) -> bool {
+        self.falls_short_of(self.proven.merged(Proven { saved_count: self.saved_count(), revoked_count: 0 }))
+    }
+
+    fn falls_short_of(&self, least: Proven) -> bool {
         // A tail that a writer saves again is unchecked for a moment. It is checked before any freeze.
         let tail = self.unchecked_tail().filter(|_| self.frozen().is_none());
         !self.reaches(least) && !tail.is_some_and(|tail| least.is_reached_by(Some(&tail.state)))

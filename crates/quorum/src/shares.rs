@@ -2,6 +2,9 @@
 //!
 //! Three shares of one attempt release a secret. Within the faults covered, such an update never gives way. Beside whole
 //! images it can, on one real disk after another, and the shares that each leaves behind then prove it.
+//!
+//! A share is *orphaned* if an image of its store has served in that store's place. The other two may be on disks that
+//! never return, so one that the image knew nothing of is enough for a doubt.
 
 use std::{collections::BTreeMap, num::NonZeroU64};
 
@@ -57,12 +60,25 @@ impl GivenShares {
 /// Any replica's, for valid tails that have given way. They merge by union.
 type Kept = BTreeMap<(Proven, AttemptId), ReplicaSet>;
 
+fn twins(kept: &Kept, reached: Proven, attempt: AttemptId) -> ReplicaSet {
+    kept.get(&(reached, attempt.twin())).copied().unwrap_or_default()
+}
+
 impl AttemptId {
     pub fn of(stamp: Stamp, vector: &Vector) -> Self {
         let lives = vector.0.iter().flat_map(|life| [life.counter.into(), life.random]);
         let words = [stamp.epoch.counter.into(), stamp.epoch.random, stamp.attempt].into_iter().chain(lives);
         let mix = |hash: u64, word: u64| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
         Self(NonZeroU64::MIN | words.fold(1, mix))
+    }
+
+    /// An attempt's orphaned shares are kept under the same number without its lowest bit.
+    fn twin(self) -> Self {
+        Self(NonZeroU64::new(self.0.get() ^ 1).unwrap_or(self.0))
+    }
+
+    fn is_orphaned(self) -> bool {
+        self.0.get() & 1 == 0
     }
 }
 
@@ -94,9 +110,30 @@ impl Shares {
 
     /// This store's own, in the form that outlasts the tail.
     pub fn to_keep(&self, replica: u8, tail: &ChannelState) -> Self {
-        let kept =
-            self.own().map(|attempt| ((Proven::by(tail), *attempt), ReplicaSet::of(replica))).collect();
+        let is_orphaned = |attempt: &AttemptId| {
+            self.kept().is_some_and(|kept| twins(kept, Proven::by(tail), *attempt).contains(replica))
+        };
+        Self::given_by(replica, tail, self.own().copied().filter(|attempt| !is_orphaned(attempt)))
+    }
+
+    pub fn to_orphan(&self, replica: u8, tail: &ChannelState) -> Self {
+        Self::given_by(replica, tail, self.own().map(|attempt| attempt.twin()))
+    }
+
+    fn given_by(replica: u8, tail: &ChannelState, attempts: impl Iterator<Item = AttemptId>) -> Self {
+        let kept = attempts.map(|attempt| ((Proven::by(tail), attempt), ReplicaSet::of(replica))).collect();
         Self { last: None, rare: Some(Box::new(Rare { earlier: Vec::new(), kept })) }
+    }
+
+    /// Our commitments below this number may be revoked. A share that its replica has also kept in the usual way was
+    /// never forgotten, and its orphan comes from a mere backup.
+    pub fn doubted_count(&self) -> u64 {
+        let Some(kept) = self.kept() else { return 0 };
+        let forgotten = kept.iter().filter(|((reached, attempt), givers)| {
+            attempt.is_orphaned()
+                && givers.iter().any(|giver| !twins(kept, *reached, *attempt).contains(giver))
+        });
+        forgotten.map(|((reached, _), _)| reached.revoked_count).max().unwrap_or(0)
     }
 
     pub fn kept(&self) -> Option<&Kept> {
@@ -111,7 +148,10 @@ impl Shares {
             let known = kept.entry(*attempt).or_default();
             *known = givers.iter().chain(known.iter()).collect();
         }
-        let saved = kept.iter().filter(|(_, givers)| givers.len() >= MAJORITY);
+        let saved = kept.iter().filter(|((reached, attempt), givers)| {
+            ReplicaSet::from_iter(givers.iter().chain(twins(kept, *reached, *attempt).iter())).len()
+                >= MAJORITY
+        });
         let proven = saved.map(|((reached, _), _)| *reached).fold(Proven::default(), Proven::merged);
         while kept.len() > MOST_ATTEMPTS {
             kept.pop_first();

@@ -27,6 +27,8 @@ pub enum Property {
     ReadStaysTrue,
     /// No proof trips a cluster that has lost nothing.
     SoundNeverTrips,
+    /// No channel is left to its peer unless an image has served, and three replicas may have forgotten.
+    SoundChannelCloses,
     /// A close that waits for a proof is not forgotten.
     HeldCloseIsKept,
     /// Whatever has run in their place, the cluster can go on once the real disks are back.

@@ -251,3 +251,58 @@ fn a_share_for_a_saved_update_waits_for_its_receipt_to_be_flushed() {
     replica.receive(bench.now, from, again);
     assert!(replica.take_effects().writes.iter().any(|write| write.change.needs_flush()));
 }
+
+#[test]
+fn one_real_disk_that_gave_its_share_keeps_the_revoked_state_unsigned() {
+    for node in [OnImages::Connects, OnImages::Vetoes, OnImages::Forks, OnImages::Closes] {
+        for (returning, burnt) in
+            [(&[3, 4, 0, 1][..], Some(2)), (&[0, 1, 3, 4], None), (&[1, 3, 4], Some(0)), (&[2], None)]
+        {
+            let (mut bench, real) = on_images(node, save_on(SIDES[0]));
+            returning.iter().for_each(|index| put_back(&mut bench, *index, &real[usize::from(*index)]));
+            burnt.into_iter().for_each(|index| put_back(&mut bench, index, &Disk::default()));
+            assert!(!signed(&mut bench).contains(&Some(0)), "{node:?}, {returning:?}");
+            let writer = restart(&mut bench);
+            assert_eq!((bench.trusted().len(), bench.close(writer, B)), (5, Ok(0)));
+        }
+    }
+}
+
+/// Replica 0's disk is put aside with a step that only it has. It returns after a stand-in, some reboots and a read.
+fn return_with_an_unsaved_step(has_image: bool, reboots: u8) -> (Bench, usize, Step) {
+    let mut bench = Bench::new();
+    let stand_in = if has_image { bench.disks[0].clone() } else { Disk::default() };
+    let step = bench.next_step(A, 1);
+    bench.pass_only(|_, to, message| to == Address::Replica(0) || !is_update(message));
+    bench.submit(0, Operation::Update { channel: A, step: step.clone() });
+    bench.wait_until(|bench| bench.record(0, A).tail.is_some());
+    bench.silence_writers();
+    bench.heal();
+    let real = bench.disks[0].clone();
+    put_back(&mut bench, 0, &stand_in);
+    for index in 1..=reboots {
+        bench.start(index, Condition::Unproven);
+        await_trust(&mut bench);
+    }
+    let writer = bench.new_writer();
+    assert_eq!(read(&mut bench, writer).seq, 0);
+    put_back(&mut bench, 0, &real);
+    (bench, writer, step)
+}
+
+#[test]
+fn an_unsaved_step_stops_no_close_unless_an_image_served_and_three_may_have_forgotten() {
+    for (has_image, reboots) in [(false, 4), (true, 1)] {
+        let (mut bench, ..) = return_with_an_unsaved_step(has_image, reboots);
+        assert_eq!(number_in_the_end(&mut bench), 0);
+    }
+}
+
+#[test]
+fn a_needless_doubt_brings_no_step_back_and_ends_with_the_next_update() {
+    let (mut bench, _, step) = return_with_an_unsaved_step(true, 2);
+    let writer = restart(&mut bench);
+    assert_eq!(read(&mut bench, writer).seq, 0);
+    bench.save(writer, A, step).unwrap();
+    assert_eq!(signed(&mut bench), [Some(1); 5]);
+}
