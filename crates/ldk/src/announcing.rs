@@ -50,6 +50,10 @@ impl Default for Announcing {
 }
 
 impl Announcing {
+    pub fn is_fetching(&self) -> bool {
+        self.fetches.lock().values().any(|(_, fetch)| fetch.borrow().is_none())
+    }
+
     pub fn forget(&self, id: ChannelId) {
         self.fetches.lock().remove(&id);
     }

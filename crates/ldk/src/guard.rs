@@ -155,7 +155,9 @@ impl Guard {
                 drop(cm.get_and_clear_pending_msg_events());
             }
         });
-        self.desk.report_closes_without_store(manager);
+        for ldk in self.desk.stalled_closes(manager) {
+            hang_up(cm, ldk.counterparty.node_id, ldk.channel_id);
+        }
         if !*self.desk.may_sign.borrow() {
             // An old manager must close nothing.
             return self.desk.news.take().notices.into_iter().map(|(notice, _)| notice).collect();
@@ -178,7 +180,7 @@ impl Guard {
         let manager = manager.get_cm();
         let to_close = unread.notices.iter().filter_map(|(_, name)| name.as_ref());
         let peer_of = |name| self.desk.directory.lock().peer_of(name);
-        let mut named = unread.answered.iter().chain(&unread.stalled).chain(&unread.closed).chain(to_close);
+        let mut named = unread.answered.iter().chain(&unread.closed).chain(to_close);
         if named.any(|name| peer_of(name).is_none()) {
             self.desk.set_directory(Directory::of(&manager.list_channels()));
             self.desk.forwarding.lock().note_new_channels();
@@ -188,9 +190,6 @@ impl Guard {
             if let Some(peer) = peer_of(name) {
                 durability::retrying(peer, || manager.signer_unblocked(Some((peer, name.0))));
             }
-        }
-        for name in &unread.stalled {
-            peer_of(name).into_iter().for_each(|peer| hang_up(manager, peer, name.0));
         }
         // It fails only if LDK has closed the channel already.
         let close = |id, peer| {
@@ -275,6 +274,12 @@ impl Guard {
     pub fn is_nodes_to_sweep(&self, output: &SpendableOutputDescriptor) -> bool {
         let sweep = self.sweep.clone().into_inner();
         !matches!(output, SpendableOutputDescriptor::StaticOutput { output, .. } if output.script_pubkey == sweep)
+    }
+
+    /// True while the cluster owes the signature on a channel's announcement. LDK asks for one that was late at the
+    /// first block or reconnect after it has come.
+    pub fn awaits_announcement_signature(&self) -> bool {
+        self.desk.announcing.is_fetching()
     }
 
     /// False while `tx` funds a channel whose first commitment the cluster has not saved. LDK does not wait

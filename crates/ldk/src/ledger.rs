@@ -86,6 +86,8 @@ pub(crate) struct Ledger {
     pub age: Age,
     pub points: Points,
     pub withholds_next_point: bool,
+    /// LDK has asked in vain for the point without which it sends no `channel_ready`.
+    pub owes_ready_point: bool,
     pub outbox: Outbox,
     /// The outbox's commitment has yet to be saved, or sent again for its secret.
     pub holder_is_unsaved: bool,

@@ -48,8 +48,6 @@ impl fmt::Display for Notice {
 pub(crate) struct Unread {
     /// Channels for which LDK should ask its signer again.
     pub answered: HashSet<LdkName>,
-    /// Channels whose cooperative close is waiting for a majority.
-    pub stalled: HashSet<LdkName>,
     /// Channels that LDK has to close, if it has not yet.
     pub closed: Vec<LdkName>,
     /// Each with the channel that LDK has to close for it.
@@ -67,15 +65,7 @@ impl News {
     }
 
     pub fn answered(&self, channel: LdkName) {
-        let mut unread = self.unread.lock();
-        unread.stalled.remove(&channel);
-        unread.answered.insert(channel);
-        drop(unread);
-        self.notifier.notify();
-    }
-
-    pub fn stalled(&self, channel: LdkName) {
-        self.unread.lock().stalled.insert(channel);
+        self.unread.lock().answered.insert(channel);
         self.notifier.notify();
     }
 

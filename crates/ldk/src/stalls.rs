@@ -1,11 +1,10 @@
-//! Cooperative closes whose signature has to wait.
+//! Cooperative closes that have to wait for the cluster.
 //!
 //! LDK force-closes a channel whose closing fee is not agreed in two ticks of its timer, and so may the peer. Neither
 //! counts the ticks while the channel is disconnected, so the node hangs up on a close that has to wait.
 
 use std::{
-    collections::HashSet,
-    convert::Infallible,
+    collections::HashMap,
     time::{Duration, Instant},
 };
 
@@ -17,41 +16,66 @@ use lightning::ln::{
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{
-    convert,
-    desk::{Desk, Guarded},
-};
+use crate::desk::Desk;
 
-/// Past this a close counts as stalled, whatever the cause. LDK's ticks are a minute apart.
+/// Past this a wait counts as a stall, whatever the cause. LDK's ticks are a minute apart.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(10);
+/// A stalled channel may begin to close at any time, and only a list of all channels tells.
+const LOOK_EVERY: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(crate) struct Stalls {
-    channels: Mutex<HashSet<ChannelId>>,
+    /// Those whose work waits for the cluster, and whether each has been hung up on.
+    channels: Mutex<HashMap<ChannelId, bool>>,
     /// One task asks for all. A thousand closes that each asked would keep the cluster from signing any.
     pub no_majority: Notify,
-    /// When the closes that wait for the store were last hung up on.
     looked_at: Mutex<Option<Instant>>,
+    /// When the closes that wait for the store were last hung up on.
+    store_stall_at: Mutex<Option<Instant>>,
+}
+
+/// Whether `last` was at least that long ago. If so, it is now.
+fn take_turn(last: &Mutex<Option<Instant>>, every: Duration) -> bool {
+    let mut last = last.lock();
+    let is_due = last.is_none_or(|then| then.elapsed() >= every);
+    if is_due {
+        *last = Some(Instant::now());
+    }
+    is_due
 }
 
 impl Stalls {
     pub fn contains(&self, id: ChannelId) -> bool {
-        self.channels.lock().contains(&id)
+        self.channels.lock().contains_key(&id)
     }
 
     pub fn is_empty(&self) -> bool {
         self.channels.lock().is_empty()
     }
 
-    /// Ends once the close counts as stalled. It asks the cluster nothing.
-    async fn await_stall(&self, id: ChannelId) {
-        let _ = tokio::time::timeout(CLOSING_PATIENCE, self.no_majority.notified()).await;
-        self.channels.lock().insert(id);
+    /// Runs a channel's work, and calls `on_change` as a stall begins and ends. It asks the cluster nothing.
+    pub async fn watch<T>(&self, id: ChannelId, work: impl Future<Output = T>, on_change: impl Fn()) -> T {
+        let mut work = std::pin::pin!(work);
+        tokio::select! {
+            biased;
+            outcome = &mut work => return outcome,
+            _ = tokio::time::timeout(CLOSING_PATIENCE, self.no_majority.notified()) => {}
+        }
+        self.channels.lock().insert(id, false);
+        on_change();
+        let outcome = work.await;
+        self.channels.lock().remove(&id);
+        on_change();
+        outcome
     }
 
-    /// Returns whether the close was stalled.
-    pub fn end(&self, id: ChannelId) -> bool {
-        self.channels.lock().remove(&id)
+    fn is_look_due(&self) -> bool {
+        self.channels.lock().values().any(|is_hung_up| !is_hung_up) && take_turn(&self.looked_at, LOOK_EVERY)
+    }
+
+    /// True once in a stall. The handler parks the channel when its peer returns.
+    fn take_hang_up(&self, id: ChannelId) -> bool {
+        self.channels.lock().get_mut(&id).is_some_and(|is_hung_up| !std::mem::replace(is_hung_up, true))
     }
 }
 
@@ -69,24 +93,20 @@ impl Desk {
         self.commits.as_ref().is_some_and(|commits| commits.unsaved_for() > CLOSING_PATIENCE)
     }
 
-    /// LDK asks for no signature while a monitor update or our shutdown is unsaved, and the timers run all the same.
-    pub fn report_closes_without_store(&self, manager: &impl AChannelManager) {
-        let mut looked_at = self.stalls.looked_at.lock();
-        if !self.is_store_stuck() || looked_at.is_some_and(|then| then.elapsed() < CLOSING_PATIENCE) {
-            return;
+    /// The closes to hang up on now. The timers run also while LDK asks for no signature, as when a monitor update,
+    /// our shutdown or the channel's last step is unsaved.
+    pub fn stalled_closes(&self, manager: &impl AChannelManager) -> Vec<ChannelDetails> {
+        let is_stuck = self.is_store_stuck() && take_turn(&self.stalls.store_stall_at, CLOSING_PATIENCE);
+        if !is_stuck && !self.stalls.is_look_due() {
+            return Vec::new();
         }
-        *looked_at = Some(Instant::now());
-        drop(looked_at);
-        let closing = manager.get_cm().list_channels().into_iter().filter(may_time_out);
-        closing.filter_map(|it| convert::name_of(&it)).for_each(|name| self.news.stalled(name));
-    }
-
-    /// Runs beside the request for a close's signature.
-    pub async fn report_stall(&self, channel: &Guarded) -> Infallible {
-        self.stalls.await_stall(channel.id).await;
-        let name = channel.ledger.lock().ldk_name();
-        name.into_iter().for_each(|name| self.news.stalled(name));
-        std::future::pending().await
+        let is_newly_stalled = |ldk: &ChannelDetails| {
+            let guarded = self.named(ldk.counterparty.node_id, ldk.channel_id);
+            guarded.is_some_and(|channel| self.stalls.take_hang_up(channel.id))
+        };
+        let mut channels = manager.get_cm().list_channels();
+        channels.retain(|ldk| may_time_out(ldk) && (is_newly_stalled(ldk) || is_stuck));
+        channels
     }
 }
 
@@ -99,9 +119,13 @@ mod tests {
     #[tokio::test]
     async fn waiting_closes_stall_on_one_report_of_no_majority() {
         let (stalls, ids) = (Stalls::default(), (0..20).map(ChannelId));
-        let mut all = Box::pin(join_all(ids.clone().map(|id| stalls.await_stall(id))));
+        let answers = Notify::new();
+        let mut all = Box::pin(join_all(ids.clone().map(|id| stalls.watch(id, answers.notified(), || ()))));
         assert!((&mut all).now_or_never().is_none() && stalls.is_empty());
         stalls.no_majority.notify_waiters();
-        assert!(all.now_or_never().is_some() && ids.into_iter().all(|id| stalls.end(id)));
+        assert!((&mut all).now_or_never().is_none());
+        assert!(ids.into_iter().all(|id| stalls.take_hang_up(id) && !stalls.take_hang_up(id)));
+        answers.notify_waiters();
+        assert!(all.now_or_never().is_some() && stalls.is_empty());
     }
 }

@@ -31,7 +31,8 @@ pub(crate) async fn run(desk: Arc<Desk>, channel: Arc<Guarded>) {
         let work = next_work(&desk, &channel);
         let is_force_close = matches!(work, Some(Work::ForceClose));
         let is_idle = work.is_none();
-        let (outcome, _) = tokio::join!(carry_out(&desk, &channel, work), top_up_points(&desk, &channel));
+        let round = async { tokio::join!(carry_out(&desk, &channel, work), top_up_points(&desk, &channel)) };
+        let (outcome, _) = desk.stalls.watch(channel.id, round, || desk.news.notifier.notify()).await;
         match outcome {
             Ok(()) if is_idle => channel.changed.notified().await,
             Ok(()) => {}
@@ -63,16 +64,7 @@ async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result
             Some(outcome) => outcome?,
             None => force_close(desk, channel).await?,
         },
-        Some(Work::SignClosing(closing)) => {
-            let outcome = tokio::select! {
-                outcome = sign_closing(desk, channel, closing) => outcome,
-                never = desk.report_stall(channel) => match never {},
-            };
-            if desk.stalls.end(channel.id) {
-                desk.news.notifier.notify();
-            }
-            outcome?;
-        }
+        Some(Work::SignClosing(closing)) => sign_closing(desk, channel, closing).await?,
         Some(Work::ForceClose) => force_close(desk, channel).await?,
     }
     wake_ldk(desk, channel);

@@ -170,7 +170,8 @@ impl Forwards {
 
     fn try_answer(&mut self, link: &mut Link, ticket: Ticket, htlcs: &[Htlc], since: Time) -> bool {
         let result = match self.judge(link.now, since, htlcs, None) {
-            Verdict::Wait => return false,
+            Verdict::Wait if link.has_majority() => return false,
+            Verdict::Wait => Err(Refusal::NoMajority.into()),
             Verdict::Defended(cost_sat) => {
                 self.promised.add(link.now + PROMISE_LASTS, cost_sat);
                 let View::Known { cover, as_of } = self.outlooks.view(link.now) else {

@@ -63,13 +63,14 @@ pub(super) enum View {
 pub(super) struct Outlooks {
     sources: [Source; REPLICAS],
     pub foreseen: Foreseen,
-    /// When a replica last gave a cover, or else when the first was asked.
+    /// When a replica last gave a cover, or else when the first was asked. An outage moves it on, since the
+    /// replicas that return need time to read the chain.
     known_at: Option<Time>,
 }
 
 impl Outlooks {
     pub fn ask(&mut self, link: &mut Link, of: ReplicaSet) {
-        self.known_at.get_or_insert(link.now);
+        self.known_at = self.known_at.filter(|_| link.has_majority()).or(Some(link.now));
         self.foreseen.sweep(link.now);
         for (replica, source) in replicas().zip(&mut self.sources) {
             if of.contains(replica) && link.now >= source.ask_at && link.peers.is_live(replica, link.now) {

@@ -64,45 +64,33 @@ impl Owed {
         outcome.with_context(|| {
             format!("A, B and C have {has:?} sat, not {:?} to {:?}", self.least, self.most)
         })?;
-        println!("{what:<44} A {a:>10}  B {b:>10}  C {c:>10} sat on chain, as expected");
+        println!("{what:<44} A {a:>10}  B {b:>10}  C {c:>10}");
         Ok(())
     }
 }
 
-/// LDK forwards over any channel to the next peer, so each path opens only when the last has closed.
-pub fn after_routing(world: &mut World<Guard>, routed: Path) -> Result<()> {
+pub fn all(world: &mut World<Guard>, routed: Path) -> Result<()> {
     let mut owed = Owed::default();
     world.books.expects_closes = true;
+    println!("Satoshis on chain after each close, all as expected:");
     cooperate(world, &routed, &mut owed)?;
+    // LDK forwards over any channel to the next peer, so each path opens only when the last has closed.
     let mut forced = world.open_path()?;
     let revoked = force_with_htlcs(world, &mut forced, &mut owed)?;
     cheat(world, &forced.ab, revoked, &mut owed)?;
+    let mut unattended = world.open_path()?;
+    collect_unattended(world, &mut unattended, &mut owed)?;
+    close_by_operator(world, &unattended.bc, &mut owed)?;
+    let mut interrupted = world.open_path()?;
+    close_after_a_lost_commitment(world, &mut interrupted, &mut owed)?;
+    collect_after_a_crash(world, &interrupted.ab, &mut owed)?;
     let mut restored = world.open_path()?;
     close_from_backup(world, &mut restored, &mut owed)?;
-    expect_no_strays(world, &[routed, forced, restored], &[routed.ab, routed.bc])
-}
 
-pub fn without_b(world: &mut World<Guard>) -> Result<()> {
-    let (mut path, mut owed) = (world.open_path()?, Owed::default());
-    world.books.expects_closes = true;
-    collect_unattended(world, &mut path, &mut owed)?;
-    close_by_operator(world, &path.bc, &mut owed)?;
-    expect_no_strays(world, &[path], &[])
-}
-
-pub fn across_crashes(world: &mut World<Guard>) -> Result<()> {
-    let (mut path, mut owed) = (world.open_path()?, Owed::default());
-    world.books.expects_closes = true;
-    close_after_a_lost_commitment(world, &mut path, &mut owed)?;
-    collect_after_a_crash(world, &path.ab, &mut owed)?;
-    expect_no_strays(world, &[path], &[])
-}
-
-/// B may broadcast only its fundings and cooperative closes.
-fn expect_no_strays(world: &World<Guard>, paths: &[Path], cooperative: &[Hop]) -> Result<()> {
+    let fundings = [routed, forced, unattended, interrupted, restored].map(|path| path.bc.funding.txid);
     let is_allowed = |tx: &Transaction| {
-        paths.iter().any(|path| path.bc.funding.txid == tx.compute_txid())
-            || cooperative.iter().any(|hop| hop.funding == tx.input[0].previous_output)
+        let spent = tx.input[0].previous_output;
+        fundings.contains(&tx.compute_txid()) || spent == routed.ab.funding || spent == routed.bc.funding
     };
     let strays = world.books.broadcast_by_b.iter().filter(|tx| !is_allowed(tx)).count();
     ensure!(strays == 0, "B broadcast {strays} transactions that were the cluster's to make");

@@ -120,6 +120,10 @@ pub trait Signing: SignerProvider + Sized + 'static {
         true
     }
 
+    fn awaits_announcement_signature(&self) -> bool {
+        false
+    }
+
     /// Sleeps until there may be something to process.
     fn wait(&self, at_most: Duration) {
         std::thread::sleep(at_most);
@@ -192,6 +196,10 @@ impl Signing for Guard {
 
     fn may_broadcast(&self, tx: &Transaction) -> bool {
         Guard::may_broadcast(self, tx)
+    }
+
+    fn awaits_announcement_signature(&self) -> bool {
+        Guard::awaits_announcement_signature(self)
     }
 
     fn wait(&self, at_most: Duration) {

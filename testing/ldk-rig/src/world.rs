@@ -219,11 +219,18 @@ impl<S: Signing> World<S> {
     /// Opens a public channel from A to B, and one from B to C.
     pub fn open_path(&mut self) -> Result<Path> {
         let label = self.offer_path()?;
+        self.confirm_path(label)
+    }
+
+    pub fn confirm_path(&mut self, label: u128) -> Result<Path> {
         self.mine(6)?;
         // The guard blocks LDK for at most 0.5 s, which a busy machine can miss. LDK asks again at the next block.
         let started = Instant::now();
         self.run_until("the announcement", |world| world.is_announced(label) || started.elapsed() > LATE)?;
         if !self.is_announced(label) {
+            self.run_until("the announcement's signature", |world| {
+                !world.b().signing.awaits_announcement_signature()
+            })?;
             eprintln!("An announcement is late, so one more block is mined.");
             self.mine(1)?;
         }

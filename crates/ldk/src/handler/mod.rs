@@ -282,7 +282,7 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         let is_stuck = self.desk.is_store_stuck();
         if is_stuck || !self.desk.stalls.is_empty() {
             for channel in self.manager.get_cm().list_channels_with_counterparty(&peer) {
-                if is_stuck && stalls::may_time_out(&channel) || self.is_stalled(peer, channel.channel_id) {
+                if stalls::may_time_out(&channel) && (is_stuck || self.is_stalled(peer, channel.channel_id)) {
                     closes.park(peer, channel.channel_id);
                 }
             }

@@ -63,8 +63,22 @@ pub(crate) struct Staged {
     pub steps: Vec<Prepared>,
     /// Something here holds a channel up.
     pub is_urgent: bool,
-    has_timer: bool,
+    /// Whatever is here has waited long enough by then.
+    due_at: Option<Instant>,
     waiting: Vec<oneshot::Sender<()>>,
+}
+
+impl Staged {
+    /// Returns whether that is a new deadline.
+    fn set_deadline(&mut self, now: Instant) -> bool {
+        let is_new = self.due_at.is_none();
+        self.due_at.get_or_insert(now + MANAGER_ALONE_AFTER);
+        is_new
+    }
+
+    fn is_due(&self, now: Instant) -> bool {
+        self.is_urgent || self.due_at.is_some_and(|at| at <= now)
+    }
 }
 
 fn change_of((key, bytes): (Key, Option<Bytes>)) -> Change {
@@ -131,13 +145,10 @@ impl Commits {
 
     /// Sees to it that a commit follows before long.
     pub fn commit_soon(self: &Arc<Self>) {
-        if !mem::replace(&mut self.staged.lock().has_timer, true) {
+        if self.staged.lock().set_deadline(Instant::now()) {
             let commits = self.clone();
             self.appender.cluster.runtime.spawn(async move {
                 tokio::time::sleep(MANAGER_ALONE_AFTER).await;
-                let mut staged = commits.staged.lock();
-                // A commit since then has taken the timer with it.
-                staged.is_urgent |= staged.has_timer;
                 commits.appender.news.notifier.notify();
             });
         }
@@ -218,7 +229,7 @@ impl Commits {
     /// One is in flight at a time, so a busy node's commits grow and do not multiply.
     pub fn commit_if_due(self: &Arc<Self>, desk: &Arc<Desk>, manager: &impl Writeable) {
         *self.committer.lock() = Some(thread::current().id());
-        if !self.staged.lock().is_urgent || self.is_in_flight.swap(true, Ordering::Acquire) {
+        if !self.staged.lock().is_due(Instant::now()) || self.is_in_flight.swap(true, Ordering::Acquire) {
             return;
         }
         let mut last = self.manager.lock();
@@ -298,5 +309,19 @@ impl Writer for Cut<'_> {
         self.fields.note(self.manager.len(), bytes.len());
         self.manager.extend_from_slice(bytes);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deadline_goes_with_its_commit() {
+        let (mut staged, start) = (Staged::default(), Instant::now());
+        assert!(staged.set_deadline(start) && !staged.set_deadline(start + MANAGER_ALONE_AFTER / 4));
+        assert!(mem::take(&mut staged).is_due(start + MANAGER_ALONE_AFTER));
+        assert!(staged.set_deadline(start + MANAGER_ALONE_AFTER / 2));
+        assert!(!staged.is_due(start + MANAGER_ALONE_AFTER));
     }
 }

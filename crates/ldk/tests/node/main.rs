@@ -176,6 +176,9 @@ fn main() -> Result<()> {
         images::a_restart_after_an_adopted_proof_still_hears_the_guarded_one,
         images::no_greeting_clears_a_cluster_whose_current_store_is_proven_old,
         images::a_copy_of_a_current_store_is_a_backup,
+        waiting_closes::a_close_outlasts_an_outage_that_holds_its_last_step,
+        openings::a_channel_is_announced_at_the_first_block_after_a_late_signature,
+        openings::an_announcement_does_not_overtake_channel_ready,
         example::forwards_is_replaced_and_closes,
     ];
     libtest_mimic::run(&arguments, trials).exit()

@@ -7,16 +7,17 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
 use lab::Cluster;
 use ldk_rig::{
+    chain,
     payments::Hop,
     scene::{self, Guarded, refused},
     signing::Store,
-    world::CHANNEL_SAT,
+    world::{CHANNEL_SAT, PATIENCE},
 };
 use lightning::util::persist::KVStoreSync;
 
@@ -111,4 +112,46 @@ pub fn the_static_backup_names_each_peer_also_on_a_new_host(cluster: &Arc<Cluste
     std::fs::rename(&folder, folder.with_extension("lost"))?;
     world.restart_b(image)?;
     world.run_until("the new host's backup", is_complete)
+}
+
+pub fn a_channel_is_announced_at_the_first_block_after_a_late_signature(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let label = world.offer_path()?;
+    world.save_b()?;
+    cluster.apply(&ldk_rig::faults::partition(&[trace::Party::Client]))?;
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_secs(8));
+            cluster.apply(&trace::Op::Heal)
+        });
+        world.confirm_path(label).map(drop)
+    })
+}
+
+/// A peer ignores an announcement's signatures until it has `channel_ready`, and LDK sends them only once.
+pub fn an_announcement_does_not_overtake_channel_ready(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    world.offer_c_a_channel(CHANNEL_SAT, 0)?;
+    world.run_peers_to("funding_signed", |world| !world.c.monitors.list_monitors().is_empty())?;
+    // LDK hears none of the cluster's answers from here, and so lacks the point that its `channel_ready` needs.
+    world.b.as_mut().expect("B is on").read_mail()?;
+    let started = Instant::now();
+    let funding = loop {
+        ensure!(started.elapsed() < PATIENCE, "the funding was never released");
+        match world.b().send()?.pop() {
+            Some(funding) => break funding,
+            None => thread::sleep(Duration::from_millis(1)),
+        }
+    };
+    chain::broadcast(cluster.chain(), &funding)?;
+    cluster.chain().mine(6)?;
+    world.b().follow_chain(cluster)?;
+    world.c.follow_chain(cluster)?;
+    world.run_until("channel_ready", |world| !world.c.manager.list_usable_channels().is_empty())?;
+    world.mine(1)?;
+    world.run_until("the signature", |world| !world.b().signing.awaits_announcement_signature())?;
+    world.mine(1)?;
+    world.run_until("C's announcement", |world| !world.c.graph.read_only().channels().is_empty())
 }

@@ -62,10 +62,16 @@ pub fn a_monitor_grows_by_at_most_169_bytes_for_a_lone_payment(cluster: &Arc<Clu
     let mut path = world.open_path()?;
     (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
     let before = monitor_bytes(&world, &path)?;
+    let stock_bytes =
+        |world: &Guarded, id| world.a.monitors.get_monitor(id).map_or(0, |it| it.encode().len());
+    let stock_before = stock_bytes(&world, path.ab.id);
     // Each makes two commitments of C's, and is in one.
     (0..40).try_for_each(|_| closes::pay(&mut world, &mut path))?;
     let growth = (monitor_bytes(&world, &path)? - before) / 40;
     ensure!(growth <= 169, "it has grown by {growth} bytes a payment");
+    // A is a stock node, and has offered the same HTLCs.
+    let stock_growth = (stock_bytes(&world, path.ab.id) - stock_before) / 40;
+    ensure!(growth <= stock_growth, "it has grown by {growth} bytes, and a stock node's by {stock_growth}");
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! A cooperative close that an outage of the store catches halfway, with a peer that keeps reconnecting.
+//! A cooperative close that an outage catches halfway, with a peer that keeps reconnecting.
 
 use std::{mem, sync::Arc, time::Duration};
 
@@ -70,6 +70,27 @@ pub fn a_close_outlasts_an_outage_that_holds_its_last_update(cluster: &Arc<Clust
     })?;
     cluster.apply(&faults::partition(&[Party::Client]))?;
     close_after_the_outage(&mut world, &bc)
+}
+
+/// The monitor is saved, so B's timer runs while its last revocation waits for the cluster.
+pub fn a_close_outlasts_an_outage_that_holds_its_last_step(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let funded_by_peer = world.open_path()?.ab;
+    mem::swap(&mut world.a, &mut world.c);
+    let payment = world.pay_from_c(&funded_by_peer, 5_000)?;
+    closes::hold(&mut world, &payment)?;
+    world.books.expects_closes = true;
+    world.b().manager.close_channel(&funded_by_peer.id, &world.c.id()).map_err(refused)?;
+    world.run_until("C's shutdown", |world| {
+        world
+            .b()
+            .channel(funded_by_peer.id)
+            .is_ok_and(|end| end.channel_shutdown_state == Some(ResolvingHTLCs))
+    })?;
+    world.b().claim(payment.preimage);
+    world.run_peers_to("C's last commitment", |world| world.books.sent.contains(&payment.hash))?;
+    cluster.apply(&faults::partition(&[Party::Client]))?;
+    close_after_the_outage(&mut world, &funded_by_peer)
 }
 
 pub fn an_adopted_channels_close_outlasts_an_outage(cluster: &Arc<Cluster>) -> Result<()> {

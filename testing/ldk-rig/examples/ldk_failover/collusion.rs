@@ -28,7 +28,8 @@ pub fn check(cluster: &Arc<Cluster>, scratch: &Path, verbose: bool) -> Result<()
     network.storage = Storage::Cluster(cluster.bundle(Member::Node));
     network.start_router()?;
     network.await_routing()?;
-    network.open(2)?;
+    // LDK forwards over any of its channels with the next peer, whichever the onion names.
+    network.open_each(&[1, 0])?;
     let guarded = network.short_ids()[0].iter().copied().find(|id| !adopted[0].contains(id));
 
     network.closes = Some(Vec::new());
@@ -44,6 +45,7 @@ pub fn check(cluster: &Arc<Cluster>, scratch: &Path, verbose: bool) -> Result<()
         cluster.chain().mine(1)?;
         blocks += 1;
     }
+    ensure!(blocks > 0, "the preimage did not come from the chain");
     println!(
         "A payee claimed on an adopted channel's commitment, and the cluster had the preimage {blocks} blocks after the close."
     );

@@ -23,8 +23,8 @@ use wire::Member;
 
 use crate::{messages::Storage, network::Network};
 
-/// As in a small routing node. One peer's channels have the slots for all 256 payments that are kept in flight.
-const SPEED_CHANNELS: u32 = 64;
+/// As in a small routing node.
+const SPEED_CHANNELS: u32 = 8;
 
 /// LDK makes up each channel's alias from a block that is older than this, or else from the first.
 const ALIASLESS_BLOCKS: u32 = 4320;

@@ -68,6 +68,9 @@ pub struct Network {
     /// Why channels have closed. While this is `None`, any close is a miss.
     pub closes: Option<Vec<String>>,
     pub lies: usize,
+    /// If set, a payment waits until each of its channels has fewer than this under way.
+    pub most_on_a_channel: Option<usize>,
+    routes: HashMap<Hash, [u64; 2]>,
     dropped: Vec<String>,
     storm: Option<u64>,
     /// The payers, and then as many payees.
@@ -101,6 +104,8 @@ impl Network {
             heard,
             closes,
             lies: 0,
+            most_on_a_channel: None,
+            routes: HashMap::new(),
             dropped: Vec::new(),
             storm,
             peers: Vec::new(),
@@ -204,13 +209,19 @@ impl Network {
 
     /// Each payer opens zero-conf channels to the router, and the router to each payee.
     pub fn open(&mut self, channels: usize) -> Result<()> {
-        let (count, payers) = (self.peers.len(), self.peers.len() / 2);
-        for (place, peer) in self.peers.iter().enumerate() {
+        let count = self.peers.len();
+        self.open_each(&Vec::from_iter((0..count).map(|place| (channels + place) / count)))
+    }
+
+    /// The same, with a number for each peer.
+    pub fn open_each(&mut self, counts: &[usize]) -> Result<()> {
+        let payers = self.peers.len() / 2;
+        for (place, (peer, &channels)) in self.peers.iter().zip(counts).enumerate() {
             let (opener, other) =
                 if place < payers { (&peer.process, ROUTER) } else { (self.router(), peer.name) };
-            opener.tell(&Command::Open { peer: other, channels: (channels + place) / count })?;
+            opener.tell(&Command::Open { peer: other, channels })?;
         }
-        self.channels += channels;
+        self.channels += counts.iter().sum::<usize>();
         self.await_channels(
             "the channels to be usable with no block",
             |channel| channel.is_usable,
@@ -314,7 +325,7 @@ impl Network {
         Ok(())
     }
 
-    /// Starts one payment, over each payer's channels in turn. Returns false if it has to wait for an invoice.
+    /// Starts one payment, over each payer's channels in turn. Returns false if it has to wait for an invoice or a slot.
     pub fn pay(&mut self) -> Result<bool> {
         let payers = self.peers.len() / 2;
         let (place, round) = (self.payments % payers, self.payments / payers);
@@ -325,9 +336,16 @@ impl Network {
         {
             payee.process.tell(&Command::MakeInvoices(INVOICES_AT_ONCE))?;
         }
-        let Some(invoice) = heard.invoices.pop() else { return Ok(false) };
         let hop = |to, peer: &Peer| Hop { to, short_id: peer.short_ids[round % peer.short_ids.len()] };
         let hops = [hop(ROUTER, payer), hop(payee.name, payee)];
+        let route = [hops[0].short_id, hops[1].short_id];
+        self.routes.retain(|hash, _| self.account.under_way.contains_key(hash));
+        let taken = |hop: usize| self.routes.values().filter(|other| other[hop] == route[hop]).count();
+        if self.most_on_a_channel.is_some_and(|most| taken(0).max(taken(1)) >= most) {
+            return Ok(false);
+        }
+        let Some(invoice) = heard.invoices.pop() else { return Ok(false) };
+        self.routes.insert(invoice.hash, route);
         self.account.under_way.insert(invoice.hash, Instant::now());
         self.payments += 1;
         payer.process.tell(&Command::Pay { invoice, sat: PAYMENT_SAT, hops }).map(|()| true)

@@ -11,6 +11,8 @@ use crate::{
 };
 
 const LARGE_VALUE_BYTES: usize = 32 << 20;
+/// Of a channel's 50 slots. An HTLC keeps its own for up to two more exchanges after its payment has ended.
+const PAYMENTS_ON_A_CHANNEL: usize = 50 / 3;
 
 pub fn measure(network: &mut Network, time: Duration) -> Result<()> {
     let is_guarded = matches!(network.storage, Storage::Cluster(_));
@@ -22,8 +24,9 @@ pub fn measure(network: &mut Network, time: Duration) -> Result<()> {
             "LDK's own signer and file store:"
         }
     );
+    network.most_on_a_channel = Some(PAYMENTS_ON_A_CHANNEL);
     for window in [1, 16, 256] {
-        report(network, &format!("{window} in flight"), window, time)?;
+        report(network, &format!("up to {window} in flight"), window, time)?;
     }
     if is_guarded {
         network.route(takeovers::WINDOW, takeovers::WINDOW)?;

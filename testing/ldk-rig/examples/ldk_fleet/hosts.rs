@@ -148,7 +148,9 @@ impl Routers {
         let started = Instant::now();
         let all = plan.share(machine, plan.router_machines)?.map(|number| {
             let operator = Operator::start(&ClientConfig::load(&plan.bundle(number, Member::Operator))?)?;
-            while pollster::block_on(operator.bootstrap()).is_err() || !lab::is_ready(&operator) {
+            while !lab::is_ready(&operator) {
+                // It also fails once an earlier router of this cluster has a channel.
+                drop(pollster::block_on(operator.bootstrap()));
                 ensure!(started.elapsed() < START_PATIENCE, "cluster {number} has not come up");
                 std::thread::sleep(Duration::from_millis(100));
             }

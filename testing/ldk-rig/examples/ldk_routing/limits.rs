@@ -90,6 +90,9 @@ pub fn blind_cluster(world: &mut World<Guard>) -> Result<()> {
 pub fn without_waiting(world: &mut World<Guard>) -> Result<()> {
     let channels = world.offer_path()?;
     world.mine(1)?;
+    world.run_until("the signatures ahead of need", |world| {
+        !world.b().signing.awaits_announcement_signature()
+    })?;
     world.run_for(Duration::from_secs(1))?;
     world.cluster.apply(&faults::partition(&[Party::Client]))?;
     std::thread::sleep(faults::OUTAGE);

@@ -116,5 +116,5 @@ fn route_and_close(mut world: World<Guard>, mut path: Path, count: u32) -> Resul
     faults::route(&mut world, &mut path, count).context("routing under faults")?;
     crashes::at_every_message(&mut world, &mut path).context("crashing B at every message")?;
     mistakes::all(&mut world, &mut path)?;
-    closes::after_routing(&mut world, path)
+    closes::all(&mut world, path)
 }

@@ -4,17 +4,13 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use lab::Cluster;
-use ldk_rig::{closes, old_cluster, signing::Store, world::World};
+use ldk_rig::{old_cluster, signing::Store, world::World};
 
 use crate::{adopted, backups, cooperation, early_revocation, limits, races, retries};
 
 /// They start in this order, so those that mine hundreds of blocks come first.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Check {
-    /// The cluster collects an HTLC while B is off, and the operator closes a channel
-    ClosesWithoutB,
-    /// B crashes with HTLCs pending, and its channels are force-closed
-    ClosesAcrossCrashes,
     /// The cluster prunes a channel while B is off
     AdoptedBesidePruned,
     /// B's store goes back to just before a forward
@@ -64,8 +60,6 @@ pub fn run(cluster: &Arc<Cluster>, check: Check, verbose: bool) -> Result<()> {
     let in_cluster = || World::with_store(cluster, Store::Cluster, verbose);
     let stock = || World::start(cluster, verbose);
     match check {
-        Check::ClosesWithoutB => closes::without_b(&mut guarded()?),
-        Check::ClosesAcrossCrashes => closes::across_crashes(&mut guarded()?),
         Check::EarlyRevocation => early_revocation::for_forward(&mut guarded()?),
         Check::ControlEarlyRevocation => early_revocation::control(&mut stock()?),
         Check::EarlyRevocationForRefund => early_revocation::for_refund(&mut guarded()?),
