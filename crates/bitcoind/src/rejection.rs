@@ -65,6 +65,11 @@ impl Rejection {
         known.map_or(RejectionKind::Invalid, |(_, kind)| *kind)
     }
 
+    /// Whether another transaction is in its way, in the mempool or in a block.
+    pub fn is_for_a_rival(&self) -> bool {
+        !matches!(self.kind(), RejectionKind::NotFinal | RejectionKind::FeeTooLow | RejectionKind::Invalid)
+    }
+
     /// Whether a higher fee, its own or a child's, would help.
     pub fn is_about_fees(&self) -> bool {
         matches!(self.kind(), RejectionKind::FeeTooLow | RejectionKind::ReplacementUnderpaid)

@@ -36,5 +36,5 @@ pub use rescue::{Progress, Rescue};
 pub use resolver::reserve::{Reserve, close_cost, closes_payable, closes_payable_by, mass_close_covered_by};
 pub use resolver::withdrawal::{Withdrawal, WithdrawalError};
 #[cfg(feature = "simchain")]
-pub use simulated::SimulatedNode;
+pub use simulated::{CallFault, Failing, SimulatedNode};
 pub use task::{Report, Task};

@@ -60,7 +60,7 @@ pub(crate) enum Work {
 }
 
 pub(crate) enum Finding {
-    Followed(Box<Result<Step, Error>>),
+    Followed(Box<Result<Step, follow::Failure>>),
     ClosesRead((Vec<Spend>, Vec<Arc<Block>>)),
     PastRatesRead(Vec<(Arc<Block>, Paid, Vec<bool>)>),
     FeesRead(Vec<Unpriced>, Vec<Option<Amount>>),

@@ -13,18 +13,23 @@ impl Engine {
             .filter(|entry| !entry.is_provisional && !entry.is_negligible())
             // A cheater's rival is left to confirm, since we take its output too.
             .filter(|entry| {
-                !entry.claim.is_penalty || entry.paid.is_some() || !entry.claim.stake.contested.is_empty()
+                !entry.claim.is_penalty
+                    || entry.rival_fee.is_none()
+                    || !entry.claim.stake.contested.is_empty()
             })
-            .filter(|entry| entry.since.is_some() || entry.miss.is_some() || entry.was_kept_out)
+            .filter(|entry| entry.since.is_some() || entry.miss.is_some() || entry.was_owed)
             .filter(|entry| entry.deadline(self.tracker.height()) <= self.tracker.height())
             .count();
         if late > 0 {
             alarms.push(Alarm::Late { claims: late });
         }
-        alarms.extend(self.pending.entries.values().find_map(|entry| match &entry.trouble {
-            Some(Trouble::Refused(cause)) => Some(Alarm::Refused { cause: cause.clone() }),
+        let refusal = self.pending.entries.values().find_map(|entry| match &entry.trouble {
+            Some(Trouble::Refused(cause)) => Some(cause),
             _ => None,
-        }));
+        });
+        let cause =
+            refusal.or(self.attempts.sends.lasting_failure()).or(self.attempts.surveys.lasting_failure());
+        alarms.extend(cause.map(|cause| Alarm::Refused { cause: cause.clone() }));
         alarms
     }
 }

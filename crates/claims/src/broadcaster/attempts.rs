@@ -15,6 +15,7 @@ use crate::broadcaster::pending::{Entry, Trouble};
 
 use crate::broadcaster::draft::Draft;
 use crate::broadcaster::echoes::Echoes;
+use crate::broadcaster::health::Health;
 use crate::broadcaster::misses::Block;
 use crate::broadcaster::preimages::PreimageWatch;
 use crate::broadcaster::shared::Shared;
@@ -36,14 +37,12 @@ pub(crate) const BATCH_CLAIMS: usize = 32;
 pub(crate) const BATCH_WEIGHT: Weight = Weight::from_wu(100_000);
 /// After a round finds no majority, only penalties try again sooner than this.
 const PAUSE_WITHOUT_MAJORITY: Duration = Duration::from_millis(100);
-/// Longer than any pause between attempts. Once they have ended, nothing would show that the node is mended.
-const REFUSAL_KEEPS: Duration = Duration::from_secs(15);
 /// Time for the others to see a real rise in the floor, before this replica takes its own for wild and stands aside.
 const WILD_FLOOR_PATIENCE: Duration = Duration::from_secs(1);
 /// The others stop waiting for a replica whose surveys and broadcasts have all been out for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(3);
-/// They take its fee coins too, once its node has answered no broadcast for this long.
-const HUNG_AFTER: Duration = Duration::from_secs(5);
+/// The most calls that a survey makes, one after the other.
+const CALLS_IN_A_SURVEY: u32 = 12;
 /// Another close in the mempool is left to confirm until our own deadline is this near.
 const RIVAL_PATIENCE: u32 = 1;
 
@@ -64,14 +63,12 @@ pub(crate) struct Attempts {
     tasks_left: usize,
     last_progress: Time,
     is_stalled: bool,
-    /// Since when a broadcast has been out, and none has ended.
-    pub(super) unanswered_since: Option<Time>,
+    pub(super) surveys: Health,
+    pub(super) sends: Health,
     /// Those that a majority round has cleared, and when.
     pub(super) cleared: Vec<(Cleared, Time)>,
     paused_until: Time,
     pub(super) has_sent: bool,
-    /// When the node refused the last call to broadcast.
-    pub(super) refused_at: Option<Time>,
     wild_floor_since: Option<Time>,
     pub(super) checking_coins: bool,
     pub(super) wants_coin_check: bool,
@@ -131,8 +128,14 @@ impl Attempts {
             self.last_progress = now;
         }
         self.is_stalled = now >= self.last_progress + STALLED_AFTER;
-        let is_sending = self.loads.0.iter().any(|load| load.sends > 0);
-        self.unanswered_since = is_sending.then(|| self.unanswered_since.unwrap_or(now));
+        self.surveys.note_tasks(now, self.loads.0.iter().any(|load| load.surveys > 0));
+        self.sends.note_tasks(now, self.loads.0.iter().any(|load| load.sends > 0));
+    }
+
+    /// An outage has its own alarm, and passes the turns on for just as long as it lasts.
+    pub fn excuse_failures(&mut self) {
+        self.surveys.forget_failure();
+        self.sends.forget_failure();
     }
 }
 
@@ -149,8 +152,8 @@ impl Engine {
     /// Whether the others should leave this replica its claims and its fee coins.
     pub(crate) fn is_able_to_send(&self) -> bool {
         self.tracker.takes_turns(self.now)
-            && self.attempts.refused_at.is_none_or(|at| self.now >= at + REFUSAL_KEEPS)
-            && self.attempts.unanswered_since.is_none_or(|since| self.now < since + HUNG_AFTER)
+            && self.attempts.surveys.is_sound(self.now, self.tracker.node_delay() * CALLS_IN_A_SURVEY)
+            && self.attempts.sends.is_sound(self.now, Duration::ZERO)
             && self.attempts.wild_floor_since.is_none_or(|since| self.now < since + WILD_FLOOR_PATIENCE)
     }
 
@@ -265,6 +268,14 @@ impl Engine {
         found: Result<(Market, Survey), Error>,
     ) {
         self.attempts.loads[priority].surveys -= 1;
+        let health = &mut self.attempts.surveys;
+        health.answered();
+        if let Err(error) = &found {
+            health.failed(self.now, claims[0].key, error.to_string());
+        } else if claims.iter().any(|claim| Some(claim.key) == health.failed_claim()) {
+            // Another claim's survey may not need the call that fails.
+            health.forget_failure();
+        }
         let refusal = Trouble::of(&found);
         let is_current = found.as_ref().is_ok_and(|(fresh, survey)| {
             // If fees have risen since the bids were set, what went out now would only have to be replaced.

@@ -10,6 +10,7 @@ mod draft;
 mod draws;
 mod echoes;
 mod fairness;
+mod health;
 pub(crate) mod mempool_watch;
 pub(crate) mod misses;
 mod orders;

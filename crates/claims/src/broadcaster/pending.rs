@@ -74,7 +74,9 @@ pub(crate) struct Entry {
     pub(super) to_echo: Option<Amount>,
     /// Its highest rate since the last block, in a transaction that was evicted or that another replica sent.
     pub(super) rate_offered: Option<FeeRate>,
-    /// The node took it last time, and its mempool lacked it just after.
+    /// Since when the node has taken it each time, and its mempool has lacked it just after.
+    pub(super) queued_since: Option<Time>,
+    /// The same has happened since it last got straight in.
     was_queued: bool,
     /// It has lost its place in the mempool since the last block.
     pub(super) was_evicted: bool,
@@ -82,8 +84,8 @@ pub(crate) struct Entry {
     pub(super) is_coming_back: bool,
     /// Its last attempt could not get it into the mempool.
     pub(super) was_blocked: bool,
-    /// So it stood when the last block came. That is no miss, since no miner has seen its bid.
-    pub(super) was_kept_out: bool,
+    /// It was owed, and worth its fee, when the last block came. Miners need not have seen it.
+    pub(super) was_owed: bool,
     /// When it was last looked at, no number of coins would have got it past a rival.
     pub(super) is_outbid: bool,
     /// What a rival paid then.
@@ -105,7 +107,7 @@ pub(crate) enum Trouble {
 }
 
 impl Trouble {
-    /// A node that is away or slow has an alarm of its own. One that refuses a call would have none.
+    /// A refusal is told at once. Any other failure may pass, or be part of an outage.
     pub fn of<T>(call: &Result<T, bitcoind::Error>) -> Option<Self> {
         call.as_ref().err().filter(|error| error.is_refusal()).map(|error| Self::Refused(error.to_string()))
     }
@@ -137,11 +139,12 @@ impl Entry {
             was_on_its_way: false,
             to_echo: None,
             rate_offered: None,
+            queued_since: None,
             was_queued: false,
             was_evicted: false,
             is_coming_back: false,
             was_blocked: false,
-            was_kept_out: false,
+            was_owed: false,
             is_outbid: false,
             rival_fee: None,
             rival_price: None,
@@ -166,7 +169,7 @@ impl Entry {
     pub fn rest(&mut self, state: State) {
         self.was_blocked = matches!(state, State::Blocked(_));
         self.progress.enter(state);
-        (self.refusals, self.ran_short) = (0, None);
+        (self.refusals, self.ran_short, self.queued_since) = (0, None, None);
     }
 
     /// No failure is final: only a block ends a claim.
@@ -178,6 +181,7 @@ impl Entry {
     /// It is on its way back from the network, or was evicted at once. The same bytes go again until the mempool has them.
     pub fn await_arrival(&mut self, now: Time) {
         self.was_queued = true;
+        self.queued_since.get_or_insert(now);
         self.progress.retry_later(now, LONGEST_QUEUED);
     }
 
@@ -226,7 +230,7 @@ impl Entry {
         (self.miss, self.fee_passed_over) = (miss, miss.and(self.paid));
         self.was_on_its_way = self.claim.is_penalty && was_just_sent;
         // One that is not worth its fee has an alarm of its own.
-        self.was_kept_out = self.was_blocked && !self.bid.is_some_and(|bid| bid.is_priced_out);
+        self.was_owed = self.bid.is_some_and(|bid| !bid.is_priced_out);
         (self.rate_offered, self.to_echo) = (None, None);
         self.progress.wake();
         (self.was_evicted, self.full_cluster, self.cannot_grow) = (false, None, false);
@@ -304,18 +308,19 @@ impl Pending {
             if claim.is_penalty && claim.outpoints.iter().all(|output| !in_batches.contains(output)) {
                 self.untried.insert(claim.key);
             }
+            let was_owed = earlier.as_ref().is_some_and(|entry| entry.was_owed);
             let entry = match earlier {
                 Some(entry) if *entry.claim == claim => entry,
                 Some(entry) if entry.claim.outpoints == claim.outpoints => {
                     changed = true;
                     let Entry { coins, coins_seen, paid, fee_passed_over, was_on_its_way, .. } = entry;
-                    let new = Entry { since, miss, rate_offered, ..Entry::new(claim) };
+                    let new = Entry { since, miss, rate_offered, was_owed, ..Entry::new(claim) };
                     Entry { coins, coins_seen, paid, fee_passed_over, was_on_its_way, ..new }
                 }
                 earlier => {
                     changed = true;
                     let coins = earlier.map_or(Vec::new(), |entry| entry.coins);
-                    let mut entry = Entry { coins, since, miss, rate_offered, ..Entry::new(claim) };
+                    let mut entry = Entry { coins, since, miss, rate_offered, was_owed, ..Entry::new(claim) };
                     // The many parts of a batch may be more than their sender has coins for.
                     entry.progress.is_disturbed = is_regrouped && entry.claim.takes_coins();
                     entry

@@ -2,6 +2,7 @@
 
 use bitcoind::{Error, Rejection, RejectionKind};
 
+use crate::broadcaster::health::PATIENCE;
 use crate::broadcaster::mempool_watch::Probe;
 use crate::broadcaster::pending::Trouble;
 use crate::broadcaster::send::{Order, Verdict};
@@ -20,11 +21,19 @@ impl Engine {
         verdicts: Result<Vec<Verdict>, Error>,
     ) {
         self.attempts.loads[priority].sends -= 1;
-        self.attempts.unanswered_since = None;
+        self.attempts.sends.answered();
         self.attempts.loads[priority].claims -= orders.len();
         let refusal = Trouble::of(&verdicts);
-        if verdicts.is_ok() || refusal.is_some() {
-            self.attempts.refused_at = refusal.is_some().then_some(self.now);
+        let failure = match &verdicts {
+            Err(error) => Some(error.to_string()),
+            // If any claim got through, the others' faults are their own.
+            Ok(all) => {
+                orders.iter().zip(all).map(|(order, verdict)| self.failure(order, verdict)).min().flatten()
+            }
+        };
+        match failure {
+            Some(cause) => self.attempts.sends.failed(self.now, orders[0].claim.key, cause),
+            None => self.attempts.sends.forget_failure(),
         }
         let (mut verdicts, mut news) = (verdicts.into_iter().flatten(), Vec::new());
         for order in orders {
@@ -61,6 +70,20 @@ impl Engine {
         }
         if !news.is_empty() {
             self.tell(&Gossip::Sent(news));
+        }
+    }
+
+    /// Why the node has not taken a claim, unless a peer can have caused that. Its pin would disable all five replicas.
+    fn failure(&mut self, order: &Order, verdict: &Verdict) -> Option<String> {
+        match verdict {
+            Verdict::Rejected(rejection) => (!rejection.is_for_a_rival()).then(|| rejection.to_string()),
+            Verdict::Unsignable(error) => Some(error.to_string()),
+            Verdict::Queued => {
+                let since = self.pending.current(&order.claim)?.queued_since?;
+                (self.now >= since + PATIENCE)
+                    .then(|| "the Bitcoin node takes it, but not into its mempool".into())
+            }
+            Verdict::Accepted(_) | Verdict::CoinsTaken(_) | Verdict::ParentGone | Verdict::NoFunding => None,
         }
     }
 

@@ -68,9 +68,7 @@ impl Engine {
             return None;
         }
         let for_htlcs = htlcs_due(record, state).map_or(u32::MAX, |due| due.saturating_add(PROMPT));
-        // An order that an HTLC has overtaken adds nothing to what that HTLC is worth.
-        let is_ordered = !intent.is_unasked() && intent.height() < for_htlcs;
-        let stake = Stake { is_ordered, ..Stake::of_channel(record, state) };
+        let stake = Stake { is_ordered: !intent.is_unasked(), ..Stake::of_channel(record, state) };
         let mut claim = Claim::commitment(state, certificate, stake, intent.height().min(for_htlcs))?;
         // A child would pay for the peer's funding transaction too.
         claim.is_unfunded = self.lacks_funding_output(record.id) && claim.stake.contested.is_empty();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::{Block, OutPoint, Transaction, TxIn, Weight};
-use bitcoind::{Error, Tip};
+use bitcoind::Tip;
 use channel::tx::funding_script;
 use rustc_hash::FxHashSet;
 
@@ -13,7 +13,7 @@ use crate::engine::Engine;
 use crate::plan::block_rates::weight_of;
 use crate::resolver::wallet::Wallet;
 use crate::task::Work;
-use crate::tracker::follow::{Ask, Spend, Step};
+use crate::tracker::follow::{Ask, Failure, Spend, Step};
 use crate::tracker::index::params;
 use crate::tracker::siblings::script_by_witness;
 
@@ -29,11 +29,12 @@ impl Engine {
         }
     }
 
-    pub(crate) fn followed(&mut self, step: Result<Step, Error>) {
+    pub(crate) fn followed(&mut self, step: Result<Step, Failure>) {
         match step {
             Ok(step) => self.take_step(&step),
-            Err(error) => {
-                self.tracker.follower.poll_failed(self.now, error.to_string());
+            Err(failure) => {
+                self.tracker.follower.poll_failed(self.now, &failure);
+                self.attempts.excuse_failures();
                 self.tracker.look_ups.excuse_failures();
                 self.tracker.checker.node_went_away();
             }

@@ -64,14 +64,25 @@ pub(crate) struct Step {
     pub sibling_failure: Option<Error>,
 }
 
-pub(crate) fn step(node: &dyn Node, ask: Ask, siblings: &Siblings) -> Result<Step, Error> {
+/// Why there is no step.
+pub(crate) struct Failure {
+    pub error: Error,
+    /// The node has answered for its tip, and then not given a block.
+    pub is_of_block: bool,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { error, is_of_block: false }
+    }
+}
+
+pub(crate) fn step(node: &dyn Node, ask: Ask, siblings: &Siblings) -> Result<Step, Failure> {
     let from = ask.from;
     let best = node.tip()?;
     if from != Some(best) && node.header(best.hash)?.is_none_or(|header| header.height != best.height) {
-        return Err(Error::Malformed(format!(
-            "its newest block is not at height {}, as it says",
-            best.height
-        )));
+        let cause = format!("its newest block is not at height {}, as it says", best.height);
+        return Err(Error::Malformed(cause).into());
     }
     let fork = match from {
         Some(from) if from != best => match last_shared_block(node, from)? {
@@ -88,11 +99,11 @@ pub(crate) fn step(node: &dyn Node, ask: Ask, siblings: &Siblings) -> Result<Ste
             Ok(next) => next,
             // What has been read is kept, and the next step meets the failure again if it lasts.
             Err(_) if !blocks.is_empty() => break,
-            Err(error) if ask.may_skip && !matches!(error, Error::Unreachable(_)) => {
+            Err(error) if ask.may_skip => {
                 (tip, has_skipped, block_failure) = (best, true, Some(error));
                 break;
             }
-            Err(error) => return Err(error),
+            Err(error) => return Err(Failure { error, is_of_block: true }),
         };
         // A reorg under our feet ends the step, and the next one finds the fork.
         let Some(block) = next.filter(|block| block.header.prev_blockhash == tip.hash) else { break };

@@ -6,7 +6,7 @@ use bitcoind::Tip;
 use quorum::Time;
 
 use crate::plan::market::Market;
-use crate::tracker::follow::{Ask, Step};
+use crate::tracker::follow::{Ask, Failure, Step};
 use crate::tracker::replay::Replay;
 
 /// While claims are pending, whose bids follow every block and every move of the market.
@@ -26,7 +26,8 @@ pub(super) enum Contact {
     None,
     Failed {
         cause: String,
-        since: Time,
+        /// When the first of the polls began that have each failed at a block.
+        lacks_block_since: Option<Time>,
     },
     CatchingUp {
         as_of: Time,
@@ -110,8 +111,7 @@ impl Follower {
             is_idle && now < self.market_read + IDLE_MARKET_EVERY && self.market_failure.is_none();
         let market = self.market(now).filter(|_| is_recent);
         self.is_reading_market = market.is_none();
-        let may_skip =
-            matches!(self.contact, Contact::Failed { since, .. } if now >= since + LASTING_FAILURE);
+        let may_skip = matches!(self.contact, Contact::Failed { lacks_block_since: Some(since), .. } if now >= since + LASTING_FAILURE);
         Some(Ask {
             from: self.tip,
             recent: Vec::new(),
@@ -120,9 +120,15 @@ impl Follower {
         })
     }
 
-    pub fn poll_failed(&mut self, now: Time, cause: String) {
-        let since = if let Contact::Failed { since, .. } = self.contact { since } else { now };
-        (self.contact, self.poll) = (Contact::Failed { cause, since }, Poll::EndedAt(now));
+    pub fn poll_failed(&mut self, now: Time, failure: &Failure) {
+        let since = match (&self.contact, self.poll) {
+            (&Contact::Failed { lacks_block_since: Some(since), .. }, _) | (_, Poll::RunningSince(since)) => {
+                since
+            }
+            _ => now,
+        };
+        let (cause, lacks_block_since) = (failure.error.to_string(), failure.is_of_block.then_some(since));
+        (self.contact, self.poll) = (Contact::Failed { cause, lacks_block_since }, Poll::EndedAt(now));
     }
 
     pub fn poll_answered(&mut self, now: Time, step: &Step) {

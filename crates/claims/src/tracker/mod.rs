@@ -28,6 +28,8 @@ pub(crate) mod story;
 pub(crate) mod strays;
 mod unread;
 
+use std::time::Duration;
+
 use bitcoin::OutPoint;
 use channel::ChannelName;
 use quorum::Time;
@@ -85,6 +87,11 @@ impl Tracker {
 
     pub fn is_reachable(&self, now: Time) -> bool {
         self.follower.is_reachable(now)
+    }
+
+    /// How long the node takes over its simplest call.
+    pub fn node_delay(&self) -> Duration {
+        self.follower.delay
     }
 
     /// Whether the node answers, and nothing is known against it.

@@ -1,0 +1,99 @@
+//! Each call of a Bitcoin node fails in each way.
+
+use std::time::Duration;
+
+use channel::Direction::Received;
+use quorum::{Fact, replicas};
+use quorumwatch_claims::{CallFault, Failing};
+use simchain::Chain;
+
+use crate::budgets::{holding, htlc, preimage};
+use crate::cheats::revoked;
+use crate::shortages::won;
+use crate::world::World;
+
+fn with_one_coin() -> World {
+    let mut world = World::on(Chain::without_script_checks(), &[400_000]);
+    world.set_fees(30, 1);
+    world.mine(1);
+    world
+}
+
+fn holder_of_the_coin() -> u8 {
+    let mut world = with_one_coin();
+    let id = world.open();
+    world.close(&[id], 1);
+    world.wait(1000);
+    world.sent.iter().find(|sent| sent.package.len() == 2).unwrap().by
+}
+
+#[test]
+fn a_replica_whose_node_fails_leaves_the_only_fee_coin_to_the_others() {
+    let holder = holder_of_the_coin();
+    let loses = |fault: &CallFault| {
+        let mut world = with_one_coin();
+        world.machine(holder).node.fault = Some(*fault);
+        let (id, expiry) = (world.open(), world.height() + 3);
+        world.update_with(id, 0, 0, holding(1_000_000, &[htlc(Received, 0, 900_000, expiry)]));
+        world.save_facts(id, vec![Fact::Preimage(preimage(0))]);
+        world.close(&[id], 2);
+        world.wait(10_000);
+        // A raise has to read what the mempool holds.
+        world.set_fees(60, 1);
+        for _ in 0..2 {
+            world.wait(10_000);
+            world.mine(1);
+        }
+        let height = world.height();
+        won(&mut world, id, 900_000, height) == 0
+    };
+    assert_eq!(Vec::from_iter(CallFault::all().into_iter().filter(loses)), []);
+}
+
+/// Whether a cheat is punished in three blocks, and whether every replica then has an alarm.
+fn after_a_cheat(ail: impl Fn(&mut World)) -> (bool, bool) {
+    let mut world = with_one_coin();
+    let id = revoked(&mut world, 2);
+    ail(&mut world);
+    let cheat = world.publish(id, 1).tx;
+    world.mine(4);
+    (world.is_punished(&cheat), replicas().all(|replica| !world.status(replica).alarms.is_empty()))
+}
+
+#[test]
+fn where_every_node_fails_a_cheat_is_punished_in_time_or_else_raises_an_alarm() {
+    let needed = ["tip", "header", "mempool_spenders", "broadcast", "spenders", "unspent_outputs"];
+    let is_wrong = |fault: &CallFault| {
+        let (is_punished, has_alarm) = after_a_cheat(|world| {
+            world.machines.iter_mut().for_each(|machine| machine.node.fault = Some(*fault))
+        });
+        !(is_punished || has_alarm && needed.contains(&fault.0))
+    };
+    assert_eq!(Vec::from_iter(CallFault::all().into_iter().filter(is_wrong)), []);
+}
+
+#[test]
+fn a_penalty_whose_broadcasts_all_hang_raises_an_alarm_at_its_deadline() {
+    let outcome = after_a_cheat(|world| {
+        for replica in replicas() {
+            world.chain.set_node(replica, simchain::NodeSettings { relay_ms: 600_000, ..Default::default() });
+            world.machine(replica).broadcast_time = Duration::from_secs(600);
+        }
+    });
+    assert_eq!(outcome, (false, true));
+}
+
+#[test]
+fn broadcasts_that_keep_failing_are_named_before_any_deadline() {
+    let mut world = with_one_coin();
+    let id = world.open();
+    let fault = CallFault("broadcast", Failing::MeetsBadGateway);
+    world.machines.iter_mut().for_each(|machine| machine.node.fault = Some(fault));
+    world.close(&[id], 144);
+    world.wait(10_000);
+    assert!(world.has_alarm("a claim cannot be sent: the Bitcoin node answered with HTTP status 502"));
+
+    world.machines.iter_mut().for_each(|machine| machine.node.fault = None);
+    world.wait(16_000);
+    assert!(replicas().all(|replica| world.status(replica).alarms.is_empty()));
+}
