@@ -1,5 +1,6 @@
 //! The engine's slow work: talking to the Bitcoin node, reading history, and signing.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bitcoin::{Amount, Block, OutPoint};
@@ -24,6 +25,7 @@ use crate::resolver::wallet::CoinUse;
 use crate::resolver::withdrawal::leaving;
 use crate::tracker::agreement::Lead;
 use crate::tracker::coin_hint;
+use crate::tracker::empty_blocks::find_empty_blocks;
 use crate::tracker::fitness::{self, Checkup};
 use crate::tracker::follow::{self, Spend, Step};
 use crate::tracker::identify::{Closure, Unidentified, identify_around_gaps};
@@ -45,6 +47,7 @@ pub(crate) enum Work {
     Follow(follow::Ask, Siblings),
     ReadCloses { tip: u32 },
     ReadPastRates(Vec<Arc<Block>>, Siblings),
+    FindEmptyBlocks { era: u64, heights: RangeInclusive<u32> },
     ReadFees(Vec<Unpriced>),
     ScanWallet { era: u64, strays: Arc<PaymentScripts> },
     CheckHint { era: u64, hint: Vec<OutPoint> },
@@ -63,6 +66,7 @@ pub(crate) enum Finding {
     Followed(Box<Result<Step, follow::Failure>>),
     ClosesRead((Vec<Spend>, Vec<Arc<Block>>)),
     PastRatesRead(Vec<(Arc<Block>, Paid, Vec<bool>)>),
+    FoundEmptyBlocks { era: u64, heights: Vec<u32> },
     FeesRead(Vec<Unpriced>, Vec<Option<Amount>>),
     WalletScanned { era: u64, coins: Result<Vec<Coin>, Error> },
     HintChecked { era: u64, hint: Vec<OutPoint>, coins: Result<Vec<Coin>, Error> },
@@ -77,7 +81,7 @@ pub(crate) enum Finding {
     Sent(Priority, Vec<Order>, Result<Vec<Verdict>, Error>),
 }
 
-// How many tasks of each kind may be out. Following, reading recent blocks, their rates or old fees, scanning, checking the
+// How many tasks of each kind may be out. Following, reading recent or empty blocks, their rates or old fees, scanning, checking the
 // node, a hint or coins, and the two watches of the mempool have one each. The last three are for each priority.
 pub(crate) const MAX_LOOK_UPS: usize = 4;
 pub(crate) const MAX_IDENTIFIES: usize = 2;
@@ -86,7 +90,7 @@ pub(crate) const MAX_SENDS: usize = 3;
 
 impl Task {
     pub const MAX_AT_ONCE: usize =
-        10 + MAX_LOOK_UPS + Priority::COUNT * (MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS);
+        11 + MAX_LOOK_UPS + Priority::COUNT * (MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS);
 
     /// Whether a penalty, or a claim near its deadline, may be waiting for it. The others can give way to updates.
     pub fn is_urgent(&self) -> bool {
@@ -99,7 +103,9 @@ impl Task {
             | Work::Check { .. }
             | Work::Probe(_)
             | Work::ReadSpenders(_) => true,
-            Work::ReadFees(_) | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
+            Work::FindEmptyBlocks { .. } | Work::ReadFees(_) | Work::CheckCoins(_) | Work::FindLeaving(_) => {
+                false
+            }
             Work::LookUp { batch, .. } => batch.lane != Lane::Routine,
             Work::Identify(priority, _) | Work::Survey(priority, ..) | Work::Send(priority, _) => {
                 *priority != Priority::Routine
@@ -118,6 +124,9 @@ impl Task {
             Work::ReadCloses { tip } => Finding::ClosesRead(read_closes(node, tip)),
             Work::ReadPastRates(blocks, siblings) => {
                 Finding::PastRatesRead(read_past_rates(node, blocks, &siblings))
+            }
+            Work::FindEmptyBlocks { era, heights } => {
+                Finding::FoundEmptyBlocks { era, heights: find_empty_blocks(node, heights) }
             }
             Work::ReadFees(asked) => {
                 let fees = read_fees(node, &asked);

@@ -11,12 +11,7 @@ impl Engine {
             .pending
             .of_channels()
             .filter(|entry| !entry.is_provisional && !entry.is_negligible())
-            // A cheater's rival is left to confirm, since we take its output too.
-            .filter(|entry| {
-                !entry.claim.is_penalty
-                    || entry.rival_fee.is_none()
-                    || !entry.claim.stake.contested.is_empty()
-            })
+            .filter(|entry| !entry.is_left_to_rival())
             .filter(|entry| entry.since.is_some() || entry.miss.is_some() || entry.was_owed)
             .filter(|entry| entry.deadline(self.tracker.height()) <= self.tracker.height())
             .count();

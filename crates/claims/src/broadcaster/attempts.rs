@@ -152,6 +152,7 @@ impl Engine {
     /// Whether the others should leave this replica its claims and its fee coins.
     pub(crate) fn is_able_to_send(&self) -> bool {
         self.tracker.takes_turns(self.now)
+            && !self.tracker.do_look_ups_fail()
             && self.attempts.surveys.is_sound(self.now, self.tracker.node_delay() * CALLS_IN_A_SURVEY)
             && self.attempts.sends.is_sound(self.now, Duration::ZERO)
             && self.attempts.wild_floor_since.is_none_or(|since| self.now < since + WILD_FLOOR_PATIENCE)
@@ -216,7 +217,9 @@ impl Engine {
         let grants = Grants::new(&self.forecast.ledger, self.reserved_for_split());
         let (wallet, peers, height) = (&self.wallet, &self.peers, self.tracker.height());
         let (exposure, charges) = (&self.forecast.exposure, &self.forecast.charges);
-        let planner = Planner { wallet, peers, market, exposure, charges, height, now: self.now };
+        let empty_blocks = &self.tracker.empty_blocks;
+        let planner =
+            Planner { wallet, peers, empty_blocks, market, exposure, charges, height, now: self.now };
         self.attempts.plan = planner.plan(&mut self.pending, grants);
         self.split_for_claims();
         self.gauge.note_own_bids(self.attempts.plan.crowd_rate);
@@ -449,6 +452,7 @@ impl Engine {
         entry.rival_fee = sighting.is_contested().then_some(sighting.standing.conflicts);
         entry.is_coming_back = entry.was_evicted && sighting.spends.is_empty();
         (entry.paid, entry.trouble, entry.rival_price) = (paid, None, None);
+        entry.rate_before_reorg = None;
         entry.spends_nothing &= sighting.spends.is_empty();
         if let Some(latest) = self.attempts.shared.latest(claim, &self.wallet) {
             latest.has_arrived |= paid >= Some(latest.payment.fee);

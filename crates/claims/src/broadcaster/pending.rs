@@ -14,11 +14,13 @@ use signer::onchain::FeeCoin;
 use crate::broadcaster::orders::means;
 use crate::broadcaster::state::{Progress, State};
 use crate::plan::bidding::Bid;
+use crate::plan::bids::Rank;
 use crate::plan::grants::Grant;
 use crate::plan::market::fee_at;
 use crate::plan::price::{Miss, promised_reach};
 use crate::resolver::claim::{Claim, Key, Parent, Slot};
-use crate::tracker::deadlines::LEISURELY;
+use crate::tracker::deadlines::{AFTER_REORG, LEISURELY};
+use crate::tracker::parts::Offers;
 
 /// A new block also ends the wait.
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
@@ -34,6 +36,8 @@ pub(crate) struct Entry {
     pub(super) claim: Arc<Claim>,
     /// Set by each plan.
     pub(super) bid: Option<Bid>,
+    /// Set by each plan: the blocks by which it may pass its deadline, since so many were empty.
+    pub(super) respite: u32,
     /// Set by each plan: its grant can get it mined, and there are coins for it once the more urgent ones have theirs.
     pub(super) funded: bool,
     pub(super) grant: Grant,
@@ -46,6 +50,8 @@ pub(crate) struct Entry {
     pub(super) is_deputy: bool,
     /// What it was last known to pay in the mempool.
     pub(super) paid: Option<Amount>,
+    /// Its rate in a block that has been undone, until the mempool is asked.
+    pub(super) rate_before_reorg: Option<FeeRate>,
     /// The fee coins that it holds, there or in an attempt.
     pub(super) coins: Vec<FeeCoin>,
     /// How many the mempool last showed it to have, whether or not the wallet knows them yet.
@@ -119,6 +125,7 @@ impl Entry {
             spends_nothing: claim.is_unfunded,
             claim: Arc::new(claim),
             bid: None,
+            respite: 0,
             funded: false,
             grant: Grant::default(),
             seems_pinned: false,
@@ -126,6 +133,7 @@ impl Entry {
             progress: Progress::default(),
             is_deputy: false,
             paid: None,
+            rate_before_reorg: None,
             coins: Vec::new(),
             coins_seen: 0,
             since: None,
@@ -158,11 +166,30 @@ impl Entry {
         if self.spends_nothing || self.claim.is_unfunded { height + LEISURELY } else { self.claim.deadline }
     }
 
+    pub(super) fn last_in_time(&self, height: u32) -> u32 {
+        self.deadline(height) + self.respite
+    }
+
+    pub(super) fn rank(&self, height: u32) -> Rank {
+        Rank::of(&self.claim, self.last_in_time(height), height)
+    }
+
+    /// The highest at which they may have it. A commitment needs no child to offer its own.
+    pub(super) fn rate_for_miners(&self) -> Option<FeeRate> {
+        let Parent { fee, weight } = self.claim.parent;
+        self.best_rate().max(self.rate_before_reorg).max(self.claim.is_commitment().then(|| fee / weight))
+    }
+
     /// A small claim that waits for lower fees. It may wait for years, so it raises no alarm and holds nothing up.
     pub fn is_negligible(&self) -> bool {
         self.bid.is_some_and(|bid| bid.is_priced_out)
             && self.claim.key.channel.is_some()
             && self.claim.stake.value() < NEGLIGIBLE
+    }
+
+    /// A cheater's rival may as well confirm, since we take its output too.
+    pub fn is_left_to_rival(&self) -> bool {
+        self.claim.is_penalty && self.rival_fee.is_some() && self.claim.stake.contested.is_empty()
     }
 
     /// Ends an attempt that leaves nothing to do for now.
@@ -230,7 +257,7 @@ impl Entry {
         (self.miss, self.fee_passed_over) = (miss, miss.and(self.paid));
         self.was_on_its_way = self.claim.is_penalty && was_just_sent;
         // One that is not worth its fee has an alarm of its own.
-        self.was_owed = self.bid.is_some_and(|bid| !bid.is_priced_out);
+        self.was_owed = self.bid.is_some_and(|bid| !bid.is_priced_out) && !self.is_left_to_rival();
         (self.rate_offered, self.to_echo) = (None, None);
         self.progress.wake();
         (self.was_evicted, self.full_cluster, self.cannot_grow) = (false, None, false);
@@ -271,6 +298,8 @@ pub(crate) struct Pending {
     pub(super) entries: BTreeMap<Key, Entry>,
     /// Penalties on new outputs, until their first attempt is seen to have ended.
     untried: BTreeSet<Key>,
+    /// The rates of the claims that each of the last blocks ended, the newest first. A reorg returns them at those.
+    ended: [BTreeMap<Key, FeeRate>; AFTER_REORG as usize],
 }
 
 fn keys_of(channel: Option<ChannelName>) -> RangeInclusive<Key> {
@@ -315,12 +344,22 @@ impl Pending {
                     changed = true;
                     let Entry { coins, coins_seen, paid, fee_passed_over, was_on_its_way, .. } = entry;
                     let new = Entry { since, miss, rate_offered, was_owed, ..Entry::new(claim) };
-                    Entry { coins, coins_seen, paid, fee_passed_over, was_on_its_way, ..new }
+                    Entry {
+                        coins,
+                        coins_seen,
+                        paid,
+                        fee_passed_over,
+                        was_on_its_way,
+                        rate_before_reorg: entry.rate_before_reorg,
+                        ..new
+                    }
                 }
                 earlier => {
                     changed = true;
                     let coins = earlier.map_or(Vec::new(), |entry| entry.coins);
                     let mut entry = Entry { coins, since, miss, rate_offered, was_owed, ..Entry::new(claim) };
+                    entry.rate_before_reorg =
+                        self.ended.iter_mut().find_map(|ended| ended.remove(&entry.claim.key));
                     // The many parts of a batch may be more than their sender has coins for.
                     entry.progress.is_disturbed = is_regrouped && entry.claim.takes_coins();
                     entry
@@ -329,6 +368,24 @@ impl Pending {
             self.entries.insert(entry.claim.key, entry);
         }
         changed || !old.is_empty()
+    }
+
+    /// Keeps the rate of the claim on an output that a block has spent.
+    pub fn note_mined(&mut self, id: ChannelName, outpoint: OutPoint) {
+        let mut entries = self.entries.range(keys_of(Some(id)));
+        if let Some((key, entry)) = entries.find(|(_, entry)| entry.claim.outpoints[0] == outpoint) {
+            self.ended[0].extend(entry.rate_for_miners().map(|rate| (*key, rate)));
+        }
+    }
+
+    pub fn age_ended(&mut self) {
+        self.ended.rotate_right(1);
+        self.ended[0].clear();
+    }
+
+    pub fn offers(&self) -> Offers {
+        let offer = |entry: &Entry| Some((entry.claim.outpoints[0], entry.rate_for_miners()?));
+        Offers(self.entries.values().filter_map(offer).collect())
     }
 
     /// Returns whether anything changed.

@@ -26,6 +26,7 @@ use crate::plan::holdings::{Funds, Holder, Holdings, holdings};
 use crate::plan::ledger::Ledger;
 use crate::plan::market::{Market, fee_at};
 use crate::plan::price::Cause;
+use crate::plan::promise::EmptyBlocks;
 use crate::priority::Priority;
 use crate::resolver::budget::less;
 use crate::resolver::claim::{Key, Split};
@@ -71,6 +72,7 @@ pub(crate) struct Plan {
 pub(crate) struct Planner<'a> {
     pub wallet: &'a Wallet,
     pub peers: &'a Peers,
+    pub empty_blocks: &'a EmptyBlocks,
     pub market: &'a Market,
     pub exposure: &'a Exposure,
     pub charges: &'a Charges,
@@ -146,7 +148,10 @@ impl Plan {
 impl Planner<'_> {
     pub fn plan(&self, pending: &mut Pending, mut grants: Grants) -> Plan {
         let mut ranked: Vec<&mut Entry> = pending.entries.values_mut().collect();
-        ranked.sort_by_cached_key(|entry| (!entry.claim.is_penalty, entry.deadline(self.height)));
+        for entry in &mut ranked {
+            entry.respite = self.empty_blocks.last_in_time(&entry.claim) - entry.claim.deadline;
+        }
+        ranked.sort_by_cached_key(|entry| (entry.rank(self.height), entry.last_in_time(self.height)));
         let (going_rate, spenders) = (self.market.planning_rate(), self.peers.spenders(self.now));
         let (idle_cost_by_node, idle_doubled) = self.idle_costs(&ranked);
         let idle_cost = idle_cost_by_node.values().copied().sum();
@@ -167,7 +172,7 @@ impl Planner<'_> {
             (
                 entry.need(self.height),
                 !entry.is_last_chance(self.height),
-                entry.deadline(self.height),
+                entry.last_in_time(self.height),
                 Reverse(entry.claim.stake.contested_value()),
             )
         });
@@ -239,10 +244,14 @@ impl Planner<'_> {
                 // Every replica checks every penalty after a block, and most are already on their way.
                 let can_wait = competes || entry.claim.is_penalty && entry.is_deputy;
                 // A premium that is due now goes before a first bid that has more blocks.
-                let urgency = (!entry.claim.is_penalty).then_some((bid.is_priced_out, deadline));
+                let urgency = (!entry.claim.is_penalty).then_some((
+                    bid.is_priced_out,
+                    deadline > self.height + PROMPT,
+                    entry.rank(self.height),
+                ));
                 let priority = match urgency {
                     None => Priority::Penalty,
-                    Some((false, deadline)) if deadline <= self.height + PROMPT => Priority::Pressing,
+                    Some((false, false, _)) => Priority::Pressing,
                     Some(_) => Priority::Routine,
                 };
                 // In their last block all replicas are due for every claim. Each begins with its own, or all would do the same.
@@ -363,7 +372,10 @@ impl Planner<'_> {
         let bidders = ranked.iter().map(|entry| Bidder {
             claim: &entry.claim,
             deadline: entry.deadline(self.height),
+            last_in_time: entry.last_in_time(self.height),
             paid: entry.paid,
+            offered: entry.rate_for_miners(),
+            is_shut_out: entry.is_outbid || entry.spends_nothing,
             is_coming_back: entry.is_coming_back,
             rival_fee: entry.rival_fee.filter(|_| entry.paid.is_none()),
             waited: entry.waited(self.height),

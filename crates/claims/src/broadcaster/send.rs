@@ -50,10 +50,6 @@ impl Order {
         }
     }
 
-    fn goes_alone(&self) -> bool {
-        !self.claim.is_commitment() || self.draft.their_anchor.is_some() || self.payment.coins.is_empty()
-    }
-
     /// What must still be so when it is sent.
     fn premises(&self) -> impl Iterator<Item = Probe> {
         let outpoint = self.claim.outpoints[0];
@@ -114,8 +110,7 @@ pub(crate) fn send(node: &dyn Node, signer: &Signer, orders: &[Order]) -> Result
 /// If the node will not say, what it accepted is taken to be in its mempool.
 fn find_queued(node: &dyn Node, orders: &[Order], verdicts: &mut [Verdict]) {
     let accepted = orders.iter().zip(verdicts).filter_map(|(order, verdict)| match *verdict {
-        // Only a transaction that goes alone can be queued.
-        Verdict::Accepted(sent) if order.goes_alone() => Some((order, verdict, sent)),
+        Verdict::Accepted(sent) => Some((order, verdict, sent)),
         _ => None,
     });
     let accepted: Vec<_> = accepted.collect();

@@ -179,6 +179,7 @@ impl Engine {
             Finding::Followed(step) => self.followed(*step),
             Finding::ClosesRead((closes, blocks)) => self.closes_read(closes, blocks),
             Finding::PastRatesRead(blocks) => self.past_rates_read(blocks),
+            Finding::FoundEmptyBlocks { era, heights } => self.found_empty_blocks(era, heights),
             Finding::FeesRead(asked, fees) => self.fees_read(asked, fees),
             Finding::WalletScanned { era, coins } => self.wallet_scanned(era, coins),
             Finding::HintChecked { era, hint, coins } => self.hint_checked(era, hint, coins),

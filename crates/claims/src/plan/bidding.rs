@@ -155,7 +155,7 @@ impl Bid {
             rival_limit: rival_limit(claim, &urgency, opening_rate, going_rate),
             to_beat,
             is_priced_out: is_priced_out && (claim.has_anchor || !claim.is_commitment()),
-            is_last_chance: blocks_left == 1,
+            is_last_chance: urgency.is_last_chance,
             relaxed: slack.is_none() && blocks_left > 0 && waited == 0 && !claim.is_penalty,
         }
     }
@@ -195,7 +195,7 @@ impl Bid {
         let parent_beats = |rate| claim.parent.fee > fee_at(rate, claim.parent.weight);
         let child_helps = self.capped_rate(claim) > claim.parent.fee / claim.parent.weight;
         self.place_in_cluster(claim).is_some()
-            || child_helps && !parent_beats(if self.relaxed { self.going_rate } else { self.rate })
+            || child_helps && !parent_beats(if self.relaxed { self.to_beat } else { self.rate })
     }
 
     /// The fee of a child that is sent only so that it can be replaced later. Without one, the counterparty could

@@ -8,7 +8,7 @@ use bitcoin::{Amount, FeeRate, Weight};
 
 use crate::plan::bidding::{Allowance, Bid, Competition};
 use crate::plan::market::{Market, fee_at};
-use crate::plan::price::{Cause, Miss, Urgency, insured_rate, promised_reach};
+use crate::plan::price::{Cause, Miss, Urgency, insured_rate, ordinary_rate, promised_reach};
 use crate::resolver::budget::{WHOLE, less};
 use crate::resolver::claim::Claim;
 use crate::tracker::deadlines::PENALTY;
@@ -17,15 +17,49 @@ use crate::tracker::deadlines::PENALTY;
 const MOST_INSURED: Weight = Weight::from_wu(400_000);
 /// A quarter of a block. Fewer dear claims than this set no rate, even for those that have no room to spare.
 const CROWD: Weight = Weight::from_wu(1_000_000);
-/// One miner may leave anything out. What so many blocks have passed over is held up by something, and takes no room.
-const STUCK_AFTER: u32 = 3;
+/// The room that is allowed for other people's dear transactions, and for bids of ours that have yet to be heard of.
+const UNSEEN: Weight = Weight::from_wu(1_000_000);
+
+/// The order in which our claims get block space. Each kind is in order of its last block in time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rank {
+    Penalty,
+    /// An HTLC has no safe block to spare. The others lose only time, however overdue they are.
+    AtRisk(u32),
+    Due(u32),
+}
+
+impl Rank {
+    pub fn of(claim: &Claim, last_in_time: u32, height: u32) -> Self {
+        if claim.is_penalty {
+            Self::Penalty
+        } else if claim.stake.contested.iter().any(|htlc| htlc.due <= height + 1) {
+            Self::AtRisk(last_in_time)
+        } else {
+            Self::Due(last_in_time)
+        }
+    }
+
+    fn blocks(self, height: u32) -> u32 {
+        match self {
+            Self::Penalty | Self::AtRisk(_) => 1,
+            Self::Due(last) => last.saturating_sub(height).max(1),
+        }
+    }
+}
 
 /// A claim, and how it has fared.
 pub(crate) struct Bidder<'a> {
     pub claim: &'a Claim,
     pub deadline: u32,
+    /// The same, with the empty blocks that do not count against it.
+    pub last_in_time: u32,
     /// What it pays in the mempool.
     pub paid: Option<Amount>,
+    /// The highest rate that miners may have for it: from the mempool, another replica or a block that was undone.
+    pub offered: Option<FeeRate>,
+    /// No bid of ours gets it past a rival, or it has nothing to spend.
+    pub is_shut_out: bool,
     /// It has dropped out of the mempool, with no rival in its place.
     pub is_coming_back: bool,
     /// What a rival pays there in its place.
@@ -38,12 +72,12 @@ pub(crate) struct Bidder<'a> {
 }
 
 impl Bidder<'_> {
-    /// Small outputs may wait for lower fees for years.
-    fn room_taken(&self, market: &Market) -> Weight {
-        let weight = self.claim.usual_weight();
-        let waits =
-            !self.claim.is_commitment() && self.claim.stake.value() < fee_at(market.estimate(1), weight);
-        if waits { Weight::ZERO } else { weight }
+    /// What it takes of the next blocks. Small outputs may wait for lower fees for years.
+    fn room_taken(&self, market: &Market, height: u32) -> Weight {
+        let (claim, rate) = (self.claim, market.planning_rate());
+        let weight = claim.usual_weight();
+        let affords = || claim.limit(height, rate, rate) + claim.parent.fee >= fee_at(rate, weight);
+        if !self.is_shut_out && (self.offered > Some(rate) || affords()) { weight } else { Weight::ZERO }
     }
 
     fn was_skipped(&self) -> bool {
@@ -51,27 +85,27 @@ impl Bidder<'_> {
     }
 }
 
-/// One for each of `ranked`, which has penalties first and is otherwise in order of deadline. `headroom` is the
-/// premium that the fee wallet could pay on all of them at once, in thousandths.
+/// One for each of `ranked`, which is in order of [`Rank`]. `headroom` is the premium that the fee wallet could pay on
+/// all of them at once, in thousandths.
 pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u64) -> Vec<Bid> {
-    let urgencies = urgencies(ranked, market, height, headroom);
+    let rooms = Vec::from_iter(ranked.iter().map(|bidder| bidder.room_taken(market, height)));
+    let urgencies = urgencies(ranked, &rooms, market, height, headroom);
     let bid = |place: usize, allowance, competition| {
         Bid::new(ranked[place].claim, market, urgencies[place], allowance, competition)
     };
-    let room_taken = |bidder: &Bidder| bidder.room_taken(market);
-    let mut ahead: Weight = ranked.iter().map(room_taken).sum();
+    let mut ahead: Weight = rooms.iter().sum();
     let (mut bids, mut competitions) = (Vec::with_capacity(ranked.len()), Vec::with_capacity(ranked.len()));
     // From the least urgent up, so that each knows what those behind it offer. Equals do not outbid each other.
-    let rank = |bidder: &Bidder| (!bidder.claim.is_penalty).then_some(bidder.deadline);
+    let rank = |bidder: &Bidder| Rank::of(bidder.claim, bidder.last_in_time, height);
     let (mut behind, mut end) = (Behind::default(), ranked.len());
     for equals in ranked.chunk_by(|one, next| rank(one) == rank(next)).rev() {
-        let blocks = rank(&equals[0]).map_or(1, |deadline| deadline.saturating_sub(height).max(1));
-        let room = (Weight::MAX_BLOCK * u64::from(blocks)).checked_sub(ahead);
+        let blocks = rank(&equals[0]).blocks(height);
+        let room = (Weight::MAX_BLOCK * u64::from(blocks)).checked_sub(ahead + UNSEEN);
         let competition = behind.competition(room.map_or(CROWD, |room| room.max(CROWD)));
         for place in (end - equals.len()..end).rev() {
             let alone = bid(place, None, competition);
-            behind.add(&ranked[place], alone);
-            ahead -= room_taken(&ranked[place]);
+            behind.add(&ranked[place], alone, rooms[place]);
+            ahead -= rooms[place];
             bids.push(alone);
             competitions.push(competition);
         }
@@ -79,6 +113,16 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
     }
     bids.reverse();
     competitions.reverse();
+
+    // A mass of penalties loses a block at worst, so it must not cost a few HTLCs their last.
+    let penalties = ranked.partition_point(|bidder| bidder.claim.is_penalty);
+    let at_risk = penalties..ranked.partition_point(|bidder| rank(bidder) < Rank::Due(0));
+    if penalties > 0 && rooms[at_risk.clone()].iter().sum::<Weight>() <= MOST_INSURED {
+        let competition = behind.competition(Weight::MAX_BLOCK - UNSEEN - MOST_INSURED);
+        for place in at_risk {
+            (bids[place], competitions[place]) = (bid(place, None, competition), competition);
+        }
+    }
 
     let mut on_htlcs: BTreeMap<_, Vec<usize>> = BTreeMap::new();
     for (place, Bidder { claim, .. }) in
@@ -92,7 +136,6 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
             bids[place] = bid(place, Some(allowance), competitions[place]);
         }
     }
-    let penalties = ranked.partition_point(|bidder| bidder.claim.is_penalty);
     let mut on_cheats: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for ((bidder, bid), urgency) in ranked[..penalties].iter().zip(&mut bids).zip(&urgencies) {
         on_cheats.entry(bidder.claim.key.channel).or_default().push((bidder, bid, urgency));
@@ -104,7 +147,7 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
 /// Spends what is left of one cheat's budget: on its pins, the cheapest first, and then on insuring its last block.
 fn pay_for_haste(mut penalties: Vec<(&Bidder, &mut Bid, &Urgency)>, market: &Market, height: u32) {
     let paid = |Bidder { claim, paid, .. }: &Bidder, bid: &Bid| {
-        Claim::paid_for_haste(paid.unwrap_or_default(), claim.weight, bid.going_rate)
+        Claim::paid_for_haste(paid.unwrap_or_default(), claim.weight, ordinary_rate(market, bid.going_rate))
     };
     let mut left = less(
         penalties[0].0.claim.for_haste,
@@ -122,7 +165,7 @@ fn pay_for_haste(mut penalties: Vec<(&Bidder, &mut Bid, &Urgency)>, market: &Mar
             let most = Claim::paid_for_haste(
                 fee_at(promised_reach(claim), claim.weight),
                 claim.weight,
-                bid.going_rate,
+                ordinary_rate(market, bid.going_rate),
             );
             if let Some(rest) = left.checked_sub(less(most, paid(bidder, bid))) {
                 left = rest;
@@ -141,17 +184,16 @@ struct Behind {
 }
 
 impl Behind {
-    fn add(&mut self, bidder: &Bidder, bid: Bid) {
-        let (claim, weight) = (bidder.claim, bidder.claim.usual_weight());
-        let opening = bid.capped_rate(claim).min(bid.opening_rate);
-        self.highest = self.highest.max(Some(opening));
+    fn add(&mut self, bidder: &Bidder, bid: Bid, room: Weight) {
+        let rate = bid.capped_rate(bidder.claim);
+        if room > Weight::ZERO {
+            // One claim's climb past a pin must not price every penalty.
+            self.highest = self.highest.max(Some(rate.min(bid.opening_rate)));
+        }
         // A fee is never lowered, so it may be far above today's bid.
-        let paid = bidder
-            .paid
-            .filter(|_| bidder.waited < STUCK_AFTER || !bidder.was_skipped())
-            .map(|paid| (paid + claim.parent.fee) / weight);
-        *self.weights.entry(paid.map_or(opening, |paid| paid.max(opening))).or_default() += weight.to_wu();
-        self.weight += weight.to_wu();
+        *self.weights.entry(bidder.offered.map_or(rate, |offered| offered.max(rate))).or_default() +=
+            room.to_wu();
+        self.weight += room.to_wu();
     }
 
     /// For claims that are in time if these take no more than `room` ahead of them.
@@ -169,15 +211,18 @@ impl Behind {
     }
 }
 
-fn urgencies(ranked: &[Bidder], market: &Market, height: u32, headroom: u64) -> Vec<Urgency> {
+fn urgencies(
+    ranked: &[Bidder],
+    rooms: &[Weight],
+    market: &Market,
+    height: u32,
+    headroom: u64,
+) -> Vec<Urgency> {
     let blocks_left = |bidder: &Bidder| i64::from(bidder.deadline) - i64::from(height);
     let mut backlog = Weight::ZERO;
     let mut slacks = Vec::with_capacity(ranked.len());
-    for bidder in ranked {
-        backlog += bidder.claim.usual_weight();
-        if market.clusters > 1 {
-            backlog += bidder.room_taken(market) * (market.clusters - 1);
-        }
+    for (bidder, room) in ranked.iter().zip(rooms) {
+        backlog += *room * market.clusters;
         slacks.push(blocks_left(bidder) - backlog.to_wu().div_ceil(Weight::MAX_BLOCK.to_wu()) as i64);
     }
     // No claim is more relaxed than one that has to wait for it.
@@ -185,26 +230,29 @@ fn urgencies(ranked: &[Bidder], market: &Market, height: u32, headroom: u64) -> 
         slacks[place - 1] = slacks[place - 1].min(slacks[place]);
     }
     let mut cheats: BTreeMap<_, u64> = BTreeMap::new();
-    for Bidder { claim, .. } in ranked.iter().take_while(|bidder| bidder.claim.is_penalty) {
-        *cheats.entry(claim.key.channel).or_default() += claim.weight.to_wu();
+    for (bidder, room) in ranked.iter().zip(rooms).take_while(|(bidder, _)| bidder.claim.is_penalty) {
+        *cheats.entry(bidder.claim.key.channel).or_default() += room.to_wu();
     }
     let are_few = cheats.values().sum::<u64>() <= MOST_INSURED.to_wu();
     let urgency = |(bidder, slack): (&Bidder, i64)| {
         let &Bidder { claim, waited, miss, holds_others_up, .. } = bidder;
         let is_last_block = blocks_left(bidder) <= 1;
+        let is_last_chance =
+            blocks_left(bidder) == 1 || claim.is_penalty && bidder.last_in_time == height + 1;
         let cheat = cheats.get(&claim.key.channel).filter(|_| claim.is_penalty && !is_last_block);
         Urgency {
             height,
             blocks_left: blocks_left(bidder),
+            is_last_chance,
             slack: (backlog > Weight::MAX_BLOCK && !claim.is_penalty).then_some(slack),
             waited,
             miss,
             headroom,
             is_insured: claim.is_penalty
                 && is_last_block
-                && (are_few && blocks_left(bidder) == 1 || bidder.was_skipped()),
+                && (are_few && is_last_chance || bidder.was_skipped()),
             most_for_one_block: cheat
-                .map_or(FeeRate::MAX, |weight| claim.for_haste / Weight::from_wu(*weight)),
+                .map_or(FeeRate::MAX, |weight| claim.for_haste / Weight::from_wu(*weight).max(claim.weight)),
             holds_others_up,
         }
     };

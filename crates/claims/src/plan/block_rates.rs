@@ -7,11 +7,16 @@ use bitcoin::{Block, FeeRate, Transaction, Txid, Weight};
 use bitcoind::BlockRates;
 use rustc_hash::FxHashSet;
 
+use crate::plan::market::rounded_up;
+
 /// Where no node has an estimate, the cheapest of so many blocks stands in for one. One dear block then sets no fee,
 /// and a lasting rise is followed within half an hour.
 pub(crate) const RECENT_BLOCKS: usize = 3;
 /// A lighter block took whatever it was offered, unless its miner had no time to fill it.
 const FULL_BLOCK: Weight = Weight::from_wu(3_000_000);
+pub(crate) const FULL_OF_OURS: Weight = Weight::from_wu(Weight::MAX_BLOCK.to_wu() / 2);
+/// A node gives no rate beyond this part of a block.
+const LAST_MARK: Weight = Weight::from_wu(Weight::MAX_BLOCK.to_wu() * BlockRates::PERCENTILES[4] / 100);
 
 /// What a block paid, and for each of its transactions whether it holds a child too.
 #[derive(Debug)]
@@ -29,13 +34,55 @@ impl Paid {
         Self { rates, has_child: has_child.collect() }
     }
 
-    /// `is_ours` has a flag for each transaction.
-    pub fn reading(&self, block: &Block, is_ours: &[bool]) -> Reading {
-        let flags = self.has_child.iter().zip(is_ours);
-        let is_others_parent: Vec<_> = flags.map(|(has_child, is_ours)| *has_child && !is_ours).collect();
-        let (ours, parents) = (weight_of(block, is_ours), weight_of(block, &is_others_parent));
-        Reading { rates: self.rates, ours, parents }
+    /// `parts` has one for each transaction. `least_bid` is the lowest rate among our claims in the block.
+    pub fn reading(&self, block: &Block, parts: &[Part], least_bid: Option<FeeRate>) -> Reading {
+        let total = Weight::from_wu(self.rates.weight).clamp(FULL_BLOCK, Weight::MAX_BLOCK);
+        let (mut ours, mut parents) = (Vec::new(), Weight::ZERO);
+        for ((one, part), has_child) in block.txdata.iter().zip(parts).zip(&self.has_child) {
+            if part.is_bid || part.close_rate.is_some() {
+                // Of a sibling's commitment we know only that it needed a child.
+                let close_rate = part.close_rate.or(has_child.then_some(FeeRate::ZERO));
+                ours.push((Part { close_rate, ..*part }, one.weight()));
+            } else if *has_child {
+                parents += one.weight();
+            }
+        }
+        // A close lies where its own fee puts it, and our other claims are the dearest in a block. Neither is the
+        // market's rate, and following our own bid would raise it with every block.
+        let points_without = |is_left_out: fn(&Part) -> bool| {
+            let point = |(percent, sat_vb): (u64, u32)| {
+                let (mark, rate) = (total * percent / 100, FeeRate::from_sat_per_vb_u32(sat_vb));
+                let (mut below, mut above) = (Weight::ZERO, Weight::ZERO);
+                for (part, weight) in ours.iter().filter(|(part, _)| is_left_out(part)) {
+                    let is_below = part.close_rate.is_some_and(|own| own < rounded_up(rate));
+                    *(if is_below { &mut below } else { &mut above }) += *weight;
+                }
+                Some((mark.checked_sub(below).filter(|_| mark + above < total)?, rate))
+            };
+            Vec::from_iter(BlockRates::PERCENTILES.into_iter().zip(self.rates.sat_vb).filter_map(point))
+        };
+        let mut points = points_without(|_| true);
+        if points.is_empty() {
+            // Closes that leave no room for anything else are what a claim has to beat.
+            points = points_without(|part| part.is_bid);
+        }
+        let own_cutoff =
+            (weight_of_bids(block, parts) >= FULL_OF_OURS).then(|| least_bid.unwrap_or(FeeRate::ZERO));
+        Reading { points, is_light: self.rates.weight < FULL_BLOCK.to_wu(), parents, own_cutoff }
     }
+}
+
+/// What a block's transaction is to this cluster and its siblings.
+#[derive(Clone, Copy)]
+pub(crate) struct Part {
+    /// One of them offered its fee, or its child's.
+    pub is_bid: bool,
+    /// What it pays by itself, if it closes one of our channels.
+    pub close_rate: Option<FeeRate>,
+}
+
+pub(crate) fn weight_of_bids(block: &Block, parts: &[Part]) -> Weight {
+    weight_of(block, &Vec::from_iter(parts.iter().map(|part| part.is_bid)))
 }
 
 /// Of the transactions that are flagged.
@@ -45,12 +92,14 @@ pub(crate) fn weight_of(block: &Block, flags: &[bool]) -> Weight {
     flagged.map(Transaction::weight).sum()
 }
 
-#[derive(Clone, Copy)]
 pub(crate) struct Reading {
-    rates: BlockRates,
-    ours: Weight,
+    /// The rates that other people paid, the lowest first, each with the weight of theirs that paid less.
+    points: Vec<(Weight, FeeRate)>,
+    is_light: bool,
     /// Other people's, whose children are in the same block.
     parents: Weight,
+    /// If our bids fill half of the block: the lowest of them, or zero if that is not known.
+    own_cutoff: Option<FeeRate>,
 }
 
 #[derive(Default)]
@@ -62,6 +111,8 @@ pub(crate) struct LastBlocks {
     /// The cheap end of the last few such blocks, the newest last.
     recent: VecDeque<FeeRate>,
     was_light: bool,
+    /// A later block has told nothing, so the market may have fallen since.
+    pub is_old: bool,
     /// The tips in a row whose rates were not known.
     untold: usize,
 }
@@ -70,33 +121,30 @@ impl LastBlocks {
     /// Returns whether the block says what others paid. `None` is one whose rates are not known.
     pub fn read(&mut self, reading: Option<Reading>) -> bool {
         self.untold = if reading.is_some() { 0 } else { self.untold + 1 };
-        let Some(Reading { rates, ours, parents }) = reading else {
+        self.is_old = false;
+        let Some(Reading { points, is_light, parents, own_cutoff }) = reading else {
             (self.cheapest, self.beyond_parents) = (None, None);
             return true;
         };
-        // Our commitments are the cheapest in a block, and our other claims the dearest. Neither is the market's
-        // rate, and following our own bid would raise it with every block.
-        let others = ours..Weight::MAX_BLOCK - ours.min(Weight::MAX_BLOCK);
-        let marks = BlockRates::PERCENTILES.map(|percent| Weight::MAX_BLOCK * percent / 100);
-        let points = marks.into_iter().zip(rates.sat_vb.map(FeeRate::from_sat_per_vb_u32));
-        let points: Vec<_> = points.filter(|(mark, _)| others.contains(mark)).collect();
-
-        let is_light = rates.weight < FULL_BLOCK.to_wu();
-        let is_first_light = !std::mem::replace(&mut self.was_light, is_light) && is_light;
-        let Some(((first_mark, first), (_, last))) =
-            points.first().zip(points.last()).filter(|_| !is_first_light)
-        else {
+        let was_light = std::mem::replace(&mut self.was_light, is_light);
+        // Where only those who outbid us got in, it is our own bids that have lifted the rate.
+        let is_lifted = |rate: FeeRate| {
+            Some(rate) > self.cheapest && own_cutoff.is_some_and(|own| rounded_up(rate) > own)
+        };
+        let first = if is_light {
+            was_light.then_some((Weight::MAX, FeeRate::ZERO))
+        } else {
+            points.first().copied().filter(|(_, rate)| !is_lifted(*rate))
+        };
+        let Some((first_mark, first)) = first else {
             self.cheapest.get_or_insert(FeeRate::ZERO);
+            self.is_old = true;
             return false;
         };
-        self.cheapest = Some(if is_light { FeeRate::ZERO } else { *first });
-        self.beyond_parents = (!is_light && ours + parents > *first_mark).then(|| {
-            let beyond = points.iter().find(|(mark, _)| *mark >= ours + parents);
-            if parents > marks[marks.len() - 1] {
-                FeeRate::MAX
-            } else {
-                beyond.map_or(*last, |(_, rate)| *rate)
-            }
+        self.cheapest = Some(first);
+        self.beyond_parents = (parents > first_mark).then(|| {
+            let beyond = points.iter().find(|(mark, _)| *mark >= parents).or(points.last());
+            beyond.filter(|_| parents <= LAST_MARK).map_or(FeeRate::MAX, |(_, rate)| *rate)
         });
         self.recent.extend(self.cheapest);
         self.recent.drain(..self.recent.len().saturating_sub(RECENT_BLOCKS));
@@ -124,8 +172,9 @@ mod tests {
 
     fn block(sat_vb: u32, weight: u64) -> Option<Reading> {
         Some(Reading {
-            rates: BlockRates { sat_vb: [sat_vb; 5], weight },
-            ours: Weight::ZERO,
+            points: vec![(Weight::ZERO, FeeRate::from_sat_per_vb_u32(sat_vb))],
+            is_light: weight < FULL_BLOCK.to_wu(),
+            own_cutoff: None,
             parents: Weight::ZERO,
         })
     }

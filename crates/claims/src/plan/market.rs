@@ -51,6 +51,8 @@ pub(crate) struct Market {
     /// The rate that would have got into the last block, or zero if the estimate would. `None` while blocks
     /// tell nothing.
     pub last_block: Option<FeeRate>,
+    /// What the last block with room asked, if only the estimates say that fees have fallen since. Otherwise zero.
+    pub fallen_from: FeeRate,
     /// There is neither an estimate nor the rate of a recent block.
     pub is_unguided: bool,
     /// Blocks tell nothing only because this replica is still reading them.
@@ -106,6 +108,7 @@ impl Market {
             estimates,
             has_estimate: answers.iter().any(Option::is_some),
             last_block: None,
+            fallen_from: FeeRate::ZERO,
             is_unguided: false,
             awaits_blocks: false,
             block_took: None,
@@ -183,6 +186,8 @@ pub(crate) struct Gauge {
     pub siblings_fill_blocks: bool,
     /// The last block proved the estimate wrong. One that then catches up with it is still as far behind the market.
     was_wrong: bool,
+    /// The highest agreed estimate since that block.
+    highest_estimate: Option<FeeRate>,
     /// This replica's own view, which it tells the others.
     pub quote: Quote,
     planned_for: Option<Market>,
@@ -194,18 +199,21 @@ pub(crate) struct Gauge {
     own_floor: Option<FeeRate>,
 }
 
-/// The lower of two middles: a low rate is mended by the next block, and a high one is spent.
-pub(crate) fn median(rates: impl Iterator<Item = u64>) -> Option<FeeRate> {
+fn sorted(rates: impl Iterator<Item = u64>) -> Vec<u64> {
     let mut rates: Vec<_> = rates.collect();
     rates.sort_unstable();
+    rates
+}
+
+/// The lower of two middles: a low rate is mended by the next block, and a high one is spent.
+pub(crate) fn median(rates: impl Iterator<Item = u64>) -> Option<FeeRate> {
+    let rates = sorted(rates);
     rates.get(rates.len().checked_sub(1)? / 2).copied().map(FeeRate::from_sat_per_kwu)
 }
 
 /// The highest rate that three replicas reach, or zero.
 fn highest_of_a_majority(rates: impl Iterator<Item = u64>) -> FeeRate {
-    let mut rates: Vec<_> = rates.collect();
-    rates.sort_unstable();
-    FeeRate::from_sat_per_kwu(rates.into_iter().nth_back(MAJORITY - 1).unwrap_or(0))
+    FeeRate::from_sat_per_kwu(sorted(rates).into_iter().nth_back(MAJORITY - 1).unwrap_or(0))
 }
 
 /// Nodes round a block's rates down to whole sat/vB.
@@ -231,7 +239,9 @@ impl Gauge {
     pub fn read_block(&mut self, reading: Option<Reading>) -> bool {
         (self.sound, self.own_floor) = (None, None);
         let is_news = self.blocks.read(reading);
-        self.was_wrong &= !is_news;
+        if is_news {
+            (self.was_wrong, self.highest_estimate) = (false, None);
+        }
         is_news
     }
 
@@ -320,8 +330,10 @@ impl Gauge {
         let beyond_parents = median(of_blocks.map(|quote| quote.beyond_parents))
             .filter(|rate| *rate < FeeRate::MAX)
             .map(|rate| if rate > FeeRate::ZERO { rounded_up(rate) } else { rate });
+        let fallen_to = self.fallen_to(all(0));
         let last_block = last_block.map(|rate| {
-            if rate > estimates[0] || self.was_wrong && rate > FeeRate::ZERO {
+            let rate = rate.min(fallen_to.unwrap_or(rate));
+            if rate > estimates[0] || self.was_wrong && fallen_to.is_none() && rate > FeeRate::ZERO {
                 rounded_up(rate)
             } else {
                 FeeRate::ZERO
@@ -336,6 +348,7 @@ impl Gauge {
             estimates,
             has_estimate,
             last_block,
+            fallen_from: fallen_to.and(block_took).unwrap_or(FeeRate::ZERO),
             is_unguided: !has_estimate && last_block.is_none() && !self.blocks.are_a_guide(),
             block_took,
             beyond_parents,
@@ -350,7 +363,17 @@ impl Gauge {
         }
     }
 
+    /// Blocks that are full of our claims hide a fall in fees, so three nodes' estimates stand in for them. Estimates that
+    /// never reached the last rate shown may lag a rise, and those that a recent block matches may lag a dip that is over.
+    fn fallen_to(&self, estimates: impl Iterator<Item = u64>) -> Option<FeeRate> {
+        let rate = FeeRate::from_sat_per_kwu(*sorted(estimates).get(MAJORITY - 1)?);
+        let had_caught_up = self.highest_estimate >= self.last_block();
+        let is_new_low = Some(rate) < self.blocks.cheapest_of(RECENT_BLOCKS);
+        (self.blocks.is_old && had_caught_up && is_new_low).then_some(rate)
+    }
+
     pub fn take_change(&mut self, agreed: Market) -> bool {
+        self.highest_estimate = self.highest_estimate.max(Some(agreed.estimate(1)));
         // The others' estimates may be a moment older than the block, so our own must have been wrong too.
         let own = self.quote.estimates.map(|rates| rates[0]);
         self.was_wrong |= agreed.is_corrected() && own < self.quote.last_block;

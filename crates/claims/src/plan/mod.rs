@@ -11,3 +11,4 @@ pub(crate) mod ledger;
 pub(crate) mod market;
 pub(crate) mod obligations;
 pub(crate) mod price;
+pub(crate) mod promise;

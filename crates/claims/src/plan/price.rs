@@ -66,6 +66,8 @@ pub(crate) struct Urgency {
     pub height: u32,
     /// Negative once the deadline has passed.
     pub blocks_left: i64,
+    /// The next block is its last in time.
+    pub is_last_chance: bool,
     /// The blocks that can be lost before this claim, or one behind it, is late. `None` while all of our
     /// claims fit in one block.
     pub slack: Option<i64>,
@@ -93,6 +95,10 @@ impl Urgency {
     /// its last spare block in hand, since blocks that are full of our claims show no further rise.
     fn has_no_block_to_spare(&self) -> bool {
         self.blocks_left <= 1 || self.slack.is_some_and(|slack| slack <= 1)
+    }
+
+    fn needs_every_block(&self) -> bool {
+        self.blocks_left > 0 && self.slack.is_some_and(|slack| slack <= 0)
     }
 
     fn premium_for_lateness(&self) -> u64 {
@@ -143,9 +149,23 @@ fn reach(claim: &Claim, market: &Market, going_rate: FeeRate) -> FeeRate {
     if !market.is_blind() {
         return scaled(going_rate, 1000 * REACH);
     }
-    let blind = blind_reach(going_rate);
-    let blind = if market.has_estimate { blind } else { blind.max(UNGUIDED_REACH) };
+    let blind = most_unseen(market, going_rate);
     if claim.is_penalty { blind.max(promised_reach(claim)).max(claim.inherited_reach) } else { blind }
+}
+
+/// What blocks may be asking, while they do not say.
+fn most_unseen(market: &Market, going_rate: FeeRate) -> FeeRate {
+    let blind = blind_reach(going_rate);
+    if market.has_estimate { blind } else { blind.max(UNGUIDED_REACH) }
+}
+
+/// A penalty that pays up to twice this buys only block space. A blind climb does too, so it leaves the budget for pins.
+pub(crate) fn ordinary_rate(market: &Market, going_rate: FeeRate) -> FeeRate {
+    if market.is_blind() && !market.awaits_blocks {
+        scaled(most_unseen(market, going_rate), 500)
+    } else {
+        going_rate
+    }
 }
 
 /// How high a penalty goes for its promise, where blocks do not say what they took or there is no time to ask them.
@@ -199,9 +219,9 @@ impl Price {
                 && claim.limit(height, rate, rate) + claim.parent.fee >= fee_at(rate, weight)
         };
         let (estimate, shown) = (market.estimate(target), market.going_rate(target));
-        let shown = match urgency.blocks_left {
+        let shown = match shown {
             // No later block can show that a lone estimate was right.
-            1 => shown.max(market.unvouched),
+            _ if urgency.is_last_chance => shown.max(market.unvouched),
             _ if shown >= urgency.most_for_one_block => market.borne_out(),
             _ => shown,
         };
@@ -258,6 +278,10 @@ impl Price {
         let mut rate = scaled(self.going_rate, premium).min(most).max(least);
         if self.heeds_block {
             rate = rate.max(market.last_resort);
+        }
+        // Neither a claim's last block nor one that a backlog needs is staked on a fall that no block has shown.
+        if urgency.is_last_chance && !claim.is_rushed || urgency.needs_every_block() {
+            rate = rate.max(market.fallen_from);
         }
         let is_at_risk =
             || claim.stake.at_risk(urgency.height, self.going_rate) / claim.usual_weight() >= self.going_rate;

@@ -12,6 +12,7 @@ use signer::onchain::{
 use signer::{Certificate, PaymentKey, Signer};
 
 use crate::plan::market::fee_at;
+use crate::plan::promise::Promise;
 use crate::resolver::batches::size_class;
 use crate::resolver::budget::{Stage, Stake, WHOLE, just_above};
 
@@ -102,6 +103,7 @@ pub(crate) struct Claim {
     pub for_haste: Amount,
     /// A close that was ordered within two blocks. For whoever gave the order, the last block may be the first of them.
     pub is_rushed: bool,
+    pub promise: Option<Promise>,
 }
 
 /// The commitment that a child pays for. Zero for every other claim.
@@ -142,6 +144,7 @@ impl Claim {
             inherited_reach: FeeRate::ZERO,
             for_haste: Amount::ZERO,
             is_rushed: false,
+            promise: None,
         })
     }
 
@@ -176,6 +179,7 @@ impl Claim {
             inherited_reach: FeeRate::ZERO,
             for_haste: Amount::ZERO,
             is_rushed: false,
+            promise: None,
         }
         .unless_dust()
     }
@@ -208,6 +212,7 @@ impl Claim {
             inherited_reach: FeeRate::ZERO,
             for_haste: Amount::ZERO,
             is_rushed: false,
+            promise: None,
         }
         .unless_dust()
     }
@@ -228,6 +233,7 @@ impl Claim {
             inherited_reach: FeeRate::ZERO,
             for_haste: Amount::ZERO,
             is_rushed: false,
+            promise: None,
         }
     }
 

@@ -5,6 +5,8 @@ use quorum::{Channel, Event};
 
 use crate::Command;
 use crate::engine::Engine;
+use crate::plan::price::ordinary_rate;
+use crate::plan::promise::Promise;
 use crate::resolver::budget::Stake;
 use crate::resolver::case::{Circumstances, Fate, Vetting};
 use crate::resolver::claim::Claim;
@@ -42,6 +44,9 @@ impl Engine {
             Some(self.commitment_claim(&record).or_else(|| self.funding_sweep(&record)).into_iter().collect())
         };
         self.count_obligations(id);
+        for promise in claims.iter().flatten().filter_map(|claim| claim.promise) {
+            self.tracker.empty_blocks.want_for(promise);
+        }
         let has_penalty = claims.iter().flatten().any(|claim| claim.is_penalty);
         let mut changed = claims.is_some_and(|claims| self.pending.set(Some(id), claims));
         self.pending.recall_first_bids(&record);
@@ -73,6 +78,11 @@ impl Engine {
         // A child would pay for the peer's funding transaction too.
         claim.is_unfunded = self.lacks_funding_output(record.id) && claim.stake.contested.is_empty();
         claim.has_anchor &= !claim.is_unfunded;
+        // An order from before this replica's start is taken to have allowed the usual time.
+        let (until, seen) = (intent.height(), self.channels.ordered.get(&record.id));
+        let since =
+            seen.filter(|seen| seen.end == until).map_or(until.saturating_sub(PROMPT), |seen| seen.start);
+        claim.promise = claim.stake.is_ordered.then_some(Promise { since, until, latest: for_htlcs });
         let arrival = self.channels.index.arrival(record.id);
         claim.is_rushed = claim.stake.is_ordered
             && matches!(arrival, Arrival::AtHeight(height) if intent.height() <= height + 2);
@@ -105,8 +115,9 @@ impl Engine {
             fees_paid,
             reserved: self.forecast.ledger.rationed(id),
         });
-        let going_rate = market.map_or(bitcoin::FeeRate::ZERO, |market| market.planning_rate());
-        Claim::budget_for_haste(&mut assessment.claims, case, params, going_rate);
+        let ordinary =
+            market.map_or(bitcoin::FeeRate::ZERO, |market| ordinary_rate(&market, market.planning_rate()));
+        Claim::budget_for_haste(&mut assessment.claims, case, params, ordinary);
         index.set_wake(id, assessment.wake);
         (case.resolved, case.waiting) = (assessment.resolved, assessment.waiting);
         case.is_partial = assessment.is_partial;

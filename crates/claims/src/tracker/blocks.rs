@@ -2,24 +2,16 @@
 
 use std::sync::Arc;
 
-use bitcoin::{Block, OutPoint, Transaction, TxIn, Weight};
+use bitcoin::{Block, OutPoint, Transaction};
 use bitcoind::Tip;
-use channel::tx::funding_script;
-use rustc_hash::FxHashSet;
 
 use crate::broadcaster::misses;
-use crate::broadcaster::survey::is_by_revocation;
 use crate::engine::Engine;
-use crate::plan::block_rates::weight_of;
+use crate::plan::block_rates::{FULL_OF_OURS, weight_of_bids};
 use crate::resolver::wallet::Wallet;
 use crate::task::Work;
+use crate::tracker::empty_blocks::is_empty;
 use crate::tracker::follow::{Ask, Failure, Spend, Step};
-use crate::tracker::index::params;
-use crate::tracker::siblings::script_by_witness;
-
-const FULL_OF_OURS: Weight = Weight::from_wu(Weight::MAX_BLOCK.to_wu() / 2);
-/// Two balances, two anchors and ten HTLCs. With more, a few channels let a peer fill blocks at a rate of its choice.
-const PLAIN_CLOSE_OUTPUTS: usize = 14;
 
 impl Engine {
     pub(super) fn follow(&mut self) {
@@ -57,6 +49,7 @@ impl Engine {
             if fork < tip.height {
                 self.tracker.follower.era += 1;
                 self.tracker.agreement.undo_above(fork);
+                self.tracker.empty_blocks.undo_above(fork);
                 self.wallet.undo_above(fork);
                 self.undo_cases_above(fork);
                 self.undo_strays_above(fork);
@@ -74,22 +67,29 @@ impl Engine {
                 self.ask_for_coins_again();
             }
         }
-        self.tracker.recent.is_unread |=
-            (step.has_skipped || step.fork_height.is_none()) && step.block_failure.is_none();
+        if step.has_skipped || step.fork_height.is_none() {
+            self.tracker.empty_blocks.skip_to(step.tip.height);
+            self.tracker.recent.is_unread |= step.block_failure.is_none();
+        }
         let first = step.tip.height + 1 - step.blocks.len() as u32;
         // A block that the node will not give is full of our claims only if they are enough to fill it.
         let mut had_room = step.block_failure.is_some() && self.pending.weight_offered() < FULL_OF_OURS;
-        let mut ours = Vec::new();
+        let (offers, mut parts) = (self.pending.offers(), Vec::new());
         for ((height, block), of_siblings) in (first..).zip(&step.blocks).zip(&step.of_siblings) {
             self.tracker.agreement.add_block(Tip { height, hash: block.block_hash() });
-            ours = self.connect(height, block);
-            self.count_as_ours(block, of_siblings, &mut ours);
-            had_room |= weight_of(block, &ours) < FULL_OF_OURS;
+            if is_empty(block) {
+                self.tracker.empty_blocks.add(height);
+            }
+            let ours = self.connect(height, block);
+            parts = self.parts_of(block, &ours, of_siblings, &offers);
+            had_room |= weight_of_bids(block, &parts) < FULL_OF_OURS;
         }
         let mut is_unfilled = false;
         if step.market.is_some() {
             let newest = step.paid.as_ref().zip(step.blocks.last());
-            is_unfilled = !self.gauge.read_block(newest.map(|(paid, block)| paid.reading(block, &ours)));
+            let reading =
+                newest.map(|(paid, block)| paid.reading(block, &parts, offers.least_in(block, &parts)));
+            is_unfilled = !self.gauge.read_block(reading);
         }
         self.tracker.follower.tip = Some(step.tip);
         self.tracker.agreement.add_block(step.tip);
@@ -104,24 +104,10 @@ impl Engine {
         self.review_incomplete_cases();
     }
 
-    pub(super) fn count_as_ours(&mut self, block: &Block, of_siblings: &[bool], ours: &mut [bool]) {
-        ours.iter_mut().zip(of_siblings).for_each(|(is_ours, is_siblings)| *is_ours |= is_siblings);
-        self.gauge.siblings_fill_blocks = weight_of(block, of_siblings) >= FULL_OF_OURS;
-    }
-
-    /// Returns for each transaction whether it is ours.
+    /// Returns for each transaction whether we chose its fee.
     fn connect(&mut self, height: u32, block: &Block) -> Vec<bool> {
-        let mut ours: Vec<_> = block.txdata.iter().map(|one| self.confirm(height, one)).collect();
-        // A bulky close is ours only if we paid for it. That takes a coin, which a scan may have yet to show.
-        let own = block.txdata.iter().zip(&ours).filter(|(_, is_ours)| **is_ours);
-        let parents: FxHashSet<_> =
-            own.flat_map(|(one, _)| &one.input).map(|input| input.previous_output.txid).collect();
-        for (one, is_ours) in block.txdata.iter().zip(&mut ours) {
-            if one.output.len() > PLAIN_CLOSE_OUTPUTS && self.wallet.is_ready() && self.is_close(one) {
-                *is_ours = parents.contains(&one.compute_txid());
-            }
-        }
-        ours
+        self.pending.age_ended();
+        block.txdata.iter().map(|one| self.confirm(height, one)).collect()
     }
 
     fn confirm(&mut self, height: u32, transaction: &Transaction) -> bool {
@@ -135,20 +121,20 @@ impl Engine {
             };
             cached.get_or_insert_with(made).clone()
         };
-        let (mut has_coin, mut is_concerned, mut of_closes) = (false, false, 0);
+        let (mut has_coin, mut is_concerned) = (false, false);
         for input in &transaction.input {
             let concerned = self.channels.concerned_with(input.previous_output);
             has_coin |= self.wallet.settle(input.previous_output, Some(height));
             is_concerned |= !concerned.is_empty();
-            of_closes += usize::from(self.channels.watched.channels(input.previous_output).next().is_some());
             for id in concerned {
+                self.pending.note_mined(id, input.previous_output);
                 self.settle_output(id, input.previous_output, Some(spend()));
             }
             if self.strays.contains(input.previous_output) {
                 self.stray_spent(input.previous_output, &spend());
             }
         }
-        let is_ours = has_coin || is_concerned && self.is_our_spend(transaction, of_closes);
+        let is_ours = has_coin || is_concerned && self.is_our_spend(transaction);
         for (vout, output) in (0..).zip(&transaction.output) {
             if output.script_pubkey == self.fee_script {
                 let add = if transaction.is_coinbase() { Wallet::add_reward } else { Wallet::add_confirmed };
@@ -159,25 +145,5 @@ impl Engine {
             }
         }
         is_ours
-    }
-
-    /// A peer can name any output as its funding, so only a close that we have signed counts.
-    fn is_close(&self, transaction: &Transaction) -> bool {
-        let ([input], index) = (&transaction.input[..], &self.channels.index) else { return false };
-        let mut channels = index.funded_by(input.previous_output).filter_map(|id| params(index.get(id)?));
-        channels.any(|params| input.witness.last() == Some(funding_script(params).as_bytes()))
-    }
-
-    /// For one with so many inputs that are outputs of closes. The peer can spend those too, in a transaction of any size.
-    fn is_our_spend(&self, transaction: &Transaction, of_closes: usize) -> bool {
-        if self.is_close(transaction) {
-            return true;
-        }
-        let inputs = &transaction.input;
-        let shows_fee_key = |input: &TxIn| script_by_witness(input).as_ref() == Some(&self.fee_script);
-        let scripts = [&self.sweep_script, &self.fee_script];
-        let pays_only_us = transaction.output.iter().all(|output| scripts.contains(&&output.script_pubkey));
-        let is_sweep = pays_only_us || inputs.iter().any(|input| is_by_revocation(&input.witness));
-        of_closes == inputs.len() && is_sweep || !self.wallet.is_ready() && inputs.iter().any(shows_fee_key)
     }
 }

@@ -229,7 +229,9 @@ impl Engine {
             .filter(|(due, htlc)| *due <= height && has_had_its_grace(htlc))
             .filter(|(_, htlc)| !self.tracker.expiries.lateness.awaits_opinions_on(htlc))
             .any(|(_, htlc)| node_had_its_chance || is_about_to_be_lost(htlc, height));
+        // Until its funding has been looked up, it may have confirmed long ago.
         let is_overdue = fallback_due(record).is_some_and(|due| due <= height)
+            && self.is_read(record.id)
             && self.gauge.planned_for().is_none_or(|market| is_worth_forcing(record, market.estimate(1)));
         self.tracker.expiries.is_proof_wait_over && !is_forced(record) && (for_htlcs || is_overdue)
     }

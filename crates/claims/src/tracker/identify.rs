@@ -108,7 +108,10 @@ fn identify(signer: &Signer, history: &dyn History, close: &Unidentified) -> Clo
     }
     let Some(number) = tx::commitment_number(params, transaction) else {
         let mut closure = Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new());
-        if let Some(paid) = paid_cooperatively(signer, record, spend) {
+        // Against an earlier state, the peer's output may be the only one that fits our balance.
+        let is_current = record.frozen().is_some() || close.evidence == Vetting::TrustedMajority;
+        let paid = paid_cooperatively(signer, record, spend);
+        if let Some(paid) = paid.filter(|paid| is_current || **paid == *signer.sweep_script()) {
             (closure.kind, closure.unexplained) = (Kind::Cooperative { paid }, 0);
         }
         return closure;

@@ -9,6 +9,7 @@ mod blocks;
 pub(crate) mod channels;
 pub(crate) mod coin_hint;
 pub(crate) mod deadlines;
+pub(crate) mod empty_blocks;
 pub(crate) mod expiries;
 pub(crate) mod fitness;
 pub(crate) mod follow;
@@ -17,6 +18,7 @@ mod funding;
 pub(crate) mod identify;
 pub(crate) mod index;
 pub(crate) mod look_ups;
+pub(crate) mod parts;
 pub(crate) mod past;
 pub(crate) mod past_rates;
 pub(crate) mod recent;
@@ -47,10 +49,12 @@ use self::refunds::Refunds;
 use self::reviews::Reviews;
 use crate::engine::Engine;
 use crate::plan::market::Market;
+use crate::plan::promise::EmptyBlocks;
 
 #[derive(Default)]
 pub(crate) struct Tracker {
     pub siblings: siblings::Siblings,
+    pub empty_blocks: EmptyBlocks,
     follower: Follower,
     checker: Checker,
     agreement: Agreement,
@@ -114,6 +118,10 @@ impl Tracker {
     /// `None` while nothing may be sent.
     pub fn market(&self, now: Time) -> Option<Market> {
         self.follower.market_for_bids(now)
+    }
+
+    pub fn do_look_ups_fail(&self) -> bool {
+        self.look_ups.failure.is_some()
     }
 
     pub fn is_looking_up_suspects(&self) -> bool {
@@ -187,6 +195,7 @@ impl Engine {
         self.recheck_fundings();
         self.start_reading_recent_blocks();
         self.start_reading_past_rates();
+        self.start_finding_empty_blocks();
         self.start_look_ups();
         self.start_reading_fees();
     }

@@ -9,6 +9,7 @@ use crate::engine::Engine;
 use crate::node::Node;
 use crate::plan::block_rates::Paid;
 use crate::task::Work;
+use crate::tracker::parts::Offers;
 use crate::tracker::siblings::Siblings;
 
 #[derive(Default)]
@@ -55,10 +56,9 @@ impl Engine {
             return;
         }
         for (block, paid, of_siblings) in blocks.iter().rev() {
-            let mut ours: Vec<_> =
-                block.txdata.iter().map(|transaction| self.may_be_ours(transaction)).collect();
-            self.count_as_ours(block, of_siblings, &mut ours);
-            self.gauge.read_block(Some(paid.reading(block, &ours)));
+            let ours: Vec<_> = block.txdata.iter().map(|transaction| self.may_be_ours(transaction)).collect();
+            let parts = self.parts_of(block, &ours, of_siblings, &Offers::default());
+            self.gauge.read_block(Some(paid.reading(block, &parts, None)));
         }
     }
 
@@ -66,9 +66,6 @@ impl Engine {
     fn may_be_ours(&self, transaction: &Transaction) -> bool {
         let scripts = [&self.sweep_script, &self.fee_script];
         transaction.output.iter().any(|output| scripts.contains(&&output.script_pubkey))
-            || transaction.input.iter().any(|input| {
-                is_by_revocation(&input.witness)
-                    || self.channels.index.funded_by(input.previous_output).next().is_some()
-            })
+            || transaction.input.iter().any(|input| is_by_revocation(&input.witness))
     }
 }

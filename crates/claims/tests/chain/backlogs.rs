@@ -12,9 +12,9 @@ use crate::rival;
 use crate::world::World;
 
 /// A block holds 2,184.
-const OVER_A_BLOCK: usize = 2_300;
+pub const OVER_A_BLOCK: usize = 2_300;
 
-fn world_with(coins: usize, estimate_lag: u32) -> World {
+pub fn world_with(coins: usize, estimate_lag: u32) -> World {
     let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; coins]);
     let node = NodeSettings { estimate_lag, ..NodeSettings::default() };
     replicas().for_each(|replica| world.chain.set_node(replica, node));
@@ -267,5 +267,5 @@ fn sat_vb_after_a_fall(closes_before: usize) -> u64 {
 #[test]
 fn a_fall_in_fees_counts_although_our_closes_fill_the_block() {
     let rates = [10, 1_300].map(sat_vb_after_a_fall);
-    open_bug::expect_failure!("own-blocks-hide-a-fall-in-fees", rates, right: [51..=70, 51..=70], today: [51..=70, 150..=240]);
+    assert!(matches!(rates, [51..=70, 51..=70]), "{rates:?}");
 }

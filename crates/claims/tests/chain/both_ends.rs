@@ -278,7 +278,7 @@ fn siblings_script() -> ScriptBuf {
 
 fn with_a_sibling() -> World {
     let mut world = rival::world();
-    world.machines.iter_mut().for_each(|machine| machine.siblings = vec![siblings_script()]);
+    world.machines.iter_mut().for_each(|machine| machine.siblings = vec![(siblings_script(), None)]);
     world.restart_all();
     world.set_fees(10, 1);
     world

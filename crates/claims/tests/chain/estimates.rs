@@ -358,3 +358,26 @@ fn a_blind_penalty_that_a_pin_kept_out_of_its_first_block_is_in_its_third() {
     }
     assert!(is_taken(&world, target.outpoint));
 }
+
+/// The other penalties climb to 500 sat/vB, which is over 0.8% of the channel in all.
+#[test]
+fn a_blind_climb_leaves_the_budget_for_outbidding_a_pin() {
+    let mut world = rival::world();
+    let blind = NodeSettings { block_stats: false, estimate_percent: 0, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, blind));
+    world.set_fees(200, 1);
+    let sats = Vec::from_iter((0..16).map(|n| 1_000_000 + n));
+    let target = closed(&mut world, Close::Revoked, channel::Direction::Offered, &sats).targets[0];
+    for _ in 0..2 {
+        world.wait(8_000);
+        world.mine(1);
+    }
+    let evictor = rival::claim(&mut world, &[target], 400_000, 1);
+    let pin = rival::claim(&mut world, &[target], 200_000, 200);
+    for transaction in [evictor.clone(), rival::withdrawal(&evictor, 401_000), pin] {
+        world.chain.broadcast(&[transaction]).unwrap();
+    }
+    world.wait(8_000);
+    world.mine(1);
+    assert!(is_taken(&world, target.outpoint));
+}

@@ -2,11 +2,14 @@
 
 use bitcoin::{FeeRate, Witness};
 use channel::ChannelName;
+use channel::Direction::{Offered, Received};
 use counterparty::Peer;
 use quorum::replicas;
 use quorumwatch_claims::{Reserve, close_cost};
+use signer::{Seed, Signer};
 use simchain::{Chain, NodeSettings};
 
+use crate::budgets::{holding, htlc};
 use crate::rates::{stale_estimates, world_of};
 use crate::rival;
 use crate::world::World;
@@ -35,6 +38,11 @@ impl Fleet {
         replicas().for_each(|replica| fleet.chain.set_node(replica, node));
         for (seed, size) in (0..).zip(sizes) {
             let mut world = World::seeded(seed, fleet.chain, &vec![Reserve::COIN_SAT; size + 100]);
+            let sweep = bitcoin::ScriptBuf::new_p2wpkh(&bitcoin::hashes::Hash::hash(&[seed]));
+            for machine in &mut world.machines {
+                machine.signer = Signer::new(&Seed([seed; 32]), machine.index, sweep.clone()).into();
+            }
+            world.restart_all();
             let ids = Vec::from_iter(
                 (0..=*size as u64).map(|n| open(&mut world, u64::from(seed) * 100_000 + n + 1)),
             );
@@ -42,8 +50,10 @@ impl Fleet {
             fleet.chain = std::mem::replace(&mut world.chain, Chain::new());
             fleet.clusters.push((world, ids));
         }
-        let scripts =
-            Vec::from_iter(fleet.clusters.iter().map(|(world, _)| world.signer().fee_script().into()));
+        let signers = fleet.clusters.iter().map(|(world, _)| world.signer());
+        let scripts = Vec::from_iter(
+            signers.map(|signer| (signer.fee_script().into(), Some(signer.sweep_script().into()))),
+        );
         let now = fleet.clusters.iter().map(|(world, _)| world.now).max().unwrap();
         for (world, _) in &mut fleet.clusters {
             world.now = now;
@@ -116,6 +126,32 @@ fn two_clusters_close_ten_thousand_channels_in_time_without_outbidding_each_othe
     assert!(close_together(&[5_000; 2], 6) <= 1.7);
 }
 
+/// Their penalties fill nearly three blocks, and pay different addresses.
+#[test]
+fn two_clusters_that_are_cheated_at_once_do_not_outbid_each_other() {
+    let mut fleet = Fleet::new(&[14; 2]);
+    fleet.chain.set_feerate(FeeRate::from_sat_per_vb_u32(20), FeeRate::BROADCAST_MIN);
+    (0..4).for_each(|_| drop(fleet.chain.mine()));
+    let htlcs = Vec::from_iter((0..960).map(|n| htlc([Offered, Received][n % 2], n, 50_000, 1_000)));
+    let cheats = fleet.each(|world, ids, _| {
+        Vec::from_iter(ids.iter().map(|id| {
+            let commitment = world.update_with(*id, 0, 0, holding(1_000_000, &htlcs));
+            world.update(*id, 0, 0);
+            world.publish_edited(*id, &commitment)
+        }))
+    });
+    // The cheats themselves take two.
+    for _ in 0..5 {
+        fleet.chain.mine();
+        fleet.wait(BLOCK_GAP_MS);
+    }
+    let fees: u64 = fleet.each(|world, _, _| world.fees_and_anchors().0).iter().sum();
+    let punished =
+        fleet.each(|world, _, _| cheats.iter().flatten().filter(|one| world.is_punished(one)).count());
+    let sat_vb = fees / (28 * 960 * 102);
+    assert!(punished == [14; 2] && sat_vb <= 65, "{punished:?} at {sat_vb} sat/vB");
+}
+
 #[test]
 #[ignore = "a measurement that takes minutes"]
 fn ten_thousand_closes_cost_about_the_same_however_they_are_divided() {
@@ -131,7 +167,7 @@ fn bulk_that_only_shows_a_siblings_key_hides_no_rise_from_a_close() {
     let mut world = world_of(stale_estimates());
     let key = [2; 33];
     let script = bitcoin::ScriptBuf::new_p2wpkh(&bitcoin::hashes::Hash::hash(&key));
-    world.machines.iter_mut().for_each(|machine| machine.siblings = vec![script.clone()]);
+    world.machines.iter_mut().for_each(|machine| machine.siblings = vec![(script.clone(), None)]);
     world.restart_all();
     let id = world.open();
     world.close(&[id], 3);

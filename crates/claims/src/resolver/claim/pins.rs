@@ -13,8 +13,10 @@ use super::{Claim, Recipe};
 use crate::broadcaster::survey::needs_our_key_alone;
 use crate::plan::market::fee_at;
 use crate::plan::price::FOR_HASTE;
+use crate::plan::promise::Promise;
 use crate::resolver::budget::less;
 use crate::resolver::case::{Case, Fate};
+use crate::tracker::deadlines::PENALTY;
 
 impl Claim {
     /// The part of a penalty's fee that its usual premium does not explain.
@@ -52,6 +54,9 @@ impl Claim {
         let later = spends.values().filter(|spend| spend.height > cheat.height + 1);
         let paid = later.filter_map(|spend| paid(&spend.transaction)).sum();
         let left = less(Amount::from_sat(params.funding.value_sat / 1000 * FOR_HASTE), paid);
-        claims.iter_mut().for_each(|claim| claim.for_haste = left);
+        let promise = Promise { since: cheat.height, until: cheat.height + PENALTY, latest: u32::MAX };
+        for claim in claims {
+            (claim.for_haste, claim.promise) = (left, claim.is_penalty.then_some(promise));
+        }
     }
 }

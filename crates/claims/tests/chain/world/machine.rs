@@ -29,7 +29,7 @@ pub struct Disk {
 pub struct Machine {
     pub index: u8,
     pub signer: Arc<Signer>,
-    pub siblings: Vec<bitcoin::ScriptBuf>,
+    pub siblings: Vec<(bitcoin::ScriptBuf, Option<bitcoin::ScriptBuf>)>,
     pub disk: Disk,
     pub running: Option<(Replica, Engine, Vec<Task>)>,
     /// It does nothing, and what is sent to it is lost.
