@@ -35,4 +35,4 @@ which is the whole block as JSON. Following the siblings' coins instead would ta
 
 The addresses are in a file of their own, because `init` would lose an operator's comments in rewriting the cluster files, and one file then serves the whole fleet.
 
-Siblings' penalties and sweeps spend no fee coin, and still pass for the market.
+Siblings' penalties and sweeps spend no fee coin, and are [known by the address that they pay](bugs/siblings-penalties-outbid-each-other.md).

@@ -12,7 +12,7 @@ impl Engine {
             .of_channels()
             .filter(|entry| !entry.is_provisional && !entry.is_negligible())
             .filter(|entry| !entry.is_left_to_rival())
-            .filter(|entry| entry.since.is_some() || entry.miss.is_some() || entry.was_owed)
+            .filter(|entry| entry.was_owed || entry.was_passed_over())
             .filter(|entry| entry.deadline(self.tracker.height()) <= self.tracker.height())
             .count();
         if late > 0 {

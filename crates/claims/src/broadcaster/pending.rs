@@ -192,6 +192,12 @@ impl Entry {
         self.claim.is_penalty && self.rival_fee.is_some() && self.claim.stake.contested.is_empty()
     }
 
+    /// A penalty that is not known to be in the mempool may have a rival there.
+    pub fn was_passed_over(&self) -> bool {
+        (self.since.is_some() || self.miss.is_some())
+            && (!self.claim.is_penalty || self.paid.is_some() || !self.claim.stake.contested.is_empty())
+    }
+
     /// Ends an attempt that leaves nothing to do for now.
     pub fn rest(&mut self, state: State) {
         self.was_blocked = matches!(state, State::Blocked(_));
