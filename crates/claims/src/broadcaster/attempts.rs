@@ -252,6 +252,7 @@ impl Engine {
                 entry.filter(|entry| entry.progress.is_ready(self.now) && entry.bid.is_some())
             {
                 entry.progress.enter(State::Surveying);
+                entry.was_tried = true;
                 weight += entry.claim.weight_with(0);
                 batch.push(entry.claim.clone());
             }

@@ -90,7 +90,9 @@ pub(crate) struct Entry {
     pub(super) is_coming_back: bool,
     /// Its last attempt could not get it into the mempool.
     pub(super) was_blocked: bool,
-    /// It was owed, and worth its fee, when the last block came. Miners need not have seen it.
+    /// This replica has begun an attempt, and not only waited for its turn.
+    pub(super) was_tried: bool,
+    /// It had been tried, and was worth its fee, when the last block came. Miners need not have seen it.
     pub(super) was_owed: bool,
     /// When it was last looked at, no number of coins would have got it past a rival.
     pub(super) is_outbid: bool,
@@ -152,6 +154,7 @@ impl Entry {
             was_evicted: false,
             is_coming_back: false,
             was_blocked: false,
+            was_tried: false,
             was_owed: false,
             is_outbid: false,
             rival_fee: None,
@@ -263,7 +266,8 @@ impl Entry {
         (self.miss, self.fee_passed_over) = (miss, miss.and(self.paid));
         self.was_on_its_way = self.claim.is_penalty && was_just_sent;
         // One that is not worth its fee has an alarm of its own.
-        self.was_owed = self.bid.is_some_and(|bid| !bid.is_priced_out) && !self.is_left_to_rival();
+        self.was_owed =
+            self.was_tried && self.bid.is_some_and(|bid| !bid.is_priced_out) && !self.is_left_to_rival();
         (self.rate_offered, self.to_echo) = (None, None);
         self.progress.wake();
         (self.was_evicted, self.full_cluster, self.cannot_grow) = (false, None, false);
@@ -343,13 +347,13 @@ impl Pending {
             if claim.is_penalty && claim.outpoints.iter().all(|output| !in_batches.contains(output)) {
                 self.untried.insert(claim.key);
             }
-            let was_owed = earlier.as_ref().is_some_and(|entry| entry.was_owed);
             let entry = match earlier {
                 Some(entry) if *entry.claim == claim => entry,
                 Some(entry) if entry.claim.outpoints == claim.outpoints => {
                     changed = true;
                     let Entry { coins, coins_seen, paid, fee_passed_over, was_on_its_way, .. } = entry;
-                    let new = Entry { since, miss, rate_offered, was_owed, ..Entry::new(claim) };
+                    let new =
+                        Entry { since, miss, rate_offered, was_owed: entry.was_owed, ..Entry::new(claim) };
                     Entry {
                         coins,
                         coins_seen,
@@ -363,7 +367,7 @@ impl Pending {
                 earlier => {
                     changed = true;
                     let coins = earlier.map_or(Vec::new(), |entry| entry.coins);
-                    let mut entry = Entry { coins, since, miss, rate_offered, was_owed, ..Entry::new(claim) };
+                    let mut entry = Entry { coins, since, miss, rate_offered, ..Entry::new(claim) };
                     entry.rate_before_reorg =
                         self.ended.iter_mut().find_map(|ended| ended.remove(&entry.claim.key));
                     // The many parts of a batch may be more than their sender has coins for.
