@@ -65,9 +65,12 @@ impl Rejection {
         known.map_or(RejectionKind::Invalid, |(_, kind)| *kind)
     }
 
-    /// Whether another transaction is in its way, in the mempool or in a block.
+    /// Whether other transactions are in its way: they spend its inputs, or fill its cluster or the mempool.
     pub fn is_for_a_rival(&self) -> bool {
-        !matches!(self.kind(), RejectionKind::NotFinal | RejectionKind::FeeTooLow | RejectionKind::Invalid)
+        match self.kind() {
+            RejectionKind::FeeTooLow => self.reason.starts_with("mempool"),
+            kind => !matches!(kind, RejectionKind::NotFinal | RejectionKind::Invalid),
+        }
     }
 
     /// Whether a higher fee, its own or a child's, would help.
