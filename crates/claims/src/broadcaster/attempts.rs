@@ -252,7 +252,6 @@ impl Engine {
                 entry.filter(|entry| entry.progress.is_ready(self.now) && entry.bid.is_some())
             {
                 entry.progress.enter(State::Surveying);
-                entry.was_tried = true;
                 weight += entry.claim.weight_with(0);
                 batch.push(entry.claim.clone());
             }
@@ -276,6 +275,9 @@ impl Engine {
         health.answered();
         if let Err(error) = &found {
             health.failed(self.now, claims[0].key, error.to_string());
+            for claim in &claims {
+                self.pending.current(claim).into_iter().for_each(|entry| entry.was_tried = true);
+            }
         } else if claims.iter().any(|claim| Some(claim.key) == health.failed_claim()) {
             // Another claim's survey may not need the call that fails.
             health.forget_failure();
@@ -453,7 +455,7 @@ impl Engine {
         entry.rival_fee = sighting.is_contested().then_some(sighting.standing.conflicts);
         entry.is_coming_back = entry.was_evicted && sighting.spends.is_empty();
         (entry.paid, entry.trouble, entry.rival_price) = (paid, None, None);
-        entry.rate_before_reorg = None;
+        (entry.rate_before_reorg, entry.was_tried) = (None, true);
         entry.spends_nothing &= sighting.spends.is_empty();
         if let Some(latest) = self.attempts.shared.latest(claim, &self.wallet) {
             latest.has_arrived |= paid >= Some(latest.payment.fee);

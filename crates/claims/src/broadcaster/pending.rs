@@ -90,7 +90,7 @@ pub(crate) struct Entry {
     pub(super) is_coming_back: bool,
     /// Its last attempt could not get it into the mempool.
     pub(super) was_blocked: bool,
-    /// This replica has begun an attempt, and not only waited for its turn.
+    /// This replica has read the mempool for it, or has failed to.
     pub(super) was_tried: bool,
     /// It had been tried, and was worth its fee, when the last block came. Miners need not have seen it.
     pub(super) was_owed: bool,
