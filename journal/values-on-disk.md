@@ -20,10 +20,19 @@ A put's path did not change: it is logged and answered as before. A fetch is now
 
 Memory used to mend a damaged value. Now the bytes come from a peer, while the replica goes on listing the stamp and keeps its trust. Counting the store as lost at once would have been simpler, but one bad sector on each of three disks would then stop the cluster.
 
-An answer to a fetch says how many ids it covers, and a rejoin takes a covered id with no value for one that the peer lacks. So an answer stops short of an unreadable value.
+An answer about a value is present, absent or unknown. At first an answer stopped short of an unreadable value, and a holder forgot a put that all four peers lacked, and counted as lost. That [lost saved values](bugs/read-errors-forget-values.md) and [held up rejoins](bugs/lost-value-holds-every-rejoin.md). Now a peer names what it cannot read, and says whether it is trusted, whole or lost. `testing/model/src/lost_values.rs` has the rules.
 
-A put that reached one replica alone, and is damaged there, would stop every read for good. Once all four peers have shown that they lack it, the replica forgets it. Its vote may still be in flight, so it counts as lost and rejoins, as after damage to its log.
-That adds no rule to the model: it is a store that loses data and knows it.
+| a rejoin that gets no bytes | verdict |
+| --- | --- |
+| Waits | One value stops every node after three replacements |
+| Passes over the put | In the model, a read misses a saved put |
+| Always takes the stamp | On paper, after a blackout one bad block under an unsaved put displaces the saved bytes on all five |
+| Takes it only from three holders | It waits for good beside two |
+| **Takes it if holders and lost stores make three, and otherwise the put before** | Chosen. Unless three trusted peers lack the put, it waits while a lone holder's reads only fail: the model loses a put beside two images otherwise |
+
+A put that was never saved, and is damaged, would stop every read for good, so its holder must forget it. Counting as lost for that was simple, but three holders of three such puts would stop the cluster. The holder now takes a new life, which voids its vote. It then hears three trusted peers again, and takes the put before in the same flush. Catching up takes no bare stamp: it goes on, and keeps asking for the bytes.
+
+History had the same bugs, so each was tried on values. A peer's failed read counted as no rows, and one gap that nobody could fill hid the others. Values had the second: only the first 256 damaged ones were ever named. They now take turns.
 
 ## Each node's part
 

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use quorum::{Answer, Change, Head, Meta, Setback};
+use quorum::{Answer, Change, Head, Inspection, Meta, Put, Setback};
 
 use super::{
     Replica, exclusion::Exclusion, fetcher::Fetched, merge::Merge, missed, rejoin::Rejoin, shipping,
+    value_mender,
 };
 
 impl Replica {
@@ -52,8 +53,16 @@ impl Replica {
             Answer::Lineage(theirs) => self.origins.hear(core, peer, &theirs),
             answer if shipping::awaits(core, peer, id) => shipping::hear(core, peer, id, answer),
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
-            Answer::Copies { values, covered, .. } if self.value_mender.awaits(peer, id) => {
-                self.mend_values(peer, values, covered)
+            Answer::Inspected(found) if core.value_mender.awaits(peer, id) => self.mend_values(peer, found),
+            Answer::Inspected(Inspection { values, unreadable, covered, .. }) => {
+                let unreadable = unreadable.iter().map(Put::summary);
+                unreadable.clone().for_each(|put| value_mender::seek(core, put));
+                if let Some(merge) =
+                    open_page(&mut self.rejoin, &mut self.exclusion, |merge| merge.awaits_copies(peer, id))
+                {
+                    merge.could_not_copy(unreadable);
+                }
+                self.hear(peer, id, head, Answer::Copies { copies: Vec::new(), values, covered })
             }
             Answer::Copies { copies, values, covered } => {
                 let mut fetched = Fetched { copies, values, covered };

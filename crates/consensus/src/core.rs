@@ -32,6 +32,7 @@ use super::{
     trusted::Trusted,
     turn::Turn,
     unsettled::Unsettled,
+    value_mender::ValueMender,
 };
 use crate::{
     Action, Effects, Job,
@@ -94,6 +95,7 @@ pub(super) struct Core {
     /// For each copy under way, the count of updates whose history has come ahead of their state.
     pub copied_ahead: FxHashMap<ChannelName, u64>,
     pub shipping: Shipping,
+    pub value_mender: ValueMender,
     pub turn: Turn,
     /// Every channel's, at its place in the image. Working one out again takes five cache misses.
     summaries: Chunked<Summary>,
@@ -147,6 +149,7 @@ impl Core {
             disk: DiskStatus::default(),
             copied_ahead: FxHashMap::default(),
             shipping: Shipping::default(),
+            value_mender: ValueMender::default(),
             turn: Turn::default(),
             unflushed_receipt: None,
             // A late answer to an earlier run must match no request of this one.
@@ -297,6 +300,10 @@ impl Core {
         }
         if let Some(value) = &write.value {
             self.changes.push(self.now, RecordSummary::Value(value.summary()));
+            self.value_mender.close_up_to(value.summary());
+        }
+        if let Change::DamagedValue(put) | Change::ForgetValue(put) = write.change {
+            self.value_mender.close_up_to(put);
         }
         self.effects.writes.push(write);
     }

@@ -125,7 +125,7 @@ impl Source {
         let room = if is_urgent { Room::OfChannel } else { Room::AlsoShared };
         while let Some(arrival) = self.arrived.pop_front_if(|arrival| core.turn.spend(arrival.work())) {
             match arrival {
-                Arrival::Value(value) => values::take_copy(core, value),
+                Arrival::Value(value) => _ = values::take_copy(core, value),
                 Arrival::Channel { mut copy, is_late } => {
                     stalls.pass_lasting_gap(core, &mut copy);
                     let rest = match core.take_wanted_copy(copy, room) {

@@ -12,7 +12,7 @@ use channel::{
 use quorum::{
     Address, Answer, Birth, Body, Channel, ChannelBrief, CloseStatus, ConfirmedClose, Epoch, Gap,
     GivenShares, HEAVY_SIGNATURES, Head, History, Message, Place, Position, RecordCopy, Refusal, Rows,
-    Shipment, Stamp, ValueName, Vector,
+    Shipment, Stamp, Vector,
 };
 use signer::{Attempt, Signer};
 
@@ -78,7 +78,7 @@ pub(crate) enum Work {
         lacks_from: Place,
     },
     CountRows(Box<RowCount>),
-    Values(Vec<ValueName>),
+    Values(crate::values::Reading),
     Ship(Gap),
     /// Stores shipments, and answers nobody.
     Adopt(Arc<[Shipment]>),
@@ -326,11 +326,8 @@ impl Job {
                 count.read_page(history, HTLCS_PER_ANSWER);
                 return (None, Some(Outcome(Finding::Counted(count))));
             }
-            Work::Values(names) => {
-                return (
-                    crate::values::read(history, self.reply, &names).map(|answer| self.reply.with(answer)),
-                    None,
-                );
+            Work::Values(reading) => {
+                return (Some(self.reply.with(crate::values::read(history, self.reply, reading))), None);
             }
             Work::Ship(wanted) => {
                 return (

@@ -86,7 +86,6 @@ use self::{
     rejoin::{Herald, Rejoin},
     rounds::{Phase, Purpose, Rounds},
     twins::Twins,
-    value_mender::ValueMender,
 };
 pub use self::{
     effects::{Action, Effects, Notice},
@@ -106,7 +105,6 @@ pub struct Replica {
     rounds: Rounds,
     freezer: Freezer,
     mender: Mender,
-    value_mender: ValueMender,
     undelivered: hung::Undelivered,
     catch_up: CatchUp,
     pages: Pages,
@@ -156,7 +154,6 @@ impl Replica {
             freezer: Freezer::default(),
             catch_up: CatchUp::default(),
             mender: Mender::default(),
-            value_mender: ValueMender::default(),
             undelivered: hung::Undelivered::default(),
             pages: Pages::default(),
             rejoin: None,
@@ -270,7 +267,7 @@ impl Replica {
             return self.follow_up();
         }
         self.mender.tick(core);
-        self.value_mender.tick(core);
+        value_mender::tick(core);
         self.freezer.tick(core, &mut self.rounds);
         self.pages.go_on(core);
         if let Some(rejoin) = &mut self.rejoin {

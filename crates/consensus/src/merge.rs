@@ -3,12 +3,12 @@
 use std::mem;
 
 use channel::ChannelName;
-use quorum::{MAJORITY, Page, Poll, RecordId, ReplicaSet, Request, Scope, Time, Vector};
+use quorum::{MAJORITY, Page, Poll, RecordId, ReplicaSet, Request, Scope, Time, ValueSummary, Vector};
 
 use super::{
     core::Core,
     fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher},
-    lone_tails,
+    lone_tails, value_mender,
 };
 
 /// What a full disk may copy for one page, into the room that is kept for freezes: about a megabyte. That covers the
@@ -34,6 +34,8 @@ struct Copying {
     /// Three trusted stores take part, this one included.
     has_trusted_majority: bool,
     on_other_stores: ReplicaSet,
+    /// The puts that a peer has listed and could not give.
+    unreadable: Vec<ValueSummary>,
     /// Worked out when the disk is first found full.
     fits_reserve: Option<bool>,
 }
@@ -129,6 +131,12 @@ impl Merge {
         copying.fetcher.copied(core, peer, id, fetched);
     }
 
+    pub fn could_not_copy(&mut self, puts: impl Iterator<Item = ValueSummary>) {
+        if let Some(copying) = &mut self.copying {
+            copying.unreadable.extend(puts);
+        }
+    }
+
     /// Goes through every page from this one on, as far as the answers allow, and returns whether it has reached the end.
     pub fn sweep(&mut self, core: &mut Core, has_enough_pages: impl Fn(&Self) -> bool) -> bool {
         if self.is_listing(core) && !has_enough_pages(self) {
@@ -152,6 +160,7 @@ impl Merge {
         } else {
             copying.fetcher.skip_needless(core)
         }
+        copying.unreadable.retain(|put| !value_mender::settle(core, *put));
         let owing: Vec<_> = core.peers().filter(|peer| !copying.fetcher.is_done(*peer)).collect();
         // A peer whose disk hangs answers pings, and no fetch. Among doubted peers, though, none could take its place.
         let serves = |peer: &u8| core.liveness.is_serving(*peer, core.now);
@@ -167,7 +176,9 @@ impl Merge {
                 || core.vector().of(*peer) != copying.vector.of(*peer)
         };
         match owing.as_slice() {
-            [] => Step::Merged { end: copying.end, channels: copying.channels },
+            [] if copying.unreadable.is_empty() => {
+                Step::Merged { end: copying.end, channels: copying.channels }
+            }
             owing if owing.iter().any(gone) => Step::Void,
             _ => Step::Waiting,
         }
@@ -195,6 +206,7 @@ impl Copying {
             channels: 0,
             has_trusted_majority,
             on_other_stores: ReplicaSet::default(),
+            unreadable: Vec::new(),
             fits_reserve: None,
         };
 

@@ -3,8 +3,8 @@
 use quorum::{Address, Answer, Head, Loss, MAX_RECEIPTS, Refusal, Request, Setback};
 
 use super::{
-    Replica, acceptor, advice, exclusion, facts, hung, kinship, mender, orders::Order, source, suspicions,
-    values, voter,
+    Replica, acceptor, advice, core::Core, exclusion, facts, hung, kinship, mender, orders::Order, source,
+    suspicions, values, voter,
 };
 use crate::{Action, Notice, job::ReplyTo};
 
@@ -12,6 +12,8 @@ impl Replica {
     /// `asker` names a node and an epoch only if a node asks.
     pub(super) fn serve(&mut self, reply: ReplyTo, asker: &Head, request: Request) {
         let core = &mut self.core;
+        // Whoever fetches may be after what an earlier store listed in this incarnation.
+        let as_this_store = |core: &Core| ReplyTo { vector: core.vector_with_own_life(), ..reply };
         match request {
             Request::Echo => core.answer_now(reply, Answer::Echo),
             _ if let Some(refusal) = core.refusal_if_removed(asker.node) => {
@@ -91,10 +93,7 @@ impl Replica {
             }
             Request::Recall { channel, step } => acceptor::recall(core, reply, channel, step),
             Request::Changes(cursor) => source::changes(core, reply, cursor),
-            // The asker may be after what an earlier store listed in this incarnation.
-            Request::Fetch(haves) => {
-                source::copies(core, ReplyTo { vector: core.vector_with_own_life(), ..reply }, haves)
-            }
+            Request::Fetch(haves) => source::copies(core, as_this_store(core), haves),
             Request::Rows { wanted, least_saved, receipt } => {
                 mender::serve(core, reply, wanted, least_saved, receipt)
             }
@@ -127,7 +126,8 @@ impl Replica {
             Request::Withdraw(channel) => acceptor::withdraw(core, reply, channel),
             Request::PutValues { epoch, values } => values::put(core, reply, epoch, values),
             Request::ListValues { epoch, from } => values::list(core, reply, epoch, from),
-            Request::FetchValues(ids) => values::copies(core, reply, ids),
+            Request::FetchValues(ids) => values::copies(core, as_this_store(core), ids, false),
+            Request::InspectValues(ids) => values::copies(core, as_this_store(core), ids, true),
             Request::Facts(set) => self.facts.take(core, reply, set),
             Request::Inquire(inquiry) => advice::answer(core, reply, inquiry),
             Request::Vouch(secrets) => facts::vouch(core, reply, secrets),

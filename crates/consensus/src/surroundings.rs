@@ -48,7 +48,7 @@ impl Replica {
             self.core.reserve = Default::default();
         }
         (self.core.disk, self.core.live_nodes) = (disk, self.core.image.live_nodes().count() as u64);
-        self.value_mender.take_up(&gaps.values);
+        crate::value_mender::ValueMender::take_up(&mut self.core, &gaps.values);
         self.mender.take_up(&mut self.core, gaps).into_iter().for_each(|alarm| self.events.push(alarm));
     }
 

@@ -4,8 +4,8 @@
 
 use channel::NodeId;
 use quorum::{
-    Address, Answer, Change, Epoch, History, RecordId, Refusal, VALUE_BYTES_PER_ANSWER, Value, ValueName,
-    ValueQuota, ValueSummary, check_value_size,
+    Address, Answer, Change, Credit, Epoch, History, Inspection, Put, RecordId, Refusal, Unreadable,
+    VALUE_BYTES_PER_ANSWER, Value, ValueName, ValueQuota, ValueSummary, check_value_size,
 };
 
 use super::{acceptor, core::Core};
@@ -16,6 +16,8 @@ const IDS_OF_ALL_NODES: u64 = 1 << 24;
 /// A writer fetches all of a page at once, so it must fit the queue of one link.
 const PAGE_BYTES: usize = 8 << 20;
 const PAGE_VALUES: usize = 4096;
+/// A read that fails is tried again after pauses, so an answer ends after four.
+const FAILED_READ_BYTES: usize = VALUE_BYTES_PER_ANSWER / 4;
 
 /// What the node's values add up to, and what they may.
 pub(super) fn use_and_quota(core: &Core, node: NodeId) -> (u64, ValueQuota) {
@@ -51,8 +53,9 @@ fn hold(core: &mut Core, epoch: Epoch, value: Value) -> Result<(), Refusal> {
         ));
     }
     let held = &core.image.values;
-    if !held.lacks(&value.summary()) {
-        return Ok(());
+    let lacks_bytes = core.value_mender.lacks_bytes_of(value.summary());
+    if !held.lacks(&value.summary()) && !lacks_bytes {
+        return if core.value_mender.is_leaving(value.id) { Err(Refusal::Overloaded) } else { Ok(()) };
     }
     let held_len = held.get(value.id).map_or(0, |old| old.len as usize);
     let (bytes, quota) = use_and_quota(core, value.id.node);
@@ -87,7 +90,8 @@ pub(super) fn list(core: &mut Core, reply: ReplyTo, epoch: Epoch, from: ValueNam
         Vec::from_iter(page.map(|value| ValueSummary { id: value.id.within(NodeId::FIRST), ..*value }));
     let end = values.next().map(|value| value.id);
     drop(values);
-    if !core.trusted.all_before(end.map(RecordId::Value)) {
+    let is_leaving = |value: &ValueSummary| core.value_mender.is_leaving(value.id.within(reply.node));
+    if !core.trusted.all_before(end.map(RecordId::Value)) || summaries.iter().any(is_leaving) {
         return core.answer_now(reply, Answer::Doubted);
     }
     if acceptor::follows_writer(core, reply, epoch) {
@@ -97,32 +101,62 @@ pub(super) fn list(core: &mut Core, reply: ReplyTo, epoch: Epoch, from: ValueNam
 }
 
 /// A copy is no vote, so it needs no trust. It follows the flush only so that the store has all that was listed.
-pub(super) fn copies(core: &mut Core, reply: ReplyTo, mut ids: Vec<ValueName>) {
+pub(super) fn copies(core: &mut Core, reply: ReplyTo, mut ids: Vec<ValueName>, is_inspection: bool) {
     ids.truncate(PAGE_VALUES);
-    core.work(reply, Work::Values(ids));
+    let credit = match () {
+        () if core.is_lost() => Credit::Lost,
+        () if core.trusted.everything() => Credit::Trusted,
+        () => Credit::Whole,
+    };
+    core.work(reply, Work::Values(Reading { ids, credit, is_inspection }));
 }
 
-/// An answer stops short of a value that cannot be read, or the asker would take it that there is none. If that is
-/// the first there is no answer, and the asker turns to another replica.
-pub(crate) fn read(store: &dyn History, reply: ReplyTo, ids: &[ValueName]) -> Option<Answer> {
-    let (mut values, mut covered, mut bytes) = (Vec::new(), 0, 0);
-    let stored_as =
-        |id: ValueName| if let Address::Client(_) = reply.to { id.within(reply.node) } else { id };
-    for (id, found) in ids.iter().map_while(|id| Some((*id, store.value(stored_as(*id)).ok()?))) {
+#[derive(Debug)]
+pub(crate) struct Reading {
+    ids: Vec<ValueName>,
+    credit: Credit,
+    is_inspection: bool,
+}
+
+/// A peer is told of each value that cannot be read, or it would take it that there is none. A writer goes by the
+/// stamps that were listed.
+pub(crate) fn read(
+    store: &dyn History,
+    reply: ReplyTo,
+    Reading { ids, credit, is_inspection }: Reading,
+) -> Answer {
+    let (mut values, mut unreadable, mut covered, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
+    let is_for_writer = matches!(reply.to, Address::Client(_));
+    for id in ids {
         covered += 1;
-        bytes += found.as_ref().map_or(0, |value| value.bytes.len());
-        values.extend(found.map(|value| Value { id, ..value }));
+        let found = store.value(if is_for_writer { id.within(reply.node) } else { id }).transpose();
+        bytes += match &found {
+            Some(Err(Unreadable::Failed(put))) => FAILED_READ_BYTES.max(put.len as usize),
+            found => found.as_ref().map_or(0, |found| found.summary().len as usize),
+        };
+        match found {
+            Some(Ok(value)) => values.push(Value { id, ..value }),
+            Some(Err(put)) => unreadable.push(put),
+            None => {}
+        }
         if bytes >= VALUE_BYTES_PER_ANSWER {
             break;
         }
     }
-    (covered > 0 || ids.is_empty()).then_some(Answer::Copies { copies: Vec::new(), values, covered })
+    match !is_for_writer && (is_inspection || !unreadable.is_empty()) {
+        true => Answer::Inspected(Inspection { values, unreadable, covered, credit }),
+        false => Answer::Copies { copies: Vec::new(), values, covered },
+    }
 }
 
-pub(super) fn take_copy(core: &mut Core, value: Value) {
-    if core.image.values.lacks(&value.summary()) {
+/// Says whether it was wanted.
+pub(super) fn take_copy(core: &mut Core, value: Value) -> bool {
+    let put = value.summary();
+    let is_wanted = core.image.values.lacks(&put) || core.value_mender.lacks_bytes_of(put);
+    if is_wanted {
         core.commit(Change::CopyValue(value));
     }
+    is_wanted
 }
 
 /// Ends with the value that reaches this many bytes, and draws none after it.

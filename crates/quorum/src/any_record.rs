@@ -18,6 +18,8 @@ pub enum RecordId {
 pub enum Record {
     Channel(Arc<Channel>),
     Value(Value),
+    /// A put that came without its bytes.
+    DamagedValue(ValueSummary),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,6 +46,7 @@ impl Record {
         match self {
             Self::Channel(channel) => RecordId::Channel(channel.id),
             Self::Value(value) => RecordId::Value(value.id),
+            Self::DamagedValue(value) => RecordId::Value(value.id),
         }
     }
 }

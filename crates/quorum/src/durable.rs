@@ -129,6 +129,8 @@ pub enum Change {
     Promises(NodeId, Promises) = 40,
     /// Its bytes are damaged, and no peer has them. Only a store that is lost may forget what it held.
     ForgetValue(ValueSummary) = 45,
+    /// A put whose bytes no peer can give.
+    DamagedValue(ValueSummary) = 46,
 }
 
 /// A change, with what it did to the image.
@@ -168,6 +170,7 @@ impl Change {
             | Self::PutValue(_)
             | Self::CopyValue(_)
             | Self::ForgetValue(_)
+            | Self::DamagedValue(_)
             | Self::Gap(_) => None,
             Self::Accept { update, .. } => Some(update.channel),
             Self::Merge { record, .. } => Some(record.id),
@@ -200,6 +203,7 @@ impl Change {
             | Self::PutValue(_)
             | Self::CopyValue(_)
             | Self::ForgetValue(_)
+            | Self::DamagedValue(_)
             | Self::Gap(_) => {}
             Self::Merge { record: theirs, .. } if record.pruned => record.merge(theirs),
             _ if record.pruned => {}
@@ -312,6 +316,9 @@ impl Image {
         if let Change::Meta(meta) = change {
             self.meta = meta;
             self.damage.take_if(|_| meta.extent == Extent::EveryRecord);
+        }
+        if let Change::DamagedValue(value) = change {
+            self.values.merge(value);
         }
         let value = match &change {
             Change::PutValue(value) | Change::CopyValue(value) => {

@@ -50,8 +50,8 @@ pub trait History {
     }
 
     /// The newest put that was flushed, or a later one.
-    fn value(&self, _name: ValueName) -> Result<Option<Value>, Unreadable> {
-        Err(Unreadable)
+    fn value(&self, id: ValueName) -> Result<Option<Value>, Unreadable> {
+        Err(Unreadable::Failed(crate::ValueSummary { id, stamp: Default::default(), len: 0 }))
     }
 }
 

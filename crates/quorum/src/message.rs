@@ -172,6 +172,8 @@ pub enum Request {
     } = 28,
     /// Answered with copies.
     FetchValues(Vec<ValueName>) = 29,
+    /// The same, for a peer that must also know which are absent.
+    InspectValues(Vec<ValueName>) = 80,
     /// Has one replica do the curve arithmetic for these revocation secrets. It changes nothing.
     Vouch(Vec<Secret>) = 30,
     /// Shows that a stream works.
@@ -333,6 +335,8 @@ pub enum Answer {
         /// The first value that did not fit.
         end: Option<ValueName>,
     } = 28,
+    /// Also the answer to a peer's fetch that meets an unreadable value.
+    Inspected(crate::Inspection) = 80,
     /// One for each secret.
     Vouchers(Vec<Voucher>) = 29,
     Echo = 30,

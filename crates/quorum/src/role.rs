@@ -69,6 +69,7 @@ impl Request {
             | Self::Certify { .. }
             | Self::Changes(_)
             | Self::Fetch(_)
+            | Self::InspectValues(_)
             | Self::Rows { .. }
             | Self::Ship { .. }
             | Self::Page { .. }

@@ -101,9 +101,32 @@ pub struct ValueUse {
     pub bytes: u64,
 }
 
-/// A value that the store holds and cannot read just now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Unreadable;
+/// A put that a store holds, and whose bytes it cannot give.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Unreadable {
+    /// The disk's error says nothing of the bytes.
+    Failed(ValueSummary),
+    /// They are wrong or missing.
+    Damaged(ValueSummary),
+}
+
+/// What a replica's word is worth, when it lacks a put.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Credit {
+    Trusted,
+    /// It is doubted, and nothing shows that its store has lost anything.
+    Whole,
+    Lost,
+}
+
+/// What a replica holds of the first `covered` values that a peer has named.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Inspection {
+    pub values: Vec<Value>,
+    pub unreadable: Vec<Unreadable>,
+    pub covered: u32,
+    pub credit: Credit,
+}
 
 /// The bytes may hold the node's secrets.
 impl fmt::Debug for Value {
@@ -127,6 +150,19 @@ impl Put for Value {
 impl Put for ValueSummary {
     fn summary(&self) -> ValueSummary {
         *self
+    }
+}
+
+impl Put for Unreadable {
+    fn summary(&self) -> ValueSummary {
+        let (Self::Failed(put) | Self::Damaged(put)) = self;
+        *put
+    }
+}
+
+impl Put for Result<Value, Unreadable> {
+    fn summary(&self) -> ValueSummary {
+        self.as_ref().map_or_else(Put::summary, Value::summary)
     }
 }
 

@@ -46,6 +46,9 @@ impl Backlog {
             Change::Meta(meta) => self.meta = meta,
             Change::Promises(node, promises) => _ = self.added_nodes.insert(node, promises),
             Change::Gap(gap) => self.history.open_gap(gap),
+            Change::DamagedValue(value) if self.history.values.add_damaged(value) => {
+                self.dirty.insert(RecordId::Value(value.id), Record::DamagedValue(value));
+            }
             _ => {}
         }
         if let Some(value) = write.value {

@@ -260,7 +260,7 @@ fn commit_records(records: &dyn Table, checkpoint: &Checkpoint, values: &[Filed]
     let damage = damage.as_ref().map(|damage| (DAMAGE_KEY.to_vec(), Some(encode(damage))));
     let channels = dirty.iter().filter_map(|(id, record)| match record {
         Record::Channel(channel) => Some((*id, channel)),
-        Record::Value(_) => None,
+        Record::Value(_) | Record::DamagedValue(_) => None,
     });
     let channels = channels.sorted_unstable_by_key(|(id, _)| *id).map(|(_, channel)| channel_edit(channel));
     let edits = channels.chain(values.iter().map(value_edit));
@@ -287,9 +287,14 @@ impl Tables<'_> {
         self.history.commit(checkpoint.position.link, edits)?;
         self.history.table.prune(&Vec::from_iter(pruned.iter().copied()));
         self.values.file(checkpoint.dirty.values().filter_map(|record| match record {
-            Record::Channel(_) => None,
+            Record::Channel(_) | Record::DamagedValue(_) => None,
             Record::Value(value) => Some(value),
         }))?;
+        for record in checkpoint.dirty.values() {
+            if let Record::DamagedValue(value) = record {
+                self.values.file_damaged(*value);
+            }
+        }
         self.values
             .record(checkpoint.has_every_record, |values| commit_records(self.records, checkpoint, values))
     }

@@ -99,13 +99,14 @@ pub trait Disk: Send + Sync {
     /// Whole or not at all, and durable on return.
     fn write_value_file(&self, file: u64, values: &[&[u8]]) -> Result<()>;
 
-    /// What is missing or unreadable is zeros. With a pacer it reads from beneath any cache, with brief patience.
+    /// What is missing or unreadable is zeros, and it says whether any was unreadable. With a pacer it reads from beneath
+    /// any cache, with brief patience.
     fn read_value_file(
         &self,
         file: u64,
         wanted: Range<usize>,
         pace: Option<&mut Pacer<'_>>,
-    ) -> Result<Vec<u8>>;
+    ) -> Result<(Vec<u8>, bool)>;
 
     fn remove_value_file(&self, file: u64) -> Result<()>;
 

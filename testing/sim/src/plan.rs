@@ -85,6 +85,9 @@ impl Plan {
                 _ => {}
             }
             plan.values = dice.percent(50).then(|| ValuePlan::draw(dice));
+            if plan.values.is_some() && (14..16).contains(&focus) {
+                plan.focus_on_last_holders();
+            }
         }
         plan
     }
@@ -170,6 +173,12 @@ impl Plan {
         (self.fault_gap, self.longest_fault) =
             (ms(dice.pick(&[400, 800, 1_600])), ms(dice.pick(&[100, 400])));
         self.focus(dice, &[Moment::Excluded, Moment::Readmission], &[Kind::Update, Kind::Facts, Kind::Epoch]);
+    }
+
+    /// Any other fault would spoil the story.
+    fn focus_on_last_holders(&mut self) {
+        (self.weather, self.faults) = (Weather::CALM, Mix(vec![(Fault::LastHolderFails, 1)]));
+        (self.storm, self.fault_gap, self.aimed_faults) = (ms(6_000), ms(5_000), 0);
     }
 
     /// Disks come and go in any number, while some replicas lag and freezes are tried.

@@ -22,6 +22,7 @@ pub enum Kind {
     Certify,
     Changes,
     Copies,
+    ValueCopies,
     Page,
     Other,
 }
@@ -58,8 +59,8 @@ impl Kind {
             Answer(A::Vote(_)) => Self::Vote,
             Request(R::Certify { .. }) => Self::Certify,
             Request(R::Changes(_)) | Answer(A::Changes(_)) => Self::Changes,
-            Request(R::Fetch(_) | R::FetchValues(_) | R::Ship { .. })
-            | Answer(A::Copies { .. } | A::Shipment(_)) => Self::Copies,
+            Request(R::Fetch(_) | R::Ship { .. }) | Answer(A::Copies { .. } | A::Shipment(_)) => Self::Copies,
+            Request(R::FetchValues(_) | R::InspectValues(_)) | Answer(A::Inspected(_)) => Self::ValueCopies,
             Request(R::Page { .. }) | Answer(A::Page(_)) => Self::Page,
             _ => Self::Other,
         }

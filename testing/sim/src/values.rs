@@ -6,7 +6,15 @@ use channel::NodeId;
 use quorum::{Address, MAX_VALUE_BYTES, ValueId};
 use writer::Operation;
 
-use crate::{client::OPERATOR, dice::Dice, settle::Pending, world::World};
+use crate::{
+    client::OPERATOR,
+    dice::{Dice, ms},
+    faults::Fault,
+    network::{Cut, EVERYONE, parties},
+    settle::Pending,
+    traffic::Kind,
+    world::{Event, World},
+};
 
 /// Enough of the largest values for a read to take more than one page.
 const LARGE_VALUES: u32 = 40;
@@ -51,6 +59,35 @@ impl World {
     fn rot_values(&mut self) {
         for put in self.oracle.values_on_every_disk() {
             self.host((put.stamp.attempt % 5) as u8).machine.rot_value(put);
+        }
+    }
+
+    /// While one holder is rebuilt, either a second is too and the last one's reads fail, or the second gives no page and the
+    /// last is emptied.
+    pub fn trouble_the_holders(&mut self, last: u8) {
+        let [a, b, rebuilt, second] = [1, 2, 3, 4].map(|step| (last + step) % 5);
+        let (now, storm, lag) = (self.now, self.plan.storm, ms(800));
+        let (at, rebuilding) = (|time| (now + time).min(storm), lag + self.dice.span(ms(50), ms(400)));
+        let kinds = Kind::Update.bit();
+        let missed = Cut {
+            from: EVERYONE,
+            to: parties([a, b].into_iter().collect()),
+            kinds,
+            holds: false,
+            until: at(rebuilding),
+        };
+        self.network.cuts.extend([Cut { to: EVERYONE, kinds: Kind::ValueCopies.bit(), ..missed }, missed]);
+        // Enough for a checkpoint, which takes the bytes out of memory.
+        self.put_value(self.newest_writer(NodeId::FIRST), ValueId(LARGE_VALUES + 1), 20_000);
+        self.after(lag, Event::Fault(Fault::EmptyDisk, rebuilt));
+        if self.dice.percent(50) {
+            self.after(lag, Event::Fault(Fault::EmptyDisk, second));
+            self.host(last).values_unreadable_until = at(ms(3_000));
+        } else {
+            let (from, kinds) =
+                (parties([second].into_iter().collect()), Kind::Page.bit() | Kind::Changes.bit());
+            self.network.cuts.push(Cut { from, to: EVERYONE, kinds, holds: false, until: at(ms(3_000)) });
+            self.after(rebuilding, Event::Fault(Fault::EmptyDisk, last));
         }
     }
 

@@ -21,6 +21,8 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("fault", "MistakenRestore"),
         ("fault", "WitnessDeviceFails"),
         ("fault", "WitnessStalls"),
+        ("fault", "UnreadableValues"),
+        ("fault", "LastHolderFails"),
         ("path", "an original disk is attested"),
         ("path", "two bad disks at once"),
         ("path", "a gap in history"),

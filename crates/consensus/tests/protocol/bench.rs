@@ -37,6 +37,8 @@ pub struct Disk {
     pub history: BTreeMap<(ChannelName, u64, u64), HistoryRow>,
     pub gaps: GapList,
     pub values: BTreeMap<ValueName, Value>,
+    /// Any other put that has no bytes here fails to be read.
+    pub damaged_values: Vec<ValueSummary>,
     /// While it is set, no row can be read.
     pub reads_fail: bool,
     pub rows_written: usize,
@@ -107,7 +109,18 @@ impl History for Disk {
     }
 
     fn value(&self, name: ValueName) -> Result<Option<Value>, Unreadable> {
-        self.image.values.get(name).map(|_| self.values.get(&name).cloned().ok_or(Unreadable)).transpose()
+        let unreadable = |put| {
+            if self.damaged_values.contains(put) {
+                Unreadable::Damaged(*put)
+            } else {
+                Unreadable::Failed(*put)
+            }
+        };
+        self.image
+            .values
+            .get(name)
+            .map(|put| self.values.get(&name).cloned().ok_or_else(|| unreadable(put)))
+            .transpose()
     }
 
     fn mended(&self, era: u64, gap: Gap) {
@@ -464,6 +477,10 @@ impl Bench {
                 assert_eq!(replayed.channel, write.channel);
                 if let Change::Gap(gap) = replayed.change {
                     disk.gaps.lock().open([gap]);
+                }
+                if let Change::DamagedValue(value) = replayed.change {
+                    disk.values.remove(&value.id);
+                    disk.damaged_values.push(value);
                 }
                 disk.values.extend(replayed.value.map(|value| (value.id, value)));
                 disk.rows_written += replayed.history.len();

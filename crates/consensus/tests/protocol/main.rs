@@ -44,6 +44,7 @@ mod slowness;
 mod stalls;
 mod turns;
 mod twins;
+mod unreadable_values;
 mod updates;
 mod values;
 mod vouchers;

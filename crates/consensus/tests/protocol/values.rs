@@ -7,37 +7,37 @@ use channel::NodeId;
 use crate::bench::prelude::*;
 use crate::bench::*;
 
-fn put_of(id: u32, bytes: &[u8]) -> Operation {
+pub fn put_of(id: u32, bytes: &[u8]) -> Operation {
     Operation::PutValue { id: ValueId(id), bytes: bytes.into() }
 }
 
-fn put(bench: &mut Bench, writer: usize, id: u32, bytes: &[u8]) -> Result<(), Error> {
+pub fn put(bench: &mut Bench, writer: usize, id: u32, bytes: &[u8]) -> Result<(), Error> {
     bench.run(writer, put_of(id, bytes)).map(drop)
 }
 
-fn read(bench: &mut Bench, writer: usize) -> Vec<(u32, Vec<u8>)> {
+pub fn read(bench: &mut Bench, writer: usize) -> Vec<(u32, Vec<u8>)> {
     let Ok(Reply::Values(read)) = bench.run(writer, Operation::ReadValues) else { panic!("not read") };
     read.values.iter().map(|(id, bytes)| (id.0, bytes.to_vec())).collect()
 }
 
-fn held(bench: &Bench, replica: u8, id: u32) -> Option<&[u8]> {
+pub fn held(bench: &Bench, replica: u8, id: u32) -> Option<&[u8]> {
     bench.disks[usize::from(replica)].values.get(&ValueId(id).into()).map(|value| &*value.bytes)
 }
 
-fn is_put(message: &Message) -> bool {
+pub fn is_put(message: &Message) -> bool {
     is_request(message, |request| matches!(request, Request::PutValues { .. }))
 }
 
-fn is_value_fetch(message: &Message) -> bool {
+pub fn is_value_fetch(message: &Message) -> bool {
     is_request(message, |request| matches!(request, Request::FetchValues(_)))
 }
 
-fn copies_values_between_replicas(from: Address, message: &Message) -> bool {
+pub fn copies_values_between_replicas(from: Address, message: &Message) -> bool {
     matches!(from, Address::Replica(_)) && is_value_fetch(message)
 }
 
 /// Leaves the put on replica 0 alone, and the others unable to copy it.
-fn put_on_one(bench: &mut Bench, id: u32, bytes: &[u8]) {
+pub fn put_on_one(bench: &mut Bench, id: u32, bytes: &[u8]) {
     bench.pass_only(|from, to, message| {
         !copies_values_between_replicas(from, message) && (!is_put(message) || to == Address::Replica(0))
     });
@@ -316,10 +316,11 @@ fn the_quota_is_half_of_the_room_that_three_replicas_have() {
 }
 
 /// Takes the bytes from these replicas' disks, and tells them so as their stores would.
-fn damage(bench: &mut Bench, damaged: &[usize], id: u32) {
+pub fn damage(bench: &mut Bench, damaged: &[usize], id: u32) {
     for &at in damaged {
         let mut gaps = Gaps::default();
         gaps.values.push(bench.disks[at].values.remove(&ValueId(id).into()).unwrap().summary());
+        bench.disks[at].damaged_values.extend(&gaps.values);
         bench.replicas[at].as_mut().unwrap().set_disk(DiskStatus::default(), &gaps);
     }
 }
@@ -343,10 +344,12 @@ fn a_rejoin_does_not_take_a_value_that_its_peers_cannot_read_for_one_that_they_l
     bench.disks.iter_mut().for_each(|disk| _ = disk.values.remove(&ValueId(1).into()));
     bench.restore(4, Disk::default());
     bench.wait(3000);
-    assert!(bench.status(4).trust != Trust::Trusted);
+    assert_eq!(bench.disks[4].image.values, bench.disks[0].image.values);
     bench.disks[2].values = kept.clone();
-    bench.wait_until(|bench| bench.status(4).trust == Trust::Trusted);
-    assert_eq!(bench.disks[4].values, kept);
+    let mut gaps = Gaps::default();
+    gaps.values.clone_from(&bench.disks[4].damaged_values);
+    bench.replicas[4].as_mut().unwrap().set_disk(DiskStatus::default(), &gaps);
+    bench.wait_until(|bench| bench.status(4).trust == Trust::Trusted && bench.disks[4].values == kept);
 }
 
 #[test]
@@ -379,20 +382,6 @@ fn a_replica_that_has_lost_the_bytes_of_every_value_holds_up_a_read_once_and_cop
 }
 
 #[test]
-fn a_value_that_is_damaged_everywhere_keeps_no_other_node_from_its_own() {
-    let mut bench = Bench::new();
-    let paris = writer_of(&mut bench, PARIS);
-    [0, paris].into_iter().for_each(|writer| put(&mut bench, writer, 1, b"saved").unwrap());
-    damage(&mut bench, &[0, 1, 2, 3, 4], 1);
-    for replica in 0..3 {
-        bench.restore(replica, Disk::default());
-        bench.wait(10_000);
-    }
-    let read = bench.run(paris, Operation::ReadValues).map(drop);
-    open_bug::expect_failure!("lost-value-holds-every-rejoin", read, right: Ok(()), today: Err(Error::Refused(Refusal::NoMajority)));
-}
-
-#[test]
 fn nodes_within_their_quotas_cannot_fill_a_disk() {
     let percent_taken = |nodes, room: u64| {
         (1..=nodes).fold(0, |taken, so_far| taken + quorum::ValueQuota::of_one(so_far, room, taken).0) * 100
@@ -402,10 +391,10 @@ fn nodes_within_their_quotas_cannot_fill_a_disk() {
     open_bug::expect_failure!("quotas-of-values-exceed-the-disk", taken, right: [..100, ..100], today: [150, 104]);
 }
 
-const PARIS: NodeId = NodeId(0x9a);
+pub const PARIS: NodeId = NodeId(0x9a);
 const ROME: NodeId = NodeId(0x9b);
 
-fn writer_of(bench: &mut Bench, node: NodeId) -> usize {
+pub fn writer_of(bench: &mut Bench, node: NodeId) -> usize {
     let writer = bench.writers.len();
     bench.writers.push(Writer::new(Role::Node(node), writer as u64, bench.now));
     bench.run(writer, Operation::Connect).unwrap();

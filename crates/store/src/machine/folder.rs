@@ -328,7 +328,7 @@ impl Disk for Folder {
         file: u64,
         wanted: Range<usize>,
         pace: Option<&mut Pacer<'_>>,
-    ) -> Result<Vec<u8>> {
+    ) -> Result<(Vec<u8>, bool)> {
         value_files::read(&self.root, file, wanted, pace)
     }
 

@@ -71,20 +71,20 @@ pub(super) fn read(
     file: u64,
     wanted: Range<usize>,
     pace: Option<&mut Pacer<'_>>,
-) -> Result<Vec<u8>> {
+) -> Result<(Vec<u8>, bool)> {
     let (path, mut bytes) = (root.named(name_of(file)), Vec::with_capacity(wanted.len()));
     let take = |at: usize, piece: &[u8]| {
         bytes.extend(piece.get(wanted.start.saturating_sub(at)..).unwrap_or_default())
     };
     // Giving up costs only a copy from a peer, and the asker has others to turn to.
     let reading = |source| Reading::new(root, &path, source, Patience::Brief);
-    match pace {
+    let unreadable = match pace {
         Some(pace) => reading(Source::Medium).stream(wanted.clone(), pace, take)?,
         None => reading(Source::Cache).stream(wanted.clone(), &mut |_| Ok(()), take)?,
     };
     root.check_in_place()?;
     bytes.resize(wanted.len(), 0);
-    Ok(bytes)
+    Ok((bytes, unreadable.is_some_and(|ranges| !ranges.is_empty())))
 }
 
 pub(super) fn remove(root: &Root, pace: &Pace, file: u64) -> Result<()> {

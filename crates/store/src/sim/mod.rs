@@ -103,6 +103,11 @@ impl Machine {
         self.state.lock().read_errors = (after, count);
     }
 
+    /// Every sector of the files of values acts as a bad one meanwhile.
+    pub fn set_values_unreadable(&self, are_unreadable: bool) {
+        self.state.lock().values_are_unreadable = are_unreadable;
+    }
+
     /// Makes the sector that holds this byte of the log unreadable until it is written.
     pub fn spoil_sector(&self, segment: usize, offset: usize) {
         self.state.lock().files.bad_sectors.insert((segment, offset / SECTOR * SECTOR));

@@ -151,11 +151,17 @@ impl Disk for FakeParts {
         self.0.lock().atomically(true, |state| _ = state.files.values.insert(file, values.concat().into()))
     }
 
-    fn read_value_file(&self, file: u64, wanted: Range<usize>, _: Option<&mut Pacer<'_>>) -> Result<Vec<u8>> {
+    fn read_value_file(
+        &self,
+        file: u64,
+        wanted: Range<usize>,
+        _: Option<&mut Pacer<'_>>,
+    ) -> Result<(Vec<u8>, bool)> {
         let state = &mut *self.0.lock();
         state.begin_read()?;
         let found = state.files.values.get(&file).and_then(|bytes| bytes.get(wanted.clone()));
-        Ok(found.map_or_else(|| vec![0; wanted.len()], <[u8]>::to_vec))
+        let found = found.filter(|_| !state.values_are_unreadable);
+        Ok((found.map_or_else(|| vec![0; wanted.len()], <[u8]>::to_vec), state.values_are_unreadable))
     }
 
     fn remove_value_file(&self, file: u64) -> Result<()> {

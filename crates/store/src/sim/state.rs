@@ -67,6 +67,7 @@ pub(super) struct State {
     pub witness_folder_is_full: bool,
     /// How many more reads succeed, and how many then fail.
     pub read_errors: (u32, u32),
+    pub values_are_unreadable: bool,
     /// The bad sectors go once a start has met them, so that one fault costs the store at most once.
     pub remaps_at_start: bool,
     /// The process has crashed, so nothing more that it tries takes effect.
@@ -99,6 +100,7 @@ impl State {
             copies_on_write: false,
             witness_folder_is_full: false,
             read_errors: (0, 0),
+            values_are_unreadable: false,
             remaps_at_start: false,
             dead: false,
         }

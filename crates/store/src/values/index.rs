@@ -35,6 +35,8 @@ pub(super) enum Bytes {
     /// None for a value that was freed. Only releases before 0.5.0 put any there.
     InRecord(Arc<[u8]>),
     InFile(Location),
+    /// The length of a put that came without them.
+    Missing(u32),
 }
 
 /// A value as the records table has it.
@@ -50,6 +52,7 @@ impl Filed {
         let len = match &self.bytes {
             Bytes::InRecord(bytes) => bytes.len() as u32,
             Bytes::InFile(location) => location.len,
+            Bytes::Missing(len) => *len,
         };
         ValueSummary { id: self.id, stamp: self.stamp, len }
     }
@@ -62,11 +65,12 @@ impl Filed {
         Value { id: self.id, stamp: self.stamp, bytes }
     }
 
-    /// A [`Value`]. One that lies in a file is empty there, and its location follows.
+    /// A [`Value`]. One that lies in a file is empty there, and its location follows. One with no bytes has its length there.
     pub fn encode(&self) -> Vec<u8> {
         match &self.bytes {
             Bytes::InRecord(bytes) => crate::sealed::encode(&self.with(bytes.clone())),
             Bytes::InFile(location) => crate::sealed::encode(&(self.with(Arc::default()), location)),
+            Bytes::Missing(len) => crate::sealed::encode(&(self.with(Arc::default()), len)),
         }
     }
 
@@ -74,6 +78,7 @@ impl Filed {
         let Value { id, stamp, bytes } = Value::deserialize(&mut record)?;
         let bytes = match record {
             [] => Bytes::InRecord(bytes),
+            len @ [_, _, _, _] => Bytes::Missing(u32::try_from_slice(len)?),
             location => Bytes::InFile(Location::try_from_slice(location)?),
         };
         Ok(Self { id, stamp, bytes })
@@ -138,6 +143,7 @@ impl Index {
         let id = value.id;
         match &value.bytes {
             Bytes::InRecord(bytes) => self.in_records.extend((!bytes.is_empty()).then_some(id)),
+            Bytes::Missing(_) => _ = self.damaged.insert(id),
             Bytes::InFile(location) => {
                 let file = self.files.entry(location.file).or_default();
                 file.used += u64::from(location.len);

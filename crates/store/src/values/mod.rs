@@ -9,11 +9,15 @@
 mod index;
 mod tidying;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
+use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use quorum::{Unreadable, Value, ValueName, ValueSummary};
 use rustc_hash::FxHashMap;
@@ -30,17 +34,45 @@ use crate::{
 const FILE_BYTES: usize = 8 << 20;
 /// Named to the replica at a time, which asks several times a second.
 const DAMAGED_AT_A_TIME: usize = 256;
+/// After about ten seconds the next are named, so that some which nobody can mend do not hide the rest.
+const ASKED_BEFORE_THE_NEXT: usize = 100;
 /// So that a pass of the scrub comes back to the log and the records within a minute or so.
 const SCRUBBED_IN_A_PASS: u64 = 256 << 20;
 /// The log's thread waits for at most this many to be looked up.
 const AT_A_TURN: usize = 256;
 
+enum Recent {
+    Whole(Value),
+    Damaged(ValueSummary),
+}
+
+impl Recent {
+    fn is_whole(&self, value: &Value) -> bool {
+        matches!(self, Self::Whole(own) if own.stamp == value.stamp)
+    }
+
+    fn summary(&self) -> ValueSummary {
+        match self {
+            Self::Whole(value) => value.summary(),
+            Self::Damaged(value) => *value,
+        }
+    }
+
+    fn damaged(&self) -> Option<ValueSummary> {
+        if let Self::Damaged(value) = self { Some(*value) } else { None }
+    }
+}
+
 pub(crate) struct Values {
     disk: Arc<dyn Disk>,
-    /// The newest puts, until they are in the index. It is all that the log's thread touches.
-    recent: Mutex<FxHashMap<ValueName, Value>>,
+    /// The newest puts, until they are in the index. A put with bytes has the log's thread touch nothing else.
+    recent: Mutex<FxHashMap<ValueName, Recent>>,
+    /// The ids that have been damaged there, so that nobody has to search it.
+    unfiled_damage: Mutex<BTreeSet<ValueName>>,
     index: RwLock<Index>,
     damage_found: AtomicU64,
+    /// The first of the damaged ones that are being named, and how often they have been.
+    named: Mutex<(ValueName, usize)>,
     scrub_from: AtomicU64,
 }
 
@@ -50,36 +82,57 @@ impl Values {
         Ok(Self {
             disk,
             recent: Mutex::default(),
+            unfiled_damage: Mutex::default(),
             damage_found: AtomicU64::new((!index.damaged.is_empty()).into()),
+            named: Mutex::default(),
             scrub_from: AtomicU64::default(),
             index: RwLock::new(index),
         })
     }
 
     pub fn add(&self, value: Value) {
-        let _replaced = self.recent.lock().insert(value.id, value);
+        let _replaced = self.recent.lock().insert(value.id, Recent::Whole(value));
+    }
+
+    /// False if that put or a later one is here, as when the log is replayed over a newer table.
+    pub fn add_damaged(&self, value: ValueSummary) -> bool {
+        let recent = self.recent.lock().get(&value.id).map(Recent::summary);
+        let held = recent.or_else(|| self.index.read().get(value.id).map(Filed::summary));
+        let is_newer = held.is_none_or(|held| held.stamp < value.stamp);
+        if is_newer {
+            self.recent.lock().insert(value.id, Recent::Damaged(value));
+            self.unfiled_damage.lock().insert(value.id);
+            self.damage_found.fetch_add(1, Relaxed);
+        }
+        is_newer
     }
 
     pub fn read(&self, id: ValueName) -> std::result::Result<Option<Value>, Unreadable> {
         loop {
             // Memory first: a value leaves it only after reaching the index.
-            if let Some(value) = self.recent.lock().get(&id) {
-                return Ok(Some(value.clone()));
+            match self.recent.lock().get(&id) {
+                Some(Recent::Whole(value)) => return Ok(Some(value.clone())),
+                Some(Recent::Damaged(value)) => return Err(Unreadable::Damaged(*value)),
+                None => {}
             }
             let Some(filed) = self.index.read().get(id).cloned() else { return Ok(None) };
             let location = match &filed.bytes {
                 Bytes::InRecord(bytes) => return Ok(Some(filed.with(bytes.clone()))),
                 Bytes::InFile(location) => *location,
+                Bytes::Missing(_) => return Err(Unreadable::Damaged(filed.summary())),
             };
-            let bytes =
-                self.disk.read_value_file(location.file, location.range(), None).or(Err(Unreadable))?;
+            let (bytes, has_failed) = self
+                .disk
+                .read_value_file(location.file, location.range(), None)
+                .or(Err(Unreadable::Failed(filed.summary())))?;
             if location.holds(&bytes) {
                 self.note_sound(&filed);
                 return Ok(Some(filed.with(bytes.into())));
             }
             // Its file may have gone from under the reader.
             if self.note_damaged(&filed) {
-                return Err(Unreadable);
+                let kind = if has_failed { Unreadable::Failed } else { Unreadable::Damaged };
+                return Err(kind(filed.summary()));
             }
         }
     }
@@ -107,9 +160,21 @@ impl Values {
 
     /// Some of those that are damaged, and have not been put or copied again.
     pub fn damaged(&self) -> Vec<ValueSummary> {
-        let index = self.index.read();
-        let unmended = index.damaged.iter().filter(|id| !self.recent.lock().contains_key(id));
-        unmended.filter_map(|id| index.get(*id)).take(DAMAGED_AT_A_TIME).map(Filed::summary).collect()
+        let (mut named, index, unfiled) = (self.named.lock(), self.index.read(), self.unfiled_damage.lock());
+        let unmended = |id: &ValueName| match self.recent.lock().get(id) {
+            Some(recent) => recent.damaged(),
+            None => index.get(*id).filter(|_| index.damaged.contains(id)).map(Filed::summary),
+        };
+        let (from, times) = *named;
+        let ids = index.damaged.range(from..).merge(unfiled.range(from..));
+        let mut all =
+            ids.chain(index.damaged.range(..from).merge(unfiled.range(..from))).dedup().filter_map(unmended);
+        let some = Vec::from_iter(all.by_ref().take(DAMAGED_AT_A_TIME));
+        *named = all
+            .next()
+            .filter(|_| times >= ASKED_BEFORE_THE_NEXT)
+            .map_or((from, times + 1), |next| (next.id, 0));
+        some
     }
 
     pub fn damage_found(&self) -> u64 {
@@ -120,7 +185,7 @@ impl Values {
     /// what it has written already and what has been overtaken.
     pub fn file<'a>(&self, values: impl Iterator<Item = &'a Value>) -> Result<()> {
         let is_in_memory =
-            |value: &Value| self.recent.lock().get(&value.id).is_some_and(|own| own.stamp == value.stamp);
+            |value: &Value| self.recent.lock().get(&value.id).is_some_and(|own| own.is_whole(value));
         let is_newer =
             |value: &Value| self.index.read().get(value.id).is_none_or(|own| own.stamp < value.stamp);
         let mut wanted = Vec::from_iter(values.filter(|value| is_newer(value) || is_in_memory(value)));
@@ -129,12 +194,27 @@ impl Values {
             for some in written.chunks(AT_A_TURN) {
                 let mut recent = self.recent.lock();
                 for value in some {
-                    if recent.get(&value.id).is_some_and(|own| own.stamp == value.stamp) {
+                    if recent.get(&value.id).is_some_and(|own| own.is_whole(value)) {
                         recent.remove(&value.id);
                     }
                 }
             }
         })
+    }
+
+    /// The same for a put that came without its bytes.
+    pub fn file_damaged(&self, value: ValueSummary) {
+        let (ValueSummary { id, stamp, len }, mut index) = (value, self.index.write());
+        let (mut unfiled, mut recent) = (self.unfiled_damage.lock(), self.recent.lock());
+        let is_in_memory = recent.get(&id).and_then(Recent::damaged) == Some(value);
+        if is_in_memory || index.get(id).is_none_or(|own| own.stamp < stamp) {
+            index.unrecorded.insert(id);
+            index.insert(Filed { id, stamp, bytes: Bytes::Missing(len) });
+        }
+        if is_in_memory {
+            recent.remove(&id);
+            unfiled.remove(&id);
+        }
     }
 
     /// Writes the values to new files, and points the index there. `filed` hears of each file's.
@@ -189,7 +269,7 @@ impl Values {
         let Some(end) = values.iter().map(|(location, _)| location.range().end).max() else {
             return Ok(Vec::new());
         };
-        let (bytes, mut sound) = (self.disk.read_value_file(file, 0..end, pace)?, Vec::new());
+        let ((bytes, _), mut sound) = (self.disk.read_value_file(file, 0..end, pace)?, Vec::new());
         for (location, filed) in values {
             if location.holds(&bytes[location.range()]) {
                 self.note_sound(&filed);

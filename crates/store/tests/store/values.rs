@@ -188,7 +188,7 @@ fn a_checkpoint_takes_the_bytes_out_of_memory_and_a_start_does_not_read_them() {
     opened.store.upkeep().scrub(&mut |_| Ok(())).unwrap();
     let (status, gaps) = opened.store.upkeep().status();
     assert_eq!((status.damaged, gaps.values), (vec!["values".to_owned()], vec![large.summary()]));
-    assert_eq!(opened.store.history().value(large.id), Err(Unreadable));
+    assert_eq!(opened.store.history().value(large.id), Err(Unreadable::Damaged(large.summary())));
     drop(opened);
 
     fs::remove_file(file).unwrap();
@@ -313,4 +313,32 @@ fn an_earlier_releases_values_leave_the_records_and_give_their_room_back() {
     let records = files_in(&folders.config.data.join("records/tables"));
     assert!(records.iter().map(|file| file.metadata().unwrap().len()).sum::<u64>() < 100_000);
     assert_holds(&open(&folders.config).unwrap().store, &values);
+}
+
+#[test]
+fn a_put_without_its_bytes_stays_damaged_across_starts_until_they_are_copied() {
+    let (mut folders, mut model) = (Folders::new(), Model::default());
+    folders.config.sizes = Sizes { segment_bytes: 1 << 16, checkpoint_bytes: 1 << 16 };
+    let (mut store, lost) = (open(&folders.config).unwrap().store, value(1, 2, b"lost"));
+    put(&mut store, &mut model, [value(1, 1, b"older")].into_iter());
+    let (damaged, copied) = (Change::DamagedValue(lost.summary()), Change::CopyValue(lost.clone()));
+    let filler = |attempt| Change::PutValue(value(2, attempt, &[7; 100_000]));
+    for (change, is_damaged) in [(damaged, true), (filler(1), true), (copied, false), (filler(2), false)] {
+        let check = |store: &Store| {
+            let held =
+                if is_damaged { Err(Unreadable::Damaged(lost.summary())) } else { Ok(Some(lost.clone())) };
+            assert_eq!(store.history().value(lost.id), held);
+            assert_eq!(store.upkeep().status().1.values, Vec::from_iter(is_damaged.then(|| lost.summary())));
+        };
+        store.append([model.apply(change)]).unwrap();
+        store.flush().unwrap();
+        check(&store);
+        store.upkeep().run(Chore::Checkpoint).unwrap();
+        check(&store);
+        drop(store);
+        let opened = open(&folders.config).unwrap();
+        assert!(opened.image == model.image);
+        store = opened.store;
+        check(&store);
+    }
 }

@@ -116,6 +116,15 @@ impl Oracle {
                 disk.promises.insert(node, promises);
             }
             disk.channels.extend(write.channel.clone().map(|record| (record.id, record)));
+            match write.change {
+                Change::DamagedValue(put) => _ = disk.values.merge(put),
+                Change::ForgetValue(put) => {
+                    disk.values = disk.values.iter().copied().filter(|held| *held != put).collect();
+                    let is_saved = self.values.newest.get(put.id).is_some_and(|saved| saved.summary() == put);
+                    require!(self.record, !is_saved, "no saved put is forgotten", "replica {index}, {put:?}");
+                }
+                _ => {}
+            }
             write.value.iter().for_each(|value| _ = disk.values.merge(value.summary()));
         }
         let is_ours = disk.meta.birth == self.birth;
