@@ -31,3 +31,4 @@ The cap has a trap. It turns claims from a large coin to worn ones, whose inputs
 ## What remains
 
 A claim in its HTLC's last block takes any coin, and so does one whose split is stuck at the miners. Waiting would surely lose, and holding only may.
+The only channel's close may hold a small wallet's only coin. If it sticks, a later channel gets no forward, but can still lose a small payment that it receives.

@@ -9,6 +9,6 @@
 
 **Cause.** The first plan's split stood until the next block, though more freezes ended just after it. And a claim left the coin to be split for others that no split could save.
 
-**Fix.** A split is replaced when it has too few pieces. A claim in its last block goes first, and leaves a coin only for claims that still have a block to spare.
+**Fix.** A split is replaced when it has too few pieces. A claim in its last block goes first, and leaves a coin only for claims that still have a block to spare. While coins are few, it takes no second one for a premium, and a close leaves its claim's fee in its change.
 
 **Cost.** Each replacement pays the relay increment again.

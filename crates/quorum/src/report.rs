@@ -421,7 +421,7 @@ pub struct ChainStatus {
     /// What the fee wallet should hold for them.
     pub htlc_cover_sat: u64,
     pub mass_close: policy::MassClose,
-    /// The unpruned channels whose close has confirmed.
+    /// The unpruned channels whose close has confirmed, or has no funding to spend.
     pub confirmed_closes: u64,
     /// Those of them that are buried, and wait only for fees low enough to claim something small.
     pub dormant_channels: u64,

@@ -72,7 +72,6 @@ pub(super) struct Admission {
     accounts: FxHashMap<ChannelName, Box<Account>>,
     pub forwards: Forwards,
     rations: Rations,
-    pub node: Node,
 }
 
 impl Admission {
@@ -103,8 +102,8 @@ impl Admission {
         let ledger = Ledger::opened_by(step).filter(|ledger| ledger.can_judge(step));
         if let Some((ledger, params)) = ledger.zip(step.open.as_ref()) {
             let (limits, unfunded) = (self.limits(), self.third_lowest(|one| one.unfunded_channels));
-            limits.admit_opening(params, unfunded.unwrap_or(0), self.node)?;
-            ledger.admit(step, &limits, self.node)?;
+            limits.admit_opening(params, unfunded.unwrap_or(0), self.forwards.node)?;
+            ledger.admit(step, &limits, self.forwards.node)?;
         }
         Ok(Next::Send)
     }
@@ -124,20 +123,16 @@ impl Admission {
         if is_misfunded {
             return Err(OverLimit::Misfunded.into());
         }
-        let offered = if self.node == Node::AsksFirst { Vec::new() } else { ledger.offered_by(step) };
+        let offered =
+            if self.forwards.node == Node::AsksFirst { Vec::new() } else { ledger.offered_by(step) };
         if !offered.is_empty() && ledger.is_full(&limits) {
             return Err(Refusal::Forward(Undefended::ChannelFull));
         }
-        let next = ledger.admit(step, &limits, self.node)?;
+        let next = ledger.admit(step, &limits, self.forwards.node)?;
 
         let (htlcs, since) = (case.forwards.as_ref().unwrap_or(&offered), *case.since.get_or_insert(now));
         let onward = step.counterparty.as_ref().map(|theirs| &theirs.commitment);
-        let verdict = if htlcs.is_empty() {
-            Verdict::Defended(0)
-        } else {
-            self.forwards.judge(now, since, htlcs, onward)
-        };
-        let cost_sat = match verdict {
+        let cost_sat = match self.forwards.judge_step(now, since, htlcs, onward) {
             Verdict::Defended(cost_sat) => cost_sat,
             // The node's own payments go on. Telling them apart takes a round, so it is done only now.
             _ if case.forwards.is_none() => {
@@ -150,8 +145,7 @@ impl Admission {
         if self.rations.are_in_force() && !self.rations.take(now, channel, ledger.received_by(step)) {
             return Err(Refusal::DisksFull);
         }
-        self.forwards.begin(cost_sat);
-        account.in_flight = Some((next, cost_sat));
+        account.in_flight = Some((next, self.forwards.begin(now, &offered, cost_sat)));
         Ok(Next::Send)
     }
 

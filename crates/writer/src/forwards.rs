@@ -3,15 +3,16 @@
 //! The replicas measure the fee wallet's need about twice a second, and a flood is quicker than that. So the
 //! writer adds what it has admitted since. That may count a forward twice, so it only ever makes one wait.
 
+mod grants;
 mod padding;
 
 use std::{collections::VecDeque, time::Duration};
 
 use channel::{Commitment, Direction, Htlc};
-use policy::Undefended;
+use policy::{Node, Undefended};
 use quorum::{Cover, Refusal, Time, prefix};
 
-use self::padding::Padding;
+use self::{grants::Grants, padding::Padding};
 use super::{
     Error, Reply, Ticket,
     link::{self, Link},
@@ -24,6 +25,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(4);
 const REFUSE_AT_ONCE_FOR: Duration = Duration::from_secs(1);
 /// Time for a node that asked beforehand to save the forward, and for a replica to count it.
 const PROMISE_LASTS: Duration = Duration::from_secs(2);
+
+/// A smaller HTLC may be trimmed, so that no step ever lists it.
+const SURELY_LISTED_SAT: u64 = 1_000;
 
 /// As many as steps may wait.
 const MAX_QUESTIONS: usize = 16_384;
@@ -50,6 +54,8 @@ pub(super) struct Forwards {
     in_flight_sat: u64,
     saved: Bookings,
     promised: Bookings,
+    grants: Grants,
+    pub node: Node,
     refusing_until: Time,
     /// When this writer's epoch began. What an earlier one admitted shows only in a later measure.
     pub took_over_at: Time,
@@ -71,11 +77,24 @@ impl Bookings {
 }
 
 impl Forwards {
+    /// Judges the HTLCs of a step, but for those that were granted beforehand.
+    pub fn judge_step(
+        &mut self,
+        now: Time,
+        since: Time,
+        htlcs: &[Htlc],
+        onward: Option<&Commitment>,
+    ) -> Verdict {
+        self.grants.end_lapsed(now);
+        let new = self.grants.lacking(htlcs);
+        if new.is_empty() { Verdict::Defended(0) } else { self.judge(now, since, &new, onward) }
+    }
+
     /// Judges HTLCs that were first put to it at `since`. Only a step has the `onward` commitment that lists them.
     ///
     /// None stand for any one forward, and book nothing. That question is asked again and again while forwards go on,
     /// so it does not wait for a newer measure to bear the last one out.
-    pub fn judge(&self, now: Time, since: Time, htlcs: &[Htlc], onward: Option<&Commitment>) -> Verdict {
+    fn judge(&self, now: Time, since: Time, htlcs: &[Htlc], onward: Option<&Commitment>) -> Verdict {
         if htlcs.iter().any(|htlc| self.outlooks.is_closed(prefix(&htlc.payment_hash))) {
             return Verdict::Refused(Undefended::IncomingClosed);
         }
@@ -97,7 +116,10 @@ impl Forwards {
         let booked_sat = cover.cost_of_offers(htlcs);
         let cost_sat =
             if htlcs.is_empty() { cover.cost_of_forwards([u64::MAX].into_iter()) } else { booked_sat };
-        let uncounted_sat = self.in_flight_sat + self.saved.since(as_of) + self.promised.since(as_of);
+        let uncounted_sat = self.in_flight_sat
+            + self.grants.booked_sat
+            + self.saved.since(as_of)
+            + self.promised.since(as_of);
         let needed_sat = self.wanted_sat(&cover, htlcs, uncounted_sat + cost_sat);
         if needed_sat <= cover.held_sat {
             return Verdict::Defended(booked_sat);
@@ -113,8 +135,8 @@ impl Forwards {
         }
     }
 
-    /// What the wallet must hold to take on so much more. A channel with more than the usual slots has to leave a
-    /// quarter as much free as its forwards take, so that no one payer stops the others'.
+    /// What the wallet must hold to take on so much more. A channel has to leave a quarter as much free as
+    /// its forwards take, so that no one payer stops the others'.
     fn wanted_sat(&self, cover: &Cover, forwards: &[Htlc], more_sat: u64) -> u64 {
         let of_all_sat = cover.htlcs_sat + more_sat;
         let leaving_room = |share_sat: u64| cover.wanted_sat(more_sat + share_sat.min(of_all_sat) / 4);
@@ -134,8 +156,22 @@ impl Forwards {
         Refusal::Forward(cause)
     }
 
-    pub fn begin(&mut self, cost_sat: u64) {
+    /// A step that offers these HTLCs goes out, and takes over their grants. Returns its cost with theirs.
+    pub fn begin(&mut self, now: Time, offered: &[Htlc], cost_sat: u64) -> u64 {
+        let cost_sat = cost_sat + offered.iter().filter_map(|htlc| self.grants.take(htlc, now)).sum::<u64>();
         self.in_flight_sat += cost_sat;
+        cost_sat
+    }
+
+    /// The steps of a node that always asks first are not judged, so it needs no grants.
+    fn grant(&mut self, now: Time, htlcs: &[Htlc], mut cost_sat: u64) {
+        let each_sat = cost_sat / htlcs.len().max(1) as u64;
+        for htlc in htlcs.iter().filter(|_| self.node == Node::TakesBack) {
+            let booked_sat = if htlc.amount_sat() < SURELY_LISTED_SAT { 0 } else { each_sat };
+            self.grants.add(now, *htlc, booked_sat);
+            cost_sat -= booked_sat;
+        }
+        self.promised.add(now + PROMISE_LASTS, cost_sat);
     }
 
     /// The step is saved, or may be.
@@ -169,11 +205,12 @@ impl Forwards {
     }
 
     fn try_answer(&mut self, link: &mut Link, ticket: Ticket, htlcs: &[Htlc], since: Time) -> bool {
+        self.grants.end_lapsed(link.now);
         let result = match self.judge(link.now, since, htlcs, None) {
             Verdict::Wait if link.has_majority() => return false,
             Verdict::Wait => Err(Refusal::NoMajority.into()),
             Verdict::Defended(cost_sat) => {
-                self.promised.add(link.now + PROMISE_LASTS, cost_sat);
+                self.grant(link.now, htlcs, cost_sat);
                 let View::Known { cover, as_of } = self.outlooks.view(link.now) else {
                     unreachable!("nothing is defended without a cover")
                 };

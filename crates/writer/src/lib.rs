@@ -452,7 +452,7 @@ impl Writer {
                 return self.lanes.admission.forwards.ask_beforehand(link, ticket, htlcs);
             }
             Operation::AskBeforeForwarding => {
-                self.lanes.admission.node = policy::Node::AsksFirst;
+                self.lanes.admission.forwards.node = policy::Node::AsksFirst;
                 link.finish(ticket, Ok(Reply::Confirmed));
                 return Ok(());
             }

@@ -217,9 +217,18 @@ impl Engine {
         let grants = Grants::new(&self.forecast.ledger, self.reserved_for_split());
         let (wallet, peers, height) = (&self.wallet, &self.peers, self.tracker.height());
         let (exposure, charges) = (&self.forecast.exposure, &self.forecast.charges);
-        let empty_blocks = &self.tracker.empty_blocks;
-        let planner =
-            Planner { wallet, peers, empty_blocks, market, exposure, charges, height, now: self.now };
+        let (empty_blocks, has_several_channels) = (&self.tracker.empty_blocks, self.funded_channels() > 1);
+        let planner = Planner {
+            wallet,
+            peers,
+            empty_blocks,
+            market,
+            exposure,
+            charges,
+            has_several_channels,
+            height,
+            now: self.now,
+        };
         self.attempts.plan = planner.plan(&mut self.pending, grants);
         self.split_for_claims();
         self.gauge.note_own_bids(self.attempts.plan.crowd_rate);

@@ -1,14 +1,17 @@
 //! What a pending claim has drawn from the fee wallet, and when it gives its coins up to another.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use bitcoin::{Amount, FeeRate, OutPoint};
-use rustc_hash::FxHashSet;
+use channel::NodeId;
+use quorum::NodeNeed;
+use rustc_hash::{FxHashMap, FxHashSet};
 use signer::onchain::FeeCoin;
 
 use crate::broadcaster::pending::{Entry, Pending};
 use crate::plan::bidding::Bid;
+use crate::plan::exposure::Rates;
 use crate::plan::grants::Grants;
 use crate::plan::holdings::{Holder, Kind};
 use crate::plan::market::fee_at;
@@ -46,12 +49,36 @@ impl Pending {
         self.of_channels().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect()
     }
 
-    pub fn pinned_coins(&self) -> BTreeSet<FeeCoin> {
-        self.of_channels()
-            .filter(|entry| entry.seems_pinned)
-            .flat_map(|entry| &entry.coins)
-            .copied()
-            .collect()
+    /// What is sure to come back of each coin that a claim holds, and what each node's claims have offered of theirs.
+    /// Nothing is sure from a claim that is stuck, or that a rise would price out, unless any close could replace it.
+    pub fn draws(
+        &self,
+        rates: Rates,
+        height: u32,
+    ) -> (FxHashMap<OutPoint, Amount>, BTreeMap<NodeId, NodeNeed>) {
+        let (mut change, mut offered) = (FxHashMap::default(), BTreeMap::<_, NodeNeed>::new());
+        for entry in self.of_channels().filter(|entry| !entry.coins.is_empty()) {
+            let mut fee = entry.paid.unwrap_or_default().max(entry.offered);
+            let will_confirm = !entry.need(height).is_stuck() && entry.can_follow(rates.risen(), height);
+            let is_sure = !entry.seems_pinned && (will_confirm || fee.to_sat() < rates.stress().close_sat(0));
+            if let Some(id) = entry.claim.key.channel {
+                let own = offered.entry(id.node).or_default();
+                let sum_sat = if entry.claim.stake.contested.is_empty() {
+                    &mut own.closes_sat
+                } else {
+                    &mut own.htlcs_sat
+                };
+                // A premium is gone too, and was never part of any need.
+                let usual =
+                    entry.bid.map_or(Amount::ZERO, |bid| fee_at(bid.going_rate, entry.claim.usual_weight()));
+                *sum_sat += fee.min(less(usual, entry.claim.parent.fee)).to_sat();
+            }
+            for coin in &entry.coins {
+                change.insert(coin.outpoint, if is_sure { less(coin.value, fee) } else { Amount::ZERO });
+                fee = less(fee, coin.value);
+            }
+        }
+        (change, offered)
     }
 }
 
@@ -102,6 +129,12 @@ impl Entry {
 
     pub(super) fn is_last_chance(&self, height: u32) -> bool {
         self.claim.takes_coins() && self.blocks_to_spare(height).any(|spare| spare == 0)
+    }
+
+    /// Whether it is a timeout that a rival or a block has kept out.
+    pub(super) fn may_be_pinned(&self, height: u32) -> bool {
+        let is_held_up = self.waited(height) > 0 || self.rival_fee.is_some();
+        is_held_up && self.claim.is_for_htlcs() && !self.claim.is_unpinnable(height)
     }
 
     /// Whether its budget would follow a rise in fees to this rate.

@@ -18,7 +18,7 @@ use crate::engine::Engine;
 use crate::plan::bidding::Offer;
 use crate::plan::grants::Grant;
 use crate::plan::market::{Market, fee_at};
-use crate::resolver::budget::less;
+use crate::resolver::budget::{just_above, less};
 use crate::resolver::claim::Claim;
 use crate::resolver::wallet::{MIN_CHANGE, worth, worth_of};
 use crate::task::{MAX_SENDS, Work};
@@ -127,6 +127,13 @@ impl Engine {
         };
         let fair_price =
             if claim.deadline <= height + 2 { Amount::MAX_MONEY } else { draft.bid.fee(claim, 1) * 2 };
+        // With no block left for a split, a premium must not take the coin that another claim needs for the going rate.
+        let is_frugal = self.attempts.plan.has_few_coins
+            && entry.is_last_chance(height)
+            && !entry.seems_pinned
+            && entry.rival_fee.is_none();
+        let bare =
+            |coins: usize| less(just_above(draft.bid.to_beat, claim.weight_with(coins)), claim.parent.fee);
         let may_grow = coins.is_empty() || !entry.cannot_grow;
         let (mut new_coins, mut replaced) = (Vec::new(), Vec::new());
         let (needs_coins, mut is_short) = (may_grow && draft.needs_coins(market, refusals), false);
@@ -136,7 +143,8 @@ impl Engine {
                 || fee.min(allowed(grant, coins.len())) > means(claim, &coins)
                 || funded && self.wants_spare_coin(&draft, fee, &coins, market, refusals))
         {
-            if draft.would_overshoot(market, (coins.len(), means(claim, &coins)), refusals) {
+            let has_enough = is_frugal && means(claim, &coins) > bare(coins.len());
+            if has_enough || draft.would_overshoot(market, (coins.len(), means(claim, &coins)), refusals) {
                 break;
             }
             let plan = &mut self.attempts.plan;
@@ -196,7 +204,10 @@ impl Engine {
         }
 
         self.attempts.ran_short |= is_short && funded && self.wallet.spent_in_mempool().next().is_some();
-        let allowed = allowed(grant, coins.len());
+        let mut allowed = allowed(grant, coins.len());
+        if is_frugal {
+            allowed = allowed.min(less(means(claim, &coins), grant.for_later).max(bare(coins.len())));
+        }
         let within =
             |most: Amount| draft.offer(market, (coins.len(), means(claim, &coins).min(most)), refusals);
         // A little is kept for replacements, which announce the claim again or drop HTLCs from it after a rise.

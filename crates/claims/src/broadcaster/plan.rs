@@ -53,6 +53,8 @@ pub(crate) struct Plan {
     pub surplus: Amount,
     /// Some claim has found no coin that it may hold.
     pub is_any_left_out: bool,
+    /// There are under two coins for each channel that has claims to make.
+    pub has_few_coins: bool,
     /// What would make such coins, and the least that each has to be.
     pub split: Option<Split>,
     pub pieces_needed: Vec<Amount>,
@@ -76,6 +78,7 @@ pub(crate) struct Planner<'a> {
     pub market: &'a Market,
     pub exposure: &'a Exposure,
     pub charges: &'a Charges,
+    pub has_several_channels: bool,
     pub height: u32,
     pub now: Time,
 }
@@ -163,6 +166,7 @@ impl Planner<'_> {
             let held = ranked.iter().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect();
             shares = Shares::deal(self.wallet, self.is_split_stuck(&ranked), &held, spenders, going_rate);
         }
+        plan.has_few_coins = shares.coins() < 2 * grants.ledger.reservations.len() as u64;
         // Before its scan a replica pays nothing, and must not take the others' full premiums for a climb.
         let is_unscanned = !self.wallet.is_ready() && shares.worth() == Amount::ZERO;
         self.set_bids(&mut ranked, if is_unscanned { 1000 } else { headroom(shares.worth(), cost, doubled) });
@@ -176,9 +180,10 @@ impl Planner<'_> {
                 Reverse(entry.claim.stake.contested_value()),
             )
         });
-        ranked
-            .iter_mut()
-            .for_each(|entry| entry.grant = grants.open(&entry.claim, entry.fee_out(going_rate)));
+        for entry in &mut ranked {
+            entry.grant =
+                grants.open(&entry.claim, entry.fee_out(going_rate), entry.may_be_pinned(self.height));
+        }
         share_among_nodes(&mut ranked, &shares, grants.ledger, self.charges, self.height);
 
         let least_rate = FeeRate::from_sat_per_kwu(self.exposure.rates().least.sat_per_kwu);
@@ -202,14 +207,22 @@ impl Planner<'_> {
             let mut payer = None;
             if let Some(fee) = entry.fee_from_coins(bid) {
                 let least = entry.least_fee(bid, fee, least_rate);
+                let turns = || spenders.in_turn(claim.key.channel.unwrap_or(ChannelName::MIN));
                 let funding = grants.within(claim, entry.grant, fee, least).and_then(|fee| {
-                    let turns = spenders.in_turn(claim.key.channel.unwrap_or(ChannelName::MIN));
                     // The fee includes one coin's input, which a coin's worth has already paid for.
                     shares
-                        .take(turns, worth(fee, going_rate), entry.grant)
+                        .take(turns(), worth(fee, going_rate), entry.grant)
                         .inspect(|_| grants.extend(&mut entry.grant, fee))
                 });
-                payer = funding.map(|funding| funding.payer);
+                let enough = worth(fee, going_rate)..=entry.grant.holding.most;
+                let serves = |coin: &FeeCoin| enough.contains(&worth(coin.value, going_rate));
+                payer = funding.map(|funding| {
+                    if entry.coins.is_empty() {
+                        shares.with_free_coin(funding.payer, turns(), serves)
+                    } else {
+                        funding.payer
+                    }
+                });
                 // One replica's shortage is the wallet's only if no other can step in, or none has.
                 let is_unhelped = |(since, last): (Time, Time)| last >= since + PATIENCE * REPLICAS as u32;
                 let is_short = match funding {
@@ -294,9 +307,11 @@ impl Planner<'_> {
         let split_fee = split.map_or(Amount::ZERO, |split| split.fee_out(rate));
         let entries = Vec::from_iter(ranked.iter_mut().filter(|entry| entry.claim.takes_coins()));
         let change = if is_split_stuck { Amount::MAX_MONEY } else { self.wallet.most_change(rate) };
-        let half = if is_split_stuck { change } else { change.min(self.wallet.can_pay(rate) / 2) };
+        let for_hopeless = self.wallet.can_pay(rate) / 2;
+        let half =
+            if is_split_stuck || !self.has_several_channels { change } else { change.min(for_hopeless) };
         let holders = Vec::from_iter(entries.iter().map(|entry| {
-            // One that a small rise would price out must leave some of a small wallet.
+            // One that a small rise would price out must leave the other channels some of a small wallet.
             let is_sturdy = half == change || entry.can_follow(self.exposure.rates().risen(), self.height);
             let holder = entry.as_holder(
                 &mut grants,
@@ -323,6 +338,7 @@ impl Planner<'_> {
             splittable,
             reserved,
             surplus,
+            for_hopeless,
             is_short,
             is_split_stuck,
             rate,

@@ -113,6 +113,21 @@ impl Shares {
         Some(Funding { payer: payer as u8, is_enough: got >= fee })
     }
 
+    /// Claims that went out under earlier plans may hold all that this one deals to `payer`. The first in `turns` that
+    /// has a free coin which `serves` then pays, and does not wait for its turn.
+    pub fn with_free_coin(
+        &self,
+        payer: u8,
+        mut turns: impl Iterator<Item = u8>,
+        serves: impl Fn(&FeeCoin) -> bool,
+    ) -> u8 {
+        let free = |replica: u8| &self.0[usize::from(replica)].free;
+        if !free(payer).is_empty() {
+            return payer;
+        }
+        turns.find(|replica| free(*replica).iter().any(&serves)).unwrap_or(payer)
+    }
+
     /// To be taken from the end: the replica's own, and then what it may borrow.
     pub fn into_free_coins(mut self, replica: u8, wallet: &Wallet, rate: FeeRate) -> Vec<FeeCoin> {
         let Share { free: mut own, lenders, .. } = std::mem::take(&mut self.0[usize::from(replica)]);

@@ -74,7 +74,7 @@ impl Engine {
             pending_htlcs: self.forecast.exposure.sums().htlcs,
             htlc_cover_sat: self.htlc_cover_sat(),
             mass_close: self.forecast.mass_close,
-            confirmed_closes: self.channels.cases.len() as u64,
+            confirmed_closes: (self.channels.cases.len() + self.unfunded_closes()) as u64,
             dormant_channels: self.dormant_channels(),
             fee_script: self.fee_script.to_bytes(),
             claims_pending: (owed + waiting) as u64,

@@ -7,7 +7,7 @@ use channel::{ChannelName, NodeId};
 use policy::Prices;
 use quorum::Cover;
 
-use crate::plan::obligations::{Close, Obligations, Title};
+use crate::plan::obligations::{Close, Obligations, Title, value_sat};
 use crate::resolver::rush::Crowd;
 
 /// A reservation allows for a claim's premium, or for a rise in fees.
@@ -51,6 +51,10 @@ pub(crate) struct Sums {
     pub closes: u64,
     /// What the ledger reserves if the wallet has enough.
     pub reserved_sat: u64,
+    /// The closes that are not worth their HTLCs of ours, and would be worth a received one whose preimage may come.
+    incoming_sat: u64,
+    /// What the timeouts that blocks have passed over may pay against pins.
+    pub against_pins_sat: u64,
 }
 
 #[derive(Default)]
@@ -78,15 +82,23 @@ impl Sums {
         let htlcs = || channel.htlcs.iter();
         let ours = || htlcs().filter(|htlc| htlc.is_ours());
         let worth_claiming = htlcs().filter(|htlc| rates.going.is_worth_claiming(htlc.sat));
+        let worthwhile = channel.worthwhile(rates.least);
+        let (reserved_sat, close_sat) =
+            (channel.cost_sat(rates.reserved(), worthwhile.clone()), channel.close_sat(rates.reserved()));
+        let may_be_incoming = reserved_sat == 0
+            && ours().next().is_some()
+            && value_sat(htlcs().filter(|htlc| !htlc.is_ours())) > 2 * close_sat;
         Self {
             htlcs: channel.htlcs.len() as u64,
             offered: htlcs().filter(|htlc| htlc.title == Title::Offered).count() as u64,
             // An HTLC of any size forces the close.
             need_sat: channel.cost_sat(rates.going, worth_claiming).max(channel.close_sat(rates.going)),
             worst_sat: channel.cost_sat(rates.stress(), htlcs()),
-            stress_sat: channel.cost_sat(rates.stress(), ours()),
+            stress_sat: channel.admitted_cost_sat(rates.stress()),
             closes: u64::from(ours().next().is_some() && matches!(channel.close, Close::Unconfirmed { .. })),
-            reserved_sat: channel.cost_sat(rates.reserved(), channel.worthwhile(rates.least)),
+            reserved_sat,
+            incoming_sat: if may_be_incoming { close_sat } else { 0 },
+            against_pins_sat: value_sat(worthwhile.filter(|htlc| htlc.is_overdue)),
         }
     }
 
@@ -99,6 +111,8 @@ impl Sums {
             stress_sat: change(self.stress_sat, other.stress_sat),
             closes: change(self.closes, other.closes),
             reserved_sat: change(self.reserved_sat, other.reserved_sat),
+            incoming_sat: change(self.incoming_sat, other.incoming_sat),
+            against_pins_sat: change(self.against_pins_sat, other.against_pins_sat),
         };
     }
 }
@@ -158,6 +172,9 @@ impl Exposure {
         let own = self.nodes.entry(node).or_default();
         own.sums.apply(change, sums);
         if let (Close::Unconfirmed { outputs, .. }, 0) = (channel.close, sums.closes) {
+            // No close pays for more outputs than all of them are worth.
+            let output_sat = Prices::at_sat_vb(Cover::LEAST_SAT_VB.into()).output_sat();
+            let outputs = outputs.min(value_sat(channel.htlcs.iter()).div_ceil(output_sat) as usize);
             let channels = own.upstream.entry(outputs).or_default();
             *channels = change(*channels, 1);
         }
@@ -181,13 +198,14 @@ impl Exposure {
         }
         true
     }
-
-    pub fn upstream_sat(&self, prices: Prices) -> u64 {
-        self.nodes.values().map(|node| node.upstream_sat(prices)).sum()
-    }
 }
 
 impl NodeExposure {
+    /// A preimage can turn an offered HTLC into one that we are owed upstream, which takes that channel's close.
+    pub fn incoming_sat(&self, rates: Rates) -> u64 {
+        self.upstream_sat(rates.reserved()) + self.sums.incoming_sat
+    }
+
     /// The closes of the channels that its offered HTLCs came in on. Those are not known, so the dearest count.
     pub fn upstream_sat(&self, prices: Prices) -> u64 {
         self.upstream_closes().map(|(outputs, channels)| channels * prices.close_sat(outputs)).sum()

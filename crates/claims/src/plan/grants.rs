@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::Amount;
-use channel::ChannelName;
+use channel::{ChannelName, NodeId};
 use policy::Prices;
 
 use crate::plan::holdings::Holding;
@@ -29,6 +29,7 @@ pub(crate) struct Grants<'a> {
     for_split: Amount,
     /// What each channel's earlier batches have been given. A divided batch has more overheads than were reserved for.
     given_sat: BTreeMap<ChannelName, u64>,
+    against_pins_sat: BTreeMap<NodeId, u64>,
     pub surplus: Amount,
 }
 
@@ -42,13 +43,25 @@ impl<'a> Grants<'a> {
         // With nothing to protect, the coins are the only limit.
         let surplus =
             if ledger.reserved_sat == 0 { Amount::MAX_MONEY } else { Amount::from_sat(ledger.surplus_sat) };
-        Self { ledger, for_split, given_sat: BTreeMap::new(), surplus }
+        Self {
+            ledger,
+            for_split,
+            given_sat: BTreeMap::new(),
+            against_pins_sat: ledger.against_pins_sat.clone(),
+            surplus,
+        }
     }
 
     /// Gives a claim its reservation. What it has `out` in a mempool may confirm whatever is planned now, so every
     /// claim is opened before any asks for more.
-    pub fn open(&mut self, claim: &Claim, out: Amount) -> Grant {
-        let reserved = self.take_reservation(claim);
+    pub fn open(&mut self, claim: &Claim, out: Amount, may_be_pinned: bool) -> Grant {
+        let mut reserved = self.take_reservation(claim);
+        let spare_sat = claim.key.channel.and_then(|id| self.against_pins_sat.get_mut(&id.node));
+        if let Some(spare_sat) = spare_sat.filter(|_| may_be_pinned && reserved > Amount::ZERO) {
+            let part_sat = claim.stake.contested_value().to_sat().min(*spare_sat);
+            *spare_sat -= part_sat;
+            reserved += Amount::from_sat(part_sat);
+        }
         self.surplus = less(self.surplus, less(out, reserved));
         let closed = claim.key.channel.filter(|_| claim.is_commitment());
         let later = closed.and_then(|id| self.ledger.reservations.get(&id));

@@ -114,6 +114,8 @@ pub(crate) struct Funds {
     pub reserved: Amount,
     /// Negative while pinnable claims hold more than their due.
     pub surplus: SignedAmount,
+    /// What claims that no coin would get mined may still take, in the hope of a cheap block.
+    pub for_hopeless: Amount,
     pub is_short: bool,
     pub is_split_stuck: bool,
     pub rate: FeeRate,
@@ -170,7 +172,8 @@ impl Funds {
             };
             let own = reserved.max(held);
             let overdrawn = if kind == Kind::Pinned { positive(-self.surplus) } else { Amount::ZERO };
-            let mut room = cap.max(own);
+            let mut room =
+                if kind == Kind::Hopeless { cap.min(held + self.for_hopeless) } else { cap }.max(own);
             if is_pinnable {
                 room = room.min(less(own + self.spare(own - held), overdrawn));
             }
@@ -195,7 +198,7 @@ impl Funds {
                 let most = room.max(cap.min(reserved + self.not_worth_a_split()));
                 got = self.take(got, [least.min(reserved); 2], most);
             }
-            let most = got.max(if is_pinnable { reserved.min(room) } else { room });
+            let most = got.max(if is_pinnable || kind == Kind::Hopeless { reserved.min(room) } else { room });
             // Only a claim that is within its reservation may have a split at the cost of the reservations.
             let for_split = if pieces.is_empty() { trifle } else { per_piece };
             let assured = if kind == Kind::Pinned { Amount::ZERO } else { reserved };
@@ -223,10 +226,12 @@ impl Funds {
         }
         if pieces.is_empty() {
             let part = self.spare(Amount::ZERO) / holders.len().max(1) as u64;
-            each.iter_mut().zip(holders).for_each(|(holding, holder)| {
-                let part = part.min(less(holder.cap, holding.most));
-                (holding.most, holding.more) = (holding.most + part, holding.more + part)
-            });
+            each.iter_mut().zip(holders).filter(|(_, holder)| holder.kind != Kind::Hopeless).for_each(
+                |(holding, holder)| {
+                    let part = part.min(less(holder.cap, holding.most));
+                    (holding.most, holding.more) = (holding.most + part, holding.more + part)
+                },
+            );
         }
         // A close without HTLCs has no pin to outbid, and would only leave small change.
         let all_may_climb = holders.iter().all(|holder| holder.class() == Class::Reserved);
@@ -239,6 +244,9 @@ impl Funds {
     fn count(&mut self, holder: &Holder, had: Amount, has: Amount) {
         let its_own = has.min(holder.reserved) - had.min(holder.reserved);
         self.reserved = less(self.reserved, its_own);
+        if holder.kind == Kind::Hopeless {
+            self.for_hopeless = less(self.for_hopeless, has - had);
+        }
         if holder.is_pinnable {
             self.surplus -= signed(has - had - its_own);
         }

@@ -5,12 +5,12 @@ use std::cmp::Reverse;
 use bitcoin::OutPoint;
 use channel::{Direction, Htlc, PaymentHash, added};
 use policy::{HtlcBatch, Prices};
-use quorum::Channel;
+use quorum::{Channel, HashPrefix, prefix};
 use rustc_hash::FxHashSet;
 
 use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE};
 use crate::resolver::case::{Case, Fate};
-use crate::tracker::deadlines::ABANDONED;
+use crate::tracker::deadlines::{ABANDONED, PROMPT};
 use crate::tracker::identify::{Kind, Role};
 
 const _: () = assert!(OVERHEAD_WEIGHT.to_wu() == Prices::OVERHEAD_WU && WHOLE == Prices::WORTHWHILE_PERCENT);
@@ -23,6 +23,9 @@ pub(crate) struct Obligation {
     pub sat: u64,
     pub expiry: u32,
     pub title: Title,
+    pub hash: HashPrefix,
+    /// A block has come that could have had our timeout of it, so the peer may be pinning that.
+    pub is_overdue: bool,
     /// Its output, once our commitment has confirmed.
     pub vout: Option<u32>,
 }
@@ -66,7 +69,16 @@ impl Obligation {
     }
 }
 
+/// The peer chooses when its HTLCs expire, but nodes forward none that lasts over two weeks.
+pub(crate) fn last_use_of_received(expiry: u32, closed: u32) -> u32 {
+    expiry.min(closed.saturating_add(ABANDONED))
+}
+
 impl Title {
+    fn counted_expiry(self, expiry: u32, closed: u32) -> u32 {
+        if self == Self::Offered { expiry } else { last_use_of_received(expiry, closed) }
+    }
+
     fn of(direction: Direction, is_earned: bool) -> Self {
         match direction {
             Direction::Offered => Self::Offered,
@@ -105,23 +117,20 @@ impl Obligations {
             sat: htlc.amount_sat(),
             expiry: htlc.cltv_expiry,
             title: Title::of(htlc.direction, known.contains(&htlc.payment_hash) && !late.contains(htlc)),
+            hash: prefix(&htlc.payment_hash),
+            is_overdue: false,
             vout: None,
         });
         Self::new(Close::Unconfirmed { outputs, own_fee_sat }, htlcs.collect())
     }
 
-    /// Of a frozen channel that lacks its funding, which no block may ever end.
-    pub fn of_unfunded(record: &Channel, late: &[Htlc], height: u32) -> Self {
-        // The peer chooses when its HTLCs expire, but nodes forward none that lasts over two weeks.
-        let latest =
-            record.seal.as_ref().map_or(u32::MAX, |seal| seal.intent.height().saturating_add(ABANDONED));
+    /// Of a frozen channel, which no block may ever end if it lacks its funding or is not worth closing at these `prices`.
+    pub fn of_frozen(record: &Channel, late: &[Htlc], height: u32, is_funded: bool, prices: Prices) -> Self {
+        let closed = record.seal.as_ref().map_or(u32::MAX, |seal| seal.intent.height());
         let mut all = Self::of_unspent(record, late);
-        all.htlcs.retain(|htlc| {
-            !has_lapsed(
-                if htlc.title == Title::Offered { htlc.expiry } else { htlc.expiry.min(latest) },
-                height,
-            )
-        });
+        if !is_funded || all.worthwhile(prices).next().is_none() {
+            all.htlcs.retain(|htlc| !has_lapsed(htlc.title.counted_expiry(htlc.expiry, closed), height));
+        }
         all
     }
 
@@ -135,18 +144,31 @@ impl Obligations {
         let htlcs = closure.outputs.iter().filter(|_| !case.resolved).filter_map(|output| {
             let (Role::Htlc(htlc), sat) = (output.role, output.value.to_sat()) else { return None };
             let title = Title::of(htlc.direction, known.contains(&htlc.payment_hash));
+            let expiry = title.counted_expiry(htlc.cltv_expiry, case.spend.height);
             let is_live = match title {
                 // On their commitment an HTLC pays for its own claim. An offered one still stands for the incoming one.
                 Title::Earned | Title::Unearned if !is_ours => false,
-                Title::Unearned => height < htlc.cltv_expiry,
+                Title::Unearned => height < expiry,
                 Title::Offered | Title::Earned => {
-                    prices.is_worth_claiming(sat) || !has_lapsed(htlc.cltv_expiry, height)
+                    prices.is_worth_claiming(sat) || !has_lapsed(expiry, height)
                 }
             };
             let fate = case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
-            let obligation =
-                Obligation { sat, expiry: htlc.cltv_expiry, title, vout: is_ours.then_some(output.vout) };
-            (is_live && !matches!(fate, Some(Fate::Spent(_)))).then_some(obligation)
+            let is_overdue = is_ours && title == Title::Offered && height > expiry.max(case.spend.height);
+            let obligation = Obligation {
+                sat,
+                expiry,
+                title,
+                hash: prefix(&htlc.payment_hash),
+                is_overdue,
+                vout: is_ours.then_some(output.vout),
+            };
+            // One that the peer has taken stands for the incoming one until the preimage is saved.
+            let hash = &htlc.payment_hash;
+            let is_unsaved = title == Title::Offered && case.revealed.contains(hash) && !known.contains(hash);
+            let has_ended =
+                matches!(fate, Some(Fate::Spent(spend)) if !is_unsaved || height > spend.height + PROMPT);
+            (is_live && !has_ended).then_some(obligation)
         });
         Self::new(Close::Confirmed, htlcs.collect())
     }
@@ -171,6 +193,16 @@ impl Obligations {
             return 0;
         }
         self.close_sat(prices) + prices.claims_sat(htlcs)
+    }
+
+    /// What ours cost, as admission counts it. Nobody admitted the peer's outputs, so those add no more than ours could
+    /// ever repay, which is also the most that is reserved for them.
+    pub fn admitted_cost_sat(&self, prices: Prices) -> u64 {
+        let ours = self.htlcs.iter().filter(|htlc| htlc.is_ours());
+        let offered = ours.clone().filter(|htlc| htlc.title == Title::Offered);
+        let for_offered_sat = prices.close_sat(offered.clone().count())
+            + prices.claims_sat(offered.map(|htlc| (htlc.batch(), htlc.sat)));
+        self.cost_sat(prices, ours.clone()).min(for_offered_sat + value_sat(ours))
     }
 
     /// Ours that bring more than they cost, in a batch that does too, on a channel that does too.

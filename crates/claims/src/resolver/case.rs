@@ -10,6 +10,7 @@ use signer::onchain::{Basis, HtlcClaim, Lock, Swept};
 
 use crate::plan::ledger::RatesByOutput;
 use crate::plan::market::Market;
+use crate::plan::obligations::last_use_of_received;
 use crate::resolver::batches::{Claimable, Path, Spends, batches};
 use crate::resolver::budget::{Contested, DELAYED_INPUT_WEIGHT, FeesPaid, Stake};
 use crate::resolver::claim::{Claim, Key, Keys, Recipe};
@@ -321,7 +322,8 @@ impl<'a> Assessor<'a> {
             }
             // Its preimage may yet come, and it is ours until they time it out.
             (Direction::Received, None) => {
-                self.buried_at = self.buried_at.max(self.last_expiry(htlc).saturating_add(BURIED));
+                self.buried_at =
+                    self.buried_at.max(last_use_of_received(self.last_expiry(htlc), confirmed) + BURIED);
             }
             (Direction::Offered, preimage) if self.is_left_to_other_end(outpoint, hash, preimage) => {}
             (Direction::Offered, _) if self.has_reached(expiry) => {

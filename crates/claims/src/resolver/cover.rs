@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bitcoin::Amount;
 use policy::{Prices, in_proportion};
 use quorum::{Cover, NodeNeed, Time, WalletMeasure};
 
 use crate::Command;
 use crate::engine::Engine;
 use crate::plan::exposure::NodeExposure;
-use crate::resolver::wallet::{backing, worth};
+use crate::resolver::wallet::backing;
 
 /// A replica drops a report that is a few seconds old.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -44,18 +45,27 @@ impl Engine {
 
     fn measure(&self, as_of: Time) -> WalletMeasure {
         let exposure = &self.forecast.exposure;
-        let (going, stress) = (exposure.rates().going, exposure.rates().stress());
-        let rate = bitcoin::FeeRate::from_sat_per_kwu(going.sat_per_kwu);
-        let pinned = self.pending.pinned_coins();
-        let usable = self.wallet.staying().filter(|coin| !pinned.contains(coin));
-        let held_sat: u64 = usable.map(|coin| worth(backing(coin.value), rate).to_sat()).sum();
+        let (rate, stress) = (self.forecast.going_rate(), exposure.rates().stress());
+        let (change, offered) = self.pending.draws(exposure.rates(), self.tracker.height());
+        let held = self.wallet.worth(rate, |coin| match change.get(&coin.outpoint) {
+            _ if self.wallet.leaving.may_be_at_miners(coin.outpoint) => Amount::ZERO,
+            change => backing(change.copied().unwrap_or(coin.value)),
+        });
+        // What is offered has left the wallet, and so is needed no longer.
+        let (held_sat, paid_sat) = (held.to_sat(), offered.values().map(|own| own.closes_sat).sum::<u64>());
         let counted = exposure.nodes().values().map(NodeExposure::closes).sum();
         let (mass_close, idle) = (self.forecast.mass_close, self.unclosed_channels().saturating_sub(counted));
         let each_sat = stress.min(Prices::at_sat_vb(mass_close.feerate_sat_vb.into())).close_sat(0);
-        let promised_sat =
-            |idle| (mass_close.closes(idle) * each_sat).min(held_sat / 100 * MOST_PROMISED_PERCENT);
-        let plan = self.attempts.plan();
-        let closes_sat = |idle| promised_sat(idle).max(plan.idle_cost.to_sat());
+        let promised_sat = |idle| {
+            let most_sat = (held_sat + paid_sat) / 100 * MOST_PROMISED_PERCENT;
+            (mass_close.closes(idle) * each_sat).min(most_sat).saturating_sub(paid_sat)
+        };
+        let unpaid =
+            BTreeMap::from_iter(self.attempts.plan().idle_cost_by_node.iter().map(|(node, cost)| {
+                (*node, cost.to_sat().saturating_sub(offered.get(node).map_or(0, |own| own.closes_sat)))
+            }));
+        let unpaid_sat = unpaid.values().sum();
+        let closes_sat = |idle| promised_sat(idle).max(unpaid_sat);
         // A forward's close takes the place of an idle one's, if all of those count.
         let close_sat = stress.close_sat(0) + closes_sat(idle) - closes_sat(idle + 1);
         let common = Cover {
@@ -67,12 +77,13 @@ impl Engine {
             age_ms: self.now.saturating_sub(as_of).as_millis() as u64,
         };
         let mut needs = BTreeMap::from_iter(exposure.nodes().iter().map(|(node, own)| {
-            (*node, NodeNeed { htlcs_sat: own.sums.stress_sat + own.upstream_sat(stress), closes_sat: 0 })
+            let unpaid_sat =
+                own.sums.stress_sat.saturating_sub(offered.get(node).map_or(0, |own| own.htlcs_sat));
+            (*node, NodeNeed { htlcs_sat: unpaid_sat + own.upstream_sat(stress), closes_sat: 0 })
         }));
         let excess_sat = closes_sat(idle) - promised_sat(idle);
-        for (node, cost) in plan.idle_cost_by_node.iter().filter(|_| excess_sat > 0) {
-            needs.entry(*node).or_default().closes_sat =
-                in_proportion(excess_sat, cost.to_sat(), plan.idle_cost.to_sat());
+        for (node, own_sat) in unpaid.into_iter().filter(|_| excess_sat > 0) {
+            needs.entry(node).or_default().closes_sat = in_proportion(excess_sat, own_sat, unpaid_sat);
         }
         WalletMeasure { common, needs }
     }

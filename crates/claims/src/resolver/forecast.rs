@@ -102,10 +102,11 @@ impl Engine {
     pub(crate) fn count_obligations(&mut self, id: ChannelName) {
         let (record, case) = (self.channels.index.get(id), self.channels.cases.get(&id));
         let (height, late) = (self.tracker.height(), self.tracker.late_htlcs(id));
+        let rates = self.forecast.exposure.rates();
         let obligations = record.map(|record| match case {
-            Some(case) => Obligations::of_case(record, case, height, self.forecast.exposure.rates().going),
-            None if record.frozen().is_some() && self.lacks_funding_output(id) => {
-                Obligations::of_unfunded(record, late, height)
+            Some(case) => Obligations::of_case(record, case, height, rates.going),
+            None if record.frozen().is_some() => {
+                Obligations::of_frozen(record, late, height, !self.lacks_funding_output(id), rates.least)
             }
             None => Obligations::of_unspent(record, late),
         });

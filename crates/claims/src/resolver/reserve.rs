@@ -17,8 +17,9 @@ pub struct Reserve {
 }
 
 impl Reserve {
-    /// Pays for one close at 540 sat/vB.
     pub const COIN_SAT: u64 = 250_000;
+    /// The highest at which such a coin pays for a close.
+    pub(crate) const COIN_RATE: FeeRate = FeeRate::from_sat_per_vb_u32(540);
     /// The least cover for HTLCs, which is room for about a thousand forwards.
     pub(crate) const SPARE_COINS: u64 = 100;
     /// Two blocks' worth. A close that must wait for another's change is signed only after a block, and the next may

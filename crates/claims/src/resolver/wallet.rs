@@ -28,7 +28,8 @@ const SPLIT_BUDGET_PER_PIECE: u64 = Reserve::COIN_SAT / 10;
 /// What a split takes for each piece.
 pub(crate) const ONE_MORE_COIN: Amount = Amount::from_sat(Reserve::COIN_SAT + SPLIT_BUDGET_PER_PIECE);
 /// So many times a piece are enough for two and their share of the fee.
-const SPLITTABLE: u64 = 3;
+pub(crate) const SPLITTABLE: u64 = 3;
+pub(crate) const WORN: Amount = Amount::from_sat(Reserve::COIN_SAT / 2);
 
 /// What a split ahead of need makes: the usual coin, or as many in one as pay for a close.
 fn piece_at(rate: FeeRate) -> Amount {
@@ -239,7 +240,7 @@ impl Wallet {
         }
         // Miners may hold a withdrawal that our nodes have dropped, so the coins that any would keep go first.
         let may_leave = first_to_leave(&Vec::from_iter(self.staying()), Reserve::recommended(0).total_sat());
-        let ample = if may_leave.is_some() { piece_at(rate) } else { Amount::MAX_MONEY };
+        let ample = if may_leave.is_some() { (close_cost(rate) * 2).max(WORN) } else { Amount::MAX_MONEY };
         coins.sort_by_cached_key(|coin| {
             let was_offered = self.coins.get(&coin.outpoint).is_some_and(|coin| coin.was_offered);
             (

@@ -12,7 +12,7 @@ use signer::onchain::{BARE_WEIGHT, FeeCoin, Payment, output_weight};
 use crate::node::Node;
 use crate::plan::market::{Market, fee_at, median};
 use crate::resolver::reserve::Reserve;
-use crate::resolver::wallet::MIN_COIN;
+use crate::resolver::wallet::{SPLITTABLE, WORN, worth};
 use crate::tracker::siblings::script_by_witness;
 
 const DEFAULT_TARGET: u32 = 6;
@@ -33,6 +33,10 @@ pub struct Withdrawal {
 pub enum WithdrawalError {
     #[error("only {0} trusted replicas answer and are level with the chain, and {MAJORITY} must be")]
     NoMajority(usize),
+    #[error(
+        "this Bitcoin node is at height {ours} and the replicas at {theirs}, so it may list coins that are spent"
+    )]
+    NodeBehind { ours: u32, theirs: u32 },
     #[error("claims are pending, and may need any coin")]
     ClaimsPending,
     #[error("the fee rate must be from {least} to {most} sat/vB, going by this node and the cluster's rate")]
@@ -125,7 +129,13 @@ fn current(statuses: &[Status], height: u32) -> Result<Vec<&Status>, WithdrawalE
         status.trust == Trust::Trusted && status.chain.reachable && status.chain.height >= Some(height)
     };
     let current: Vec<_> = statuses.iter().filter(is_current).collect();
-    if current.len() < MAJORITY { Err(WithdrawalError::NoMajority(current.len())) } else { Ok(current) }
+    let mut heights = Vec::from_iter(current.iter().filter_map(|status| status.chain.height));
+    heights.sort_unstable();
+    match heights.into_iter().nth_back(MAJORITY - 1) {
+        None => Err(WithdrawalError::NoMajority(current.len())),
+        Some(theirs) if theirs > height => Err(WithdrawalError::NodeBehind { ours: height, theirs }),
+        Some(_) => Ok(current),
+    }
 }
 
 /// The most is under a penalty's first bid, so a withdrawal cannot outbid one that takes a coin meanwhile.
@@ -206,13 +216,17 @@ fn sort_out(
 }
 
 /// A close takes a whole coin, so none counts for more than the usual size. That keeps the number of coins as well
-/// as their sum.
+/// as their sum. A smaller one counts for its part of what a usual one brings, at the highest rate that this is sized for.
 fn worth_as_reserve(coin: &FeeCoin) -> u64 {
-    if coin.value < MIN_COIN { 0 } else { coin.value.to_sat().min(Reserve::COIN_SAT) }
+    let brings = |sat| worth(Amount::from_sat(sat), Reserve::COIN_RATE).to_sat();
+    brings(coin.value.to_sat().min(Reserve::COIN_SAT)) * Reserve::COIN_SAT / brings(Reserve::COIN_SAT)
 }
 
+/// Those near the usual size, then the worn ones, then those that could be split, and last those that count for nothing.
 pub(crate) fn order_of_keeping(coin: &FeeCoin) -> impl Ord + use<> {
-    (coin.value < MIN_COIN, coin.value.to_sat().abs_diff(Reserve::COIN_SAT), *coin)
+    let sat = coin.value.to_sat();
+    let (is_large, is_worn) = (sat >= SPLITTABLE * Reserve::COIN_SAT, coin.value < WORN);
+    (worth_as_reserve(coin) == 0, is_large, is_worn, sat.abs_diff(Reserve::COIN_SAT), *coin)
 }
 
 /// The coin that a withdrawal is surest to take, if one could take any.
@@ -255,5 +269,15 @@ mod tests {
         assert_eq!(kept_of(&[999, 9_000_000, 249_500], 1), [249_500, 9_000_000]);
         assert_eq!(kept_of(&[9_000_000], 2), [9_000_000]);
         assert_eq!(kept_of(&[250_000], 0), [0; 0]);
+    }
+
+    #[test]
+    fn worn_coins_are_kept_last_and_count_for_what_they_bring() {
+        assert_eq!(
+            kept_of(&[vec![10_000; 50], vec![100_000; 9], vec![500_000; 3]].concat(), 2),
+            [500_000; 2]
+        );
+        assert_eq!(kept_of(&[vec![10_000; 50], vec![9_000_000]].concat(), 1), [9_000_000]);
+        assert_eq!(kept_of(&[100_000; 9], 2), [100_000; 7]);
     }
 }

@@ -157,6 +157,13 @@ impl Engine {
         self.tracker.fundings.lacking.contains_key(&id)
     }
 
+    /// Those that were given up without their funding, and take no fee coin.
+    pub(crate) fn unfunded_closes(&self) -> usize {
+        self.lacking_funding()
+            .filter(|(_, record, _)| record.is_closing() && !self.channels.cases.contains_key(&record.id))
+            .count()
+    }
+
     pub(crate) fn funded_channels(&self) -> usize {
         self.channels.index.len().saturating_sub(self.tracker.fundings.lacking.len())
     }

@@ -83,7 +83,7 @@ fn a_close_with_no_funding_keeps_its_reserve_but_does_not_lock_the_fee_wallet() 
     close_with_no_funding(&mut world);
     let statuses = Vec::from_iter(replicas().map(|replica| world.full_status(replica)));
     let reserve = Withdrawal::reserve(&statuses, world.chain.tip().height).unwrap();
-    assert_eq!(reserve.to_sat(), Reserve::recommended(1).total_sat());
+    assert_eq!(reserve.to_sat(), Reserve::recommended(0).total_sat());
 }
 
 #[test]

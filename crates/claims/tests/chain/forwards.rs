@@ -15,7 +15,7 @@ use crate::world::World;
 
 const SAT: u64 = 100_000;
 
-fn cause<T>(result: Result<T, Error>) -> Option<Undefended> {
+pub fn cause<T>(result: Result<T, Error>) -> Option<Undefended> {
     match result {
         Ok(_) => None,
         Err(Error::Refused(Refusal::Forward(cause))) => Some(cause),
@@ -104,7 +104,7 @@ fn a_flood_in_a_calm_is_forwarded_only_as_far_as_the_wallet_can_claim_it_in_a_sp
 
 /// Fees are at 50 sat/vB by the time of the claims.
 fn flood(sat_vb: u32, between_batches: fn(&mut World)) {
-    let mut world = World::with_wallet(&[Reserve::COIN_SAT / 5; 32]);
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT / 5; 35]);
     world.set_fees(sat_vb, 1);
     world.mine(4);
     let (onward, incoming) = (world.open(), world.open_many(4));
@@ -706,6 +706,7 @@ fn forwards_count_for_a_transaction_at_each_size_also_while_their_channel_closes
     let [onward, _] = [world.open(), world.open()];
     let offered = (0..40).map(|n| world.htlc(Offered, n, 12_000 << (n % 4), 40 + n / 4));
     world.carry(onward, &Vec::from_iter(offered)).unwrap();
+    let mut held_sat = None;
     for is_closing in [false, true] {
         if is_closing {
             world.close(&[onward], 6);
@@ -713,7 +714,8 @@ fn forwards_count_for_a_transaction_at_each_size_also_while_their_channel_closes
         world.wait(2000);
         let Ok(Reply::Covered(cover)) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
         // The close takes 108,000 sat, and each timeout 14,000, less the overhead of the first.
-        assert!((650_000..800_000).contains(&cover.needed_sat), "{is_closing}: {cover:?}");
+        let offered_sat = *held_sat.get_or_insert(cover.held_sat) - cover.held_sat;
+        assert!((650_000..800_000).contains(&(cover.needed_sat + offered_sat)), "{is_closing}: {cover:?}");
         // So it does for a node that knows only the amounts.
         assert!(cover.cost_of_forwards([SAT; 40].into_iter()) > 660_000 + 86_000);
     }
@@ -722,7 +724,7 @@ fn forwards_count_for_a_transaction_at_each_size_also_while_their_channel_closes
 /// At 50 sat/vB the close of each channel takes 130,000 sat.
 #[test]
 fn tiny_forwards_count_for_their_outputs_in_a_close() {
-    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 2]);
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT, Reserve::COIN_SAT, 50_000]);
     world.promise_closes(0);
     world.set_fees(50, 1);
     world.mine(4);

@@ -160,6 +160,7 @@ fn a_close_that_a_small_rise_prices_out_leaves_some_of_the_only_coin() {
     let mut world = world_at(20, &[700_000]);
     crowded_channel(&mut world, &[], &[1_000; 50]);
     let id = *world.remotes.keys().next().unwrap();
+    let payer = world.open();
     world.close(&[id], 6);
     world.wait(3_000);
     while world.sent.iter().all(|sent| sent.package.len() < 2) {
@@ -167,7 +168,7 @@ fn a_close_that_a_small_rise_prices_out_leaves_some_of_the_only_coin() {
     }
     world.set_fees(50, 1);
     world.mine(3);
-    let (payer, expiry) = (world.open(), world.height() + 30);
+    let expiry = world.height() + 30;
     world.update_with(payer, 0, 0, holding(1_000, &[htlc(Received, 0, 90_000, expiry)]));
     world.save_facts(payer, vec![Fact::Preimage(preimage(0))]);
     assert_eq!(won(&mut world, payer, 90_000, expiry), 1);
@@ -192,6 +193,19 @@ fn with_no_block_left_for_a_split_the_only_coin_wins_one_htlc() {
     world.wait(6_000);
     world.leap(28);
     assert_eq!(debts.won(&mut world), 1);
+}
+
+#[test]
+fn in_their_last_block_claims_take_no_second_coin_that_others_need() {
+    let mut world = world_at(1, &[]);
+    let debts = Debts::new(&mut world, 16, 900_000, 19);
+    world.mine_slowly_to(debts.expiry - 6);
+    world.set_fees(20, 1);
+    world.mine_slowly_to(debts.expiry - 2);
+    // The going rate takes 5,600 sat.
+    world.top_up_with(4, 40_000);
+    world.top_up_with(12, 6_500);
+    assert_eq!(debts.won(&mut world), 16);
 }
 
 /// At 300 sat/vB an input takes 20,400 sat.

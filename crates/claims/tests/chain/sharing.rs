@@ -5,7 +5,7 @@ use quorumwatch_claims::Reserve;
 use simchain::Chain;
 use writer::Operation;
 
-use crate::forwards::is_short;
+use crate::forwards::{cause, is_short};
 use crate::shortages::{owing, won};
 use crate::world::World;
 
@@ -32,12 +32,14 @@ impl Router {
         Self { incoming: world.open(), onward: world.open() }
     }
 
-    /// Forwards one payment after another until it is declined, and returns how many it then has pending.
+    /// Forwards one HTLC after another until it is declined, and returns how many it then has pending. They are parts of
+    /// one payment, so that it is the node's part that stops them, and not the incoming channel's.
     fn flood(&self, world: &mut World, first: u32) -> u32 {
         world.act_as(self.incoming.node);
+        world.receive(self.incoming, first..first + 1);
+        let part = world.htlc(channel::Direction::Offered, first, 100_000, 30);
         let is_declined = |count: &u32| {
-            world.receive(self.incoming, first..first + count);
-            let cause = world.offer(self.onward, first..first + count);
+            let cause = cause(world.carry(self.onward, &vec![part; *count as usize]));
             assert!(cause.is_none() || is_short(cause), "{cause:?}");
             cause.is_some()
         };

@@ -97,7 +97,8 @@ fn coins_that_are_being_withdrawn_back_no_forward() {
         let flood = Vec::from_iter((0..2_000).map(|payment| world.htlc(Offered, payment, 100_000, 30)));
         let is_admitted = |world: &mut World| {
             let result = world.run(Operation::MayForward(flood.clone()));
-            world.wait(5_000);
+            // Until the grant has lapsed.
+            world.wait(61_000);
             result.is_ok()
         };
         assert!(is_admitted(&mut world));

@@ -64,8 +64,15 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
     let node = RpcNode::new(&config.chain, network, runtime.handle().clone(), running)?.with_full_patience();
 
     let reserve_and_rate = || {
-        let height = node.tip().context("cannot ask the Bitcoin node")?.height;
-        let statuses: Vec<_> = runtime.block_on(operator.status()).into_iter().flatten().collect();
+        let tip = || node.tip().context("cannot ask the Bitcoin node").map(|tip| tip.height);
+        // A block that comes meanwhile must not make the node seem behind.
+        let (height, statuses) = loop {
+            let height = tip()?;
+            let statuses: Vec<_> = runtime.block_on(operator.status()).into_iter().flatten().collect();
+            if tip()? == height {
+                break (height, statuses);
+            }
+        };
         ensure_real_cluster(&statuses, operator.known_birth()?, &client.bundle.join(BIRTH_FILE))?;
         let reserve = Withdrawal::reserve(&statuses, height)?;
         let ours = address.to_string();

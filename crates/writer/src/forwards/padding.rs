@@ -1,4 +1,4 @@
-//! Channels with more than the usual slots, whose commitment small HTLCs can make too dear to confirm.
+//! Channels with many HTLCs, which can take the others' room, or make a commitment too dear to confirm.
 
 use channel::{ChannelLimits, ChannelName, Commitment, Direction, Htlc, added};
 use quorum::{HashPrefix, prefix};
@@ -9,7 +9,10 @@ const SLOTS: usize = ChannelLimits::USUAL.htlcs_each_way as usize;
 /// At 50 sat/vB a smaller HTLC does not pay for its output, its claim and its sweep.
 const SMALL_SAT: u64 = 20_000;
 
-/// The holder's commitments that have more HTLCs one way than the usual slots.
+/// A quarter of fewer forwards is no room for another.
+const MANY: usize = 4;
+
+/// The holder's commitments that have over [`MANY`] HTLCs one way.
 #[derive(Default)]
 pub(crate) struct Padding {
     commitments: FxHashMap<ChannelName, Commitment>,
@@ -19,7 +22,7 @@ pub(crate) struct Padding {
 
 impl Padding {
     pub fn note(&mut self, channel: ChannelName, ours: Option<&Commitment>) {
-        let new = ours.filter(|ours| ours.htlcs_one_way() > SLOTS);
+        let new = ours.filter(|ours| ours.htlcs_one_way() > MANY);
         let old = match new {
             Some(new) => self.commitments.insert(channel, new.clone()),
             None => self.commitments.remove(&channel),
@@ -50,7 +53,8 @@ impl Padding {
         let channels = self.received.get(&prefix(&forward.payment_hash)).filter(|_| sat >= SMALL_SAT);
         channels.into_iter().flatten().map(|channel| &self.commitments[channel]).any(|ours| {
             let padding = ours.htlcs.iter().filter(|htlc| htlc.amount_sat() < sat / 2).count();
-            is_too_dear(padding, output_sat, ours.to_holder_sat / 2 + sat / 10 * 9)
+            ours.htlcs_one_way() > SLOTS
+                && is_too_dear(padding, output_sat, ours.to_holder_sat / 2 + sat / 10 * 9)
         })
     }
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use bitcoin::FeeRate;
 use channel::ChannelId;
-use claims::closes_payable_by;
+use claims::{Reserve, closes_payable_by};
 use client::ChannelBrief;
 use policy::Prices;
 use quorum::{ChainStatus, Status};
+use signer::onchain::FeeCoin;
 
 use crate::text::{count, grouped};
 
@@ -27,13 +28,17 @@ pub struct Closes {
 impl Cost {
     /// `None` if no replica knows both the rate and the wallet.
     pub fn of(ids: &BTreeSet<ChannelId>, channels: &[ChannelBrief], statuses: &[Status]) -> Option<Self> {
-        let informed =
-            statuses.iter().map(|status| &status.chain).filter(|it| it.reachable && !it.awaits_wallet);
-        let mut chain = informed.max_by_key(|chain| (chain.height, chain.fee_reserve_sat))?.clone();
-        chain.feerate_sat_vb = chain.feerate_sat_vb.max(1);
+        let informed = statuses.iter().filter(|it| it.chain.reachable && !it.chain.awaits_wallet);
+        let status = informed.max_by_key(|it| (it.chain.height, it.chain.fee_reserve_sat))?;
+        let chain =
+            ChainStatus { feerate_sat_vb: status.chain.feerate_sat_vb.max(1), ..status.chain.clone() };
         let unconfirmed = channels.iter().filter(|it| !it.pruned && it.close.confirmed().is_none());
-        let new = Closes::of(&chain, unconfirmed.clone().filter(|it| !it.frozen && ids.contains(&it.id)));
-        let all = Closes::of(&chain, unconfirmed.filter(|it| it.frozen || ids.contains(&it.id)));
+        let named = unconfirmed.clone().filter(|it| !it.frozen && ids.contains(&it.id));
+        // A list does not say which channels lack their funding, but the replica has counted them.
+        let under_way =
+            (status.sealed + status.frozen).saturating_sub(chain.confirmed_closes).max(chain.claims_pending);
+        let earlier = unconfirmed.filter(|it| it.frozen).take(under_way as usize);
+        let (new, all) = (Closes::of(&chain, named.clone()), Closes::of(&chain, named.chain(earlier)));
         Some(Self { chain, new, all })
     }
 
@@ -58,11 +63,13 @@ impl Cost {
 
     /// Why the wallet cannot get them all confirmed within so many blocks.
     pub fn shortfall(&self, within: u32) -> Option<String> {
-        if self.all.sat > self.chain.fee_reserve_sat {
-            return Some(format!(
-                "The fee wallet is {} sat short.",
-                grouped(self.all.sat - self.chain.fee_reserve_sat)
-            ));
+        // A close's cost includes the input of one coin.
+        let input_sat = Prices::at_sat_vb(self.chain.feerate_sat_vb).fee_sat(FeeCoin::INPUT_WEIGHT.to_wu());
+        let usable_sat = Reserve::usable_sat(&self.chain);
+        let held_sat =
+            (usable_sat + usable_sat.min(self.all.channels * input_sat)).min(self.chain.fee_reserve_sat);
+        if self.all.sat > held_sat {
+            return Some(format!("The fee wallet is {} sat short.", grouped(self.all.sat - held_sat)));
         }
         // A close holds its coin until it confirms, and the change then pays for the next.
         let rate = FeeRate::from_sat_per_vb(self.chain.feerate_sat_vb).unwrap_or(FeeRate::MAX);

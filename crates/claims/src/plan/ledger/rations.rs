@@ -1,0 +1,273 @@
+//! What each channel is given of a wallet that has enough for all, or too little.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use channel::{ChannelName, NodeId};
+use policy::{HtlcBatch, Prices};
+use rustc_hash::FxHashSet;
+
+use super::Reservation;
+use crate::plan::exposure::{Exposure, RESERVED_PERCENT, Rates};
+use crate::plan::obligations::{Obligation, Obligations, Title, value_sat};
+
+/// The least that beats a rate, and leaves room for a replacement.
+const BARE_PERCENT: u64 = 103;
+/// A satoshi of margin counts so many times less than one that wins an HTLC.
+const MARGIN_DISCOUNT: u64 = 4;
+/// An HTLC that is due in so many blocks counts half, since a top-up may come first.
+const HALF_WEIGHT_BLOCKS: u64 = 144;
+/// So many of the channels that a plan leaves out are each tried in first place.
+const SECOND_THOUGHTS: usize = 4;
+/// A plan gives way to one that saves a twentieth more.
+const WORTH_A_CHANGE: u64 = 20;
+
+pub(super) struct Rations {
+    pub reservations: BTreeMap<ChannelName, Reservation>,
+    /// What the channels have been given that only a forward came in on.
+    pub incoming_sat: u64,
+    pub left_sat: u64,
+}
+
+/// One rise of a reservation. They sort in the order in which they are made.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Step {
+    merit: Reverse<u64>,
+    prices: Prices,
+    account: usize,
+    /// `None` for the close of a channel that a forward came in on.
+    htlc: Option<usize>,
+}
+
+/// The accounts once the steps are taken.
+struct Outcome<'a> {
+    accounts: Vec<(ChannelName, Account<'a>)>,
+    left_sat: u64,
+    saved: u64,
+}
+
+fn weighed(htlc: &Obligation, height: u32) -> u64 {
+    let blocks_left = u64::from(htlc.expiry.saturating_sub(height));
+    htlc.sat.saturating_mul(1000 * HALF_WEIGHT_BLOCKS) / (HALF_WEIGHT_BLOCKS + blocks_left)
+}
+
+fn weighed_sum<'a>(htlcs: impl Iterator<Item = &'a Obligation>, height: u32) -> u64 {
+    htlcs.map(|htlc| weighed(htlc, height)).fold(0, u64::saturating_add)
+}
+
+/// A channel's reservation, as it grows.
+#[derive(Clone)]
+struct Account<'a> {
+    channel: &'a Obligations,
+    /// The worthwhile HTLCs, each with the rate that it has been given.
+    htlcs: Vec<(&'a Obligation, Option<Prices>)>,
+    overheads_sat: BTreeMap<HtlcBatch, u64>,
+    close_sat: u64,
+    claims_sat: u64,
+    /// What the close has been given for the forwards that came in on it.
+    incoming_sat: u64,
+}
+
+impl<'a> Account<'a> {
+    fn new(channel: &'a Obligations, rates: Rates) -> Self {
+        let htlcs = channel.worthwhile(rates.least).map(|htlc| (htlc, None)).collect();
+        Self { channel, htlcs, overheads_sat: BTreeMap::new(), close_sat: 0, claims_sat: 0, incoming_sat: 0 }
+    }
+
+    fn total_sat(&self) -> u64 {
+        self.close_sat + self.claims_sat
+    }
+
+    fn take(&mut self, step: &Step, left_sat: &mut u64) {
+        if let Some(place) = step.htlc {
+            return self.raise(place, step.prices, left_sat);
+        }
+        let incoming_sat = self.incoming_sat.max(self.channel.close_sat(step.prices));
+        if let Some(rest_sat) = left_sat.checked_sub(incoming_sat.saturating_sub(self.close_sat)) {
+            (self.close_sat, self.incoming_sat, *left_sat) =
+                (self.close_sat.max(incoming_sat), incoming_sat, rest_sat);
+        }
+    }
+
+    /// Returns what that frees.
+    fn give_up_htlcs(&mut self) -> u64 {
+        let freed_sat = self.total_sat() - self.incoming_sat;
+        self.htlcs.iter_mut().for_each(|(_, rate)| *rate = None);
+        (self.close_sat, self.claims_sat) = (self.incoming_sat, 0);
+        freed_sat
+    }
+
+    fn chosen(&self) -> impl Iterator<Item = &'a Obligation> {
+        self.htlcs.iter().filter_map(|(htlc, rate)| rate.map(|_| *htlc))
+    }
+
+    /// Gives one HTLC this rate, if that is more than it has and what is `left` pays for it.
+    fn raise(&mut self, place: usize, prices: Prices, left_sat: &mut u64) {
+        let (htlc, had) = self.htlcs[place];
+        if had >= Some(prices) {
+            return;
+        }
+        let (batch, alone_sat) = (htlc.batch(), prices.claim_sat(htlc.sat, false));
+        let had_overhead_sat = self.overheads_sat.get(&batch).copied().unwrap_or(0);
+        let overhead_sat = had_overhead_sat.max(prices.claim_sat(htlc.sat, true) - alone_sat);
+        let had_sat = had.map_or(0, |had| had.claim_sat(htlc.sat, false)) + had_overhead_sat;
+        let claims_sat = self.claims_sat + alone_sat + overhead_sat - had_sat;
+        let close_sat = self.close_sat.max(self.channel.close_sat(prices));
+        if let Some(rest_sat) = (*left_sat + self.total_sat()).checked_sub(close_sat + claims_sat) {
+            self.overheads_sat.insert(batch, overhead_sat);
+            self.htlcs[place].1 = Some(prices);
+            (self.close_sat, self.claims_sat, *left_sat) = (close_sat, claims_sat, rest_sat);
+        }
+    }
+
+    /// Puts the HTLCs in the order in which they are to be reserved for, and gives each one's value over its cost.
+    /// The first ones have to pay for the close, so they all count as the best run of them does.
+    fn rank(&mut self, prices: Prices, height: u32) -> Vec<u64> {
+        let weighed = |htlc| weighed(htlc, height);
+        self.htlcs.sort_by_key(|(htlc, _)| Reverse(weighed(htlc)));
+        let mut batches = BTreeSet::new();
+        let (mut value, mut cost_sat, mut best) = (0_u64, self.channel.close_sat(prices), 0);
+        let mut merits = Vec::with_capacity(self.htlcs.len());
+        for (htlc, _) in &self.htlcs {
+            let claim_sat = prices.claim_sat(htlc.sat, batches.insert(htlc.batch())).max(1);
+            (value, cost_sat) = (value.saturating_add(weighed(htlc)), cost_sat + claim_sat);
+            best = best.max(value / cost_sat);
+            merits.push((htlc.batch(), weighed(htlc) / claim_sat));
+        }
+        // Likewise, none goes before the one that pays for its transaction.
+        let mut openers = BTreeMap::new();
+        merits
+            .into_iter()
+            .map(|(batch, merit)| merit.min(*openers.entry(batch).or_insert(merit)).min(best))
+            .collect()
+    }
+
+    /// The wallet may have run out before the channel had enough HTLCs to repay its close.
+    fn gains(&self, prices: Prices) -> bool {
+        let mut chosen = Vec::from_iter(self.chosen());
+        chosen.sort_by_key(|htlc| htlc.batch());
+        value_sat(chosen.iter().copied()) > self.channel.cost_sat(prices, chosen.iter().copied())
+    }
+
+    fn into_reservation(self) -> Reservation {
+        let outputs = self.htlcs.iter().filter_map(|(htlc, rate)| htlc.vout.zip(*rate)).collect();
+        Reservation { close_sat: self.close_sat, claims_sat: self.claims_sat, outputs }
+    }
+}
+
+/// The rates by which an HTLC gets to its whole reservation, each with its merit. The first may well win it, and the
+/// others only insure it. So a large HTLC gets its margin before a small one gets anything, but not before its equal.
+fn steps_up(Rates { going, least }: Rates, merit: u64) -> [(Prices, u64); 4] {
+    let if_risen = merit / 2 / going.sat_per_kwu.div_ceil(least.sat_per_kwu.max(1)).max(1);
+    [
+        (least.times_percent(BARE_PERCENT), merit),
+        (least.times_percent(RESERVED_PERCENT), merit / MARGIN_DISCOUNT),
+        (going.times_percent(BARE_PERCENT), if_risen),
+        (going.times_percent(RESERVED_PERCENT), if_risen / MARGIN_DISCOUNT),
+    ]
+}
+
+/// With enough for all, the open channels need not be looked at.
+pub(super) fn in_full(exposure: &Exposure) -> BTreeMap<ChannelName, Reservation> {
+    let (rates, mut left_sat) = (exposure.rates(), exposure.sums().reserved_sat);
+    let reserve = |(id, channel)| {
+        let mut account = Account::new(channel, rates);
+        (0..account.htlcs.len()).for_each(|place| account.raise(place, rates.reserved(), &mut left_sat));
+        (id, account.into_reservation())
+    };
+    exposure.closing().map(reserve).collect()
+}
+
+/// Greedily, by value over cost: first within each node's part, and then with what they all leave. That alone could give
+/// up any sum for a cheaper one, so the dearest channels that it leaves out are also tried first.
+pub(super) fn ration(
+    exposure: &Exposure,
+    parts: BTreeMap<NodeId, u64>,
+    supply_sat: u64,
+    height: u32,
+) -> Rations {
+    let rates = exposure.rates();
+    let mut accounts =
+        Vec::from_iter(exposure.channels().map(|(id, channel)| (id, Account::new(channel, rates))));
+    let steps = steps(&mut accounts, rates, height);
+    let plan = |first: &[Step]| {
+        Outcome::of(accounts.clone(), first.iter().chain(&steps), (parts.clone(), supply_sat), rates, height)
+    };
+    let mut best = plan(&[]);
+    let left_out = best.accounts.iter().enumerate().filter(|(_, (_, account))| {
+        account.claims_sat == 0 && account.channel.close_sat(rates.least) < supply_sat
+    });
+    let left_out = left_out.map(|(number, (_, account))| {
+        (weighed_sum(account.htlcs.iter().map(|(htlc, _)| *htlc), height), number)
+    });
+    let left_out = BTreeSet::from_iter(left_out.filter(|(value, _)| *value > best.saved / WORTH_A_CHANGE));
+    for (_, number) in left_out.into_iter().rev().take(SECOND_THOUGHTS) {
+        let its_own = Vec::from_iter(
+            steps.iter().copied().filter(|step| step.account == number && step.htlc.is_some()),
+        );
+        let other = plan(its_own.chunk_by(|one, next| one.merit == next.merit).next().unwrap_or_default());
+        if other.saved > best.saved.saturating_add(best.saved / WORTH_A_CHANGE) {
+            best = other;
+        }
+    }
+    let only_incoming = best.accounts.iter().filter(|(_, account)| account.htlcs.is_empty());
+    let incoming_sat = only_incoming.map(|(_, account)| account.close_sat).sum();
+    let mut kept =
+        BTreeMap::from_iter(best.accounts.into_iter().filter(|(_, account)| account.total_sat() > 0));
+    let closing = exposure.closing().filter_map(|(id, _)| Some((id, kept.remove(&id)?.into_reservation())));
+    Rations { reservations: closing.collect(), incoming_sat, left_sat: best.left_sat }
+}
+
+fn steps(accounts: &mut [(ChannelName, Account)], rates: Rates, height: u32) -> Vec<Step> {
+    let offered = FxHashSet::from_iter(accounts.iter().flat_map(|(id, account)| {
+        account
+            .channel
+            .htlcs
+            .iter()
+            .filter(|htlc| htlc.title == Title::Offered)
+            .map(|htlc| (id.node, htlc.hash))
+    }));
+    let mut steps = Vec::new();
+    for (number, (id, account)) in accounts.iter_mut().enumerate() {
+        let channel = account.channel;
+        let forwarded =
+            channel.htlcs.iter().filter(|htlc| !htlc.is_ours() && offered.contains(&(id.node, htlc.hash)));
+        let cost_sat = channel.cost_sat(rates.least, forwarded.clone()).max(1);
+        let incoming = (value_sat(forwarded.clone()) > cost_sat)
+            .then(|| (None, weighed_sum(forwarded, height) / cost_sat));
+        for (htlc, merit) in (0..).map(Some).zip(account.rank(rates.least, height)).chain(incoming) {
+            let step = |(prices, merit)| Step { merit: Reverse(merit), prices, account: number, htlc };
+            steps.extend(steps_up(rates, merit).map(step));
+        }
+    }
+    steps.sort_unstable();
+    steps
+}
+
+impl<'a> Outcome<'a> {
+    fn of<'s>(
+        mut accounts: Vec<(ChannelName, Account<'a>)>,
+        steps: impl Iterator<Item = &'s Step> + Clone,
+        (mut parts, mut left_sat): (BTreeMap<NodeId, u64>, u64),
+        rates: Rates,
+        height: u32,
+    ) -> Self {
+        if parts.len() > 1 {
+            left_sat -= parts.values().sum::<u64>();
+            for step in steps.clone() {
+                let (id, account) = &mut accounts[step.account];
+                account.take(step, parts.entry(id.node).or_default());
+            }
+            left_sat += parts.values().sum::<u64>();
+        }
+        steps.for_each(|step| accounts[step.account].1.take(step, &mut left_sat));
+        let mut saved = 0_u64;
+        for (_, account) in &mut accounts {
+            if !account.gains(rates.least) {
+                left_sat += account.give_up_htlcs();
+            }
+            saved = saved.saturating_add(weighed_sum(account.chosen(), height));
+        }
+        Self { accounts, left_sat, saved }
+    }
+}

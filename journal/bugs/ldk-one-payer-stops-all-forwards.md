@@ -1,0 +1,12 @@
+# One payer that holds its payments can stop all forwards of an LDK node
+
+- State: open
+- Harm: stops
+- Found by: the developers
+- Test: `a_payer_leaves_room_for_another_although_the_node_asks_about_no_htlc` in `crates/claims/tests/chain/books.rs`
+
+**How it showed.** With 1,000,000 sat in the fee wallet, one channel's 50 held forwards use up the room. The recommended wallet takes about 18 such channels.
+
+**Cause.** LDK asks nobody before it forwards. The connector declines by raising the onward channels' deltas, which stops every payer alike. So it cannot apply [the rule that leaves room](one-payer-stops-all-forwards.md).
+
+**Tried.** Nothing was built. It takes a way to decline by the incoming channel.
