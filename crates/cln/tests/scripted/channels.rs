@@ -9,10 +9,10 @@ use bitcoin::{
 };
 use channel::{
     Basepoints, ChannelParams, Commitment, Direction, Funding, Htlc, Party, Point, Preimage, Side,
-    SideSecrets, tx,
+    SideSecrets, Signature, tx,
 };
 use quorumwatch_cln::protocol::{Reader, hsm, message, short};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
     database::{Fate, PEER, Row, failure},
@@ -26,8 +26,8 @@ pub const ONWARD_EXPIRY: u32 = 206;
 pub const EXPIRY: u32 = ONWARD_EXPIRY + 36;
 const BALANCE_SAT: u64 = 5_000_000;
 const FEE_SAT: u64 = 2_000;
-const CHANNELD: u64 = 511;
-const ONCHAIND: u64 = 12;
+pub const CHANNELD: u64 = 511;
+pub const ONCHAIND: u64 = 12;
 
 /// The two ends of a socket that goes through the signer.
 pub struct Tapped {
@@ -76,7 +76,7 @@ pub fn long(bytes: &[u8]) -> Vec<u8> {
     quorumwatch_cln::socket::framed(bytes)
 }
 
-fn with_psbt(tx: &Transaction) -> Vec<u8> {
+pub fn with_psbt(tx: &Transaction) -> Vec<u8> {
     [long(&consensus::serialize(tx)), long(&[])].concat()
 }
 
@@ -101,13 +101,26 @@ fn new_row(keys: Basepoints, txid: [u8; 32]) -> Result<Row> {
     let commitment =
         Commitment { number: 0, to_holder_sat, to_counterparty_sat, fee_sat: FEE_SAT, htlcs: Arc::new([]) };
     let tx = peers_secrets().own_commitment(&params, &commitment)?.tx;
-    Ok(Row { params, commitment, tx, htlcs: [].into(), next_id: 0, is_reestablished: false, closed_by: None })
+    Ok(Row {
+        params,
+        commitment,
+        tx,
+        htlcs: [].into(),
+        feerate_per_kw: 0,
+        next_id: 0,
+        offers: 0,
+        is_reestablished: false,
+        is_stub: false,
+        closed_by: None,
+        close_message: String::new(),
+    })
 }
 
 impl Row {
     pub fn add(&mut self, htlc: Htlc) -> u64 {
         *self.balance(htlc.direction.payer()) -= htlc.amount_sat();
         self.htlcs.insert(self.next_id, (htlc, Fate::Pending));
+        self.offers += u64::from(htlc.direction == Direction::Offered);
         self.next_id += 1;
         self.next_id - 1
     }
@@ -130,6 +143,13 @@ impl Row {
         self.commitment.htlcs = self.htlcs.values().map(|(htlc, _)| *htlc).collect();
     }
 
+    /// The node pays the commitment's fee at the channel's rate.
+    pub fn pay_fee(&mut self) {
+        let Commitment { to_holder_sat, fee_sat, htlcs, .. } = &mut self.commitment;
+        let due_sat = channel::commitment_weight(htlcs.len()).to_wu() * u64::from(self.feerate_per_kw) / 1000;
+        (*to_holder_sat, *fee_sat) = (*to_holder_sat + *fee_sat - due_sat, due_sat);
+    }
+
     /// Has the signer validate our commitment, and returns it.
     pub fn validate(&self, signer: &mut Wire) -> Result<Transaction> {
         let number = self.commitment.number.to_be_bytes();
@@ -139,24 +159,26 @@ impl Row {
         let htlcs: Vec<_> =
             signed.htlcs.iter().flat_map(|signature| [&signature.0[..], &[0x83]].concat()).collect();
         let (tx, count) = (with_psbt(&built.tx), (signed.htlcs.len() as u16).to_be_bytes());
+        let rate = self.feerate_per_kw.to_be_bytes();
         signer.ask(message(
             35,
-            &[&tx, &htlc_list(&built), &number, &[0; 4], &signed.commitment.0, &[1], &count, &htlcs],
+            &[&tx, &htlc_list(&built), &number, &rate, &signed.commitment.0, &[1], &count, &htlcs],
         ))?;
         Ok(built.tx)
     }
 
-    pub fn sign(&self, signer: &mut Wire) -> Result<()> {
+    pub fn sign(&self, signer: &mut Wire) -> Result<Signature> {
         let built = peers_secrets().own_commitment(&self.params, &self.commitment)?;
         let (tx, number) = (with_psbt(&built.tx), self.commitment.number.to_be_bytes());
-        signer
-            .ask(message(19, &[&tx, &[0; 33], &built.point.0, &[1], &number, &htlc_list(&built), &[0; 4]]))
-            .map(drop)
+        let rate = self.feerate_per_kw.to_be_bytes();
+        let reply = signer
+            .ask(message(19, &[&tx, &[0; 33], &built.point.0, &[1], &number, &htlc_list(&built), &rate]))?;
+        Ok(Signature(reply[2..66].try_into()?))
     }
 }
 
 impl Node {
-    fn client(&mut self, dbid: u64, permissions: u64) -> Result<Wire> {
+    pub fn client(&mut self, dbid: u64, permissions: u64) -> Result<Wire> {
         self.signer().ask(message(9, &[&PEER, &dbid.to_be_bytes(), &permissions.to_be_bytes()]))?;
         self.signer().take_socket()
     }
@@ -180,20 +202,36 @@ impl Node {
 
     /// The peer funds it with that transaction, and gives the node half.
     pub fn open(&mut self, txid: [u8; 32]) -> Result<u64> {
+        self.open_with(txid, |_| {})
+    }
+
+    pub fn open_with(&mut self, txid: [u8; 32], adjust: impl FnOnce(&mut Row)) -> Result<u64> {
         let dbid = self.next_dbid();
         self.signer().ask(message(30, &[&PEER, &dbid.to_be_bytes()]))?;
         let keys = self.signer().ask(message(10, &[&PEER, &dbid.to_be_bytes()]))?;
         let mut row = new_row(hsm::basepoints(&mut Reader(&keys[2..])).context("no keys")?, txid)?;
+        adjust(&mut row);
+        let is_funder = row.params.holder_is_funder;
         let (value_sat, mut signer) = (row.params.funding.value_sat, self.client(dbid, CHANNELD)?);
         let funding = [&value_sat.to_be_bytes()[..], &[0; 8], &txid, &[0, 1]].concat();
         let sweep = short(self.cluster.layout().sweep_address.script_pubkey().as_bytes());
         let theirs = &hsm::reply::basepoints(&row.params.counterparty.keys)[2..];
         signer.ask(message(
             31,
-            &[&[0], &funding, &[0, 144], &sweep, &[0], theirs, &[0, 72, 0, 0], &short(&[0x40, 0x10, 0])],
+            &[
+                &[is_funder.into()],
+                &funding,
+                &[0, 144],
+                &sweep,
+                &[0],
+                theirs,
+                &[0, 72, 0, 0],
+                &short(&[0x40, 0x10, 0]),
+            ],
         ))?;
+        is_funder.then(|| row.sign(&mut signer)).transpose()?;
         row.tx = row.validate(&mut signer)?;
-        row.sign(&mut signer)?;
+        (!is_funder).then(|| row.sign(&mut signer)).transpose()?;
         let output = TxOut {
             value: Amount::from_sat(value_sat),
             script_pubkey: tx::funding_script(&row.params).to_p2wsh(),
@@ -266,12 +304,46 @@ impl Node {
     /// Returns the ids of the incoming HTLC and of the onward one.
     pub fn forward(&mut self, up: u64, down: u64, preimage: Preimage) -> Result<(u64, u64)> {
         let incoming = self.receive(up, preimage)?;
+        Ok((incoming, self.pass_on(up, incoming, down, preimage)?))
+    }
+
+    pub fn pass_on(&mut self, up: u64, incoming: u64, down: u64, preimage: Preimage) -> Result<u64> {
         self.channeld(down).master.tell(offer(preimage)).context("the forward is declined")?;
         let onward = self.commit(down, |row| row.add(htlc(Direction::Offered, preimage)))?;
+        let peer = &mut self.channeld(down).peer;
+        for sent in [message(128, &[&[0; 48], &preimage.hash().0, &[0; 4]]), message(132, &[&[0; 32]])] {
+            peer.daemon.send(sent);
+            peer.outer.hear()?;
+        }
         self.database.lock().forwards.push(json!({
             "in_channel": up.to_string(), "in_htlc_id": incoming, "out_channel": down.to_string(), "out_htlc_id": onward,
         }));
-        Ok((incoming, onward))
+        Ok(onward)
+    }
+
+    /// A start puts each HTLC that is undecided to the plugins again.
+    pub fn replay(&mut self, dbid: u64, id: u64, onion: Value) -> Result<Value> {
+        let hash = hex::encode(self.row(dbid).htlcs[&id].0.payment_hash.0);
+        self.hook_if_taken(
+            "htlc_accepted",
+            json!({ "onion": onion, "htlc": { "id": id, "payment_hash": hash } }),
+        )
+    }
+
+    pub fn forget(&mut self, dbid: u64) -> Result<()> {
+        self.daemons.remove(&dbid);
+        self.signer().ask(message(34, &[&PEER, &dbid.to_be_bytes()])).map(drop)
+    }
+
+    pub fn publish_peers_commitment(&mut self, dbid: u64) -> Result<()> {
+        let row = self.row(dbid);
+        let ours = row.sign(&mut self.channeld(dbid).signer)?;
+        let mut signed = peers_secrets().own_commitment(&row.params, &row.commitment)?.tx;
+        let theirs =
+            channel::curve::sign(&tx::funding_sighash(&row.params, &signed), &peers_secrets().funding);
+        signed.input[0].witness = tx::funding_witness(&row.params, &ours, &theirs).context("no witness")?;
+        ensure!(self.cluster.chain().submit(&[signed])?.iter().all(Result::is_ok));
+        Ok(())
     }
 
     pub fn pay_onward(&mut self, dbid: u64, id: u64, preimage: Preimage) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::Transaction;
+use bitcoin::{Network, Transaction, consensus::encode::serialize_hex, constants::genesis_block};
 use channel::{ChannelParams, Commitment, Direction, Htlc, Preimage};
 use quorumwatch_cln::protocol::{message, peer::BoltId, short};
 use serde_json::{Value, json};
@@ -14,7 +14,13 @@ pub struct Database {
     pub rows: BTreeMap<u64, Row>,
     pub forwards: Vec<Value>,
     pub coins: Vec<Value>,
+    pub invoices: Vec<Value>,
+    pub closed: Vec<Value>,
     pub height: u32,
+    /// The transactions of the block at that height, as the node's backend gives it.
+    pub tip: Vec<Transaction>,
+    /// What the node's configuration has after the connector's lines.
+    pub later_lines: &'static str,
     /// The commands that the signer has given, other than those that only read.
     pub orders: Vec<String>,
 }
@@ -26,10 +32,15 @@ pub struct Row {
     pub commitment: Commitment,
     pub tx: Transaction,
     pub htlcs: BTreeMap<u64, (Htlc, Fate)>,
+    pub feerate_per_kw: u32,
     pub next_id: u64,
+    pub offers: u64,
+    /// `emergencyrecover` has made it.
+    pub is_stub: bool,
     pub is_reestablished: bool,
     /// The cause of its forced close.
     pub closed_by: Option<&'static str>,
+    pub close_message: String,
 }
 
 #[derive(Clone, Copy)]
@@ -78,8 +89,14 @@ impl Row {
     }
 
     fn listed(&self, dbid: u64) -> Value {
-        let htlc = |(id, (htlc, _)): (&u64, &(Htlc, Fate))| {
+        let htlc = |(id, (htlc, fate)): (&u64, &(Htlc, Fate))| {
+            let state = match (htlc.direction, fate) {
+                (Direction::Offered, _) => "SENT_ADD_ACK_REVOCATION",
+                (_, Fate::Pending) => "RCVD_ADD_ACK_REVOCATION",
+                _ => "SENT_REMOVE_HTLC",
+            };
             json!({
+                "state": state,
                 "direction": if htlc.direction == Direction::Received { "in" } else { "out" },
                 "id": id,
                 "amount_msat": htlc.amount_msat,
@@ -87,14 +104,16 @@ impl Row {
                 "payment_hash": hex::encode(htlc.payment_hash.0),
             })
         };
+        let cause = self.closed_by.unwrap_or("user");
         let state = if self.closed_by.is_some() { "AWAITING_UNILATERAL" } else { "CHANNELD_NORMAL" };
         json!({
             "channel_id": self.id().to_string(),
             "peer_id": hex::encode(PEER),
             "state": state,
             "reestablished": self.is_reestablished,
-            "state_changes": [{ "new_state": state, "cause": self.closed_by.unwrap_or("user") }],
-            "short_channel_id": dbid.to_string(),
+            "out_payments_offered": self.offers,
+            "state_changes": [{ "new_state": state, "cause": cause, "message": self.close_message }],
+            "short_channel_id": if self.is_stub { "1x1x1".to_owned() } else { dbid.to_string() },
             "scratch_txid": self.tx.compute_txid().to_string(),
             "htlcs": self.htlcs.iter().map(htlc).collect::<Vec<_>>(),
         })
@@ -108,13 +127,21 @@ impl Database {
             rows.into_iter().filter(|row| params[key].is_null() || row[key] == params[key]).collect()
         };
         match method {
-            "listconfigs" => json!({ "configs": configs(config) }),
+            "listconfigs" => json!({ "configs": configs(&[config, self.later_lines].concat()) }),
             "getinfo" => json!({ "id": hex::encode([3; 33]), "blockheight": self.height }),
             "listpeerchannels" => {
                 let rows = self.rows.iter().map(|(dbid, row)| row.listed(*dbid));
                 json!({ "channels": matching(rows.collect(), "channel_id") })
             }
             "listforwards" => json!({ "forwards": matching(self.forwards.clone(), "in_channel") }),
+            "listinvoices" => json!({ "invoices": matching(self.invoices.clone(), "payment_hash") }),
+            "listclosedchannels" => json!({ "closedchannels": self.closed }),
+            "getrawblockbyheight" => {
+                let mut block = genesis_block(Network::Regtest);
+                block.header.nonce = params["height"].as_u64().expect("it has a height") as u32;
+                block.txdata.extend(self.tip.iter().filter(|_| params["height"] == self.height).cloned());
+                json!({ "block": serialize_hex(&block) })
+            }
             "listfunds" => json!({ "outputs": self.coins }),
             "staticbackup" => {
                 json!({ "scb": self.rows.iter().map(|(dbid, row)| format!("{dbid:016x}{}", row.id())).collect::<Vec<_>>() })

@@ -22,6 +22,7 @@ use lab::Cluster;
 use parking_lot::Mutex;
 use quorumwatch_cln::{protocol::message, stock::TESTED_VERSIONS};
 use serde_json::{Deserializer, Value, json};
+use trace::Op;
 
 use crate::{
     channels::Channeld,
@@ -142,9 +143,16 @@ impl Node {
         &mut self.run.as_mut().expect("the node is running").requests
     }
 
-    pub fn hook(&mut self, method: &str, params: Value) -> Result<Value> {
+    pub fn hook_if_taken(&mut self, name: &str, params: Value) -> Result<Value> {
+        let manifest = quorumwatch_cln::signer::manifest();
+        let is_taken = manifest["hooks"].as_array().is_some_and(|hooks| hooks.contains(&json!(name)));
+        if is_taken { self.hook(name, params) } else { Ok(json!({ "result": "continue" })) }
+    }
+
+    pub fn hook(&mut self, method: &str, params: impl std::fmt::Display) -> Result<Value> {
         let plugin = &mut self.run.as_mut().context("the node is not running")?.plugin;
-        write!(plugin.get_ref(), "{}\n\n", json!({ "id": 1, "method": method, "params": params }))?;
+        let call = format!(r#"{{"id":1,"method":"{method}","params":{params}}}"#);
+        write!(plugin.get_ref(), "{call}\n\n")?;
         loop {
             let mut reply = read(&mut *plugin).context("the plugin has died")?;
             if reply["id"] == 1 {
@@ -187,6 +195,19 @@ impl Node {
             .find(|brief| brief.funding == Some(funding))
             .context("the cluster lacks the channel")?
             .id)
+    }
+
+    pub fn record(&self, dbid: u64) -> Result<Arc<client::Channel>> {
+        Ok(self.cluster.observer().read(self.cluster_id(dbid)?).wait()?)
+    }
+
+    pub fn stop_replicas(&self, count: u8) -> Result<()> {
+        (0..count).try_for_each(|replica| self.cluster.apply(&Op::Kill { replica }))
+    }
+
+    pub fn start_replicas(&self, count: u8) -> Result<()> {
+        (0..count).try_for_each(|replica| self.cluster.apply(&Op::Start { replica }))?;
+        until("the cluster", || lab::is_ready(self.cluster.observer()))
     }
 
     pub fn await_freeze(&self, dbid: u64) -> Result<Arc<client::Channel>> {

@@ -6,6 +6,11 @@ mod life;
 mod lightningd;
 mod losses;
 mod old_state;
+mod preimages;
+mod refunds;
+mod restores;
+mod starts;
+mod terms;
 mod unguarded;
 mod wire;
 
@@ -72,6 +77,35 @@ fn main() -> Result<()> {
         life::a_splice_and_a_high_rate_never_reach_channeld,
         life::a_peer_cannot_open_a_second_channel_with_the_same_id,
         life::an_opening_that_a_crash_has_ended_leaves_its_row_free,
+        preimages::a_close_is_searched_whatever_onchaind_calls_it,
+        preimages::a_search_lasts_while_an_incoming_htlc_does,
+        preimages::a_channel_that_the_node_has_forgotten_gets_its_preimage,
+        preimages::a_preimage_outlives_a_restart_in_an_outage,
+        preimages::onchaind_gets_its_point_without_the_cluster,
+        preimages::only_an_invoice_that_the_node_has_settled_is_claimed,
+        preimages::a_close_for_a_preimage_that_only_the_node_has_is_paid_for,
+        preimages::the_node_is_told_of_a_fulfil_that_was_never_committed,
+        refunds::a_forward_whose_record_is_gone_holds_its_refund,
+        refunds::a_payment_to_the_node_is_refunded_without_a_majority,
+        refunds::a_small_forward_is_given_up_though_its_close_never_confirms,
+        refunds::a_channel_that_was_never_funded_owes_nothing,
+        restores::a_backup_that_lacks_only_a_refund_is_old,
+        restores::a_recovery_forwards_nothing_that_was_refunded,
+        restores::a_recovered_node_settles_a_forward_that_was_paid,
+        restores::a_close_to_claim_what_the_node_has_failed_is_paid_for,
+        restores::a_payment_that_was_paid_is_not_failed_after_pruning,
+        restores::our_pruned_close_shows_a_backup_to_be_old,
+        restores::a_peers_pruned_close_shows_a_backup_to_be_old,
+        starts::a_later_line_for_a_daemon_is_refused,
+        starts::a_first_start_fences_no_other_program,
+        starts::a_new_journal_hides_no_wrong_bundle,
+        starts::a_stub_from_an_emergency_recovery_makes_no_state_old,
+        starts::an_announcement_is_signed_after_a_start_without_a_majority,
+        starts::json_that_only_the_node_accepts_stops_no_hook,
+        terms::the_cap_lowers_no_rate_to_under_the_floor,
+        terms::a_peer_can_fill_its_slots_at_the_opening_rate,
+        terms::a_funder_tells_its_closing_output_from_the_peers,
+        terms::a_close_that_is_refused_again_and_again_is_forced,
     ];
     libtest_mimic::run(&arguments, trials).exit()
 }

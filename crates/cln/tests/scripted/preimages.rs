@@ -1,0 +1,165 @@
+//! Preimages that must reach the cluster or the node, whatever the node still remembers.
+
+use anyhow::{Result, ensure};
+use bitcoin::{OutPoint, Transaction, TxIn, Txid, Witness, hashes::Hash};
+use channel::Preimage;
+use quorumwatch_cln::protocol::{daemon, message};
+use serde_json::json;
+
+use crate::{
+    channels::{EXPIRY, ONCHAIND},
+    database::Fate,
+    lightningd::Node,
+    losses::PREIMAGE,
+    unguarded::recover,
+    wire::{A_WHILE, until},
+};
+
+const CLOSE: [u8; 32] = [5; 32];
+
+/// What `onchaind` says first of any close.
+fn spend() -> Vec<u8> {
+    message(5036, &[&CLOSE, &[0; 8]])
+}
+
+fn is_saved(node: &Node, dbid: u64, preimage: Preimage) -> bool {
+    node.record(dbid).is_ok_and(|record| record.preimages().any(|saved| saved == preimage))
+}
+
+fn gets_saved(node: &Node, dbid: u64, preimage: Preimage) -> bool {
+    until("a preimage", || is_saved(node, dbid, preimage)).is_ok()
+}
+
+/// Returns the guarded incoming channel, and the unguarded one whose forward the database lacks.
+fn lose_a_forward(node: &mut Node) -> Result<(u64, u64)> {
+    let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(down)?;
+    let backup = node.backup()?;
+    node.forward(up, down, PREIMAGE)?;
+    recover(node, &backup).map(|()| (up, down))
+}
+
+pub fn a_close_is_searched_whatever_onchaind_calls_it(node: &mut Node) -> Result<()> {
+    let (up, down) = lose_a_forward(node)?;
+    let previous_output = OutPoint::new(Txid::from_byte_array(CLOSE), 2);
+    let claim = TxIn { previous_output, witness: Witness::from_slice(&[PREIMAGE.0]), ..TxIn::default() };
+    let claim = Transaction { input: vec![claim], ..node.row(down).tx };
+    node.database.lock().tip.push(claim);
+    let onchaind = node.onchaind(down)?;
+    onchaind.daemon.send(spend());
+    let is_right = gets_saved(node, up, PREIMAGE);
+    open_bug::expect_failure!("cln-backup-one-forward-old-misses-claim", is_right, right: true, today: false);
+    Ok(())
+}
+
+pub fn a_search_lasts_while_an_incoming_htlc_does(node: &mut Node) -> Result<()> {
+    let (_, down) = lose_a_forward(node)?;
+    let mut onchaind = node.onchaind(down)?;
+    for finding in [spend(), message(0xfff0, &[b"Unknown commitment #7"])] {
+        onchaind.daemon.send(finding);
+        onchaind.outer.hear()?;
+    }
+    onchaind.daemon.send(message(5011, &[]));
+    let is_held = onchaind.outer.hear_within(5 * A_WHILE).is_none();
+    node.database.lock().height = EXPIRY;
+    let is_right = is_held && onchaind.outer.hear().is_ok();
+    open_bug::expect_failure!("cln-search-ends-before-the-htlc", is_right, right: true, today: false);
+    Ok(())
+}
+
+pub fn a_channel_that_the_node_has_forgotten_gets_its_preimage(node: &mut Node) -> Result<()> {
+    let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(down)?;
+    let (_, onward) = node.forward(up, down, PREIMAGE)?;
+    node.force_close(up, "protocol")?;
+    node.await_freeze(up)?;
+    node.forget(up)?;
+    node.pay_onward(down, onward, PREIMAGE)?;
+    let is_right = gets_saved(node, up, PREIMAGE);
+    open_bug::expect_failure!("cln-forgotten-channel-drops-preimage", is_right, right: true, today: false);
+    Ok(())
+}
+
+pub fn a_preimage_outlives_a_restart_in_an_outage(node: &mut Node) -> Result<()> {
+    let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(down)?;
+    let (_, onward) = node.forward(up, down, PREIMAGE)?;
+    // A replica that ran could pass the preimage on to the others.
+    node.stop_replicas(5)?;
+    node.pay_onward(down, onward, PREIMAGE)?;
+    node.kill();
+    node.start_replicas(5)?;
+    node.start()?;
+    let is_right = gets_saved(node, up, PREIMAGE);
+    open_bug::expect_failure!("cln-restart-drops-unsaved-preimage", is_right, right: true, today: false);
+    Ok(())
+}
+
+pub fn onchaind_gets_its_point_without_the_cluster(node: &mut Node) -> Result<()> {
+    let (up, [down]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(up)?;
+    node.forward(up, down, PREIMAGE)?;
+    let request = message(18, &[&node.row(down).commitment.number.to_be_bytes()]);
+    let point = node.channeld(down).signer.ask(request.clone())?;
+    node.force_close(down, "user")?;
+    node.await_freeze(down)?;
+    node.stop_replicas(5)?;
+    node.start()?;
+    let reply = node.client(down, ONCHAIND)?.ask(request).ok();
+    let is_right = reply == Some(point);
+    open_bug::expect_failure!("cln-restart-without-majority-misses-claim", is_right, right: true, today: false);
+    Ok(())
+}
+
+pub fn only_an_invoice_that_the_node_has_settled_is_claimed(node: &mut Node) -> Result<()> {
+    let ([up], paid) = (node.start_with()?, Preimage([8; 32]));
+    [PREIMAGE, paid].into_iter().try_for_each(|preimage| node.receive(up, preimage).map(drop))?;
+    // A later plugin declines this one.
+    node.hook_if_taken("invoice_payment", json!({ "payment": { "preimage": hex::encode(PREIMAGE.0) } }))?;
+    // The node dies before it tells of the other.
+    for (preimage, status) in [(PREIMAGE, "unpaid"), (paid, "paid")] {
+        let (hash, shown) = (hex::encode(preimage.hash().0), (preimage == paid).then(|| hex::encode(paid.0)));
+        let invoice = json!({ "payment_hash": hash, "status": status, "payment_preimage": shown });
+        node.database.lock().invoices.push(invoice);
+    }
+    node.start()?;
+    let is_declined = || node.record(up).map(|record| record.preimages().all(|saved| saved != PREIMAGE));
+    let is_right = is_declined()? && gets_saved(node, up, paid) && is_declined()?;
+    open_bug::expect_failure!("cln-declined-invoice-is-claimed", is_right, right: true, today: false);
+    Ok(())
+}
+
+pub fn a_close_for_a_preimage_that_only_the_node_has_is_paid_for(node: &mut Node) -> Result<()> {
+    let mut is_paid_for = Vec::new();
+    for (dbid, is_known) in node.start_with::<2>()?.into_iter().zip([true, false]) {
+        let preimage = Preimage([is_known.into(); 32]);
+        let id = node.receive(dbid, preimage)?;
+        if is_known {
+            node.hook("quorumwatch-preimage", json!([hex::encode(preimage.0)]))?;
+        }
+        node.decide(dbid, id, Fate::Settled(preimage));
+        node.edit(dbid, |row| {
+            row.close_message = format!("Fulfilled HTLC {id} SENT_REMOVE_HTLC cltv {EXPIRY} hit deadline")
+        });
+        node.force_close(dbid, "protocol")?;
+        is_paid_for.extend(node.await_freeze(dbid)?.seal.as_ref().map(|seal| !seal.intent.is_unasked()));
+    }
+    ensure!(!is_paid_for[0], "a payer can have a close paid for at any price");
+    let is_right = is_paid_for[1];
+    open_bug::expect_failure!("cln-settled-htlc-gets-no-fee", is_right, right: true, today: false);
+    Ok(())
+}
+
+pub fn the_node_is_told_of_a_fulfil_that_was_never_committed(node: &mut Node) -> Result<()> {
+    let [up, down] = node.start_with()?;
+    node.forward(up, down, PREIMAGE)?;
+    node.channeld(down).peer.tell(message(130, &[&[0; 40], &PREIMAGE.0]))?;
+    node.force_close(down, "protocol")?;
+    let mut onchaind = node.onchaind(down)?;
+    onchaind.daemon.send(spend());
+    ensure!(onchaind.outer.hear()? == spend());
+    let told = onchaind.outer.hear().ok();
+    let is_right = told == Some(daemon::found_preimage(PREIMAGE));
+    open_bug::expect_failure!("cln-uncommitted-fulfil-closes-upstream", is_right, right: true, today: false);
+    Ok(())
+}

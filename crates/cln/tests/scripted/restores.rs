@@ -1,0 +1,139 @@
+//! What a node does with the HTLCs of a database that the world has moved on from.
+
+use anyhow::{Result, ensure};
+use channel::{Direction, Side};
+use quorumwatch_cln::protocol::{daemon, message};
+use serde_json::json;
+
+use crate::{
+    channels::{htlc, missing, offer},
+    lightningd::Node,
+    losses::PREIMAGE,
+    unguarded::recover,
+    wire::A_WHILE,
+};
+
+fn is_called_old(node: &mut Node) -> Result<bool> {
+    match node.start() {
+        Err(said) if said.to_string().contains("the node's state is old") => Ok(true),
+        started => started.map(|()| false),
+    }
+}
+
+fn mine_until_pruned(node: &mut Node, dbid: u64) -> Result<()> {
+    let id = node.cluster_id(dbid)?;
+    while !node.cluster.observer().read(id).wait().is_ok_and(|record| record.pruned) {
+        ensure!(node.cluster.chain().mine(11)?.height < 3_000, "the channel is never pruned");
+        node.mine()?;
+    }
+    Ok(())
+}
+
+pub fn a_backup_that_lacks_only_a_refund_is_old(node: &mut Node) -> Result<()> {
+    let [up] = node.start_with()?;
+    let (incoming, backup) = (node.receive(up, PREIMAGE)?, node.backup()?);
+    node.edit(up, |row| (row.remove(incoming, Side::Counterparty), row.advance()));
+    node.row(up).sign(&mut node.channeld(up).signer)?;
+    node.restore(&backup)?;
+    let is_right = is_called_old(node)?;
+    open_bug::expect_failure!("cln-backup-lacks-a-refund", is_right, right: true, today: false);
+    Ok(())
+}
+
+pub fn a_recovery_forwards_nothing_that_was_refunded(node: &mut Node) -> Result<()> {
+    let [up] = node.start_with()?;
+    let (incoming, backup) = (node.receive(up, PREIMAGE)?, node.backup()?);
+    node.commit(up, |row| row.remove(incoming, Side::Counterparty))?;
+    recover(node, &backup)?;
+    let down = node.open(rand::random())?;
+    let master = &mut node.channeld(down).master;
+    master.outer.send(offer(PREIMAGE));
+    let is_declined = master.daemon.hear_within(5 * A_WHILE).is_none();
+    let pays_no_invoice = node.replay(up, incoming, json!({ "total_msat": 1 }))?["result"] == "fail";
+    let is_right = is_declined && pays_no_invoice;
+    open_bug::expect_failure!("cln-recovery-forwards-a-refunded-htlc", is_right, right: true, today: false);
+    Ok(())
+}
+
+/// Returns the unguarded channel and the id of an HTLC there, whose paid forward the database lacks.
+fn recover_from_before_a_paid_forward(node: &mut Node) -> Result<(u64, u64)> {
+    let (up, [down]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(up)?;
+    let (incoming, backup) = (node.receive(up, PREIMAGE)?, node.backup()?);
+    let onward = node.pass_on(up, incoming, down, PREIMAGE)?;
+    node.pay_onward(down, onward, PREIMAGE)?;
+    recover(node, &backup).map(|()| (up, incoming))
+}
+
+pub fn a_recovered_node_settles_a_forward_that_was_paid(node: &mut Node) -> Result<()> {
+    let (up, incoming) = recover_from_before_a_paid_forward(node)?;
+    let database = node.database.clone();
+    std::thread::spawn(move || {
+        std::thread::sleep(2 * A_WHILE);
+        database.lock().rows.entry(up).and_modify(|row| row.is_reestablished = true);
+    });
+    let is_settled = node.replay(up, incoming, json!({ "short_channel_id": "2" }))?["payment_key"]
+        == hex::encode(PREIMAGE.0);
+    ensure!(!is_settled || node.row(up).is_reestablished, "the node may publish a revoked commitment");
+    let is_right = is_settled;
+    open_bug::expect_failure!("cln-close-to-claim-pays-no-fee", is_right, right: true, today: false);
+    Ok(())
+}
+
+/// The node bumps a close only for an HTLC whose preimage it has, so a bare `close` gets no fee.
+pub fn a_close_to_claim_what_the_node_has_failed_is_paid_for(node: &mut Node) -> Result<()> {
+    let (up, incoming) = recover_from_before_a_paid_forward(node)?;
+    node.connect(up)?;
+    node.edit(up, |row| row.is_reestablished = true);
+    node.order_refund(up, incoming);
+    node.await_order("close")?;
+    node.edit(up, |row| row.closed_by = Some("user"));
+    node.hook("block_added", json!({}))?;
+    std::thread::sleep(2 * A_WHILE);
+    let does_more = node.database.lock().orders.iter().any(|order| order != "close");
+    let is_right = does_more;
+    open_bug::expect_failure!("cln-failed-htlcs-close-pays-no-fee", is_right, right: true, today: false);
+    Ok(())
+}
+
+pub fn a_payment_that_was_paid_is_not_failed_after_pruning(node: &mut Node) -> Result<()> {
+    let [down] = node.start_with()?;
+    node.commit(down, |row| row.add(htlc(Direction::Offered, PREIMAGE)))?;
+    node.channeld(down).peer.tell(message(130, &[&[0; 40], &PREIMAGE.0]))?;
+    node.kill();
+    node.cluster.observer().close(node.cluster_id(down)?, 6).wait()?;
+    mine_until_pruned(node, down)?;
+    node.start()?;
+    let mut onchaind = node.onchaind(down)?;
+    onchaind.daemon.send(missing(PREIMAGE));
+    let is_right = onchaind.outer.hear()? == daemon::found_preimage(PREIMAGE);
+    open_bug::expect_failure!("cln-paid-shown-failed-after-pruning", is_right, right: true, today: false);
+    Ok(())
+}
+
+/// Whether a backup is refused that has a payment pending, which was settled before the close.
+fn is_old_after_pruning(node: &mut Node, closer: Side) -> Result<bool> {
+    let [down] = node.start_with()?;
+    let (id, backup) =
+        (node.commit(down, |row| row.add(htlc(Direction::Offered, PREIMAGE)))?, node.backup()?);
+    node.pay_onward(down, id, PREIMAGE)?;
+    match closer {
+        Side::Holder => node.force_close(down, "user")?,
+        Side::Counterparty => node.publish_peers_commitment(down)?,
+    }
+    mine_until_pruned(node, down)?;
+    node.restore(&backup)?;
+    is_called_old(node)
+}
+
+pub fn our_pruned_close_shows_a_backup_to_be_old(node: &mut Node) -> Result<()> {
+    let is_right = is_old_after_pruning(node, Side::Holder)?;
+    open_bug::expect_failure!("cln-pruning-hides-old-backup", is_right, right: true, today: false);
+    Ok(())
+}
+
+pub fn a_peers_pruned_close_shows_a_backup_to_be_old(node: &mut Node) -> Result<()> {
+    let is_right = is_old_after_pruning(node, Side::Counterparty)?;
+    open_bug::expect_failure!("cln-peers-pruned-close-hides-old-backup", is_right, right: true, today: false);
+    Ok(())
+}

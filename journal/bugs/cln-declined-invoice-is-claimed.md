@@ -1,0 +1,10 @@
+# The cluster closes a channel to claim a payment that Core Lightning has declined
+
+- State: open
+- Harm: wrong answer
+- Found by: a tester of Core Lightning
+- Test: `only_an_invoice_that_the_node_has_settled_is_claimed` in `crates/cln/tests/scripted/preimages.rs`
+
+**How it showed.** A later plugin rejected 500,000 sat while the payer was away. The cluster claimed them, and the invoice stayed unpaid.
+
+**Cause.** The hook `invoice_payment` saved the preimage before the node had decided.

@@ -1,0 +1,10 @@
+# After a recovery, Core Lightning pays onward an HTLC that it has refunded since the backup
+
+- State: open
+- Harm: money
+- Found by: a tester of the connectors
+- Test: `a_recovery_forwards_nothing_that_was_refunded` in `crates/cln/tests/scripted/restores.rs`
+
+**How it showed.** The node replayed an HTLC of its closed channel, and paid 500,000 sat onward.
+
+**Cause.** The cluster declines a forward from a closed channel only if its newest state has the hash.

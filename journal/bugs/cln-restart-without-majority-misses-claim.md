@@ -1,0 +1,10 @@
+# After a start with no majority, Core Lightning misses a claim on chain
+
+- State: open
+- Harm: money
+- Found by: a tester of Core Lightning
+- Test: `onchaind_gets_its_point_without_the_cluster` in `crates/cln/tests/scripted/preimages.rs`
+
+**How it showed.** The payee claimed 500,000 sat in our guarded close. The node never settled with its unguarded payer, who took them back.
+
+**Cause.** `onchaind` first asks for our commitment's point, and every request waited for a majority.
