@@ -1,6 +1,6 @@
 # After a start with no majority, Core Lightning misses a claim on chain
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: a tester of Core Lightning
 - Test: `onchaind_gets_its_point_without_the_cluster` in `crates/cln/tests/scripted/preimages.rs`
@@ -8,3 +8,7 @@
 **How it showed.** The payee claimed 500,000 sat in our guarded close. The node never settled with its unguarded payer, who took them back.
 
 **Cause.** `onchaind` first asks for our commitment's point, and every request waited for a majority.
+
+**Fix.** The journal keeps the points that the cluster has given, and a point that is known is answered at once.
+
+**Cost.** An entry is 1.3 kB longer, in format 2. One that is migrated has no points until its channel is next used.

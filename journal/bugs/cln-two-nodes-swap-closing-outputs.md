@@ -1,6 +1,6 @@
 # Between two Core Lightning nodes of one cluster, a fair cooperative close is refused
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: a tester of the connectors
 - Test: `a_funder_tells_its_closing_output_from_the_peers` in `crates/cln/tests/scripted/terms.rs`
@@ -8,3 +8,7 @@
 **How it showed.** With the funder 2,000 sat ahead, the cluster found that the close took from our balance, and `close` ended as forced.
 
 **Cause.** Both outputs pay the sweep address. Ours was taken to be the one nearest to our balance, which for a funder lacks the commitment's fee.
+
+**Fix.** A funder tells them apart by the peer's balance, which is exact.
+
+**What remains.** With the funder far ahead, Core Lightning itself mistakes the outputs and reports a forced close, though both ends sign and the peer publishes the cooperative one.

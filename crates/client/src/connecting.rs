@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use channel::Preimage;
+use channel::{Announcement, Preimage, Signature};
 use quorum::Role;
 use wire::Identity;
 use writer::Succession;
@@ -61,6 +61,11 @@ impl Connecting {
         facts: Vec<Fact>,
     ) -> Result<Vec<Preimage>, Error> {
         self.writer.save_usable_facts(channel, facts).await
+    }
+
+    /// See [`Writer::sign_announcement`].
+    pub fn sign_announcement(&self, channel: ChannelId, announcement: Announcement) -> Pending<Signature> {
+        self.writer.sign_announcement(channel, announcement)
     }
 
     /// See [`Writer::save_facts`].

@@ -105,12 +105,6 @@ impl Socket {
         }
     }
 
-    pub async fn pass_all_to(&mut self, other: &Sender) {
-        while let Some(frame) = self.frame().await {
-            other.send(frame).await;
-        }
-    }
-
     async fn read(&mut self) -> Option<()> {
         let (stream, partial) = (&*self.sender.stream, &mut self.partial);
         let receive = || {

@@ -13,7 +13,6 @@ const FEERATES: u16 = 1027;
 const OFFER_REPLY: u16 = 1104;
 const KNOWN_PREIMAGE: u16 = 5007;
 const FOUND_PREIMAGE: u16 = 5008;
-const LOG_LINE: u16 = 0xfff0;
 const TEMPORARY_NODE_FAILURE: u16 = 0x2002;
 
 const FEATURE_SETS: usize = 9;
@@ -92,10 +91,8 @@ pub fn found_preimage(preimage: Preimage) -> Vec<u8> {
 
 /// What an `onchaind` has made of the chain.
 pub enum Finding {
-    /// This transaction spends the funding, or an output of the close.
+    /// This transaction spends the funding, if it is the first, or else an output of the close.
     Spend(Txid),
-    /// That was a commitment which the database lacks, so it follows none of the HTLCs.
-    UnknownClose,
     /// The peer has claimed an HTLC that we offered.
     Preimage(Preimage),
     /// The close has no output for an HTLC that we offered.
@@ -118,8 +115,6 @@ impl Finding {
             5009 => Self::Missing(Stub { cltv_expiry: r.skip(1)?.u32()?, hash160: r.skip(8)?.array()? }),
             5011 => Self::AllResolved,
             5036 => Self::Spend(Txid::from_byte_array(r.array()?)),
-            // Only its log says so.
-            LOG_LINE if String::from_utf8_lossy(bytes).contains("Unknown commitment #") => Self::UnknownClose,
             _ => return None,
         })
     }

@@ -28,6 +28,9 @@ pub struct Listed {
     /// The peer is connected, and agrees with the database on the channel's state.
     #[serde(default)]
     pub reestablished: bool,
+    /// It rises in the transaction that stores the HTLC.
+    #[serde(default)]
+    pub out_payments_offered: u64,
     alias: Option<Alias>,
     scratch_txid: Option<Hex<32>>,
     #[serde(default)]
@@ -45,11 +48,14 @@ struct Alias {
 struct Change {
     new_state: String,
     cause: String,
+    #[serde(default)]
+    message: String,
 }
 
 #[derive(Deserialize)]
 struct ListedHtlc {
     direction: String,
+    state: String,
     id: u64,
     amount_msat: u64,
     expiry: u32,
@@ -111,9 +117,30 @@ impl Listed {
         })
     }
 
+    /// The received ones that are in both commitments, and that the node has neither settled nor failed.
+    pub fn undecided(&self) -> impl Iterator<Item = Htlc> {
+        let is_undecided =
+            |id| self.htlcs.iter().any(|one| one.id == id && one.state == "RCVD_ADD_ACK_REVOCATION");
+        self.htlcs(Direction::Received).filter_map(move |(id, htlc)| is_undecided(id).then_some(htlc))
+    }
+
+    /// `emergencyrecover` makes these, only to have the peer close.
+    pub fn is_stub(&self) -> bool {
+        self.short_channel_id.as_deref() == Some("1x1x1")
+    }
+
     /// Whether the operator has had it closed by force, as against a peer or a deadline.
     pub fn is_close_ordered(&self) -> bool {
-        let forced = self.state_changes.iter().find(|change| Phase::of(&change.new_state) == Phase::Forced);
-        forced.is_some_and(|change| change.cause == "user")
+        self.forced_close().is_some_and(|change| change.cause == "user")
+    }
+
+    /// The HTLC that the node has settled, and at whose deadline it has closed the channel.
+    pub fn closed_to_claim(&self) -> Option<Htlc> {
+        let (named, _) = self.forced_close()?.message.strip_prefix("Fulfilled HTLC ")?.split_once(' ')?;
+        self.htlcs(Direction::Received).find_map(|(id, htlc)| (named.parse() == Ok(id)).then_some(htlc))
+    }
+
+    fn forced_close(&self) -> Option<&Change> {
+        self.state_changes.iter().find(|change| Phase::of(&change.new_state) == Phase::Forced)
     }
 }

@@ -66,6 +66,10 @@ impl FromPeer {
     }
 }
 
+pub fn is_commitment(bytes: &[u8]) -> bool {
+    Reader(bytes).u16() == Some(132)
+}
+
 pub fn error(channel: BoltId, text: &str) -> Vec<u8> {
     message(17, &[&channel.0, &short(text.as_bytes())])
 }

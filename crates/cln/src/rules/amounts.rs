@@ -1,5 +1,7 @@
 //! Finds the cluster's terms in the transactions that the node builds.
 
+use std::cmp::Reverse;
+
 use anyhow::{Context, Result, ensure};
 use bitcoin::{ScriptBuf, Transaction};
 use channel::{ChannelParams, Closing, Commitment, Htlc, Side, commitment_weight, tx};
@@ -37,16 +39,20 @@ pub fn own_fee_sat(params: &ChannelParams, commitment: &Commitment, feerate_per_
     if params.holder_is_funder { proper + dust } else { dust }
 }
 
-/// The peer may name our own script, so ours is the output to it that is nearest to our balance.
+/// The peer may name our own script, so the outputs are told apart by the balance of the side that pays no fee.
 pub fn closing(
     params: &ChannelParams,
     close_to: &[u8],
-    balance_sat: u64,
+    commitment: &Commitment,
     tx: &Transaction,
 ) -> Result<Closing> {
     let mut outputs: Vec<_> =
         tx.output.iter().map(|output| (output.value.to_sat(), output.script_pubkey.to_bytes())).collect();
-    outputs.sort_by_key(|(sat, _)| sat.abs_diff(balance_sat));
+    if params.holder_is_funder {
+        outputs.sort_by_key(|(sat, _)| Reverse(sat.abs_diff(commitment.to_counterparty_sat)));
+    } else {
+        outputs.sort_by_key(|(sat, _)| sat.abs_diff(commitment.to_holder_sat));
+    }
     let ours = outputs.iter().position(|(_, script)| script == close_to);
     let to_holder_sat = ours.map_or(0, |index| outputs.remove(index).0);
     let (to_counterparty_sat, counterparty_script) = outputs.pop().unwrap_or_default();

@@ -1,10 +1,13 @@
 //! What the journal holds. It must outlive a crash, and cannot live in the cluster, which it may have to prove old.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    Announcement, ChannelId, ChannelParams, HolderCommitment, OwnFees, Revocation, Signature, Step,
+    Announcement, ChannelId, ChannelParams, HolderCommitment, OwnFees, Point, Revocation, Signature, Step,
 };
 
 use crate::protocol::peer::BoltId;
@@ -39,6 +42,8 @@ pub struct Entry {
     pub announcement: Option<(Announcement, Signature)>,
     /// It is never resumed, so it does not matter what the database has of it.
     pub is_abandoned: bool,
+    /// Ours, around the newest commitment. Without its point, `onchaind` follows no claim.
+    pub points: BTreeMap<u64, Point>,
 }
 
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -61,7 +66,7 @@ impl Validated {
 
 impl Entry {
     pub fn new(id: ChannelId, dbid: Option<u64>, params: Arc<ChannelParams>, close_to: Vec<u8>) -> Self {
-        let (validated, previous, secrets, closes, announcement) = Default::default();
+        let (validated, previous, secrets, closes, announcement, points) = Default::default();
         Self {
             id,
             dbid,
@@ -73,6 +78,7 @@ impl Entry {
             closes,
             announcement,
             is_abandoned: false,
+            points,
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The caller repeats [`Guarded::next`] with the same request, and does what it says, until it gives the reply.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{Transaction, hashes::Hash};
@@ -60,7 +60,6 @@ pub struct Guarded {
     /// As the cluster has it, but for its `seq` and digests.
     pub(super) state: Option<ChannelState>,
     past_htlcs: u64,
-    points: BTreeMap<u64, Point>,
     signed: Option<Signed>,
     pub outcomes: Outcomes,
 }
@@ -75,8 +74,8 @@ struct Signed {
 
 impl Guarded {
     pub fn from_journal(entry: Entry) -> Self {
-        let (edits, written_edits, state, past_htlcs, points, signed, outcomes) = Default::default();
-        Self { entry, edits, written_edits, stage: Stage::Open, state, past_htlcs, points, signed, outcomes }
+        let (edits, written_edits, state, past_htlcs, signed, outcomes) = Default::default();
+        Self { entry, edits, written_edits, stage: Stage::Open, state, past_htlcs, signed, outcomes }
     }
 
     pub fn unwritten(entry: Entry) -> Self {
@@ -142,7 +141,7 @@ impl Guarded {
     }
 
     pub fn learn_points(&mut self, first: u64, points: impl IntoIterator<Item = Point>) {
-        self.points = (first..).zip(points).collect();
+        self.edit().points = (first..).zip(points).collect();
     }
 
     /// An error is a refusal for good.
@@ -168,7 +167,8 @@ impl Guarded {
 
     fn with_point(&self, number: u64, reply: impl FnOnce(Point) -> Vec<u8>) -> Next {
         // A reconnect goes back by up to two.
-        self.points
+        self.entry
+            .points
             .get(&number)
             .map_or(Next::Points(number.saturating_sub(2)), |point| Next::Reply(reply(*point)))
     }
@@ -296,9 +296,8 @@ impl Guarded {
     }
 
     pub fn closing(&self, tx: &Transaction) -> Result<Closing> {
-        let balance_sat =
-            self.entry.validated.as_ref().map_or(0, |ours| ours.holder.commitment.to_holder_sat);
-        amounts::closing(&self.entry.params, &self.entry.close_to, balance_sat, tx)
+        let commitment = &self.entry.validated.as_ref().context("the channel is not open")?.holder.commitment;
+        amounts::closing(&self.entry.params, &self.entry.close_to, commitment, tx)
     }
 
     pub fn close_signature(&self, tx: &Transaction) -> Option<Signature> {

@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use channel::{Direction, Htlc, PaymentHash, Preimage};
+use channel::{Direction, Htlc, PaymentHash, Preimage, added};
 use client::{FailedHtlc, OnChain, UnclaimedHtlc};
 
 use super::{
@@ -14,7 +14,9 @@ use super::{
 };
 
 /// An unspent output of up to this much is risked to keep the incoming channel open, whose close could cost more.
-const MOST_RISKED_SAT: u64 = 20_000;
+pub const MOST_RISKED_SAT: u64 = 20_000;
+/// From an HTLC's expiry. It leaves half of the least delta for the refund.
+const RISKED_AFTER_BLOCKS: u32 = LEAST_DELTA as u32 / 2;
 
 /// What we may owe onward for an incoming HTLC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +37,10 @@ pub enum Onward {
 pub enum Arrival {
     ThisConnection,
     Earlier,
+    /// It came earlier, and its onion ends at the node.
+    EarlierForUs,
+    /// Its hash has been offered since, whatever the node's records say.
+    PassedOn,
 }
 
 /// Whether a debt with an HTLC's hash is known to be another HTLC's. Any payer can reuse a hash, and must not close
@@ -48,13 +54,20 @@ pub fn is_cleared(onward: Onward, arrival: Arrival) -> bool {
 pub struct Outcomes {
     preimages: HashMap<PaymentHash, Preimage>,
     failed: HashSet<(PaymentHash, u32)>,
-    is_pruned: bool,
+    /// They hold up no refund, though the payee could still claim them.
+    risked: HashSet<(PaymentHash, u32)>,
+    /// The channel is pruned, or was never funded.
+    is_over: bool,
 }
 
 impl Outcomes {
     pub(super) fn follow(&mut self, record: &client::Channel) {
         record.preimages().for_each(|preimage| self.paid(preimage));
-        self.is_pruned |= record.pruned;
+        self.is_over |= record.pruned;
+    }
+
+    pub fn never_funded(&mut self) {
+        self.is_over = true;
     }
 
     pub fn read(&mut self, found: OnChain) {
@@ -85,7 +98,7 @@ impl Outcomes {
         if self.preimages.contains_key(&offered.payment_hash) {
             return Some(Debt::Paid);
         }
-        let has_failed = self.is_pruned || self.failed.contains(&(offered.payment_hash, offered.cltv_expiry));
+        let has_failed = self.is_over || self.failed.contains(&(offered.payment_hash, offered.cltv_expiry));
         (!has_failed).then_some(Debt::Pending)
     }
 }
@@ -98,12 +111,43 @@ impl Guarded {
             offered.payment_hash == incoming.payment_hash
                 && offered.cltv_expiry + u32::from(LEAST_DELTA) <= incoming.cltv_expiry
         };
-        self.offered_at_close().filter(is_its_forward).filter_map(|offered| self.outcomes.debt(offered)).max()
+        let debt = |offered: &Htlc| {
+            let is_risked = self.outcomes.risked.contains(&(offered.payment_hash, offered.cltv_expiry));
+            self.outcomes.debt(offered).filter(|debt| *debt == Debt::Paid || !is_risked)
+        };
+        self.offered_at_close().filter(is_its_forward).filter_map(debt).max()
+    }
+
+    pub fn received(&self) -> impl Iterator<Item = &Htlc> {
+        let htlcs = self.state.iter().flat_map(|state| state.live_htlcs());
+        htlcs.filter(|htlc| htlc.direction == Direction::Received)
     }
 
     pub fn has_received(&self, hash: PaymentHash) -> bool {
-        let mut htlcs = self.state.iter().flat_map(|state| state.live_htlcs());
-        htlcs.any(|htlc| (htlc.direction, htlc.payment_hash) == (Direction::Received, hash))
+        self.received().any(|htlc| htlc.payment_hash == hash)
+    }
+
+    /// By the journal, which needs no cluster.
+    pub fn has_offered(&self, hash: PaymentHash) -> bool {
+        let mut htlcs = self.entry().validated.iter().flat_map(|ours| ours.holder.commitment.htlcs.iter());
+        htlcs.any(|htlc| (htlc.direction, htlc.payment_hash) == (Direction::Offered, hash))
+    }
+
+    /// A close that is not worth its fee never confirms, so the cluster never tells of its HTLCs.
+    pub fn risk_small_debts(&mut self, height: u32) {
+        let mut pending: Vec<Htlc> = Vec::new();
+        for commitment in self.state.iter().flat_map(|state| state.live_commitments()) {
+            pending.extend(added(&pending, &commitment.htlcs));
+        }
+        pending.retain(|htlc| {
+            htlc.direction == Direction::Offered && self.outcomes.debt(htlc) == Some(Debt::Pending)
+        });
+        if self.stage() == Stage::Closing
+            && pending.iter().map(Htlc::amount_sat).sum::<u64>() <= MOST_RISKED_SAT
+        {
+            let due = pending.iter().filter(|htlc| htlc.cltv_expiry + RISKED_AFTER_BLOCKS <= height);
+            self.outcomes.risked.extend(due.map(|htlc| (htlc.payment_hash, htlc.cltv_expiry)));
+        }
     }
 
     pub fn has_pending_debt(&self) -> bool {

@@ -37,10 +37,15 @@ impl Settings {
             let mut values =
                 configs[name]["values_str"].as_array().into_iter().flatten().filter_map(Value::as_str);
             let path = format!("/{}/{program}", folder::NAME);
+            let is_ours = |value: &str| value.starts_with(start) && value.ends_with(&path);
             ensure!(
-                values.any(|value| value.starts_with(start) && value.ends_with(&path)),
+                values.clone().any(is_ours),
                 "the line {name}={start}...{path} is missing: add every line that `quorumwatch-cln setup` prints"
             );
+            // The node runs every plugin, and only the last program that is named for a daemon.
+            if let Some(last) = values.rfind(|value| !start.is_empty() && value.starts_with(start)) {
+                ensure!(is_ours(last), "the line {name}={last} replaces the connector's: remove it");
+            }
             Ok(())
         };
         for daemon in Daemon::ALL {

@@ -3,7 +3,8 @@
 //! An old database would refund what it has paid onward, or forward it again, so it never resumes a channel.
 
 use anyhow::{Context, Result, ensure};
-use channel::{Direction, Revocation, added};
+use channel::{ChannelState, Direction, Htlc, Revocation, added};
+use quorum::Spender;
 
 use super::entry::Entry;
 use crate::protocol::listing::{Listed, Phase};
@@ -21,7 +22,9 @@ pub fn resumed_at(entry: &Entry, listed: Option<&Listed>) -> Result<Option<u64>>
 
 /// Fails if the database lacks something of the channel that the cluster has.
 pub fn check(entry: &Entry, listed: Option<&Listed>, record: &client::Channel) -> Result<()> {
-    let (id, Some(state)) = (entry.bolt_id(), record.current()) else { return Ok(()) };
+    let (id, Some(state)) = (entry.bolt_id(), record.current()) else {
+        return check_pruned(entry, listed, record);
+    };
     // A crash can end an opening that the cluster has saved.
     let is_used = state.holder_number().max(state.counterparty_number()) > Some(0);
     ensure!(listed.is_some() || entry.is_abandoned || !is_used, "the database lacks channel {id}");
@@ -37,11 +40,37 @@ pub fn check(entry: &Entry, listed: Option<&Listed>, record: &client::Channel) -
         added(&known, signed).iter().all(|unknown| unknown.direction == Direction::Received),
         "the database lacks an HTLC that was offered on channel {id}"
     );
+    let is_cluster_old = entry.secrets.last().is_some_and(|last| state.holder_number() <= Some(last.number));
+    ensure!(
+        is_cluster_old || !has_ended_any(state, &listed.undecided().collect::<Vec<_>>()),
+        "the database lacks the end of an HTLC on channel {id}"
+    );
     Ok(())
 }
 
-/// A secret that the cluster has released, by the journal, and no longer knows that it has.
-pub fn proof_against(entry: &Entry, record: &client::Channel) -> Option<Revocation> {
-    let newest = record.newest().and_then(|state| state.holder_number());
-    entry.secrets.last().copied().filter(|released| newest <= Some(released.number) && !record.pruned)
+/// Whether the peer's newest commitment has dropped one. Its dust limit may be higher than ours, but a trimmed HTLC
+/// is in none of its commitments, and adds to the fee.
+fn has_ended_any(state: &ChannelState, received: &[Htlc]) -> bool {
+    let Some(newest) = state.counterparty.last().map(|theirs| &theirs.commitment) else { return false };
+    let is_untrimmed = |htlc: &Htlc| {
+        state.counterparty.iter().any(|theirs| theirs.commitment.htlcs.contains(htlc))
+            || (htlc.amount_sat() > newest.fee_sat && state.live_htlcs().any(|live| live == htlc))
+    };
+    added(&newest.htlcs, received).iter().any(is_untrimmed)
+}
+
+fn check_pruned(entry: &Entry, listed: Option<&Listed>, record: &client::Channel) -> Result<()> {
+    let Some((number, story)) = resumed_at(entry, listed)?.zip(record.story.unpack()) else { return Ok(()) };
+    let is_later = match story.close.by {
+        Spender::Cooperative => true,
+        Spender::Holder => story.close.number > Some(number),
+        _ => false,
+    };
+    ensure!(!is_later, "the database lacks the last state of channel {}, which is closed", entry.bolt_id());
+    Ok(())
+}
+
+/// It shows a cluster that has lost updates, at the start or later, to be behind.
+pub fn last_released(entry: &Entry, record: &client::Channel) -> Option<Revocation> {
+    entry.secrets.last().copied().filter(|_| !record.pruned)
 }

@@ -1,6 +1,9 @@
 //! A guarded channel, as the signer's tasks share it.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU32},
+};
 
 use channel::{ChannelId, ChannelParams};
 use parking_lot::Mutex;
@@ -19,6 +22,7 @@ pub struct Channel {
     pub turn: tokio::sync::Mutex<()>,
     /// The peer will echo the `tx_abort` that declined its splice, perhaps to the next `channeld`.
     pub awaits_abort: AtomicBool,
+    pub refused_closes: AtomicU32,
     rules: Mutex<Guarded>,
     stage: watch::Sender<Stage>,
 }
@@ -31,6 +35,7 @@ impl Channel {
             params: rules.entry().params.clone(),
             turn: tokio::sync::Mutex::default(),
             awaits_abort: AtomicBool::default(),
+            refused_closes: AtomicU32::default(),
             stage: watch::Sender::new(rules.stage()),
             rules: Mutex::new(rules),
         })

@@ -33,7 +33,7 @@ struct Relay {
     chain: [u8; 32],
     id: BoltId,
     guarded: Option<Arc<Channel>>,
-    incoming: Mutex<HashMap<u64, (Incoming, Arrival)>>,
+    incoming: Mutex<HashMap<u64, Incoming>>,
 }
 
 /// `lightningd` matches the replies to its offers by their order. This has one item for each that it awaits, with
@@ -73,11 +73,14 @@ impl Relay {
                 _ = self.node.level.wait() => init.short_id.into_iter().for_each(|id| self.announce(id)),
             }
         }
-        self.node.payments.lock().forget(self.id);
+        let existing = init.htlcs.iter().filter(|existing| existing.is_incoming());
+        let existing: Vec<_> =
+            existing.map(|one| Incoming { channel: self.id, id: one.id, htlc: one.htlc }).collect();
+        self.node.payments.lock().reconnect(self.id, &existing);
+        self.incoming.lock().extend(existing.iter().map(|incoming| (incoming.id, *incoming)));
         let (mut preimages, mut refunds) = (Vec::new(), Vec::new());
         for existing in init.htlcs.iter_mut().filter(|existing| existing.is_incoming()) {
             let id = existing.id;
-            self.add(id, existing.htlc, Arrival::Earlier);
             preimages.extend(existing.preimage);
             if self.is_in_doubt(id) {
                 refunds.extend(existing.take_refund().map(|order| (id, order)));
@@ -136,7 +139,7 @@ impl Relay {
         match &self.guarded {
             _ if preimages.is_empty() => {}
             Some(channel) => _ = self.node.save_preimages(preimages, Some(channel)).await,
-            None => _ = tokio::spawn(self.node.save_preimages(preimages, None)),
+            None => self.node.keep_preimages(preimages).await,
         }
     }
 
@@ -168,7 +171,24 @@ impl Relay {
             channeld.finish();
             pending().await
         };
-        tokio::select! { () = down => {}, () = daemon.pass_all_to(&peer) => {} }
+        tokio::select! { () = down => {}, _ = self.tell_peer(&mut daemon, &peer) => {} }
+    }
+
+    /// A forward from a guarded channel must show in the cluster before the peer has it signed. The database has it
+    /// only by then, so an earlier save would make a plain crash look like a restore.
+    async fn tell_peer(&self, channeld: &mut Socket, peer: &Sender) -> Option<()> {
+        let mut is_crossing = false;
+        loop {
+            let frame = channeld.frame().await?;
+            if let (None, Some(FromPeer::Add { htlc, .. })) = (&self.guarded, FromPeer::parse(frame.bytes()))
+            {
+                is_crossing |= self.node.has_guarded_source(htlc.payment_hash);
+            }
+            if peer::is_commitment(frame.bytes()) && std::mem::take(&mut is_crossing) {
+                channeld.unless_closed(self.node.save_offers(self.id)).await?;
+            }
+            peer.send(frame).await;
+        }
     }
 
     /// The peer's next messages. A channel that is given up hears only an `error`, so that the node fails it too.
@@ -191,7 +211,7 @@ impl Relay {
 
     async fn judge(&self, frame: Frame) -> Option<Frame> {
         match (FromPeer::parse(frame.bytes()), &self.guarded) {
-            (Some(FromPeer::Add { id, htlc }), _) => self.add(id, htlc, Arrival::ThisConnection),
+            (Some(FromPeer::Add { id, htlc }), _) => self.add(id, htlc),
             (Some(FromPeer::Reestablish(ours)), Some(channel)) => {
                 _ = self.node.check_secret(channel, ours).await
             }
@@ -209,31 +229,31 @@ impl Relay {
     }
 
     /// A peer that repeats an id must not change what is known of the first.
-    fn add(&self, id: u64, htlc: channel::Htlc, arrival: Arrival) {
+    fn add(&self, id: u64, htlc: channel::Htlc) {
         if let Entry::Vacant(place) = self.incoming.lock().entry(id) {
-            let (incoming, _) = place.insert((Incoming { channel: self.id, id, htlc }, arrival));
-            self.node.payments.lock().insert(*incoming);
+            let incoming = place.insert(Incoming { channel: self.id, id, htlc });
+            self.node.payments.lock().insert(*incoming, Arrival::ThisConnection);
         }
     }
 
     fn remove(&self, id: u64) {
-        if let Some((incoming, _)) = self.incoming.lock().remove(&id) {
+        if let Some(incoming) = self.incoming.lock().remove(&id) {
             self.node.payments.lock().remove(incoming);
         }
     }
 
-    fn get(&self, id: u64) -> Option<(Incoming, Arrival)> {
+    fn get(&self, id: u64) -> Option<Incoming> {
         self.incoming.lock().get(&id).copied()
     }
 
     fn is_in_doubt(&self, id: u64) -> bool {
-        self.get(id).is_some_and(|(incoming, arrival)| self.node.debt(&incoming, arrival).is_some())
+        self.get(id).is_some_and(|incoming| self.node.debt(&incoming).is_some())
     }
 
     /// The channel's other HTLCs go on meanwhile.
     async fn refund_later(self: Arc<Self>, id: u64, order: Frame, channeld: Sender) {
-        if let Some((incoming, arrival)) = self.get(id) {
-            self.node.await_refund(incoming, arrival).await;
+        if let Some(incoming) = self.get(id) {
+            self.node.await_refund(incoming).await;
         }
         self.remove(id);
         channeld.send(order).await;

@@ -6,9 +6,13 @@ use anyhow::Result;
 use channel::{ChannelId, Closing, Revocation};
 use client::{Event, Events, Verdict};
 use futures_util::{StreamExt, stream};
+use serde_json::json;
 
 use super::{channel::Channel, node::Node, start::AT_ONCE};
-use crate::rules::guarded::Stage;
+use crate::{
+    protocol::listing::Listed,
+    rules::{guarded::Stage, refunds::MOST_RISKED_SAT},
+};
 
 const FORCED_WITHIN_BLOCKS: u16 = 6;
 const COOPERATIVE_WITHIN_BLOCKS: u32 = 144;
@@ -43,12 +47,24 @@ impl Node {
                 return;
             }
             self.catch_up(&channel, txid).await;
-            let listed = self.rpc().await.channel(channel.bolt_id).await;
-            self.freeze(&channel, listed.is_ok_and(|listed| listed.is_close_ordered())).await;
+            let is_ordered = match self.rpc().await.channel(channel.bolt_id).await {
+                Ok(listed) => listed.is_close_ordered() || self.has_unseen_claim(&channel, &listed).await,
+                Err(_) => false,
+            };
+            self.freeze(&channel, is_ordered).await;
         });
     }
 
-    /// Only a close that the operator has ordered is paid for at any price, since a peer can bring about the others.
+    /// A plugin's preimage shows only once the close has confirmed, so the cluster cannot tell what that is worth.
+    async fn has_unseen_claim(&'static self, channel: &Channel, listed: &Listed) -> bool {
+        let Some(htlc) = listed.closed_to_claim().filter(|htlc| htlc.amount_sat() > MOST_RISKED_SAT) else {
+            return false;
+        };
+        let record = self.read(channel.id).await;
+        record.is_ok_and(|record| record.preimages().all(|saved| saved.hash() != htlc.payment_hash))
+    }
+
+    /// Only a close that is ordered is paid for at any price, since a peer can bring about the others.
     pub async fn freeze(&'static self, channel: &Channel, is_ordered: bool) {
         let frozen = self.insist(|writer| match is_ordered {
             true => writer.close(channel.id, FORCED_WITHIN_BLOCKS.into()),
@@ -96,9 +112,29 @@ impl Node {
                 && let Ok(found) = self.insist(|writer| writer.on_chain(channel.id)).await
             {
                 channel.with(|rules| rules.outcomes.read(found));
+                if let Err(error) = self.end_endless_debts(&channel).await {
+                    tracing::warn!("{error:#}");
+                }
             }
         };
         stream::iter(channels).for_each_concurrent(AT_ONCE, refresh).await;
+    }
+
+    /// Those whose end the chain may never show.
+    async fn end_endless_debts(&self, channel: &Channel) -> Result<()> {
+        let rpc = self.rpc().await;
+        let height = rpc.height().await?;
+        channel.with(|rules| rules.risk_small_debts(height));
+        if channel.params.holder_is_funder && channel.with(|rules| rules.entry().is_abandoned) {
+            let (closed, id) = (
+                rpc.list("listclosedchannels", json!({}), "closedchannels").await?,
+                channel.bolt_id.to_string(),
+            );
+            if closed.iter().any(|row| row["channel_id"] == id && row["funding_withheld"] == true) {
+                channel.with(|rules| rules.outcomes.never_funded());
+            }
+        }
+        Ok(())
     }
 
     pub async fn follow(&'static self, mut events: Events) {

@@ -1,6 +1,6 @@
 //! Answers one daemon of one channel. Only that channel waits meanwhile.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use client::{Fact, Verdict};
@@ -19,6 +19,8 @@ use crate::{
 };
 
 const POINTS_AT_ONCE: u32 = 32;
+/// Each refusal hangs up on the peer's other channels too.
+const NEW_NEGOTIATIONS: u32 = 2;
 
 /// A socket that a tap has cut.
 pub struct Tapped {
@@ -70,6 +72,12 @@ async fn answer_all(
             }
             (_, Some(Slot::Opening(None))) => bail!("the cluster has not given the keys for a new channel"),
             (_, Some(Slot::Opening(_))) => bail!("the channel has no funding yet"),
+            // `onchaind` must follow a close with no majority too.
+            (Request::Point(number), Some(Slot::Guarded(channel)))
+                if let Some(point) = channel.with(|rules| rules.entry().points.get(number).copied()) =>
+            {
+                Some(reply::point(point))
+            }
             (_, Some(Slot::Guarded(channel))) => {
                 let turn = async {
                     node.level.wait().await;
@@ -78,7 +86,11 @@ async fn answer_all(
                 let Some(_turn) = daemon.unless_closed(turn).await else { break };
                 let reply = answer(node, client, &channel, &request).await;
                 // The node would ask the same at each reconnect. Only a close can be negotiated anew.
-                if reply.is_err() && !matches!(request, Request::SignClose(_)) {
+                let may_change = || {
+                    matches!(request, Request::SignClose(_))
+                        && channel.refused_closes.fetch_add(1, Ordering::Relaxed) < NEW_NEGOTIATIONS
+                };
+                if reply.is_err() && !may_change() {
                     node.force_close(channel.clone(), None);
                 }
                 Some(reply?)

@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{io::BufReader, net::UnixListener};
 
-use super::{json, log, node::Node, rpc::Rpc};
+use super::{arrivals, json, log, node::Node, rpc::Rpc};
 use crate::{
     protocol::{
         listing::{Hex, Listed},
@@ -24,10 +24,10 @@ pub fn manifest() -> Value {
         "dynamic": false,
         "nonnumericids": true,
         "options": [],
-        "subscriptions": ["block_added"],
+        "subscriptions": ["block_added", "invoice_payment"],
         "hooks": [
             "openchannel",
-            "invoice_payment",
+            "htlc_accepted",
             // Every way to open or to splice goes through one of these.
             { "name": "rpc_command", "filters": ["fundchannel_start", "splice_init", "stfu_channels"] },
         ],
@@ -92,9 +92,13 @@ async fn answer(node: &'static Node, method: &str, mut params: Value) -> Result<
             Ok(terms) => json!({ "result": "continue", "close_to": terms.sweep.to_string() }),
             Err(cause) => json!({ "result": "reject", "error_message": cause.to_string() }),
         },
+        "htlc_accepted" => {
+            arrivals::judge(node, &params).await.unwrap_or_else(|| json!({ "result": "continue" }))
+        }
+        // Not the hook of that name, after which another plugin can still decline.
         "invoice_payment" => {
-            node.save_preimages(vec![preimage(&params["payment"]["preimage"])?], None).await;
-            json!({ "result": "continue" })
+            node.save_preimages(vec![preimage(&params[method]["preimage"])?], None).await;
+            Value::Null
         }
         "rpc_command" => {
             let verdict = judge_command(node, params["rpc_command"].take()).await;
@@ -144,6 +148,7 @@ fn accept(node: &Node, offer: &Value) -> Result<Terms> {
 }
 
 async fn judge_command(node: &Node, mut command: Value) -> Result<Value> {
+    ensure!(command.is_object(), "the command is not valid JSON");
     if command["method"] != "fundchannel_start" {
         ensure!(!names_guarded(node, &command["params"]), "a guarded channel cannot be spliced");
         return Ok(json!({ "result": "continue" }));

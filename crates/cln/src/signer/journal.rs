@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use channel::ChannelId;
+use channel::{ChannelId, Preimage};
 use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::{
@@ -17,7 +17,10 @@ use crate::{
 /// The names end with the format's number, and the values are in Borsh.
 const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header 2");
 const HEADER_1: TableDefinition<(), &[u8]> = TableDefinition::new("header 1");
-const CHANNELS: TableDefinition<u64, &[u8]> = TableDefinition::new("channels 1");
+const CHANNELS: TableDefinition<u64, &[u8]> = TableDefinition::new("channels 2");
+const CHANNELS_1: TableDefinition<u64, &[u8]> = TableDefinition::new("channels 1");
+/// Those that the cluster may lack.
+const PREIMAGES: TableDefinition<[u8; 32], ()> = TableDefinition::new("preimages 1");
 const CACHE_BYTES: usize = 16 << 20;
 /// The signer of a node that has just died may still have the file.
 const LAST_RUN_ENDS: Duration = Duration::from_secs(3);
@@ -68,7 +71,14 @@ impl Journal {
             let header = Header { unguarded, is_recovery_ordered, delta, ..Header::default() };
             change.open_table(HEADER)?.insert((), &borsh::to_vec(&header)?[..])?;
         }
+        for row in change.open_table(CHANNELS_1)?.iter()? {
+            let ((id, old), no_points) = (row?, [0; 4]);
+            change.open_table(CHANNELS)?.insert(id.value(), &[old.value(), &no_points].concat()[..])?;
+        }
         change.delete_table(HEADER_1)?;
+        change.delete_table(CHANNELS_1)?;
+        change.open_table(CHANNELS)?;
+        change.open_table(PREIMAGES)?;
         change.commit()?;
         Ok(Self(database))
     }
@@ -98,6 +108,19 @@ impl Journal {
         Ok(mark)
     }
 
+    pub(super) fn preimages(&self) -> Result<Vec<Preimage>> {
+        self.0.begin_read()?.open_table(PREIMAGES)?.iter()?.map(|row| Ok(Preimage(row?.0.value()))).collect()
+    }
+
+    pub(super) fn set_preimages(&self, preimages: &[Preimage], are_kept: bool) -> Result<()> {
+        let change = self.0.begin_write()?;
+        for Preimage(bytes) in preimages {
+            let mut table = change.open_table(PREIMAGES)?;
+            _ = if are_kept { table.insert(bytes, ())? } else { table.remove(bytes)? };
+        }
+        Ok(change.commit()?)
+    }
+
     pub(super) fn remove(&self, ids: impl IntoIterator<Item = ChannelId>) -> Result<()> {
         let change = self.0.begin_write()?;
         for id in ids {
@@ -113,21 +136,35 @@ fn header(table: &impl ReadableTable<(), &'static [u8]>) -> Result<Header> {
 
 #[cfg(test)]
 mod tests {
+    use channel::{ChannelParams, Funding, Party, Side, SideSecrets};
     use redb::backends::InMemoryBackend;
 
     use super::*;
     use crate::protocol::peer::BoltId;
 
     #[test]
-    fn a_journal_of_0_5_keeps_its_header() -> Result<()> {
+    fn a_journal_of_0_5_opens_whole() -> Result<()> {
         let database = Database::builder().create_with_backend(InMemoryBackend::new())?;
         let change = database.begin_write()?;
         let stored = [&[1, 1, 0, 0, 0][..], &[7; 32], &[1], &[1, 72, 0]].concat();
         change.open_table(HEADER_1)?.insert((), &stored[..])?;
-        change.open_table(CHANNELS)?;
+        let keys = SideSecrets::from_hash(Side::Holder, blake3::Hasher::new().finalize_xof()).basepoints();
+        let (party, funding) =
+            (Party { keys, to_self_delay: 144 }, Funding { txid: [8; 32], vout: 1, value_sat: 9 });
+        let params = ChannelParams {
+            funding,
+            holder_is_funder: true,
+            holder: party,
+            counterparty: party,
+            limits: None,
+        };
+        // It has no commitment, secret, close or announcement, and is abandoned.
+        let entry = borsh::to_vec(&(ChannelId(3), Some(4u64), &params, vec![5u8], [0u8; 11], true))?;
+        change.open_table(CHANNELS_1)?.insert(3, &entry[..])?;
         change.commit()?;
 
-        let header = Journal::migrated(Journal::migrated(database)?.0)?.read()?.0;
+        let (header, entries) = Journal::migrated(Journal::migrated(database)?.0)?.read()?;
+        assert!(matches!(&entries[..], [entry] if entry.is_abandoned && *entry.params == params));
         assert_eq!(header.unguarded, Some([BoltId([7; 32])].into()));
         assert_eq!((header.is_recovery_ordered, header.delta, header.has_recovered), (true, Some(72), false));
         Ok(())

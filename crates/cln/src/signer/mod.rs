@@ -1,5 +1,6 @@
 //! The process that stands in for `hsmd`, and is the cluster's writer.
 
+mod arrivals;
 mod channel;
 mod channeld;
 mod chores;
@@ -14,6 +15,7 @@ mod node;
 mod onchaind;
 mod openings;
 mod payments;
+mod preimages;
 mod rpc;
 mod search;
 mod start;

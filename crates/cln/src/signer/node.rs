@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use anyhow::{Context, Result, anyhow};
 use channel::{Point, Step};
-use client::{ChannelKeys, ClientConfig, Error, Invalid, NodeId, Refusal, Writer};
+use client::{ChannelKeys, ClientConfig, Connecting, Error, Invalid, NodeId, Refusal, Writer};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
@@ -27,6 +27,8 @@ pub struct Node {
     pub lightningd: SetOnce<Lightningd>,
     /// Set once the database is known to be level with the journal. Unguarded channels wait for no more.
     pub started: SetOnce<()>,
+    /// For what any one replica can answer.
+    pub connecting: SetOnce<Connecting>,
     pub writer: SetOnce<Writer>,
     /// Set once it is also known to be level with the cluster.
     pub level: SetOnce<()>,
@@ -57,7 +59,7 @@ impl Node {
         let config =
             ClientConfig::load(&folder::path(folder::BUNDLE)).context("cannot read the node's bundle")?;
         let (header, entries) = journal.read().context("cannot read the journal")?;
-        let (lightningd, started, writer, level, channels, slots, openings, payments, chores) =
+        let (lightningd, started, connecting, writer, level, channels, slots, openings, payments, chores) =
             Default::default();
         let header = Mutex::new(header);
         let node = Self {
@@ -66,6 +68,7 @@ impl Node {
             header,
             lightningd,
             started,
+            connecting,
             writer,
             level,
             channels,

@@ -43,15 +43,17 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
         pending().await
     };
     let up = async {
-        let (mut held, mut spend, mut search) = (JoinSet::new(), None, None);
+        let (mut held, mut telling, mut search) = (JoinSet::new(), JoinSet::new(), None);
         while let Some(frame) = daemon.frame().await {
             match (Finding::parse(frame.bytes()), &guarded) {
                 (Some(Finding::Missing(stub)), Some(channel)) => {
                     held.spawn(tell_outcome(node, channel.clone(), stub, frame, lightningd.clone()));
                     continue;
                 }
-                (Some(Finding::Spend(txid)), None) => spend = Some(txid),
-                (Some(Finding::UnknownClose), None) if let Some(close) = spend => {
+                (Some(Finding::Spend(_)), Some(channel)) if telling.is_empty() => {
+                    telling.spawn(tell_paid(node, channel.clone(), lightningd.clone()));
+                }
+                (Some(Finding::Spend(close)), None) if search.is_none() => {
                     let (finds, found) = watch::channel(Found::default());
                     tokio::spawn(node.search(close, finds));
                     search = Some(found);
@@ -63,14 +65,19 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
                 (Some(Finding::Preimage(preimage)), _) => {
                     if guarded.is_none() {
                         // The cluster does not watch this channel, and a payer that is away is sent nothing.
-                        tokio::spawn(node.save_preimages(vec![preimage], None));
+                        node.keep_preimages(vec![preimage]).await;
                     }
                     if predates_a_recovery(node, guarded.as_deref()) {
                         held.spawn(tell(node, Some(preimage), frame, lightningd.clone()));
                         continue;
                     }
                 }
-                (Some(Finding::AllResolved), _) => while held.join_next().await.is_some() {},
+                (Some(Finding::AllResolved), _) => {
+                    if let Some(found) = &mut search {
+                        node.await_end_of_search(found).await;
+                    }
+                    while held.join_next().await.is_some() {}
+                }
                 _ => {}
             }
             lightningd.send(frame).await;
@@ -97,14 +104,13 @@ async fn tell_outcome(
     lightningd: Sender,
 ) {
     node.level.wait().await;
-    let mut paid = node.payments.lock().earned.values().copied().find(|one| stub.has_hash(one.hash()));
     if let Some(htlc) = channel.with(|rules| rules.offered_at_close().copied().find(|htlc| stub.is_of(htlc)))
     {
         while channel.with(|rules| rules.outcomes.debt(&htlc)) == Some(Debt::Pending) {
             tokio::time::sleep(LOOK_AGAIN_AFTER).await;
         }
-        paid = channel.with(|rules| rules.outcomes.preimages().get(&htlc.payment_hash).copied());
     }
+    let paid = node.paid().into_values().find(|one| stub.has_hash(one.hash()));
     tell(node, paid, failure, lightningd).await
 }
 
@@ -124,6 +130,27 @@ async fn tell_found(
 
 async fn tell(node: &'static Node, paid: Option<Preimage>, failure: Frame, lightningd: Sender) {
     let Some(preimage) = paid else { return lightningd.send(failure).await };
+    tell_preimage(node, preimage, lightningd).await
+}
+
+/// The payee need not claim what it has shown the preimage of, and the node must settle with its payer all the same.
+async fn tell_paid(node: &'static Node, channel: Arc<Channel>, lightningd: Sender) {
+    let (mut told, mut telling) = (HashSet::new(), JoinSet::new());
+    node.level.wait().await;
+    let offered: HashSet<_> =
+        channel.with(|rules| rules.offered_at_close().map(|htlc| htlc.payment_hash).collect());
+    while told != offered {
+        for (hash, preimage) in channel.with(|rules| rules.outcomes.preimages().clone()) {
+            if offered.contains(&hash) && told.insert(hash) {
+                telling.spawn(tell_preimage(node, preimage, lightningd.clone()));
+            }
+        }
+        tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+    }
+    telling.join_all().await;
+}
+
+async fn tell_preimage(node: &'static Node, preimage: Preimage, lightningd: Sender) {
     // A node that has the preimage closes the incoming channel at its deadline.
     let sources = node.payments.lock().with_hash(preimage.hash());
     for source in &sources {

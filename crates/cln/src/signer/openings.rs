@@ -127,7 +127,8 @@ impl Node {
         if let Some((_, signature)) = known {
             return Some(signature);
         }
-        let signature = self.insist(|writer| writer.sign_announcement(channel.id, text)).await.ok()?;
+        let connecting = self.connecting.wait().await;
+        let signature = client::insist(|| connecting.sign_announcement(channel.id, text)).await.ok()?;
         channel.with(|rules| rules.edit().announcement = Some((text, signature)));
         self.write(&channel).await;
         Some(signature)

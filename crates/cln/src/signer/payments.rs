@@ -1,18 +1,15 @@
-//! What ties an incoming HTLC to its forward: preimages, forwards that are declined, and refunds that must wait.
+//! What ties an incoming HTLC to its forward: forwards that are declined, and refunds that must wait.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
-    sync::Arc,
+    collections::{BTreeMap, HashMap},
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use channel::{ChannelId, Htlc, PaymentHash, Preimage};
-use client::Fact;
-use futures_util::future::join_all;
+use channel::{Htlc, PaymentHash, Preimage};
 use serde_json::json;
 
-use super::{channel::Channel, node::Node};
+use super::node::Node;
 use crate::{
     protocol::{
         listing::{Listed, Phase},
@@ -31,7 +28,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Payments {
     /// Of every channel, guarded or not, by hash, channel and id.
-    incoming: BTreeMap<(PaymentHash, BoltId, u64), Htlc>,
+    incoming: BTreeMap<(PaymentHash, BoltId, u64), (Htlc, Arrival)>,
     /// Those whose preimage the cluster had at the start. Nothing shows a database to be old if that is all it lacks.
     pub earned: HashMap<Key, Preimage>,
     pub receipts: Receipts,
@@ -45,8 +42,22 @@ pub struct Incoming {
 }
 
 impl Payments {
-    pub fn insert(&mut self, Incoming { channel, id, htlc }: Incoming) {
-        self.incoming.entry((htlc.payment_hash, channel, id)).or_insert(htlc);
+    pub fn insert(&mut self, Incoming { channel, id, htlc }: Incoming, arrival: Arrival) {
+        self.incoming.entry((htlc.payment_hash, channel, id)).or_insert((htlc, arrival));
+    }
+
+    pub fn note(&mut self, Incoming { channel, id, htlc }: &Incoming, arrival: Arrival) {
+        self.incoming.entry((htlc.payment_hash, *channel, *id)).and_modify(|(_, noted)| *noted = arrival);
+    }
+
+    /// A new connection begins with these.
+    pub fn reconnect(&mut self, channel: BoltId, existing: &[Incoming]) {
+        self.incoming.retain(|&(_, of, id), (htlc, arrival)| {
+            of != channel
+                || (*arrival == Arrival::EarlierForUs
+                    && existing.iter().any(|one| (one.id, one.htlc) == (id, *htlc)))
+        });
+        existing.iter().for_each(|incoming| self.insert(*incoming, Arrival::Earlier));
     }
 
     pub fn remove(&mut self, Incoming { channel, id, htlc }: Incoming) {
@@ -59,57 +70,51 @@ impl Payments {
 
     pub fn with_hash(&self, hash: PaymentHash) -> Vec<Incoming> {
         let range = self.incoming.range((hash, BoltId([0; 32]), 0)..=(hash, BoltId([u8::MAX; 32]), u64::MAX));
-        range.map(|(&(_, channel, id), &htlc)| Incoming { channel, id, htlc }).collect()
+        range.map(|(&(_, channel, id), &(htlc, _))| Incoming { channel, id, htlc }).collect()
     }
 }
 
 impl Node {
-    /// Saves each on the guarded channels that have received its hash, or else on the one where it was `seen`.
-    /// Returns how many saves succeeded.
-    pub async fn save_preimages(
-        &'static self,
-        preimages: Vec<Preimage>,
-        seen: Option<&Arc<Channel>>,
-    ) -> usize {
-        let mut saves = Vec::new();
-        for preimage in preimages {
-            let sources = self.payments.lock().with_hash(preimage.hash());
-            let mut ids: HashSet<_> =
-                sources.iter().filter_map(|source| Some(self.guarded(source.channel)?.id)).collect();
-            if ids.is_empty() {
-                ids.extend(seen.map(|channel| channel.id));
-            }
-            for source in
-                sources.iter().filter(|source| seen.is_some() && self.guarded(source.channel).is_none())
-            {
-                saves.push(tokio::spawn(self.save_receipt((source.channel, source.id), preimage)));
-            }
-            // As tasks, which outlive the daemon. A trimmed HTLC's is refused, and could claim nothing.
-            saves.extend(ids.into_iter().map(|id| tokio::spawn(self.save_preimage(id, preimage))));
-        }
-        join_all(saves).await.into_iter().flatten().flatten().count()
+    pub fn arrival(&self, Incoming { channel, id, htlc }: &Incoming) -> Arrival {
+        let payments = self.payments.lock();
+        payments
+            .incoming
+            .get(&(htlc.payment_hash, *channel, *id))
+            .map_or(Arrival::Earlier, |(_, arrival)| *arrival)
     }
 
-    pub async fn save_preimage(
-        &'static self,
-        id: ChannelId,
-        preimage: Preimage,
-    ) -> Result<(), client::Error> {
-        self.insist(|writer| writer.save_facts(id, vec![Fact::Preimage(preimage)])).await
+    pub fn has_guarded_source(&self, hash: PaymentHash) -> bool {
+        let sources = self.payments.lock().with_hash(hash);
+        sources.iter().any(|source| self.guarded(source.channel).is_some())
     }
 
-    async fn save_receipt(&'static self, key: Key, preimage: Preimage) -> Result<(), client::Error> {
-        // The ids in use are known from then on.
+    /// Returns once the cluster can tell any database that lacks an offer which this unguarded channel has by now.
+    pub async fn save_offers(&'static self, channel: BoltId) {
         self.level.wait().await;
-        let (id, bytes) = self.payments.lock().receipts.write(key, preimage);
-        self.insist(|writer| writer.put_value(id, bytes[..].into())).await
+        let save = || async {
+            let listed = self.rpc().await.channel(channel).await?;
+            let put = self.insist(|writer| {
+                let (id, bytes) = self.payments.lock().receipts.write_offers(&listed);
+                writer.put_value(id, bytes.into())
+            });
+            anyhow::Ok(put.await?)
+        };
+        while let Err(error) = save().await {
+            tracing::warn!("a forward over channel {channel} waits to be saved: {error:#}");
+            tokio::time::sleep(ASK_AGAIN_AFTER).await;
+        }
     }
 
     /// Fails if the node must not offer this HTLC. It is asked before `channeld` is, which could not take it back.
     pub async fn admit_offer(&'static self, offered: Htlc, is_guarded: bool) -> Result<()> {
         let sources = self.payments.lock().with_hash(offered.payment_hash);
-        let is_repeat = sources.iter().any(|source| self.known_debt(source).is_some());
+        let is_repeat = sources.iter().any(|source| self.debt(source).is_some());
         ensure!(!is_repeat, "a payment with this hash may have been paid onward before");
+        let mut guarded = sources.iter().filter_map(|source| self.guarded(source.channel));
+        ensure!(
+            guarded.all(|channel| channel.stage() < Stage::Closing),
+            "the forward is declined, since its incoming channel is closing"
+        );
         let is_crossing = sources.iter().any(|source| self.guarded(source.channel).is_some() != is_guarded);
         ensure!(
             !(is_crossing && self.header.lock().has_recovered),
@@ -120,6 +125,7 @@ impl Node {
                 self.level.get().and(self.writer.get()).context("the cluster has not answered yet")?;
             writer.may_forward(vec![offered]).await?;
         }
+        sources.iter().for_each(|source| self.payments.lock().note(source, Arrival::PassedOn));
         Ok(())
     }
 
@@ -130,17 +136,19 @@ impl Node {
         self.closing().iter().filter_map(|channel| channel.with(|rules| rules.debt_for(&incoming.htlc))).max()
     }
 
-    pub fn debt(&self, incoming: &Incoming, arrival: Arrival) -> Option<Debt> {
-        let is_unknown =
-            self.level.get().is_none() && arrival == Arrival::Earlier && !self.channels.lock().is_empty();
+    pub fn debt(&self, incoming: &Incoming) -> Option<Debt> {
+        let is_unknown = self.level.get().is_none()
+            && self.arrival(incoming) == Arrival::Earlier
+            && !self.channels.lock().is_empty();
         if is_unknown { Some(Debt::Pending) } else { self.known_debt(incoming) }
     }
 
     /// Returns once the HTLC may be refunded. If it is paid, its channel is closed to claim it, and this never returns.
-    pub async fn await_refund(&'static self, incoming: Incoming, arrival: Arrival) {
+    pub async fn await_refund(&'static self, incoming: Incoming) {
+        let arrival = self.arrival(&incoming);
         let Incoming { channel, id, .. } = incoming;
         let mut is_held = false;
-        while let Some(debt) = self.debt(&incoming, arrival) {
+        while let Some(debt) = self.debt(&incoming) {
             if !is_held {
                 match self.onward(&incoming).await {
                     Ok(onward) if refunds::is_cleared(onward, arrival) => return,

@@ -20,6 +20,7 @@ impl Rpc {
                 json!({ "jsonrpc": "2.0", "id": "quorumwatch", "method": method, "params": params });
             json::write(&mut socket, &request).await?;
             let mut reply = json::read(&mut socket).await?;
+            ensure!(reply.is_object(), "its reply is not valid JSON");
             ensure!(reply["error"].is_null(), "{}", reply["error"]["message"]);
             Ok(reply["result"].take())
         };

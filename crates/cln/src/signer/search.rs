@@ -9,6 +9,7 @@ use serde_json::json;
 use tokio::sync::watch;
 
 use super::node::Node;
+use crate::rules::guarded::Guarded;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Ends a walk that misses the close, as after a reorg. No HTLC lasts longer.
@@ -54,10 +55,9 @@ impl Node {
             let inputs = block.txdata.iter().flat_map(|tx| &tx.input);
             let items =
                 inputs.filter(|input| input.previous_output.txid == close).flat_map(|input| &input.witness);
-            for preimage in items.filter_map(|item| item.try_into().ok().map(Preimage)) {
-                found.send_modify(|found| found.preimages.push(preimage));
-                tokio::spawn(self.save_found(preimage));
-            }
+            let shown: Vec<_> = items.filter_map(|item| item.try_into().ok().map(Preimage)).collect();
+            self.keep_preimages(shown.clone()).await;
+            found.send_modify(|found| found.preimages.extend(shown));
             if block.txdata.iter().any(|tx| tx.compute_txid() == close) {
                 break;
             }
@@ -67,13 +67,11 @@ impl Node {
         Ok(())
     }
 
-    /// By the cluster's HTLCs, since the database may lack the incoming one.
-    async fn save_found(&'static self, preimage: Preimage) {
+    /// The close may hold a forward that the database lacks, whose preimage counts until its source expires.
+    pub async fn await_end_of_search(&self, found: &mut watch::Receiver<Found>) {
         self.level.wait().await;
-        for channel in self.all() {
-            if channel.with(|rules| rules.has_received(preimage.hash())) {
-                tokio::spawn(self.save_preimage(channel.id, preimage));
-            }
-        }
+        let last = |rules: &mut Guarded| rules.received().map(|htlc| htlc.cltv_expiry).max();
+        let expiry = self.closing().iter().filter_map(|channel| channel.with(last)).max();
+        _ = found.wait_for(|found| Some(found.height) >= expiry).await;
     }
 }

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use channel::{Direction, Point};
-use client::{ClientConfig, ConnectError, Connecting, Error, Writer};
+use client::{ClientConfig, ConnectError, Connecting, Error, Succession, Writer};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
@@ -31,6 +31,7 @@ use crate::{
     rules::{
         entry::Entry,
         guarded::{Guarded, Stage},
+        refunds::Arrival,
         settings::Settings,
         standing,
     },
@@ -71,7 +72,7 @@ impl Node {
             rpc.channels(json!({})).await?.into_iter().map(|one| (one.id(), one)).collect();
         _ = self.lightningd.set(Lightningd { rpc, id: Point(id), settings });
         self.adopt_rows(&listing);
-        incoming(&listing).for_each(|incoming| self.payments.lock().insert(incoming));
+        incoming(&listing).for_each(|incoming| self.payments.lock().insert(incoming, Arrival::Earlier));
 
         // Until a first start or a recovery has heard the cluster, it cannot tell which channels are guarded.
         let needs_cluster = header.unguarded.is_none() || header.is_recovery_ordered;
@@ -109,7 +110,7 @@ impl Node {
                     _ = channel.with(|rules| standing::resumed_at(rules.entry(), Some(listed)))?
                 }
                 None => ensure!(
-                    unguarded.as_ref().is_none_or(|ids| ids.contains(id)),
+                    listed.is_stub() || unguarded.as_ref().is_none_or(|ids| ids.contains(id)),
                     "the journal lacks channel {id}"
                 ),
             }
@@ -122,11 +123,15 @@ impl Node {
         let events = writer.events();
         self.check_bundle(&listing).await?;
         let (mut survey, strangers) = self.survey().await?;
+        self.read_receipts(&listing).await?;
 
         let compare = || {
             self.compare_with_journal(&listing)?;
             if let Some((stranger, _)) = strangers.first() {
                 bail!("the journal lacks channel {}, which the cluster has", stranger.bolt_id);
+            }
+            if !self.header.lock().has_recovered {
+                listing.values().try_for_each(|listed| self.payments.lock().receipts.check(listed))?;
             }
             survey.iter().try_for_each(|(channel, record)| {
                 channel.with(|rules| standing::check(rules.entry(), listing.get(&channel.bolt_id), record))
@@ -149,7 +154,6 @@ impl Node {
         .await;
 
         self.note_earned(&survey, &listing);
-        self.read_receipts(&listing).await?;
         self.drop_finished(&mut survey, &listing).await;
         let resumed: Vec<_> = survey
             .iter()
@@ -160,6 +164,7 @@ impl Node {
         _ = self.level.set(());
         tracing::info!("the node is level with the cluster, which guards {} channels", survey.len());
         self.chores.notify_one();
+        tokio::spawn(self.save_missed_preimages());
         tokio::spawn(self.keep_stocked());
         tokio::spawn(self.follow(events));
         Ok(())
@@ -174,9 +179,12 @@ impl Node {
         self.edit_header(move |header| header.delta = Some(delta)).await;
 
         let tenure = folder::tenure(Path::new(folder::NAME));
-        let (succession, config) =
+        let (mut succession, config) =
             (tenure.begin()?, ClientConfig { cltv_expiry_delta: Some(delta), ..self.config.clone() });
+        // A gateway's first run may replace a writer with no mark, which here would be another node.
+        succession.only_after.iter_mut().for_each(|marks| marks.retain(|mark| *mark != Succession::UNMARKED));
         let (mark, connecting) = (succession.mark, Connecting::start(&config, Some(succession))?);
+        _ = self.connecting.set(connecting.clone());
         let mut reported = String::new();
         let writer = loop {
             match connecting.connected().await {
@@ -219,7 +227,7 @@ impl Node {
         let look_up = |channel: Arc<Channel>| async move {
             let record = self.read(channel.id).await?;
             channel.with(|rules| rules.load(&record));
-            if let Some(released) = channel.with(|rules| standing::proof_against(rules.entry(), &record)) {
+            if let Some(released) = channel.with(|rules| standing::last_released(rules.entry(), &record)) {
                 self.check_secret(&channel, released).await;
             }
             anyhow::Ok((channel, record))
@@ -250,12 +258,7 @@ impl Node {
             .filter(|(channel, record)| channel.stage() == Stage::Open && record.current().is_some());
         let closes: Vec<_> = open.map(|(channel, _)| self.freeze(channel, true)).collect();
         stream::iter(closes).for_each_concurrent(AT_ONCE, |close| close).await;
-        for (_, htlc) in listing.values().flat_map(|listed| listed.htlcs(Direction::Offered)) {
-            tracing::warn!(
-                "payment {:?} may have been paid, even if the node comes to show it failed",
-                htlc.payment_hash
-            );
-        }
+        listing.values().for_each(warn_of_payments);
         self.edit_header(|header| header.has_recovered = true).await;
         let dbids = self.rpc().await.dbids().await?;
         for (channel, _) in survey {
@@ -276,7 +279,7 @@ impl Node {
         let preimages = survey.iter().flat_map(|(_, record)| record.preimages());
         let paid: HashMap<_, _> = preimages.map(|preimage| (preimage.hash(), preimage)).collect();
         let earned = |one: Incoming| Some(((one.channel, one.id), *paid.get(&one.htlc.payment_hash)?));
-        self.payments.lock().earned = incoming(listing).filter_map(earned).collect();
+        self.payments.lock().earned.extend(incoming(listing).filter_map(earned));
     }
 
     async fn read_receipts(&'static self, listing: &Listing) -> Result<()> {
@@ -285,7 +288,7 @@ impl Node {
             incoming(listing).map(|one| ((one.channel, one.id), one.htlc.payment_hash)).collect();
         let mut payments = self.payments.lock();
         for (id, bytes) in &values.values {
-            let (key, preimage) = payments.receipts.read(*id, bytes)?;
+            let Some((key, preimage)) = payments.receipts.read(*id, bytes)? else { continue };
             if pending.contains(&(key, preimage.hash())) {
                 payments.earned.insert(key, preimage);
             }
@@ -318,6 +321,8 @@ impl Node {
         match listed.map(Listed::phase) {
             // Before the cluster can close at a commitment that the node would not recognise.
             Some(Phase::Open) if channel.stage() == Stage::Open => self.catch_up(channel, txid).await,
+            // Nothing is left to show that the database has its last state.
+            Some(Phase::Open) if record.pruned => listed.into_iter().for_each(warn_of_payments),
             Some(Phase::Open | Phase::Cooperating) => {}
             Some(Phase::Forced) | None if !record.is_closing() => self.force_close(channel.clone(), txid),
             _ => channel.reach(Stage::Closing),
@@ -329,6 +334,15 @@ fn incoming(listing: &Listing) -> impl Iterator<Item = Incoming> {
     listing.iter().flat_map(|(&channel, listed)| {
         listed.htlcs(Direction::Received).map(move |(id, htlc)| Incoming { channel, id, htlc })
     })
+}
+
+fn warn_of_payments(listed: &Listed) {
+    for (_, htlc) in listed.htlcs(Direction::Offered) {
+        tracing::warn!(
+            "payment {:?} may have been paid, even if the node comes to show it failed",
+            htlc.payment_hash
+        );
+    }
 }
 
 fn old_state(cause: anyhow::Error) -> anyhow::Error {

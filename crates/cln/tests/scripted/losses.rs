@@ -26,7 +26,7 @@ pub fn a_paid_htlc_is_collected_after_the_node_has_died(node: &mut Node) -> Resu
     preimages[1..].iter().try_for_each(|preimage| node.receive(up, *preimage).map(drop))?;
 
     node.channeld(up).master.tell(message(1005, &[&1u64.to_be_bytes(), &settled.0]))?;
-    node.hook("invoice_payment", json!({ "payment": { "preimage": hex::encode(invoiced.0) } }))?;
+    node.hook("invoice_payment", json!({ "invoice_payment": { "preimage": hex::encode(invoiced.0) } }))?;
     node.hook("quorumwatch-preimage", json!([hex::encode(held.0)]))?;
     node.decide(up, 4, Fate::Settled(reconnected));
     node.connect(up)?;

@@ -69,6 +69,7 @@ fn main() -> Result<()> {
         unguarded::a_preimage_from_a_close_is_collected_after_the_node_has_died,
         unguarded::a_close_that_the_database_lacks_fails_no_htlc_before_its_expiry,
         unguarded::a_backup_that_lacks_only_the_forward_refunds_nothing,
+        unguarded::a_backup_repeats_no_forward_while_the_cluster_is_unheard,
         unguarded::nothing_crosses_after_a_recovery,
         unguarded::a_stray_htlc_holds_back_no_preimage_of_a_channel_opened_since_a_recovery,
         life::a_close_is_at_the_commitment_that_the_node_has_stored,

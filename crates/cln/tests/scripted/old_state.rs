@@ -16,7 +16,7 @@ use crate::{
 pub fn a_backup_that_lacks_only_a_preimage_neither_refunds_nor_forwards(node: &mut Node) -> Result<()> {
     let [up, down] = node.start_with()?;
     let (incoming, backup) = (node.receive(up, PREIMAGE)?, node.backup()?);
-    node.hook("invoice_payment", json!({ "payment": { "preimage": hex::encode(PREIMAGE.0) } }))?;
+    node.hook("invoice_payment", json!({ "invoice_payment": { "preimage": hex::encode(PREIMAGE.0) } }))?;
     node.restore(&backup)?;
     node.start()?;
     node.connect(down)?;

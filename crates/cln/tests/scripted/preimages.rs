@@ -47,8 +47,7 @@ pub fn a_close_is_searched_whatever_onchaind_calls_it(node: &mut Node) -> Result
     node.database.lock().tip.push(claim);
     let onchaind = node.onchaind(down)?;
     onchaind.daemon.send(spend());
-    let is_right = gets_saved(node, up, PREIMAGE);
-    open_bug::expect_failure!("cln-backup-one-forward-old-misses-claim", is_right, right: true, today: false);
+    ensure!(gets_saved(node, up, PREIMAGE), "the payee's claim is missed");
     Ok(())
 }
 
@@ -62,8 +61,7 @@ pub fn a_search_lasts_while_an_incoming_htlc_does(node: &mut Node) -> Result<()>
     onchaind.daemon.send(message(5011, &[]));
     let is_held = onchaind.outer.hear_within(5 * A_WHILE).is_none();
     node.database.lock().height = EXPIRY;
-    let is_right = is_held && onchaind.outer.hear().is_ok();
-    open_bug::expect_failure!("cln-search-ends-before-the-htlc", is_right, right: true, today: false);
+    ensure!(is_held && onchaind.outer.hear().is_ok(), "the search does not end with the HTLC");
     Ok(())
 }
 
@@ -75,8 +73,7 @@ pub fn a_channel_that_the_node_has_forgotten_gets_its_preimage(node: &mut Node) 
     node.await_freeze(up)?;
     node.forget(up)?;
     node.pay_onward(down, onward, PREIMAGE)?;
-    let is_right = gets_saved(node, up, PREIMAGE);
-    open_bug::expect_failure!("cln-forgotten-channel-drops-preimage", is_right, right: true, today: false);
+    ensure!(gets_saved(node, up, PREIMAGE), "the preimage is dropped");
     Ok(())
 }
 
@@ -90,8 +87,7 @@ pub fn a_preimage_outlives_a_restart_in_an_outage(node: &mut Node) -> Result<()>
     node.kill();
     node.start_replicas(5)?;
     node.start()?;
-    let is_right = gets_saved(node, up, PREIMAGE);
-    open_bug::expect_failure!("cln-restart-drops-unsaved-preimage", is_right, right: true, today: false);
+    ensure!(gets_saved(node, up, PREIMAGE), "the preimage is dropped");
     Ok(())
 }
 
@@ -106,8 +102,7 @@ pub fn onchaind_gets_its_point_without_the_cluster(node: &mut Node) -> Result<()
     node.stop_replicas(5)?;
     node.start()?;
     let reply = node.client(down, ONCHAIND)?.ask(request).ok();
-    let is_right = reply == Some(point);
-    open_bug::expect_failure!("cln-restart-without-majority-misses-claim", is_right, right: true, today: false);
+    ensure!(reply == Some(point), "onchaind waits, and sees no claim");
     Ok(())
 }
 
@@ -124,8 +119,10 @@ pub fn only_an_invoice_that_the_node_has_settled_is_claimed(node: &mut Node) -> 
     }
     node.start()?;
     let is_declined = || node.record(up).map(|record| record.preimages().all(|saved| saved != PREIMAGE));
-    let is_right = is_declined()? && gets_saved(node, up, paid) && is_declined()?;
-    open_bug::expect_failure!("cln-declined-invoice-is-claimed", is_right, right: true, today: false);
+    ensure!(
+        is_declined()? && gets_saved(node, up, paid) && is_declined()?,
+        "the cluster and the node differ on what is paid"
+    );
     Ok(())
 }
 
@@ -145,8 +142,7 @@ pub fn a_close_for_a_preimage_that_only_the_node_has_is_paid_for(node: &mut Node
         is_paid_for.extend(node.await_freeze(dbid)?.seal.as_ref().map(|seal| !seal.intent.is_unasked()));
     }
     ensure!(!is_paid_for[0], "a payer can have a close paid for at any price");
-    let is_right = is_paid_for[1];
-    open_bug::expect_failure!("cln-settled-htlc-gets-no-fee", is_right, right: true, today: false);
+    ensure!(is_paid_for[1], "the close has no budget for the HTLC");
     Ok(())
 }
 
@@ -159,7 +155,6 @@ pub fn the_node_is_told_of_a_fulfil_that_was_never_committed(node: &mut Node) ->
     onchaind.daemon.send(spend());
     ensure!(onchaind.outer.hear()? == spend());
     let told = onchaind.outer.hear().ok();
-    let is_right = told == Some(daemon::found_preimage(PREIMAGE));
-    open_bug::expect_failure!("cln-uncommitted-fulfil-closes-upstream", is_right, right: true, today: false);
+    ensure!(told == Some(daemon::found_preimage(PREIMAGE)), "the node cannot settle with its payer");
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Refunds that must wait, and those that must not.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use channel::{Direction, Htlc, Preimage};
 use serde_json::json;
 
@@ -18,8 +18,7 @@ pub fn a_forward_whose_record_is_gone_holds_its_refund(node: &mut Node) -> Resul
     node.database.lock().forwards[0]["in_channel"] = json!("its id before a splice");
     node.force_close(down, "protocol")?;
     let refund = node.order_refund(up, incoming).hear_within(5 * A_WHILE);
-    let is_right = refund.is_none();
-    open_bug::expect_failure!("cln-splice-lets-refund-through", is_right, right: true, today: false);
+    ensure!(refund.is_none(), "the payer is refunded, and the payee can still claim");
     Ok(())
 }
 
@@ -32,8 +31,7 @@ pub fn a_payment_to_the_node_is_refunded_without_a_majority(node: &mut Node) -> 
     node.replay(up, own, json!({ "total_msat": 1 }))?;
     node.connect(up)?;
     node.try_refund(up, forward)?;
-    let is_right = node.order_refund(up, own).hear().is_ok();
-    open_bug::expect_failure!("cln-unguarded-refund-waits-for-majority", is_right, right: true, today: false);
+    ensure!(node.order_refund(up, own).hear().is_ok(), "the refund is held");
     Ok(())
 }
 
@@ -47,8 +45,7 @@ pub fn a_small_forward_is_given_up_though_its_close_never_confirms(node: &mut No
     node.try_refund(up, incoming)?;
     node.database.lock().height = EXPIRY - 3;
     node.hook("block_added", json!({}))?;
-    let is_right = node.channeld(up).master.daemon.hear().is_ok();
-    open_bug::expect_failure!("cln-small-htlc-closes-upstream", is_right, right: true, today: false);
+    ensure!(node.channeld(up).master.daemon.hear().is_ok(), "the refund is held");
     Ok(())
 }
 
@@ -61,7 +58,6 @@ pub fn a_channel_that_was_never_funded_owes_nothing(node: &mut Node) -> Result<(
     let closed = json!({ "channel_id": node.row(down).id().to_string(), "funding_withheld": true });
     node.database.lock().closed.push(closed);
     node.hook("block_added", json!({}))?;
-    let is_right = node.channeld(up).master.daemon.hear().is_ok();
-    open_bug::expect_failure!("cln-withheld-funding-holds-refund", is_right, right: true, today: false);
+    ensure!(node.channeld(up).master.daemon.hear().is_ok(), "the refund is held");
     Ok(())
 }

@@ -35,8 +35,7 @@ pub fn a_backup_that_lacks_only_a_refund_is_old(node: &mut Node) -> Result<()> {
     node.edit(up, |row| (row.remove(incoming, Side::Counterparty), row.advance()));
     node.row(up).sign(&mut node.channeld(up).signer)?;
     node.restore(&backup)?;
-    let is_right = is_called_old(node)?;
-    open_bug::expect_failure!("cln-backup-lacks-a-refund", is_right, right: true, today: false);
+    ensure!(is_called_old(node)?, "the node may forward what it has refunded");
     Ok(())
 }
 
@@ -50,8 +49,7 @@ pub fn a_recovery_forwards_nothing_that_was_refunded(node: &mut Node) -> Result<
     master.outer.send(offer(PREIMAGE));
     let is_declined = master.daemon.hear_within(5 * A_WHILE).is_none();
     let pays_no_invoice = node.replay(up, incoming, json!({ "total_msat": 1 }))?["result"] == "fail";
-    let is_right = is_declined && pays_no_invoice;
-    open_bug::expect_failure!("cln-recovery-forwards-a-refunded-htlc", is_right, right: true, today: false);
+    ensure!(is_declined && pays_no_invoice, "the node acts on an HTLC that it has refunded");
     Ok(())
 }
 
@@ -75,8 +73,7 @@ pub fn a_recovered_node_settles_a_forward_that_was_paid(node: &mut Node) -> Resu
     let is_settled = node.replay(up, incoming, json!({ "short_channel_id": "2" }))?["payment_key"]
         == hex::encode(PREIMAGE.0);
     ensure!(!is_settled || node.row(up).is_reestablished, "the node may publish a revoked commitment");
-    let is_right = is_settled;
-    open_bug::expect_failure!("cln-close-to-claim-pays-no-fee", is_right, right: true, today: false);
+    ensure!(is_settled, "the node lacks the preimage, and pays no fee for a close");
     Ok(())
 }
 
@@ -91,8 +88,8 @@ pub fn a_close_to_claim_what_the_node_has_failed_is_paid_for(node: &mut Node) ->
     node.hook("block_added", json!({}))?;
     std::thread::sleep(2 * A_WHILE);
     let does_more = node.database.lock().orders.iter().any(|order| order != "close");
-    let is_right = does_more;
-    open_bug::expect_failure!("cln-failed-htlcs-close-pays-no-fee", is_right, right: true, today: false);
+    let other_orders = node.database.lock().orders.iter().filter(|order| *order != "close").count();
+    open_bug::expect_failure!("cln-failed-htlcs-close-pays-no-fee", other_orders, right: 1.., today: 0);
     Ok(())
 }
 
@@ -106,8 +103,7 @@ pub fn a_payment_that_was_paid_is_not_failed_after_pruning(node: &mut Node) -> R
     node.start()?;
     let mut onchaind = node.onchaind(down)?;
     onchaind.daemon.send(missing(PREIMAGE));
-    let is_right = onchaind.outer.hear()? == daemon::found_preimage(PREIMAGE);
-    open_bug::expect_failure!("cln-paid-shown-failed-after-pruning", is_right, right: true, today: false);
+    ensure!(onchaind.outer.hear()? == daemon::found_preimage(PREIMAGE), "a paid payment reads as failed");
     Ok(())
 }
 
@@ -127,13 +123,12 @@ fn is_old_after_pruning(node: &mut Node, closer: Side) -> Result<bool> {
 }
 
 pub fn our_pruned_close_shows_a_backup_to_be_old(node: &mut Node) -> Result<()> {
-    let is_right = is_old_after_pruning(node, Side::Holder)?;
-    open_bug::expect_failure!("cln-pruning-hides-old-backup", is_right, right: true, today: false);
+    ensure!(is_old_after_pruning(node, Side::Holder)?, "a paid payment will read as failed");
     Ok(())
 }
 
 pub fn a_peers_pruned_close_shows_a_backup_to_be_old(node: &mut Node) -> Result<()> {
-    let is_right = is_old_after_pruning(node, Side::Counterparty)?;
-    open_bug::expect_failure!("cln-peers-pruned-close-hides-old-backup", is_right, right: true, today: false);
+    let verdict = if is_old_after_pruning(node, Side::Counterparty)? { "old" } else { "level" };
+    open_bug::expect_failure!("cln-peers-pruned-close-hides-old-backup", verdict, right: "old", today: "level");
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Starts that must be refused, and what must not stop a node.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bitcoin::constants::ChainHash;
 use channel::Point;
 use client::Writer;
@@ -12,8 +12,7 @@ use crate::{database::PEER, lightningd::Node, losses::PREIMAGE};
 
 pub fn a_later_line_for_a_daemon_is_refused(node: &mut Node) -> Result<()> {
     node.database.lock().later_lines = "subdaemon=channeld:/usr/libexec/lightning_channeld\n";
-    let is_right = node.refuses_to_start("subdaemon=channeld").is_ok();
-    open_bug::expect_failure!("cln-later-line-removes-a-tap", is_right, right: true, today: false);
+    ensure!(node.refuses_to_start("subdaemon=channeld").is_ok(), "the node starts without a tap");
     Ok(())
 }
 
@@ -21,8 +20,10 @@ pub fn a_first_start_fences_no_other_program(node: &mut Node) -> Result<()> {
     let other = Writer::connect_blocking(&node.cluster.node()?)?;
     other.confirm().wait()?;
     let is_refused = node.refuses_to_start("the cluster has another writer").is_ok();
-    let is_right = is_refused && other.confirm().wait() != Err(client::Error::Fenced);
-    open_bug::expect_failure!("cln-first-start-fences-ldk", is_right, right: true, today: false);
+    ensure!(
+        is_refused && other.confirm().wait() != Err(client::Error::Fenced),
+        "the running writer is fenced"
+    );
     Ok(())
 }
 
@@ -38,8 +39,8 @@ pub fn a_new_journal_hides_no_wrong_bundle(node: &mut Node) -> Result<()> {
             Ok(moved.refuses_to_start("bundle").is_ok())
         },
     )?;
-    let is_right = is_refused;
-    open_bug::expect_failure!("cln-new-journal-hides-wrong-bundle", is_right, right: true, today: false);
+    let start = if is_refused { "refused" } else { "allowed" };
+    open_bug::expect_failure!("cln-new-journal-hides-wrong-bundle", start, right: "refused", today: "allowed");
     Ok(())
 }
 
@@ -47,8 +48,7 @@ pub fn a_stub_from_an_emergency_recovery_makes_no_state_old(node: &mut Node) -> 
     node.start()?;
     let stub = node.add_unguarded()?;
     node.edit(stub, |row| row.is_stub = true);
-    let is_right = node.start().is_ok();
-    open_bug::expect_failure!("cln-emergencyrecover-looks-old", is_right, right: true, today: false);
+    ensure!(node.start().is_ok(), "the newest state is called old");
     Ok(())
 }
 
@@ -59,8 +59,7 @@ pub fn an_announcement_is_signed_after_a_start_without_a_majority(node: &mut Nod
     let params = node.row(dbid).params;
     let text = peer::announcement(ChainHash::REGTEST.to_bytes(), 1, Point([3; 33]), Point(PEER), &params);
     let request = message(4, &[&short(&[&[0; 258][..], &text.0].concat()), &PEER, &dbid.to_be_bytes()]);
-    let is_right = node.signer().ask(request).is_ok();
-    open_bug::expect_failure!("cln-announcement-hangs-with-two-replicas", is_right, right: true, today: false);
+    ensure!(node.signer().ask(request).is_ok(), "the whole node waits");
     Ok(())
 }
 
@@ -72,7 +71,6 @@ pub fn json_that_only_the_node_accepts_stops_no_hook(node: &mut Node) -> Result<
     let is_answered = node.hook("quorumwatch-preimage", label).is_ok_and(|saved| saved["channels"] == 1)
         && node.hook("rpc_command", slip)?["return"]["error"].is_object()
         && node.hook("quorumwatch-channels", json!({}))?["channels"][0]["guarded"] == true;
-    let is_right = is_answered;
-    open_bug::expect_failure!("cln-label-stops-every-hook", is_right, right: true, today: false);
+    ensure!(is_answered, "a call has no answer");
     Ok(())
 }

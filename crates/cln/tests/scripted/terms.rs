@@ -22,8 +22,8 @@ pub fn the_cap_lowers_no_rate_to_under_the_floor(node: &mut Node) -> Result<()> 
     let (dbid, [asked, floor]) = (open_at(node, 45)?, [45 * 250u32, 30 * 250]);
     let heard =
         node.channeld(dbid).master.tell(message(1027, &[&asked.to_be_bytes(), &floor.to_be_bytes()]))?;
-    let is_right = Reader(&heard[2..]).u32() >= Some(floor);
-    open_bug::expect_failure!("cln-capped-fee-under-the-floor", is_right, right: true, today: false);
+    let per_kw = Reader(&heard[2..]).u32();
+    open_bug::expect_failure!("cln-capped-fee-under-the-floor", per_kw, right: Some(7_500..), today: Some(6_250));
     Ok(())
 }
 
@@ -33,8 +33,8 @@ pub fn a_peer_can_fill_its_slots_at_the_opening_rate(node: &mut Node) -> Result<
     (0..30).for_each(|_| _ = row.add(Htlc { amount_msat: 1_000_000, ..htlc(Direction::Received, PREIMAGE) }));
     row.advance();
     row.pay_fee();
-    let is_right = row.validate(&mut node.channeld(dbid).signer).is_ok();
-    open_bug::expect_failure!("cln-peer-moves-before-the-fee-cap", is_right, right: true, today: false);
+    let commitment = row.validate(&mut node.channeld(dbid).signer).map_or("refused", |_| "accepted");
+    open_bug::expect_failure!("cln-peer-moves-before-the-fee-cap", commitment, right: "accepted", today: "refused");
     Ok(())
 }
 
@@ -55,8 +55,7 @@ pub fn a_funder_tells_its_closing_output_from_the_peers(node: &mut Node) -> Resu
     node.start()?;
     let dbid = node.open_with(rand::random(), |row| row.params.holder_is_funder = true)?;
     let theirs = node.row(dbid).commitment.to_counterparty_sat;
-    let is_right = is_close_signed(node, dbid, theirs + 2_000, theirs)?;
-    open_bug::expect_failure!("cln-two-nodes-swap-closing-outputs", is_right, right: true, today: false);
+    ensure!(is_close_signed(node, dbid, theirs + 2_000, theirs)?, "a fair close is refused");
     Ok(())
 }
 
@@ -65,7 +64,6 @@ pub fn a_close_that_is_refused_again_and_again_is_forced(node: &mut Node) -> Res
     for _ in 0..3 {
         ensure!(!is_close_signed(node, dbid, 1_000_000, 1_000_000)?);
     }
-    let is_right = node.await_freeze(dbid).is_ok();
-    open_bug::expect_failure!("cln-refused-close-cuts-other-channels", is_right, right: true, today: false);
+    ensure!(node.await_freeze(dbid).is_ok(), "the node hangs up on the peer for ever");
     Ok(())
 }

@@ -6,7 +6,7 @@ use quorumwatch_cln::protocol::{daemon, message};
 use serde_json::json;
 
 use crate::{
-    channels::{EXPIRY, PAYMENT_SAT, missing, offer},
+    channels::{EXPIRY, missing, offer},
     lightningd::{Backup, Node},
     losses::PREIMAGE,
     wire::A_WHILE,
@@ -100,12 +100,43 @@ pub fn a_backup_that_lacks_only_the_forward_refunds_nothing(node: &mut Node) -> 
     let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
     node.connect(down)?;
     let (incoming, backup) = (node.receive(up, PREIMAGE)?, node.backup()?);
+    // Neither of these crashes makes the database old.
     node.channeld(down).master.tell(offer(PREIMAGE))?;
+    node.start()?;
+    node.connect(down)?;
+    node.pass_on(up, incoming, down, PREIMAGE)?;
+    node.start()?;
+
+    node.restore(&backup)?;
+    node.refuses_to_start("the database lacks a forward")?;
     recover(node, &backup)?;
+    node.start()?;
     node.connect(up)?;
-    let refunded_sat = node.order_refund(up, incoming).hear_within(10 * A_WHILE).map_or(0, |_| PAYMENT_SAT);
-    open_bug::expect_failure!("cln-backup-lacks-unguarded-forward", refunded_sat, right: 0, today: PAYMENT_SAT);
-    Ok(())
+    ensure!(
+        node.commit(up, |row| row.remove(incoming, Side::Counterparty)).is_err(),
+        "the payer is refunded"
+    );
+    let mut onchaind = node.onchaind(down)?;
+    let unknown = message(0xfff0, &[b"Could not find resolution for output 2"]);
+    for finding in [message(5036, &[&[0; 40]]), unknown, daemon::found_preimage(PREIMAGE)] {
+        onchaind.daemon.send(finding);
+        onchaind.outer.hear()?;
+    }
+    onchaind.daemon.send(message(5011, &[]));
+    ensure!(onchaind.outer.hear_within(A_WHILE).is_none(), "the search ends while the payee can claim");
+    node.collects(&[PREIMAGE], EXPIRY)
+}
+
+pub fn a_backup_repeats_no_forward_while_the_cluster_is_unheard(node: &mut Node) -> Result<()> {
+    let (up, beside, [down]) = (node.add_unguarded()?, node.add_unguarded()?, node.start_with()?);
+    node.connect(up)?;
+    let (incoming, backup) = (node.receive(up, PREIMAGE)?, node.backup()?);
+    node.pass_on(up, incoming, down, PREIMAGE)?;
+    node.restore(&backup)?;
+    node.stop_replicas(3)?;
+    node.start()?;
+    node.connect(beside)?;
+    declines(node, beside, PREIMAGE, "may have been paid onward")
 }
 
 pub fn nothing_crosses_after_a_recovery(node: &mut Node) -> Result<()> {

@@ -1,0 +1,101 @@
+//! Takes each preimage to the cluster.
+
+use std::{collections::HashSet, sync::Arc};
+
+use anyhow::Result;
+use channel::{ChannelId, PaymentHash, Preimage};
+use client::Fact;
+use futures_util::future::join_all;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::{channel::Channel, journal::Journal, node::Node};
+use crate::{protocol::listing::Hex, rules::receipts::Key};
+
+impl Node {
+    /// Saves each on the guarded channels that have received its hash, or else on the one where it was `seen`.
+    /// Returns how many saves succeeded.
+    pub async fn save_preimages(
+        &'static self,
+        preimages: Vec<Preimage>,
+        seen: Option<&Arc<Channel>>,
+    ) -> usize {
+        let mut saves = Vec::new();
+        for preimage in preimages {
+            let mut ids = self.receivers(preimage.hash());
+            if ids.is_empty() {
+                ids.extend(seen.map(|channel| channel.id));
+            }
+            let sources = self.payments.lock().with_hash(preimage.hash());
+            for source in
+                sources.iter().filter(|source| seen.is_some() && self.guarded(source.channel).is_none())
+            {
+                saves.push(tokio::spawn(self.save_receipt((source.channel, source.id), preimage)));
+            }
+            // As tasks, which outlive the daemon. A trimmed HTLC's is refused, and could claim nothing.
+            saves.extend(ids.into_iter().map(|id| tokio::spawn(self.save_preimage(id, preimage))));
+        }
+        join_all(saves).await.into_iter().flatten().flatten().count()
+    }
+
+    /// For a caller that must not wait for the cluster. The journal has them until they are saved.
+    pub async fn keep_preimages(&'static self, mut preimages: Vec<Preimage>) {
+        preimages.retain(|preimage| !self.level.initialized() || !self.receivers(preimage.hash()).is_empty());
+        if preimages.is_empty() {
+            return;
+        }
+        let keep = async move {
+            let kept = preimages.clone();
+            self.journal(move |journal| journal.set_preimages(&kept, true)).await;
+            tokio::spawn(self.save_kept(preimages));
+        };
+        _ = tokio::spawn(keep).await;
+    }
+
+    /// Saves what the last run may not have: the journal's preimages, and those of the node's paid invoices.
+    pub async fn save_missed_preimages(&'static self) {
+        self.save_kept(self.journal(Journal::preimages).await).await;
+        let mut hashes = HashSet::new();
+        for channel in self.all() {
+            channel.with(|rules| hashes.extend(rules.received().map(|htlc| htlc.payment_hash)));
+        }
+        for hash in hashes {
+            match self.paid_invoices(hash).await {
+                Ok(paid) => _ = self.save_preimages(paid, None).await,
+                Err(error) => tracing::warn!("{error:#}"),
+            }
+        }
+    }
+
+    async fn paid_invoices(&self, hash: PaymentHash) -> Result<Vec<Preimage>> {
+        let filter = json!({ "payment_hash": hex::encode(hash.0) });
+        let invoices = self.rpc().await.list("listinvoices", filter, "invoices").await?;
+        let paid = invoices.iter().filter(|invoice| invoice["status"] == "paid");
+        paid.map(|invoice| Ok(Preimage(Hex::deserialize(&invoice["payment_preimage"])?.0))).collect()
+    }
+
+    async fn save_kept(&'static self, preimages: Vec<Preimage>) {
+        self.level.wait().await;
+        self.save_preimages(preimages.clone(), None).await;
+        self.journal(move |journal| journal.set_preimages(&preimages, false)).await;
+    }
+
+    /// The node may lack the HTLC of a channel that is closing, or have forgotten the whole channel.
+    fn receivers(&self, hash: PaymentHash) -> HashSet<ChannelId> {
+        let (sources, mut channels) = (self.payments.lock().with_hash(hash), self.closing());
+        channels.retain(|channel| channel.with(|rules| rules.has_received(hash)));
+        channels.extend(sources.iter().filter_map(|source| self.guarded(source.channel)));
+        channels.iter().map(|channel| channel.id).collect()
+    }
+
+    async fn save_preimage(&'static self, id: ChannelId, preimage: Preimage) -> Result<(), client::Error> {
+        self.insist(|writer| writer.save_facts(id, vec![Fact::Preimage(preimage)])).await
+    }
+
+    async fn save_receipt(&'static self, key: Key, preimage: Preimage) -> Result<(), client::Error> {
+        // The ids in use are known from then on.
+        self.level.wait().await;
+        let (id, bytes) = self.payments.lock().receipts.write(key, preimage);
+        self.insist(|writer| writer.put_value(id, bytes[..].into())).await
+    }
+}
