@@ -11,4 +11,4 @@
 
 **Fix.** A funder tells them apart by the peer's balance, which is exact.
 
-**What remains.** With the funder far ahead, Core Lightning itself mistakes the outputs and reports a forced close, though both ends sign and the peer publishes the cooperative one.
+**What remains.** The node itself still [mistakes the outputs](cln-two-nodes-close-is-forced.md).

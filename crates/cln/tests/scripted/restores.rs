@@ -87,7 +87,6 @@ pub fn a_close_to_claim_what_the_node_has_failed_is_paid_for(node: &mut Node) ->
     node.edit(up, |row| row.closed_by = Some("user"));
     node.hook("block_added", json!({}))?;
     std::thread::sleep(2 * A_WHILE);
-    let does_more = node.database.lock().orders.iter().any(|order| order != "close");
     let other_orders = node.database.lock().orders.iter().filter(|order| *order != "close").count();
     open_bug::expect_failure!("cln-failed-htlcs-close-pays-no-fee", other_orders, right: 1.., today: 0);
     Ok(())

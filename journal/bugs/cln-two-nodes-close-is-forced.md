@@ -1,0 +1,12 @@
+# Between two Core Lightning nodes of one cluster, a cooperative close turns forced if the funder has more
+
+- State: open
+- Harm: stops
+- Found by: a tester of the connectors
+- Test: `faults/tests/test_cln_two_nodes.py`. It needs a real `lightningd`, whose own judgement this is, so CI skips it.
+
+**How it showed.** With the funder 2,000 sat ahead, `close` ended as forced, though [the cluster now signs it](cln-two-nodes-swap-closing-outputs.md).
+
+**Cause.** Both outputs pay the sweep address. By its log, the node takes the smaller one for its own, and so finds the fee too high.
+
+**Not tried.** A sweep script for each node.
