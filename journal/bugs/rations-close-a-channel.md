@@ -3,7 +3,7 @@
 - State: open
 - Harm: stops
 - Found by: a tester of the clients
-- Test: `faults/tests/open/test_rations_close_a_channel.py`
+- Test: `a_step_that_settles_an_htlc_is_never_held_up` in `crates/consensus/tests/protocol/rations.rs`
 
 **How it showed.** The settling step also had to sign the payer's next HTLC, and got `CAUSE_DISKS_FULL`. While the node resent it, the cluster froze the honest channel. It takes rations in force, and any distant payer: 990 failed payments, and one paid invoice with 18 blocks to live.
 

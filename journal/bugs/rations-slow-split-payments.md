@@ -3,7 +3,7 @@
 - State: open
 - Harm: minor
 - Found by: a tester of the clients
-- Test: `faults/tests/open/test_rations_slow_split_payments.py`
+- Test: `a_channel_on_which_one_split_payment_in_four_succeeds_is_never_slowed` in `crates/consensus/tests/protocol/rations.rs`
 
 **How it showed.** After 1,968 HTLCs, a quarter of them settled with their preimages saved, a step was refused as `CAUSE_DISKS_FULL`. It takes plain use with rations in force: payments of four parts.
 

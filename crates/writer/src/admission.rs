@@ -110,7 +110,7 @@ impl Admission {
 
     fn judge(&mut self, now: Time, update: &Update, case: &mut Case) -> Result<Next, Refusal> {
         let (channel, step, limits) = (update.channel, &update.step, self.limits());
-        let is_misfunded = self.third_lowest(|one| one.misfunded.contains(&channel)) == Some(true);
+        let is_misfunded = self.third_highest(|one| one.misfunded.contains(&channel)) == Some(true);
         let account = self.accounts.get_mut(&channel);
         let Some(account) = account.filter(|account| step.open.is_none() && account.ledger.can_judge(step))
         else {

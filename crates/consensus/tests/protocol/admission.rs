@@ -307,3 +307,13 @@ fn a_misfunded_channel_stops_on_a_majoritys_word() {
     bench.advance(0, B, 0);
     assert_eq!(bench.close(0, A), Ok(1));
 }
+
+#[test]
+fn nor_does_one_replica_stop_a_channel_where_a_new_writer_hears_only_three() {
+    let mut bench = Bench::new();
+    bench.tell(&[4], |replica| replica.flag_misfunded(A));
+    (0..2).for_each(|replica| bench.kill(replica));
+    let writer = bench.new_writer();
+    bench.wait(200);
+    bench.advance(writer, A, 0);
+}

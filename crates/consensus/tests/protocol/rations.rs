@@ -37,11 +37,18 @@ impl Disks {
 
     /// Fails the channel's HTLCs and takes so many new ones, unless it has to wait.
     fn receive(&mut self, id: ChannelName, count: u32) -> bool {
-        let state = &self.states[&id];
-        let first = (id.id.0 * 1000 + state.number()) as u32 * 1000;
+        self.hold(id, &self.payments(id, count))
+    }
+
+    fn payments(&self, id: ChannelName, count: u32) -> Vec<Routed> {
+        let first = (id.id.0 * 1000 + self.states[&id].number()) as u32 * 1000;
         let htlc =
             |payment| Routed { payment, direction: Direction::Received, amount_sat: 1_000, expiry: 1_000 };
-        let next = state.next_holding(&Vec::from_iter((first..first + count).map(htlc)), 0);
+        (first..first + count).map(htlc).collect()
+    }
+
+    fn hold(&mut self, id: ChannelName, htlcs: &[Routed]) -> bool {
+        let next = self.states[&id].next_holding(htlcs, 0);
         let writer = usize::from(id.node != NodeId::FIRST);
         match self.bench.save(writer, id, next.step(self.bench.signer().commitment_point(id, next.number())))
         {
@@ -165,4 +172,29 @@ fn years_at_the_full_ration_leave_the_last_quarter_of_the_disk() {
         history_bytes += disk.unpaid_htlcs_an_hour().unwrap() * 2 * BYTES_PER_PAST_HTLC;
     }
     assert_eq!(100 * (total_bytes - history_bytes) / total_bytes, 25);
+}
+
+#[test]
+fn a_step_that_settles_an_htlc_is_never_held_up() {
+    let mut disks = Disks::new(100 << 30, &[]);
+    disks.measure(ALL, 70 << 30);
+    while disks.receive(A, 50) {}
+    disks.settle(A, 1);
+    open_bug::expect_failure!("rations-close-a-channel", disks.receive(A, 1), right: true, today: false);
+}
+
+#[test]
+fn a_channel_on_which_one_split_payment_in_four_succeeds_is_never_slowed() {
+    let mut disks = Disks::new(100 << 30, &[]);
+    disks.measure(ALL, 70 << 30);
+    let is_never_slowed = (0..60).all(|_| {
+        let in_parts = |one: Routed| (0..4).map(move |part| Routed { amount_sat: 1_000 + part, ..one });
+        let htlcs = Vec::from_iter(disks.payments(A, 12).into_iter().flat_map(in_parts));
+        let is_taken = disks.hold(A, &htlcs);
+        let paid = std::collections::BTreeSet::from_iter(disks.states[&A].preimages());
+        let facts = paid.into_iter().take(3).map(Fact::Preimage).collect();
+        disks.bench.run(0, Operation::Facts { channel: A, facts }).unwrap();
+        is_taken
+    });
+    open_bug::expect_failure!("rations-slow-split-payments", is_never_slowed, right: true, today: false);
 }
