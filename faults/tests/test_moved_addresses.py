@@ -3,7 +3,7 @@
 import quorumwatch
 
 from faults.rig.cluster import Cluster
-from faults.rig.moves import SUPERSEDED, Host, first_hosts
+from faults.rig.moves import REFUSED, SUPERSEDED, Host, first_hosts
 from faults.rig.verdict import expect_failure, require
 from faults.rig.waiting import PATIENCE, within
 
@@ -12,6 +12,15 @@ def moved(host: Host, address: str | None = None) -> Host:
     cluster, new = host.cluster, host._copy(address)
     cluster.must("move", str(host.replica), "--to", new.address, "--bundle", new.bundle)
     new.start()
+
+    def is_superseded() -> bool:
+        # On a starved machine the votes may not come in time, and the refusal says to try again.
+        if not new.is_running():
+            assert new.exit_status() == REFUSED
+            new.start()
+        return not host.is_running()
+
+    until(is_superseded, "the move")
     assert host.exit_status() == SUPERSEDED
     new.wait_for_five()
     cluster.wait_until_ready()

@@ -14,7 +14,7 @@ from faults.rig.cluster import ALL, NODE, SWEEP_ADDRESS, Cluster
 from faults.rig.scenes import refusal
 from faults.rig.transaction import PEER, script_of
 from faults.rig.verdict import expect_wrong, require
-from faults.rig.waiting import until
+from faults.rig.waiting import resent, until
 
 NEW_ADDRESS = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
 
@@ -28,7 +28,7 @@ def close_to(channel: Channel, script: bytes) -> str | None:
         counterparty_script=PEER,
         within_blocks=6,
     )
-    return refusal(lambda: channel.cluster.writer.close_cooperatively(request))
+    return refusal(lambda: resent(lambda: channel.cluster.writer.close_cooperatively(request)))
 
 
 def change_without(cleanup: ExitStack, away: int) -> None:

@@ -33,7 +33,10 @@ def scene(cleanup: ExitStack, full: int) -> None:
         for n in range(100):
             os.link(cluster.folder / "ballast", cluster.data(replica) / f"ballast{n}")
     until(
-        lambda: sum(view["disk"]["is_full"] for view in cluster.status()["replicas"][:4]) == full,
+        lambda: (
+            sum(bool(view["disk"] and view["disk"]["is_full"]) for view in cluster.status()["replicas"][:4])
+            == full
+        ),
         "the full disks",
     )
     cluster.restart_gateway()
