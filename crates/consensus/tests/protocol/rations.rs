@@ -180,21 +180,21 @@ fn a_step_that_settles_an_htlc_is_never_held_up() {
     disks.measure(ALL, 70 << 30);
     while disks.receive(A, 50) {}
     disks.settle(A, 1);
-    open_bug::expect_failure!("rations-close-a-channel", disks.receive(A, 1), right: true, today: false);
+    open_bug::expect_failure!("rations-close-a-channel", u8::from(disks.receive(A, 1)), right: 1, today: 0);
 }
 
 #[test]
 fn a_channel_on_which_one_split_payment_in_four_succeeds_is_never_slowed() {
     let mut disks = Disks::new(100 << 30, &[]);
     disks.measure(ALL, 70 << 30);
-    let is_never_slowed = (0..60).all(|_| {
+    let slowed_at = (0..60).find(|_| {
         let in_parts = |one: Routed| (0..4).map(move |part| Routed { amount_sat: 1_000 + part, ..one });
         let htlcs = Vec::from_iter(disks.payments(A, 12).into_iter().flat_map(in_parts));
         let is_taken = disks.hold(A, &htlcs);
         let paid = std::collections::BTreeSet::from_iter(disks.states[&A].preimages());
         let facts = paid.into_iter().take(3).map(Fact::Preimage).collect();
         disks.bench.run(0, Operation::Facts { channel: A, facts }).unwrap();
-        is_taken
+        !is_taken
     });
-    open_bug::expect_failure!("rations-slow-split-payments", is_never_slowed, right: true, today: false);
+    open_bug::expect_failure!("rations-slow-split-payments", slowed_at, right: None, today: Some(30..));
 }
