@@ -4,6 +4,7 @@ One file for each design decision: the problem, the options tried, their numbers
 machine that it names. [docs/](../README.md#documentation) describes the product as it is, and [Performance](../docs/performance.md) has the current figures.
 
 [bugs/](bugs) has a file for each bug, whether open, fixed or a stated limit: who found it, how it showed, its cause, its fix or what was tried, and its test.
+[open-work](open-work.md) says what is left to do, and [unreleased-work](unreleased-work.md) what the history holds beside the releases.
 [leads](leads.md) has the suspicions about 0.3.0 that have no such file, and what became of each.
 
 ## The protocol
@@ -83,6 +84,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [coin-hint](coin-hint.md) | A replica pays fees from a checked list while its node scans | Bitcoin Core runs one scan at a time, for minutes |
 | [moves](moves.md) | Three peers vote a successor in, one move at a time, and a draining replica serves until then | The model broke four simpler designs |
 | [pool](pool.md) | The map follows what each cell has accepted, and can only add replicas | A wrong map stops and deletes nothing |
+| [pool-progress](pool-progress.md) | The unknown satisfies nothing, and work that does not begin gives way | One bad standby had stopped a cell's repairs for good |
 | [playing-pools](playing-pools.md) | The player makes faults under the real agents | Nothing that was killed may start before its time |
 
 ## Speed

@@ -33,6 +33,22 @@ With two of the five pairs of channels closed on clusters of their own, it took 
 - Tests against the clock beside compilers, even at low priority. At a load of 110 one mass cheat took four blocks, and at 370 eleven replays failed. So no build shares their stage.
 - A process for each test made two tests of the store write one preloaded library at once, and a child then ran without it. It is now renamed into place.
 
+## Steadiness
+
+Two runs failed, each on one test of pools that fails now and then. One was [a bug of the placer](bugs/new-placer-calls-all-silent.md), and the other [a command that asked etcd once](bugs/one-slow-etcd-call-fails-a-command.md).
+
+The second stage ran five lanes at once, of which the first alone is sized for all the cores. So the Rust tests against the clock, the fault tests and the examples now take a stage each, which gives up the last row of the table above.
+
+Each new test on real processes runs ten times beside other work before it stays. Of the first 470 such runs, at a load of 150 to 470 on 32 cores, five failed:
+
+| what failed | cause | change |
+| --- | --- | --- |
+| A cooperative close, three times | It ended as unknown, and the scene did not ask again | `resent`, which openings use too |
+| A wait for full disks | One replica did not answer `status` in time, and the probe raised | No answer counts as not yet |
+| A move by hand | The votes did not come within the successor's 15 s | The scene starts it again, as its message says |
+
+An older test of the gateway's queue failed once at a load of 100. Its flood must arrive within the half second before the gateway notices that it has no majority. It now floods again if it came too late, and still fails if the queue has no bound.
+
 ## Marks
 
 A mark now takes the result, a pattern for the right one and a pattern for today's. It catches no panic. The simulator's limits and open bugs each have a ceiling, and one without an entry may not show at all.

@@ -20,10 +20,12 @@ HARMS = {
 }
 # A limit with one of these harms neither loses money nor breaks a main promise.
 LESSER_HARMS = ("stops", "minor")
+STATES = ("open", "seen", "fixed", "limit")
 HEADING = "## Known issues\n"
 INTRODUCTION = """
 Open bugs, worst first. Each has a test that is [expected to fail](docs/testing.md#open-bugs), and its link gives the cause and what was tried.
 """
+SEEN = "Seen in large or starved runs, with no test yet"
 LIMITS = "Limits that can lose money or break a promise"
 MARK = re.compile(r'expect_(?:failure|race|wrong)!?\(\s*"([a-z0-9-]+)"')
 
@@ -41,8 +43,8 @@ def read_bugs() -> list[Bug]:
     for path in sorted(ROOT.glob("journal/bugs/*.md")):
         text = path.read_text()
         fields = dict(re.findall(r"^- (State|Harm): (.*)$", text, re.MULTILINE))
-        if fields.get("State") not in ("open", "fixed", "limit") or fields.get("Harm") not in HARMS:
-            raise SystemExit(f"{path} needs a State of open, fixed or limit, and a Harm out of {list(HARMS)}")
+        if fields.get("State") not in STATES or fields.get("Harm") not in HARMS:
+            raise SystemExit(f"{path} needs a State out of {STATES}, and a Harm out of {list(HARMS)}")
         bugs.append(Bug(path.stem, text.splitlines()[0].removeprefix("# "), fields["State"], fields["Harm"]))
     return sorted(bugs, key=lambda bug: list(HARMS).index(bug.harm))
 
@@ -65,6 +67,7 @@ def section(bugs: list[Bug]) -> str:
         text += listed(
             f"Bugs that can {deed}", [bug for bug in bugs if (bug.state, bug.harm) == ("open", harm)]
         )
+    text += listed(SEEN, [bug for bug in bugs if bug.state == "seen"])
     return text + listed(
         LIMITS, [bug for bug in bugs if bug.state == "limit" and bug.harm not in LESSER_HARMS]
     )
