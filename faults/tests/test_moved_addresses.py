@@ -5,7 +5,7 @@ import quorumwatch
 from faults.rig.cluster import Cluster
 from faults.rig.moves import REFUSED, SUPERSEDED, Host, first_hosts
 from faults.rig.verdict import expect_failure, require
-from faults.rig.waiting import PATIENCE, within
+from faults.rig.waiting import PATIENCE, until, within
 
 
 def moved(host: Host, address: str | None = None) -> Host:

@@ -196,5 +196,5 @@ fn a_channel_on_which_one_split_payment_in_four_succeeds_is_never_slowed() {
         disks.bench.run(0, Operation::Facts { channel: A, facts }).unwrap();
         !is_taken
     });
-    open_bug::expect_failure!("rations-slow-split-payments", slowed_at, right: None, today: Some(30..));
+    open_bug::expect_failure!("rations-slow-split-payments", slowed_at.unwrap_or(60), right: 60, today: 30..60);
 }
