@@ -135,7 +135,7 @@ pub struct ReplicaConfig {
     pub durable_witness: PathBuf,
     pub chain: ChainAccess,
     /// The scripts of the fee wallets of the operator's clusters on this chain.
-    pub siblings: Vec<bitcoin::ScriptBuf>,
+    pub siblings: Vec<crate::siblings::Sibling>,
 }
 
 impl ReplicaConfig {

@@ -1,4 +1,4 @@
-//! The file in a replica's bundle that names the operator's other clusters, by their fee addresses.
+//! The file in a replica's bundle that names the operator's other clusters, each by its fee address and its sweep address.
 
 use std::path::{Path, PathBuf};
 
@@ -11,16 +11,19 @@ use crate::{
 
 pub const SIBLINGS_FILE: &str = "siblings";
 
-/// Gives every replica of these clusters the fee addresses of them all. `fee_script` derives one from a seed.
+/// Its fee script, and its sweep script, which a file of release 0.5.0 lacks.
+pub type Sibling = (ScriptBuf, Option<ScriptBuf>);
+
+/// Gives every replica of these clusters the addresses of them all. `fee_script` derives one from a seed.
 pub fn make_siblings(
     clusters: &[PathBuf],
     fee_script: impl Fn(&SeedBytes) -> ScriptBuf,
 ) -> Result<(), ConfigError> {
-    let mut text = String::from("# The fee addresses of the clusters that share block space.\n");
+    let mut text = String::from("# The fee and sweep addresses of the clusters that share block space.\n");
     let (mut bundles, mut first_network) = (Vec::new(), None);
     for cluster in clusters {
         let bundle = cluster.join(Member::Replica(0).to_string());
-        let network = ClusterFile::load(&bundle.join(CLUSTER_FILE))?.network;
+        let ClusterFile { network, sweep_address, .. } = ClusterFile::load(&bundle.join(CLUSTER_FILE))?;
         if *first_network.get_or_insert(network) != network {
             return Err(ConfigError::new(
                 cluster,
@@ -28,23 +31,27 @@ pub fn make_siblings(
             ));
         }
         let seed = SeedBytes::load(&bundle, Identity::load(&bundle)?.cluster)?;
-        text += &format!("{}\n", Address::from_script(&fee_script(&seed), network).in_file(cluster)?);
+        let fee_address = Address::from_script(&fee_script(&seed), network).in_file(cluster)?;
+        text += &format!("{fee_address} {sweep_address}\n");
         bundles.extend(Member::all().take(REPLICAS).map(|member| cluster.join(member.to_string())));
     }
     bundles.iter().try_for_each(|bundle| write_private(&bundle.join(SIBLINGS_FILE), &text))
 }
 
 /// A cluster without the file has no siblings.
-pub(crate) fn load(bundle: &Path, network: Network) -> Result<Vec<ScriptBuf>, ConfigError> {
+pub(crate) fn load(bundle: &Path, network: Network) -> Result<Vec<Sibling>, ConfigError> {
     let path = bundle.join(SIBLINGS_FILE);
     let text = if path.try_exists().in_file(&path)? { read_text(&path)? } else { String::new() };
     let lines = (1..).zip(text.lines().map(|line| line.split('#').next().unwrap_or_default().trim()));
-    let script = |(number, line): (u32, &str)| {
-        let address = line.parse::<Address<NetworkUnchecked>>().and_then(|any| any.require_network(network));
-        let script = address.ok().map(|address| address.script_pubkey()).filter(|script| script.is_p2wpkh());
-        script.ok_or_else(|| {
-            ConfigError::new(&path, format!("line {number} is not a fee address on {network}"))
-        })
+    let script = |word: &str| {
+        Some(word.parse::<Address<NetworkUnchecked>>().ok()?.require_network(network).ok()?.script_pubkey())
     };
-    lines.filter(|(_, line)| !line.is_empty()).map(script).collect()
+    let sibling = |(number, line): (u32, &str)| {
+        let wrong = |what| ConfigError::new(&path, format!("line {number} {what} address on {network}"));
+        let (fee, sweep) =
+            line.split_once([' ', '\t']).map_or((line, None), |(fee, rest)| (fee, Some(rest.trim())));
+        let fee = script(fee).filter(|script| script.is_p2wpkh()).ok_or_else(|| wrong("is not a fee"))?;
+        Ok((fee, sweep.map(|word| script(word).ok_or_else(|| wrong("does not end in a sweep"))).transpose()?))
+    };
+    lines.filter(|(_, line)| !line.is_empty()).map(sibling).collect()
 }

@@ -122,7 +122,11 @@ fn a_fleets_clusters_are_siblings_and_a_later_one_can_join_them() {
     assert!(
         of_fleet.len() == 2 && of_fleet[0] != of_fleet[1] && siblings("cluster/replica0").unwrap().is_empty()
     );
-    for script in &of_fleet {
+    for (script, sweep) in &of_fleet {
+        assert_eq!(
+            *sweep,
+            Some(wire::ReplicaConfig::load(&at("fleet/a/replica0")).unwrap().cluster.sweep_script())
+        );
         let address = bitcoin::Address::from_script(script, bitcoin::Network::Bitcoin).unwrap();
         assert!(said.contains(&format!("Fee wallet  {address}")), "{said}");
     }
@@ -137,4 +141,10 @@ fn a_fleets_clusters_are_siblings_and_a_later_one_can_join_them() {
     assert_eq!(siblings(bundle).unwrap(), all);
     fs::write(&file, text + "bc1qtypo").unwrap();
     assert_eq!(siblings(bundle).unwrap_err().cause, "line 5 is not a fee address on bitcoin");
+
+    let only_fee = bitcoin::Address::from_script(&all[0].0, bitcoin::Network::Bitcoin).unwrap();
+    fs::write(&file, only_fee.to_string()).unwrap();
+    assert_eq!(siblings(bundle).unwrap(), [(all[0].0.clone(), None)]);
+    fs::write(&file, format!("{only_fee} bc1qtypo")).unwrap();
+    assert_eq!(siblings(bundle).unwrap_err().cause, "line 1 does not end in a sweep address on bitcoin");
 }

@@ -70,7 +70,7 @@ impl Watcher {
         let (running, stopped) = watch::channel(());
         let node = RpcNode::new(&config.chain, config.cluster.network, urgent.handle().clone(), stopped)?;
         let mut engine = Engine::new(config.index, &replica.signer(), Duration::ZERO);
-        engine.set_siblings(config.siblings.iter().map(|fee| (fee.clone(), None)));
+        engine.set_siblings(config.siblings.iter().cloned());
         engine.set_mass_close(config.cluster.mass_close);
         let coins = CoinFile::load(&config.data, &mut engine)?;
         let tools = Arc::new(Tools { replica: replica.clone(), history, node, inbox: inbox.clone() });
