@@ -86,13 +86,16 @@ struct Round {
     majority_seen: Time,
     /// The replicas that must be sent the state itself, and not its digest.
     lacking_state: ReplicaSet,
+    /// Those whose last answer was that they are not trusted for this channel, although they may be for others.
+    doubted: [bool; REPLICAS],
 }
 
 #[derive(Default)]
 pub(super) struct Rounds {
     /// The watcher and the freezer each keep at most one round for a channel, which bounds these. Each has a
-    /// window of its own, so that no penalty waits behind a mass close.
+    /// window of its own, so that no penalty waits behind a mass close, or behind looks that wait for trust.
     watching: Window,
+    vetting: Window,
     freezing: Window,
     active: BTreeMap<u64, Round>,
     ended: VecDeque<Ended>,
@@ -103,14 +106,14 @@ pub(super) struct Rounds {
 
 impl Rounds {
     pub fn queue(&mut self, id: ChannelName, purpose: Purpose, phase: Phase) {
-        self.window(purpose).waiting.push_back((id, purpose, phase));
+        self.window(purpose, &phase).waiting.push_back((id, purpose, phase));
     }
 
     /// Starts a round at once, from what an earlier one showed.
     pub fn start(&mut self, core: &mut Core, view: Channel, purpose: Purpose, phase: Phase) {
         let (poll, tails) = (Poll::new(core.vector()), Poll::new(core.vector()));
         let bytes = window::bytes_of(&view);
-        self.window(purpose).enter(bytes);
+        self.window(purpose, &phase).enter(bytes);
         let (since, majority_seen) = (core.now, core.now);
         // A message to itself crosses no line.
         let lacking_state =
@@ -126,6 +129,7 @@ impl Rounds {
             since,
             majority_seen,
             lacking_state,
+            doubted: [false; REPLICAS],
         };
         let id = core.next_id();
         self.active.insert(id, round);
@@ -138,8 +142,9 @@ impl Rounds {
         while self.ended.is_empty() {
             // One that has no majority ends at once, and so needs no room.
             let is_hopeless = |phase: &Phase| !phase.has_majority(core);
-            let (id, purpose, phase) =
-                self.watching.next(is_hopeless).or_else(|| self.freezing.next(is_hopeless))?;
+            let (id, purpose, phase) = [&mut self.watching, &mut self.vetting, &mut self.freezing]
+                .into_iter()
+                .find_map(|window| window.next(is_hopeless))?;
             let view = match purpose {
                 // A peer sends only what adds to the view, and a shorter history may be the one that is proven.
                 Purpose::Suspicion => Channel::empty(id),
@@ -166,6 +171,7 @@ impl Rounds {
         self.give_up_after_pause(core.now);
         let Some(round) = self.active.get_mut(&id) else { return };
         round.poll.follow(&core.vector());
+        round.doubted[usize::from(peer)] = matches!(answer, Answer::Doubted);
         match answer {
             Answer::Record { copy, accepts, gave } => {
                 if let Some(copy) = copy.filter(|copy| copy.record.id == round.view.id) {
@@ -215,7 +221,7 @@ impl Rounds {
             let view = round.view.clone();
             self.tempo.note(now, now - round.since);
             self.end(id, Ok(Agreed { view, vector, votes }));
-        } else if round.phase.has_majority(core) {
+        } else if round.phase.has_majority(core) && !round.lacks_trust(core) {
             if round.bytes >= LARGE_STATE_BYTES {
                 // Rivals' looks would fill a thin line before the first round had ended to show that it is thin.
                 self.tempo.note(now, now - round.since);
@@ -239,17 +245,16 @@ impl Rounds {
 
     fn end(&mut self, id: u64, result: Result<Agreed, Failure>) {
         if let Some(Round { purpose, phase, view, bytes, .. }) = self.active.remove(&id) {
-            self.window(purpose).leave(bytes);
+            self.window(purpose, &phase).leave(bytes);
             self.ended.push_back(Ended { id: view.id, purpose, phase, result });
         }
     }
 
-    fn window(&mut self, purpose: Purpose) -> &mut Window {
-        match purpose {
-            Purpose::Watch { .. } | Purpose::Suspicion | Purpose::Settling | Purpose::Missed => {
-                &mut self.watching
-            }
-            Purpose::Freeze => &mut self.freezing,
+    fn window(&mut self, purpose: Purpose, phase: &Phase) -> &mut Window {
+        match (purpose, phase) {
+            (Purpose::Freeze, _) => &mut self.freezing,
+            (_, Phase::Look { trusted_only: false }) => &mut self.watching,
+            _ => &mut self.vetting,
         }
     }
 }
@@ -264,6 +269,14 @@ impl Phase {
 }
 
 impl Round {
+    /// A replica in the middle of its rejoin counts as serving. A look is asked for again, so it need not wait for that.
+    fn lacks_trust(&self, core: &Core) -> bool {
+        let may_answer =
+            |one: &u8| core.liveness.is_serving(*one, core.now) && !self.doubted[usize::from(*one)];
+        matches!((self.purpose, &self.phase), (Purpose::Watch { .. }, Phase::Look { trusted_only: true }))
+            && replicas().filter(may_answer).count() < MAJORITY
+    }
+
     fn takes_copies(&self) -> bool {
         !matches!(self.purpose, Purpose::Missed)
     }

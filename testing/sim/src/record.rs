@@ -68,7 +68,6 @@ impl Record {
     }
 
     /// A breach that the open bug in `journal/bugs/<name>.md` explains. The run goes on, so that it hides no other.
-    #[allow(dead_code, reason = "at times no open bug shows in the simulator")]
     pub fn open_bug(&self, name: &'static str, detail: impl fmt::Display) {
         note!(self, "OPEN BUG [{name}] {detail}");
         self.hit("bug", name);

@@ -93,6 +93,7 @@ pub(crate) struct Cleared {
     pub(super) priority: Priority,
     pub(super) claim: Arc<Claim>,
     pub(super) draft: Draft,
+    pub have_all_had_a_turn: bool,
 }
 
 impl Attempts {
@@ -317,7 +318,9 @@ impl Engine {
                 // A round for any id shows that a majority is there. The fee wallet belongs to no channel, and no view
                 // can make a penalty wrong, while the cheater could keep its own channel's slow to come.
                 let id = claim.key.channel.filter(|_| !claim.is_penalty).unwrap_or_default();
-                let cleared = Cleared { priority, claim: claim.clone(), draft };
+                let have_all_had_a_turn =
+                    self.pending.current(&claim).is_some_and(|entry| entry.have_all_had_a_turn(self.now));
+                let cleared = Cleared { priority, claim: claim.clone(), draft, have_all_had_a_turn };
                 self.look(id, claim.is_commitment(), Purpose::Send(Box::new(cleared)));
             }
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use channel::ChannelName;
-use quorum::Time;
+use quorum::{REPLICAS, Time};
 
 use crate::broadcaster::peers::{Peers, Rotation};
 use crate::broadcaster::pending::Entry;
@@ -14,6 +14,13 @@ use crate::plan::bidding::Bid;
 const PENALTY_PATIENCE: Duration = Duration::from_millis(200);
 /// The same for a claim that is no penalty, and has not been evicted.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(1500);
+
+impl Entry {
+    pub(super) fn have_all_had_a_turn(&self, now: Time) -> bool {
+        let each = if self.claim.is_penalty { PENALTY_PATIENCE } else { PATIENCE };
+        self.progress.owed.is_some_and(|owed| now >= owed.since + each * REPLICAS as u32)
+    }
+}
 
 pub(crate) struct Turns<'a> {
     peers: &'a Peers,
@@ -46,7 +53,10 @@ impl<'a> Turns<'a> {
             *entry.progress.owed.get_or_insert(Owed { since: self.now, height: self.height, bid });
         let blocks_waited = self.height.saturating_sub(since_height);
         let is_last_chance = blocks_waited > 0 && entry.deadline(self.height) <= self.height + 1;
-        let is_our_turn = if place == 0 {
+        // A reorg may leave a penalty no time to find out that its sender is gone.
+        let is_undone =
+            entry.claim.is_penalty && entry.rate_before_reorg.is_some_and(|rate| rate <= bid.to_beat);
+        let is_our_turn = if place == 0 || is_undone {
             true
         } else if entry.claim.is_penalty {
             // A sender that is still at it gets one helper after a block, and all of them for the last. For what it has

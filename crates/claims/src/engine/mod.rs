@@ -270,8 +270,10 @@ impl Engine {
             (true, true) => Vetting::TrustedMajority,
         };
         let stored = self.channels.index.stored(id);
+        // A peer that is able to send may never have heard of the channel.
+        let is_left_to_us = matches!(&purpose, Purpose::Send(cleared) if cleared.have_all_had_a_turn);
+        let has_able_peer = self.peers.has_able_peer(self.now) && !is_left_to_us;
         self.looks.insert(token, Look { id, began: self.now, vetting, stored, purpose });
-        let has_able_peer = self.peers.has_able_peer(self.now);
         self.command(Command::Look { id, trusted_only, has_able_peer, token });
     }
 

@@ -158,7 +158,10 @@ impl Engine {
 
     fn lacks_only_trust(&self, id: ChannelName) -> bool {
         let held = self.channels.cases.get(&id).zip(self.channels.index.get(id));
-        held.is_some_and(|(case, record)| case.evidence(record) == Vetting::AnyMajority)
+        // A close that is understood needs no history, which a full replica may lack.
+        held.is_some_and(|(case, record)| {
+            Vetting::AnyMajority == if case.is_incomplete() { case.evidence(record) } else { case.vetting }
+        })
     }
 
     /// The view has been merged into the record.

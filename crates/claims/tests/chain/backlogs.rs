@@ -173,8 +173,10 @@ fn a_penalty_on_small_htlcs_goes_ahead_of_our_closes_whichever_came_first() {
 
 /// An input costs 12,500 sat at the going rate, and 14,500 at the rate of the closes.
 #[test]
-fn a_penalty_goes_ahead_of_our_closes_unless_that_costs_more_than_it_takes() {
-    assert_eq!([15_000, 14_000].map(|sat| passes_our_closes(sat, true)), [true, false]);
+fn a_penalty_that_is_only_just_worth_its_fee_goes_ahead_of_our_closes() {
+    assert!(passes_our_closes(15_000, true));
+    let passes = passes_our_closes(14_000, true);
+    open_bug::expect_failure!("barely-worthwhile-penalty-waits", passes, right: true, today: false);
 }
 
 #[test]

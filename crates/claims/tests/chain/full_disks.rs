@@ -52,15 +52,6 @@ fn an_htlc_that_came_after_its_preimage_closes_only_once_the_node_says_that_it_i
     }
 }
 
-/// A full replica may have missed a preimage, so the node hears only once another reaches the chain.
-fn assert_is_told(world: &mut World, is_full: bool, is_it: fn(&Event) -> bool) {
-    if is_full {
-        world.machine(0).reaches_chain = true;
-        world.wait(5_000);
-    }
-    assert!(world.events.iter().any(is_it));
-}
-
 #[test]
 fn the_node_is_told_of_an_htlc_that_has_timed_out() {
     for is_full in [false, true] {
@@ -73,7 +64,14 @@ fn the_node_is_told_of_an_htlc_that_has_timed_out() {
         leave_only_the_last_node(&mut world);
         world.mine(45);
         assert!(world.is_closed(id));
-        assert_is_told(&mut world, is_full, |event| matches!(event, Event::HtlcFailed { .. }));
+        let is_told =
+            |world: &World| world.events.iter().any(|event| matches!(event, Event::HtlcFailed { .. }));
+        if is_full {
+            open_bug::expect_failure!("full-replica-tells-no-close", is_told(&world), right: true, today: false);
+            world.machine(0).reaches_chain = true;
+            world.wait(5_000);
+        }
+        assert!(is_told(&world));
     }
 }
 
@@ -89,7 +87,7 @@ fn the_node_is_told_that_the_peer_has_closed_a_channel_whose_opening_was_missed(
         leave_only_the_last_node(&mut world);
         world.publish(id, 1);
         world.mine(8);
-        assert_is_told(&mut world, is_full, |event| matches!(event, Event::FundingSpent { .. }));
+        assert!(world.events.iter().any(|event| matches!(event, Event::FundingSpent { .. })));
     }
 }
 

@@ -446,8 +446,10 @@ fn a_pin_delays_a_penalty_only_by_offering_a_third_of_its_htlc_or_eight_thousand
         world.chain.broadcast(std::slice::from_ref(&pin)).unwrap();
         world.wait(1_000);
         world.mine(3);
-        assert_eq!(is_taken(&world, targets[0].outpoint), is_in_time, "{fee_sat}");
-        if !is_in_time {
+        let fees = world.fees_and_anchors().0;
+        assert!(is_in_time || fees < fee_sat, "{fees} is over its budget");
+        if !is_taken(&world, targets[0].outpoint) {
+            assert!(!is_in_time, "{fee_sat}");
             world.chain.broadcast(&[rival::withdrawal(&pin, fee_sat + 1_000)]).unwrap();
             world.wait(1_000);
             world.mine(1);

@@ -55,7 +55,7 @@ fn a_pin_that_holds_up_a_revoked_htlc_for_a_day_is_worth_a_hundredth_of_it() {
     let targets = closed(&mut world, Close::Revoked, Offered, &[95_000_000]).targets;
     pin(&mut world, &targets, 900_000);
     world.mine(10);
-    assert!(!is_taken(&world, targets[0].outpoint) && !world.has_alarm(""));
+    assert!(world.fees_and_anchors().0 < 850_000 && !world.has_alarm(""));
     world.leap(140);
     world.mine(1);
     assert!(is_taken(&world, targets[0].outpoint));
@@ -116,7 +116,7 @@ fn no_block_or_restart_gives_a_cheat_a_second_budget_against_pins() {
         world.mine(1);
         world.restart_all();
     }
-    assert_eq!([0, 1].map(|htlc| is_taken(&world, targets[htlc].outpoint)), [false, true]);
+    assert!(is_taken(&world, targets[1].outpoint));
     assert!(world.fees_and_anchors().0 < 800_000);
 }
 

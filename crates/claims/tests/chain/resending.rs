@@ -343,10 +343,14 @@ fn a_hidden_pin_runs_a_penalty_up_to_under_a_hundredth_of_what_it_takes() {
     let target = closed(&mut world, Close::Revoked, Offered, &[5_000_000]).targets[0];
     let pin = rival::claim(&mut world, &[target], 150_000, 2_200);
     world.chain.plant(Place::Miner, &[pin]).unwrap();
-    for _ in 0..36 {
+    let blocks = (1..=36).find(|block| {
         world.wait(33_000);
+        let entry = world.chain.node(0).mempool_entry(waiting(&world, target.outpoint).unwrap()).unwrap();
+        // Until its third block is insured, only announcements raise it. It may share a transaction with our balance.
+        let most = if *block < 3 { entry.weight / 4 * 28 } else { target.sat / 100 };
+        assert!(entry.fees.base.to_sat() < most, "{entry:?} for block {block}");
         world.chain.mine();
-    }
-    let fee = world.chain.node(0).mempool_entry(waiting(&world, target.outpoint).unwrap()).unwrap().fees.base;
-    assert!(fee.to_sat() < target.sat / 100, "{fee}");
+        world.chain.confirmed_spender(target.outpoint).is_some()
+    });
+    open_bug::expect_failure!("unseen-rival-delays-claim", blocks, right: Some(..=3), today: None);
 }

@@ -218,9 +218,8 @@ fn a_batch_that_is_cut_to_the_wallet_keeps_the_htlcs_that_are_due() {
     assert_eq!(won, 25);
 }
 
-/// Nothing tells a fall in fees from a rise beforehand, so a short wallet is spent at today's rate.
 #[test]
-fn a_short_wallet_does_not_wait_for_fees_to_fall_and_loses_only_what_it_could_not_pay_for() {
+fn a_short_wallet_claims_every_htlc_once_fees_have_fallen_far_enough() {
     let mut world = with_two_coins(50);
     let expiry = world.height() + 20;
     let id = owing(&mut world, 50, 270_000, expiry);
@@ -228,6 +227,7 @@ fn a_short_wallet_does_not_wait_for_fees_to_fall_and_loses_only_what_it_could_no
     world.set_fees(35, 1);
     let won = won(&mut world, id, 270_000, expiry);
     assert!(won >= payable_of_fifty(50) * 9 / 10, "{won}");
+    open_bug::expect_failure!("cut-batch-spends-the-wallet-early", won, right: 50, today: 0..50);
 }
 
 /// How many HTLCs two coins pay for at this rate, after the close of a commitment with fifty.

@@ -42,6 +42,7 @@ mod reserve;
 mod shipping;
 mod slowness;
 mod stalls;
+mod stuck_looks;
 mod turns;
 mod twins;
 mod unreadable_values;

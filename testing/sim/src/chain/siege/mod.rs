@@ -15,6 +15,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use bitcoin::{FeeRate, Transaction, Txid};
 use channel::ChannelName;
+use claims::CallFault;
 use quorum::{ReplicaSet, Time, replicas};
 use simchain::{Chain, Node};
 
@@ -75,7 +76,7 @@ struct Siege<'w> {
 
 impl World {
     /// Takes the place of [`World::run`]. Of the seed's plan it keeps only the speed of the machines.
-    pub fn besiege(&mut self, wallet: Wallet) {
+    pub fn besiege(&mut self, wallet: Wallet, fault: Option<CallFault>) {
         let mut nodes = Nodes::draw(&mut self.dice);
         let mut mempool_vb = self.dice.percent(40).then_some(SMALL_MEMPOOL_VB);
         if wallet == Wallet::Short {
@@ -90,6 +91,11 @@ impl World {
         self.form_cluster();
         self.wait_for("every request ends", |world| world.all_answered());
         self.plan.storm = Duration::ZERO;
+        if let Some(fault) = fault {
+            let index = self.dice.replica();
+            note!(self.record, "FAULT {fault:?} at the node of r{index}");
+            self.on_chain().failing = Some((index, fault));
+        }
         let mut siege = Siege {
             wallet,
             quiet: None,
