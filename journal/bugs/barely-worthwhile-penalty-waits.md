@@ -1,9 +1,9 @@
 # A revoked output that is only just worth its fee waits behind a backlog of our own closes
 
-- State: limit
+- State: open
 - Harm: late penalty
 - Found by: an independent reader of the manual
-- Test: `a_penalty_goes_ahead_of_our_closes_unless_that_costs_more_than_it_takes` in `crates/claims/tests/chain/backlogs.rs`
+- Test: `a_penalty_that_is_only_just_worth_its_fee_goes_ahead_of_our_closes` in `crates/claims/tests/chain/backlogs.rs`
 
 **How it showed.** In a test at 120 sat/vB, 230 revoked HTLCs of 14,000 sat lost their block to our closes, and so did ones of 13,000. Both were taken at once with no closes, and ones of 15,000 passed the closes. Three blocks of closes make such a penalty late.
 
@@ -11,4 +11,6 @@
 
 **Tried.** [A penalty's last reserve goes into passing the closes](small-htlcs-behind-closes.md), and a few such outputs go with our balance. Beyond that, the penalty would pay about all that it brings, or closes that are already in the mempool would have to be taken back, which cannot be done.
 
-**Bound.** An output waits only if passing the closes would cost more than it holds, and the first block with room takes it. Paying that loss from a balance was not built: in this scene it would turn a gain of about 1,600 sat for each output into a loss, and let the cheater void the balance's penalty.
+**Bound.** An output waits only if passing the closes would cost more than it holds, and the first block with room takes it.
+
+**Left to try.** Paying the difference from a balance or the fee wallet. In this scene it would turn a gain of about 1,600 sat for each output into a loss, and let the cheater void the balance's penalty.

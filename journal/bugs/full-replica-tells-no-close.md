@@ -1,6 +1,6 @@
-# A full replica whose Bitcoin node is the only one that works is late to tell the node of failed HTLCs and of a peer's close
+# A full replica whose Bitcoin node is the only one that works is late to tell the node of failed HTLCs
 
-- State: limit
+- State: open
 - Harm: stops
 - Found by: an independent tester of the fix for [missed deadlines](full-replica-misses-deadlines.md)
 - Test: `the_node_is_told_of_an_htlc_that_has_timed_out` and `the_node_is_told_that_the_peer_has_closed_a_channel_whose_opening_was_missed` in `crates/claims/tests/chain/full_disks.rs`
@@ -9,6 +9,8 @@
 
 **Cause**, from reading the code. A replica tells of a failure only once it holds all that was saved, since any channel may have the preimage, and a full one does not catch up. A peer's close is told after a trusted look, which a watcher asks for only if its replica has stored the channel's history.
 
-**Tried.** No fix was built. A failure that is told on less can refund a payer for an HTLC that was paid onward. The watcher would have to know that its views cover every channel that it has missed.
+**Mended.** A close that is understood gets its trusted look without the history, so the node hears of it at once.
+
+**Left to try.** A failure that is told on less can refund a payer for an HTLC that was paid onward. The watcher would have to know that its views cover every channel that it has missed.
 
 **Bound.** The node is told within 5 s of a second Bitcoin node working.

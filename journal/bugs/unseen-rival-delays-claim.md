@@ -1,9 +1,9 @@
 # A peer that evicts or pins a claim at the miners alone makes a penalty late, and can win an HTLC
 
-- State: limit
+- State: open
 - Harm: money
 - Found by: the simulator's sieges, once three loosened checks were restored
-- Test: `sieges_meet_no_limit_more_often_than_its_ceiling` in `testing/sim/tests/limits.rs`
+- Test: `a_hidden_pin_runs_a_penalty_up_to_under_a_hundredth_of_what_it_takes` in `crates/claims/tests/chain/resending.rs`, and `sieges_meet_no_limit_more_often_than_its_ceiling` in `testing/sim/tests/limits.rs`
 
 **How it showed.** In 45 of 4,000 sieges a claim that we could afford missed three blocks, or ten before its HTLC was lost. The peer pinned a revoked HTLC at the miner, or knocked a claim out there and withdrew its own transaction. Our nodes still held ours.
 
@@ -13,5 +13,7 @@
 
 - Each announcement raises the fee, so a budget buys only so many. The peer can evict each one at the miners for little more than it pays.
 - A hidden pin looks like a miner that ignores us. A penalty could pay its whole allowance against pins after any two such blocks, but it would then pay that where there is no pin, and with no money at risk.
+
+A trial did that. In the test it bid 802,120 sat for the third block against a pin of 150,000, where today's bid stays under 50,000 and does not get in. What it costs where there is no pin has yet to be measured in the sieges.
 
 **Bound.** About 1% of the sieges meet it, and a run fails if clearly more do.

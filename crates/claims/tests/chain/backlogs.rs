@@ -176,7 +176,7 @@ fn a_penalty_on_small_htlcs_goes_ahead_of_our_closes_whichever_came_first() {
 fn a_penalty_that_is_only_just_worth_its_fee_goes_ahead_of_our_closes() {
     assert!(passes_our_closes(15_000, true));
     let passes = passes_our_closes(14_000, true);
-    open_bug::expect_failure!("barely-worthwhile-penalty-waits", passes, right: true, today: false);
+    open_bug::expect_failure!("barely-worthwhile-penalty-waits", u8::from(!passes), right: 0, today: 1);
 }
 
 #[test]

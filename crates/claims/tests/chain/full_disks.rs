@@ -67,7 +67,7 @@ fn the_node_is_told_of_an_htlc_that_has_timed_out() {
         let is_told =
             |world: &World| world.events.iter().any(|event| matches!(event, Event::HtlcFailed { .. }));
         if is_full {
-            open_bug::expect_failure!("full-replica-tells-no-close", is_told(&world), right: true, today: false);
+            open_bug::expect_failure!("full-replica-tells-no-close", u8::from(!is_told(&world)), right: 0, today: 1);
             world.machine(0).reaches_chain = true;
             world.wait(5_000);
         }

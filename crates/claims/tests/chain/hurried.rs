@@ -48,7 +48,7 @@ fn after_a_reorg_a_penalty_waits_for_no_rate_to_settle() {
     turns[1..].iter().for_each(|replica| world.machine(*replica).node.block_delay = Duration::from_secs(1));
     world.chain.set_node(turns[0], NodeSettings { estimate_percent: 5000, ..NodeSettings::default() });
     let is_punished = is_punished_just_after_a_reorg(world, &cheat, turns[0]);
-    expect_failure!("slow-to-bid-after-a-reorg", is_punished, right: true, today: false);
+    expect_failure!("slow-to-bid-after-a-reorg", u8::from(!is_punished), right: 0, today: 1);
 }
 
 /// The cheat's channel is the last of 3,000 to be looked up.

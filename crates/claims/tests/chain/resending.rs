@@ -352,5 +352,5 @@ fn a_hidden_pin_runs_a_penalty_up_to_under_a_hundredth_of_what_it_takes() {
         world.chain.mine();
         world.chain.confirmed_spender(target.outpoint).is_some()
     });
-    open_bug::expect_failure!("unseen-rival-delays-claim", blocks, right: Some(..=3), today: None);
+    open_bug::expect_failure!("unseen-rival-delays-claim", blocks.unwrap_or(u32::MAX), right: 1..=3, today: u32::MAX);
 }
