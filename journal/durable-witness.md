@@ -34,9 +34,23 @@ We thought that a random id made a witness which had been left behind harmless. 
 
 The default folder is in the bundle, the one place that every cluster file has and no restore of a store touches. Beside the data folder, it would share that disk's snapshots and its lack of room.
 
-## What it costs
+## Every answer waits
 
-The witness is written before each answer and flushed beside the updates. A write took 6.6 µs of CPU on ext4, and a flush, at most 25 a second, took 170 µs.
+At first only seals and promises waited for the witness's flush, and we allowed the others 50 ms. No timer bounds a flush, and [restored stores published a revoked commitment](bugs/lazy-witness-vouches-for-a-backup.md).
+
+| when the witness is flushed | verdict |
+| --- | --- |
+| In the background | The model signs a revoked state (`UpdateWaits`) |
+| Beside the log's flush of the same frame | A power cut can leave the witness a frame ahead. The sound store then has the very bytes of a backup that lacks one answered update, so it must count as exposed, and a blackout under load could stop the cluster for good (`LogFirst`) |
+| Beside the log's flush of the next frame | Safe, and not built. An update still waits for two flushes. On paper it saves half a flush of queueing |
+| Beside the same frame, with a copy of that frame in the witness | Not built. It would save the second wait, but puts secrets on that disk and needs a new format |
+| **After the log, before any answer** | Chosen. It deleted a thread, a brake and three locks |
+
+At 3,000 updates a second on 40,000 channels, with five replicas on one idle machine of 32 cores and store and witness on one disk, the p50 went from 1.92 to 2.96 ms and the p99 from 4.36 to 5.54 ms. Those are medians of three alternating runs of 20 s. The CPU was unchanged.
+
+## What it cost at first
+
+The witness was written before each answer and flushed beside the updates. A write took 6.6 µs of CPU on ext4, and a flush, at most 25 a second, took 170 µs.
 
 At 3,000 updates a second on a quiet machine of 32 cores, over five alternating turns against 0.4.0, the p50 went from 1.46 to 1.50 ms, the p99 from 3.10 to 3.27 ms, and the replicas' CPU from 4.91 to 5.12 cores. That build had other changes too.
 Ten more turns with all of those changes gave 1.46 and 1.50 ms again, and 5.02 and 5.15 cores. The worst turns were 1.62 and 1.65 ms, and 5.10 and 5.42 cores.
@@ -52,7 +66,7 @@ One or two restored stores after a blackout used to pass unnoticed, and rejoin. 
 | under long partitions | 23.4% | 0.1% |
 | an update's p50 and p99 | 3.2 and 14.6 ms | 3.9 and 16.7 ms |
 
-The stalls are the simulator's, with five seeds a row. The waits are of 1,500 single updates through the gateway, alternating between two clusters, with a debug build on a busy machine. They show only that the second flush costs far more than the 3% at which every answer would have waited for it.
+That was before every answer waited, so the last row no longer differs. The stalls are the simulator's, with five seeds a row. The waits are of 1,500 single updates through the gateway, alternating between two clusters, with a debug build on a busy machine. They show only that the second flush costs far more than the 3% at which every answer would have waited for it.
 
 The model signs a revoked state with that setting after a single whole image, so it is off. Peers could narrow that risk by remembering each replica's newest frame. That is not built.
 

@@ -42,7 +42,8 @@ A replica puts the node of the asker's certificate into every name of a value, s
 | --- | --- |
 | An equal part of half the room | The first build's. On paper, adding ten idle nodes beside one with 1 GiB on a disk of 20 GB stops that one. That build also told LDK's store the quota, so it would have closed its largest channels |
 | 4 GiB for each | Two nodes could fill a small disk, which stops every update |
-| **An equal part, or up to 4 GiB while half of the whole is unused** | Chosen. All values together then stay within three quarters of the room, plus their reserves |
+| An equal part, or up to 4 GiB while half of the whole is unused | Two nodes could take 150% of 4 GiB, and [four that were added in turn](bugs/quotas-of-values-exceed-the-disk.md) 104% of 400 GiB |
+| **The same, within two thirds of what the others leave of three quarters** | Chosen. A hard limit is at most five quarters of a quota, so it fits too. The largest nodes stop first |
 
 LDK's store still goes by 4 GiB, so no other node can make it close a channel. If the cluster refuses it sooner, it stops forwarding and raises an alarm.
 

@@ -17,6 +17,7 @@ impl Replica {
             Decision::Exclude(absent) => self.exclusion.order(absent, core.now),
             Decision::RemoveNode(node) if node == NodeId::FIRST || self.unborn.is_some() => {}
             Decision::RemoveNode(node) => core.raise_promises(node, Promises::REMOVED),
+            Decision::FreeValues(node) => crate::values::free_if_removed(core, node),
         }
         let status = Box::new(self.status(self.core.now));
         self.core.answer(reply, Answer::Status(status));

@@ -223,16 +223,10 @@ impl Fetcher {
         self.sources.iter().any(|source| source.lacks_room)
     }
 
-    /// About how many updates this replica would have to store. A value counts as one for each kilobyte.
-    pub fn updates_lacking(&self, core: &Core) -> u64 {
-        let lacking = |wanted: &RecordSummary| match wanted {
-            _ if !core.lacks(wanted) => 0,
-            RecordSummary::Channel(theirs) => {
-                theirs.update_count().saturating_sub(core.record(theirs.id).saved_count()).max(1)
-            }
-            RecordSummary::Value(theirs) => u64::from(theirs.len.div_ceil(1 << 10)).max(1),
-        };
-        self.sources.iter().map(|source| source.unasked().map(lacking).sum()).max().unwrap_or(0)
+    /// What copying all that is still lacking would cost, from the peer that has the most.
+    pub fn cost(&self, core: &Core, of_one: impl Fn(&RecordSummary) -> usize) -> usize {
+        let from = |source: &Source| source.unasked().filter(|wanted| core.lacks(wanted)).map(&of_one).sum();
+        self.sources.iter().map(from).max().unwrap_or(0)
     }
 
     /// Forgets what need not be copied, up to the first record that must. It sends nothing.

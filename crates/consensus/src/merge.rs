@@ -3,17 +3,19 @@
 use std::mem;
 
 use channel::ChannelName;
-use quorum::{MAJORITY, Page, Poll, RecordId, ReplicaSet, Request, Scope, Time, ValueSummary, Vector};
+use quorum::{
+    MAJORITY, Page, Poll, RecordId, RecordSummary, ReplicaSet, Request, Scope, Time, ValueSummary, Vector,
+};
 
 use super::{
     core::Core,
     fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher},
-    lone_tails, value_mender,
+    lone_tails, reserve, value_mender, values,
 };
 
-/// What a full disk may copy for one page, into the room that is kept for freezes: about a megabyte. That covers the
-/// updates that were in flight when the disks filled.
-const UPDATES_INTO_RESERVE: u64 = 1024;
+/// What a missed update is taken to cost a full disk. So it rejoins with those that were in flight when the disks
+/// filled, about a thousand, and does not begin on a long lag.
+const UPDATE_BYTES: usize = 8 << 10;
 
 pub(super) struct Merge {
     id: u64,
@@ -188,7 +190,14 @@ impl Merge {
 impl Copying {
     /// A disk that used up its reserve could flush nothing, and so give no vote on a close and no page after a blackout.
     fn has_room(&mut self, core: &Core) -> bool {
-        let fits = || self.fetcher.updates_lacking(core) <= UPDATES_INTO_RESERVE;
+        let cost = |wanted: &RecordSummary| match wanted {
+            RecordSummary::Channel(theirs) => {
+                let missed = theirs.update_count().saturating_sub(core.record(theirs.id).saved_count());
+                missed.clamp(1, u32::MAX.into()) as usize * UPDATE_BYTES
+            }
+            RecordSummary::Value(put) => values::cost_to_reserve(core, *put),
+        };
+        let fits = || reserve::has_shared(core, self.fetcher.cost(core, cost));
         !core.disk.is_full
             || (!core.spares_reserve()
                 && !self.fetcher.lacks_room()

@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use channel::{ChannelName, ChannelState};
-use quorum::{Channel, Gap, RecordCopy, RecordSummary, Summary};
+use quorum::{Change, Channel, Gap, RecordCopy, RecordSummary, Summary};
 use rustc_hash::FxHashMap;
 
 use super::{core::Core, fetcher::take_state_with_gap, forks};
 
-/// Half of what the store reserves beside the channels' own room. It covers the updates that were in flight when the
-/// disks filled.
-const SHARED_BYTES: usize = 8 << 20;
+/// Half of what the store reserves beside the channels' own room. It covers the updates, and one writer's puts, that
+/// were in flight when the disks filled.
+const SHARED_BYTES: usize = (8 << 20) + quorum::MAX_VALUE_BYTES;
 
 /// What has been used since the disk filled.
 #[derive(Default)]
@@ -59,6 +59,16 @@ pub(super) fn book(core: &mut Core, record: &Channel, room: Room) -> bool {
     fits
 }
 
+pub(super) fn has_shared(core: &Core, bytes: usize) -> bool {
+    bytes == 0 || core.reserve.shared_used + bytes <= SHARED_BYTES
+}
+
+pub(super) fn charge_shared(core: &mut Core, bytes: usize) {
+    if core.disk.is_full {
+        core.reserve.shared_used += bytes;
+    }
+}
+
 fn length(value: &impl BorshSerialize) -> usize {
     borsh::object_length(value).expect("a record's parts can be encoded")
 }
@@ -68,14 +78,22 @@ pub(super) fn admit(core: &mut Core, copy: &mut RecordCopy, room: Room) -> Resul
     if !core.disk.is_full {
         return Ok(());
     }
+    // The merge would drop this replica's tail, and with it the only copy here of that update's history.
+    let (id, theirs) = (copy.record.id, copy.record.saved.as_ref());
+    let tail = core.record(id).tail.as_ref().map(|tail| tail.state.digest);
+    if tail.zip(theirs).is_some_and(|(tail, saved)| [saved.digest, saved.previous].contains(&tail)) {
+        core.commit(Change::Settle(id));
+    }
     let adds = core.lacks(&RecordSummary::Channel(Summary::of(&copy.record)))
         && core.record(copy.record.id).is_changed_by(&copy.record);
     if adds && !book(core, &copy.record, room) {
         return Err(NoRoom(copy.record.clone()));
     }
     if copy.more_from.is_some() || !copy.history.is_empty() {
-        copy.history.clear();
-        take_state_with_gap(core, copy, Gap::FIRST_PLACE);
+        let flushed = core.record(id).tail.as_ref().map(|tail| tail.state.seq);
+        copy.history.retain(|row| Some(row.seq) == flushed);
+        let from = copy.history.last().map_or(Gap::FIRST_PLACE, |row| (row.number, row.seq + 1));
+        take_state_with_gap(core, copy, from);
     }
     Ok(())
 }

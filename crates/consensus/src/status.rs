@@ -47,6 +47,9 @@ impl Replica {
         }
         chain.alarms.extend(self.settings.differences.iter().cloned().chain(lasting));
         let own_values = asker.map(|node| core.image.values.use_of(node));
+        let is_named = |node: &NodeId| {
+            asker.is_none() && *node != NodeId::FIRST && core.image.values.use_of(*node).in_use > 0
+        };
         Status {
             replica: core.index,
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
@@ -61,6 +64,13 @@ impl Replica {
             updates_saved: census.updates_saved,
             values: own_values.map_or(core.image.values.in_use(), |own| own.in_use),
             value_bytes: own_values.map_or(core.image.values.bytes(), |own| own.bytes),
+            nodes_with_values: core
+                .image
+                .values
+                .nodes()
+                .filter(is_named)
+                .map(|node| node.to_string())
+                .collect(),
             value_quota_percent: super::values::highest_percent_of_quota(core),
             lag_ms: self.catch_up.current_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
             live_peers: self.live_peers(now),

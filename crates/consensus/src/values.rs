@@ -4,30 +4,32 @@
 
 use channel::NodeId;
 use quorum::{
-    Address, Answer, Change, Credit, Epoch, History, Inspection, Put, RecordId, Refusal, Unreadable,
-    VALUE_BYTES_PER_ANSWER, Value, ValueName, ValueQuota, ValueSummary, check_value_size,
+    Address, Answer, Change, Credit, Epoch, History, Inspection, Put, RecordId, Refusal, Stamp, Unreadable,
+    VALUE_BYTES_PER_ANSWER, VALUES_PER_PAGE, Value, ValueName, ValueQuota, ValueSummary, check_value_size,
 };
 
-use super::{acceptor, core::Core};
+use super::{acceptor, core::Core, reserve};
 use crate::job::{ReplyTo, Work};
 
 /// Each id takes memory on every replica for good, so the nodes have equal parts of this many.
 const IDS_OF_ALL_NODES: u64 = 1 << 24;
 /// A writer fetches all of a page at once, so it must fit the queue of one link.
 const PAGE_BYTES: usize = 8 << 20;
-const PAGE_VALUES: usize = 4096;
 /// A read that fails is tried again after pauses, so an answer ends after four.
 const FAILED_READ_BYTES: usize = VALUE_BYTES_PER_ANSWER / 4;
 
 /// What the node's values add up to, and what they may.
 pub(super) fn use_and_quota(core: &Core, node: NodeId) -> (u64, ValueQuota) {
     let (own, all) = (core.image.values.use_of(node).bytes, core.image.values.bytes());
-    (own, ValueQuota::of_one(core.live_nodes, all.saturating_add(core.disk.available_bytes), all - own))
+    let (room, total) = (all.saturating_add(core.disk.available_bytes), core.disk.total_bytes);
+    let quota = ValueQuota::of_one(core.live_nodes, room, all - own);
+    // A full disk has a rule of its own, which lets a read's write-backs through.
+    (own, if total > 0 && !core.disk.is_full { quota.within(room, total, all - own) } else { quota })
 }
 
 pub(super) fn highest_percent_of_quota(core: &Core) -> u64 {
     let each = core.image.values.nodes().map(|node| use_and_quota(core, node));
-    each.map(|(bytes, quota)| bytes * 100 / quota.0).max().unwrap_or(0)
+    each.map(|(bytes, quota)| bytes * 100 / quota.0.max(1)).max().unwrap_or(0)
 }
 
 /// A put replaces the whole value, so it does not matter whether this replica has lost an older one. Only its
@@ -61,7 +63,7 @@ fn hold(core: &mut Core, epoch: Epoch, value: Value) -> Result<(), Refusal> {
     let (bytes, quota) = use_and_quota(core, value.id.node);
     let lacks_ids = held.use_of(value.id.node).ids >= IDS_OF_ALL_NODES / core.live_nodes;
     // Not a refusal that ends the put: replicas with room may hold it.
-    if !has_room_for(core, epoch, &value, held_len)
+    if !has_room_for(core, epoch, &value)
         || (value.bytes.len() > held_len && bytes >= quota.hard_limit())
         || (lacks_ids && held.get(value.id).is_none())
     {
@@ -73,19 +75,43 @@ fn hold(core: &mut Core, epoch: Epoch, value: Value) -> Result<(), Refusal> {
 
 /// A full disk keeps its reserve for freezes, and for the frees that give it room. A node that cannot read cannot
 /// learn what to free, so its write-backs may use what log is left before that.
-fn has_room_for(core: &Core, epoch: Epoch, value: &Value, held_len: usize) -> bool {
+fn has_room_for(core: &Core, epoch: Epoch, value: &Value) -> bool {
     let is_free = value.bytes.is_empty();
     if !core.disk.is_full {
         return is_free || !core.disk.is_behind;
     }
     let may_use_spare_log = !core.spares_reserve() && !core.disk.is_near_reserve;
-    (is_free && held_len > 0) || ((is_free || value.stamp.epoch < epoch) && may_use_spare_log)
+    gives_room(core, value.summary()) || ((is_free || value.stamp.epoch < epoch) && may_use_spare_log)
+}
+
+/// A page at a time, since nothing else runs meanwhile. Peers copy these like any other frees.
+pub(super) fn free_if_removed(core: &mut Core, node: NodeId) {
+    if core.refusal_if_removed(Some(node)).is_none() {
+        return;
+    }
+    let own = core.image.values.starting_at(ValueName::default().within(node));
+    let in_use = own.take_while(|put| put.id.node == node).filter(|put| put.len > 0);
+    let stamp = Stamp { epoch: Epoch::LAST, attempt: u64::MAX };
+    for id in Vec::from_iter(in_use.map(|put| put.id).take(VALUES_PER_PAGE)) {
+        core.commit(Change::PutValue(Value { id, stamp, bytes: Default::default() }));
+    }
+}
+
+/// Whether a full disk is the better for this put. It may take from the reserve only a sliver of what it frees.
+pub(super) fn gives_room(core: &Core, put: ValueSummary) -> bool {
+    let least_ratio = if core.disk.is_near_reserve { 256 } else { 2 };
+    core.image.values.get(put.id).is_some_and(|held| held.len > 0 && put.len <= held.len / least_ratio)
+}
+
+/// What copying it takes of the room that a full disk has for a rejoin.
+pub(super) fn cost_to_reserve(core: &Core, put: ValueSummary) -> usize {
+    if gives_room(core, put) { 0 } else { put.len as usize + size_of::<ValueSummary>() }
 }
 
 pub(super) fn list(core: &mut Core, reply: ReplyTo, epoch: Epoch, from: ValueName) {
     let mut values = core.image.values.starting_at(from.within(reply.node)).peekable();
     let own = std::iter::from_fn(|| values.next_if(|value| value.id.node == reply.node));
-    let page = up_to(PAGE_BYTES, own.take(PAGE_VALUES));
+    let page = up_to(PAGE_BYTES, own.take(VALUES_PER_PAGE));
     let summaries =
         Vec::from_iter(page.map(|value| ValueSummary { id: value.id.within(NodeId::FIRST), ..*value }));
     let end = values.next().map(|value| value.id);
@@ -102,7 +128,7 @@ pub(super) fn list(core: &mut Core, reply: ReplyTo, epoch: Epoch, from: ValueNam
 
 /// A copy is no vote, so it needs no trust. It follows the flush only so that the store has all that was listed.
 pub(super) fn copies(core: &mut Core, reply: ReplyTo, mut ids: Vec<ValueName>, is_inspection: bool) {
-    ids.truncate(PAGE_VALUES);
+    ids.truncate(VALUES_PER_PAGE);
     let credit = match () {
         () if core.is_lost() => Credit::Lost,
         () if core.trusted.everything() => Credit::Trusted,
@@ -154,6 +180,7 @@ pub(super) fn take_copy(core: &mut Core, value: Value) -> bool {
     let put = value.summary();
     let is_wanted = core.image.values.lacks(&put) || core.value_mender.lacks_bytes_of(put);
     if is_wanted {
+        reserve::charge_shared(core, cost_to_reserve(core, put));
         core.commit(Change::CopyValue(value));
     }
     is_wanted

@@ -429,6 +429,8 @@ pub enum Decision {
     RemoveNode(NodeId),
     /// This generation is to give way to a successor.
     Drain { generation: u64 },
+    /// Some more of this removed node's values are to be freed.
+    FreeValues(NodeId),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -1,9 +1,12 @@
 //! How the room on a replica's disk is shared among the nodes' values.
 
-/// The quota of all nodes together on the smallest disks, and what any one may take while the others leave room.
+/// What any one node may take while the disk and the other nodes leave room for it.
 pub const BASE_VALUE_QUOTA: u64 = 4 << 30;
 /// The most that a writer may put beyond its quota when it must, such as the record that lets it free other values.
 pub const VALUE_RESERVE_BYTES: u64 = BASE_VALUE_QUOTA / 8;
+
+/// Values are counted before the log and the checkpoint have taken their room, and a disk is full at 64 MiB.
+const LEAST_KEPT_FREE: u64 = 256 << 20;
 
 /// Once a node's values add up to this, its writer lets none grow.
 #[derive(
@@ -20,6 +23,14 @@ impl ValueQuota {
         let of_all = (room / 2).max(BASE_VALUE_QUOTA);
         let unclaimed = (of_all / 2).saturating_sub(others_bytes);
         Self((of_all / nodes.max(1)).max(unclaimed.min(BASE_VALUE_QUOTA)))
+    }
+
+    /// Keeps the last quarter of the room for updates, whatever nodes took while there were fewer of them.
+    ///
+    /// A node gets two thirds of what the others leave of the rest. So its hard limit fits too, and the largest nodes stop first.
+    pub fn within(self, room: u64, disk_bytes: u64, others_bytes: u64) -> Self {
+        let kept_free = (room / 4).max(LEAST_KEPT_FREE.min(disk_bytes / 4));
+        Self(self.0.min(room.saturating_sub(kept_free + others_bytes) / 3 * 2))
     }
 
     pub fn with_reserve(self) -> u64 {

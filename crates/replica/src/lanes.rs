@@ -54,7 +54,7 @@ impl Lanes {
         Self {
             light: Lane::new(MAX_LIGHT_JOBS, MAX_HELD_ANSWERS),
             heavy: Lane::new(MAX_HEAVY_JOBS, 0),
-            copies: Lane::new(MAX_HEAVY_JOBS, 0),
+            copies: Lane { takes_turns: true, ..Lane::new(MAX_HEAVY_JOBS, 0) },
             observers: Lane::new(MAX_OBSERVER_JOBS, 0),
         }
     }
@@ -90,6 +90,8 @@ pub(crate) struct Lane {
     /// For the first queue, and for all the nodes' together.
     limit: usize,
     max_held: usize,
+    /// Peers' jobs and nodes' alternate. No freeze waits there, and two rebuilds would keep the nodes out.
+    takes_turns: bool,
     started: Instant,
 }
 
@@ -99,6 +101,7 @@ struct Queues {
     first: VecDeque<(Instant, Job)>,
     /// Each node's updates come after its other work, for some of which an update may be waiting.
     of_nodes: FairQueue<(Instant, Job)>,
+    is_nodes_turn: bool,
     /// The last to go idle is woken first, because its core still has the curve's tables in cache.
     idle: Vec<Thread>,
     /// Those that have been woken, and have yet to look for a job.
@@ -122,7 +125,13 @@ impl Queues {
 
 impl Lane {
     fn new(limit: usize, max_held: usize) -> Self {
-        Self { queues: Mutex::new(Some(Queues::default())), limit, max_held, started: Instant::now() }
+        Self {
+            queues: Mutex::new(Some(Queues::default())),
+            limit,
+            max_held,
+            takes_turns: false,
+            started: Instant::now(),
+        }
     }
 
     /// If there is no room, gives back this job or one of the node that has the most.
@@ -152,7 +161,9 @@ impl Lane {
         let mut guard = self.queues.lock();
         loop {
             let queues = guard.as_mut()?;
-            match queues.first.pop_front().or_else(|| queues.of_nodes.pop()) {
+            queues.is_nodes_turn = self.takes_turns && !queues.is_nodes_turn;
+            let in_turn = if queues.is_nodes_turn { queues.of_nodes.pop() } else { None };
+            match in_turn.or_else(|| queues.first.pop_front()).or_else(|| queues.of_nodes.pop()) {
                 Some((queued, job)) if queued.elapsed() < STALE_AFTER => {
                     queues.running.push(job.request());
                     let helpers = [(); MAX_WAKING].map(|()| queues.next_to_wake());
@@ -160,7 +171,7 @@ impl Lane {
                     helpers.iter().flatten().for_each(Thread::unpark);
                     return Some((queued, job));
                 }
-                Some(_) => {}
+                Some(_) => queues.is_nodes_turn ^= true,
                 None => {
                     let me = thread::current();
                     queues.idle.push(me.clone());
@@ -253,6 +264,15 @@ mod tests {
         });
         lanes.push(job(Address::Replica(1), Request::Fetch(haves.map(|have| (have, 0)).collect())));
         assert_eq!([&lanes.light, &lanes.heavy, &lanes.copies].map(waiting), [(0, 0), (0, 0), (1, 0)]);
+    }
+
+    #[test]
+    fn rebuilding_peers_keep_no_node_from_its_values() {
+        let lanes = Lanes::new();
+        for asker in [Address::Replica(1), Address::Replica(2), Address::Client(1)] {
+            lanes.push(job(asker, Request::FetchValues(Vec::new())));
+        }
+        assert!((0..2).any(|_| lanes.copies.pop().unwrap().1.asker() == Address::Client(1)));
     }
 
     #[test]

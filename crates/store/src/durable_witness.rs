@@ -115,8 +115,11 @@ impl DurableWitness {
         let Some((file, bytes)) = found else { return Verdict::Unwitnessed };
         let Some((slot, testimony)) = newest_in(&bytes) else { return Verdict::Unwitnessed };
         match testimony.judge(chain, known, admitted) {
-            Verdict::Whole if testimony.file != file.fingerprint() => Verdict::Unwitnessed,
+            Verdict::Whole if ![file.fingerprint(), file.earlier_fingerprint()].contains(&testimony.file) => {
+                Verdict::Unwitnessed
+            }
             Verdict::Whole => {
+                let testimony = Testimony { file: file.fingerprint(), ..testimony };
                 self.last_file = Some(file.clone());
                 self.held = Some(Held { file, testimony, slot, is_as_found: true });
                 Verdict::Whole

@@ -56,13 +56,16 @@ struct Shared<T> {
 }
 
 struct Queue<T> {
-    /// The thread swaps these two for its own, so that their memory stays in the processor's cache.
+    /// The thread swaps these three for its own, so that their memory stays in the processor's cache.
     writes: Vec<Write>,
     waiting: Vec<T>,
+    /// How many of the writes each submission has. No flush parts those.
+    counts: Vec<usize>,
     /// Submissions and their writes, counting those that the thread has taken and not yet handed back.
     pending: usize,
     closing: bool,
-    every_record: Option<Vec<Record>>,
+    /// With the count of submissions before them.
+    every_record: Option<(usize, Vec<Record>)>,
     /// How often the thread has come back for more.
     rounds: u64,
 }
@@ -81,6 +84,7 @@ impl<T: Send + 'static> Flusher<T> {
             queue: Mutex::new(Queue {
                 writes: Vec::new(),
                 waiting: Vec::new(),
+                counts: Vec::new(),
                 pending: unflushed,
                 closing: false,
                 every_record: None,
@@ -112,12 +116,15 @@ impl<T: Send + 'static> Flusher<T> {
         let earlier = queue.writes.len();
         queue.writes.extend(writes);
         queue.waiting.extend(then);
+        let count = queue.writes.len() - earlier;
+        queue.counts.push(count);
         queue.pending += 1 + queue.writes[earlier..].iter().map(weight).sum::<usize>();
     }
 
     /// See [`Store::rewrite`]. The records must reflect exactly what has been submitted.
     pub fn rewrite(&self, records: Vec<Record>) {
-        self.shared.queue.lock().every_record = Some(records);
+        let mut queue = self.shared.queue.lock();
+        queue.every_record = Some((queue.counts.len(), records));
     }
 
     /// Goes up several times a second, busy or idle, unless the disk hangs or has no room for the log.
@@ -150,9 +157,10 @@ impl<T> Shared<T> {
     ) -> Result<()> {
         let chores = Chores::start(store.upkeep(), store.replica, store.witnesses.trusted_in.is_none());
         let (mut writes, mut waiting, mut taken) = (Vec::new(), Vec::new(), 0);
+        let mut counts = Vec::new();
         let mut spacing = Spacing::new(Instant::now());
         let (mut tend_at, mut probe_at) = (Instant::now(), Instant::now() + PROBE_EVERY);
-        loop {
+        'rounds: loop {
             let mut queue = self.queue.lock();
             (queue.pending, queue.rounds) = (queue.pending - taken, queue.rounds + 1);
             self.drained.notify_all();
@@ -162,13 +170,25 @@ impl<T> Shared<T> {
             }
             std::mem::swap(&mut writes, &mut queue.writes);
             std::mem::swap(&mut waiting, &mut queue.waiting);
-            let every_record = queue.every_record.take();
+            std::mem::swap(&mut counts, &mut queue.counts);
+            let mut every_record = queue.every_record.take();
             taken = queue.pending;
             drop(queue);
 
             let next_batch_at = spacing.after(writes.len(), Instant::now());
-            store.append(writes.drain(..))?;
-            every_record.into_iter().for_each(|records| store.rewrite(records));
+            let mut writes = writes.drain(..);
+            for (place, count) in counts.drain(..).chain([0]).enumerate() {
+                if let Some((_, records)) = every_record.take_if(|(before, _)| *before == place) {
+                    store.rewrite(records);
+                }
+                if count > 0
+                    && store.has_large_frame()
+                    && !self.flush_when_there_is_room(&mut store, &chores)?
+                {
+                    break 'rounds;
+                }
+                store.append(writes.by_ref().take(count))?;
+            }
             if store.needs_flush() {
                 let (start, bytes) = (Instant::now(), store.unflushed_bytes());
                 if !self.flush_when_there_is_room(&mut store, &chores)? {

@@ -78,6 +78,16 @@ pub trait Disk: Send + Sync {
     /// Fails if the folder has been swapped for another, as `write_segment` does.
     fn space(&self) -> Result<Space>;
 
+    /// Sets room by for a reclaim, unless there is some already.
+    fn keep_headroom(&self, _len: u64) -> Result<()> {
+        Ok(())
+    }
+
+    /// Says whether there was any.
+    fn free_headroom(&self) -> bool {
+        false
+    }
+
     /// Fails as a write of this many bytes would, and leaves nothing behind.
     fn check_room(&self, _bytes: u64) -> Result<()> {
         Ok(())
@@ -356,6 +366,10 @@ pub trait WitnessFolder: Send + Sync {
 /// Reads and flushes fail once the next start would not find this file.
 pub trait WitnessFile: Send + Sync {
     fn fingerprint(&self) -> Fingerprint;
+    /// As release 0.5.0 took it.
+    fn earlier_fingerprint(&self) -> Fingerprint {
+        self.fingerprint()
+    }
     fn read(&self) -> Result<Vec<u8>>;
     fn write(&self, offset: usize, bytes: &[u8]) -> Result<()>;
     fn flush(&self) -> Result<()>;

@@ -58,6 +58,7 @@ impl Upkeep {
             return Ok(());
         }
         let (is_full, had_any_in_records) = (self.is_full(), self.values.has_any_in_records());
+        self.reclaim.lock().has_searched = false;
         self.commit_freed_values()?;
         // With room to spare, one step leaves the next checkpoint its turn.
         while self.move_values(is_full)? && is_full {}
@@ -86,19 +87,13 @@ impl Upkeep {
     }
 
     fn commit_freed_values(&self) -> Result<()> {
-        let turn = self.writing_records.lock();
         let (values, bytes) = {
             let Freed { values, bytes } = &self.reclaim.lock().freed;
             (Vec::from_iter(values.values().cloned()), *bytes)
         };
         // The empty ones first, since they need no file.
-        self.values.file(values.iter().filter(|value| value.bytes.is_empty()))?;
-        commit_values(&*self.records, &self.values)?;
-        drop(turn);
-        self.values.remove_unused_files()?;
-
-        let _turn = self.writing_records.lock();
-        self.values.file(values.iter())?;
+        self.step(|| self.values.file(values.iter().filter(|value| value.bytes.is_empty())))?;
+        self.step(|| self.values.file(values.iter()))?;
         let unwritten = &mut self.reclaim.lock().freed;
         unwritten.bytes -= bytes;
         for value in &values {
@@ -111,13 +106,32 @@ impl Upkeep {
 
     /// Says whether there were any to move.
     fn move_values(&self, is_full: bool) -> Result<bool> {
-        let step = self.values.read_for_move(is_full, self.least_free)?;
-        let (has_moved_any, turn) = (!step.is_empty(), self.writing_records.lock());
-        self.values.finish_move(step)?;
-        commit_values(&*self.records, &self.values)?;
-        drop(turn);
+        let step = self.values.read_for_move(is_full, self.least_free, self.segments.len)?;
+        self.step(|| self.values.finish_move(&step))?;
         // Each step adds a run to the table.
-        self.compaction_due.fetch_or(has_moved_any && !is_full, Ordering::AcqRel);
-        self.values.remove_unused_files().map(|()| has_moved_any)
+        self.compaction_due.fetch_or(!step.is_empty() && !is_full, Ordering::AcqRel);
+        Ok(!step.is_empty())
+    }
+
+    /// Writes values, and deletes the files that this empties. It alone may use the headroom, which a checkpoint sets
+    /// by before it files any value.
+    fn step(&self, write: impl Fn() -> Result<()>) -> Result<()> {
+        let attempt = || {
+            // What was written before the room ran out may have emptied some files.
+            let written = write();
+            commit_values(&*self.records, &self.values).and(written)
+        };
+        let turn = self.writing_records.lock();
+        let outcome = match attempt() {
+            Err(error) if error.is_no_room() && self.disk.free_headroom() => {
+                let again = attempt();
+                self.values.remove_unused_files()?;
+                _ = self.disk.keep_headroom(self.segments.len);
+                again
+            }
+            outcome => outcome,
+        };
+        drop(turn);
+        outcome.and(self.values.remove_unused_files())
     }
 }

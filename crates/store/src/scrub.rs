@@ -9,6 +9,9 @@ use tracing::warn;
 
 use crate::{Result, Upkeep, frame::HEADER_LEN, log, medium::Pacer};
 
+/// That is 256 MiB, so that a pass comes back to the log and the records within a minute or so.
+const SEGMENTS_OF_VALUES: u64 = 32;
+
 impl Upkeep {
     /// One pass. `pace` hears of each read, and may sleep, or fail to end the pass.
     pub fn scrub(&self, pace: &mut Pacer<'_>) -> Result<()> {
@@ -20,7 +23,8 @@ impl Upkeep {
         self.scrub_spares(pace)?;
         self.records.verify(pace)?;
         self.stored_history.table.verify(pace)?;
-        self.values.scrub(pace)?;
+        self.values
+            .scrub((SEGMENTS_OF_VALUES * self.segments.len).max(quorum::MAX_VALUE_BYTES as u64), pace)?;
         self.health.scrubs.fetch_add(1, Relaxed);
         self.health.suspects_damage.store(false, Relaxed);
         Ok(())

@@ -128,6 +128,11 @@ impl Store {
         self.urgent || self.log.unflushed_bytes() >= MOST_UNFLUSHED_BYTES
     }
 
+    /// Whether to flush before more is appended. A frame that outgrew its segment would need room that no reserve holds.
+    pub(crate) fn has_large_frame(&self) -> bool {
+        self.log.unflushed_bytes() as u64 >= self.log.segments.len / 4
+    }
+
     /// Makes everything appended durable, and brings the witnesses up to it. Only then may the replica answer.
     pub fn flush(&mut self) -> Result<()> {
         let Self { log, witnesses, backlog, upkeep, urgent, .. } = self;

@@ -254,6 +254,9 @@ impl Upkeep {
     }
 
     fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {
+        if checkpoint.dirty.keys().any(|id| id.is_value()) {
+            self.disk.keep_headroom(self.segments.len)?;
+        }
         Tables { records: &*self.records, history: &self.stored_history, values: &self.values }
             .commit(checkpoint)?;
         self.log_span.lock().0 = checkpoint.position;

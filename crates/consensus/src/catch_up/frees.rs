@@ -1,4 +1,4 @@
-//! The one thing that a full replica still copies: the frees that it has missed, which give it room.
+//! The one thing that a full replica still copies: the frees and the far shorter puts that it has missed, which give it room.
 //!
 //! It keeps places of its own in the peers' changes, since the catch-up must see everything else later. They also show
 //! whether it has missed anything of a channel.
@@ -11,6 +11,7 @@ use crate::{
     change_log::HELD_BACK,
     core::Core,
     fetcher::{Fetched, Fetcher},
+    values::gives_room,
 };
 
 const LIST_EVERY: Duration = Duration::from_millis(250);
@@ -78,16 +79,13 @@ impl Frees {
         if let Some((_, asked_at)) = peer.asked.take().filter(|_| complete && peer.missed.is_none()) {
             peer.current_as_of = Some(asked_at.saturating_sub(HELD_BACK));
         }
-        let is_held = |id| core.image.values.get(id).is_some_and(|held| held.len > 0);
-        summaries.retain(
-            |listed| matches!(listed, RecordSummary::Value(value) if value.len == 0 && is_held(value.id)),
-        );
+        summaries.retain(|listed| matches!(listed, RecordSummary::Value(put) if gives_room(core, *put)));
         self.fetcher.add_listing(from, summaries);
     }
 
     pub fn copied(&mut self, core: &mut Core, from: u8, id: u64, mut fetched: Fetched) {
         // One may have been put again since it was listed.
-        fetched.values.retain(|value| value.bytes.is_empty());
+        fetched.values.retain(|value| gives_room(core, value.summary()));
         self.fetcher.copied(core, from, id, fetched);
     }
 }

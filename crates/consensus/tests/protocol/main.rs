@@ -50,5 +50,6 @@ mod updates;
 mod values;
 mod vouchers;
 mod way_back;
+mod way_out;
 mod writers;
 mod wrong_words;

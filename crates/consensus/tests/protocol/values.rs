@@ -381,16 +381,6 @@ fn a_replica_that_has_lost_the_bytes_of_every_value_holds_up_a_read_once_and_cop
     assert_eq!(bench.disks[1].values.len(), 200);
 }
 
-#[test]
-fn nodes_within_their_quotas_cannot_fill_a_disk() {
-    let percent_taken = |nodes, room: u64| {
-        (1..=nodes).fold(0, |taken, so_far| taken + quorum::ValueQuota::of_one(so_far, room, taken).0) * 100
-            / room
-    };
-    let taken = [percent_taken(2, 4 << 30), percent_taken(4, 400 << 30)];
-    open_bug::expect_failure!("quotas-of-values-exceed-the-disk", taken, right: [..100, ..100], today: [150, 104]);
-}
-
 pub const PARIS: NodeId = NodeId(0x9a);
 const ROME: NodeId = NodeId(0x9b);
 

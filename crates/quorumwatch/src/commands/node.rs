@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use client::{ClientConfig, Decision, NodeId, Operator};
 use futures_util::future::join_all;
-use quorum::MAJORITY;
+use quorum::{MAJORITY, Status, Trust};
 use wire::{Member, NodeName};
 
 use super::status::nodes::{self, NodeView};
@@ -13,6 +13,9 @@ use crate::{
     output::{self, say},
     text::{count, quoted},
 };
+
+const MAY_BE_MONITORS: &str = "They may be its only store, without which its adopted channels can be neither closed nor \
+                               watched.\nTo go on, run this again with --yes";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,7 +42,14 @@ enum Action {
     /// Shut a node out for good, which revokes its certificate. Its channels stay guarded
     Remove {
         name: NodeName,
-        /// Remove it although it has open channels, which can then only be force-closed
+        /// Remove it although it has open channels, which can then only be force-closed, or values, which nobody can then read
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Delete a removed node's values for good, which gives their room back
+    FreeValues {
+        name: NodeName,
+        /// They may be the only monitors of channels that the cluster does not guard
         #[arg(long)]
         yes: bool,
     },
@@ -60,6 +70,7 @@ pub async fn run(Args { action, dir, cell }: Args) -> anyhow::Result<()> {
         }
         Action::List { json } => list(&dir, json).await,
         Action::Remove { name, yes } => remove(&dir, name, yes).await,
+        Action::FreeValues { name, yes } => free_values(&dir, name, yes).await,
     }
 }
 
@@ -109,6 +120,15 @@ async fn remove(dir: &Path, name: NodeName, yes: bool) -> anyhow::Result<()> {
          To go on, run this again with --yes",
         count(open as u64, "open channel")
     );
+    let statuses = Vec::from_iter(operator.status().await.into_iter().flatten());
+    ensure!(
+        statuses.iter().filter(|status| status.trust == Trust::Trusted).count() >= MAJORITY || yes,
+        "nothing was changed, since fewer than {MAJORITY} trusted replicas say whether {name} has values"
+    );
+    ensure!(
+        !statuses.iter().any(|status| holds_values_of(status, name)) || yes,
+        "nothing was changed: {name} keeps values in the cluster, which nobody could read again. {MAY_BE_MONITORS}"
+    );
     let decision = Decision::RemoveNode(name.id());
     join_all(quorum::replicas().map(|replica| operator.decide(replica, decision))).await;
     ensure!(
@@ -120,5 +140,36 @@ async fn remove(dir: &Path, name: NodeName, yes: bool) -> anyhow::Result<()> {
     );
     wire::note_removal(dir, name)?;
     say!("Removed {name}. Its certificate is refused from now on, and its channels stay guarded.")?;
+    Ok(())
+}
+
+fn holds_values_of(status: &Status, name: NodeName) -> bool {
+    status.nodes_with_values.contains(&name.id().to_string())
+}
+
+async fn free_values(dir: &Path, name: NodeName, yes: bool) -> anyhow::Result<()> {
+    ensure!(
+        wire::removed_nodes(dir)?.contains(&name),
+        "nothing was changed: no node named {name} was removed in {}",
+        quoted(dir)
+    );
+    ensure!(yes, "nothing was changed: the values of {name} would be gone for good. {MAY_BE_MONITORS}");
+    let operator = connect(dir).await?;
+    let free_on = async |replica| {
+        // Each decision frees a page of them.
+        for _ in 0..=quorum::MAX_VALUES / quorum::VALUES_PER_PAGE as u32 {
+            match operator.decide(replica, Decision::FreeValues(name.id())).await {
+                Ok(status) if holds_values_of(&status, name) => {}
+                answer => return answer.is_ok_and(|status| status.trust == Trust::Trusted),
+            }
+        }
+        false
+    };
+    let freed = join_all(quorum::replicas().map(free_on)).await;
+    ensure!(
+        freed.into_iter().filter(|is_freed| *is_freed).count() >= MAJORITY,
+        "fewer than {MAJORITY} trusted replicas confirmed. Look at `quorumwatch status`, and run this again"
+    );
+    say!("Freed the values of {name}.")?;
     Ok(())
 }

@@ -71,3 +71,19 @@ fn a_node_that_has_never_connected_has_no_channels() {
     std::fs::rename(folder.join("cluster/authority"), folder.join("offline")).unwrap();
     site.run("channel list --node lyon").fails_with("has never connected");
 }
+
+#[test]
+fn removing_a_node_with_values_and_freeing_them_each_take_the_operators_word() {
+    let site = Site::start();
+    site.run("node add paris").output();
+    let paris = connect(&site, "paris").unwrap();
+    wait_until("the put", || paris.put_value(client::ValueId(1), [7].into()).wait().is_ok());
+    site.run("node free-values paris --yes").fails_with("was removed");
+    let is_warned = || site.run("node remove paris").stderr.contains("keeps values");
+    wait_until("the warning", is_warned);
+    site.run("node remove paris --yes").output();
+    site.run("node free-values paris").fails_with("gone for good");
+    wait_until("the warning", is_warned);
+    wait_until("three replicas", || site.run("node free-values paris --yes").succeeded);
+    wait_until("the values to go", || site.run("node remove paris").succeeded);
+}

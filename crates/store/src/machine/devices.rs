@@ -7,23 +7,32 @@ use rustix::fs::{major, minor};
 /// Of virtio, of NVMe and MMC, and of SCSI and SATA.
 const SERIAL_FILES: [&str; 3] = ["serial", "device/serial", "device/vpd_pg80"];
 
-/// Empty for a file system that names no block device, and for disks that show no serial number.
-pub(super) fn serial_numbers(device: u64) -> BTreeSet<Vec<u8>> {
-    beneath(Path::new(&format!("/sys/dev/block/{}:{}", major(device), minor(device))))
+/// Of an NVMe namespace, whose serial number is its controller's, and of SCSI.
+const WWID_FILES: [&str; 2] = ["wwid", "device/wwid"];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Marks {
+    All,
+    /// As release 0.5.0 read them.
+    SerialOnly,
+}
+
+/// Empty for a file system that names no block device, and for disks that show no number.
+pub(super) fn marks_of_disks(device: u64, marks: Marks) -> BTreeSet<Vec<u8>> {
+    beneath(Path::new(&format!("/sys/dev/block/{}:{}", major(device), minor(device))), marks)
 }
 
 pub(super) fn overlap(one: u64, other: u64) -> bool {
-    one == other || !serial_numbers(one).is_disjoint(&serial_numbers(other))
+    one == other || !marks_of_disks(one, Marks::All).is_disjoint(&marks_of_disks(other, Marks::All))
 }
 
-fn beneath(device: &Path) -> BTreeSet<Vec<u8>> {
+fn beneath(device: &Path, marks: Marks) -> BTreeSet<Vec<u8>> {
     let disk = device.join(if device.join("partition").exists() { ".." } else { "." });
-    let read = |name| fs::read(disk.join(name)).ok().filter(|serial| !serial.trim_ascii().is_empty());
+    let read = |name| fs::read(disk.join(name)).ok().filter(|number| !number.trim_ascii().is_empty());
+    let wwid = WWID_FILES.into_iter().find_map(read).filter(|_| marks == Marks::All);
+    let own = SERIAL_FILES.into_iter().find_map(read).into_iter().chain(wwid).reduce(|a, b| [a, b].concat());
     let members = fs::read_dir(disk.join("slaves")).into_iter().flatten().flatten();
-    members
-        .flat_map(|member| beneath(&member.path()))
-        .chain(SERIAL_FILES.into_iter().find_map(read))
-        .collect()
+    members.flat_map(|member| beneath(&member.path(), marks)).chain(own).collect()
 }
 
 #[cfg(test)]
@@ -45,7 +54,21 @@ mod tests {
         }
         symlink(at("vda/vda2"), at("dm-0/slaves/vda2")).unwrap();
         symlink(at("nvme0n1"), at("dm-0/slaves/nvme0n1")).unwrap();
-        assert_eq!(beneath(&at("dm-0")), BTreeSet::from([b"A".to_vec(), b"B".to_vec()]));
-        assert!(beneath(&at("loop0")).is_empty());
+        assert_eq!(beneath(&at("dm-0"), Marks::All), BTreeSet::from([b"A".to_vec(), b"B".to_vec()]));
+        assert!(beneath(&at("loop0"), Marks::All).is_empty());
+    }
+
+    #[test]
+    fn two_disks_of_one_controller_differ() {
+        let root = tempfile::tempdir().unwrap();
+        let [one, other] = ["eui.1", "eui.2"].map(|wwid| {
+            let disk = root.path().join(wwid);
+            fs::create_dir_all(disk.join("device")).unwrap();
+            fs::write(disk.join("device/serial"), "nvme_card-pd").unwrap();
+            fs::write(disk.join("wwid"), wwid).unwrap();
+            disk
+        });
+        assert!(beneath(&one, Marks::All).is_disjoint(&beneath(&other, Marks::All)));
+        assert_eq!(beneath(&one, Marks::SerialOnly), BTreeSet::from([b"nvme_card-pd".to_vec()]));
     }
 }

@@ -36,6 +36,7 @@ use crate::{
 const IDENTITY: &str = "identity";
 /// The log cannot be read without the salt, so one bad sector must not take it.
 const IDENTITY_COPY: &str = "log/identity";
+const HEADROOM: &str = "log/headroom";
 const LOG: &str = "log";
 const RECORDS: &str = "records";
 
@@ -141,6 +142,13 @@ impl Folder {
         (0..).take_while(|number| self.reserve_path(*number).exists()).count() as u32
     }
 
+    fn allocate(&self, file: &mut File, len: u64) -> io::Result<()> {
+        match fallocate(&*file, FallocateFlags::empty(), 0, len) {
+            Err(Errno::OPNOTSUPP) => self.write_zeros(file, len),
+            allocated => Ok(allocated?),
+        }
+    }
+
     /// Real zeros, not fallocate: the first write to an unwritten extent would have metadata to flush.
     fn write_zeros(&self, file: &mut File, len: u64) -> io::Result<()> {
         let mut left = len as usize;
@@ -151,6 +159,13 @@ impl Folder {
             left -= zeros.len();
         }
         Ok(())
+    }
+}
+
+fn overwrite_if_present(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    match OpenOptions::new().write(true).open(path) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+        file => file.and_then(|file| file.write_all_at(bytes, 0).and_then(|()| file.sync_data())),
     }
 }
 
@@ -180,7 +195,14 @@ impl Disk for Folder {
         self.log_folder()?;
         let mut identity = self.identity.lock();
         for name in [IDENTITY_COPY, IDENTITY] {
-            create_whole(&self.path.join(name), |file| file.write_all(bytes))?;
+            let path = self.path.join(name);
+            match create_whole(&path, |file| file.write_all(bytes)) {
+                // An upgrade must start on a full disk too. It lies in one sector, and the other copy is whole meanwhile.
+                Err(error) if error.is_no_room() && identity.as_ref().map(Vec::len) == Some(bytes.len()) => {
+                    overwrite_if_present(&path, bytes).doing("write", &path)?
+                }
+                created => drop(created?),
+            }
         }
         *identity = Some(bytes.to_vec());
         Ok(())
@@ -246,13 +268,10 @@ impl Disk for Folder {
 
     fn add_reserve(&self, len: u64, prewritten: bool) -> Result<()> {
         let next = self.path.join(LOG).join("reserve-next");
-        create_whole(&next, |file| {
-            let allocated = (!prewritten).then(|| fallocate(&*file, FallocateFlags::empty(), 0, len));
-            match allocated {
-                None | Some(Err(Errno::OPNOTSUPP)) => self.write_zeros(file, len),
-                Some(allocated) => Ok(allocated?),
-            }
-        })?;
+        create_whole(
+            &next,
+            |file| if prewritten { self.write_zeros(file, len) } else { self.allocate(file, len) },
+        )?;
         let _turn = self.reserve.lock();
         fs::rename(&next, self.reserve_path(self.reserves())).doing("rename", &next)
     }
@@ -265,6 +284,16 @@ impl Disk for Folder {
         fs::rename(&last, self.segment_path(segment)).doing("rename", &last)?;
         drop(turn);
         sync_folder(&self.path.join(LOG)).map(|()| true)
+    }
+
+    fn keep_headroom(&self, len: u64) -> Result<()> {
+        let path = self.path.join(HEADROOM);
+        if path.exists() { Ok(()) } else { create_whole(&path, |file| self.allocate(file, len)).map(drop) }
+    }
+
+    fn free_headroom(&self) -> bool {
+        // Some file systems give the blocks out again only after a flush.
+        fs::remove_file(self.path.join(HEADROOM)).is_ok() && sync_folder(&self.path.join(LOG)).is_ok()
     }
 
     fn check_room(&self, bytes: u64) -> Result<()> {

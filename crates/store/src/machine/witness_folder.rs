@@ -17,8 +17,13 @@ use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 
 use super::{
-    FolderLock, create_folder, create_whole, devices, impatience::Impatience, is_at, lock_folder, nearest,
-    private::make_private, sync_folder, tmpfs::is_in_memory,
+    FolderLock, create_folder, create_whole,
+    devices::{self, Marks},
+    impatience::Impatience,
+    is_at, lock_folder, nearest,
+    private::make_private,
+    sync_folder,
+    tmpfs::is_in_memory,
 };
 use crate::{
     Config, Error, Result,
@@ -46,6 +51,7 @@ struct DurableFile {
     file: File,
     path: PathBuf,
     fingerprint: Fingerprint,
+    earlier_fingerprint: Fingerprint,
 }
 
 /// Refuses a folder that a restore of the store's device would take back with it, or that a reboot would empty.
@@ -209,8 +215,11 @@ impl WitnessFolder for DurableFolder {
 fn hold(file: File, path: PathBuf) -> Result<Arc<dyn WitnessFile>> {
     let found = file.metadata().doing("inspect", &path)?;
     let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    let marks = (born.map(|since| since.as_nanos()), devices::serial_numbers(found.dev()));
-    Ok(Arc::new(DurableFile { file, path, fingerprint: blake3::hash(&encode(&marks)).into() }))
+    let [fingerprint, earlier_fingerprint] = [Marks::All, Marks::SerialOnly].map(|marks| {
+        let marks = (born.map(|since| since.as_nanos()), devices::marks_of_disks(found.dev(), marks));
+        blake3::hash(&encode(&marks)).into()
+    });
+    Ok(Arc::new(DurableFile { file, path, fingerprint, earlier_fingerprint }))
 }
 
 impl DurableFile {
@@ -225,6 +234,10 @@ impl DurableFile {
 impl WitnessFile for DurableFile {
     fn fingerprint(&self) -> Fingerprint {
         self.fingerprint
+    }
+
+    fn earlier_fingerprint(&self) -> Fingerprint {
+        self.earlier_fingerprint
     }
 
     fn read(&self) -> Result<Vec<u8>> {

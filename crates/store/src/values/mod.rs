@@ -36,8 +36,6 @@ const FILE_BYTES: usize = 8 << 20;
 const DAMAGED_AT_A_TIME: usize = 256;
 /// After about ten seconds the next are named, so that some which nobody can mend do not hide the rest.
 const ASKED_BEFORE_THE_NEXT: usize = 100;
-/// So that a pass of the scrub comes back to the log and the records within a minute or so.
-const SCRUBBED_IN_A_PASS: u64 = 256 << 20;
 /// The log's thread waits for at most this many to be looked up.
 const AT_A_TURN: usize = 256;
 
@@ -73,7 +71,8 @@ pub(crate) struct Values {
     damage_found: AtomicU64,
     /// The first of the damaged ones that are being named, and how often they have been.
     named: Mutex<(ValueName, usize)>,
-    scrub_from: AtomicU64,
+    /// The files that the scrub has yet to reach, with their lengths. Newer ones wait for its next round.
+    unscrubbed: Mutex<Vec<(u64, u64)>>,
 }
 
 impl Values {
@@ -85,7 +84,7 @@ impl Values {
             unfiled_damage: Mutex::default(),
             damage_found: AtomicU64::new((!index.damaged.is_empty()).into()),
             named: Mutex::default(),
-            scrub_from: AtomicU64::default(),
+            unscrubbed: Mutex::default(),
             index: RwLock::new(index),
         })
     }
@@ -281,33 +280,30 @@ impl Values {
         Ok(sound)
     }
 
-    /// Verifies the next files, from beneath any cache.
-    pub fn scrub(&self, pace: &mut Pacer<'_>) -> Result<()> {
-        let (files, mut bytes) = (self.scrub_order(), 0);
-        for (file, len) in files {
-            self.read_file(file, Some(pace))?;
-            self.scrub_from.store(file + 1, Relaxed);
-            bytes += len;
-            if bytes >= SCRUBBED_IN_A_PASS {
-                break;
+    /// Verifies about that many bytes of the next files, from beneath any cache.
+    pub fn scrub(&self, most: u64, pace: &mut Pacer<'_>) -> Result<()> {
+        let (next, mut bytes) = (|| self.unscrubbed.lock().pop(), 0);
+        for is_new_round in [false, true] {
+            if is_new_round {
+                *self.unscrubbed.lock() = self.round_of_scrub();
+            }
+            while let Some((file, len)) = next() {
+                bytes += if self.read_file(file, Some(pace))?.is_empty() { 0 } else { len };
+                if bytes >= most {
+                    return Ok(());
+                }
             }
         }
         Ok(())
     }
 
-    /// The first pass begins at a place that moves with each new file. Otherwise a replica that restarts often would
-    /// never reach the last ones.
-    fn scrub_order(&self) -> Vec<(u64, u64)> {
+    /// It begins at a place that moves with each new file. Otherwise a replica that restarts often would never reach
+    /// the last ones.
+    fn round_of_scrub(&self) -> Vec<(u64, u64)> {
         let index = self.index.read();
-        let from = match self.scrub_from.load(Relaxed) {
-            0 => xxh3_64(&index.next_file.to_le_bytes()) % index.next_file.max(1),
-            from => from,
-        };
-        index
-            .files
-            .range(from..)
-            .chain(index.files.range(..from))
-            .map(|(file, usage)| (*file, usage.len))
-            .collect()
+        let mut files = Vec::from_iter(index.files.iter().map(|(file, usage)| (*file, usage.len)));
+        let start = xxh3_64(&index.next_file.to_le_bytes()) as usize % files.len().max(1);
+        files.rotate_left(start);
+        files
     }
 }

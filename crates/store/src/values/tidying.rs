@@ -9,8 +9,6 @@ use crate::Result;
 
 /// Moved in one step, for which a checkpoint may have to wait.
 const BYTES_AT_A_TIME: u64 = 32 << 20;
-/// The same on a full disk, where it is all the free room that a step takes.
-const BYTES_AT_A_TIME_WHEN_FULL: u64 = 4 << 20;
 
 /// Values that have been read, each with where it lay.
 pub(crate) struct Move(Vec<(Filed, Value)>);
@@ -62,8 +60,9 @@ impl Values {
     }
 
     /// The values to move next.
-    pub fn read_for_move(&self, is_full: bool, least_waste: u64) -> Result<Move> {
-        let most = if is_full { BYTES_AT_A_TIME_WHEN_FULL } else { BYTES_AT_A_TIME };
+    pub fn read_for_move(&self, is_full: bool, least_waste: u64, headroom: u64) -> Result<Move> {
+        // The rest of the headroom is for their records.
+        let most = if is_full { headroom / 2 } else { BYTES_AT_A_TIME };
         let (files, mut values, mut taken) =
             (self.index.read().wasteful_files(is_full, least_waste), Vec::new(), 0);
         for (file, used) in files {
@@ -83,9 +82,9 @@ impl Values {
         Ok(Move(values))
     }
 
-    pub fn finish_move(&self, Move(mut values): Move) -> Result<()> {
-        values.retain(|(filed, _)| self.index.read().still_has(filed));
-        self.write(&Vec::from_iter(values.iter().map(|(_, value)| value)), |_| {})
+    pub fn finish_move(&self, Move(values): &Move) -> Result<()> {
+        let unmoved = values.iter().filter(|(filed, _)| self.index.read().still_has(filed));
+        self.write(&Vec::from_iter(unmoved.map(|(_, value)| value)), |_| {})
     }
 
     /// A file that is unused stays so, since values go only to new ones.

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// Runs a test again in a process whose disk can be troubled, and there runs `body`.
-fn on_a_troubled_disk(body: impl FnOnce()) {
+pub fn on_a_troubled_disk(body: impl FnOnce()) {
     static LIBRARY: LazyLock<PathBuf> = LazyLock::new(|| preloadable("troubled_disk"));
     if env::var_os("TROUBLES").is_some() {
         return body();
@@ -36,7 +36,7 @@ fn on_a_troubled_disk(body: impl FnOnce()) {
     assert!(output.status.success() && said.contains("1 passed"), "{said}");
 }
 
-fn trouble(name: &str) -> PathBuf {
+pub fn trouble(name: &str) -> PathBuf {
     PathBuf::from(env::var_os("TROUBLES").unwrap()).join(name)
 }
 

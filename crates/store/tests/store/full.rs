@@ -30,7 +30,7 @@ fn use_up_the_log(store: &mut Store, model: &mut Model) -> usize {
     (0..10_000).find(no_room).unwrap()
 }
 
-fn full_machine(seed: u64) -> (Machine, Store, Model) {
+pub fn full_machine(seed: u64) -> (Machine, Store, Model) {
     let (machine, store, model) = trusted_replica(seed);
     assert!(!do_chores(&store));
     machine.set_full(true);

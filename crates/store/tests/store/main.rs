@@ -19,4 +19,5 @@ mod threads;
 mod traffic;
 mod upgrades;
 mod values;
+mod way_out;
 mod witness;

@@ -14,7 +14,7 @@ use crate::{
 /// Where the identity has it.
 const VERSION: std::ops::Range<usize> = 8..12;
 
-fn give_version(data: &Path, version: u32) {
+pub fn give_version(data: &Path, version: u32) {
     let mut body = fs::read(data.join("identity")).unwrap();
     body.truncate(body.len() - blake3::OUT_LEN);
     body[VERSION].copy_from_slice(&version.to_le_bytes());

@@ -92,7 +92,7 @@ fn the_newest_of_each_value_comes_back_from_checkpoints_and_the_log() {
     assert_eq!(image, model.image);
 }
 
-fn put(store: &mut Store, model: &mut Model, values: impl Iterator<Item = Value>) {
+pub fn put(store: &mut Store, model: &mut Model, values: impl Iterator<Item = Value>) {
     store.append(values.map(|value| model.apply(Change::PutValue(value))).collect::<Vec<_>>()).unwrap();
     store.flush().unwrap();
 }
@@ -341,4 +341,21 @@ fn a_put_without_its_bytes_stays_damaged_across_starts_until_they_are_copied() {
         store = opened.store;
         check(&store);
     }
+}
+
+#[test]
+fn the_scrub_comes_back_to_old_values_however_many_new_ones_are_put() {
+    let (mut folders, mut model) = (Folders::new(), Model::default());
+    folders.config.sizes = Sizes { segment_bytes: 1 << 12, checkpoint_bytes: 1 << 16 };
+    let mut store = open(&folders.config).unwrap().store;
+    // Each file is as much as a pass verifies.
+    for id in 0..12 {
+        put(&mut store, &mut model, [value(id, 1, &[7; quorum::MAX_VALUE_BYTES])].into_iter());
+        store.upkeep().run(Chore::Checkpoint).unwrap();
+        store.upkeep().scrub(&mut |_| Ok(())).unwrap();
+        if id == 1 {
+            flip(&folders.config.data.join("values/values-000000000"), 100);
+        }
+    }
+    assert_eq!(store.upkeep().status().0.damaged, ["values"]);
 }

@@ -44,6 +44,7 @@ pub fn statuses(states: &str) -> [Option<Status>; 5] {
             updates_saved: 5_000,
             values: 0,
             value_bytes: 0,
+            nodes_with_values: Vec::new(),
             value_quota_percent: 0,
             lag_ms: Some(20),
             excluded: Vec::new(),

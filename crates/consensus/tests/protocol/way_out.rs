@@ -1,0 +1,121 @@
+//! Values do not fill a disk, and a full one has a way out.
+
+use std::sync::Arc;
+
+use crate::{bench::prelude::*, bench::*, disks::set_disk, values::*};
+
+fn fill(bench: &mut Bench, full: impl IntoIterator<Item = usize>) {
+    let disk = DiskStatus { is_full: true, is_near_reserve: true, ..DiskStatus::default() };
+    full.into_iter().for_each(|index| set_disk(bench, index, &disk));
+}
+
+#[test]
+fn full_disks_rejoin_after_a_blackout_beside_a_writers_window_of_puts_and_no_more() {
+    for (count, trusted) in [(32, 5), (64, 2)] {
+        let mut bench = Bench::new();
+        bench.pass_only(|_, to, message| {
+            !is_value_fetch(message) && (!is_put(message) || matches!(to, Address::Replica(3..)))
+        });
+        for id in 0..count {
+            let ticket = bench.submit(0, put_of(id, &vec![1; MAX_VALUE_BYTES]));
+            if id % 16 == 15 {
+                assert_eq!(bench.result(ticket).err(), Some(Error::Unknown));
+            }
+        }
+        bench.silence_writers();
+        replicas().for_each(|index| bench.start(index, Condition::Unproven));
+        fill(&mut bench, 0..3);
+        bench.heal();
+        bench.wait(5000);
+        assert_eq!((bench.status(4).values, bench.trusted().len()), (count.into(), trusted));
+    }
+}
+
+#[test]
+fn a_rejoin_on_a_full_disk_keeps_the_history_of_the_update_that_it_had_flushed() {
+    for missed in 0..3 {
+        let mut bench = Bench::new();
+        bench.pass_only(|_, to, message| {
+            let may_settle = matches!(message.body, Body::Request(Request::Settle(_)) | Body::Answer(_));
+            to != Address::Replica(0) || !may_settle
+        });
+        bench.advance(0, A, 2);
+        assert!(bench.record(0, A).tail.is_some());
+        bench.kill(0);
+        (0..missed).for_each(|more| bench.advance(0, A, 3 + more));
+        bench.wait(500);
+        bench.start(0, Condition::Unproven);
+        fill(&mut bench, 0..3);
+        bench.heal();
+        bench.wait_until(|bench| bench.trusted().len() == 5);
+        let first_row = |at: usize| bench.disks[at].history.values().find(|row| row.seq == 1).cloned();
+        assert!(first_row(4).is_some() && first_row(0) == first_row(4), "{missed} missed");
+    }
+}
+
+#[test]
+fn a_full_replica_gives_up_values_that_short_ones_have_replaced() {
+    let mut bench = Bench::new();
+    (0..3).for_each(|id| put(&mut bench, 0, id, &vec![1; MAX_VALUE_BYTES]).unwrap());
+    fill(&mut bench, [0, 1]);
+    bench.connect_only(&[0, 2, 3, 4]);
+    (0..2).for_each(|id| put(&mut bench, 0, id, b"short").unwrap());
+    // This one would take too much of the reserve.
+    put(&mut bench, 0, 2, &vec![2; MAX_VALUE_BYTES / 2]).unwrap();
+    bench.heal();
+    bench.wait(5000);
+    assert_eq!([0, 1].map(|index| bench.status(index).value_bytes), [MAX_VALUE_BYTES as u64 + 10; 2]);
+}
+
+#[test]
+fn a_nodes_values_are_freed_only_on_the_operators_word_after_its_removal() {
+    let mut bench = Bench::new();
+    let paris = writer_of(&mut bench, PARIS);
+    [0, paris].into_iter().for_each(|writer| put(&mut bench, writer, 1, b"kept").unwrap());
+    fill(&mut bench, 2..5);
+    let (free, remove) = (Decision::FreeValues(PARIS), Decision::RemoveNode(PARIS));
+    for (decision, left) in [(free, 2), (remove, 2), (free, 1)] {
+        (0..3).for_each(|index| bench.decide(index, decision));
+        bench.wait(2000);
+        assert!(replicas().all(|index| bench.status(index).values == left), "{decision:?}");
+    }
+    assert_eq!(read(&mut bench, 0), [(1, b"kept".to_vec())]);
+}
+
+/// Adds nodes in turn, each of which fills its quota and its reserve. Returns how many values each has put.
+fn fill_in_turn(nodes: u8, room_in_values: u64) -> Vec<u64> {
+    let (mut bench, bytes) = (Bench::new(), Arc::<[u8]>::from(vec![1; MAX_VALUE_BYTES]));
+    let total_bytes = room_in_values * MAX_VALUE_BYTES as u64;
+    let fill = |node: u8| {
+        let writer = if node == 0 { 0 } else { writer_of(&mut bench, channel::NodeId(node.into())) };
+        let fits = |id: &u32| {
+            let available_bytes = total_bytes - bench.status(0).value_bytes;
+            for replica in bench.replicas.iter_mut().flatten() {
+                let disk = DiskStatus { available_bytes, total_bytes, ..DiskStatus::default() };
+                replica.set_disk(disk, &Gaps::default());
+            }
+            bench.wait(100);
+            let put = Operation::PutValueInReserve { id: ValueId(*id), bytes: bytes.clone() };
+            available_bytes > 0 && bench.run(writer, put).is_ok()
+        };
+        (0..).take_while(fits).count() as u64
+    };
+    (0..nodes).map(fill).collect()
+}
+
+#[test]
+fn nodes_within_their_quotas_cannot_fill_a_disk() {
+    let taken = fill_in_turn(4, 1600);
+    assert!(taken.iter().sum::<u64>() <= 1200, "{taken:?}");
+    assert!(taken[0] >= 800 && !taken.contains(&0), "{taken:?}");
+}
+
+#[test]
+fn nodes_that_go_to_their_hard_limits_leave_a_quarter_of_any_disk() {
+    for room in [400 << 20, 4 << 30, 400 << 30] {
+        let limit = |nodes, taken| {
+            quorum::ValueQuota::of_one(nodes, room, taken).within(room, room, taken).hard_limit()
+        };
+        assert!((1..=1000).fold(0, |taken, nodes| taken + limit(nodes, taken)) <= room / 4 * 3);
+    }
+}
