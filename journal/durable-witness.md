@@ -48,6 +48,8 @@ At first only seals and promises waited for the witness's flush, and we allowed 
 
 At 3,000 updates a second on 40,000 channels, with five replicas on one idle machine of 32 cores and store and witness on one disk, the p50 went from 1.92 to 2.96 ms and the p99 from 4.36 to 5.54 ms. Those are medians of three alternating runs of 20 s. The CPU was unchanged.
 
+The simulator's `WitnessStalls` lets writes reach the page cache and completes no flush. The flush is tried again and again there, where a real one would block. The new fault changed what every seed draws, and the first 205 no longer met a second birth. Which rare path they meet is chance, so that test now plays further seeds until it has met each. It judges all of them as before.
+
 ## What it cost at first
 
 The witness was written before each answer and flushed beside the updates. A write took 6.6 µs of CPU on ext4, and a flush, at most 25 a second, took 170 µs.

@@ -8,9 +8,9 @@ from pathlib import Path
 import pytest
 
 from faults.rig.channel import Channel
-from faults.rig.cluster import Cluster
+from faults.rig.cluster import ALL, Cluster
 from faults.rig.verdict import require
-from faults.rig.waiting import PATIENCE
+from faults.rig.waiting import PATIENCE, until, within
 
 REBOOTED = (0, 1, 2)
 
@@ -44,3 +44,17 @@ def test_a_cheat_is_punished_after_three_reboots_with_no_witness(
     cluster.chain.hand_to_miner(cheat)
     cluster.chain.mine()
     require(cluster.offers_claim(theirs, PATIENCE), f"no penalty, with replicas {cluster.running()} running")
+
+
+def test_a_blackout_ends_unaided_once_a_slow_witness_answers(cluster: Cluster) -> None:
+    channel = Channel(cluster)
+    cluster.kill(*ALL, power_cut=True)
+    (file,) = cluster.durable_witness(0).iterdir()
+    real, pipe = file.rename(cluster.folder / "real"), cluster.folder / "pipe"
+    os.mkfifo(pipe)
+    file.hardlink_to(pipe)
+    cluster.start(*ALL)
+    until(lambda: cluster.status()["unwitnessed"] == [0], "the start without the witness")
+    real.rename(file)
+    cluster.cleanup.callback(os.close, os.open(pipe, os.O_RDONLY | os.O_NONBLOCK))
+    require(within(PATIENCE, lambda: channel.update(3_000_000)), "no update, though the witness is back")

@@ -11,4 +11,4 @@
 
 **Fix.** The place is checked whenever the folder is taken, and a bad one counts as a device that fails. Only an empty store and `--check` refuse it. A start only reads the witness, for 5 s at most, and the unit gives the mount 20 s.
 
-**Cost.** A store whose witness takes over 5 s to read starts as unwitnessed. It rejoins beside three trusted replicas, and otherwise needs another restart.
+**Cost.** A store whose witness takes over 5 s to read counts as unwitnessed [until it answers](slow-witness-stops-a-sound-cluster.md).

@@ -6,8 +6,8 @@ use std::{
 };
 
 use consensus::{Replica, TrustState};
-use store::{Lag, Upkeep};
-use tokio::task::spawn_blocking;
+use store::{Lag, UnreachedWitness, Upkeep};
+use tokio::{sync::oneshot, task::spawn_blocking};
 use tracing::{error, info, warn};
 use walkdir::WalkDir;
 
@@ -18,6 +18,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 const CHECKS_UNTIL_HUNG: u32 = 30;
 /// The store needs a moment to act on the records.
 const CHECKS_BETWEEN_REWRITES: u32 = 20;
+const ASK_WITNESS_EVERY: Duration = Duration::from_secs(1);
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 
 /// A store that has used up its budget counts as full, so that it cannot fill the disk for its neighbours.
@@ -28,6 +29,28 @@ pub(crate) async fn keep_to_budget(upkeep: Arc<Upkeep>, data: PathBuf, budget_mi
         upkeep.set_budget(u64::from(budget_mib.get()) << 20, used);
         tokio::time::sleep(MEASURE_EVERY).await;
     }
+}
+
+/// Tells when a witness that the start could not read answers, if the store still needs it. Only a start can judge it.
+pub(crate) fn await_witness(witness: Option<UnreachedWitness>, replica: Handle) -> oneshot::Receiver<()> {
+    let (tell, told) = oneshot::channel();
+    let Some(witness) = witness else { return told };
+    // No task of the runtime, whose end would wait for a device that hangs.
+    std::thread::spawn(move || {
+        loop {
+            std::thread::sleep(ASK_WITNESS_EVERY);
+            let answers = witness.answers();
+            let recovery = replica.drive(|machine, now| machine.status(now).recovery);
+            if !recovery.is_some_and(|store| store.is_unwitnessed && !store.is_replaced) {
+                return;
+            }
+            if answers {
+                _ = tell.send(());
+                return;
+            }
+        }
+    });
+    told
 }
 
 /// Runs until the replica stops.

@@ -66,23 +66,29 @@ pub fn run(config: ReplicaConfig) -> Result<(), Error> {
             _ = interrupt.recv() => {}
         }
     });
-    let mut server = loop {
-        match Server::start(config.clone()) {
+    let (server, ousted) = loop {
+        let mut server = match Server::start(config.clone()) {
             Err(Error::Store { cause, .. }) if cause.is_passing() => {
-                warn!(%cause, "waiting for the disk")
+                warn!(%cause, "waiting for the disk");
+                match runtime.block_on(async { tokio::time::timeout(WAIT_FOR_DISK, &mut stop).await }) {
+                    Ok(()) => return Ok(()),
+                    Err(_) => continue,
+                }
             }
-            started => break started?,
-        }
-        if runtime.block_on(async { tokio::time::timeout(WAIT_FOR_DISK, &mut stop).await }).is_ok() {
-            return Ok(());
+            started => started?,
+        };
+        let end = runtime.block_on(async {
+            tokio::select! {
+                () = &mut stop => Some(None),
+                Ok(ousted) = &mut server.ousted => Some(Some(ousted)),
+                Ok(()) = &mut server.witness_is_back => None,
+            }
+        });
+        match end {
+            Some(ousted) => break (server, ousted),
+            None => info!("the durable witness answers now, so the replica starts again"),
         }
     };
-    let ousted = runtime.block_on(async {
-        tokio::select! {
-            () = stop => None,
-            Ok(ousted) = &mut server.ousted => Some(ousted),
-        }
-    });
     info!("stopping");
     drop(server);
     info!("stopped");
@@ -93,6 +99,7 @@ pub fn run(config: ReplicaConfig) -> Result<(), Error> {
 pub struct Server {
     replica: Handle,
     ousted: oneshot::Receiver<Ousted>,
+    witness_is_back: oneshot::Receiver<()>,
     io_thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
     watcher: Option<Watcher>,
     _workers: Workers,
@@ -107,7 +114,7 @@ impl Server {
         let roster = wire::stored_roster(&config.data).endorsed_by(&signer);
         moves::require_not_superseded(&config, &roster)?;
         // Before listening, so that callers are turned away at once while a large store loads.
-        let Opened { store, image, condition, .. } = open_store(&config)?;
+        let Opened { store, image, condition, unreached_witness, .. } = open_store(&config)?;
         let bind = |address: String| {
             std::net::TcpListener::bind(&address).map_err(|cause| Error::Listen { address, cause })
         };
@@ -168,6 +175,7 @@ impl Server {
             directory.save();
         })?;
         Ok(Self {
+            witness_is_back: disk::await_witness(unreached_witness, replica.clone()),
             replica,
             ousted,
             io_thread: Some((stop, thread)),

@@ -3,7 +3,7 @@
 //! Each store has its own, so that no empty disk takes the real one's. It names only frames whose flush has returned,
 //! or a power cut could leave it ahead of a sound log, which would then look just like a backup.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorum::Incarnation;
@@ -49,8 +49,19 @@ pub(crate) enum Verdict {
     Exposed,
     /// There is none, or the log passes through one that is not its own.
     Unwitnessed,
-    /// It cannot be read, or compared with the log. It may speak for another copy of the store.
+    /// It cannot be compared with the log. It may speak for another copy of the store.
     Unclear,
+    Unreachable,
+}
+
+/// One that a start could not read. It keeps no folder locked.
+pub struct UnreachedWitness(Weak<dyn WitnessFolder>, StoreName);
+
+impl UnreachedWitness {
+    /// Whether another start could. It may take seconds.
+    pub fn answers(&self) -> bool {
+        self.0.upgrade().is_some_and(|folder| matches!(folder.open(self.1), Ok(Some(_))))
+    }
 }
 
 pub(crate) struct DurableWitness {
@@ -110,7 +121,7 @@ impl DurableWitness {
     /// It only reads, so that a device whose writes hang holds up no start.
     pub fn judge(&mut self, chain: &[Link], known: Anchor, admitted: Incarnation) -> Verdict {
         let Ok(found) = self.folder.open(self.store).inspect_err(|error| tracing::error!("{error}")) else {
-            return Verdict::Unclear;
+            return Verdict::Unreachable;
         };
         let Some((file, bytes)) = found else { return Verdict::Unwitnessed };
         let Some((slot, testimony)) = newest_in(&bytes) else { return Verdict::Unwitnessed };
@@ -126,6 +137,10 @@ impl DurableWitness {
             }
             verdict => verdict,
         }
+    }
+
+    pub fn unreached(&self) -> UnreachedWitness {
+        UnreachedWitness(Arc::downgrade(&self.folder), self.store)
     }
 
     pub fn anchor(&self) -> Option<Anchor> {

@@ -41,6 +41,7 @@ mod witnesses;
 
 use std::{path::PathBuf, sync::Arc};
 
+pub use durable_witness::UnreachedWitness;
 pub use error::{Error, Result};
 pub use flusher::{FlushReport, Flusher};
 pub use health::Lag;

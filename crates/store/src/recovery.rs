@@ -10,7 +10,7 @@ use crate::{
     Error, HistoryReader, Owner, Result, Sizes, Store, Upkeep,
     backlog::Backlog,
     checkpoint::{self, Checkpoint, Loaded, Tables},
-    durable_witness::{Anchor, DurableWitness, Verdict},
+    durable_witness::{Anchor, DurableWitness, UnreachedWitness, Verdict},
     error::damaged,
     frame::{HEADER_LEN, Link},
     identity::{self, Salt},
@@ -31,6 +31,7 @@ pub struct Opened {
     pub condition: Condition,
     /// A witness has shown that the store is an old copy.
     pub is_exposed: bool,
+    pub unreached_witness: Option<UnreachedWitness>,
     /// What was wrong with the data, if some of it is lost.
     pub damage: Option<String>,
 }
@@ -92,6 +93,7 @@ pub(crate) fn open(
     let (name, meta) = (name_of(&salt), image.meta);
     let (mut durable, incarnation) = (DurableWitness::new(folder, name), meta.vector.of(owner.replica));
     let verdict = durable.judge(&trail.chain, anchor, meta.admitted);
+    let unreached_witness = (verdict == Verdict::Unreachable).then(|| durable.unreached());
     let is_exposed = verdict == Verdict::Exposed
         || testimony.is_some_and(|t| t.shows_old(&salt, incarnation, trail.end.link));
     let passes_witness =
@@ -152,7 +154,7 @@ pub(crate) fn open(
         _ => None,
     };
     store.start(random, first_meta)?;
-    Ok(Opened { store, image, condition, is_exposed, damage })
+    Ok(Opened { store, image, condition, is_exposed, unreached_witness, damage })
 }
 
 /// Only the release that opened it can end it, so this writes nothing.

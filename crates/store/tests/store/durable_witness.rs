@@ -152,6 +152,20 @@ fn an_update_is_witnessed_before_it_is_answered_whatever_becomes_of_the_witnesss
 }
 
 #[test]
+fn no_checkpoint_outruns_a_witness_that_the_last_process_left_unflushed() {
+    for seed in 0..10 {
+        let (machine, mut store, mut model) = trusted_replica(seed);
+        machine.set_witness_flushes_fail(true);
+        assert!(store.append(model.update(1)).and_then(|()| store.flush()).is_err());
+        machine.set_witness_flushes_fail(false);
+        machine.delete_witness();
+        let (mut store, mut model) = start(&machine);
+        run_long(&mut store, &mut model);
+        assert_eq!(after_reboot(&machine), Condition::Unproven, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_store_with_no_witness_stays_unwitnessed_until_it_is_trusted() {
     let (machine, ..) = trusted_replica(1);
     machine.lose_durable_witness();
