@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes
-- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
+- Test: `a_node_that_has_read_an_image_stops_and_closes_nothing_on_the_real_disks` in `crates/ldk/tests/node/restores.rs`
 
 **How it showed.** In about half of the runs. LDK had ordered a close for an HTLC that was overdue in the backup, and the order landed before the node was told `Behind`.
 
@@ -13,4 +13,4 @@
 
 **Cost.** A close that LDK orders at its start can come half a second later.
 
-**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.
+**Now.** A node that has seen its cluster behind [signs nothing more](ldk-start-while-behind.md).

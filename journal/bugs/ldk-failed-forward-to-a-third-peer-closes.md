@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer, by reading
-- Test: `restored_stores_lose_none_that_a_third_peer_fails` in `crates/ldk/tests/node/lost_forwards.rs`, `a_recovery_loses_none_that_a_third_peer_fails` in `crates/ldk/tests/node/lost_forwards.rs`
+- Test: `restored_stores_lose_none_that_a_third_peer_fails` in `crates/ldk/tests/node/lost_forwards.rs`, `whole_images_lose_none_that_a_third_peer_fails` in `crates/ldk/tests/node/lost_forwards.rs`, `a_recovery_loses_none_that_a_third_peer_fails` in `crates/ldk/tests/node/lost_forwards.rs`
 
 **How it showed.** In the test. An HTLC that was waiting at the backup went to a peer that was in step, which failed it. The guard refused the refund, and closed the payer's channel.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: an independent tester of the fixes, by reading
-- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
+- Test: `a_channel_that_the_images_lack_stops_them` in `crates/ldk/tests/node/restores.rs`
 
 **How it showed.** An LDK node proved the loss of such a channel, and the operator accepted it. The cluster's list lacked the channel. A standby on a store as old as the backups then started, and doubted none of its payments.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer, following a tester's lead
-- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
+- Test: `a_channel_that_the_images_lack_stops_them` in `crates/ldk/tests/node/restores.rs`
 
 **How it showed.** A channel was opened and used after the replicas' backups. On the restored stores every start failed with `UnknownChannel`, and the cluster was shown no proof of that channel.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a developer, by reading
-- Test: `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`, `a_recovery_refunds_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
+- Test: `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`, `whole_images_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`, `a_recovery_refunds_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
 
 **How it showed.** In the test. One HTLC was on offer to a third peer, and its incoming channel had closed. A second with that hash was waiting at the backup, and was forwarded after it. The recovery refunded the second. With the first channel left open the refund is held up.
 

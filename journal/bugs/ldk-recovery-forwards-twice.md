@@ -14,3 +14,5 @@
 **Since.** The rule missed a forward before the proof (`ldk-recovery-pays-twice-without-a-proof`), and a waiting part of a payment (`ldk-recovery-refunds-a-second-part`) whose other part a sound channel was offering at the backup.
 
 **Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.
+
+On whole images [the scene still fails](ldk-images-repeat-a-forward.md).

@@ -12,3 +12,5 @@
 **Tried.** No fix. Doubting every closed one would [close healthy channels](ldk-long-closed-channel-holds-forward.md), since no peer greets the node on it. The note in `spent.rs` tells a close from before the backup from a later one, but only for adopted channels.
 
 **Fix.** The guard [never resumes an old manager](../ldk-recovery.md). Restored stores let no node start or recover. On a sound cluster a recovery closes every channel, and the cluster settles both ends on chain.
+
+On whole images [the scene still fails](ldk-images-repeat-a-forward.md).

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a developer, by reading
-- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `a_recovery_refunds_none_over_a_channel_that_has_moved` in `crates/ldk/tests/node/lost_forwards.rs`
+- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `whole_images_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `a_recovery_refunds_none_over_a_channel_that_has_moved` in `crates/ldk/tests/node/lost_forwards.rs`
 
 **How it showed.** In the test. An HTLC was waiting in both backups, and the cluster's had a later state of the outgoing channel. The HTLC was forwarded after both. The recovery refunded it before the next peer had shown its proof. With both backups from one moment the refund is held up.
 

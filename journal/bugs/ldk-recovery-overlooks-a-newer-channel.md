@@ -12,3 +12,5 @@
 **Tried.** No fix. Neither the node nor the cluster has any record of that channel. Holding every waiting HTLC after every recovery would cover it, but nothing could end that wait.
 
 **Fix.** The guard [never resumes an old manager](../ldk-recovery.md). Restored stores let no node start or recover. On a sound cluster a recovery closes every channel, and the cluster settles both ends on chain.
+
+On whole images [the scene still fails](ldk-images-repeat-a-forward.md).

@@ -12,3 +12,5 @@
 **Fix.** A doubt forbids it too. The commitment waits until the doubt ends, with an `Alarm`. If the channel in doubt is gone, the outgoing one is held up until the operator vouches or closes it, or an HTLC falls due.
 
 **Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.
+
+On whole images [the scene still fails](ldk-images-repeat-a-forward.md).

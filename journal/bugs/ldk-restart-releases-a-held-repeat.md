@@ -12,3 +12,5 @@
 **Fix.** It also keeps those that an open channel is offering.
 
 **Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.
+
+On whole images [the scene still fails](ldk-images-repeat-a-forward.md).

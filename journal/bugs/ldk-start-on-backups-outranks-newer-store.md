@@ -1,9 +1,9 @@
-# An LDK node that had started on backups kept that store after the newer ones returned
+# An LDK node that writes on whole images before any proof loses what its store had on the real disks, and has to recover
 
-- State: fixed
+- State: open
 - Harm: lost data
 - Found by: an independent tester of the clients
-- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
+- Test: `a_node_that_has_run_on_images_signs_no_old_commitment_on_the_real_disks` in `crates/ldk/tests/node/restores.rs`, `a_node_that_has_read_an_image_stops_and_closes_nothing_on_the_real_disks` in `crates/ldk/tests/node/restores.rs`
 
 **How it showed.** The node started on restored stores, a peer proved the loss, and the operator brought all five newer stores back. The node then started only to recover, which closed both channels, and a key of its own was gone.
 
@@ -13,4 +13,4 @@
 
 **Cost.** After all five replicas were down, a node that starts with a peer away stalls its first payment or write for 5 s. If the proof comes later than such a write, the store has two histories, as a channel would, and the node must recover.
 
-**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.
+**Now.** Release 0.5.0 dropped that hold, and it is back for guarded channels. It does not cover a proof that takes over 5 s, a start after the wait, or a node with only adopted channels. Such a store is refused as `Forked`, and its lost writes stay lost. Left to try: each run writes under ids of its own, so that both histories stay whole and the operator can choose.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: an independent tester of the LDK connector
-- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
+- Test: `a_node_that_has_read_an_image_stops_and_closes_nothing_on_the_real_disks` in `crates/ldk/tests/node/restores.rs`, `a_node_that_has_run_on_images_signs_no_old_commitment_on_the_real_disks` in `crates/ldk/tests/node/restores.rs`, `an_adopted_channel_waits_for_its_peers_proof` in `crates/ldk/tests/node/restores.rs`
 
 **How it showed.** The loss was proven, a standby started while the peers were away, and the operator brought the newer stores back. The node broadcast a revoked commitment of an adopted channel, and the peer took 9,997,074 sat. In other runs a confirmed key was gone, or no node could start again.
 
@@ -13,4 +13,4 @@
 
 **Cost.** Such a start reads the store up to twice more. A dead node's last entry can turn up late, so without a proof it takes two later entries. After a proof one is enough, which can stop a node once for no reason.
 
-**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.
+**Now.** Release 0.5.0 dropped that fix, and three rules have taken its place. A node that has seen its cluster behind signs and saves nothing more, and is told to stop once the cluster serves (`ldk/src/rollbacks.rs`). A start that finds two histories in the store's log fails with `Forked`, if two entries of the lost one are left. No adopted commitment is signed while the replicas wait for a proof, which can delay such a close by a minute after a blackout.

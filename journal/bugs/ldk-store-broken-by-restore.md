@@ -1,9 +1,9 @@
-# After a restore under a running LDK node, no node could start on its store
+# If whole machines are rolled back under an LDK node and no proof exists, its store loses confirmed writes, and no node can start on it
 
-- State: fixed
+- State: open
 - Harm: lost data
 - Found by: an independent tester of the clients
-- Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
+- Test: `a_rollback_under_a_node_takes_nothing_from_its_store` in `crates/ldk/tests/node/restores.rs`
 
 **How it showed.** The node went on after `accept-loss`, or after a restore that had lost no channel state. Its standby then failed with "a page is missing".
 
@@ -13,4 +13,4 @@
 
 **Cost.** The node keeps its log and snapshot in memory too, and reads its store once after such restarts. If a snapshot was taken since the backup, a node that dies while it puts pages back can still leave a log that cannot be read.
 
-**Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.
+**Now.** Release 0.5.0 dropped that fix, since restored stores no longer serve. Whole images do, and if no guarded channel has moved since, nothing stops them. The node's next entry then names one that they lack. The mending has not been put back: it would also write on images whose real disks are still to return.

@@ -37,6 +37,7 @@ mod tenure;
 mod thread;
 mod writer;
 
+pub use ::writer::Tidings;
 pub use ::writer::{Saved, Stage, StageWaits, Succession, Values, View};
 pub use backup::{Backup, BackupError, BackupState, FILE_PREFIX as BACKUP_PREFIX, MAX_PEER_BYTES, Origin};
 pub use birth::BootstrapError;

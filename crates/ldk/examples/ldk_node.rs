@@ -6,7 +6,7 @@
 use std::{
     fs,
     net::SocketAddr,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -41,7 +41,8 @@ use lightning::{
     },
 };
 use lightning_block_sync::{
-    BlockSourceError, SpvClient, UnboundedCache, http::HttpEndpoint, init, poll::ChainPoller, rpc::RpcClient,
+    AsyncBlockSourceResult as Answer, BlockData, BlockHeaderData, BlockSource, BlockSourceError, SpvClient,
+    UnboundedCache, http::HttpEndpoint, init, poll::ChainPoller, rpc::RpcClient,
 };
 use parking_lot::Mutex;
 use quorumwatch_ldk::{ClientConfig, Guard, Notice};
@@ -68,7 +69,7 @@ pub struct Options {
 
 /// What LDK asks its host for.
 #[derive(Default)]
-struct Host {
+pub struct Host {
     outgoing: Mutex<Vec<Transaction>>,
     feerate: AtomicU32,
 }
@@ -81,9 +82,12 @@ impl BroadcasterInterface for Host {
 
 impl FeeEstimator for Host {
     fn get_est_sat_per_1000_weight(&self, target: ConfirmationTarget) -> u32 {
-        use ConfirmationTarget::{ChannelCloseMinimum, MinAllowedAnchorChannelRemoteFee};
+        use ConfirmationTarget::{ChannelCloseMinimum, MaximumFeeEstimate, MinAllowedAnchorChannelRemoteFee};
         match target {
             MinAllowedAnchorChannelRemoteFee | ChannelCloseMinimum => FEERATE_FLOOR_SATS_PER_KW,
+            // LDK's limit on dust follows this, and it closes a channel whose peer's fee passes that. The estimate
+            // may be missing or low, and a peer may ask 25 sat/vB at any time.
+            MaximumFeeEstimate => self.feerate.load(Relaxed).max(25 * 250),
             _ => self.feerate.load(Relaxed).max(FEERATE_FLOOR_SATS_PER_KW),
         }
     }
@@ -97,6 +101,50 @@ impl Logger for Host {
     }
 }
 
+/// Bitcoin Core's RPC. It writes a new cookie at each of its starts.
+pub struct Bitcoind {
+    address: SocketAddr,
+    cookie: PathBuf,
+    last: Mutex<Option<(String, Arc<RpcClient>)>>,
+}
+
+impl Bitcoind {
+    pub fn new(address: SocketAddr, cookie: PathBuf) -> Self {
+        Self { address, cookie, last: Mutex::default() }
+    }
+
+    fn client(&self) -> Result<Arc<RpcClient>> {
+        let (login, mut last) = (BASE64_STANDARD.encode(read(&self.cookie)?.trim_ascii()), self.last.lock());
+        last.take_if(|(last, _)| *last != login);
+        let endpoint = HttpEndpoint::for_host(self.address.ip().to_string()).with_port(self.address.port());
+        Ok(last.get_or_insert_with(|| (login.clone(), Arc::new(RpcClient::new(&login, endpoint)))).1.clone())
+    }
+
+    async fn call(&self, method: &str, argument: impl Into<Value>) -> Result<Value> {
+        Ok(self.client()?.call_method(method, &[argument.into()]).await?)
+    }
+}
+
+impl BlockSource for Bitcoind {
+    fn get_header<'a>(&'a self, hash: &'a BlockHash, height: Option<u32>) -> Answer<'a, BlockHeaderData> {
+        Box::pin(
+            async move { self.client().map_err(BlockSourceError::transient)?.get_header(hash, height).await },
+        )
+    }
+
+    fn get_block<'a>(&'a self, hash: &'a BlockHash) -> Answer<'a, BlockData> {
+        Box::pin(async move { self.client().map_err(BlockSourceError::transient)?.get_block(hash).await })
+    }
+
+    fn get_best_block(&self) -> Answer<'_, (BlockHash, Option<u32>)> {
+        Box::pin(async move { self.client().map_err(BlockSourceError::transient)?.get_best_block().await })
+    }
+}
+
+fn read(path: &Path) -> Result<Vec<u8>> {
+    fs::read(path).with_context(|| format!("reading {}", path.display()))
+}
+
 fn main() -> Result<()> {
     run(Options::parse())
 }
@@ -108,13 +156,10 @@ pub async fn run(options: Options) -> Result<()> {
         eprintln!("{panic}");
         std::process::exit(1);
     }));
-    let read = |path: &PathBuf| fs::read(path).with_context(|| format!("reading {}", path.display()));
     let seed = read(&options.seed)?.try_into().ok().context("the seed is not 32 bytes long")?;
-    let endpoint =
-        HttpEndpoint::for_host(options.bitcoind.ip().to_string()).with_port(options.bitcoind.port());
-    let bitcoind = RpcClient::new(&BASE64_STANDARD.encode(read(&options.cookie)?.trim_ascii()), endpoint);
+    let bitcoind = leak(Bitcoind::new(options.bitcoind, options.cookie));
     let no_chain = |cause: BlockSourceError| anyhow!("reading the chain: {}", cause.into_inner());
-    let best_block = init::validate_best_block_header(&bitcoind).await.map_err(no_chain)?.to_best_block();
+    let best_block = init::validate_best_block_header(bitcoind).await.map_err(no_chain)?.to_best_block();
     let listener = TcpListener::bind(options.listen).await?;
     let (bundle, now) = (ClientConfig::load(&options.bundle)?, UNIX_EPOCH.elapsed()?);
     let (network, seconds) = (bundle.cluster.network, now.as_secs() as u32);
@@ -125,6 +170,12 @@ pub async fn run(options: Options) -> Result<()> {
 
     // This fences any earlier node, so it comes after all that a wrong option can make fail.
     let (guard, store) = leak(Guard::open(&bundle, shared_keys.clone())?);
+    let blocks = leak(guard.block_source(bitcoind)?);
+    // A standby's Bitcoin node may still be catching up.
+    while let Err(cause) = blocks.get_best_block().await {
+        eprintln!("{}", no_chain(cause));
+        time::sleep(Duration::from_secs(1)).await;
+    }
     let saved = store.read_monitors(guard, keys, host, host, host)?;
     let (filter, persister) = (None::<&(dyn Filter + Sync)>, leak(store.persister()));
     let monitors =
@@ -158,7 +209,7 @@ pub async fn run(options: Options) -> Result<()> {
     listeners.extend(saved.iter().map(|(at, monitor)| (*at, monitor as &dyn Listen)));
     let mut headers = UnboundedCache::new();
     let tip =
-        init::synchronize_listeners(&bitcoind, network, &mut headers, listeners).await.map_err(no_chain)?;
+        init::synchronize_listeners(blocks, network, &mut headers, listeners).await.map_err(no_chain)?;
     for (_, (monitor, ..)) in saved {
         monitors.load_existing_monitor(monitor.channel_id(), monitor).ok().context("a monitor came twice")?;
     }
@@ -174,20 +225,19 @@ pub async fn run(options: Options) -> Result<()> {
 
     tokio::spawn(async move {
         let both = (monitors, manager);
-        let mut chain = SpvClient::new(tip, ChainPoller::new(&bitcoind, network), &mut headers, &both);
+        let mut chain = SpvClient::new(tip, ChainPoller::new(blocks, network), &mut headers, &both);
         loop {
             if let Err(cause) = chain.poll_best_tip().await {
                 eprintln!("{}", no_chain(cause));
             }
-            guard.scan_chain(&bitcoind, monitors).await;
-            let estimate = bitcoind.call_method::<Value>("estimatesmartfee", &[6.into()]).await;
+            guard.scan_chain(blocks, monitors).await;
+            let estimate = bitcoind.call("estimatesmartfee", 6).await;
             if let Some(btc_per_kvb) = estimate.ok().and_then(|estimate| estimate["feerate"].as_f64()) {
                 host.feerate.store((btc_per_kvb * 1e8 / 4.0) as u32, Relaxed);
             }
             let ready: Vec<_> = host.outgoing.lock().extract_if(.., |tx| guard.may_broadcast(tx)).collect();
             for tx in ready {
-                let hex = [serialize_hex(&tx).into()];
-                if let Err(cause) = bitcoind.call_method::<Value>("sendrawtransaction", &hex).await {
+                if let Err(cause) = bitcoind.call("sendrawtransaction", serialize_hex(&tx)).await {
                     eprintln!("broadcasting {}: {cause}", tx.compute_txid());
                 }
             }

@@ -163,6 +163,8 @@ impl Adoption {
         if self.is_written_off(keys_id)
             || self.is_revoked(name.0, keys_id, number)
             || !*desk.may_sign.borrow()
+            // The store may be an image's, and the peer gets as long to show that as the replicas give it.
+            || desk.tidings.lock().awaits_proof
         {
             return None;
         }

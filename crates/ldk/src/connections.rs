@@ -35,6 +35,10 @@ impl Connections {
         self.since.lock().remove(&peer);
     }
 
+    pub fn has(&self, peer: PublicKey) -> bool {
+        self.since.lock().contains_key(&peer)
+    }
+
     pub fn has_connected_since(&self, peer: PublicKey, then: Moment) -> bool {
         self.since.lock().get(&peer).is_some_and(|connected| *connected > then)
     }

@@ -10,8 +10,8 @@ use std::{
 
 use bitcoin::{ScriptBuf, secp256k1::PublicKey};
 use channel::{ChannelId, ChannelParams, tx};
-use client::{Error, Event};
-use lightning::types::payment::PaymentPreimage;
+use client::{Error, Event, Tidings};
+use lightning::types::payment::{PaymentHash, PaymentPreimage};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, Semaphore, watch},
@@ -25,6 +25,7 @@ use crate::{
     backup::BackupAlarm,
     bursts::Bursts,
     chain_scan::ChainScan,
+    claimed::Claims,
     cluster::Cluster,
     comparison::Findings,
     connections::Connections,
@@ -55,6 +56,8 @@ pub(crate) struct Desk {
     /// `None` if the node has a store of its own.
     pub commits: Option<Arc<Commits>>,
     pub stalls: Stalls,
+    pub tidings: Mutex<Tidings>,
+    pub claims: Mutex<Claims>,
     pub findings: Mutex<Findings>,
     pub inbound: Mutex<Inbound>,
     pub barrier: Barrier,
@@ -135,6 +138,8 @@ impl Desk {
             proof_turns: Semaphore::new(proofs::AT_ONCE),
             commits,
             stalls: Stalls::default(),
+            tidings: Mutex::default(),
+            claims: Mutex::default(),
             findings: Mutex::default(),
             inbound,
             barrier,
@@ -322,8 +327,17 @@ impl Desk {
                 tokio::task::spawn_blocking(move || Outbox::retire(&store, channel));
             }
             Event::Alarm { text, .. } => self.news.tell(Notice::Alarm { text }),
+            Event::HtlcUnclaimed { htlc, .. } => {
+                let text = format!(
+                    "the HTLC with the hash {} has expired, and its {} sat are not worth claiming. LDK keeps its \
+                     payment pending. Take that for failed, at the risk of this amount",
+                    PaymentHash(htlc.payment_hash.0),
+                    htlc.claimable_sat
+                );
+                self.news.tell(Notice::Alarm { text });
+            }
             // LDK follows the chain itself.
-            Event::FundingSpent { .. } | Event::HtlcFailed { .. } | Event::HtlcUnclaimed { .. } => {}
+            Event::FundingSpent { .. } | Event::HtlcFailed { .. } => {}
         }
     }
 }

@@ -5,7 +5,10 @@
 
 use std::{
     ops::Deref,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use bitcoin::FeeRate;
@@ -28,14 +31,19 @@ use policy::{Limits, Node};
 use crate::{bursts::Link, ledger::Ledger};
 
 /// The `ChannelManager`'s fee estimator, from [`Guard::fee_estimator`](crate::Guard::fee_estimator).
-pub struct CappedFees<F>(F);
+pub struct CappedFees<F> {
+    estimator: F,
+    is_lifted: Arc<AtomicBool>,
+}
 
 impl<F: Deref<Target: FeeEstimator>> FeeEstimator for CappedFees<F> {
     fn get_est_sat_per_1000_weight(&self, target: ConfirmationTarget) -> u32 {
         const MOST: FeeRate = FeeRate::from_sat_per_vb_u32(ChannelLimits::USUAL.feerate_sat_vb);
-        let estimate = self.0.get_est_sat_per_1000_weight(target);
+        let estimate = self.estimator.get_est_sat_per_1000_weight(target);
         match target {
-            ConfirmationTarget::AnchorChannelFee => estimate.min(MOST.to_sat_per_kwu() as u32),
+            ConfirmationTarget::AnchorChannelFee if !self.is_lifted.load(Ordering::Relaxed) => {
+                estimate.min(MOST.to_sat_per_kwu() as u32)
+            }
             _ => estimate,
         }
     }
@@ -47,12 +55,19 @@ pub(crate) struct Terms {
     /// What the replicas last agreed on.
     pub limits: Mutex<Limits>,
     is_rate_capped: AtomicBool,
+    is_cap_lifted: Arc<AtomicBool>,
 }
 
 impl Terms {
     pub fn cap<F>(&self, estimator: F) -> CappedFees<F> {
         self.is_rate_capped.store(true, Ordering::Relaxed);
-        CappedFees(estimator)
+        CappedFees { estimator, is_lifted: self.is_cap_lifted.clone() }
+    }
+
+    /// LDK has one rate for all channels that the node funds. Nobody sends an adopted one's commitment in a package,
+    /// so it has to pay its own way into mempools.
+    pub fn lift_cap(&self, is_lifted: bool) {
+        self.is_cap_lifted.store(is_lifted, Ordering::Relaxed);
     }
 
     fn for_channel(&self, funding_sat: u64, funder: Side) -> Option<ChannelLimits> {
@@ -63,9 +78,12 @@ impl Terms {
     pub fn stated_in(&self, params: ChannelParams) -> ChannelParams {
         let limits = self.for_channel(params.funding.value_sat, params.funder());
         let keeps_rate = self.is_rate_capped.load(Ordering::Relaxed)
+            && !self.is_cap_lifted.load(Ordering::Relaxed)
             && limits.is_some_and(|limits| limits.feerate_sat_vb == ChannelLimits::USUAL.feerate_sat_vb);
         if params.holder_is_funder && !keeps_rate {
-            tracing::warn!("a new channel's fee rate is not capped: give the manager Guard::fee_estimator");
+            tracing::warn!(
+                "a new channel's fee rate is not capped: the node funds an adopted one, or lacks Guard::fee_estimator"
+            );
             return params;
         }
         ChannelParams { limits, ..params }

@@ -12,7 +12,10 @@ use std::{
 };
 
 use client::{Error, Refusal, Undefended};
-use lightning::{ln::channelmanager::AChannelManager, util::config::ChannelConfigUpdate};
+use lightning::{
+    ln::channelmanager::{AChannelManager, MIN_CLTV_EXPIRY_DELTA},
+    util::config::ChannelConfigUpdate,
+};
 use parking_lot::Mutex;
 
 use crate::{
@@ -27,6 +30,11 @@ const ASK_EVERY: Duration = Duration::from_millis(50);
 /// with each relapse, up to the second, and starts again after twice that.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+
+/// LDK judges expiries by its own height. It may lack this many of the cluster's blocks, and more only for as long as
+/// a burst takes to read.
+const MOST_BLOCKS_BEHIND: u32 = 2;
+const TIME_TO_CATCH_UP: Duration = Duration::from_secs(5);
 
 /// LDK forwards no HTLC that expires later than this.
 const LONGEST_DELTA: u16 = 2016;
@@ -43,6 +51,9 @@ pub(crate) struct Forwarding {
     refused_at: Option<Instant>,
     pause: Duration,
     measure: Option<Measure>,
+    /// The greatest height of the cluster's that LDK has had its time for, and the next with when it was heard.
+    due_height: u32,
+    next_height: Option<(u32, Instant)>,
     /// The node takes HTLCs to intercept while forwards are open.
     pub intercepts: bool,
 }
@@ -64,6 +75,18 @@ impl Forwarding {
         has_changed
     }
 
+    /// By how many blocks LDK lags, if that is too many.
+    fn lag(&mut self, ldk_height: u32, cluster_height: u32, now: Instant) -> Option<u32> {
+        match self.next_height {
+            Some((_, heard_at)) if now < heard_at + TIME_TO_CATCH_UP => {}
+            next => {
+                self.due_height = next.map_or(cluster_height, |(height, _)| height);
+                self.next_height = Some((cluster_height, now));
+            }
+        }
+        self.due_height.min(cluster_height).checked_sub(ldk_height).filter(|lag| *lag > MOST_BLOCKS_BEHIND)
+    }
+
     pub fn note_new_channels(&mut self) {
         self.is_applied &= self.is_open != Some(false);
     }
@@ -79,7 +102,8 @@ fn changes(delta: u16, is_open: bool) -> Vec<u16> {
     let Some(own) = own_delta(delta) else { return vec![] };
     let is_raised = delta & DECLINED != 0;
     match is_open {
-        true if is_raised => vec![own],
+        // LDK starts with a lower one, takes that for its minimum, and refuses to set it.
+        true if is_raised => vec![own.max(MIN_CLTV_EXPIRY_DELTA)],
         false if delta != own | DECLINED => vec![own | DECLINING, own | DECLINED],
         _ => vec![],
     }
@@ -124,6 +148,13 @@ fn apply(forwarding: &Mutex<Forwarding>, manager: &impl AChannelManager) {
 
 impl Desk {
     pub fn follow_forwarding(&self, manager: &impl AChannelManager) {
+        let (ours, theirs) = (manager.get_cm().current_best_block().height, self.tidings.lock().height);
+        let lag = self.forwarding.lock().lag(ours, theirs, Instant::now());
+        if let Some(lag) = lag {
+            self.hear_objection(Some(format!(
+                "LDK is {lag} blocks behind the cluster: check the node's block source"
+            )));
+        }
         let mut bursts = self.bursts.lock();
         if bursts.is_look_due(Instant::now()) {
             self.weigh(&mut bursts, manager);

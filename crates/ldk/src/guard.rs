@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use bitcoin::{ScriptBuf, Transaction, hashes::Hash, secp256k1::PublicKey};
+use bitcoin::{ScriptBuf, Transaction, secp256k1::PublicKey};
 use channel::Preimage;
 use client::{ClientConfig, Writer};
 use lightning::{
@@ -29,7 +29,7 @@ use crate::{
     desk::Desk,
     directory::Directory,
     durability, hearing,
-    home::{Home, Place},
+    home::{self, Home, Place},
     keys::{KEYLESS, KeyPool},
     ledger::{CloseWish, Ledger},
     migration,
@@ -70,10 +70,13 @@ impl Guard {
         let sweep = config.cluster.sweep_script().try_into().map_err(|_| StartError::SweepAddress)?;
         let standing = Standing::read(&store)?;
         standing.allow_start(commits.is_some())?;
+        if commits.as_ref().is_some_and(|commits| commits.appender.log().is_forked) {
+            return Err(StartError::Forked);
+        }
         let given_up = migration::given_up(&store, commits.as_deref())?;
         let desk = Desk::new(connection.cluster.clone(), news, store, commits.clone());
         desk.cluster.block_on(async |cluster| cluster.insist(Writer::ask_before_forwarding).await)?;
-        resume::resume(&desk, &given_up)?;
+        resume::resume(&desk, &given_up, home::place_of(config))?;
         let adopt = |(earlier, commits)| {
             Adoption::new(earlier, ClusterStore { desk: desk.clone(), commits }, standing, given_up)
         };
@@ -84,7 +87,12 @@ impl Guard {
         }
         // So the first `process` declines forwards, if it must, before a peer can ask for one.
         let asker = desk.clone();
-        desk.cluster.block_on(async move |cluster| cluster.insist(|_| asker.ask_admission()).await)?;
+        desk.cluster.block_on(async move |cluster| {
+            cluster.insist(|_| asker.ask_admission()).await?;
+            asker.hear_tidings().await
+        })?;
+        desk.hold_writes_after_a_blackout();
+        desk.cluster.runtime.spawn(desk.clone().end_after_a_rollback());
         desk.cluster.runtime.spawn(desk.clone().follow_admission());
         let news = desk.news.clone();
         desk.cluster.runtime.spawn(async move {
@@ -100,7 +108,7 @@ impl Guard {
             desk,
             keys,
             sweep,
-            place: (config.identity.cluster, config.identity.member),
+            place: home::place_of(config),
             home: OnceLock::new(),
             compared: Once::new(),
             adoption,
@@ -120,6 +128,7 @@ impl Guard {
 
     /// For the node's `ChannelManager`, in place of `estimator`. It holds the commitments of channels that the node
     /// funds to 25 sat/vB, so that neither a fee spike nor a payer takes them over the cluster's fee limit.
+    /// There is no cap while the node funds an adopted channel, and none with limits of its own.
     pub fn fee_estimator<F>(&self, estimator: F) -> CappedFees<F> {
         self.desk.limiting.terms.cap(estimator)
     }
@@ -163,6 +172,7 @@ impl Guard {
             return self.desk.news.take().notices.into_iter().map(|(notice, _)| notice).collect();
         }
         let notices = self.pass_on(self.desk.news.take(), manager);
+        self.desk.follow_claims(manager);
         self.desk.follow_forwarding(manager);
         self.desk.keep_within_limits(manager);
         self.desk.prepare_announcements(manager);
@@ -245,10 +255,11 @@ impl Guard {
     /// Gives the cluster a preimage, so that it can collect the HTLC on chain even if the node is off.
     /// Call it just before `claim_funds`. The preimages of forwarded payments need no call.
     ///
-    /// It does not wait for the cluster. The preimage is in the node's store until the cluster has saved it.
+    /// It does not wait. The preimage is in the node's store until LDK has taken the claim and the cluster has saved
+    /// it, or LDK has failed the payment.
     pub fn save_preimage(&self, preimage: PaymentPreimage) {
         claimed::write(&self.desk.store, Preimage(preimage.0));
-        self.desk.send_claimed(Preimage(preimage.0));
+        self.desk.expect_claim(Preimage(preimage.0));
     }
 
     /// Whether a payment for which LDK gives `PaymentFailed` may have been paid all the same, because the node has
@@ -285,12 +296,7 @@ impl Guard {
     /// False while `tx` funds a channel whose first commitment the cluster has not saved. LDK does not wait
     /// for that, so the broadcaster must hold `tx` and ask again after [`process`](Self::process).
     pub fn may_broadcast(&self, tx: &Transaction) -> bool {
-        let txid = tx.compute_txid().to_byte_array();
-        !tx.output.iter().filter_map(|output| self.desk.funded_by(&output.script_pubkey)).any(|channel| {
-            let ledger = channel.ledger.lock();
-            let is_funded_by_it = ledger.params.as_ref().is_some_and(|params| params.funding.txid == txid);
-            is_funded_by_it && !ledger.is_closable
-        })
+        self.desk.may_broadcast(tx)
     }
 }
 

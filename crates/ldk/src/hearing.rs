@@ -51,7 +51,7 @@ async fn await_saving(store: &ClusterStore, ticket: Ticket, channel: LdkChannelI
 
 impl Desk {
     /// Whether the cluster could still publish a commitment that only a peer can show to be revoked.
-    fn awaits_greeting(&self) -> bool {
+    pub fn awaits_greeting(&self) -> bool {
         let scripts = self.from_before_start.get().into_iter().flat_map(|all| all.values().flatten());
         scripts.filter_map(|script| self.funded_by(&script.to_p2wsh())).any(|channel| {
             let ledger = channel.ledger.lock();

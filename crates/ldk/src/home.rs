@@ -5,9 +5,15 @@
 //! With the two under different names, the cluster does not see a forward, and so admits what it cannot defend.
 
 use bitcoin::secp256k1::PublicKey;
-use lightning::ln::channelmanager::AChannelManager;
+use client::ClientConfig;
+use lightning::{io::ErrorKind, ln::channelmanager::AChannelManager};
 use parking_lot::Mutex;
 use wire::{ClusterId, Member};
+
+use crate::{StartError, node_store::Store, outbox::Outbox};
+
+const NAMESPACE: &str = "quorumwatch_home";
+const KEY: &str = "home";
 
 /// A manager's id and address. The id alone would confuse the nodes of tests that run side by side.
 type Node = (PublicKey, usize);
@@ -43,5 +49,36 @@ impl Drop for Home {
         if let Some(place) = homes.iter().position(|home| *home == (self.0, self.1)) {
             homes.swap_remove(place);
         }
+    }
+}
+
+pub(crate) fn place_of(config: &ClientConfig) -> Place {
+    (config.identity.cluster, config.identity.member)
+}
+
+pub(crate) fn name((cluster, member): Place) -> String {
+    format!("{member} of cluster {cluster}")
+}
+
+/// Whose channels the store has records of.
+pub(crate) fn read(store: &Store) -> Result<Option<String>, StartError> {
+    match store.0.read(NAMESPACE, "", KEY) {
+        Ok(bytes) => Ok(Some(String::from_utf8_lossy(&bytes).into_owned())),
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
+        Err(cause) => Err(StartError::Store(format!("{NAMESPACE}/{KEY}: {cause}"))),
+    }
+}
+
+pub(crate) fn write(store: &Store, place: Place) {
+    store.write(NAMESPACE, KEY, name(place).into_bytes());
+}
+
+/// For before the takeover, which would fence the bundle's own node.
+pub(crate) fn check(store: &Store, place: Place) -> Result<(), StartError> {
+    match read(store)?.filter(|home| *home != name(place)) {
+        Some(home) if !Outbox::read_all(store).map_err(StartError::Store)?.is_empty() => {
+            Err(StartError::OtherBundle { store: home, bundle: name(place) })
+        }
+        _ => Ok(()),
     }
 }

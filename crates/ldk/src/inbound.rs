@@ -38,6 +38,10 @@ impl Inbound {
         }
     }
 
+    pub fn channels_with(&self, hash: &PaymentHash) -> impl Iterator<Item = &ChannelId> {
+        self.by_hash.get(hash).into_iter().flat_map(HashMap::keys)
+    }
+
     /// LDK repeats preimages with every retry, so each channel is returned only once.
     pub fn take_waiting(&mut self, hash: &PaymentHash) -> HashSet<ChannelId> {
         let channels = self.by_hash.get_mut(hash).into_iter().flatten();

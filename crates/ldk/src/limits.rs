@@ -24,6 +24,8 @@ use crate::{
 
 /// For limits and the node's own settings, of which nothing tells the guard.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// Even a close that LDK refuses wakes the node's loop, and has the manager saved.
+const TRY_CLOSES_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Limiting {
@@ -41,6 +43,7 @@ pub(crate) struct State {
     /// Those of them whose peers have yet to sign for an `update_fee`.
     new_fees: HashSet<Link>,
     least_delta: LeastDelta,
+    tried_closes_at: Option<Instant>,
     looked_at: Option<Instant>,
 }
 
@@ -63,7 +66,12 @@ impl Desk {
             self.look_at_limits(&mut state, manager);
         }
         // LDK refuses while the peer is away, or a monitor update or a new HTLC is under way.
-        state.full.retain(|(peer, id)| manager.get_cm().close_channel(id, peer).is_err());
+        if state.tried_closes_at.is_none_or(|then| then.elapsed() >= TRY_CLOSES_EVERY) {
+            state.tried_closes_at = Some(Instant::now());
+            state.full.retain(|(peer, id)| {
+                !self.connections.has(*peer) || manager.get_cm().close_channel(id, peer).is_err()
+            });
+        }
     }
 
     /// LDK closes a channel whose peer's new fee passes the cap on dust, so that is judged by the node's own setting.
@@ -86,6 +94,8 @@ impl Desk {
         let channels = manager.get_cm().list_channels();
         self.state_expiry_delta(&mut state.least_delta, &channels, manager);
         let mut full = HashSet::new();
+        let mut lifts_cap =
+            channels.iter().any(|ldk| ldk.is_outbound && self.adopted.lock().contains(ldk.channel_id));
         state.dust_caps_sat.clear();
         for ldk in &channels {
             let script = ldk.funding_redeem_script.as_ref();
@@ -101,6 +111,7 @@ impl Desk {
                 full.insert(link);
             }
             let params = channel.ledger.lock().params.clone();
+            lifts_cap &= !params.as_ref().is_some_and(|it| it.holder_is_funder && it.limits.is_some());
             if let Some(cap_sat) = params.and_then(|params| fees::dust_cap_sat(&params, &limits)) {
                 fees::cap_dust(
                     link,
@@ -111,6 +122,7 @@ impl Desk {
                 state.dust_caps_sat.insert(link, cap_sat);
             }
         }
+        self.limiting.terms.lift_cap(lifts_cap);
         state.new_fees.retain(|link| state.dust_caps_sat.contains_key(link));
         (state.full, state.looked_at) = (full, Some(Instant::now()));
     }

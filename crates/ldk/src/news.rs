@@ -21,7 +21,7 @@ pub enum Notice {
     /// The cluster refused the channel for good. LDK has been told to close it.
     Refused { channel: ChannelId, cause: String },
     /// The node's state is an old backup. It gets no signature on any channel, and must stop. Start from the
-    /// right state, or with [`Guard::recover`](crate::Guard::recover).
+    /// right state, or with [`Guard::recover`](crate::Guard::recover). With a channel of zeros, a plain start tells.
     Behind { channel: ChannelId },
     /// The peer claimed an HTLC on chain. The cluster uses the preimage on every other channel.
     Preimage { channel: ChannelId, preimage: PaymentPreimage },
@@ -36,6 +36,9 @@ impl fmt::Display for Notice {
         match self {
             Self::Frozen { channel } => write!(f, "the cluster is closing channel {channel}"),
             Self::Refused { channel, cause } => write!(f, "the cluster refused channel {channel}: {cause}"),
+            Self::Behind { channel } if channel.is_zero() => {
+                f.write_str("the cluster or the block source has gone back, so the node must start again")
+            }
             Self::Behind { channel } => write!(f, "the node's state of channel {channel} is an old backup"),
             Self::Preimage { channel, .. } => write!(f, "an HTLC of channel {channel} was claimed on chain"),
             Self::Alarm { text } => write!(f, "the cluster raised an alarm: {text}"),

@@ -58,7 +58,11 @@ pub(crate) fn recover(cluster: &Cluster, store: &Store, commits: Option<&Commits
     old_manager::put_aside(store, commits.is_some()).map_err(|cause| StartError::Store(cause.to_string()))?;
     Standing::remove_proof(store);
     Standing::Current.write(store);
-    Ok(commits.map_or(Ok(()), Commits::save_staged)?)
+    let Some(commits) = commits else { return Ok(()) };
+    commits.save_staged()?;
+    // Or the next start would still find a fork.
+    let appender = commits.appender.clone();
+    Ok(cluster.block_on(async move |_| appender.erase_obsolete().await)?)
 }
 
 /// Without a commitment of ours it was never funded.

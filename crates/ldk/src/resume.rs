@@ -15,7 +15,9 @@ use crate::{
     comparison::Findings,
     convert::{self, KeysId, LdkChannelId},
     desk::Desk,
-    earned, htlcs,
+    earned, fundings,
+    home::{self, Place},
+    htlcs,
     ledger::{CloseWish, Ledger, Stage},
     outbox::{Asked, Fate, Outbox},
     survey::Survey,
@@ -23,7 +25,7 @@ use crate::{
 };
 
 /// Fails unless the store is level with the cluster on every channel but those that are `given_up`.
-pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>) -> Result<(), StartError> {
+pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>, place: Place) -> Result<(), StartError> {
     // The cluster's own store has been checked before.
     let is_current = desk.commits.as_ref().is_some_and(|commits| commits.has_run());
     let claimed = claimed::read_all(&desk.store).map_err(StartError::Store)?;
@@ -43,6 +45,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>) -> Result<(),
         return Err(StartError::Behind(behind));
     }
 
+    let is_at_home = is_current || home::read(&desk.store)? == Some(home::name(place));
     let missed_prunes = allow_for_a_backup(desk, &survey, is_current)?;
     let (mut ledgers, mut lost_openings) = (Vec::new(), Vec::new());
     for (record, mut ledger) in survey.channels {
@@ -60,13 +63,19 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>) -> Result<(),
                     .cluster
                     .block_on(async move |cluster| cluster.insist(|writer| writer.keys(id)).await)?;
                 lost_openings.push(keys.basepoints.funding);
-                if !record.is_outdated() {
+                if is_at_home && !record.is_outdated() {
                     Outbox::remove(&desk.store, id);
                 }
             }
         }
     }
-    *desk.findings.lock() = Findings { lost_openings, missed_prunes: missed_prunes.into_iter().collect() };
+    // Another cluster would know none of the channels either.
+    if !is_at_home && (lost_openings.is_empty() || !ledgers.is_empty()) {
+        home::write(&desk.store, place);
+    }
+    let held_fundings = fundings::held(&desk.store).map_err(StartError::Store)?;
+    *desk.findings.lock() =
+        Findings { lost_openings, missed_prunes: missed_prunes.into_iter().collect(), held_fundings };
 
     let (mut preimages, mut by_ldk_id) = (Vec::new(), HashMap::<_, Vec<_>>::new());
     for (id, ledger) in &ledgers {
@@ -95,7 +104,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>) -> Result<(),
     }
     // Every fact is on its way before the first step, which must wait for them all.
     desk.send_preimages(preimages);
-    claimed.into_iter().for_each(|preimage| desk.send_claimed(preimage));
+    claimed.into_iter().for_each(|preimage| desk.expect_claim(preimage));
     desk.from_before_start.get_or_init(|| by_ldk_id);
     ledgers.into_iter().for_each(|(id, ledger)| desk.insert(id, ledger));
     Ok(())

@@ -10,7 +10,7 @@ use crate::{
     ClusterStore, EarlierSigner, Guard, Notice,
     cluster::Connection,
     convert::LdkChannelId,
-    early_facts,
+    early_facts, home,
     news::News,
     node_store::Store,
     recovery,
@@ -32,6 +32,8 @@ pub enum StartError {
     Cluster(#[from] Error),
     #[error("the node has channel {0} and the cluster does not: is this another cluster's bundle?")]
     UnknownChannel(ChannelId),
+    #[error("the node's store has the channels of {store}, and this is the bundle of {bundle}")]
+    OtherBundle { store: String, bundle: String },
     #[error(
         "the node's store is older than the cluster or a peer on {} channels, such as {}: start from the newest \
          state, or if that is lost, ask the guard to recover, which closes every channel", .0.len(), .0[0]
@@ -45,6 +47,11 @@ pub enum StartError {
     ClusterInDoubt(Vec<ChannelId>),
     #[error("a recovery of the node's store has not finished: ask the guard to recover again")]
     RecoveryUnfinished,
+    #[error(
+        "a node has run on images of the replicas' machines, and its store lacks what the real disks had: ask the \
+         guard to recover, which closes every channel"
+    )]
+    Forked,
     #[error(
         "a recovery that release 0.4.0 began has not finished: run that release until its payments are settled and \
          its closes are pruned, and restart it once. Or ask this guard to recover, which closes every channel"
@@ -88,6 +95,7 @@ impl Loaded {
 
     fn from_own(config: &ClientConfig, store: OwnStore) -> Result<Self, StartError> {
         let (store, news) = (Store(store), Arc::new(News::new()));
+        home::check(&store, home::place_of(config))?;
         let connection = Connection::open_saving(config, early_facts::read(&store)?)?;
         if store::load(&connection.cluster, &news)?.is_in_use() {
             return Err(StartError::Moved);
@@ -167,7 +175,7 @@ impl Guard {
         let has_just_moved = loaded.commits.as_ref().is_some_and(|commits| !commits.has_run());
         if Standing::read(&loaded.store)? == Standing::Current && !has_just_moved {
             match Self::start(config, loaded, earlier.clone()) {
-                Err(StartError::Behind(_)) => loaded = load()?,
+                Err(StartError::Behind(_) | StartError::Forked) => loaded = load()?,
                 started => {
                     return Ok(started?
                         .with_alarm("the node's store is current, so the recovery has closed nothing"));

@@ -67,8 +67,19 @@ impl Desk {
         open: &[ChannelDetails],
         has_missed_a_prune: bool,
     ) {
-        let offers = open.iter().flat_map(|channel| &channel.pending_outbound_htlcs);
-        let waiting: HashSet<_> = offers.map(|htlc| htlc.payment_hash.0).collect();
+        // LDK lists a pruned channel until it has taken up its monitor's news.
+        let is_pruned = |ldk: &&ChannelDetails| {
+            !self.adopted.lock().contains(ldk.channel_id)
+                && ldk
+                    .funding_redeem_script
+                    .as_ref()
+                    .is_none_or(|it| self.funded_by(&it.to_p2wsh()).is_none())
+        };
+        let offers = |channels: Vec<&ChannelDetails>| -> HashSet<_> {
+            channels.iter().flat_map(|ldk| &ldk.pending_outbound_htlcs).map(|it| it.payment_hash.0).collect()
+        };
+        let (pruned, live) = open.iter().partition(is_pruned);
+        let waiting = &offers(live) - &offers(pruned);
         for payment in manager.get_cm().list_recent_payments() {
             let (id, hash) = match payment {
                 RecentPaymentDetails::Fulfilled { .. } => continue,

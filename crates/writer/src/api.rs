@@ -80,6 +80,8 @@ pub enum Operation {
     },
     /// The limits that new updates are held to.
     Limits,
+    /// It is answered from memory, also with no majority.
+    Tidings,
     /// Freezes the channel. With `closing`, also signs that cooperative close.
     Close {
         channel: ChannelName,
@@ -178,6 +180,7 @@ pub enum Reply {
     Channel(View),
     OnChain(OnChain),
     Limits(Limits),
+    Tidings(crate::Tidings),
     Frozen {
         holder_number: Option<u64>,
         signature: Option<Signature>,

@@ -24,6 +24,7 @@ mod save;
 mod stages;
 mod subscription;
 mod takeover;
+mod tidings;
 mod tips;
 mod tracker;
 mod values;
@@ -43,6 +44,7 @@ use quorum::{
 pub use api::{Error, Operation, Reply, Saved, Ticket, Values};
 pub use stages::{Stage, StageWaits};
 pub use takeover::Succession;
+pub use tidings::Tidings;
 pub use views::View;
 
 use self::{
@@ -154,7 +156,7 @@ impl Writer {
     pub fn submit(&mut self, now: Time, operation: Operation) -> Ticket {
         self.set_time(now);
         // A node may ask this all day long, and it is answered from memory.
-        if !matches!(operation, Operation::MayForward(_)) {
+        if !matches!(operation, Operation::MayForward(_) | Operation::Tidings) {
             self.activity.note_call();
         }
         let ticket = self.link.next_id();
@@ -225,11 +227,14 @@ impl Writer {
                 promised,
                 tombstones,
                 loss,
+                proof_wait_ms,
                 ..
             } => {
                 link.peers.of(from).load = load;
                 link.peers.of(from).is_full = !has_room;
                 link.peers.of(from).is_behind = loss.is_some();
+                link.peers.of(from).awaits_proof = proof_wait_ms > 0;
+                link.peers.of(from).height = height;
                 advice
                     .into_iter()
                     .for_each(|advice| self.lanes.admission.hear(now, from, events.run, height, *advice));
@@ -491,6 +496,11 @@ impl Writer {
             Operation::Limits if self.greeted.len() < MAJORITY => return Err(Refusal::NoMajority.into()),
             Operation::Limits => {
                 link.finish(ticket, Ok(Reply::Limits(self.lanes.admission.limits())));
+                return Ok(());
+            }
+            Operation::Tidings => {
+                let tidings = Tidings::of(link);
+                link.finish(ticket, Ok(Reply::Tidings(tidings)));
                 return Ok(());
             }
             Operation::SignAnnouncement { channel, announcement } => {

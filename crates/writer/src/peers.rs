@@ -47,6 +47,8 @@ pub(super) struct Peer {
     pub is_full: bool,
     /// Its store is proven to have lost updates.
     pub is_behind: bool,
+    pub awaits_proof: bool,
+    pub height: u32,
 }
 
 pub(super) struct Peers {

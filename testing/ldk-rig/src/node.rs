@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow};
 use bitcoin::{BlockHash, Network, Transaction, secp256k1::PublicKey};
 use lab::Cluster;
 use lightning::{
-    chain::{Filter, Listen, chainmonitor::ChainMonitor},
+    chain::{BestBlock, Filter, Listen, chainmonitor::ChainMonitor},
     events::{Event, EventsProvider},
     ln::{
         channel_state::ChannelDetails,
@@ -67,6 +67,8 @@ pub struct Identity {
     /// A guarded node that lacks it is a mistake.
     pub has_handler: bool,
     pub caps_fees: bool,
+    /// Where a Bitcoin node that lags takes the manager back to, as the node starts.
+    pub first_tip: Option<BestBlock>,
 }
 
 pub struct Node<S: Signing> {
@@ -134,6 +136,7 @@ impl<S: Signing> Node<S> {
                 let loaded = monitors.load_existing_monitor(monitor.channel_id(), monitor);
                 loaded.ok().context("a monitor came twice")?;
             }
+            identity.first_tip.into_iter().for_each(|tip| manager.blocks_disconnected(tip));
             manager
         } else {
             let chain = ChainParameters { network: Network::Regtest, best_block: chain::tip(miner.chain())? };

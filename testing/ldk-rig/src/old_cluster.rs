@@ -1,6 +1,6 @@
 //! Every machine is rolled back to a whole image, and none of them can tell.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use anyhow::{Result, ensure};
 use client::{Error, Refusal};
@@ -29,6 +29,40 @@ pub fn restore_images(world: &mut World<Guard>) -> Result<()> {
     world.books.expects_closes = true;
     on_all(world, |replica| Op::PowerOff { replica })?;
     on_all(world, |replica| Op::Restore { replica })
+}
+
+/// Runs the replicas on the images, and keeps their real disks for [`bring_real_disks_back`].
+pub fn swap_in_images(world: &mut World<Guard>) -> Result<()> {
+    let at = |name| world.cluster.bundle(wire::Member::Node).with_file_name(name);
+    let [snapshots, images, real] = ["snapshots", "images", "real"].map(at);
+    fs::rename(&snapshots, &images)?;
+    back_up(world)?;
+    fs::rename(&snapshots, &real)?;
+    fs::rename(&images, &snapshots)?;
+    restore_images(world)?;
+    fs::rename(&snapshots, &images)?;
+    fs::rename(&real, &snapshots)?;
+    on_all(world, |replica| Op::Start { replica })
+}
+
+/// One at a time, as the runbook says.
+pub fn bring_real_disks_back(world: &mut World<Guard>) -> Result<()> {
+    for replica in 0..5 {
+        [Op::PowerOff { replica }, Op::Restore { replica }, Op::Start { replica }]
+            .iter()
+            .try_for_each(|op| world.cluster.apply(op))?;
+        world.run_until("the real disk to copy", |world| {
+            let statuses = pollster::block_on(world.cluster.observer().status());
+            statuses
+                .iter()
+                .all(|status| status.as_ref().and_then(|it| it.lag_ms).is_some_and(|lag| lag <= 1000))
+        })?;
+    }
+    await_readiness(world)
+}
+
+pub fn await_readiness(world: &mut World<Guard>) -> Result<()> {
+    world.run_until("the replicas to be ready", |world| lab::is_ready(world.cluster.observer()))
 }
 
 /// The cluster forgets B's last two payments. B is off, and this returns its disk.

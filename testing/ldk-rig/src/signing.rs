@@ -34,7 +34,7 @@ pub struct OldBackup(pub String);
 
 fn explain(error: StartError) -> anyhow::Error {
     match error {
-        StartError::Behind(_) => OldBackup(error.to_string()).into(),
+        StartError::Behind(_) | StartError::Forked => OldBackup(error.to_string()).into(),
         _ => error.into(),
     }
 }

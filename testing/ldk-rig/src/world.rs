@@ -78,6 +78,7 @@ impl<S: Signing> World<S> {
             store: Store::Own,
             has_handler: true,
             caps_fees: true,
+            first_tip: None,
         };
         let mut world = Self {
             cluster: cluster.clone(),

@@ -117,6 +117,9 @@ pub(crate) struct Appender {
     has_uploads: Notify,
     /// Held from the check of a write's room until the write counts.
     pub admitting: Mutex<()>,
+    erasing: tokio::sync::Mutex<()>,
+    /// While it is true, no page sets out.
+    pub is_held: watch::Sender<bool>,
     progress: watch::Receiver<Progress>,
 }
 
@@ -138,8 +141,18 @@ impl Appender {
             room: Room::empty(),
             warned,
         });
-        let (queued, has_uploads, admitting) = Default::default();
-        let appender = Arc::new(Self { cluster, news, state, queued, has_uploads, admitting, progress });
+        let (queued, has_uploads, admitting, erasing, is_held) = Default::default();
+        let appender = Arc::new(Self {
+            cluster,
+            news,
+            state,
+            queued,
+            has_uploads,
+            admitting,
+            erasing,
+            is_held,
+            progress,
+        });
         let this = appender.clone();
         appender.cluster.runtime.spawn(async move {
             let failure =
@@ -314,8 +327,7 @@ impl Appender {
     async fn tidy(&self) -> Result<(), Error> {
         let mut progress = self.progress.clone();
         while progress.changed().await.is_ok() {
-            let erasable = mem::take(&mut self.state.lock().erasable);
-            self.erase(erasable).await?;
+            self.erase_obsolete().await?;
 
             let Some(snapshot) = self.log().snapshot_if_due() else { continue };
             let as_of = snapshot.as_of;
@@ -327,6 +339,13 @@ impl Appender {
             }
         }
         Ok(())
+    }
+
+    /// Ends once nothing is left that a saved entry has made obsolete.
+    pub async fn erase_obsolete(&self) -> Result<(), Error> {
+        let _turn = self.erasing.lock().await;
+        let erasable = mem::take(&mut self.state.lock().erasable);
+        self.erase(erasable).await
     }
 
     async fn erase(&self, ids: Vec<ValueId>) -> Result<(), Error> {
@@ -359,6 +378,7 @@ impl Appender {
     }
 
     async fn put_page(&self, (id, bytes): Page, if_full: IfFull) -> Result<(), Error> {
+        drop(self.is_held.subscribe().wait_for(|is_held| !is_held).await);
         let outcome = self.cluster.insist(|writer| writer.put_value(id, bytes.clone())).await;
         let is_refused = outcome == Err(Error::Refused(Refusal::ValuesFull));
         if !bytes.is_empty() {

@@ -80,6 +80,9 @@ pub(crate) struct Log {
     weight: usize,
     /// What no entry from the next on refers to.
     obsolete: Vec<ValueId>,
+    /// The values also hold acknowledged entries that the newest does not lead to. So a node has run on images of the
+    /// machines, and the real disks have returned since.
+    pub is_forked: bool,
 }
 
 /// An entry to write. The next must not be written, nor `obsolete` erased, until this one is saved.
@@ -104,10 +107,20 @@ impl Log {
     pub fn load(pages: Vec<Page>, epoch: u64) -> Result<Self, String> {
         let space = Space::around(&pages, epoch);
         let (values, entries, obsolete) = Default::default();
-        let mut log =
-            Self { space, values, small_bytes: 0, large_bytes: 0, base: None, entries, weight: 0, obsolete };
+        let mut log = Self {
+            space,
+            values,
+            small_bytes: 0,
+            large_bytes: 0,
+            base: None,
+            entries,
+            weight: 0,
+            obsolete,
+            is_forked: false,
+        };
         let mut found = Found::sort(pages)?;
 
+        let names: Vec<_> = found.entries().collect();
         let (mut next, mut base, mut newest_first) = (found.entries().next(), None::<Base>, Vec::new());
         while let Some(name) = next.filter(|name| base.is_none_or(|base| base.as_of != *name)) {
             let (blob, length, entry) = found.unpack::<Entry>(name)?;
@@ -116,6 +129,11 @@ impl Log {
             log.weight += length + ENTRY_WEIGHT;
             log.entries.push_front((blob, length + ENTRY_WEIGHT));
         }
+        // A writer leaves at most one entry that was never acknowledged.
+        let is_replayed = |name: &Name| log.entries.binary_search_by_key(name, |(blob, _)| blob.name).is_ok();
+        let strays =
+            names.iter().filter(|name| base.is_none_or(|base| base.as_of < **name) && !is_replayed(name));
+        log.is_forked = Vec::from_iter(strays).windows(2).any(|pair| pair[0].epoch == pair[1].epoch);
         if let Some(base) = base {
             let (blob, _, ops) = found.unpack(base.snapshot)?;
             newest_first.push(ops);

@@ -16,7 +16,11 @@ mod repeated_claims;
 mod room;
 pub(crate) mod update_bytes;
 
-use std::{pin::Pin, sync::Arc, time::Duration};
+use std::{
+    pin::Pin,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use futures_util::{FutureExt, TryFutureExt};
 use lightning::{
@@ -90,6 +94,10 @@ impl ClusterStore {
             return Err(keys::invalid(format!(
                 "{key} is the guard's to write: give the ChainMonitor store.persister()"
             )));
+        }
+        // LDK's background processor would end the node for a failed write of its own.
+        if self.desk.has_stopped.load(Ordering::SeqCst) && !is_cache && key != keys::manager() {
+            return Err(io::Error::new(io::ErrorKind::Other, "the node's state is old, so it saves nothing"));
         }
         let failed = |cause| io::Error::new(io::ErrorKind::Other, cause);
         let Some(bytes) = value.map(Arc::new) else {

@@ -7,7 +7,7 @@ pub mod ldk_node;
 use std::{
     env, fs,
     io::{BufRead, BufReader, Read, Write},
-    net::TcpStream,
+    net::{TcpListener, TcpStream},
     path::Path,
     process::{Child, Command, Stdio},
     sync::Arc,
@@ -26,7 +26,12 @@ use ldk_rig::{
     signing::Store,
     world::{CHANNEL_SAT, World},
 };
-use lightning::{ln::peer_handler::SocketDescriptor, sign::KeysManager};
+use lightning::{
+    chain::chaininterface::{ConfirmationTarget, FeeEstimator},
+    ln::peer_handler::SocketDescriptor,
+    sign::KeysManager,
+};
+use lightning_block_sync::BlockSource;
 use wire::Member;
 
 const SAT: u64 = 100_000;
@@ -121,5 +126,37 @@ pub fn forwards_is_replaced_and_closes(cluster: &Arc<Cluster>) -> Result<()> {
     world.mine(1)?;
     let swept_sat = chain::confirmed_sat(cluster.chain(), cluster.layout().sweep_script())?;
     ensure!(swept_sat == 2 * PUSHED_SAT + 2, "the sweep address has {swept_sat} sat");
+    Ok(())
+}
+
+pub fn allows_for_a_peers_fee_with_no_estimate(_: &Arc<Cluster>) -> Result<()> {
+    let most = ldk_node::Host::default().get_est_sat_per_1000_weight(ConfirmationTarget::MaximumFeeEstimate);
+    ensure!(
+        most >= channel::ChannelLimits::USUAL.feerate_sat_vb * 250,
+        "LDK takes a fee over {most} for dust"
+    );
+    Ok(())
+}
+
+pub fn logs_in_with_the_newest_cookie(cluster: &Arc<Cluster>) -> Result<()> {
+    let (listener, cookie) = (TcpListener::bind("127.0.0.1:0")?, tempfile::NamedTempFile::new()?);
+    let bitcoind = ldk_node::Bitcoind::new(listener.local_addr()?, cookie.path().into());
+    let (sender, logins) = std::sync::mpsc::channel();
+    thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let mut lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            drop(
+                sender.send(
+                    lines.find_map(|line| Some(line.strip_prefix("Authorization: Basic ")?.to_owned())),
+                ),
+            );
+        }
+    });
+    for (login, in_base_64) in [("a:1", "YTox"), ("a:2", "YToy")] {
+        fs::write(&cookie, login)?;
+        drop(cluster.chain().node(async |_| bitcoind.get_best_block().await));
+        let last = logins.try_iter().last().flatten();
+        ensure!(last.as_deref() == Some(in_base_64), "it has logged in with {last:?}");
+    }
     Ok(())
 }

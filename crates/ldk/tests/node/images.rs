@@ -65,12 +65,12 @@ pub fn open_a_guarded_channel(world: &mut Guarded, adopted: &Path) -> Result<Hop
     Hop::of(&world.b().channel(new.context("C has no new channel")?.channel_id)?)
 }
 
-fn is_told_to_stop(world: &Guarded) -> bool {
+pub fn is_told_to_stop(world: &Guarded) -> bool {
     world.b().notices.iter().any(|notice| matches!(notice, Notice::Behind { .. }))
 }
 
 /// B runs on the images, and A has proved its adopted channel old. Returns C's guarded one.
-fn hear_an_adopted_proof(
+pub fn hear_an_adopted_proof(
     cluster: &Arc<Cluster>,
     has_paid_c: bool,
 ) -> Result<(Guarded, Hop, client::ChannelId)> {

@@ -10,6 +10,7 @@ use ldk_rig::{
     closes,
     disk::Image,
     node::{Identity, Node},
+    old_cluster,
     payments::{self, Hop, Path, Payment},
     scene::{self, Guarded},
     signing::Store,
@@ -37,6 +38,9 @@ struct Lost {
 
 /// Of B's disk, and of the replicas'.
 fn back_up(world: &Guarded) -> Result<Image> {
+    let at = |name| world.cluster.bundle(Member::Node).with_file_name(name);
+    old_cluster::back_up(world)?;
+    fs::rename(at("snapshots"), at("whole"))?;
     world.on(0..5, |replica| Op::Snapshot { replica, store_only: true })?;
     Ok(world.b().disk.image())
 }
@@ -216,13 +220,62 @@ impl Lost {
             fs::rename(real, data)?;
         }
         world.on(0..5, |replica| Op::Start { replica })?;
-        world.run_until("the replicas to be ready", |world| lab::is_ready(world.cluster.observer()))?;
+        old_cluster::await_readiness(world)?;
+        self.close_with_b_running()
+    }
+
+    fn close_with_b_running(mut self) -> Result<Self> {
+        let (cluster, world) = (self.world.cluster.clone(), &mut self.world);
         world.restart_b(self.newest.clone())?;
         world.forward_for(Duration::from_secs(1))?;
         for channel in pollster::block_on(cluster.observer().list_all())? {
             world.run_until("a freeze", |_| cluster.observer().close(channel.id, 6).wait().is_ok())?;
         }
         Ok(self)
+    }
+
+    /// All five machines go back to whole images, and B starts on them from its backup.
+    fn start_on_images(mut self) -> Result<Self> {
+        let at = |name| self.world.cluster.bundle(Member::Node).with_file_name(name);
+        fs::remove_dir_all(at("snapshots"))?;
+        fs::rename(at("whole"), at("snapshots"))?;
+        old_cluster::swap_in_images(&mut self.world)?;
+        old_cluster::await_readiness(&mut self.world)?;
+        if !self.world.try_start_b(self.backup.clone())? {
+            ensure!(self.world.start_b(self.newest.clone()).is_err(), "B's newest store has proved nothing");
+        }
+        Ok(self)
+    }
+
+    /// The payer connects first. Then a proof stops the images, and the real disks come back.
+    fn stop_the_images(mut self) -> Result<Self> {
+        let world = &mut self.world;
+        if world.b.is_some() {
+            world.connect_a()?;
+            world.run_for(Duration::from_secs(1))?;
+            world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
+            world.run_until("the proof", old_cluster::is_proven_behind)?;
+            world.forward_for(Duration::from_secs(1))?;
+            world.crash_b();
+        }
+        world.run_until("the proof", old_cluster::is_proven_behind)?;
+        old_cluster::bring_real_disks_back(world)?;
+        self.close_with_b_running()
+    }
+
+    /// Whether B refunds A or pays C a second time.
+    fn loses_the_forward(mut self) -> Result<bool> {
+        let world = &mut self.world;
+        let offers = |world: &Guarded| {
+            world.c.manager.list_channels().iter().map(|it| it.pending_inbound_htlcs.len()).sum::<usize>()
+        };
+        world.connect_b()?;
+        ensure!(offers(world) == 0, "the first offer's channel is still open");
+        world.run_until("the forward, or a proof", |world| {
+            world.b().manager.process_pending_htlc_forwards();
+            offers(world) > 0 || world.has_ended(&self.payment) || world.has_alarm("is proven to be behind")
+        })?;
+        Ok(!world.has_alarm("is proven to be behind"))
     }
 
     fn claim(mut self) -> Result<()> {
@@ -277,4 +330,35 @@ pub fn restored_stores_refund_none_beside_an_orphaned_offer(cluster: &Arc<Cluste
 
 pub fn restored_stores_lose_none_that_a_third_peer_fails(cluster: &Arc<Cluster>) -> Result<()> {
     to_a_third_peer(cluster, Store::Cluster)?.restore_the_cluster()?.fail()
+}
+
+pub fn whole_images_refund_none_that_is_newer_than_both_backups(cluster: &Arc<Cluster>) -> Result<()> {
+    after_two_backups(cluster, Store::Own)?.start_on_images()?.stop_the_images()?.claim()
+}
+
+pub fn whole_images_refund_none_over_a_channel_that_has_moved(cluster: &Arc<Cluster>) -> Result<()> {
+    after_two_backups(cluster, Store::Cluster)?.start_on_images()?.stop_the_images()?.claim()
+}
+
+pub fn whole_images_refund_none_beside_an_orphaned_offer(cluster: &Arc<Cluster>) -> Result<()> {
+    beside_an_orphaned_offer(cluster, Store::Cluster)?.start_on_images()?.stop_the_images()?.claim()
+}
+
+pub fn whole_images_lose_none_that_a_third_peer_fails(cluster: &Arc<Cluster>) -> Result<()> {
+    to_a_third_peer(cluster, Store::Cluster)?.start_on_images()?.stop_the_images()?.fail()
+}
+
+pub fn whole_images_repeat_none_over_a_newer_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    let is_lost = over_a_newer_channel(cluster, Store::Cluster)?.start_on_images()?.loses_the_forward()?;
+    let outcome = if is_lost { "lost" } else { "kept" };
+    open_bug::expect_failure!("ldk-images-repeat-a-forward", outcome, right: "kept", today: "lost");
+    Ok(())
+}
+
+pub fn whole_images_repeat_none_over_a_channel_that_has_closed(cluster: &Arc<Cluster>) -> Result<()> {
+    let is_lost =
+        over_a_channel_that_has_closed(cluster, Store::Cluster)?.start_on_images()?.loses_the_forward()?;
+    let outcome = if is_lost { "lost" } else { "kept" };
+    open_bug::expect_failure!("ldk-images-repeat-a-forward", outcome, right: "kept", today: "lost");
+    Ok(())
 }

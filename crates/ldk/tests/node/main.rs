@@ -2,6 +2,7 @@
 //! `LDK_LOG=1` prints their logs.
 
 mod adopted_backups;
+mod block_sources;
 mod cooperation;
 mod declines;
 mod example;
@@ -10,13 +11,17 @@ mod history;
 mod images;
 mod keys;
 mod lost_forwards;
+mod mishaps;
 mod moves;
 mod openings;
+mod outcomes;
 mod preimages;
 mod proofs;
 mod recoveries;
 mod refunds;
 mod repeats;
+mod restores;
+mod spikes;
 mod store;
 mod unordered_closes;
 mod waiting_closes;
@@ -179,6 +184,36 @@ fn main() -> Result<()> {
         waiting_closes::a_close_outlasts_an_outage_that_holds_its_last_step,
         openings::a_channel_is_announced_at_the_first_block_after_a_late_signature,
         openings::an_announcement_does_not_overtake_channel_ready,
+        lost_forwards::whole_images_refund_none_that_is_newer_than_both_backups,
+        lost_forwards::whole_images_refund_none_over_a_channel_that_has_moved,
+        lost_forwards::whole_images_refund_none_beside_an_orphaned_offer,
+        lost_forwards::whole_images_lose_none_that_a_third_peer_fails,
+        lost_forwards::whole_images_repeat_none_over_a_newer_channel,
+        lost_forwards::whole_images_repeat_none_over_a_channel_that_has_closed,
+        restores::a_node_that_has_read_an_image_stops_and_closes_nothing_on_the_real_disks,
+        restores::a_current_node_starts_again_after_a_rollback_under_it,
+        restores::a_node_that_has_run_on_images_signs_no_old_commitment_on_the_real_disks,
+        restores::an_adopted_channel_waits_for_its_peers_proof,
+        restores::a_channel_that_the_images_lack_stops_them,
+        restores::a_rollback_under_a_node_takes_nothing_from_its_store,
+        restores::an_adopted_proof_alone_stops_the_images,
+        outcomes::a_claim_that_ldk_does_not_take_is_not_collected,
+        outcomes::a_backup_fails_no_payment_that_was_waiting_on_a_pruned_channel,
+        outcomes::the_node_hears_of_an_htlc_that_is_left_unclaimed,
+        outcomes::a_preimage_in_the_mempool_settles_upstream,
+        spikes::an_adopted_channels_commitment_pays_its_way,
+        spikes::a_guarded_channel_follows_its_peers_floor,
+        mishaps::a_node_that_gets_no_blocks_forwards_nothing,
+        mishaps::a_delta_under_ldks_minimum_comes_back_after_a_decline,
+        mishaps::a_full_channel_whose_peer_is_away_leaves_the_node_idle => Limits { max_past_htlcs: 16, ..Limits::default() },
+        mishaps::another_clusters_bundle_changes_nothing,
+        mishaps::an_opening_whose_held_funding_is_lost_ends,
+        mishaps::an_opening_that_fails_is_not_listed_as_open,
+        block_sources::a_standby_gets_no_older_tip_and_the_header_that_its_source_lacks,
+        block_sources::a_node_that_is_taken_back_at_its_start_closes_nothing,
+        example::allows_for_a_peers_fee_with_no_estimate,
+        example::logs_in_with_the_newest_cookie,
+        mishaps::an_old_manager_beside_the_newest_records_is_refused,
         example::forwards_is_replaced_and_closes,
     ];
     libtest_mimic::run(&arguments, trials).exit()

@@ -1,0 +1,54 @@
+//! A node whose cluster turns out to have been rolled back.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::{Duration, Instant},
+};
+
+use client::Error;
+
+use crate::{Notice, convert::LdkChannelId, desk::Desk};
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// After a blackout, a start waits this long for its peers before it writes.
+const TIME_TO_GREET: Duration = Duration::from_secs(5);
+
+impl Desk {
+    pub async fn hear_tidings(&self) -> Result<(), Error> {
+        *self.tidings.lock() = self.cluster.writer.tidings().await?;
+        Ok(())
+    }
+
+    /// A page that is written on images outranks the real disks' for good, so the peers get their say first.
+    pub fn hold_writes_after_a_blackout(self: &Arc<Self>) {
+        let Some(commits) = self.commits.clone().filter(|_| self.tidings.lock().awaits_proof) else { return };
+        commits.appender.is_held.send_replace(true);
+        let (desk, began) = (self.clone(), Instant::now());
+        self.cluster.runtime.spawn(async move {
+            let is_held = || match desk.has_stopped.load(Ordering::SeqCst) {
+                // An adopted peer's proof is kept nowhere else.
+                true => !desk.only_listens(),
+                false => began.elapsed() < TIME_TO_GREET,
+            };
+            while desk.awaits_greeting() && is_held() {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+            commits.appender.is_held.send_replace(false);
+        });
+    }
+
+    /// The node may have been compared with those stores, or read from them, so it must not go on with the real ones.
+    /// It stays up until they are back, since each has to answer for its proofs too.
+    pub async fn end_after_a_rollback(self: Arc<Self>) -> Result<(), Error> {
+        while !self.tidings.lock().is_behind {
+            tokio::time::sleep(LOOK_EVERY).await;
+            self.hear_tidings().await?;
+        }
+        self.stop_signing();
+        let text = "the cluster is proven to be behind, so the node signs nothing until its next start";
+        self.news.tell(Notice::Alarm { text: text.to_owned() });
+        self.cluster.insist(client::Writer::confirm).await?;
+        self.news.tell(Notice::Behind { channel: LdkChannelId::new_zero() });
+        Ok(())
+    }
+}

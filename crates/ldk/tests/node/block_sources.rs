@@ -1,0 +1,73 @@
+//! A standby whose Bitcoin node has not seen what the last node's had.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use bitcoin::BlockHash;
+use lab::Cluster;
+use ldk_rig::{
+    chain,
+    disk::Image,
+    scene::{self, Guarded},
+    signing::Store,
+};
+use lightning::chain::BestBlock;
+use lightning_block_sync::{
+    AsyncBlockSourceResult as Answer, BlockData, BlockHeaderData, BlockSource, BlockSourceError,
+};
+
+/// It names a tip, and has no block.
+struct Ignorant(BestBlock);
+
+impl BlockSource for Ignorant {
+    fn get_header<'a>(&'a self, _: &'a BlockHash, _: Option<u32>) -> Answer<'a, BlockHeaderData> {
+        Box::pin(async { Err(BlockSourceError::persistent("Block not found")) })
+    }
+
+    fn get_block<'a>(&'a self, _: &'a BlockHash) -> Answer<'a, BlockData> {
+        Box::pin(async { Err(BlockSourceError::persistent("Block not found")) })
+    }
+
+    fn get_best_block(&self) -> Answer<'_, (BlockHash, Option<u32>)> {
+        Box::pin(async { Ok((self.0.block_hash, Some(self.0.height))) })
+    }
+}
+
+pub fn a_standby_gets_no_older_tip_and_the_header_that_its_source_lacks(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let before = chain::tip(cluster.chain())?;
+    let bc = world.open_path()?.bc;
+    let (tip, rpc) = (chain::tip(cluster.chain())?, chain::block_source(&cluster.layout().chain.url)?);
+    let source = world.b().signing.block_source(&rpc)?;
+    let seen = cluster
+        .chain()
+        .node(async |_| source.get_header(&tip.block_hash, None).await)
+        .map_err(scene::refused)?;
+    // Its commits take the header along.
+    world.pay_c(&bc, 5_000)?;
+    world.replace_b()?;
+
+    let [lagging, level] = [before, tip].map(|tip| world.b().signing.block_source(Box::new(Ignorant(tip))));
+    let (lagging, level) = (lagging?, level?);
+    ensure!(pollster::block_on(lagging.get_best_block()).is_err(), "LDK would be taken back");
+    ensure!(pollster::block_on(level.get_best_block()).is_ok(), "a level source is refused");
+    ensure!(
+        pollster::block_on(level.get_header(&tip.block_hash, None)).ok() == Some(seen),
+        "the header is lost"
+    );
+    Ok(())
+}
+
+pub fn a_node_that_is_taken_back_at_its_start_closes_nothing(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    world.b_identity.first_tip = Some(chain::tip(cluster.chain())?);
+    let bc = world.open_path()?.bc;
+    world.pay_c(&bc, 5_000)?;
+    world.crash_b();
+    ensure!(!world.try_start_b(Image::new())?, "B goes on with its channels closed");
+    world.b_identity.first_tip = None;
+    world.restart_b(Image::new())?;
+    world.pay_c(&bc, 5_000)
+}

@@ -1,0 +1,143 @@
+//! A block source that stops, a wrong setting or bundle, and openings that are cut short.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use lab::Cluster;
+use ldk_rig::{
+    closes,
+    disk::{Disk, Image},
+    local_cluster, payments,
+    scene::{self, Guarded},
+    signing::Store,
+    world::CHANNEL_SAT,
+};
+use quorumwatch_ldk::{Guard, StartError};
+use trace::Op;
+
+fn await_forwarding(world: &mut Guarded) -> Result<()> {
+    world.run_until("forwards to resume", |world| {
+        let channels = world.b().manager.list_channels();
+        channels.iter().all(|end| end.config.is_some_and(|it| it.cltv_expiry_delta < 2016))
+    })
+}
+
+/// Its peers get no blocks either, and so choose an expiry that has passed.
+pub fn a_node_that_gets_no_blocks_forwards_nothing(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut path = world.open_path()?;
+    cluster.chain().mine(200)?;
+    world.run_until("the alarm", |world| world.has_alarm("blocks behind the cluster"))?;
+    let payment = payments::send(&world, &path, 900_000)?;
+    world.run_until("the payment", |world| world.has_ended(&payment))?;
+    ensure!(world.books.failed.contains(&payment.hash), "B has forwarded an expired HTLC");
+    world.mine(0)?;
+    await_forwarding(&mut world)?;
+    closes::pay(&mut world, &mut path)
+}
+
+pub fn a_delta_under_ldks_minimum_comes_back_after_a_decline(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut config = world.b().manager.get_current_config();
+    config.channel_config.cltv_expiry_delta = 40;
+    world.b().manager.set_current_config(config);
+    let mut path = world.open_path()?;
+    world.on(0..5, |replica| Op::ChainOff { replica })?;
+    world.run_until("the decline", |world| world.has_alarm("forwards are declined"))?;
+    world.on(0..5, |replica| Op::ChainOn { replica })?;
+    await_forwarding(&mut world)?;
+    closes::pay(&mut world, &mut path)
+}
+
+pub fn a_full_channel_whose_peer_is_away_leaves_the_node_idle(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let bc = world.open_path()?.bc;
+    (0..15).try_for_each(|_| world.pay_c(&bc, 5_000))?;
+    // The guard gets no turn to look until C has gone.
+    world.pay_from_b(&bc, 5_000)?;
+    world.b().send()?;
+    world.b.as_mut().context("B is off")?.hang_up();
+    world.run_until("the limit", |world| world.has_alarm("max_past_htlcs"))?;
+    world.save_b()?;
+    let b = world.b();
+    let wakes = |_: &u32| {
+        b.signing.process(&*b.manager);
+        b.manager.get_and_clear_needs_persistence()
+    };
+    let wakings = (0..100).filter(wakes).count();
+    ensure!(wakings < 10, "{wakings} of 100 turns have asked for another");
+    Ok(())
+}
+
+/// No channel has had an update, so another cluster would take both for openings that it never got.
+pub fn another_clusters_bundle_changes_nothing(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut path = world.open_path()?;
+    world.save_b()?;
+    let image = world.crash_b();
+    let of_0_5_0: Image =
+        image.clone().into_iter().filter(|((namespace, _), _)| namespace != "quorumwatch_home").collect();
+    let [marked, unmarked] = [image, of_0_5_0].map(|image| Arc::new(Disk::holding(image)));
+    local_cluster::run(
+        |options| options.channels = 0,
+        |other, _| {
+            let error = Guard::connect(&other.node()?, marked).err();
+            ensure!(matches!(error, Some(StartError::OtherBundle { .. })), "the start ended with {error:?}");
+            Ok(Guard::connect(&other.node()?, unmarked.clone()).map(drop)?)
+        },
+    )?;
+    unmarked.commit();
+    world.restart_b(unmarked.image())?;
+    closes::pay(&mut world, &mut path)
+}
+
+/// B has yet to read C's `funding_signed`.
+fn open_halfway(cluster: &Arc<Cluster>) -> Result<Guarded> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    world.books.expects_closes = true;
+    world.offer_c_a_channel(CHANNEL_SAT, 0)?;
+    world.run_peers_to("funding_signed", |world| !world.c.monitors.list_monitors().is_empty())?;
+    Ok(world)
+}
+
+pub fn an_opening_whose_held_funding_is_lost_ends(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = open_halfway(cluster)?;
+    world.begin_outage()?;
+    world.run_b_until("the funding to be held", |world| !world.b().host.outgoing.lock().is_empty())?;
+    world.b().disk.commit();
+    let image = world.crash_b();
+    world.end_outage()?;
+    world.start_b(image)?;
+    world.run_until("the opening to end", |world| world.b().manager.list_channels().is_empty())?;
+    ensure!(world.has_alarm("free its coins"), "B was told only {:?}", world.b().notices);
+    Ok(())
+}
+
+pub fn an_opening_that_fails_is_not_listed_as_open(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = open_halfway(cluster)?;
+    world.b.as_mut().context("B is off")?.hang_up();
+    world.run_until("the opening to end", |world| world.b().manager.list_channels().is_empty())?;
+    world.save_b()?;
+    world.replace_b()?;
+    world.save_b()?;
+    let mut open = 0;
+    for brief in pollster::block_on(cluster.observer().list_all())? {
+        open += u32::from(!brief.pruned && !cluster.observer().read(brief.id).wait()?.is_closing());
+    }
+    open_bug::expect_failure!("ldk-failed-opening-stays-open", open, right: 0, today: 1);
+    Ok(())
+}
+
+/// As in a copy of a running node's folder. No HTLC is pending at either moment.
+pub fn an_old_manager_beside_the_newest_records_is_refused(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let bc = world.open_path()?.bc;
+    world.pay_c(&bc, 5_000)?;
+    let mut copy = world.b().disk.image();
+    world.pay_c(&bc, 5_000)?;
+    copy.extend(
+        world.crash_b().into_iter().filter(|((namespace, _), _)| namespace == quorumwatch_ldk::NAMESPACE),
+    );
+    ensure!(!world.try_start_b(copy)?, "B has resumed an old manager");
+    Ok(())
+}

@@ -1,0 +1,42 @@
+//! Fees rise past the rate to which the guard holds commitments.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use lab::Cluster;
+use ldk_rig::{
+    scene::{self, Guarded},
+    signing::Store,
+};
+
+use crate::{adopted_backups::adopt, images::open_a_guarded_channel};
+
+const SPIKE: u32 = 45 * 250;
+
+/// Here a node's estimate is also the least that it accepts of a peer.
+fn raise_fees(world: &mut Guarded) -> Result<()> {
+    world.save_b()?;
+    [&world.b().host, &world.c.host].iter().for_each(|host| *host.feerate.lock() = SPIKE);
+    world.b().manager.timer_tick_occurred();
+    Ok(())
+}
+
+pub fn an_adopted_channels_commitment_pays_its_way(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = adopt(cluster)?;
+    let guarded = open_a_guarded_channel(&mut world, &adopted)?;
+    raise_fees(&mut world)?;
+    [adopted.bc, guarded].iter().try_for_each(|hop| world.pay_c(hop, 50_000))?;
+    let rate = world.c.channel(adopted.bc.id)?.feerate_sat_per_1000_weight;
+    ensure!(rate == Some(SPIKE), "it pays {rate:?}");
+    Ok(())
+}
+
+pub fn a_guarded_channel_follows_its_peers_floor(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let bc = world.open_path()?.bc;
+    raise_fees(&mut world)?;
+    world.pay_c(&bc, 50_000)?;
+    let rate = world.c.channel(bc.id)?.feerate_sat_per_1000_weight;
+    open_bug::expect_failure!("ldk-capped-fee-closes-channels", rate, right: Some(SPIKE), today: Some(6_250));
+    Ok(())
+}
