@@ -9,6 +9,6 @@
 
 **Cause.** LDK judges expiries by its own height, which nothing compared with the cluster's. The example read its cookie once.
 
-**Fix.** Forwards are declined while LDK lacks more than two blocks that three replicas had 5 to 10 s ago, or at the start. The example reads the cookie for each call.
+**Fix.** Forwards are declined while LDK lacks more than two blocks that three replicas had 5 to 10 s ago, or when its first peer came. The example reads the cookie for each call.
 
 **Cost.** A router whose block source is that slow declines forwards.

@@ -28,11 +28,11 @@ use parking_lot::Mutex;
 
 use crate::{
     ClusterStore, StartError,
-    convert::{self, KeysId, LdkChannelId},
+    convert::{self, KeysId, LdkChannelId, LdkName},
     proofs::Numbers,
     signer::{self, ClusterSigner},
     standing::Standing,
-    store::Ticket,
+    store::{StandIn, Ticket},
 };
 
 /// The adopted channels whose commitment has been signed, by the ids of their keys.
@@ -80,6 +80,10 @@ struct Note {
     ticket: Ticket,
 }
 
+fn encode_note((id, script): &LdkName) -> Vec<u8> {
+    [&id.0, script.as_bytes()].concat()
+}
+
 pub(crate) struct Adoption {
     pub provider: EarlierSigner,
     pub store: ClusterStore,
@@ -105,7 +109,11 @@ impl Adoption {
             Ok((key.to_owned(), (LdkChannelId::from_bytes(*id), ScriptBuf::from(script.to_vec()))))
         };
         let mut closing = HashMap::new();
-        for (key, name) in store.desk.store.read_all(CLOSING_NAMESPACE, decode).map_err(StartError::Store)? {
+        let mut notes = store.desk.store.read_all(CLOSING_NAMESPACE, decode).map_err(StartError::Store)?;
+        for StandIn { key, note } in store.commits.read_tokens().map_err(StartError::Store)? {
+            notes.push(decode(&key, &note).map_err(StartError::Store)?);
+        }
+        for (key, name) in notes {
             closing.insert(key, Note::default());
             store.desk.news.close_quietly(name);
         }
@@ -130,6 +138,15 @@ impl Adoption {
             }
         }
         self.change_unresumed(|unresumed| unresumed.extend(ids));
+        let stand_in = |ldk: &ChannelDetails| {
+            let key = desk.adopted.lock().keys_of(ldk.channel_id)?.to_lower_hex_string();
+            Some(StandIn { key, note: encode_note(&convert::name_of(ldk)?) })
+        };
+        if *desk.may_sign.borrow() {
+            desk.cluster
+                .runtime
+                .spawn(self.store.commits.clone().lay_tokens(open.iter().filter_map(stand_in).collect()));
+        }
     }
 
     pub fn awaits_peer(&self, channel: LdkChannelId) -> bool {
@@ -172,19 +189,21 @@ impl Adoption {
         let monitor =
             monitor.or_else(|| Some(MonitorName::V1Channel(params.funding_outpoint?).to_string()))?;
         let (commitment, mut patience) = (Some(tx.counterparty_sig), Duration::ZERO);
+        let signature = channel::Signature(tx.counterparty_sig.serialize_compact());
         let mut closing = self.closing.lock();
         if closing.get(&key).is_none_or(|note| note.commitment != commitment) {
-            if !self.store.has_holder(&monitor, &channel::Signature(tx.counterparty_sig.serialize_compact()))
-            {
+            if !self.store.has_holder(&monitor, &signature, false) {
                 return None;
             }
             patience = CLOSING_PATIENCE;
-            let ticket = self.store.append(CLOSING_NAMESPACE, &key, [&name.0.0, name.1.as_bytes()].concat());
+            let ticket = self.store.append(CLOSING_NAMESPACE, &key, encode_note(&name));
             closing.insert(key.clone(), Note { commitment, ticket });
         }
         let ticket = closing[&key].ticket;
         drop(closing);
-        self.store.is_saved_within(ticket, patience).then_some(())
+        let is_noted = self.store.is_saved_within(ticket, patience)
+            || self.store.has_holder(&monitor, &signature, true) && self.store.commits.spend_token(&key);
+        is_noted.then_some(())
     }
 
     /// A close pays out the balances as this node has them. Once a majority has the manager with the shutdown, this node

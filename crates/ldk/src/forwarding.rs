@@ -7,7 +7,7 @@
 
 use std::{
     collections::HashMap,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -149,8 +149,10 @@ fn apply(forwarding: &Mutex<Forwarding>, manager: &impl AChannelManager) {
 impl Desk {
     pub fn follow_forwarding(&self, manager: &impl AChannelManager) {
         let (ours, theirs) = (manager.get_cm().current_best_block().height, self.tidings.lock().height);
-        let lag = self.forwarding.lock().lag(ours, theirs, Instant::now());
-        if let Some(lag) = lag {
+        // Until its first peer comes, a node may still be catching up.
+        let has_had_peer = self.has_handler.load(Ordering::Relaxed);
+        let lag = has_had_peer.then(|| self.forwarding.lock().lag(ours, theirs, Instant::now()));
+        if let Some(lag) = lag.flatten() {
             self.hear_objection(Some(format!(
                 "LDK is {lag} blocks behind the cluster: check the node's block source"
             )));

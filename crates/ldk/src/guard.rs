@@ -70,7 +70,7 @@ impl Guard {
         let sweep = config.cluster.sweep_script().try_into().map_err(|_| StartError::SweepAddress)?;
         let standing = Standing::read(&store)?;
         standing.allow_start(commits.is_some())?;
-        if commits.as_ref().is_some_and(|commits| commits.appender.log().is_forked) {
+        if commits.as_ref().is_some_and(|commits| commits.is_forked()) {
             return Err(StartError::Forked);
         }
         let given_up = migration::given_up(&store, commits.as_deref())?;

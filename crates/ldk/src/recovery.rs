@@ -30,7 +30,8 @@ pub(crate) fn recover(cluster: &Cluster, store: &Store, commits: Option<&Commits
     let preimages = claimed::known(store, channels.iter().map(|(_, outbox)| outbox))?;
     let open = channels.iter().map(|(record, _)| record).filter(|record| needs_close(record));
     let open: Vec<_> = open.map(|record| record.id.id).collect();
-    if !open.is_empty() && Standing::doubts_cluster(store)? {
+    // A fork shows that the real disks are back, and that the doubt was about their images.
+    if !open.is_empty() && !commits.is_some_and(Commits::is_forked) && Standing::doubts_cluster(store)? {
         return Err(StartError::ClusterInDoubt(open));
     }
     Standing::Recovering.write(store);

@@ -63,6 +63,8 @@ struct State {
     /// For the entry after `last`. An empty one is written too.
     queue: Option<Vec<Change>>,
     last: Ticket,
+    /// What the entry in flight has replaced or removed, or `None` for a key that it has added.
+    replaced: HashMap<Key, Option<Bytes>>,
     uploads: u64,
     /// The uploads that have not begun, by their serial numbers.
     waiting: BTreeMap<u64, Upload>,
@@ -131,6 +133,7 @@ impl Appender {
             log,
             queue,
             last,
+            replaced: HashMap::new(),
             uploads: 0,
             waiting,
             wanted,
@@ -178,6 +181,16 @@ impl Appender {
         }
         self.queued.notify_one();
         state.enqueue(changes)
+    }
+
+    /// The values whose keys begin with `prefix`, as a majority has them if `is_saved`, and else with the entry in flight.
+    pub fn values_under(&self, prefix: &str, is_saved: bool) -> Vec<Bytes> {
+        let state = self.state.lock();
+        let keys = state.log.keys_under(prefix).map(|rest| Key::from(format!("{prefix}{rest}")));
+        let mut values: HashMap<_, _> = keys.map(|key| (key.clone(), state.log.get(&key))).collect();
+        let replaced = state.replaced.iter().filter(|(key, _)| is_saved && key.starts_with(prefix));
+        values.extend(replaced.map(|(key, old)| (key.clone(), old.clone())));
+        values.into_values().flatten().collect()
     }
 
     pub fn room(&self) -> Room {
@@ -259,10 +272,13 @@ impl Appender {
                 let Some(changes) = state.queue.take() else { continue };
                 state.last.0 += 1;
                 (state.queued_small_bytes, state.queued_large_bytes) = (0, 0);
+                let keys = changes.iter().filter_map(Change::key);
+                state.replaced = keys.map(|key| (key.clone(), state.log.get(key))).collect();
                 (state.log.append(changes), state.last)
             };
             self.put_entry(&entry.blob, &Arc::new(entry.bytes)).await?;
             self.state.lock().erasable.extend(entry.obsolete);
+            self.state.lock().replaced.clear();
             report.send_modify(|progress| progress.saved = ticket);
             self.warn_of_room();
         }

@@ -37,6 +37,7 @@ use super::{
     log::{Change, Key},
     monitors::Prepared,
     repeated_claims::{Fields, RepeatedClaims},
+    tokens::Tokens,
 };
 use crate::{TIMINGS, convert::LdkChannelId, desk::Desk};
 
@@ -92,6 +93,7 @@ pub(crate) struct Commits {
     pub appender: Arc<Appender>,
     /// See [`crate::migration::PROOFS`].
     pub old_proofs: Option<Arc<[u8]>>,
+    pub(super) tokens: Tokens,
     pub staged: Mutex<Staged>,
     pub completions: Completions,
     pub caches: Arc<Caches>,
@@ -108,13 +110,14 @@ pub(crate) struct Commits {
 }
 
 impl Commits {
-    pub fn new(appender: Arc<Appender>, old_proofs: Option<Arc<[u8]>>) -> Self {
+    pub fn new(appender: Arc<Appender>, old_proofs: Option<Arc<[u8]>>, tokens: Tokens) -> Self {
         let manager = Mutex::new(Chunked::of(appender.log().get(&keys::manager()).unwrap_or_default()));
         let has_run = AtomicBool::new(appender.log().get(keys::HAS_RUN).is_some());
         let (staged, completions, caches, repeated_claims, encoding, is_in_flight) = Default::default();
         Self {
             appender,
             old_proofs,
+            tokens,
             staged,
             completions,
             caches,
@@ -137,6 +140,10 @@ impl Commits {
         let log = self.appender.log();
         let has_keys = |namespace| log.keys_under(&keys::join(namespace, "", "")).next().is_some();
         self.has_run() && (has_keys(MONITORS) || has_keys(ARCHIVE))
+    }
+
+    pub fn is_forked(&self) -> bool {
+        self.appender.log().is_forked
     }
 
     pub fn is_moving(&self) -> bool {

@@ -17,6 +17,9 @@ pub(crate) const HAS_RUN: &str = "has run";
 /// Present from the start of a move until the old store is retired.
 pub(crate) const MOVING: &str = "moving";
 
+/// The channels that have [tokens](super::tokens). It is in no copy of the store, as those are not.
+pub(crate) const TOKENS: &str = "tokens";
+
 pub(crate) fn join(primary: &str, secondary: &str, key: &str) -> Key {
     format!("{primary}/{secondary}/{key}").into()
 }

@@ -41,6 +41,17 @@ pub(crate) enum Change {
     Rebase(Blob, Name),
 }
 
+impl Change {
+    pub fn key(&self) -> Option<&Key> {
+        match self {
+            Self::Put(key, _) | Self::PutLarge(key, ..) | Self::Patch(key, ..) | Self::Remove(key) => {
+                Some(key)
+            }
+            Self::Rebase(..) => None,
+        }
+    }
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Op {
     Put(Key, Bytes),

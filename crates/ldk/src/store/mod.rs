@@ -14,6 +14,7 @@ mod pages;
 mod reading;
 mod repeated_claims;
 mod room;
+mod tokens;
 pub(crate) mod update_bytes;
 
 use std::{
@@ -41,6 +42,7 @@ pub(crate) use self::{
     appender::Ticket,
     commits::{Commits, Saving},
     moving::Move,
+    tokens::StandIn,
 };
 use crate::{StartError, cluster::Cluster, desk::Desk, migration, news::News};
 
@@ -227,6 +229,7 @@ pub(crate) fn load(cluster: &Cluster, news: &Arc<News>) -> Result<Arc<Commits>, 
     let mut found = cluster.block_on(async |cluster| cluster.insist(client::Writer::read_values).await)?;
     let old_proofs =
         found.values.extract_if(.., |(id, _)| *id == migration::PROOFS).last().map(|(_, bytes)| bytes);
+    let tokens = tokens::Tokens::take_from(&mut found.values);
     let log = Log::load(found.values, found.epoch).map_err(StartError::Store)?;
-    Ok(Arc::new(Commits::new(Appender::start(cluster.clone(), news.clone(), log), old_proofs)))
+    Ok(Arc::new(Commits::new(Appender::start(cluster.clone(), news.clone(), log), old_proofs, tokens)))
 }

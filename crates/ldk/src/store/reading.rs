@@ -90,15 +90,15 @@ impl ClusterStore {
     }
 
     /// Whether the log has that monitor with the commitment of ours on which the peer made this signature.
-    pub(crate) fn has_holder(&self, monitor: &str, signature: &Signature) -> bool {
-        let log = self.commits.appender.log();
-        let whole = log.get(&keys::join(MONITORS, "", monitor));
-        let prefix = keys::join(UPDATES, monitor, "");
-        let updates: Vec<_> =
-            log.keys_under(&prefix).filter_map(|id| log.get(&keys::join(UPDATES, monitor, id))).collect();
-        drop(log);
-        updates.iter().any(|update| update_bytes::has_holder(update, signature))
-            || whole.is_some_and(|whole| memmem::find(&whole, &signature.0).is_some())
+    /// The entry in flight counts too, unless `is_saved`.
+    pub(crate) fn has_holder(&self, monitor: &str, signature: &Signature, is_saved: bool) -> bool {
+        let under = |prefix: &str| self.commits.appender.values_under(prefix, is_saved);
+        under(&keys::join(UPDATES, monitor, ""))
+            .iter()
+            .any(|update| update_bytes::has_holder(update, signature))
+            || under(&keys::join(MONITORS, "", monitor))
+                .iter()
+                .any(|whole| memmem::find(whole, &signature.0).is_some())
     }
 }
 

@@ -81,10 +81,10 @@ pub fn hear_an_adopted_proof(
     let payment = payments::send_to_b(&world, &adopted.ab, 50_000)?;
     world.run_until("A's payment", |world| world.has_ended(&payment))?;
     if has_paid_c {
-        world.pay_c(&guarded, 50_000)?;
+        (0..5).try_for_each(|_| world.pay_c(&guarded, 50_000))?;
     }
     world.crash_b();
-    roll_back(&mut world)?;
+    old_cluster::swap_in_images(&mut world)?;
     let id = old_cluster::await_trust(&mut world, &guarded)?;
     world.start_b(Image::new())?;
     world.connect_a()?;

@@ -7,6 +7,7 @@ mod cooperation;
 mod declines;
 mod example;
 mod fees;
+mod full_disks;
 mod history;
 mod images;
 mod keys;
@@ -214,6 +215,7 @@ fn main() -> Result<()> {
         example::allows_for_a_peers_fee_with_no_estimate,
         example::logs_in_with_the_newest_cookie,
         mishaps::an_old_manager_beside_the_newest_records_is_refused,
+        full_disks::an_adopted_channel_is_closed_and_no_successor_resumes_it,
         example::forwards_is_replaced_and_closes,
     ];
     libtest_mimic::run(&arguments, trials).exit()

@@ -1,0 +1,12 @@
+# With the real disks back, an LDK node could neither start nor recover, and was told to bring them back
+
+- State: fixed
+- Harm: stops
+- Found by: a tester of the fixes for restores
+- Test: `the_real_disks_end_the_doubt_of_an_adopted_proof` in `crates/ldk/tests/node/restores.rs`
+
+**How it showed.** The recovery failed with `ClusterInDoubt` on a sound cluster. No release had this.
+
+**Cause.** The adopted peer's proof was written on the images, and outlived them.
+
+**Fix.** A store with two histories shows that the real disks are back, so the recovery goes ahead.
