@@ -16,6 +16,8 @@ use crate::node_store::Store;
 
 /// One for each recovery, by its hash.
 const NAMESPACE: &str = "quorumwatch_old_managers";
+/// That of the last start on a store which had missed a prune.
+const DOUBTED_NAMESPACE: &str = "quorumwatch_doubted_managers";
 /// A manager begins with two versions, its chain, and its best block's height and hash.
 const HEADER_BYTES: usize = 70;
 /// Six empty lists, two times, two more lists and no optional field. Every release of LDK has to read that.
@@ -47,4 +49,14 @@ pub(crate) fn height(manager: &[u8]) -> Option<u32> {
 
 pub(crate) fn read_all(store: &Store) -> Result<Vec<Vec<u8>>, String> {
     store.read_all(NAMESPACE, |_, bytes| Ok(bytes.to_vec()))
+}
+
+pub(crate) fn keep_doubted(store: &Store) -> Option<Vec<u8>> {
+    let manager = store.0.read("", "", MANAGER).ok()?;
+    store.write(DOUBTED_NAMESPACE, "last", manager.clone());
+    Some(manager)
+}
+
+pub(crate) fn read_doubted(store: &Store) -> Result<Vec<Vec<u8>>, String> {
+    store.read_all(DOUBTED_NAMESPACE, |_, bytes| Ok(bytes.to_vec()))
 }

@@ -155,6 +155,7 @@ fn allow_for_a_backup(
     }
     if !missed.is_empty() {
         desk.earned.lock().forbid_forwards(earned);
+        desk.unknown_payments.lock().doubt_all_in_manager(&desk.store);
     }
     for hash in htlcs::hashes(pruned().flat_map(|(_, ledger)| ledger.outbox.htlcs()), Direction::Offered) {
         desk.unknown_payments.lock().insert(&desk.store, hash.0);

@@ -21,6 +21,8 @@ pub(crate) struct UnknownPayments {
     names: HashSet<[u8; 32]>,
     /// They are never loaded, but their bytes name each payment that they had under way.
     old_managers: Vec<Vec<u8>>,
+    /// The same, of backups that had missed a prune and have run on.
+    doubted_managers: Vec<Vec<u8>>,
 }
 
 pub(crate) fn write(store: &Store, name: [u8; 32]) {
@@ -32,7 +34,16 @@ impl UnknownPayments {
         let name =
             |key: &str, _: &[u8]| FromHex::from_hex(key).map_err(|_| "its name is not 32 bytes".to_owned());
         let names = store.read_all(NAMESPACE, name)?.into_iter().collect();
-        Ok(Self { names, old_managers: old_manager::read_all(store)? })
+        Ok(Self {
+            names,
+            old_managers: old_manager::read_all(store)?,
+            doubted_managers: old_manager::read_doubted(store)?,
+        })
+    }
+
+    /// LDK can fail and forget a payment as it catches up with the chain, before the guard can ask it for any.
+    pub fn doubt_all_in_manager(&mut self, store: &Store) {
+        self.doubted_managers.extend(old_manager::keep_doubted(store));
     }
 
     pub fn has_had_recovery(&self) -> bool {
@@ -48,7 +59,11 @@ impl UnknownPayments {
         let name = hash.unwrap_or(id);
         self.names.contains(&id)
             || self.names.contains(&name)
-            || self.old_managers.iter().any(|manager| memmem::find(manager, &name).is_some())
+            || self
+                .old_managers
+                .iter()
+                .chain(&self.doubted_managers)
+                .any(|manager| memmem::find(manager, &name).is_some())
     }
 
     pub fn insert(&mut self, store: &Store, name: [u8; 32]) {

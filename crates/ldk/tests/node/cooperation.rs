@@ -172,8 +172,12 @@ pub fn a_close_that_waits_for_the_chain_holds_up_no_other_channel(cluster: &Arc<
     world.run_until("the cluster to be blind", |world| {
         let status = |replica| world.cluster.observer().status_of(replica).wait();
         world.has_alarm("forwards are declined")
-            && (0..5).all(|replica| status(replica).is_ok_and(|status| !status.chain.reachable))
+            && (0..5).all(|replica| {
+                status(replica).is_ok_and(|status| !status.chain.reachable && status.chain.is_height_doubted)
+            })
     })?;
+    // A replica goes by its peers' last heights for this long.
+    world.run_for(Duration::from_millis(500))?;
     world.c.manager.close_channel(&closing.id, &world.b().id()).map_err(refused)?;
     world.run_until("B to hang up", |world| !world.c.is_connected())?;
 

@@ -216,6 +216,7 @@ fn main() -> Result<()> {
         example::logs_in_with_the_newest_cookie,
         mishaps::an_old_manager_beside_the_newest_records_is_refused,
         full_disks::an_adopted_channel_is_closed_and_no_successor_resumes_it,
+        restores::the_real_disks_end_the_doubt_of_an_adopted_proof,
         example::forwards_is_replaced_and_closes,
     ];
     libtest_mimic::run(&arguments, trials).exit()

@@ -5,12 +5,14 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Result, ensure};
 use lab::Cluster;
 use ldk_rig::{
-    closes, payments,
+    closes,
+    disk::Disk,
+    payments,
     scene::{self, Guarded},
     signing::Store,
 };
-use lightning::util::persist::KVStoreSync;
-use quorumwatch_ldk::{Notice, PREIMAGE_NAMESPACE};
+use lightning::{ln::channelmanager::PaymentId, util::persist::KVStoreSync};
+use quorumwatch_ldk::{Guard, Notice, PREIMAGE_NAMESPACE};
 
 use crate::refunds;
 
@@ -48,6 +50,13 @@ pub fn a_backup_fails_no_payment_that_was_waiting_on_a_pruned_channel(cluster: &
     world.crash_b();
     refunds::order_close(&mut world, &bc)?;
     refunds::await_pruning(&mut world, &bc)?;
+    // LDK may fail it while it catches up, which is before the first `process`.
+    let guard = Guard::connect(&cluster.node()?, Arc::new(Disk::holding(backup.clone())))?;
+    ensure!(
+        guard.may_have_been_paid(PaymentId([1; 32]), Some(both[1].hash)),
+        "a start doubts only what LDK lists"
+    );
+    drop(guard);
     world.start_b(backup)?;
     world.save_b()?;
     world.replace_b()?;
