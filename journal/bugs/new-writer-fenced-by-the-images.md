@@ -11,4 +11,4 @@
 
 **Tried.** Outbidding the announced epoch in the answers to a promise did not help, since those name only the stored one. Left to try: outbidding the one in each answer's head.
 
-It showed in 8 of 12 runs before the real disks learned to [uphold a running writer](gateway-fenced-by-its-own-past.md), and in none of seven since. That fix is for another scene, so this one stays open.
+It shows in about half of the runs.
