@@ -10,5 +10,3 @@
 **Cause.** Only the wait for the close's own signature counted as a stall, or one for a store in the cluster.
 
 **Fix.** Any wait of a channel for the cluster is a stall, and the node hangs up on a stalled channel as soon as it is closing.
-
-**The rare failure.** On a crowded machine `ldk_routing --safety cooperative-outage`, which gives the node 3.2 s to hang up, once lost its close. This bug and [a waiting question](waiting-question-hides-an-outage.md) would each do that, but neither is proven to be the cause. The old code passed 208 runs under load, and failed only when the node's own process was stopped for most of the 3.2 s.
