@@ -45,7 +45,7 @@ Each new test on real processes runs ten times beside other work before it stays
 | --- | --- | --- |
 | A cooperative close, three times | It ended as unknown, and the scene did not ask again | `resent`, which openings use too |
 | A wait for full disks | One replica did not answer `status` in time, and the probe raised | No answer counts as not yet |
-| A move by hand | The votes did not come within the successor's 15 s | The scene starts it again, as its message says |
+| A move by hand | [`move` read a status once](bugs/move-skips-the-drain.md) | It repeats its order |
 
 An older test of the gateway's queue failed once at a load of 100. Its flood must arrive within the half second before the gateway notices that it has no majority. It now floods again if it came too late, and still fails if the queue has no bound.
 

@@ -10,7 +10,8 @@ from faults.rig.waiting import PATIENCE, until, within
 
 def moved(host: Host, address: str | None = None) -> Host:
     cluster, new = host.cluster, host._copy(address)
-    cluster.must("move", str(host.replica), "--to", new.address, "--bundle", new.bundle)
+    move = ("move", str(host.replica), "--to", new.address, "--bundle", new.bundle)
+    until(lambda: "serves until" in cluster.must(*move), "the old replica to give way")
     new.start()
 
     def is_superseded() -> bool:
@@ -60,3 +61,11 @@ def test_a_standby_that_slept_while_replicas_traded_hosts_finds_them(cluster: Cl
         moved(on_spare, cluster.addresses[other])
     hosts[4].kill()
     expect_failure("traded-addresses-teach-nothing", is_served(cluster, "node", 15), right=True, today=False)
+
+
+def test_move_says_so_if_the_old_replica_missed_the_order(cluster: Cluster) -> None:
+    old = first_hosts(cluster)[0]
+    new = old._copy(None)
+    old.pause()
+    said = cluster.must("move", "0", "--to", new.address, "--bundle", new.bundle)
+    require("stop it first" in said, said)

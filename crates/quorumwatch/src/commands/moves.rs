@@ -4,6 +4,7 @@ use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use client::Decision;
+use client::Operator;
 use quorum::{Greeting, Tenancy};
 use tokio::time::{Instant, sleep};
 use wire::{CLUSTER_FILE, ClusterFile, Credentials, Dialer, HostPort, Identity, Member};
@@ -69,7 +70,8 @@ pub async fn prepare(args: MoveArgs) -> anyhow::Result<()> {
         folder.display()
     );
     let operator = connect(&args.bundle).await?;
-    let is_running = operator.status().await[usize::from(replica)].is_some();
+    // The greetings bring the newest roster.
+    operator.status().await;
     let (path, roster) = (folder.join(CLUSTER_FILE), operator.directory().roster());
     let mut file = ClusterFile::load(&path)?.following(&roster);
     let entry = &mut file.replicas[usize::from(replica)];
@@ -97,24 +99,34 @@ pub async fn prepare(args: MoveArgs) -> anyhow::Result<()> {
         return Ok(());
     }
     say!("Install it there, start it on an empty store, and run `quorumwatch status --wait 600`.")?;
-    if is_running {
-        let drains = operator.decide(replica, Decision::Drain { generation: generation - 1 }).await;
-        match drains.is_ok_and(|status| status.recovery.is_draining) {
-            true => {
-                say!("The old replica serves until the other four have accepted that one, and then exits.")?
-            }
-            false => say!("The old replica did not agree to give way, so stop it first.")?,
-        };
-    }
+    match drain(&operator, replica, generation - 1).await {
+        true => say!("The old replica serves until the other four have accepted that one, and then exits.")?,
+        false => say!("The old replica did not agree to give way. If it runs, stop it first.")?,
+    };
     Ok(())
+}
+
+/// One missed answer does not show that the replica has stopped.
+async fn drain(operator: &Operator, replica: u8, generation: u64) -> bool {
+    let deadline = Instant::now() + WAIT_FOR_A_REPLICA;
+    loop {
+        match operator.decide(replica, Decision::Drain { generation }).await {
+            Err(_) if Instant::now() < deadline && is_heard(operator, replica).await => {
+                sleep(GREET_EVERY).await
+            }
+            answer => return answer.is_ok_and(|status| status.recovery.is_draining),
+        }
+    }
+}
+
+async fn is_heard(operator: &Operator, replica: u8) -> bool {
+    let mut statuses = operator.status().await.into_iter().flatten();
+    statuses.any(|status| status.replica == replica || status.live_peers.contains(&replica))
 }
 
 pub async fn admit(AdmitArgs { replica, at, yes, bundle }: AdmitArgs) -> anyhow::Result<()> {
     let operator = connect(&bundle).await?;
-    let is_running = async || {
-        let mut statuses = operator.status().await.into_iter().flatten();
-        statuses.any(|status| status.replica == replica || status.live_peers.contains(&replica))
-    };
+    let is_running = || is_heard(&operator, replica);
     if is_running().await {
         sleep(BENEFIT_OF_THE_DOUBT).await;
     }
