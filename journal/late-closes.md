@@ -32,15 +32,22 @@ With one jump from 2 to 50 sat/vB and true estimates, the first three rows end a
 
 ## The remedy
 
-None of this is in the product. Each rule trades against a lost HTLC or a lost block, so it needs the long run of sieges.
+Ordered closes borrow from HTLCs that have over 162 blocks left, which is a day before any close. They may hold all of those reservations as change. They may spend what those HTLCs do not need to be won at the last block's rate or at the estimate, up to the cost of the promised closes. An HTLC that its sweep would use up needs nothing.
 
-1. Give the promised closes a reservation once they are ordered, ahead of open channels' HTLCs that have over 144 blocks left. Those have a day for a top-up, and the close has an hour. Nearer HTLCs still go first.
-2. Count held change only against the nearer HTLCs' reservations, and keep the margin up to 50 sat/vB only for those.
-3. Let [an old block's rate](bugs/own-blocks-hide-a-fall-in-fees.md) correct the estimate only if it was above the estimate when it was read.
+| late | the audit's fees | one jump to 50 sat/vB | a rise from 50 to 80 |
+| --- | --- | --- | --- |
+| of 10,000, before | 3,530 | 1,686 | not run |
+| of 100, with the loan, but not counting the sweep | 13 | 0 | 0 |
+| of 100, with the loan | 0 | 0 | 0 |
+| **of 10,000, with the loan** | **505** | **0** | **0** |
 
-Until then the wallet needs what `status` recommends, which includes the HTLCs' cover. Forwards are declined before they outgrow the wallet, but a trace's HTLCs are not forwards, and nor are a node's own payments.
+After a jump, the ledger chooses HTLCs at the last block's rate and prices them at the estimate, so they reserve the whole wallet. That is why the first block took no close.
 
-## A trial of the second rule
+Lending the rest would trade a late close for a lost HTLC. With that limit taken out, a wallet that nobody tops up loses HTLCs of 175,000 sat at a flat 140 sat/vB. [The unreleased work](unreleased-work.md) lent more, and then needed sweeps that repay the wallet.
+
+The loan's cost is the margin. If fees rise after a mass close and nobody answers the alarm for a day, the least valuable distant HTLCs are lost.
+
+## A trial of lending only coins
 
 The commit "Try letting unhurried closes hold distant reservations as change" lends those reservations to claims with nothing at risk, and has the full-size scene as a test. The other chain tests pass with it, but it mends too little, so it was set aside.
 
@@ -50,7 +57,7 @@ The commit "Try letting unhurried closes hold distant reservations as change" le
 | one jump to 50 sat/vB | 1,686 | 711 |
 | a rise from 50 to 80 | not run | 2,806 |
 
-After a jump the first block still takes no close, and the cause of that was not found.
+After a jump the first block still took no close.
 
 ## A wrong guess
 

@@ -1,6 +1,6 @@
-# A node that cannot take a forward back, such as LDK, can price a commitment out with its own small forwards, and lose a larger HTLC on it
+# On a channel from before 0.5.0, a node that cannot take a forward back, such as LDK, can price a commitment out with its own small forwards, and lose a larger HTLC on it
 
-- State: fixed
+- State: open
 - Harm: money
 - Found by: the developers
 - Test: `our_own_small_forwards_price_no_commitment_out` in `crates/claims/tests/chain/forwards.rs`
@@ -12,4 +12,4 @@
 **Tried.** [The check of the onward commitment](own-forwards-pad-commitment.md) needs the step. Refusing the step of such a node closes the channel, which any payer could then do. LDK has no setting for the number of HTLCs that it offers.
 The guard could raise one channel's `cltv_expiry_delta`, as it does for all when the wallet is short, but only after the burst that pads it. HTLCs that only the peer's commitment trims are not seen either, for any node, and are bounded by its cap on dust.
 
-**Fix.** A channel is [opened with slots](../fee-share.md), which the node keeps to and the cluster checks. A channel that was opened before that [keeps the risk](../../docs/channel-rules.md#channels-without-limits-of-their-own), since BOLT 2 cannot change its slots.
+**What holds.** A channel is [opened with slots](../fee-share.md), which the node keeps to and the cluster checks. A channel that was opened before that [keeps the risk](../../docs/channel-rules.md#channels-without-limits-of-their-own), since BOLT 2 cannot change its slots.

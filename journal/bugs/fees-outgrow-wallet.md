@@ -1,16 +1,16 @@
 # HTLCs that are pending when fees rise past 75 sat/vB, and by more than half, can outgrow the fee wallet and be lost
 
-- State: limit
+- State: open
 - Harm: money
 - Found by: the developers
-- Test: `test_a_wallet_that_fees_have_outgrown_loses_only_what_it_cannot_pay_for` in `faults/tests/test_admission_forwards.py`
+- Test: `admitted_forwards_are_won_at_any_rate_at_which_they_are_worth_claiming` in `crates/claims/tests/chain/books.rs`
 
 **How it showed.** With 2,000,000 sat in the wallet and a rise from 2 to 50 sat/vB, 425 of 483 HTLCs of 100,000 sat were unclaimed at their expiry.
 
 **Cause.** On our commitment an HTLC's claim is signed with no fee, and its output is locked for our delay, so only the wallet can pay. A forward is admitted before its claim's rate is known.
 
 **Tried.** Forwards are now admitted as if fees were at least 50 sat/vB, with the margin of a half on top (`Cover::LEAST_SAT_VB`). That mends the case above, and every rise up to 75 sat/vB. A wallet of the recommended size declines nothing for it.
-The test now rises to 150 sat/vB. Nothing else helps:
+The test now rises to 200 sat/vB. Nothing else helps:
 
 - **Paying from the channel.** Every output of ours on our commitment, and of an HTLC's claim, is locked for at least the peer's `to_self_delay`, which can end after the HTLC expires. The claim's own input and output are fixed by the peer's signature. The peer's commitment would pay for its own claims, but only the peer can publish it.
 - **Closing as fees rise.** One block can bring the whole rise, and each spike would close every busy channel of an honest peer.
@@ -19,4 +19,6 @@ The test now rises to 150 sat/vB. Nothing else helps:
 
 **Cost.** While fees are low, a wallet must hold about 22,000 sat for each pending forward, where 900 did at 2 sat/vB.
 
-**Why it is a limit.** With the same coins, a planner that knew the future would lose HTLCs too. What can be chosen is which: [the ledger](../fee-wallet-ledger.md) gives up the least valuable, also from a batch that has gone out. The test asserts that at least 90% as many are claimed as the wallet can pay for.
+**What holds.** With the same coins, a planner that knew the future would lose HTLCs too. What can be chosen is which: [the ledger](../fee-wallet-ledger.md) gives up the least valuable, also from a batch that has gone out. `faults/tests/test_admission_forwards.py` asserts that at least 90% as many are claimed as the wallet can pay for.
+
+**Left to try.** Stricter admission, up to the rule that loses nothing. It has not been built or measured.

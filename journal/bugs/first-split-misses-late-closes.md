@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a tester of earlier testers' leads
-- Test: `a_split_is_replaced_when_more_claims_wait_for_it` and `with_no_block_left_for_a_split_the_only_coin_wins_one_htlc` in `crates/claims/tests/chain/large_coins.rs`
+- Test: `a_split_is_replaced_when_more_claims_wait_for_it` in `crates/claims/tests/chain/large_coins.rs`, and the two after it
 
 **How it showed.** With one coin and three blocks left, 3 of 16 HTLCs were won. With two blocks left none was, where one could be.
 

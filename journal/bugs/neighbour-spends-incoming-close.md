@@ -10,5 +10,6 @@
 **Cause.** Admission counted that close. The ledger gave it only what was left over, which in a short wallet is nothing.
 
 **Fix.** Incoming closes are part of each node's need. A short wallet finds them by payment hash, and reserves for them by value over cost, as for an HTLC. A channel whose own HTLCs are too small to claim now counts too.
+On real processes that was not enough: the reservation lapsed between the block that showed the preimage and its saving. An offered HTLC now stands for the incoming one until then. Only the tester's scene showed that gap.
 
 **Cost.** A short wallet has that much less for its other HTLCs.

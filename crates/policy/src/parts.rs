@@ -21,8 +21,8 @@ pub fn guaranteed_sat(room_sat: u64, nodes: usize) -> u64 {
 pub fn allot(room_sat: u64, demands: &[Demand]) -> Vec<u64> {
     let forwarders = demands.iter().filter(|demand| demand.open_channels > 0).count();
     // A node that has closed all of its channels may still need the wallet.
-    let sharers = if forwarders == 1 { demands.len().min(2) } else { forwarders };
-    let guaranteed = |demand: &Demand| guaranteed_sat(room_sat, sharers) * demand.open_channels.min(1);
+    let each_sat = if demands.len() > 1 { room_sat / (2 * forwarders.max(1) as u64) } else { room_sat };
+    let guaranteed = |demand: &Demand| each_sat * demand.open_channels.min(1);
     let taken = |demand: &Demand| demand.wanted_sat.max(guaranteed(demand));
     let sum = |of: &dyn Fn(&Demand) -> u64| demands.iter().map(of).fold(0, u64::saturating_add);
     let all_taken = sum(&taken);
@@ -76,7 +76,7 @@ mod tests {
     #[test]
     fn no_part_is_under_its_guarantee() {
         assert_eq!(parts(1000, &[(5000, 1), (0, 1)]), [750, 250]);
-        assert_eq!(parts(1000, &[(5000, 0), (0, 1)])[1], 250);
+        assert_eq!(parts(1000, &[(5000, 0), (0, 1)])[1], 500);
     }
 
     /// The first node fills its part at every measure. Returns what it has after so many.

@@ -14,10 +14,11 @@ use crate::plan::bidding::Bid;
 use crate::plan::exposure::Rates;
 use crate::plan::grants::Grants;
 use crate::plan::holdings::{Holder, Kind};
-use crate::plan::market::fee_at;
+use crate::plan::market::{REACH, fee_at};
 use crate::plan::price::Cause;
 use crate::resolver::budget::less;
 use crate::resolver::claim::Claim;
+use crate::resolver::reserve::close_cost;
 use crate::resolver::wallet::{MIN_CHANGE, worth, worth_of};
 use crate::tracker::deadlines::{PREIMAGE_MARGIN, PROMPT, RECEIVED_LEAD};
 
@@ -45,6 +46,11 @@ pub(super) fn for_further_coins(coins: usize, rate: FeeRate) -> Amount {
 }
 
 impl Pending {
+    pub fn ordered_closes(&self) -> u64 {
+        self.of_channels().filter(|entry| entry.claim.stake.is_ordered && entry.claim.takes_coins()).count()
+            as u64
+    }
+
     pub fn held_coins(&self) -> FxHashSet<OutPoint> {
         self.of_channels().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect()
     }
@@ -164,7 +170,7 @@ impl Entry {
                 self.paid <= Some(Amount::ZERO) && !self.is_outbid && self.grant.reserved > Amount::ZERO;
             let fee = fee.max(self.rival_fee.filter(|_| is_kept_out).unwrap_or_default());
             let fee = grants.within(&self.claim, self.grant, fee, least)?;
-            grants.extend(&mut { self.grant }, fee);
+            grants.extend(&self.claim, &mut { self.grant }, fee);
             Some([fee, least.min(fee)].map(|fee| worth(fee, rate).max(MIN_CHANGE)))
         });
         let [wanted, least] = fees.unwrap_or_default();
@@ -180,8 +186,20 @@ impl Entry {
         };
         let reserved = self.grant.reserved + self.grant.for_later;
         let cap = self.claim.stake.contested_value().max(reserved).max(wanted * 2) + change;
+        // Whoever has lent it a coin can afford to replace its child.
+        let may_borrow =
+            self.claim.stake.is_ordered && kind == Kind::CanWait && wanted <= close_cost(rate) * REACH;
         let is_pinnable = grants.ledger.reserved_sat > 0 && !self.claim.is_unpinnable(height);
-        Holder { reserved, held: worth_of(&self.coins, rate), wanted, least, cap, is_pinnable, kind }
+        Holder {
+            reserved,
+            held: worth_of(&self.coins, rate),
+            wanted,
+            least,
+            cap,
+            is_pinnable,
+            may_borrow,
+            kind,
+        }
     }
 
     /// Whether a funded claim with this need may take its coins. One that is about to confirm gives its change back

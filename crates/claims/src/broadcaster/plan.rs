@@ -212,7 +212,7 @@ impl Planner<'_> {
                     // The fee includes one coin's input, which a coin's worth has already paid for.
                     shares
                         .take(turns(), worth(fee, going_rate), entry.grant)
-                        .inspect(|_| grants.extend(&mut entry.grant, fee))
+                        .inspect(|_| grants.extend(claim, &mut entry.grant, fee))
                 });
                 let enough = worth(fee, going_rate)..=entry.grant.holding.most;
                 let serves = |coin: &FeeCoin| enough.contains(&worth(coin.value, going_rate));
@@ -338,6 +338,7 @@ impl Planner<'_> {
             splittable,
             reserved,
             surplus,
+            loan: Amount::from_sat(grants.ledger.loan.coins_sat),
             for_hopeless,
             is_short,
             is_split_stuck,

@@ -31,6 +31,7 @@ pub(crate) struct Grants<'a> {
     given_sat: BTreeMap<ChannelName, u64>,
     against_pins_sat: BTreeMap<NodeId, u64>,
     pub surplus: Amount,
+    loan: Amount,
 }
 
 /// A split makes the coins that the reservations are paid with, so it comes before all of them.
@@ -49,6 +50,7 @@ impl<'a> Grants<'a> {
             given_sat: BTreeMap::new(),
             against_pins_sat: ledger.against_pins_sat.clone(),
             surplus,
+            loan: Amount::from_sat(ledger.loan.fees_sat),
         }
     }
 
@@ -62,7 +64,7 @@ impl<'a> Grants<'a> {
             *spare_sat -= part_sat;
             reserved += Amount::from_sat(part_sat);
         }
-        self.surplus = less(self.surplus, less(out, reserved));
+        self.draw(claim, less(out, reserved));
         let closed = claim.key.channel.filter(|_| claim.is_commitment());
         let later = closed.and_then(|id| self.ledger.reservations.get(&id));
         let for_later = Amount::from_sat(later.map_or(0, |reservation| reservation.claims_sat));
@@ -94,12 +96,23 @@ impl<'a> Grants<'a> {
     pub fn within(&self, claim: &Claim, grant: Grant, wanted: Amount, least: Amount) -> Option<Amount> {
         // A close with no HTLC loses nothing by waiting for a top-up.
         let left_sat = if claim.stake.contested.is_empty() { self.ledger.cushion_sat } else { 0 };
-        let most = grant.most + less(self.surplus, Amount::from_sat(left_sat));
+        let most = grant.most + less(self.surplus + self.loan_for(claim), Amount::from_sat(left_sat));
         Some(wanted.min(most)).filter(|fee| *fee >= least.min(wanted))
     }
 
-    pub fn extend(&mut self, grant: &mut Grant, fee: Amount) {
-        grant.extend(fee, &mut self.surplus);
+    pub fn extend(&mut self, claim: &Claim, grant: &mut Grant, fee: Amount) {
+        self.draw(claim, less(fee, grant.most));
+        grant.most = grant.most.max(fee);
+    }
+
+    /// A peer can bring any other close about.
+    fn loan_for(&self, claim: &Claim) -> Amount {
+        if claim.stake.is_ordered { self.loan } else { Amount::ZERO }
+    }
+
+    fn draw(&mut self, claim: &Claim, amount: Amount) {
+        let borrowed = self.loan_for(claim).min(amount);
+        (self.loan, self.surplus) = (self.loan - borrowed, less(self.surplus, amount - borrowed));
     }
 }
 

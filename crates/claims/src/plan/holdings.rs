@@ -31,6 +31,8 @@ pub(crate) struct Holder {
     pub cap: Amount,
     /// A pin could hold up coins of its own that others have reserved.
     pub is_pinnable: bool,
+    /// It may hold the coins of distant HTLCs.
+    pub may_borrow: bool,
     pub kind: Kind,
 }
 
@@ -114,6 +116,7 @@ pub(crate) struct Funds {
     pub reserved: Amount,
     /// Negative while pinnable claims hold more than their due.
     pub surplus: SignedAmount,
+    pub loan: Amount,
     /// What claims that no coin would get mined may still take, in the hope of a cheap block.
     pub for_hopeless: Amount,
     pub is_short: bool,
@@ -159,7 +162,7 @@ impl Funds {
         let [mut pressed_later, mut late_later] = [Kind::Pressed, Kind::Late]
             .map(|kind| holders.iter().take(MAX_PIECES).map(|holder| piece_if(kind, holder)).sum::<Amount>());
         let (mut each, mut pieces, mut left_out) = (Vec::with_capacity(holders.len()), Vec::new(), None);
-        for (place, holder @ &Holder { reserved, held, wanted, least, cap, is_pinnable, kind }) in
+        for (place, holder @ &Holder { reserved, held, wanted, least, cap, is_pinnable, may_borrow, kind }) in
             holders.iter().enumerate()
         {
             wanted_later = less(wanted_later, from_surplus(holder));
@@ -175,7 +178,8 @@ impl Funds {
             let mut room =
                 if kind == Kind::Hopeless { cap.min(held + self.for_hopeless) } else { cap }.max(own);
             if is_pinnable {
-                room = room.min(less(own + self.spare(own - held), overdrawn));
+                let loan = if may_borrow { self.loan } else { Amount::ZERO };
+                room = room.min(less(own + loan + self.spare(own - held), overdrawn));
             }
             let mut most = room;
             if is_pinnable && Some(holder.class()) <= sparing && held < wanted {
@@ -248,7 +252,9 @@ impl Funds {
             self.for_hopeless = less(self.for_hopeless, has - had);
         }
         if holder.is_pinnable {
-            self.surplus -= signed(has - had - its_own);
+            let borrowed = if holder.may_borrow { self.loan.min(has - had - its_own) } else { Amount::ZERO };
+            self.loan -= borrowed;
+            self.surplus -= signed(has - had - its_own - borrowed);
         }
     }
 

@@ -3,6 +3,7 @@
 //! [`Ledger::reserve`] is a pure function of the obligations, the wallet, the rates and the height. It goes by
 //! confirmed data alone, and is never stored. A transaction may spend its own reservation, and then the surplus.
 
+mod loans;
 mod rations;
 
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use std::collections::BTreeMap;
 use channel::{ChannelName, NodeId};
 use policy::{Prices, guaranteed_sat};
 
+pub(crate) use self::loans::Loan;
 use self::rations::{in_full, ration};
 use crate::plan::charges::Charges;
 use crate::plan::exposure::Exposure;
@@ -29,6 +31,7 @@ pub(crate) struct Ledger {
     pub cushion_sat: u64,
     /// Some HTLC has less than its whole reservation.
     pub is_short: bool,
+    pub loan: Loan,
 }
 
 /// What is set aside for one channel.
@@ -72,6 +75,7 @@ impl Ledger {
             against_pins_sat,
             cushion_sat: at_stress_sat.min(exposure.sums().stress_sat).saturating_sub(for_htlcs_sat),
             is_short: left_sat.is_none(),
+            loan: Loan::default(),
         }
     }
 

@@ -8,7 +8,7 @@ use policy::{HtlcBatch, Prices};
 use quorum::{Channel, HashPrefix, prefix};
 use rustc_hash::FxHashSet;
 
-use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE};
+use crate::resolver::budget::{DELAYED_INPUT_WEIGHT, OVERHEAD_WEIGHT, WHOLE};
 use crate::resolver::case::{Case, Fate};
 use crate::tracker::deadlines::{ABANDONED, PROMPT};
 use crate::tracker::identify::{Kind, Role};
@@ -193,6 +193,29 @@ impl Obligations {
             return 0;
         }
         self.close_sat(prices) + prices.claims_sat(htlcs)
+    }
+
+    pub fn has_earned(&self) -> bool {
+        self.htlcs.iter().any(|htlc| htlc.title == Title::Earned)
+    }
+
+    /// What is worth claiming at one rate, priced at another. With none of ours, the close that a preimage would call for.
+    pub fn defence_sat(&self, chosen_at: Prices, prices: Prices) -> u64 {
+        let unearned =
+            self.htlcs.iter().filter(|htlc| !htlc.is_ours() && chosen_at.is_worth_claiming(htlc.sat));
+        if self.gains(chosen_at, self.worthwhile(chosen_at)) {
+            self.cost_sat(prices, self.worthwhile(chosen_at))
+        } else if self.gains(chosen_at, unearned) {
+            self.close_sat(prices)
+        } else {
+            0
+        }
+    }
+
+    /// Whether anything is left of these HTLCs once they are swept.
+    fn gains<'a>(&self, prices: Prices, htlcs: impl Iterator<Item = &'a Obligation> + Clone) -> bool {
+        let sweep_sat = prices.fee_sat(DELAYED_INPUT_WEIGHT.to_wu() * htlcs.clone().count() as u64);
+        value_sat(htlcs.clone()) > self.cost_sat(prices, htlcs) + sweep_sat
     }
 
     /// What ours cost, as admission counts it. Nobody admitted the peer's outputs, so those add no more than ours could

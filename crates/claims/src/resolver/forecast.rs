@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate};
 use channel::ChannelName;
-use policy::MassClose;
+use policy::{MassClose, Prices};
 use quorum::{Cover, Time};
 
 use crate::engine::Engine;
 use crate::plan::charges::Charges;
 use crate::plan::exposure::{Exposure, Rates};
 use crate::plan::grants::reserved_for_split;
-use crate::plan::ledger::Ledger;
+use crate::plan::ledger::{Ledger, Loan};
 use crate::plan::market::Market;
-use crate::plan::obligations::{Close, Obligations, Title};
+use crate::plan::obligations::{Close, Obligations};
 use crate::resolver::budget::less;
 use crate::resolver::case::Case;
 use crate::resolver::cover::CoverReport;
@@ -92,8 +92,7 @@ impl Engine {
         let rush = forecast.exposure.crowd.rush(self.tracker.height(), self.tracker.siblings.clusters());
         if std::mem::replace(&mut forecast.rush, rush) != rush {
             let in_crowd = forecast.exposure.channels().filter(|(_, channel)| {
-                matches!(channel.close, Close::Unconfirmed { .. })
-                    && channel.htlcs.iter().any(|htlc| htlc.title == Title::Earned)
+                matches!(channel.close, Close::Unconfirmed { .. }) && channel.has_earned()
             });
             self.channels.stale.extend(in_crowd.map(|(id, _)| id));
         }
@@ -135,11 +134,16 @@ impl Engine {
             return;
         }
         let held = less(self.wallet.can_pay(market.planning_rate()), self.reserved_for_split());
-        let Forecast { exposure, charges, ledger, .. } = &mut self.forecast;
+        let Forecast { exposure, charges, ledger, mass_close, .. } = &mut self.forecast;
         let old = std::mem::replace(
             ledger,
             Ledger::reserve(exposure, charges, held.to_sat(), self.tracker.height()),
         );
+        let closes = mass_close.closes(self.pending.ordered_closes());
+        if ledger.surplus_sat < closes * Reserve::COIN_SAT {
+            let promised_sat = closes * Prices::at_sat_vb(mass_close.feerate_sat_vb.into()).close_sat(0);
+            ledger.loan = Loan::of(exposure, ledger.reserved_sat, promised_sat, self.tracker.height());
+        }
         let closing = exposure.closing().map(|(id, _)| id);
         let regrouped = Vec::from_iter(closing.filter(|id| old.rationed(*id) != ledger.rationed(*id)));
         regrouped.into_iter().for_each(|id| self.refresh(id));

@@ -202,6 +202,21 @@ fn a_payer_with_the_usual_slots_leaves_room_for_another() {
     assert!(honest.is_admitted(&mut world));
 }
 
+#[test]
+fn admitted_forwards_are_won_at_any_rate_at_which_they_are_worth_claiming() {
+    let mut world = world_at(2, &[Reserve::COIN_SAT; 4]);
+    let ([incoming, onward], expiry) = ([world.open(), world.open()], world.height() + 40);
+    world.receive(incoming, 0..30);
+    let mut lost = 0;
+    if world.offer(onward, 0..30).is_none() {
+        world.save_preimages(incoming, 0..30);
+        world.carry(onward, &[]).unwrap();
+        world.set_fees(200, 1);
+        lost = 30 - won(&mut world, incoming, 100_000, expiry);
+    }
+    open_bug::expect_failure!("fees-outgrow-wallet", lost, right: 0, today: 1..=15);
+}
+
 /// As the LDK connector does, which can only decline all forwards or none.
 #[test]
 fn a_payer_leaves_room_for_another_although_the_node_asks_about_no_htlc() {

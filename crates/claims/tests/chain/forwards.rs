@@ -376,6 +376,29 @@ fn an_htlc_over_the_bound_is_claimed_though_its_commitment_is_padded_after_the_f
     }
 }
 
+/// On a channel from before slots, and under the bound on one with the usual slots.
+#[test]
+fn a_forward_is_declined_or_won_though_its_commitment_is_padded_afterwards() {
+    for (has_slots, sat, padding) in [(false, 500_000, 479), (true, 100_000, 49)] {
+        let mut world = World::new();
+        world.set_fees(50, 1);
+        world.mine(1);
+        let [incoming, onward] =
+            [if has_slots { world.open_with_slots() } else { world.open() }, world.open()];
+        let mut htlcs = vec![world.htlc(Received, 0, sat, 60)];
+        world.hold_on_no_balance(incoming, &htlcs).unwrap();
+        let is_safe = world.carry(onward, &[world.htlc(Offered, 0, sat, 20)]).is_err() || {
+            world.save_preimages(incoming, [0]);
+            world.carry(onward, &[]).unwrap();
+            htlcs.extend((1..=padding).map(|payment| world.htlc(Received, payment, 354, 500)));
+            world.hold_on_no_balance(incoming, &htlcs).unwrap();
+            world.leap(40);
+            crate::shortages::won(&mut world, incoming, sat, htlcs[0].cltv_expiry) == 1
+        };
+        open_bug::expect_failure!("padding-after-the-forward", u8::from(is_safe), right: 1, today: 0);
+    }
+}
+
 #[test]
 fn a_forward_is_declined_if_it_takes_the_balance_that_pays_for_our_padding() {
     let mut world = World::new();
@@ -417,14 +440,18 @@ fn small_forwards_count_at_the_highest_rate_at_which_they_are_worth_claiming() {
 
 #[test]
 fn our_own_small_forwards_price_no_commitment_out() {
-    for (direction, comes_first, asks) in
-        [(Received, true, false), (Offered, true, false), (Offered, false, false), (Received, true, true)]
-    {
+    for (direction, comes_first, asks, has_slots) in [
+        (Received, true, false, false),
+        (Offered, true, false, false),
+        (Offered, false, false, false),
+        (Received, true, true, true),
+        (Received, true, true, false),
+    ] {
         let mut world = World::new();
         if asks {
             world.run(Operation::AskBeforeForwarding).unwrap();
         }
-        let padded = if asks { world.open_with_slots() } else { world.open() };
+        let padded = if has_slots { world.open_with_slots() } else { world.open() };
         let [other, payers] = [world.open(), world.open()];
         let hold = |world: &mut World, htlcs: &[Htlc]| world.hold_on_no_balance(padded, htlcs).err();
         let small = |world: &World, direction| {
@@ -456,7 +483,11 @@ fn our_own_small_forwards_price_no_commitment_out() {
         world.leap(if direction == Offered { 60 } else { 40 });
         world.mine(12);
         assert!(world.is_sealed_anywhere(padded));
-        assert!(world.is_closed(padded), "{direction:?}, beside {} HTLCs", held.len() - 1);
+        if asks && !has_slots {
+            open_bug::expect_failure!("asking-node-pads-onward", u8::from(world.is_closed(padded)), right: 1, today: 0);
+        } else {
+            assert!(world.is_closed(padded), "{direction:?}, beside {} HTLCs", held.len() - 1);
+        }
     }
 }
 

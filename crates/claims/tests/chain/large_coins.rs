@@ -145,13 +145,13 @@ fn a_claim_by_preimage_that_is_priced_out_holds_no_large_coin() {
 
 #[test]
 fn a_close_holds_no_large_coin_although_nothing_is_reserved() {
-    let mut world = world_at(20, &with_spare(128, 200_000_000));
+    let mut world = world_at(20, &[vec![Reserve::COIN_SAT; 128], vec![200_000_000; 3]].concat());
     crowded_channel(&mut world, &[], &[1_000; 50]);
     let id = *world.remotes.keys().next().unwrap();
     world.close(&[id], 6);
-    let others = world.open_many(20);
+    let others = world.open_many(140);
     world.close(&others, 6);
-    world.wait(3_000);
+    world.wait(10_000);
     assert!(largest_change(&world) < Amount::from_sat(Reserve::COIN_SAT));
 }
 
@@ -196,15 +196,12 @@ fn with_no_block_left_for_a_split_the_only_coin_wins_one_htlc() {
 }
 
 #[test]
-fn in_their_last_block_claims_take_no_second_coin_that_others_need() {
-    let mut world = world_at(1, &[]);
-    let debts = Debts::new(&mut world, 16, 900_000, 19);
-    world.mine_slowly_to(debts.expiry - 6);
-    world.set_fees(20, 1);
-    world.mine_slowly_to(debts.expiry - 2);
-    // The going rate takes 5,600 sat.
-    world.top_up_with(4, 40_000);
-    world.top_up_with(12, 6_500);
+fn in_their_last_block_closes_leave_change_that_pays_for_their_claims() {
+    // At the going rate a close takes 9,400 sat, and its claim 5,600.
+    let mut world = world_at(20, &[vec![20_000; 15], vec![300_000]].concat());
+    let debts = Debts::new(&mut world, 16, 900_000, 30);
+    world.wait(6_000);
+    world.leap(28);
     assert_eq!(debts.won(&mut world), 16);
 }
 

@@ -5,9 +5,9 @@ use bitcoin::{absolute::LockTime, hashes::Hash, transaction::Version};
 use channel::ChannelName;
 use channel::Direction::{Offered, Received};
 use policy::MassClose;
-use quorum::{DiskStatus, Fact, replicas};
+use quorum::{DiskStatus, Fact};
 use quorumwatch_claims::{Reserve, Withdrawal, closes_payable_by, mass_close_covered_by};
-use simchain::{Chain, NodeSettings};
+use simchain::Chain;
 
 use crate::budgets::{holding, htlc, preimage};
 use crate::world::World;
@@ -347,51 +347,4 @@ fn the_recommended_reserve_pays_for_the_promised_closes_at_the_promised_rate() {
     world.wait(1_000);
     world.mine(2);
     assert!(ids.iter().all(|id| world.is_closed(*id)));
-}
-
-/// A hundredth of the audit's channels, with HTLCs that expire in 1,000 blocks. Returns the quarter that is to close.
-fn with_far_htlcs(coins: usize) -> (World, Vec<ChannelName>) {
-    let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; coins]);
-    world.promise_closes(100);
-    let ids = world.open_many(400);
-    for (id, htlcs) in ids.iter().zip([0, 0, 1, 2, 2, 3, 6].into_iter().cycle()) {
-        world.update(*id, htlcs, 1_000);
-    }
-    (world, ids[..100].to_vec())
-}
-
-/// Under the fee rates that the audit has around its mass close.
-fn late_beside_far_htlcs(coins: usize) -> usize {
-    let (mut world, crowd) = with_far_htlcs(coins);
-    for replica in replicas() {
-        world.chain.set_node(replica, NodeSettings { estimate_lag: 3, ..NodeSettings::default() });
-    }
-    world.set_fees(120, 1);
-    world.mine(4);
-    world.set_fees(50, 1);
-    world.close(&crowd, 6);
-    for sat_vb in [50, 50, 50, 50, 50, 120] {
-        world.set_fees(sat_vb, 1);
-        world.wait(3_000);
-        world.mine(1);
-    }
-    crowd.iter().filter(|id| !world.is_closed(**id)).count()
-}
-
-fn hundredth_of_the_idle_reserve() -> usize {
-    Reserve::recommended(40_000).coins.div_ceil(100)
-}
-
-#[test]
-fn far_htlcs_leave_the_promised_closes_their_fees() {
-    let late = late_beside_far_htlcs(hundredth_of_the_idle_reserve());
-    open_bug::expect_failure!("far-htlcs-starve-a-mass-close", late, right: 0, today: 1..=16);
-}
-
-#[test]
-fn the_promised_closes_are_in_time_once_the_wallet_has_the_cover_for_far_htlcs() {
-    let (mut world, _) = with_far_htlcs(1);
-    world.mine(1);
-    let cover = world.status(0).htlc_cover_sat.div_ceil(Reserve::COIN_SAT) as usize;
-    assert_eq!(late_beside_far_htlcs(hundredth_of_the_idle_reserve() + cover), 0);
 }

@@ -91,14 +91,30 @@ fn htlc_claims_are_told_on_either_sides_commitment() {
 fn the_change_of_an_earlier_claim_is_not_told_as_claimed() {
     let mut world = World::with_wallet(&[700_000]);
     let id = world.open();
-    world.carry(id, &[world.htlc(Offered, 0, 50_000, 3), world.htlc(Offered, 1, 50_000, 6)]).unwrap();
+    // A claim by preimage may hold the only coin, which a timeout would have had split.
+    world
+        .carry(
+            id,
+            &[world.htlc(channel::Direction::Received, 0, 50_000, 30), world.htlc(Offered, 1, 50_000, 6)],
+        )
+        .unwrap();
+    world.save_preimages(id, [0]);
     world.close(&[id], 6);
     world.wait(500);
     world.mine(9);
+    let close = world.chain.confirmed_spender(world.funding(id)).unwrap();
+    let [one, other] =
+        [2, 3].map(|vout| world.chain.spender(bitcoin::OutPoint::new(close, vout)).unwrap().transaction);
+    let spends = |later: &bitcoin::Transaction, earlier: &bitcoin::Transaction| {
+        later.input.iter().any(|input| input.previous_output.txid == earlier.compute_txid())
+    };
+    assert!(spends(&one, &other) || spends(&other, &one), "no claim is paid from the other's change");
     let claimed = story(&world, 0, id).filter_map(|milestone| match milestone {
-        Milestone::Confirmed(Confirmed { kind: TransactionKind::HtlcTimeout, claimed_sat, .. }) => {
-            Some(*claimed_sat)
-        }
+        Milestone::Confirmed(Confirmed {
+            kind: TransactionKind::HtlcSuccess | TransactionKind::HtlcTimeout,
+            claimed_sat,
+            ..
+        }) => Some(*claimed_sat),
         _ => None,
     });
     assert_eq!(Vec::from_iter(claimed), [50_000; 2]);

@@ -12,7 +12,7 @@ use crate::plan::exposure::{Exposure, RESERVED_PERCENT, Rates};
 use crate::plan::obligations::{Obligation, Obligations, Title, value_sat};
 
 /// The least that beats a rate, and leaves room for a replacement.
-const BARE_PERCENT: u64 = 103;
+pub(super) const BARE_PERCENT: u64 = 103;
 /// A satoshi of margin counts so many times less than one that wins an HTLC.
 const MARGIN_DISCOUNT: u64 = 4;
 /// An HTLC that is due in so many blocks counts half, since a top-up may come first.
