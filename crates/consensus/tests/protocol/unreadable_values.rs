@@ -25,6 +25,7 @@ fn the_last_holder_of_a_put_keeps_it_while_its_reads_fail_beside_two_empty_store
     [0, 1].into_iter().for_each(|replica| bench.restore(replica, Disk::default()));
     bench.heal();
     bench.wait(8000);
+    assert!(bench.disks[4].image.values.iter().eq(&gaps.values));
     bench.disks[4].values = kept;
     bench.wait_until(|bench| bench.trusted().len() == 5 && held(bench, 2, 1) == Some(b"saved"));
     let next = bench.new_writer();
