@@ -107,15 +107,15 @@ fn an_htlc_that_is_due_goes_ahead_of_an_overdue_backlog() {
     assert_eq!(won(&mut world, payer, 900_000, expiry), 1);
 }
 
-/// The penalties would fill all of its blocks.
+/// The penalties would fill all of their blocks, and leave gaps for only a few.
 #[test]
 fn an_htlc_that_is_due_goes_ahead_of_a_mass_of_penalties() {
-    let mut world = world_with(60, 0);
+    let mut world = world_with(400, 0);
     world.set_fees(20, 1);
     (0..32).for_each(|_| bulky_cheat(&mut world, 50_000));
     world.leap(2);
     let expiry = world.height() + 2;
-    let payer = owing(&mut world, 1, 900_000, expiry);
+    let payers = Vec::from_iter((0..80).map(|_| owing(&mut world, 1, 900_000, expiry)));
     world.wait(12_000);
-    assert_eq!(won(&mut world, payer, 900_000, expiry), 1);
+    assert_eq!(payers.into_iter().map(|payer| won(&mut world, payer, 900_000, expiry)).sum::<usize>(), 80);
 }

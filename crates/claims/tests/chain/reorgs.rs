@@ -129,7 +129,7 @@ fn an_urgent_close_passes_a_backlog_that_other_peoples_transactions_make_too_lon
     assert!(world.is_closed(urgent));
 }
 
-/// The closes have waited for three blocks, and no node says what blocks paid, so they climb steeply.
+/// Five blocks have left the closes out, and no node says what blocks paid, so they have climbed steeply.
 #[test]
 fn a_penalty_outbids_closes_that_climb_after_a_reorg() {
     let mut world = world_with(2_600, 0);
@@ -137,18 +137,18 @@ fn a_penalty_outbids_closes_that_climb_after_a_reorg() {
     replicas().for_each(|replica| world.chain.set_node(replica, node));
     let crowd = world.open_many(2_400);
     world.set_fees(10, 1);
-    world.mine(3);
     world.close(&crowd, 6);
-    let mut cheat = None;
-    for rate in [20, 35, 60] {
+    for _ in 0..4 {
         world.wait(8000);
-        cheat = cheat.or_else(|| (rate == 35).then(|| small_cheat(&mut world)));
-        world.set_fees(rate, 1);
-        world.mine(1);
+        world.chain.reorg(0).unwrap();
     }
     world.wait(8000);
-    world.chain.reorg(1).unwrap();
-    world.wait(10_000);
+    // One alone would fit in what the closes leave of a block.
+    let cheats = Vec::from_iter((0..10).map(|_| small_cheat(&mut world)));
+    world.set_fees(1_000, 1);
     world.chain.mine();
-    assert!(world.is_punished(&cheat.unwrap()));
+    world.set_fees(10, 1);
+    world.wait(8000);
+    world.chain.mine();
+    assert!(cheats.iter().all(|cheat| world.is_punished(cheat)));
 }
