@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
 use channel::NodeId;
 use consensus::{Action, Effects, Job, Replica};
-use quorum::{Address, Body, Head, Incarnation, Message, REPLICAS, Request, Role, Status, Time, replicas};
+use quorum::{
+    Address, Answer, Body, Change, Head, Incarnation, Message, REPLICAS, Request, Role, Status, Time,
+    replicas,
+};
 use signer::Signer;
 use store::{Chore, Store, sim::Machine};
 use writer::{Error, Operation, Reply, Ticket, Writer};
@@ -23,6 +26,12 @@ use crate::{
 const TICK: Duration = ms(20);
 /// Waits for no answer.
 const OPERATOR: Address = Address::Client(u64::MAX);
+/// A node with no writer.
+const RAW: Address = Address::Client(u64::MAX - 1);
+/// An eighth of a frame, since the runs are small.
+const LONGEST_MESSAGE: usize = 2 << 20;
+/// A few milliseconds of work.
+const MOST_FACTS_AT_ONCE: usize = 4096;
 
 struct Process {
     replica: Replica,
@@ -45,6 +54,8 @@ pub struct Cluster {
     pub network: Network,
     pub results: BTreeMap<Ticket, Result<Reply, Error>>,
     pub histories: Histories,
+    /// To [`Self::tell_as`], each with its sender and its request's id.
+    pub raw_answers: Vec<(u8, u64, Answer)>,
     processes: [Option<Process>; REPLICAS],
     writers: BTreeMap<NodeId, (u64, Writer)>,
     agenda: Agenda<Event>,
@@ -59,6 +70,7 @@ impl Cluster {
             network: Network::new(Weather::CALM),
             results: BTreeMap::new(),
             histories: Histories::default(),
+            raw_answers: Vec::new(),
             processes: Default::default(),
             writers: BTreeMap::new(),
             agenda: Agenda::new(),
@@ -133,6 +145,17 @@ impl Cluster {
         self.send(OPERATOR, Address::Replica(index), message);
     }
 
+    pub fn tell_as(&mut self, node: NodeId, index: u8, id: u64, request: Request) {
+        assert!(request.allowed_for(Role::Node(node)));
+        let birth = self.replica(index).and_then(|replica| replica.image().meta.birth);
+        let message = Message {
+            id,
+            head: Head { birth, node: Some(node), ..Head::default() },
+            body: Body::Request(request),
+        };
+        self.send(RAW, Address::Replica(index), message);
+    }
+
     /// Passes one tick.
     pub fn step(&mut self) {
         self.step_by(TICK);
@@ -159,6 +182,11 @@ impl Cluster {
             Event::Deliver { from, to: Address::Replica(index), message } => {
                 self.drive(index, |replica, now| replica.receive(now, from, message));
             }
+            Event::Deliver {
+                from: Address::Replica(from),
+                to: RAW,
+                message: Message { id, body: Body::Answer(answer), .. },
+            } => self.raw_answers.push((from, id, answer)),
             Event::Deliver { from: Address::Replica(from), to: Address::Client(run), message } => {
                 let Some((&node, _)) = self.writers.iter().find(|(_, (running, _))| *running == run) else {
                     return;
@@ -203,6 +231,16 @@ impl Cluster {
             }
         }
         writes.iter().flat_map(|write| &write.channel).for_each(|record| self.histories.note(record));
+        let facts = writes
+            .iter()
+            .map(|write| if let Change::Facts { facts, .. } = &write.change { facts.len() } else { 0 });
+        let facts: usize = facts.sum();
+        require!(
+            self.record,
+            facts <= MOST_FACTS_AT_ONCE,
+            "no request holds a replica for long",
+            "{facts} facts"
+        );
         store.append(writes).expect("a sound disk works");
         if store.needs_flush() {
             store.flush().expect("a sound disk works");
@@ -239,6 +277,8 @@ impl Cluster {
 
     fn send(&mut self, from: Address, to: Address, message: Message) {
         self.record.mix((from, to, message.id));
+        let bytes = borsh::object_length(&message).expect("a message can be encoded");
+        require!(self.record, bytes <= LONGEST_MESSAGE, "every message fits a frame", "{bytes} bytes");
         let [arrives, _] = match from == to || from == OPERATOR {
             true => [Some(self.now), None],
             false => self.network.carry(&mut self.dice, self.now, from, to, &message),

@@ -6,8 +6,10 @@
 
 mod cluster;
 mod exposed;
+mod held;
 mod histories;
 pub mod node;
+mod rogue;
 mod unnoticed;
 mod way_back;
 
@@ -44,6 +46,8 @@ pub struct Restores {
     /// What is in flight, by the channel's place.
     asked: Vec<(usize, Ticket, Operation)>,
     shelf: exposed::Shelf,
+    /// The channels whose peers have sent an error on images.
+    failed: Vec<ChannelName>,
 }
 
 type Stores = Vec<(u8, Snapshot)>;
@@ -64,6 +68,7 @@ impl Restores {
             books: Vec::new(),
             asked: Vec::new(),
             shelf: Default::default(),
+            failed: Vec::new(),
         }
     }
 
@@ -151,6 +156,7 @@ impl Restores {
     fn lose_and_recover(&mut self, backups: &Stores) -> Stores {
         self.live_on(backups.len());
         let newer = self.restore(backups);
+        self.hear_peers_errors();
         self.go_on_unaware();
         let verdict = self.verdict(PROVER);
         require!(self.record, verdict == Some(Verdict::Behind), "a proof is heeded", "{verdict:?}");
@@ -163,6 +169,7 @@ impl Restores {
             self.restart_nodes();
         }
         self.check_nothing_revoked_can_be_signed();
+        self.await_held_closes();
         tripped
     }
 

@@ -1,6 +1,6 @@
 //! What the node and its peer do with one channel, and what they have been given.
 
-use channel::{ChannelName, Revocation, Step};
+use channel::{ChannelName, ChannelState, Revocation, Step};
 use counterparty::{Peer, State};
 use signer::Signer;
 use writer::{Error, Operation, Reply};
@@ -31,6 +31,11 @@ impl Book {
     /// The node has lost its place too, or its peer goes along with whatever the cluster holds.
     pub fn forget(&mut self) {
         self.numbers = None;
+    }
+
+    pub fn stand_at(&mut self, state: Option<&ChannelState>) {
+        let numbers = state.and_then(|state| state.holder_number().zip(state.counterparty_number()));
+        self.numbers = numbers.map(|(ours, theirs)| (ours as usize, theirs as usize));
     }
 
     pub fn is_revoked(&self, number: u64) -> bool {
@@ -66,11 +71,7 @@ impl Book {
                 let before = self.numbers.or(ours.zip(theirs));
                 self.numbers = before.map(|before| (ours.unwrap_or(before.0), theirs.unwrap_or(before.1)));
             }
-            (_, Ok(Reply::Channel(record))) => {
-                let numbers =
-                    record.current().and_then(|state| state.holder_number().zip(state.counterparty_number()));
-                self.numbers = numbers.map(|(ours, theirs)| (ours as usize, theirs as usize));
-            }
+            (_, Ok(Reply::Channel(record))) => self.stand_at(record.current().map(AsRef::as_ref)),
             (Operation::Update { .. }, Err(_)) => self.forget(),
             _ => {}
         }
