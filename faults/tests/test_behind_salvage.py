@@ -261,9 +261,6 @@ def test_a_gateway_is_not_shut_out_by_its_own_earlier_runs(cluster: Cluster, kin
         spare.update(4_100_000)
         peer_proves_the_loss(channel)
     resume(cluster, kind)
-    # The runbook's last step, for a node that has served on images.
-    if kind == "images":
-        cluster.restart_gateway()
     until(lambda: channel.update(4_100_000), "an update", seconds=30)
     spare.update(4_200_000)
 

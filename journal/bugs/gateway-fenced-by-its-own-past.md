@@ -13,4 +13,4 @@
 
 [One case](second-accepted-loss-fences-gateway.md) is left, outside the runbook.
 
-**Since 0.5.0.** Restored stores admit no writer. One that has served on whole images can be fenced again, until it restarts. See [salvage](../salvage.md).
+**Since 0.5.0.** Restored stores admit no writer. One that had served on whole images was [fenced again](only-gateway-is-fenced.md), which has another fix.

@@ -17,4 +17,4 @@
 | Freeze, and hold only the broadcast | A freeze on images is a fork, so the real disks could never close the channel. |
 | Seal, and hold the choice | A sealed channel cannot be read until it is frozen. A node that restarted would wait for that, and so meet no peer with a proof. |
 
-**Cost.** After all five machines reboot, such a close begins up to a minute later. So does an unordered freeze that the blackout caught before its choice. The fact is new in the disk and wire formats.
+**Cost.** After all five machines reboot, such a close begins up to a minute later. So does an unordered freeze that the blackout caught before its choice. The fact is new in disk format 6.

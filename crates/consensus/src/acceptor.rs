@@ -9,7 +9,7 @@ use quorum::{
 };
 use signer::{Attempt, Receipt};
 
-use super::{core::Core, displaced_tails, fetcher::Want, late_tails, suspicions};
+use super::{core::Core, displaced_tails, fetcher::Want, late_tails, proof_wait, suspicions};
 use crate::job::{self, ReplyTo, Unchecked, Verdict, Work};
 
 /// False if the request names an epoch that is too far ahead for now.
@@ -36,6 +36,10 @@ pub(super) fn promise(core: &mut Core, reply: ReplyTo, epoch: Epoch, announce: b
 }
 
 pub(super) fn read(core: &mut Core, reply: ReplyTo, id: ChannelName, epoch: Epoch) {
+    // The writer then shows the channel as undecided. A node that awaited the freeze would meet no peer with a proof.
+    if core.trusted.channel(id) && proof_wait::holds_seal(core, &core.record(id)) {
+        return core.answer_now(reply, Answer::Refused(Refusal::NoMajority));
+    }
     match admit(core, reply, id, epoch) {
         // The writer would judge the node's next step by a state that is known to be old.
         Some(_) if suspicions::is_behind_on(core, id) => {

@@ -63,6 +63,9 @@ pub(super) struct Core {
     pub backlog_until: Time,
     /// Those whose last pong said that their disk is full.
     pub full_replicas: ReplicaSet,
+    /// Or that their store has tripped.
+    pub tripped_replicas: ReplicaSet,
+    pub runs_0_5: [bool; REPLICAS],
     /// Whom each replica does not hear, by its last pong.
     pub unheard_by: [ReplicaSet; REPLICAS],
     /// The operator's word for a lost store. It is not stored, so no copy of the disk can bring it back.
@@ -134,6 +137,8 @@ impl Core {
             liveness: Liveness::new(now),
             backlog_until: Time::ZERO,
             full_replicas: ReplicaSet::default(),
+            tripped_replicas: ReplicaSet::default(),
+            runs_0_5: Default::default(),
             unheard_by: Default::default(),
             is_replaced: false,
             is_unwitnessed: false,
@@ -194,6 +199,7 @@ impl Core {
             id,
             birth: self.image.meta.birth,
             node,
+            reads_held_closes: matches!(to, Address::Replica(peer) if !self.runs_0_5[usize::from(peer)]),
             writer: self.writer_to_tell(node),
             vector: self.vector(),
         }

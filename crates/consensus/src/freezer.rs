@@ -380,8 +380,7 @@ impl Task {
 
 /// Whether the record has a freeze that somebody must finish now: a seal with no certificate, or a close that was held.
 pub(super) fn is_unfinished(core: &Core, record: &Channel) -> bool {
-    let sealed = record.seal.as_ref().filter(|_| record.frozen().is_none()).map(|seal| seal.intent);
-    sealed.is_some_and(|intent| !proof_wait::holds(core, record, intent))
+    (record.seal.is_some() && record.frozen().is_none() && !proof_wait::holds_seal(core, record))
         || (!core.awaits_proof && record.held_close().is_some())
 }
 

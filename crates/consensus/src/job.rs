@@ -34,6 +34,8 @@ pub(crate) struct ReplyTo {
     pub birth: Option<Birth>,
     /// The asker's own node, or the one that a peer has named. For an operator it is the first.
     pub node: NodeId,
+    /// Release 0.5.0 cannot read a record with one, and no client needs it.
+    pub reads_held_closes: bool,
     pub writer: Epoch,
     pub vector: Vector,
 }
@@ -362,8 +364,7 @@ impl Job {
             }
             Work::SignClosing { record, closing } => sign_closing(signer, &record, &closing),
         };
-        // A client of 0.5.0 could not read the record.
-        for copy in answer.copies_mut().iter_mut().filter(|_| matches!(self.reply.to, Address::Client(_))) {
+        for copy in answer.copies_mut().iter_mut().filter(|_| !self.reply.reads_held_closes) {
             if copy.record.facts.last().is_some_and(|fact| fact.held_close().is_some()) {
                 Arc::make_mut(&mut copy.record).facts.pop();
             }

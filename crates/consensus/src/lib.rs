@@ -397,6 +397,7 @@ impl Replica {
             if rejoined.of(me) != meta.rejoined.of(me) {
                 displaced_tails::meet_stand_in(&mut self.core, rejoined.of(me));
             }
+            let meta = self.core.image.meta;
             // In one record, or a crash could leave the store with no sign that it is old.
             let is_exposed = rejoined.of(me) != meta.rejoined.of(me) && meta != meta.lost();
             let meta = if is_exposed { meta.lost() } else { meta };

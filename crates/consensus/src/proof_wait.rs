@@ -21,6 +21,10 @@ pub(super) fn holds(core: &Core, record: &Channel, intent: Intent) -> bool {
     core.awaits_proof && intent.is_unasked() && !is_decided
 }
 
+pub(super) fn holds_seal(core: &Core, record: &Channel) -> bool {
+    record.seal.as_ref().is_some_and(|seal| holds(core, record, seal.intent))
+}
+
 /// A store that is not proven starts with the whole wait ahead of it, and a proven one with what it had left. Each takes
 /// the word of any peer that has less.
 pub(super) struct ProofWait {

@@ -50,6 +50,8 @@ pub(super) struct Rejoin {
     progress_at: Time,
     first_page_at: Option<Time>,
     gave_way_at: Option<Time>,
+    /// The sweep's pages were asked for once it was this replica's turn to be readmitted.
+    has_fresh_pages: bool,
     channels_trusted: u64,
 }
 
@@ -70,6 +72,7 @@ impl Rejoin {
             progress_at: core.now,
             first_page_at: None,
             gave_way_at: None,
+            has_fresh_pages: false,
             channels_trusted: 0,
         }
     }
@@ -142,7 +145,7 @@ impl Rejoin {
         let lack = self.quorum_once_readmitted(core).err();
         match tripwire::is_behind(core).then_some(Lack::Stores).or(lack).filter(|_| !core.is_replaced) {
             None => (self.progress_at, self.sweep) = (core.now, new_life(core)),
-            Some(Lack::Pages) => self.sweep.ask(core),
+            Some(Lack::Pages) => await_pages(core, &mut self.sweep),
             Some(lack) => {
                 core.lack = Some(lack);
                 self.sweep.start_again(core, core.now + HEADINGS_EVERY);
@@ -169,7 +172,8 @@ impl Rejoin {
         if self.sweep.asks_readmission || !self.sweep.pages().any(excludes_me) {
             return;
         }
-        let is_my_turn = match self.quorum_once_readmitted(core) {
+        let quorum = self.quorum_once_readmitted(core);
+        let is_my_turn = match quorum {
             // If two that rely on each other's exclusion were readmitted at once, neither could finish.
             Ok(Quorum::Without(other)) if other < me && core.liveness.is_live(other, now) => {
                 now >= *self.gave_way_at.get_or_insert(now) + GIVE_WAY
@@ -181,7 +185,9 @@ impl Rejoin {
             }
         };
         if is_my_turn {
-            self.sweep.asks_readmission = true;
+            // The other may have been readmitted since these pages, and its rejoin then rests on this exclusion.
+            self.sweep.asks_readmission = self.has_fresh_pages || quorum == Ok(Quorum::Full);
+            self.has_fresh_pages = !self.sweep.asks_readmission;
             self.sweep.start_again(core, now);
             self.sweep.ask(core);
         }
@@ -218,7 +224,7 @@ fn step(core: &mut Core, merge: &mut Merge) -> Result<Step, Lack> {
         if quorum(core.index, own_store(core), listings.map(voucher)).is_err() {
             return match quorum(core.index, own_store(core), merge.pages().map(voucher)) {
                 Ok(_) | Err(Lack::Pages) => {
-                    merge.ask(core);
+                    await_pages(core, merge);
                     Ok(Step::Waiting)
                 }
                 Err(lack) => Err(lack),
@@ -239,6 +245,15 @@ fn step(core: &mut Core, merge: &mut Merge) -> Result<Step, Lack> {
         lone_tails::drop_unless_proven(core, &merge.lone_tails, end);
     }
     Ok(step)
+}
+
+/// What was lacking before stands only until every live peer has answered again.
+fn await_pages(core: &mut Core, merge: &mut Merge) {
+    let answered: ReplicaSet = merge.pages().map(|(peer, _)| peer).collect();
+    if core.peers().all(|peer| answered.contains(peer) || !core.liveness.is_live(peer, core.now)) {
+        core.lack = None;
+    }
+    merge.ask(core);
 }
 
 /// Takes an incarnation, which voids every vote still in flight, and asks for the first page.

@@ -60,8 +60,8 @@ pub(super) fn quorum(
     let lost = doubted.filter(|store| store.is_lost);
     let lack = match () {
         () if trusted.clone().count() >= MAJORITY => return Ok(Quorum::Full),
-        () if pages.count() < REPLICAS - 1 => Lack::Pages,
         () if most_lost_for_one_record(lost.clone().collect()) > BAD_DISKS => Lack::Stores,
+        () if pages.count() < REPLICAS - 1 => Lack::Pages,
         () if lost.clone().any(|store| !store.is_replaced) => Lack::Replacement,
         () => return Ok(Quorum::Full),
     };

@@ -14,6 +14,7 @@ impl Replica {
         let core = &mut self.core;
         // Whoever fetches may be after what an earlier store listed in this incarnation.
         let as_this_store = |core: &Core| ReplyTo { vector: core.vector_with_own_life(), ..reply };
+        asker.node.zip(asker.writer).into_iter().for_each(|(node, writer)| core.uphold_writer(node, writer));
         match request {
             Request::Echo => core.answer_now(reply, Answer::Echo),
             _ if let Some(refusal) = core.refusal_if_removed(asker.node) => {
@@ -184,6 +185,7 @@ impl Replica {
                 tombstones: self.events.tombstones(reply.node, &self.core.census),
                 doubts_channels: !self.core.trusted.every_channel(),
                 loss: self.core.image.meta.tripwire.tripped().map(|loss| Box::new(shown(loss))),
+                reads_held_closes: true,
                 has_accepted_a_loss: self.core.image.meta.setback == Setback::Marked,
                 proof_wait_ms: self.proof_wait.left().map_or(0, |left| left.as_millis() as u32),
             },

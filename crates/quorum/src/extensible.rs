@@ -46,6 +46,11 @@ pub(crate) mod refusal {
     }
 }
 
+/// A flag at the end of a message, which an earlier release leaves out.
+pub(crate) fn last_flag(reader: &mut impl io::Read) -> io::Result<bool> {
+    Ok(bool::deserialize_reader(reader).unwrap_or_default())
+}
+
 /// Fields added at the end are ignored.
 fn known<T: BorshDeserialize>(mut bytes: &[u8]) -> Option<T> {
     T::deserialize(&mut bytes).ok()

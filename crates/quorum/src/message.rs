@@ -266,6 +266,9 @@ pub enum Answer {
         loss: Option<Box<Loss>>,
         /// See [`Setback::Marked`](crate::Setback::Marked).
         has_accepted_a_loss: bool,
+        /// False from release 0.5.0.
+        #[borsh(deserialize_with = "extensible::last_flag")]
+        reads_held_closes: bool,
     } = 6,
     Status(
         #[borsh(serialize_with = "extensible::json::write", deserialize_with = "extensible::json::read")]

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use quorum::{Answer, Epoch, Refusal, Request, Time, Vector};
+use quorum::{Answer, Epoch, Refusal, Request, Time, Vector, doubled};
 use rand::Rng;
 
 use super::{
-    Error,
+    Error, GIVE_UP,
     call::{Call, Ending},
     link::Link,
 };
@@ -58,6 +58,8 @@ pub(super) struct Takeover {
     /// The epoch held or being taken. Its random half is the same in all of this writer's epochs.
     epoch: Epoch,
     highest_seen: Epoch,
+    /// The random half of the last rival that was taken for dead, and how often. Each time doubles its grace.
+    outbid: (u64, u8),
     succession: Option<Succession>,
     turn: Option<Turn>,
 }
@@ -69,7 +71,7 @@ impl Takeover {
         let random = succession.as_ref().map_or(fresh << 32, |own| u64::from(own.mark) << 32 | fresh);
         let epoch = Epoch { counter: 0, random };
         let stage = if wanted { Stage::Pausing(link.now) } else { Stage::Idle };
-        Self { stage, epoch, highest_seen: epoch, succession, turn: None }
+        Self { stage, epoch, highest_seen: epoch, outbid: (0, 0), succession, turn: None }
     }
 
     pub fn is_fenced(&self) -> bool {
@@ -122,9 +124,9 @@ impl Takeover {
         }
     }
 
-    /// Even an idle writer follows a leap, or a returning store's epochs would look like a successor's.
+    /// Even an idle writer follows a leap or its own lifted epoch, or a returning store's epochs would look like a successor's.
     pub fn hear_promise(&mut self, link: &mut Link, promised: Epoch) {
-        if promised.is_leap() && promised > self.epoch {
+        if (promised.is_leap() || promised.random == self.epoch.random) && promised > self.epoch {
             self.superseded(link, promised, Epoch::default());
         }
     }
@@ -177,6 +179,7 @@ impl Takeover {
         match (self.highest_seen > self.epoch, held) {
             (true, true) => {
                 self.turn = Some(Turn::Lapsed);
+                self.outbid = (self.highest_seen.random, self.times_outbid().saturating_add(1));
                 self.outbid(link);
             }
             // The first bid is made blind, so losing it shows no rival.
@@ -197,7 +200,18 @@ impl Takeover {
     }
 
     fn pause(&mut self, link: &mut Link) {
-        self.stage = Stage::Pausing(link.now + link.random.random_range(GRACE..2 * GRACE));
+        let grace = doubled(GRACE, self.times_outbid(), GIVE_UP);
+        self.stage = Stage::Pausing(link.now + link.random.random_range(grace..2 * grace));
+    }
+
+    fn times_outbid(&self) -> u8 {
+        let (rival, times) = self.outbid;
+        if rival == self.highest_seen.random && self.highest_seen > self.epoch && !self.highest_seen.is_leap()
+        {
+            times
+        } else {
+            0
+        }
     }
 
     fn ask(&mut self, link: &mut Link, request: Request) {

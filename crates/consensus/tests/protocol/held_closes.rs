@@ -98,3 +98,36 @@ fn a_held_close_holds_up_no_read_and_no_order() {
     assert_eq!(peer_sends_error(&mut bench, writer, A), None);
     assert!(bench.now < began + SECOND);
 }
+
+#[test]
+fn a_seal_that_waits_is_read_at_once_as_undecided() {
+    let mut bench = Bench::new();
+    let mut disks = bench.disks.clone();
+    seal(&mut disks[0], Intent::unasked(HEIGHT + 6));
+    let writer = start_on(&mut bench, disks);
+    let read = bench.run(writer, Operation::Read { channel: A });
+    assert!(matches!(read, Ok(Reply::Channel(view)) if view.is_undecided && view.is_closing()));
+    bench.idle(PROOF_WAIT + 2 * SECOND);
+    assert_eq!(published(&bench, A), [0; 5]);
+}
+
+#[test]
+fn a_replica_of_0_5_0_rejoins_and_is_sent_no_held_close() {
+    let (mut bench, writer) = after_a_blackout();
+    assert_eq!(peer_sends_error(&mut bench, writer, A), Some(Error::Unknown));
+    bench.pass_only(|from, _, message| {
+        from != Address::Replica(4) || !matches!(message.body, Body::Answer(Answer::Pong { .. }))
+    });
+    for millisecond in 0..3000 {
+        if millisecond == 500 {
+            bench.restore(4, Disk::default());
+        }
+        bench.wait(1);
+        for (from, to, pong) in std::mem::take(&mut bench.held) {
+            let (Address::Replica(to), bytes) = (to, borsh::to_vec(&pong).unwrap()) else { continue };
+            let shorter = borsh::from_slice(&bytes[..bytes.len() - 1]).unwrap();
+            bench.replicas[usize::from(to)].as_mut().unwrap().receive(bench.now, from, shorter);
+        }
+    }
+    assert_eq!((bench.trusted().len(), bench.record(4, A).facts.len()), (5, 0));
+}

@@ -39,6 +39,7 @@ mod recording;
 mod rejoining;
 mod replacing;
 mod reserve;
+mod returns;
 mod shipping;
 mod slowness;
 mod stalls;

@@ -164,10 +164,12 @@ impl Restores {
         self.await_catching_up();
         let tripped = self.snapshots(ReplicaSet::ALL);
         self.bring_back(newer);
-        // The real disks know of writers that the images did not, and may have fenced this one.
-        if self.cluster.is_any_node_fenced() {
-            self.restart_nodes();
-        }
+        require!(
+            self.record,
+            !self.cluster.is_any_node_fenced(),
+            "a node's only writer is never fenced",
+            "by the real disks"
+        );
         self.check_nothing_revoked_can_be_signed();
         self.await_held_closes();
         tripped

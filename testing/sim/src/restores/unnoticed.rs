@@ -33,7 +33,8 @@ impl Restores {
         }
         self.idle(600);
         self.stop_nodes();
-        while !real.is_empty() {
+        let burnt = self.dice().pick(&[0, 0, 1, 2]);
+        while real.len() > burnt {
             let (index, store) = real.swap_remove(self.cluster.dice.below(real.len()));
             note!(self.record, "RETURN r{index}");
             self.cluster.stop(index, true);
@@ -49,6 +50,10 @@ impl Restores {
         self.restart_nodes();
         places.for_each(|place| drop(self.close(place)));
         self.check_nothing_revoked_can_be_signed();
-        self.close_all();
+        // Without all of its shares, an update can only leave its channel to the peer.
+        if burnt == 0 {
+            self.close_all();
+        }
+        require!(self.record, self.behind() == 0, "no sound cluster trips", "{} have", self.behind());
     }
 }

@@ -75,7 +75,10 @@ pub fn proof_wait_warning(answered: &[&Status]) -> Option<String> {
     let waits: Option<Vec<_>> = answered.iter().map(|status| status.recovery.proof_wait_ms).collect();
     let seconds = waits?.into_iter().min()?.div_ceil(1000);
     let has_channels = answered.iter().any(|status| status.open + status.sealed + status.frozen > 0);
-    has_channels.then(|| {
+    // With fewer the wait does not run, and the first peer that has kept its proof would end it.
+    let serves =
+        answered.iter().filter(|status| status.trust == quorum::Trust::Trusted).count() >= quorum::MAJORITY;
+    (has_channels && serves).then(|| {
         format!(
             "All five machines were down at once. Closes that nobody ordered wait {seconds} s more, so that the node \
              and its peers can show whether the stores are old."

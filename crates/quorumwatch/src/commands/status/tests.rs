@@ -305,3 +305,13 @@ fn the_margin_counts_only_replicas_that_reach_each_other() {
     }
     assert_eq!(assess(statuses, None).failures_tolerated, 0);
 }
+
+#[test]
+fn a_blackout_is_named_only_once_a_majority_serves_and_waits() {
+    for (states, is_named) in [("dd---", false), ("ddd--", false), ("ttt--", true), ("ttttt", true)] {
+        let mut statuses = statuses(states);
+        statuses.iter_mut().flatten().for_each(|status| status.recovery.proof_wait_ms = Some(60_000));
+        let warning = super::recovery::proof_wait_warning(&Vec::from_iter(statuses.iter().flatten()));
+        assert_eq!(warning.is_some(), is_named, "{states}");
+    }
+}
