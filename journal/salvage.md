@@ -35,7 +35,7 @@ The stop is now final, so a false proof costs every channel.
 
 - After a real loss no channel stays open, and the cluster answers no read or list.
 - A proof no longer ends the wait of a minute, so that runs after the way back too.
-- Three things need more care after whole images, and none after restored stores. The node must be restarted. With no proof, the real disks' last 250 ms were not protected, since brought tails are gone. [Kept shares](kept-shares.md) have since mended that.
+- Three things need more care after whole images, and none after restored stores. The node had to be restarted, [until that was mended](bugs/only-gateway-is-fenced.md). With no proof, the real disks' last 250 ms were not protected, since brought tails are gone. [Kept shares](kept-shares.md) have since mended that.
   And if the images saved anything and all five are swapped at once, that is a second loss, and its proof [trips the real disks for good](bugs/hasty-way-back-trips-the-real-disks.md). `status` therefore says when to take the next.
 
 A real machine that returns among images with no proof [can drop its last update](bugs/rejoin-drops-real-disks-update.md). The commit "Keep the tails of a real machine that returns among images" kept the tails of any whole store whose peers had all rebooted since it ran.
@@ -52,12 +52,12 @@ The earlier reproductions waited for setbacks and `accept-loss`. Their scenes ar
 | `proof_outgrown before` | `steps_that_outgrow…` | |
 | `saved_while_behind`, both | `a_reply_to_a_lost_signature…` | |
 | `preimage_refused_while_behind` | `a_preimage_for_an_htlc…` | One block lasts for the wait of a minute. |
-| `old_acceptance_ends_new_setback` | `the_end_of_one_loss…` | The first loss ends with its disks' return. It checks that nothing serves, in place of watching for 150 s. |
+| `old_acceptance_ends_new_setback` | `the_end_of_one_loss…` | The first loss ends with its disks' return. For 150 s nothing may serve. |
 | `restored_closes_before_proof`, both | `images_wait_for…` | |
 | `returning_store_aborts` | `channels_that_both_histories_closed…` | |
 | `stores_return_unseen` | `the_real_disks_return_with_no_reboot…` | All five return. Three need `replace` for the rest. |
 | `newer_stores_stop_cluster` | `the_real_disks_resume_though…` | |
-| `gateway_fenced_by_its_past` | `a_gateway_is_not_shut_out…` | After images the gateway is restarted. |
+| `gateway_fenced_by_its_past` | `a_gateway_is_not_shut_out…` | |
 | `receipt_proves_any_channel` | `a_receipt_proves_nothing…` | |
 | `close_stuck_on_lost_channels` | `a_close_of_many_channels…` | No channel closes. |
 | `third_bad_disk backup`, `cluster_behind_node` | `a_backup_beside_two_unmounted_disks…` | The backup is now known to be old, so it needs `replace`. |

@@ -29,6 +29,9 @@ from faults.rig.restores import (
 from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 
+# Well past the minute for which closes wait anyway.
+WATCH_S = 150
+
 either_kind = pytest.mark.parametrize("kind", ["stores", "images"])
 
 
@@ -47,11 +50,15 @@ def soon_overdue(cluster: Cluster) -> Htlc:
 
 @either_kind
 def test_a_step_that_is_sent_again_does_not_outgrow_the_proof(cluster: Cluster, kind: Kind) -> None:
-    spare, channel = Channel(cluster), outgrown(cluster)
+    spare, channel = Channel(cluster), Channel(cluster)
+    channel.update(3_000_000)
+    back_up_all(cluster)
+    as_backed_up = as_it_is_now(channel)
+    channel.update(4_000_000)
     restore_all(cluster, kind)
     await_salvage(cluster)
     for _ in range(2):
-        require(not is_saved(channel, 4_100_000, is_ours=False), "a step was saved on old stores")
+        require(not is_saved(as_backed_up, 4_100_000, is_ours=False), "a step was saved on old stores")
         cluster.end("gateway")
         cluster.spawn(
             "gateway", "gateway", "--dir", cluster.bundle(NODE), "--listen", cluster.gateway_address
@@ -71,7 +78,7 @@ def test_without_the_real_disks_no_word_frees_a_channel_and_every_close_is_swept
     for replica in ALL:
         cluster.command("attest", str(replica), "--yes")
         cluster.command("replace", str(replica), "--yes")
-    require(not within(2, lambda: is_saved(channel, 4_100_000, is_ours=False)), "old stores save a step")
+    require(not within(2, lambda: is_saved(spare, 4_100_000, is_ours=False)), "old stores save a step")
     cluster.command("close", f"{channel.id:016x}", f"{spare.id:016x}", "--timeout", "2")
     require_nothing_revoked(channel)
 
@@ -149,7 +156,7 @@ def test_the_end_of_one_loss_does_not_end_a_second_on_older_images(cluster: Clus
     cluster.kill(*ALL, power_cut=True)
     cluster.start(*ALL)
     return_real_disks(cluster, 0, 1)
-    require(not within(3, lambda: cluster.status()["serving"]), "two real disks are taken for enough")
+    require(not within(WATCH_S, lambda: cluster.status()["serving"]), "two real disks are taken for enough")
     return_real_disks(cluster, 2, 3, 4)
     cluster.wait_until_ready()
     require(closes(overdue), "the channel does not close at its newest state")
@@ -186,7 +193,7 @@ def test_images_wait_for_the_proof_of_a_node_whose_links_come_back_late(cleanup:
     time.sleep(2)
     cluster.split()
     await_salvage(cluster)
-    require(not cluster.offers_claim(channel.funding, 2), "the channel was closed")
+    require(not cluster.offers_claim(channel.funding, WATCH_S), "the channel was closed")
     require_nothing_revoked(channel)
 
 

@@ -168,3 +168,11 @@ fn restored_stores_publish_nothing_revoked_though_no_proof_ever_comes() {
         assert!(!world.is_closed(id));
     }
 }
+
+#[test]
+fn whole_images_publish_nothing_revoked_though_no_proof_ever_comes() {
+    let (mut world, id, _) = restore_with_an_overdue_htlc(Condition::Unproven);
+    world.wait(PROOF_WAIT_MS + 2000);
+    world.mine(1);
+    open_bug::expect_failure!("old-disks-with-no-proof-publish-a-revoked-state", world.is_closed(id), right: false, today: true);
+}

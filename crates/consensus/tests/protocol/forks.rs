@@ -312,3 +312,29 @@ fn three_backups_in_turn_do_not_take_a_step_that_lost_to_a_close_for_saved() {
     bench.wait(1000);
     assert!(replicas().all(|index| !bench.record(index, A).is_outdated()));
 }
+
+#[test]
+fn two_histories_that_are_far_apart_are_known_for_two() {
+    let (mut bench, _, newest) = fork(Branch::Theirs(1), Branch::Both(3));
+    bring_back(&mut bench, &newest, 0..5);
+    open_bug::expect_failure!("distant-fork-goes-unmarked", bench.record(0, A).is_forked(), right: true, today: false);
+}
+
+#[test]
+fn a_value_that_was_put_on_images_is_not_overwritten_by_an_earlier_put() {
+    let put = |byte| Operation::PutValue { id: ValueId(1), bytes: vec![byte].into() };
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    let secret = revoke(&mut bench, A);
+    let [.., writer] = [(); 3].map(|()| bench.new_writer());
+    bench.run(writer, put(1)).unwrap();
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &backups);
+    let writer = bench.new_writer();
+    bench.run(writer, put(2)).unwrap();
+    check(&mut bench, writer, A, secret);
+    bring_back(&mut bench, &newest, 0..5);
+    let held = bench.disks[0].values[&ValueId(1).into()].bytes[0];
+    open_bug::expect_failure!("restored-values-merge-by-stamp", held, right: 2, today: 1);
+}

@@ -276,6 +276,24 @@ fn all_five_at_once_lack_what_the_images_saved_and_resume_once_they_have_copied_
 }
 
 #[test]
+fn stores_that_have_copied_all_that_is_proven_from_one_lagging_disk_do_not_resume() {
+    let mut bench = Bench::new();
+    let images = bench.disks.clone();
+    let secret = revoke(&mut bench, A);
+    bench.wait(100);
+    bench.kill(0);
+    revoke(&mut bench, B);
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &images);
+    let writer = bench.new_writer();
+    check(&mut bench, writer, A, secret);
+    bring_back(&mut bench, &newest, [0]);
+    replace_the_rest(&mut bench);
+    assert_ne!(bench.close(writer, B), Ok(0));
+}
+
+#[test]
 fn a_step_that_the_real_disks_had_dropped_as_unsaved_stops_no_channel() {
     let Rollback { mut bench, writer, mut newest, secrets } = rollback();
     let saved = newest[0].image.channels[&B].saved.clone();

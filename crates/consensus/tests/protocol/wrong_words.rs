@@ -3,8 +3,7 @@
 use crate::bench::prelude::*;
 use crate::{bench::*, proofs::*};
 
-#[test]
-fn a_wrong_replace_beside_a_restored_store_signs_nothing_revoked() {
+fn replace_wrongly_beside(backup_is: Condition) -> Bench {
     let mut bench = Bench::new();
     let backup = bench.disks[4].clone();
     [2, 3].into_iter().for_each(|index| bench.kill(index));
@@ -14,10 +13,22 @@ fn a_wrong_replace_beside_a_restored_store_signs_nothing_revoked() {
     [0, 1].into_iter().for_each(|index| bench.restore(index, Disk::default()));
     [2, 3].into_iter().for_each(|index| bench.start(index, Condition::Unproven));
     bench.disks[4] = backup;
-    // As its durable witness finds it.
-    bench.start(4, Condition::Blank);
+    bench.start(4, backup_is);
     bench.wait(1000);
     [0, 1].into_iter().for_each(|index| bench.replace(index));
     bench.wait(5000);
-    assert!(bench.trusted().is_empty());
+    bench
+}
+
+#[test]
+fn a_wrong_replace_beside_a_restored_store_signs_nothing_revoked() {
+    // As its durable witness finds it.
+    assert!(replace_wrongly_beside(Condition::Blank).trusted().is_empty());
+}
+
+#[test]
+fn a_wrong_replace_beside_a_whole_image_signs_nothing_revoked() {
+    let mut bench = replace_wrongly_beside(Condition::Unproven);
+    let frozen = bench.writer_of(A.node).and_then(|writer| bench.close(writer, A));
+    open_bug::expect_failure!("wrong-replace-publishes-a-revoked-state", frozen, right: Ok(1) | Err(_), today: Ok(0));
 }
