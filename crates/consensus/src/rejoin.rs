@@ -249,11 +249,13 @@ fn step(core: &mut Core, merge: &mut Merge) -> Result<Step, Lack> {
 
 /// What was lacking before stands only until every live peer has answered again.
 fn await_pages(core: &mut Core, merge: &mut Merge) {
+    merge.ask(core);
     let answered: ReplicaSet = merge.pages().map(|(peer, _)| peer).collect();
-    if core.peers().all(|peer| answered.contains(peer) || !core.liveness.is_live(peer, core.now)) {
+    let has_all = core.peers().all(|peer| answered.contains(peer) || !core.liveness.is_live(peer, core.now));
+    // Only the sweep goes on to find what a readmission would lack.
+    if has_all && !matches!(merge.scope, Scope::Only(_)) {
         core.lack = None;
     }
-    merge.ask(core);
 }
 
 /// Takes an incarnation, which voids every vote still in flight, and asks for the first page.
