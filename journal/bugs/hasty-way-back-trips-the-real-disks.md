@@ -10,3 +10,7 @@
 **Cause.** The stop is right, and a store that has tripped never counts as whole again. Between them the two sets of disks hold everything, but nothing records that three of each have been copied.
 
 **Tried.** Counting those is the setback of 0.4.0, which [had nine open bugs](../salvage.md). A word of the operator's would be `accept-loss` again.
+
+A trial let a tripped store count as whole once it had copied all that is proven. This scene then resumed. But so did four images beside one real disk that had missed an update, and they froze its revoked commitment: `stores_that_have_copied_all_that_is_proven_from_one_lagging_disk_do_not_resume` keeps that case.
+
+The two sets share five slots, so three of each never run together. A safe rule must store that a majority of each was copied, and must tell a tripped store from one that was also damaged since. The first is a setback again, and was not built. The real disks can also [fence the writer](only-gateway-is-fenced.md) here.

@@ -11,4 +11,4 @@
 
 **Fix.** A pong ends with a flag that 0.5.0 lacks. The fact is left out of every copy for a replica without it, and for any client. On disk it belongs to format 6.
 
-**Cost.** A replica of 0.5.0 holds no close, so the fix needs all five upgraded.
+**Cost.** A replica of 0.5.0 holds no close, so the fix needs all five upgraded. The test stands in for such a replica by cutting its pongs short.

@@ -13,8 +13,8 @@
 
 The same reading closed other doors:
 
-- A node could send the fact that keeps preimages for ever, or have a full disk make one, even for an unknown channel. The first is refused, and a full disk must now have seen the state in a peer's copy.
+- A node could send the fact that keeps preimages for ever, or have a full disk make one, even for an unknown channel. The first is refused, and a full disk must now have heard of that state from a peer.
 - A tombstone kept every preimage that it could not place. A frozen record has missed nothing, so it passes on only those of offered HTLCs.
 - A list of receipts or of hashes was bounded only by the frame.
 
-**Cost.** A full replica that is behind fetches a channel into memory before it counts towards saving a preimage.
+**Cost.** A full replica that is behind awaits a peer's listing before it counts towards saving a preimage.

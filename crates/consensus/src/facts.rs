@@ -58,8 +58,10 @@ impl Incoming {
         }
         receipt.iter().for_each(|receipt| acceptor::settle(core, channel, receipt));
         if least_saved > 0 && Standing::of(&core.record(channel)).saved_count < least_saved {
-            // A full disk too must see that much, if only in memory. On the node's word it would keep preimages for ever.
-            if Standing::of(&reserve::with_unstored(core, core.record(channel))).saved_count < least_saved {
+            // A full disk must hear that much from a peer. On the node's word it would keep preimages for ever.
+            let copied = Standing::of(&reserve::with_unstored(core, core.record(channel))).saved_count;
+            let listed = core.missed.listed.get(&channel).copied().unwrap_or(0);
+            if !core.disk.is_full || copied.max(listed) < least_saved {
                 core.lacking.push((None, Want::reaching(channel, least_saved)));
                 return core.answer_now(reply, Answer::Behind);
             }

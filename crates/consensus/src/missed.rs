@@ -3,7 +3,7 @@
 
 pub(super) mod history;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use channel::ChannelName;
 use quorum::Channel;
@@ -24,6 +24,8 @@ pub(super) struct Missed {
     /// The channels take turns, so that busy ones hold up no other.
     last: ChannelName,
     looking: usize,
+    /// The most updates that a peer has listed for each channel that this replica lacked.
+    pub listed: BTreeMap<ChannelName, u64>,
     readings: history::Readings,
 }
 

@@ -73,6 +73,8 @@ impl Frees {
                 && core.lacks(listed)
             {
                 core.missed.note(summary.id);
+                let most = core.missed.listed.entry(summary.id).or_default();
+                *most = summary.update_count().max(*most);
                 peer.missed.get_or_insert_with(|| listed.clone());
             }
         }

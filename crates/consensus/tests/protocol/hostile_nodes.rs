@@ -192,3 +192,19 @@ fn hashes_that_only_begin_alike_make_no_work() {
     bench.deliver();
     assert!(bench.has_ended(ticket));
 }
+
+#[test]
+fn a_full_disk_that_is_behind_confirms_a_preimage_while_the_node_reaches_only_three() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 1);
+    let facts = Vec::from_iter(bench.peers[&A].state().preimages().map(Fact::Preimage));
+    bench.wait(100);
+    let full = DiskStatus { is_full: true, ..DiskStatus::default() };
+    bench.replicas[4].as_mut().unwrap().set_disk(full, &Gaps::default());
+    bench.wait(200);
+    (2..6).for_each(|htlcs| bench.advance(0, A, htlcs));
+    bench.pass_only(|from, to, _| !matches!((from, to), (Address::Client(_), Address::Replica(0 | 1))));
+    bench.wait(600);
+    bench.run(0, Operation::Facts { channel: A, facts }).unwrap();
+    assert_eq!(bench.record(4, A).saved_count(), 2);
+}

@@ -269,9 +269,9 @@ fn one_real_disk_that_gave_its_share_keeps_the_revoked_state_unsigned() {
 }
 
 /// Replica 0's disk is put aside with a step that only it has. It returns after a stand-in, some reboots and a read.
-fn return_with_an_unsaved_step(has_image: bool, reboots: u8) -> (Bench, usize, Step) {
+fn return_with_an_unsaved_step(stand_in_is: Condition, reboots: u8) -> (Bench, usize, Step) {
     let mut bench = Bench::new();
-    let stand_in = if has_image { bench.disks[0].clone() } else { Disk::default() };
+    let stand_in = if stand_in_is != Condition::Blank { bench.disks[0].clone() } else { Disk::default() };
     let step = bench.next_step(A, 1);
     bench.pass_only(|_, to, message| to == Address::Replica(0) || !is_update(message));
     bench.submit(0, Operation::Update { channel: A, step: step.clone() });
@@ -279,7 +279,10 @@ fn return_with_an_unsaved_step(has_image: bool, reboots: u8) -> (Bench, usize, S
     bench.silence_writers();
     bench.heal();
     let real = bench.disks[0].clone();
-    put_back(&mut bench, 0, &stand_in);
+    bench.disks[0] = stand_in;
+    bench.start(0, stand_in_is);
+    await_trust(&mut bench);
+    bench.wait(600);
     for index in 1..=reboots {
         bench.start(index, Condition::Unproven);
         await_trust(&mut bench);
@@ -292,15 +295,17 @@ fn return_with_an_unsaved_step(has_image: bool, reboots: u8) -> (Bench, usize, S
 
 #[test]
 fn an_unsaved_step_stops_no_close_unless_an_image_served_and_three_may_have_forgotten() {
-    for (has_image, reboots) in [(false, 4), (true, 1)] {
-        let (mut bench, ..) = return_with_an_unsaved_step(has_image, reboots);
+    for (stand_in_is, reboots) in
+        [(Condition::Blank, 4), (Condition::Unwitnessed, 4), (Condition::Unproven, 1)]
+    {
+        let (mut bench, ..) = return_with_an_unsaved_step(stand_in_is, reboots);
         assert_eq!(number_in_the_end(&mut bench), 0);
     }
 }
 
 #[test]
 fn a_needless_doubt_brings_no_step_back_and_ends_with_the_next_update() {
-    let (mut bench, _, step) = return_with_an_unsaved_step(true, 2);
+    let (mut bench, _, step) = return_with_an_unsaved_step(Condition::Unproven, 2);
     let writer = restart(&mut bench);
     assert_eq!(read(&mut bench, writer).seq, 0);
     bench.save(writer, A, step).unwrap();
