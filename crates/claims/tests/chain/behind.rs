@@ -174,5 +174,5 @@ fn whole_images_publish_nothing_revoked_though_no_proof_ever_comes() {
     let (mut world, id, _) = restore_with_an_overdue_htlc(Condition::Unproven);
     world.wait(PROOF_WAIT_MS + 2000);
     world.mine(1);
-    open_bug::expect_failure!("old-disks-with-no-proof-publish-a-revoked-state", world.is_closed(id), right: false, today: true);
+    open_bug::expect_failure!("old-disks-with-no-proof-publish-a-revoked-state", u8::from(world.is_closed(id)), right: 0, today: 1);
 }

@@ -317,7 +317,7 @@ fn three_backups_in_turn_do_not_take_a_step_that_lost_to_a_close_for_saved() {
 fn two_histories_that_are_far_apart_are_known_for_two() {
     let (mut bench, _, newest) = fork(Branch::Theirs(1), Branch::Both(3));
     bring_back(&mut bench, &newest, 0..5);
-    open_bug::expect_failure!("distant-fork-goes-unmarked", bench.record(0, A).is_forked(), right: true, today: false);
+    open_bug::expect_failure!("distant-fork-goes-unmarked", u8::from(bench.record(0, A).is_forked()), right: 1, today: 0);
 }
 
 #[test]
