@@ -158,10 +158,14 @@ impl Replica {
     fn forget_if_never_saved(&mut self, put: ValueSummary) {
         let (vector, core) = (self.core.vector(), &mut self.core);
         let case = &core.value_mender.cases[&key(put)];
-        if !case.is_own || !case.three_trusted_lack_it(vector) {
+        if !case.three_trusted_lack_it(vector) {
             return;
         }
-        if case.is_leaving {
+        if !case.is_own {
+            if !case.is_awaited || core.trusted.everything() {
+                core.value_mender.cases.remove(&key(put));
+            }
+        } else if case.is_leaving {
             // This replica may have been one of three that saved the put before it.
             let before = case.before.clone();
             core.commit(Change::ForgetValue(put));

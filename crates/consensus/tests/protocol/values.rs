@@ -475,3 +475,33 @@ fn a_node_that_fills_its_quota_takes_nothing_from_the_others() {
     assert_eq!(put(&mut bench, 1, 9999, b"x"), Err(Refusal::ValuesFull.into()));
     [0, 2].into_iter().for_each(|writer| put(&mut bench, writer, 9999, b"x").unwrap());
 }
+
+fn is_inspection(message: &Message) -> bool {
+    matches!(message.body, Body::Request(Request::InspectValues(_)))
+}
+
+#[test]
+fn nobody_goes_on_seeking_a_put_that_was_forgotten() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 1, b"saved").unwrap();
+    put_on_one(&mut bench, 1, b"never saved");
+    bench.silence_writers();
+    damage(&mut bench, &[0], 1);
+    bench.heal();
+    bench.wait(15_000);
+    bench.held.clear();
+    bench.pass_only(|_, _, message| !is_inspection(message));
+    bench.wait(2000);
+    assert_eq!((held(&bench, 0, 1), bench.held.len()), (Some(&b"saved"[..]), 0));
+}
+
+#[test]
+fn a_value_is_mended_from_peers_of_the_last_release() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 1, b"saved").unwrap();
+    bench.pass_only(|_, _, message| !is_inspection(message));
+    damage(&mut bench, &[0], 1);
+    bench.wait(10_000);
+    let bytes = held(&bench, 0, 1).map_or(0, <[u8]>::len);
+    open_bug::expect_failure!("rolling-upgrade-mends-no-value", bytes, right: 5, today: 0);
+}
