@@ -38,9 +38,13 @@ fn crash_after_forwarding(world: &mut World<Guard>, path: &Path) -> Result<(Paym
     let payment = payments::send(world, path, SAT)?;
     world.run_until("the HTLC to be locked in", |world| world.b().manager.needs_pending_htlc_processing())?;
     let backup = world.b().disk.image();
-    while !world.c.has_mail() {
-        world.turn_of_b()?;
-    }
+    // C's mail alone may be gossip.
+    world.run_b_until("B to sign for the forward", |world| {
+        let record = world.record(&path.bc);
+        let is_signed =
+            record.is_ok_and(|it| it.newest().is_some_and(|it| it.counterparty_number() > Some(0)));
+        is_signed && world.c.has_mail()
+    })?;
     Ok((payment, backup, world.crash_b()))
 }
 
