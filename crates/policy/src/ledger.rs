@@ -199,8 +199,14 @@ impl Ledger {
             return 0;
         }
         // An offered HTLC may fail, and a received one may be paid onward, so all count as the holder's.
-        let held = |one: &Commitment| one.to_holder_sat + one.htlcs.iter().map(Htlc::amount_sat).sum::<u64>();
-        let held_sat = self.commitments().map(|(_, commitment)| held(commitment)).max().unwrap_or(0);
+        // So does what it declares of the fee, where the trimmed ones are.
+        let held = |(side, one): (Side, &Commitment)| {
+            let declared =
+                if side == Side::Holder { self.fees.own.holder } else { self.fees.own.counterparty };
+            let in_fee_sat = declared.unwrap_or(0).min(one.fee_sat);
+            one.to_holder_sat + in_fee_sat + one.htlcs.iter().map(Htlc::amount_sat).sum::<u64>()
+        };
+        let held_sat = self.commitments().map(held).max().unwrap_or(0);
         held_sat.saturating_add(excess_sat).saturating_sub(self.funding_sat)
     }
 

@@ -136,6 +136,9 @@ fn a_peers_own_fee_is_saved_and_then_bounds_what_it_may_pay_us_for_good() {
         assert!(!bench.takes(Change { paid_sat: most_sat + 1, ..NONE }));
         assert!(!bench.takes(Change { htlc_sat: most_sat + 1, ..NONE }));
         assert!(bench.takes(Change { paid_sat: most_sat, ..NONE }));
+        let with_dust = |paid_sat| Change { paid_sat, theirs_sat: 50_000, onward_sat: 50_000, ..NONE };
+        assert!(!bench.takes(with_dust(most_sat - 49_999)));
+        assert!(bench.takes(with_dust(most_sat - 50_000)));
         bench.restart_everything();
     }
 }
