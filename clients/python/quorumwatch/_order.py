@@ -94,8 +94,9 @@ def _drop_steps(behind: deque[Item], failed: Request, error: Error) -> None:
 def _not_sent(earlier: Error) -> Error:
     if isinstance(earlier, Closing | Fenced):
         return type(earlier)(earlier.code, str(earlier))
+    # An earlier try may be saved, so this is a refusal that passes. Only the cluster can give a final one.
     cause = "refused, and nothing changed: an earlier call of this channel failed"
-    return Refused(grpc.StatusCode.INVALID_ARGUMENT, cause, pb.CAUSE_OUT_OF_ORDER)
+    return Refused(grpc.StatusCode.RESOURCE_EXHAUSTED, cause, pb.CAUSE_OVERLOADED)
 
 
 def _answer(answer: asyncio.Future[Any], outcome: Outcome | None) -> None:

@@ -92,7 +92,7 @@ async def test_a_bad_step_fails_only_the_steps_built_on_it(cluster: Cluster, wri
     )
     assert isinstance(refusal, Refused)
     assert (refusal.cause, refusal.code) == (pb.CAUSE_BAD_HTLC_SIGNATURE, grpc.StatusCode.INVALID_ARGUMENT)
-    assert isinstance(dropped, Refused) and dropped.cause == pb.CAUSE_OUT_OF_ORDER
+    assert isinstance(dropped, Refused) and dropped.cause == pb.CAUSE_OVERLOADED
     assert facts == pb.SaveFactsResponse()
     assert isinstance(saved, pb.Saved) and saved.seq == 1
     assert (await writer.read(script.channel)).seq == 1

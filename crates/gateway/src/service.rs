@@ -90,7 +90,9 @@ impl Service {
 
     fn writer(&self) -> Result<&Writer, Status> {
         let seated = self.writer.get().ok_or_else(|| refused(Refusal::NoMajority))?;
-        seated.as_ref().map_err(|error| status(error.clone()))
+        let writer = seated.as_ref().map_err(|error| status(error.clone()))?;
+        // Some calls are answered without the writer, and a replaced gateway must answer none.
+        writer.finished().now_or_never().map_or(Ok(writer), |error| Err(status(error)))
     }
 }
 

@@ -95,6 +95,8 @@ fn a_gateway_that_was_replaced_says_so_and_takes_over_again_only_when_allowed() 
     });
     assert_eq!(verdict(&end), fenced);
     assert_eq!(verdict(&runtime.block_on(client.get_status(pb::GetStatusRequest {})).unwrap_err()), fenced);
+    let without_ticket = pb::UpdateRequest { step: Some(pb::Step::default()), ..Default::default() };
+    assert_eq!(verdict(&runtime.block_on(client.update(without_ticket)).unwrap_err()), fenced);
     drop(gateway);
 
     let restarted = site.gateway();

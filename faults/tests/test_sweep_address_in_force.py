@@ -13,9 +13,10 @@ from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, NODE, SWEEP_ADDRESS, Cluster
 from faults.rig.scenes import refusal
 from faults.rig.transaction import PEER, script_of
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import resent, until
 
+AWAY = 0
 NEW_ADDRESS = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
 
 
@@ -31,12 +32,12 @@ def close_to(channel: Channel, script: bytes) -> str | None:
     return refusal(lambda: resent(lambda: channel.cluster.writer.close_cooperatively(request)))
 
 
-def change_without(cleanup: ExitStack, away: int) -> None:
+def test_the_settings_name_the_address_in_force(cleanup: ExitStack) -> None:
     cluster = Cluster(cleanup, linked=True)
     witness, channel = Channel(cluster), Channel(cluster)
     for (caller, replica), link in cluster.links.items():
-        link.is_cut = caller != NODE and away in (caller, replica)
-    members: list[int | str] = [*(replica for replica in ALL if replica != away), NODE, "operator"]
+        link.is_cut = caller != NODE and AWAY in (caller, replica)
+    members: list[int | str] = [*(replica for replica in ALL if replica != AWAY), NODE, "operator"]
     for member in members:
         path = cluster.bundle(member) / "cluster.toml"
         path.write_text(path.read_text().replace(SWEEP_ADDRESS, NEW_ADDRESS))
@@ -47,15 +48,8 @@ def change_without(cleanup: ExitStack, away: int) -> None:
     cluster.restart_gateway()
     until(lambda: close_to(witness, script_of(NEW_ADDRESS)) is None, "the new address to be in force")
 
-    settings = cluster.writer.settings()
+    settings = resent(cluster.writer.settings)
     cause = close_to(channel, settings.sweep_script)
     require(
         cause is None, f"GetSettings gave {settings.sweep_address}, and a close to it is refused as {cause}"
     )
-
-
-def test_the_settings_name_the_address_in_force(cleanup: ExitStack) -> None:
-    with expect_wrong(
-        "settings-give-old-sweep-address", today="CAUSE_CLOSING_WRONG_DESTINATION", is_race=True
-    ):
-        change_without(cleanup, away=0)
