@@ -104,7 +104,9 @@ impl Incoming {
         // A rejoin may have begun since a request came, and then its check is void.
         let vector = core.vector();
         for offered in self.checked.iter().filter(|offered| offered.reply.vector == vector) {
-            good.entry(offered.channel).or_default().extend(offered.facts.iter().flatten());
+            good.entry(offered.channel)
+                .or_default()
+                .extend(offered.facts.iter().flatten().chain(&offered.rescued));
         }
         good.retain(|channel, facts| keep_within_bounds(core, *channel, mem::take(facts)));
         hashes::share_preimages(core);
@@ -174,7 +176,16 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
     let is_vouched_for = facts.iter().all(passes_by_voucher);
     let is_known = record.states().next().is_some() || record.pruned;
     let facts = if is_known { Ok(facts) } else { Err(Invalid::UnknownChannel) };
-    Offered { reply, channel, trusted, against: Some(record), is_vouched_for, facts, standing }
+    Offered {
+        reply,
+        channel,
+        trusted,
+        against: Some(record),
+        is_vouched_for,
+        facts,
+        rescued: Vec::new(),
+        standing,
+    }
 }
 
 /// Answers, once the good facts are written.
@@ -196,9 +207,9 @@ fn conclude(core: &mut Core, Offered { reply, channel, trusted, facts, standing,
                 false => core.answer_now(reply, Answer::Behind),
             }
         }
-        // Other channels may have kept a preimage that this one has no use for.
-        Err(unused @ Invalid::UnknownPaymentHash) if trusted => {
-            core.answer(reply, Answer::Refused(unused.clone().into()))
+        // A preimage of a refused set may have been kept, here or on another channel.
+        Err(invalid) if trusted && standing.is_some() => {
+            core.answer(reply, Answer::Refused(invalid.clone().into()))
         }
         Err(invalid) if trusted => core.answer_now(reply, Answer::Refused(invalid.clone().into())),
         _ => {

@@ -21,6 +21,8 @@ pub(crate) struct Offered {
     /// Whether every revocation has passed already, by a voucher.
     pub is_vouched_for: bool,
     pub facts: Result<Vec<Fact>, Invalid>,
+    /// The true preimages of a set that is refused for another fact. They are kept all the same.
+    pub rescued: Vec<Fact>,
     /// For a set with a preimage.
     pub standing: Option<Standing>,
 }
@@ -53,7 +55,9 @@ impl Offered {
         if let (Some(record), Ok(facts)) = (self.against.take(), &self.facts)
             && let Err(invalid) = facts.iter().try_for_each(|fact| self.check_fact(&record, fact))
         {
-            self.facts = Err(invalid);
+            let is_true =
+                |fact: &Fact| fact.preimage().is_some_and(|preimage| record.has_htlc_for(&preimage));
+            (self.rescued, self.facts) = (facts.iter().copied().filter(is_true).collect(), Err(invalid));
         }
     }
 

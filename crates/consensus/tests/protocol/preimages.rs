@@ -219,3 +219,16 @@ fn two_replicas_that_lag_do_not_say_that_the_cluster_is_behind() {
     let unused = Refusal::from(channel::Invalid::UnknownPaymentHash);
     assert_eq!(bench.run(0, Operation::Facts { channel: A, facts }).unwrap_err(), unused.into());
 }
+
+#[test]
+fn a_false_revocation_does_not_cost_the_preimage_beside_it() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 1);
+    let fact = Fact::Preimage(bench.peers[&A].state().preimages().next().unwrap());
+    let forged = Fact::Revocation(channel::Revocation { number: 0, secret: channel::Secret([1; 32]) });
+    let refusal = bench.run(0, Operation::Facts { channel: A, facts: vec![forged, fact] }).unwrap_err();
+    assert_eq!(
+        (refusal, holders(&bench, &fact)),
+        (Error::Refused(channel::Invalid::SecretOffPoint.into()), 5)
+    );
+}
