@@ -9,4 +9,6 @@
 
 **Cause.** The code in crates/writer/src/lanes/deciding.rs serves an undecided read only if three of the five say that they are full (peers.rs). A veto is just as impossible when fewer than three serving replicas have room.
 
-**Left to try.** Use `!link.has_majority_with_room()` there, as the refusal of updates does.
+**Tried.** Using `!link.has_majority_with_room()` there. That brings back [a wrong answer](read-shows-step-beside-full-disk.md), since `read` drops the mark of an undecided view.
+
+**Left to try.** Make every caller of `read` heed that mark first.

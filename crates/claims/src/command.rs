@@ -5,8 +5,8 @@ use std::sync::Arc;
 use channel::{ChannelName, Preimage};
 use consensus::Replica;
 use quorum::{
-    ChainStatus, CloseStatus, Event, FirstBids, Intent, MAJORITY, Story, Time, Trust, Unpaid, WalletMeasure,
-    replicas,
+    ChainStatus, CloseStatus, Event, FirstBids, Intent, MAJORITY, Story, Time, Trust, UnclaimedHtlc, Unpaid,
+    WalletMeasure, replicas,
 };
 
 use crate::Heartbeat;
@@ -32,6 +32,7 @@ pub enum Command {
     FlagSpent(ChannelName),
     SetCover(Option<WalletMeasure>),
     ReportFinalClose(ChannelName, Unpaid),
+    ReportOverdue(ChannelName, Vec<UnclaimedHtlc>),
     SetRead(ChannelName, bool),
     SetClose(ChannelName, CloseStatus<Arc<Story>>),
     ForgetFindings(ChannelName),
@@ -61,6 +62,7 @@ impl Command {
             Self::Prune(id) => replica.prune(id),
             Self::FlagMisfunded(id) => replica.flag_misfunded(id),
             Self::ReportFinalClose(id, unpaid) => replica.report_final_close(now, id, unpaid),
+            Self::ReportOverdue(id, htlcs) => replica.report_overdue(now, id, htlcs),
             Self::SetRead(id, is_read) => replica.set_read(id, is_read),
             Self::SetClose(id, status) => replica.set_close(id, status),
             Self::ForgetFindings(id) => replica.forget_findings(id),

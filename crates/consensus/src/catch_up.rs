@@ -12,6 +12,7 @@ use super::{
     change_log::HELD_BACK,
     core::Core,
     fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher, Want},
+    source,
 };
 
 /// With this replica they are a majority, so between them they hold everything saved.
@@ -26,6 +27,22 @@ const LONGEST_BACKLOG: Duration = Duration::from_secs(1);
 /// Past this, a channel waits for the ordinary catch-up, or for the writer to ask again.
 const MAX_URGENT: usize = 1024;
 
+/// This replica holds everything that a peer held at these times.
+#[derive(Clone, Copy, Default)]
+struct AsOf {
+    any: Option<Time>,
+    /// The peer was then trusted for every channel.
+    trusted: Option<Time>,
+}
+
+impl AsOf {
+    /// Once all is copied of a listing that reached the end.
+    fn after(self, asked_at: Time, is_trusted: bool) -> Self {
+        let any = Some(asked_at.saturating_sub(HELD_BACK));
+        Self { any, trusted: if is_trusted { any } else { self.trusted } }
+    }
+}
+
 #[derive(Default)]
 struct Peer {
     cursor: Cursor,
@@ -33,10 +50,11 @@ struct Peer {
     asked: Option<(u64, Time)>,
     timeouts: u8,
     list_at: Time,
+    /// When it last listed all that it has as a doubted store, unless it has been trusted since.
+    doubted_at: Option<Time>,
     /// What `current_as_of` becomes when the queue is empty.
-    listed_as_of: Option<Time>,
-    /// This replica holds everything that the peer held at this time.
-    current_as_of: Option<Time>,
+    listed_as_of: Option<AsOf>,
+    current_as_of: AsOf,
 }
 
 pub(super) struct CatchUp {
@@ -80,8 +98,18 @@ impl Replica {
 impl CatchUp {
     /// This replica holds all that was saved of any channel by then.
     pub fn current_as_of(&self) -> Option<Time> {
-        let mut times: [_; REPLICAS] =
-            std::array::from_fn(|peer| self.peers[peer].current_as_of.max(self.frees.current_as_of(peer)));
+        self.of_two_peers(|as_of| as_of.trusted)
+    }
+
+    /// It holds all that two peers held by then, who may be doubted. No final answer may rest on this.
+    pub fn level_as_of(&self) -> Option<Time> {
+        self.of_two_peers(|as_of| as_of.any)
+    }
+
+    fn of_two_peers(&self, time: fn(AsOf) -> Option<Time>) -> Option<Time> {
+        let mut times: [_; REPLICAS] = std::array::from_fn(|peer| {
+            time(self.peers[peer].current_as_of).max(time(self.frees.current_as_of(peer)))
+        });
         times.sort_unstable();
         times[REPLICAS - FOLLOWED]
     }
@@ -103,9 +131,13 @@ impl CatchUp {
         }
         let peer = &mut self.peers[usize::from(from)];
         let Some((_, asked_at)) = peer.asked.take_if(|(asked, _)| *asked == id) else { return };
+        (peer.list_at, peer.listed_as_of) = (core.now, None);
+        if source::is_last(&listing, peer.cursor) {
+            (peer.list_at, peer.doubted_at) =
+                (asked_at + LIST_EVERY, (!listing.complete).then_some(core.now));
+            peer.listed_as_of = Some(peer.current_as_of.after(asked_at, listing.complete));
+        }
         (peer.cursor, peer.timeouts) = (listing.next, 0);
-        peer.list_at = if listing.complete { asked_at + LIST_EVERY } else { core.now };
-        peer.listed_as_of = listing.complete.then(|| asked_at.saturating_sub(HELD_BACK));
         self.listed.add_listing(from, listing.summaries);
         self.follow(core);
     }
@@ -168,11 +200,13 @@ impl CatchUp {
         let mut followed: Vec<_> = core.peers().filter(|peer| liveness.is_live(*peer, now)).collect();
         // A peer whose disk hangs still answers pings.
         let timeouts = |peer: u8| self.listed.timeouts(peer).max(self.peers[usize::from(peer)].timeouts);
-        followed
-            .sort_by_key(|peer| (!liveness.is_serving(*peer, now), timeouts(*peer).max(FORGIVEN_TIMEOUTS)));
+        followed.sort_by_key(|peer| {
+            let doubted_at = self.peers[usize::from(*peer)].doubted_at;
+            (!liveness.is_serving(*peer, now), timeouts(*peer).max(FORGIVEN_TIMEOUTS), doubted_at)
+        });
         for replica in followed.into_iter().take(FOLLOWED).filter(|peer| self.listed.is_done(*peer)) {
             let peer = &mut self.peers[usize::from(replica)];
-            peer.current_as_of = peer.listed_as_of.take().or(peer.current_as_of);
+            peer.current_as_of = peer.listed_as_of.take().unwrap_or(peer.current_as_of);
             let may_be_arriving = peer.asked.is_some() && core.liveness.is_sending(replica, now);
             if peer.list_at <= now && !may_be_arriving {
                 peer.timeouts = peer.timeouts.saturating_add(peer.asked.is_some().into());

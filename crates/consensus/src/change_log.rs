@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 
 /// About 40 s of a busy node's changes. A peer further behind lists every channel once.
 const KEPT: usize = 1 << 18;
-const EXAMINED_PER_LISTING: usize = 2048;
+pub(super) const EXAMINED_PER_LISTING: usize = 2048;
 /// A newer change is most likely still on its way to the peer from the writer.
 pub(super) const HELD_BACK: Duration = Duration::from_millis(25);
 /// A peer that keeps up has long listed a change by then.

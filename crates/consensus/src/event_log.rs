@@ -43,6 +43,15 @@ impl EventLog {
         Tombstones { at_start, now: census.of(node).pruned.min(at_start + told_and_pruned) }
     }
 
+    /// A store that started empty or old has copied its tombstones by now, and will no more tell of those than of its own.
+    pub fn note_caught_up(&mut self, census: &Census) {
+        for (node, counts) in &census.by_node {
+            let ring = self.rings.entry(*node).or_default();
+            ring.pruned_at_start =
+                ring.pruned_at_start.max(counts.pruned.saturating_sub(ring.told_and_pruned));
+        }
+    }
+
     pub fn note_told_and_pruned(&mut self, node: NodeId) {
         self.rings.entry(node).or_default().told_and_pruned += 1;
     }

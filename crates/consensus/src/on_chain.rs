@@ -9,7 +9,7 @@ use std::{
 use channel::{ChannelName, NodeId};
 use quorum::{
     Answer, ChainStatus, Change, Channel, CloseStatus, Cursor, Event, FirstBids, OnChain, Story, Time,
-    Unpaid, prefix,
+    UnclaimedHtlc, Unpaid, prefix,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -18,6 +18,12 @@ use super::{Replica, core::Core};
 /// A replica that has not caught up for this long may have missed a whole close.
 const STALE_AFTER: Duration = Duration::from_secs(5);
 
+#[derive(PartialEq)]
+struct Report {
+    is_close_final: bool,
+    unpaid: Unpaid,
+}
+
 #[derive(Default)]
 pub(super) struct Findings {
     /// Only unpruned channels that are misfunded or closed have an entry.
@@ -25,9 +31,9 @@ pub(super) struct Findings {
     /// The closing channels of which the watcher has looked up every output.
     read: FxHashSet<ChannelName>,
     closes: FxHashMap<ChannelName, CloseStatus<Arc<Story>>>,
-    /// Final closes, with when each was reported. One is told once this replica holds all that was saved by then,
+    /// Final closes and overdue HTLCs, with when each was reported. One is told once this replica holds all that was saved by then,
     /// since it may have missed a preimage that any channel was given.
-    held_back: BTreeMap<ChannelName, (Time, Unpaid)>,
+    held_back: BTreeMap<ChannelName, (Time, Report)>,
     /// How far it had caught up when those were last gone through.
     current_as_of: Option<Time>,
 }
@@ -76,17 +82,29 @@ impl Findings {
 
 impl Replica {
     pub fn report_final_close(&mut self, now: Time, channel: ChannelName, unpaid: Unpaid) {
+        self.hold_back(now, channel, Report { is_close_final: true, unpaid });
+    }
+
+    /// For a frozen channel whose close is not final.
+    pub fn report_overdue(&mut self, now: Time, channel: ChannelName, unclaimed: Vec<UnclaimedHtlc>) {
+        if !self.findings.is_final(channel) {
+            let unpaid = Unpaid { failed: Vec::new(), unclaimed };
+            self.hold_back(now, channel, Report { is_close_final: false, unpaid });
+        }
+    }
+
+    fn hold_back(&mut self, now: Time, channel: ChannelName, report: Report) {
         let is_told = |found: &OnChain| {
-            found.is_close_final
-                && found.failed_htlcs == unpaid.failed
-                && found.unclaimed_htlcs == unpaid.unclaimed
+            found.is_close_final == report.is_close_final
+                && found.failed_htlcs == report.unpaid.failed
+                && found.unclaimed_htlcs == report.unpaid.unclaimed
         };
         let is_known = match self.findings.held_back.get(&channel) {
-            Some((_, held)) => *held == unpaid,
+            Some((_, held)) => *held == report,
             None => self.findings.told.get(&channel).is_some_and(is_told),
         };
         if !is_known {
-            self.findings.held_back.insert(channel, (now, unpaid));
+            self.findings.held_back.insert(channel, (now, report));
         }
     }
 
@@ -128,8 +146,8 @@ impl Replica {
             return;
         }
         // It cannot wait any longer: a full disk does not catch up until pruning has made room.
-        if let Some((_, unpaid)) = self.findings.held_back.remove(&id) {
-            self.tell_final_close(id, unpaid);
+        if let Some((_, report)) = self.findings.held_back.remove(&id) {
+            self.tell(id, report);
         }
         // One that never closed on chain has nothing to tell.
         if !self.findings.is_final(id) && !self.core.record(id).pruned {
@@ -143,12 +161,15 @@ impl Replica {
         if current == self.findings.current_as_of || !self.core.trusted.every_channel() {
             return;
         }
+        if !std::mem::replace(&mut self.core.trusted.has_caught_up, true) {
+            self.events.note_caught_up(&self.core.census);
+        }
         self.findings.current_as_of = current;
         let due = Vec::from_iter(self.findings.held_back.extract_if(.., |_, (at, _)| Some(*at) <= current));
-        due.into_iter().for_each(|(id, (_, unpaid))| self.tell_final_close(id, unpaid));
+        due.into_iter().for_each(|(id, (_, report))| self.tell(id, report));
     }
 
-    fn tell_final_close(&mut self, channel: ChannelName, unpaid: Unpaid) {
+    fn tell(&mut self, channel: ChannelName, Report { is_close_final, unpaid }: Report) {
         let Unpaid { failed, unclaimed } = surely_unpaid(&self.core, channel, unpaid);
         let found = self.findings.told.entry(channel).or_default();
         for htlc in failed.iter().filter(|htlc| found.failed_htlcs.binary_search(htlc).is_err()) {
@@ -157,7 +178,8 @@ impl Replica {
         for htlc in unclaimed.iter().filter(|htlc| found.unclaimed_htlcs.binary_search(htlc).is_err()) {
             self.events.push(Event::HtlcUnclaimed { channel, htlc: *htlc });
         }
-        (found.is_close_final, found.failed_htlcs, found.unclaimed_htlcs) = (true, failed, unclaimed);
+        (found.is_close_final, found.failed_htlcs, found.unclaimed_htlcs) =
+            (is_close_final, failed, unclaimed);
     }
 
     /// What a client that has come this far is sent next. It leaves out the failures that a preimage has overtaken.

@@ -6,7 +6,7 @@ use quorum::{
     Refusal,
 };
 
-use super::{acceptor, core::Core, on_chain::Findings};
+use super::{acceptor, change_log::EXAMINED_PER_LISTING, core::Core, on_chain::Findings};
 use crate::job::{Export, ReplyTo, Work};
 
 /// The most channels that one request may name, or one list holds.
@@ -22,7 +22,8 @@ pub(super) fn keys(core: &mut Core, reply: ReplyTo, channel: ChannelName, first:
         return core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
     }
     let named = core.record(channel).states().next().map(|state| Box::new(state.params.holder.keys));
-    if named.is_none() && core.is_lost() {
+    // A channel that an earlier release opened has other keys, and this replica may have missed its opening.
+    if named.is_none() && (core.is_lost() || !core.trusted.has_caught_up) {
         return core.answer_now(reply, Answer::Doubted);
     }
     core.work_now(reply, Work::Keys { channel, named, first, count });
@@ -110,13 +111,22 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
             Listing { summaries, next: Cursor { scan_from, ..cursor }, complete: false }
         }
         None => match core.changes.since(cursor.index, core.now, |id| core.summary(id)) {
-            Some((summaries, index, complete)) => {
+            Some((summaries, index, is_all)) => {
+                // A doubted store may lack what was saved, so its word tells no peer that it has caught up.
+                let complete = is_all && core.trusted.every_channel();
                 Listing { summaries, next: Cursor { index, ..cursor }, complete }
             }
             None => Listing { summaries: Vec::new(), next: restart, complete: false },
         },
     };
     core.answer_now(reply, Answer::Changes(listing));
+}
+
+/// Whether a listing from `cursor` holds all that its sender has, even if that is too little to be `complete`.
+pub(super) fn is_last(listing: &Listing, cursor: Cursor) -> bool {
+    let Cursor { index, .. } = listing.next;
+    let is_of_changes = cursor.scan_from.is_none() && listing.next == Cursor { index, ..cursor };
+    listing.complete || is_of_changes && index.saturating_sub(cursor.index) < EXAMINED_PER_LISTING as u64
 }
 
 fn export(core: &Core, have: &Have) -> Option<Export> {

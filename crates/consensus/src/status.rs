@@ -72,7 +72,7 @@ impl Replica {
                 .map(|node| node.to_string())
                 .collect(),
             value_quota_percent: super::values::highest_percent_of_quota(core),
-            lag_ms: self.catch_up.current_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
+            lag_ms: self.catch_up.level_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
             live_peers: self.live_peers(now),
             excluded: core.image.meta.excluded.iter().collect(),
             chain,

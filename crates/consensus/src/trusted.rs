@@ -10,6 +10,8 @@ const MAX_WANTED: usize = super::source::PAGE_CHANNELS;
 
 #[derive(Default)]
 pub(super) struct Trusted {
+    /// It is trusted for every channel, and holds all that was saved before it started.
+    pub has_caught_up: bool,
     everything: bool,
     below: RecordId,
     others: BTreeSet<ChannelName>,

@@ -199,6 +199,9 @@ impl Queries {
         let result = match (ending, &call.request) {
             (Some(Ending::Agreed), Request::Look { .. }) => match horizon.view(channel, call) {
                 Some(view) if view.exists() => Ok(Reply::Channel(view)),
+                // Only a decided view may deny a channel.
+                Some(_) if matches!(horizon, Horizon::Behind) => Err(Refusal::ClusterBehind.into()),
+                Some(view) if view.is_undecided => Err(Refusal::DisksFull.into()),
                 Some(_) => Err(Error::Refused(Invalid::UnknownChannel.into())),
                 None if call.is_hopeless(link) => Err(Refusal::NoMajority.into()),
                 None => {

@@ -25,8 +25,8 @@ pub(super) struct Subscription {
 /// One replica's events. Old ones are read apart from new ones, so that no subscriber holds up another.
 #[derive(Default)]
 struct Source {
-    /// The run that last answered a ping.
-    run: Option<u64>,
+    /// The run that last answered a ping, and the tombstones that it began with. Those grow once, as it catches up.
+    run: Option<(u64, u64)>,
     news: Reader,
     /// With the place at which it stops.
     replay: Option<(Reader, Cursor)>,
@@ -79,9 +79,10 @@ impl Subscription {
     /// Events are lost if a replica has dropped them unread, or if it has restarted since it pruned their channel.
     fn look_for_gap(&mut self, replica: u8, end: Cursor, tombstones: Tombstones) {
         let source = &mut self.sources[usize::from(replica)];
-        let (last_run, cursor) = (source.run.replace(end.run), &mut source.news.cursor);
+        let run = (end.run, tombstones.at_start);
+        let (last_run, cursor) = (source.run.replace(run), &mut source.news.cursor);
         let told = self.pruned_and_told.get_or_insert(tombstones.now);
-        if last_run.is_some_and(|run| run != end.run) && tombstones.at_start > *told {
+        if last_run.is_some_and(|last| last != run) && tombstones.at_start > *told {
             (*told, self.has_gap) = (tombstones.at_start, true);
         }
         let oldest_kept = end.index.saturating_sub(EVENTS_KEPT as u64);

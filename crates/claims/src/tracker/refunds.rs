@@ -40,6 +40,9 @@ impl Engine {
         changed.extend(waiting.extract_if(..=(height, ChannelName::MAX), |_| true).map(|(_, id)| id));
         let due: Vec<_> = std::iter::from_fn(|| changed.pop_first()).take(CHANNELS_PER_TICK).collect();
         for id in due {
+            if let Some(other) = self.other_end(id).map(|other| other.id) {
+                [id, other].into_iter().for_each(|end| self.take_other_ends_preimages(end));
+            }
             self.report_refunds_of(id, height);
             if self.channels.index.get(id).is_some() {
                 self.command(Command::SetRead(id, self.is_read(id)));
@@ -61,28 +64,75 @@ impl Engine {
     }
 
     pub(super) fn report_refunds_of(&mut self, id: ChannelName, height: u32) {
-        let Some((case, record)) = self.channels.cases.get(&id).zip(self.channels.index.get(id)) else {
-            return;
-        };
+        let Some(record) = self.channels.index.get(id) else { return };
         // Its spends have yet to be searched for preimages. It is reconsidered once they have been.
         if self.channels.stale.contains(&id) {
             return;
         }
         // An output that is not understood may be any HTLC's.
-        let Some(closure) = case.closure.as_ref().filter(|closure| closure.is_complete()) else { return };
-        if matches!(closure.kind, Kind::Foreign) {
+        let case = self.channels.cases.get(&id);
+        let close =
+            case.zip(case.and_then(|case| case.closure.as_ref()).filter(|closure| closure.is_complete()));
+        if let Some((_, Closure { kind: Kind::Foreign, .. })) = close {
             return self.command(Command::FlagMisfunded(id));
         }
+        if record.frozen().is_none() {
+            return;
+        }
+        let is_read = self.is_read(id);
         let mut is_final = |confirmed: u32| {
             let final_at = confirmed + FINAL_DEPTH - 1;
             self.tracker.refunds.waiting.extend((height < final_at).then_some((final_at, id)));
             height >= final_at
         };
-        if record.frozen().is_some() && is_final(case.spend.height) {
+        if let Some((case, closure)) = close.filter(|(case, _)| is_final(case.spend.height)) {
             let unpaid = unpaid(record, case, closure, is_final);
-            self.command(Command::ReportFinalClose(id, unpaid));
+            return self.command(Command::ReportFinalClose(id, unpaid));
+        }
+        let mut overdue = overdue(record, is_final);
+        overdue.retain(|htlc| case.is_none_or(|case| !case.revealed.contains(&htlc.payment_hash)));
+        if is_read && !overdue.is_empty() {
+            self.command(Command::ReportOverdue(id, overdue));
         }
     }
+
+    /// An HTLC is left to the operator's other end if that has its preimage. It is then paid, however late it is claimed.
+    fn take_other_ends_preimages(&mut self, id: ChannelName) {
+        let Some((case, other)) = self.channels.cases.get(&id).zip(self.other_end(id)) else { return };
+        let outputs = case.closure.iter().flat_map(|closure| &closure.outputs);
+        let unspent =
+            BTreeSet::from_iter(outputs.filter_map(|output| match (output.role, fate(case, output)) {
+                (Role::Htlc(htlc), Some(Fate::Unspent)) => Some(htlc.payment_hash),
+                _ => None,
+            }));
+        let known = Vec::from_iter(other.preimages().filter(|preimage| unspent.contains(&preimage.hash())));
+        self.take_preimages(id, &known);
+    }
+}
+
+fn fate<'a>(case: &'a Case, output: &Output) -> Option<&'a Fate> {
+    case.fates.get(&OutPoint::new(case.spend.txid, output.vout))
+}
+
+/// The offered HTLCs that should have failed by now, though no close is final. Any unrevoked commitment may yet confirm.
+fn overdue(record: &Channel, mut is_final: impl FnMut(u32) -> bool) -> Vec<UnclaimedHtlc> {
+    let mut most = BTreeMap::<_, u64>::new();
+    for commitment in record.frozen().into_iter().flat_map(|(state, _)| record.unrevoked_commitments(state)) {
+        let mut twins = BTreeMap::<_, u64>::new();
+        for htlc in commitment.htlcs.iter().filter(|htlc| htlc.direction == Direction::Offered) {
+            let name = (htlc.payment_hash, htlc.cltv_expiry);
+            let (sat, most) = (twins.entry(name).or_default(), most.entry(name).or_default());
+            *sat += htlc.amount_sat();
+            *most = (*sat).max(*most);
+        }
+    }
+    let due = most.into_iter().filter(|((_, cltv_expiry), _)| is_final(cltv_expiry + PROMPT));
+    due.map(|((payment_hash, cltv_expiry), claimable_sat)| UnclaimedHtlc {
+        payment_hash,
+        cltv_expiry,
+        claimable_sat,
+    })
+    .collect()
 }
 
 /// The frozen state's offered HTLCs that the counterparty can no longer claim, or that should be ours by now. One
@@ -103,18 +153,19 @@ fn unpaid(record: &Channel, case: &Case, closure: &Closure, mut is_final: impl F
             offered.entry((htlc.payment_hash, htlc.cltv_expiry)).and_modify(|twins| twins.push(output));
         }
     }
-    let fate = |output: &Output| case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
     let mut unpaid = Unpaid::default();
     for ((payment_hash, cltv_expiry), mut outputs) in offered {
         let is_absent = outputs.is_empty();
         // Only we can spend an HTLC that we offered without showing its preimage, which `Case::revealed` would hold.
-        outputs.retain(|output| !matches!(fate(output), Some(Fate::Spent(spend)) if is_final(spend.height)));
-        let is_known = |output: &&Output| matches!(fate(output), Some(Fate::Unspent | Fate::Spent(_)));
+        outputs.retain(
+            |output| !matches!(fate(case, output), Some(Fate::Spent(spend)) if is_final(spend.height)),
+        );
+        let is_known = |output: &&Output| matches!(fate(case, output), Some(Fate::Unspent | Fate::Spent(_)));
         if outputs.is_empty() {
             unpaid.failed.push(FailedHtlc { payment_hash, cltv_expiry, is_absent });
         } else if outputs.iter().all(is_known)
-            && outputs.iter().any(|output| matches!(fate(output), Some(Fate::Unspent)))
-            && is_final(cltv_expiry.max(case.spend.height) + PROMPT)
+            && outputs.iter().any(|output| matches!(fate(case, output), Some(Fate::Unspent)))
+            && is_final(cltv_expiry + PROMPT)
         {
             let claimable_sat = outputs.iter().map(|output| output.value.to_sat()).sum();
             unpaid.unclaimed.push(UnclaimedHtlc { payment_hash, cltv_expiry, claimable_sat });

@@ -123,18 +123,21 @@ fn read(
 }
 
 /// If both ends are the operator's, a cooperative close pays one address twice. The funder usually bears the fee, so the
-/// output that is nearer to the other side's balance is that side's.
+/// output that is nearer to the other side's balance is that side's. One that is absent counts as zero.
 fn is_other_ends(record: &Channel, close: &Spend, vout: usize) -> bool {
     let state =
         record.current().and_then(|state| Some((state.params.holder_is_funder, state.holder.as_ref()?)));
-    let (Some((is_funder, ours)), [first, second]) = (state, close.transaction.output.as_slice()) else {
-        return false;
+    let Some((is_funder, ours)) = state else { return false };
+    let [first, second] = match close.transaction.output.as_slice() {
+        [lone] => [lone.value, Amount::ZERO],
+        [first, second] if first.script_pubkey == second.script_pubkey => [first.value, second.value],
+        _ => return false,
     };
     let fundees_sat =
         if is_funder { ours.commitment.to_counterparty_sat } else { ours.commitment.to_holder_sat };
-    let gap = |output: &TxOut| output.value.to_sat().abs_diff(fundees_sat);
+    let gap = |paid: Amount| paid.to_sat().abs_diff(fundees_sat);
     let is_fundees = vout == usize::from(gap(second) < gap(first));
-    first.script_pubkey == second.script_pubkey && is_fundees == is_funder
+    is_fundees == is_funder
 }
 
 fn role(close: &Spend, closure: &Closure, outpoint: OutPoint) -> Option<Role> {

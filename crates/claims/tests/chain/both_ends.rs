@@ -21,6 +21,7 @@ use crate::world::World;
 const PAYER: ChannelName = NodeId(0x9a).channel(ChannelId(1));
 const PAYEE: ChannelName = NodeId(0x9b).channel(ChannelId(1));
 const FUNDING_SAT: u64 = 10_000_000;
+const PAYEES_SAT: u64 = 1_000_000;
 const HTLC_SAT: u64 = 3_000_000;
 
 fn funding() -> OutPoint {
@@ -39,24 +40,25 @@ fn params(world: &World, id: ChannelName, other: ChannelName) -> ChannelParams {
 }
 
 /// As that end sees it. The HTLC, if there is one, expires at this height.
-fn commitment(id: ChannelName, number: u64, expiry: Option<u32>) -> Commitment {
+fn commitment(id: ChannelName, number: u64, expiry: Option<u32>, payees: u64) -> Commitment {
     let direction: Direction = if id == PAYER { Offered } else { Received };
     let htlcs = Vec::from_iter(expiry.map(|expiry| htlc(direction, 0, HTLC_SAT, expiry)));
     let fee_sat = commitment_weight(htlcs.len()).to_wu() * 625 / 1000;
-    let payees = 1_000_000;
-    let payers = FUNDING_SAT - payees - fee_sat - 2 * ANCHOR_SAT - HTLC_SAT * htlcs.len() as u64;
+    let anchors = if payees == 0 && htlcs.is_empty() { 1 } else { 2 };
+    let payers = FUNDING_SAT - payees - fee_sat - anchors * ANCHOR_SAT - HTLC_SAT * htlcs.len() as u64;
     let (to_holder_sat, to_counterparty_sat) = if id == PAYER { (payers, payees) } else { (payees, payers) };
     Commitment { number, to_holder_sat, to_counterparty_sat, fee_sat, htlcs: htlcs.into() }
 }
 
 /// Each end signs the other's commitment, saves its own, and revokes the one before.
-fn advance(world: &mut World, number: u64, expiry: Option<u32>) {
+fn advance(world: &mut World, number: u64, expiry: Option<u32>, payees_sat: u64) {
     let empty =
         Step { open: None, holder: None, counterparty: None, revocation: None, own_fees: Default::default() };
     let signed = [(PAYER, PAYEE), (PAYEE, PAYER)].map(|(channel, other)| {
         world.act_as(channel.node);
         let point = world.signer().commitment_point(other, number);
-        let theirs = CounterpartyCommitment { commitment: commitment(channel, number, expiry), point };
+        let theirs =
+            CounterpartyCommitment { commitment: commitment(channel, number, expiry, payees_sat), point };
         let open = (number == 0).then(|| Arc::new(params(world, channel, other)));
         let step = Step { open, counterparty: Some(Arc::new(theirs)), ..empty.clone() };
         let Ok(Reply::Saved(saved)) = world.run(Operation::Update { channel, step }) else {
@@ -66,8 +68,10 @@ fn advance(world: &mut World, number: u64, expiry: Option<u32>) {
     });
     for (channel, counterparty_signatures) in signed {
         world.act_as(channel.node);
-        let ours =
-            HolderCommitment { commitment: commitment(channel, number, expiry), counterparty_signatures };
+        let ours = HolderCommitment {
+            commitment: commitment(channel, number, expiry, payees_sat),
+            counterparty_signatures,
+        };
         let step = Step { holder: Some(Arc::new(ours)), ..empty.clone() };
         let Ok(Reply::Saved(saved)) = world.run(Operation::Update { channel, step }) else {
             panic!("not saved")
@@ -83,7 +87,7 @@ fn advance(world: &mut World, number: u64, expiry: Option<u32>) {
 fn with_the_channel(mut world: World) -> World {
     let script_pubkey = tx::funding_script(&params(&world, PAYER, PAYEE)).to_p2wsh();
     world.mint(funding(), TxOut { value: Amount::from_sat(FUNDING_SAT), script_pubkey });
-    advance(&mut world, 0, None);
+    advance(&mut world, 0, None, PAYEES_SAT);
     world.set_fees(10, 1);
     world
 }
@@ -92,7 +96,7 @@ fn with_the_channel(mut world: World) -> World {
 fn world_with_an_htlc() -> (World, u32) {
     let mut world = with_the_channel(World::new());
     let expiry = world.height() + 30;
-    advance(&mut world, 1, Some(expiry));
+    advance(&mut world, 1, Some(expiry), PAYEES_SAT);
     (world, expiry)
 }
 
@@ -176,6 +180,23 @@ fn the_ends_do_not_outbid_each_other_for_an_expired_htlc() {
 }
 
 #[test]
+fn a_payer_that_leaves_an_htlc_to_the_other_end_is_told_that_it_is_paid() {
+    for closer in [PAYER, PAYEE] {
+        let (mut world, expiry) = world_with_an_htlc();
+        close(&mut world, closer);
+        world.wait(1000);
+        world.mine(2);
+        replicas_send(&mut world, false);
+        save_preimage(&mut world);
+        world.mine(expiry + 12 - world.height());
+        assert!(
+            world.told.contains(&(PAYER.node, Event::Preimage { channel: PAYER, preimage: preimage(0) }))
+        );
+        assert!(!world.told.iter().any(|(_, event)| matches!(event, Event::HtlcUnclaimed { .. })));
+    }
+}
+
+#[test]
 fn an_htlc_whose_preimage_neither_end_has_is_timed_out() {
     for closer in [PAYER, PAYEE] {
         let mut world = expired_after_a_close(closer);
@@ -228,8 +249,14 @@ fn ends_that_close_at_once_through_slow_mempools_meet_the_earlier_deadline_cheap
 
 #[test]
 fn each_end_of_a_cooperative_close_is_shown_its_own_output() {
+    [PAYEES_SAT, 0].into_iter().for_each(close_cooperatively);
+}
+
+fn close_cooperatively(payees_sat: u64) {
     let mut world = with_the_channel(World::new());
-    let (script, sats) = (world.signer().sweep_script().to_bytes(), [FUNDING_SAT - 1_002_000, 1_000_000]);
+    advance(&mut world, 1, None, payees_sat);
+    let (script, sats) =
+        (world.signer().sweep_script().to_bytes(), [FUNDING_SAT - payees_sat - 2_000, payees_sat]);
     let terms = |end: usize| Closing {
         to_holder_sat: sats[end],
         to_counterparty_sat: sats[1 - end],
@@ -256,10 +283,12 @@ fn each_end_of_a_cooperative_close_is_shown_its_own_output() {
 fn a_revoked_state_of_one_end_is_punished_by_the_other_and_raises_an_alarm() {
     let mut world = with_the_channel(rival::world());
     let expiry = Some(world.height() + 30);
-    advance(&mut world, 1, expiry);
+    advance(&mut world, 1, expiry, PAYEES_SAT);
     let (params, point) = (params(&world, PAYER, PAYEE), world.signer().commitment_point(PAYER, 0));
     let revoked =
-        tx::CommitmentTx::build(&params, Side::Holder, point, &commitment(PAYER, 0, None)).unwrap().tx;
+        tx::CommitmentTx::build(&params, Side::Holder, point, &commitment(PAYER, 0, None, PAYEES_SAT))
+            .unwrap()
+            .tx;
     world.give_to_miner([revoked.clone()]);
     world.mine(4);
     assert!(world.is_punished(&revoked));

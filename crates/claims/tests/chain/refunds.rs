@@ -1,7 +1,7 @@
 //! When the node is told that it may fail an HTLC upstream.
 
 use channel::Direction::{Offered, Received};
-use channel::{ChannelName, Htlc, Preimage};
+use channel::{ChannelName, Htlc, NodeId, Preimage};
 use quorum::{Answer, Body, Condition, Event, FailedHtlc, OnChain, Request, replicas};
 use writer::{Operation, Reply};
 
@@ -375,4 +375,72 @@ fn a_read_says_at_once_that_nobody_sees_the_chain() {
     let asked = world.now;
     assert!(on_chain(&mut world, id).is_unknown);
     assert_eq!(world.now, asked);
+}
+
+#[test]
+fn an_htlc_is_told_as_unclaimed_although_its_close_is_not_worth_its_fee() {
+    let mut world = World::new();
+    let id = world.open();
+    let offered = world.htlc(Offered, 0, 2_000, 30);
+    world.update_with(id, 0, 0, crate::budgets::holding(5_000, &[offered]));
+    world.set_fees(50, 50);
+    world.mine(40);
+    assert_eq!(on_chain(&mut world, id).unclaimed_htlcs, []);
+    world.mine(1);
+    let Htlc { payment_hash, cltv_expiry, .. } = offered;
+    let htlc = quorum::UnclaimedHtlc { payment_hash, cltv_expiry, claimable_sat: 2_000 };
+    for _ in 0..2 {
+        let found = on_chain(&mut world, id);
+        assert_eq!(
+            (world.is_closed(id), found.is_close_final, found.unclaimed_htlcs),
+            (false, false, vec![htlc])
+        );
+        assert!(world.events.contains(&Event::HtlcUnclaimed { channel: id, htlc }));
+        world.events.clear();
+        world.restart_all();
+        world.writers[0].subscribe();
+        world.wait(3000);
+    }
+    world.save_preimages(id, [0]);
+    world.wait(500);
+    assert_eq!(on_chain(&mut world, id).unclaimed_htlcs, []);
+}
+
+/// A forward times out on chain and is refunded. The payer's next try ends at `node`, and is settled.
+/// Returns whether the forward still reads as failed, also after a restart.
+fn stays_failed_after_a_retry_at(node: NodeId, has_payer_revoked: bool) -> bool {
+    let mut world = World::new();
+    let [incoming, onward] = [world.open(), world.open()];
+    world.carry(incoming, &[world.htlc(Received, 0, SAT, 100)]).unwrap();
+    world.carry(onward, &[world.htlc(Offered, 0, SAT, 5)]).unwrap();
+    world.mine(20);
+    assert_eq!(told(&world).len(), 1);
+    if has_payer_revoked {
+        world.carry(incoming, &[]).unwrap();
+    } else {
+        remove_from_ours(&mut world, incoming);
+    }
+
+    world.act_as(node);
+    let other = node.channel(channel::ChannelId(77));
+    world.open_with(counterparty::Peer::named(77, other, world.signer().basepoints(other), true));
+    world.carry(other, &[world.htlc(Received, 0, SAT, 100)]).unwrap();
+    world.save_preimages(other, [0]);
+    world.restart_all();
+    world.wait(3000);
+    world.act_as(onward.node);
+    on_chain(&mut world, onward).failed_htlcs.len() == 1 && preimages_read(&mut world, onward).is_empty()
+}
+
+#[test]
+fn a_refunded_forward_stays_failed_when_its_retry_succeeds_at_another_node() {
+    assert!(stays_failed_after_a_retry_at(NodeId(7), true));
+}
+
+#[test]
+fn a_timed_out_forward_stays_failed_whatever_preimage_comes_later() {
+    for (node, has_payer_revoked) in [(NodeId::FIRST, true), (NodeId(7), false)] {
+        let stays = stays_failed_after_a_retry_at(node, has_payer_revoked);
+        open_bug::expect_failure!("failed-payment-turns-paid", stays, right: true, today: false);
+    }
 }

@@ -131,3 +131,26 @@ fn a_stream_ends_if_the_replicas_have_dropped_events_that_it_had_yet_to_read() {
     assert!(!world.writers[0].take_event_gap());
     assert!(world.events.contains(&resolved(40_000)) && world.events.contains(&resolved(299_999)));
 }
+
+#[test]
+fn a_stream_ends_only_if_a_rebuild_has_lost_the_events_of_a_pruned_channel() {
+    for is_missed in [false, true] {
+        let mut world = World::new();
+        let id = world.open();
+        if is_missed {
+            world.drops =
+                |message| matches!(message.body, quorum::Body::Request(quorum::Request::Events { .. }));
+        }
+        bury(&mut world, id);
+        for replica in replicas() {
+            world.kill(replica);
+            world.machine(replica).disk = Default::default();
+            world.start(replica, quorum::Condition::Blank);
+            world.wait(3000);
+            assert!(world.machine(replica).disk.image.channels[&id].pruned);
+        }
+        world.drops = |_| false;
+        world.wait(3000);
+        assert_eq!(world.writers[0].take_event_gap(), is_missed);
+    }
+}

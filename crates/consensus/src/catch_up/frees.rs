@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use quorum::{Cursor, Listing, REPLICAS, RecordSummary, Request, Time};
 
+use super::AsOf;
 use crate::{
-    change_log::HELD_BACK,
     core::Core,
     fetcher::{Fetched, Fetcher},
+    source,
     values::gives_room,
 };
 
@@ -25,7 +26,7 @@ struct Peer {
     list_at: Time,
     /// The first channel before the cursor of which the peer had more.
     missed: Option<RecordSummary>,
-    current_as_of: Option<Time>,
+    current_as_of: AsOf,
 }
 
 #[derive(Default)]
@@ -61,13 +62,15 @@ impl Frees {
     }
 
     /// When this replica last held all that the peer had of every channel.
-    pub fn current_as_of(&self, peer: usize) -> Option<Time> {
+    pub fn current_as_of(&self, peer: usize) -> AsOf {
         self.peers[peer].current_as_of
     }
 
-    pub fn listed(&mut self, core: &mut Core, from: u8, Listing { mut summaries, next, complete }: Listing) {
+    pub fn listed(&mut self, core: &mut Core, from: u8, listing: Listing) {
         let peer = &mut self.peers[usize::from(from)];
-        (peer.cursor, peer.list_at) = (next, if complete { core.now + LIST_EVERY } else { core.now });
+        let is_last = source::is_last(&listing, peer.cursor);
+        let Listing { mut summaries, next, complete } = listing;
+        (peer.cursor, peer.list_at) = (next, if is_last { core.now + LIST_EVERY } else { core.now });
         for listed in &summaries {
             if let RecordSummary::Channel(summary) = listed
                 && core.lacks(listed)
@@ -78,8 +81,8 @@ impl Frees {
                 peer.missed.get_or_insert_with(|| listed.clone());
             }
         }
-        if let Some((_, asked_at)) = peer.asked.take().filter(|_| complete && peer.missed.is_none()) {
-            peer.current_as_of = Some(asked_at.saturating_sub(HELD_BACK));
+        if let Some((_, asked_at)) = peer.asked.take().filter(|_| is_last && peer.missed.is_none()) {
+            peer.current_as_of = peer.current_as_of.after(asked_at, complete);
         }
         summaries.retain(|listed| matches!(listed, RecordSummary::Value(put) if gives_room(core, *put)));
         self.fetcher.add_listing(from, summaries);

@@ -8,8 +8,9 @@ use std::{
     mem,
 };
 
-use channel::{ChannelName, Direction, NodeId, PaymentHash, Preimage};
-use quorum::{Event, Fact, prefix};
+use channel::{ChannelName, Direction, Htlc, NodeId, PaymentHash, Preimage};
+use quorum::{Channel, Event, Fact, prefix};
+use rustc_hash::FxHashSet;
 
 use super::{Hashes, lacks, lists};
 use crate::{Action, Notice, Replica, core::Core, facts};
@@ -26,6 +27,8 @@ const RECORD_WORK: usize = 64;
 pub(super) struct Backlog {
     /// Each with the first channel that may lack it.
     to_spread: BTreeMap<PaymentHash, (Preimage, ChannelName)>,
+    /// Other nodes' preimages, each with the first channel that may need it. One that none needs is not spread.
+    to_offer: BTreeMap<PaymentHash, (Preimage, ChannelName)>,
     /// No HTLC with one of these hashes stays late.
     to_count: BTreeSet<PaymentHash>,
 }
@@ -49,7 +52,8 @@ impl Hashes {
         for (node, index) in others.chain([(from.node, &self.received), (from.node, &self.offered)]) {
             let first = *node.channels().start();
             if index.channels(&hash, first).any(|id| id != from) {
-                self.backlogs.entry(node).or_default().to_spread.insert(hash, (preimage, first));
+                let Backlog { to_spread, to_offer, .. } = self.backlogs.entry(node).or_default();
+                if node == from.node { to_spread } else { to_offer }.insert(hash, (preimage, first));
             }
         }
     }
@@ -84,6 +88,22 @@ impl Backlog {
         Some(RECORD_WORK + before.len() * SEARCH_WORK)
     }
 
+    fn offer_next(&mut self, core: &Core) -> Option<usize> {
+        let (&hash, &(_, next)) = self.to_offer.first_key_value()?;
+        let mut receivers = core.hashes.received.channels(&hash, next);
+        let record = core.record(receivers.next().unwrap_or(next));
+        for htlc in unrefunded(&record) {
+            if let Some((preimage, _)) = self.to_offer.remove(&htlc.payment_hash) {
+                self.to_spread.insert(htlc.payment_hash, (preimage, *next.node.channels().start()));
+            }
+        }
+        match receivers.next() {
+            Some(after) => _ = self.to_offer.entry(hash).and_modify(|(_, next)| *next = after),
+            None => _ = self.to_offer.remove(&hash),
+        }
+        Some(SEARCH_WORK + lists(&record).iter().map(|list| list.len()).sum::<usize>())
+    }
+
     fn spread_next(&mut self, core: &mut Core) -> Option<usize> {
         let (hash, (preimage, next)) = self.to_spread.iter_mut().next()?;
         let indexes = [&core.hashes.received, &core.hashes.offered];
@@ -107,6 +127,15 @@ impl Backlog {
     }
 }
 
+/// The received HTLCs that a preimage can still claim. One that only a revoked commitment lists is over, and its preimage
+/// would make the node's failed forward read as paid.
+fn unrefunded(record: &Channel) -> impl Iterator<Item = &Htlc> {
+    let commitments = record.states().flat_map(|state| record.unrevoked_commitments(state));
+    commitments
+        .flat_map(|commitment| commitment.htlcs.iter())
+        .filter(|htlc| htlc.direction == Direction::Received)
+}
+
 /// Saves each preimage on every channel that has its hash. Within the allowance, that is in the flush that saves it on the first.
 pub(crate) fn share_preimages(core: &mut Core) {
     let mut wanted: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -114,14 +143,20 @@ pub(crate) fn share_preimages(core: &mut Core) {
         wanted.entry(id).or_default().push(preimage);
     }
     for (id, preimages) in wanted {
-        let live = core.record(id).live_hashes();
+        let record = core.record(id);
+        let offered =
+            lists(&record).into_iter().flatten().filter(|htlc| htlc.direction == Direction::Offered);
+        let live = FxHashSet::from_iter(offered.chain(unrefunded(&record)).map(|htlc| htlc.payment_hash));
         let useful = preimages.into_iter().filter(|preimage| live.contains(&preimage.hash()));
         facts::keep_within_bounds(core, id, useful.map(Fact::Preimage).collect());
     }
     let mut backlogs = mem::take(&mut core.hashes.backlogs);
     backlogs.retain(|node, backlog| {
         while core.hashes.spent.get(node).is_none_or(|spent| *spent < ALLOWANCE) {
-            let work = backlog.count_next(&mut core.hashes, *node).or_else(|| backlog.spread_next(core));
+            let work = backlog
+                .count_next(&mut core.hashes, *node)
+                .or_else(|| backlog.offer_next(core))
+                .or_else(|| backlog.spread_next(core));
             let Some(work) = work else { return false };
             *core.hashes.spent.entry(*node).or_default() += work;
         }

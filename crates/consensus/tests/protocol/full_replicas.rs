@@ -9,13 +9,13 @@ use policy::Undefended;
 use crate::bench::prelude::*;
 use crate::bench::*;
 
-fn fill(bench: &mut Bench, full: Range<usize>) {
+pub fn fill(bench: &mut Bench, full: Range<usize>) {
     let disk = DiskStatus { is_full: true, ..DiskStatus::default() };
     bench.replicas[full].iter_mut().flatten().for_each(|one| one.set_disk(disk.clone(), &Gaps::default()));
     bench.wait(500);
 }
 
-fn offer(bench: &mut Bench) -> (Preimage, FailedHtlc) {
+pub fn offer(bench: &mut Bench) -> (Preimage, FailedHtlc) {
     let onward = Routed { payment: 1, direction: Direction::Offered, amount_sat: 10_000, expiry: 1_000 };
     let state = bench.peers[&B].state().next_with(&[onward]);
     bench.save(0, B, state.step(bench.signer().commitment_point(B, 1))).unwrap();
@@ -24,7 +24,7 @@ fn offer(bench: &mut Bench) -> (Preimage, FailedHtlc) {
     (preimage, FailedHtlc { payment_hash: preimage.hash(), cltv_expiry: 1_000, is_absent: false })
 }
 
-fn on_chain(bench: &mut Bench) -> OnChain {
+pub fn on_chain(bench: &mut Bench) -> OnChain {
     match bench.run(0, Operation::OnChain { channel: B }) {
         Ok(Reply::OnChain(found)) => found,
         other => panic!("{other:?}"),

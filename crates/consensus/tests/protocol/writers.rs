@@ -1,3 +1,5 @@
+mod denials;
+mod laggards;
 mod shares;
 mod tails;
 

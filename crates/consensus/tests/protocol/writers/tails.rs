@@ -27,7 +27,7 @@ pub(super) fn strand(bench: &mut Bench, channel: ChannelName, step: Step) {
 }
 
 /// Two versions of the next step. The peer goes on from the second.
-fn rivals(bench: &mut Bench) -> [Step; 2] {
+pub(super) fn rivals(bench: &mut Bench) -> [Step; 2] {
     let before = bench.peers[&A].clone();
     let first = bench.next_step(A, 1);
     bench.peers.insert(A, before);
@@ -404,7 +404,7 @@ fn no_read_overtakes_a_step_just_after_a_blackout() {
 }
 
 /// A read that all five have answered, and the disks that hold the step which it has not shown.
-fn read_past_old_disks() -> (Bench, [Disk; 2]) {
+pub(super) fn read_past_old_disks() -> (Bench, [Disk; 2]) {
     let mut bench = Bench::new();
     let step = bench.next_step(A, 1);
     strand(&mut bench, A, step);
