@@ -407,8 +407,8 @@ fn an_htlc_is_told_as_unclaimed_although_its_close_is_not_worth_its_fee() {
 }
 
 /// A forward times out on chain and is refunded. The payer's next try ends at `node`, and is settled.
-/// Returns whether the forward still reads as failed, also after a restart.
-fn stays_failed_after_a_retry_at(node: NodeId, has_payer_revoked: bool) -> bool {
+/// Returns the failures and the preimages that the forward then reads with, after a restart.
+fn after_a_retry_at(node: NodeId, has_payer_revoked: bool) -> (usize, usize) {
     let mut world = World::new();
     let [incoming, onward] = [world.open(), world.open()];
     world.carry(incoming, &[world.htlc(Received, 0, SAT, 100)]).unwrap();
@@ -429,18 +429,18 @@ fn stays_failed_after_a_retry_at(node: NodeId, has_payer_revoked: bool) -> bool 
     world.restart_all();
     world.wait(3000);
     world.act_as(onward.node);
-    on_chain(&mut world, onward).failed_htlcs.len() == 1 && preimages_read(&mut world, onward).is_empty()
+    (on_chain(&mut world, onward).failed_htlcs.len(), preimages_read(&mut world, onward).len())
 }
 
 #[test]
 fn a_refunded_forward_stays_failed_when_its_retry_succeeds_at_another_node() {
-    assert!(stays_failed_after_a_retry_at(NodeId(7), true));
+    assert_eq!(after_a_retry_at(NodeId(7), true), (1, 0));
 }
 
 #[test]
 fn a_timed_out_forward_stays_failed_whatever_preimage_comes_later() {
     for (node, has_payer_revoked) in [(NodeId::FIRST, true), (NodeId(7), false)] {
-        let stays = stays_failed_after_a_retry_at(node, has_payer_revoked);
-        open_bug::expect_failure!("failed-payment-turns-paid", stays, right: true, today: false);
+        let read = after_a_retry_at(node, has_payer_revoked);
+        open_bug::expect_failure!("failed-payment-turns-paid", read, right: (1, 0), today: (0, 1));
     }
 }
