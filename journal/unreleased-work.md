@@ -13,6 +13,8 @@ Each that 0.5.0 has too now has a file of the same name in [bugs/](bugs), which 
 
 | bug | why |
 | --- | --- |
-| `adoption-drops-added-operators`, `ledger-doubts-a-payout-to-the-wallet`, `pool-operator-outlives-revocation`, `rotation-believes-any-copy-of-a-node` | They are in features that 0.5.0 lacks |
+| `adoption-drops-added-operators`, `ledger-doubts-a-payout-to-the-wallet`, `pool-operator-outlives-revocation`, `rotation-believes-any-copy-of-a-node`, `named-cluster-shares-a-witness` | They are in features that 0.5.0 lacks |
 | `lists-need-the-offline-folder` | The same, but for `node list`, whose `--dir` is documented as the offline folder |
 | `pool-settled-before-its-first-map` | It is [new-placer-calls-all-silent](bugs/new-placer-calls-all-silent.md) |
+| `cln-search-ends-early` | It is [cln-search-ends-before-the-htlc](bugs/cln-search-ends-before-the-htlc.md) |
+| `cln-stray-htlc-holds-a-preimage`, `ordered-closes-strip-distant-htlcs`, `peers-closes-strip-distant-htlcs` | That work's own fixes caused them |

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 
 use channel::{Direction, Htlc, PaymentHash, Preimage, added};
-use client::{FailedHtlc, OnChain, UnclaimedHtlc};
+use client::{FailedHtlc, OnChain};
 
 use super::{
     guarded::{Guarded, Stage},
@@ -73,7 +73,11 @@ impl Outcomes {
     pub fn read(&mut self, found: OnChain) {
         found.preimages.into_iter().for_each(|preimage| self.paid(preimage));
         found.failed_htlcs.into_iter().for_each(|htlc| self.failed(htlc));
-        found.unclaimed_htlcs.into_iter().for_each(|htlc| self.unclaimed(htlc));
+        // Until then one pin could win them all, so `risk_small_debts` bounds their sum.
+        if found.is_close_final {
+            let small = found.unclaimed_htlcs.iter().filter(|htlc| htlc.claimable_sat <= MOST_RISKED_SAT);
+            self.failed.extend(small.map(|htlc| (htlc.payment_hash, htlc.cltv_expiry)));
+        }
     }
 
     pub fn paid(&mut self, preimage: Preimage) {
@@ -82,12 +86,6 @@ impl Outcomes {
 
     pub fn failed(&mut self, htlc: FailedHtlc) {
         self.failed.insert((htlc.payment_hash, htlc.cltv_expiry));
-    }
-
-    pub fn unclaimed(&mut self, htlc: UnclaimedHtlc) {
-        if htlc.claimable_sat <= MOST_RISKED_SAT {
-            self.failed.insert((htlc.payment_hash, htlc.cltv_expiry));
-        }
     }
 
     pub fn preimages(&self) -> &HashMap<PaymentHash, Preimage> {
@@ -133,7 +131,7 @@ impl Guarded {
         htlcs.any(|htlc| (htlc.direction, htlc.payment_hash) == (Direction::Offered, hash))
     }
 
-    /// A close that is not worth its fee never confirms, so the cluster never tells of its HTLCs.
+    /// A close that is not worth its fee never confirms, so its HTLCs never fail.
     pub fn risk_small_debts(&mut self, height: u32) {
         let mut pending: Vec<Htlc> = Vec::new();
         for commitment in self.state.iter().flat_map(|state| state.live_commitments()) {
@@ -162,5 +160,24 @@ impl Guarded {
             .flat_map(|state| state.live_htlcs())
             .chain(journalled)
             .filter(|htlc| htlc.direction == Direction::Offered)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pinned_close_does_not_put_each_of_its_small_htlcs_at_risk() {
+        let htlc = client::UnclaimedHtlc {
+            payment_hash: PaymentHash([1; 32]),
+            cltv_expiry: 100,
+            claimable_sat: MOST_RISKED_SAT,
+        };
+        for is_close_final in [false, true] {
+            let mut outcomes = Outcomes::default();
+            outcomes.read(OnChain { is_close_final, unclaimed_htlcs: vec![htlc], ..OnChain::default() });
+            assert_eq!(outcomes.failed.len(), usize::from(is_close_final));
+        }
     }
 }

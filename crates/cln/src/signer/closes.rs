@@ -151,9 +151,10 @@ impl Node {
     fn hear(&'static self, event: Event) -> Option<()> {
         let find = |id: ChannelId| self.channels.lock().values().find(|channel| channel.id == id).cloned();
         match event {
-            // Only the record tells a cooperative freeze from a forced one.
+            // Only the record tells a cooperative freeze from a forced one, or whether the close is final.
             Event::Frozen { channel, .. }
             | Event::FundingSpent { channel, .. }
+            | Event::HtlcUnclaimed { channel, .. }
             | Event::Resolved { channel } => {
                 tokio::spawn(self.refresh(vec![find(channel)?]));
             }
@@ -162,9 +163,6 @@ impl Node {
                 self.chores.notify_one();
             }
             Event::HtlcFailed { channel, htlc } => find(channel)?.with(|rules| rules.outcomes.failed(htlc)),
-            Event::HtlcUnclaimed { channel, htlc } => {
-                find(channel)?.with(|rules| rules.outcomes.unclaimed(htlc))
-            }
             Event::Alarm { text, .. } => tracing::warn!("the cluster raises an alarm: {text}"),
         }
         Some(())
