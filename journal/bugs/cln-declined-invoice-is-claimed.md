@@ -9,6 +9,6 @@
 
 **Cause.** The hook `invoice_payment` saved the preimage before the node had decided.
 
-**Fix.** The notification of that name takes the hook's place, and each start saves the preimage of every paid invoice that has an HTLC pending. The fulfil still waits for the save.
+**Fix.** The notification of that name saves it instead of [the hook](cln-paid-invoice-is-never-collected.md), and each start saves the preimage of every paid invoice that has an HTLC pending. The fulfil still waits for the save.
 
 **Cost.** A node that dies for good between marking an invoice paid and that save does not collect it.

@@ -21,6 +21,8 @@ pub struct Header {
     pub delta: Option<u16>,
     /// From a recovery on, any unguarded channel may be at a commitment that is revoked.
     pub has_recovered: bool,
+    /// The incoming HTLCs of each recovered database. A later one shows that its peer has agreed with the database.
+    pub recovered_htlcs: BTreeSet<(BoltId, u64)>,
 }
 
 /// One guarded channel.

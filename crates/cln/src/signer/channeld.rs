@@ -145,7 +145,7 @@ impl Relay {
 
     /// Whether the daemon is to hear of it.
     async fn offer(&self, htlc: channel::Htlc, replies: &Replies, lightningd: &Sender) -> bool {
-        let refusal = self.node.admit_offer(htlc, self.guarded.is_some()).await.err();
+        let refusal = self.node.admit_offer(htlc, self.id).await.err();
         let mut replies = replies.lock().await;
         replies.push_back(refusal.as_ref().map(|why| daemon::declined_offer(&why.to_string())));
         send_declined(&mut replies, lightningd).await;

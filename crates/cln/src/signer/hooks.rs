@@ -28,6 +28,7 @@ pub fn manifest() -> Value {
         "hooks": [
             "openchannel",
             "htlc_accepted",
+            "invoice_payment",
             // Every way to open or to splice goes through one of these.
             { "name": "rpc_command", "filters": ["fundchannel_start", "splice_init", "stfu_channels"] },
         ],
@@ -95,7 +96,11 @@ async fn answer(node: &'static Node, method: &str, mut params: Value) -> Result<
         "htlc_accepted" => {
             arrivals::judge(node, &params).await.unwrap_or_else(|| json!({ "result": "continue" }))
         }
-        // Not the hook of that name, after which another plugin can still decline.
+        // The hook saves nothing, since another plugin can still decline. The notification of that name does.
+        "invoice_payment" if params["payment"].is_object() => {
+            node.await_majority_for(preimage(&params["payment"]["preimage"])?.hash()).await;
+            json!({ "result": "continue" })
+        }
         "invoice_payment" => {
             node.save_preimages(vec![preimage(&params[method]["preimage"])?], None).await;
             Value::Null

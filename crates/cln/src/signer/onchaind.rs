@@ -67,7 +67,7 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
                         // The cluster does not watch this channel, and a payer that is away is sent nothing.
                         node.keep_preimages(vec![preimage]).await;
                     }
-                    if predates_a_recovery(node, guarded.as_deref()) {
+                    if predates_a_recovery(node, guarded.as_deref(), preimage) {
                         held.spawn(tell(node, Some(preimage), frame, lightningd.clone()));
                         continue;
                     }
@@ -88,10 +88,12 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
     tokio::select! { () = down => {}, () = up => {} }
 }
 
-/// Whether the channel's forwards may have come from a commitment that is revoked by now.
-fn predates_a_recovery(node: &Node, guarded: Option<&Channel>) -> bool {
-    let has_recovered = node.header.lock().has_recovered;
-    guarded.map_or(has_recovered, |channel| channel.with(|rules| rules.entry().is_abandoned))
+/// Whether the preimage's forward may have come from a commitment that is revoked by now.
+fn predates_a_recovery(node: &Node, guarded: Option<&Channel>, preimage: Preimage) -> bool {
+    let sources = node.payments.lock().with_hash(preimage.hash());
+    let is_recovered =
+        sources.iter().any(|one| node.header.lock().recovered_htlcs.contains(&(one.channel, one.id)));
+    guarded.map_or(is_recovered, |channel| channel.with(|rules| rules.entry().is_abandoned))
 }
 
 /// `onchaind` misses every HTLC in a close that it does not recognise. The node would take that for a failure, and

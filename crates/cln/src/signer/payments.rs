@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use channel::{Htlc, PaymentHash, Preimage};
 use serde_json::json;
 
@@ -106,7 +106,8 @@ impl Node {
     }
 
     /// Fails if the node must not offer this HTLC. It is asked before `channeld` is, which could not take it back.
-    pub async fn admit_offer(&'static self, offered: Htlc, is_guarded: bool) -> Result<()> {
+    pub async fn admit_offer(&'static self, offered: Htlc, over: BoltId) -> Result<()> {
+        let is_guarded = self.guarded(over).is_some();
         let sources = self.payments.lock().with_hash(offered.payment_hash);
         let is_repeat = sources.iter().any(|source| self.debt(source).is_some());
         ensure!(!is_repeat, "a payment with this hash may have been paid onward before");
@@ -124,6 +125,15 @@ impl Node {
             let writer =
                 self.level.get().and(self.writer.get()).context("the cluster has not answered yet")?;
             writer.may_forward(vec![offered]).await?;
+            if !is_guarded {
+                // `save_offers` cannot decline. It replaces this value with one as long, which needs no more room.
+                let listed = self.rpc().await.channel(over).await?;
+                let (id, bytes) = self.payments.lock().receipts.write_offers(&listed);
+                writer
+                    .put_value(id, bytes.into())
+                    .await
+                    .map_err(|cause| anyhow!("the forward cannot be saved: {cause}"))?;
+            }
         }
         sources.iter().for_each(|source| self.payments.lock().note(source, Arrival::PassedOn));
         Ok(())

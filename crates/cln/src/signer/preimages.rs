@@ -38,6 +38,13 @@ impl Node {
         join_all(saves).await.into_iter().flatten().flatten().count()
     }
 
+    /// Returns once a majority has answered, or at once if no guarded channel has received the hash.
+    pub async fn await_majority_for(&'static self, hash: PaymentHash) {
+        if let Some(id) = self.receivers(hash).into_iter().next() {
+            _ = self.insist(|writer| writer.list(id, 1)).await;
+        }
+    }
+
     /// For a caller that must not wait for the cluster. The journal has them until they are saved.
     pub async fn keep_preimages(&'static self, mut preimages: Vec<Preimage>) {
         preimages.retain(|preimage| !self.level.initialized() || !self.receivers(preimage.hash()).is_empty());

@@ -146,7 +146,11 @@ impl Node {
             self.recover(&survey, &listing).await?;
         }
         let unguarded: Vec<_> = listing.keys().copied().filter(|id| self.guarded(*id).is_none()).collect();
+        let htlcs: Vec<_> = incoming(&listing).map(|one| (one.channel, one.id)).collect();
         self.edit_header(|header| {
+            if header.is_recovery_ordered && header.has_recovered {
+                header.recovered_htlcs.extend(htlcs);
+            }
             // None is dropped, or a start on an old database would make the newest look wrong.
             header.unguarded.get_or_insert_default().extend(unguarded);
             header.is_recovery_ordered = false;

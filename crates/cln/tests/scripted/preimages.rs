@@ -106,6 +106,30 @@ pub fn onchaind_gets_its_point_without_the_cluster(node: &mut Node) -> Result<()
     Ok(())
 }
 
+pub fn an_invoice_is_not_paid_in_an_outage(node: &mut Node) -> Result<()> {
+    let (old, [up], unguarded) = (node.add_unguarded()?, node.start_with()?, Preimage([8; 32]));
+    node.connect(old)?;
+    node.receive(old, unguarded)?;
+    node.receive(up, PREIMAGE)?;
+    node.stop_replicas(3)?;
+    let cluster = node.cluster.clone();
+    let mut pay = |Preimage(bytes)| {
+        let payment = json!({ "payment": { "preimage": hex::encode(bytes) } });
+        ensure!(node.hook_if_taken("invoice_payment", payment)? == json!({ "result": "continue" }));
+        Ok(std::time::Instant::now())
+    };
+    pay(unguarded)?;
+    std::thread::scope(|scope| {
+        let paying = scope.spawn(|| pay(PREIMAGE));
+        std::thread::sleep(2 * A_WHILE);
+        let outage_ended = std::time::Instant::now();
+        (0..3).try_for_each(|replica| cluster.apply(&trace::Op::Start { replica }))?;
+        let paid = paying.join().expect("the hook does not panic")?;
+        ensure!(paid > outage_ended, "an invoice reads as paid, and the cluster could not collect it");
+        Ok(())
+    })
+}
+
 pub fn only_an_invoice_that_the_node_has_settled_is_claimed(node: &mut Node) -> Result<()> {
     let ([up], paid) = (node.start_with()?, Preimage([8; 32]));
     [PREIMAGE, paid].into_iter().try_for_each(|preimage| node.receive(up, preimage).map(drop))?;

@@ -1,5 +1,7 @@
 //! Forwards between a guarded channel and one that the node had before.
 
+use std::fs;
+
 use anyhow::{Result, ensure};
 use channel::Side;
 use quorumwatch_cln::protocol::{daemon, message};
@@ -9,7 +11,7 @@ use crate::{
     channels::{EXPIRY, missing, offer},
     lightningd::{Backup, Node},
     losses::PREIMAGE,
-    wire::A_WHILE,
+    wire::{A_WHILE, until},
 };
 
 pub fn recover(node: &mut Node, backup: &Backup) -> Result<()> {
@@ -170,6 +172,52 @@ pub fn a_stray_htlc_holds_back_no_preimage_of_a_channel_opened_since_a_recovery(
     onchaind.daemon.send(daemon::found_preimage(PREIMAGE));
     ensure!(onchaind.outer.hear()? == daemon::found_preimage(PREIMAGE));
     Ok(())
+}
+
+pub fn a_recovery_holds_back_only_the_preimages_of_its_own_htlcs(node: &mut Node) -> Result<()> {
+    let (stale, up, down) = (node.add_unguarded()?, node.add_unguarded()?, node.add_unguarded()?);
+    let ([lost], later) = (node.start_with()?, channel::Preimage([9; 32]));
+    ensure!(node.connect(stale)? && node.connect(down)?);
+    let (_, backup) = (node.forward(stale, down, PREIMAGE)?, node.backup()?);
+    node.receive(lost, channel::Preimage([8; 32]))?;
+    recover(node, &backup)?;
+    ensure!(node.connect(up)? && node.connect(down)?);
+    node.forward(up, down, later)?;
+    node.start()?;
+
+    let mut onchaind = node.onchaind(down)?;
+    onchaind.daemon.send(daemon::found_preimage(PREIMAGE));
+    ensure!(onchaind.outer.hear_within(A_WHILE).is_none(), "the node may publish a revoked commitment");
+    onchaind.daemon.send(daemon::found_preimage(later));
+    ensure!(onchaind.outer.hear().ok() == Some(daemon::found_preimage(later)), "a later forward is lost");
+    node.edit(stale, |row| row.is_reestablished = true);
+    ensure!(onchaind.outer.hear()? == daemon::found_preimage(PREIMAGE));
+    Ok(())
+}
+
+pub fn a_forward_with_no_room_for_its_value_is_declined(node: &mut Node) -> Result<()> {
+    let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
+    node.kill();
+    node.stop_replicas(5)?;
+    // Each link counts against the budget, so at most 240 MiB are left: enough for updates, and not for values.
+    let ballast = node.home.join("ballast");
+    fs::write(&ballast, vec![1; 10 << 20])?;
+    for replica in 0..5 {
+        let bundle = node.cluster.bundle(::wire::Member::Replica(replica));
+        let (file, budget) = (bundle.join(::wire::CLUSTER_FILE), "[[replica]]\ndisk_budget_mib = 1240\n");
+        fs::write(&file, fs::read_to_string(&file)?.replace("[[replica]]\n", budget))?;
+        (0..100).try_for_each(|n| fs::hard_link(&ballast, bundle.join(format!("data/ballast{n}"))))?;
+    }
+    node.start_replicas(5)?;
+    let status = |replica| node.cluster.observer().status_of(replica).wait();
+    until("the disks", || {
+        (0..5).all(|replica| status(replica).is_ok_and(|it| it.disk.available_bytes < 256 << 20))
+    })?;
+    node.start()?;
+    ensure!(node.connect(up)? && node.connect(down)?);
+    node.receive(up, PREIMAGE)?;
+    declines(node, down, PREIMAGE, "cannot be saved")?;
+    node.channeld(down).master.tell(offer(channel::Preimage([8; 32]))).map(drop)
 }
 
 pub fn declines(node: &mut Node, down: u64, preimage: channel::Preimage, cause: &str) -> Result<()> {
