@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from quorumwatch import pb
 
 from faults.rig import bolt3
-from faults.rig.backups import Ruin
+from faults.rig.backups import Ruin, wallet
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.pool import WAIT, Pool, run
@@ -34,6 +34,10 @@ def test_a_folder_of_backups_needs_every_node_and_an_empty_file_stops_no_recover
     ruin.chain.mine(4)
     ruin.recover("--backup", offsite)
     ruin.require_swept([it.theirs[-1].find(bolt3.to_remote_script(it.node)) for it in opened])
+    ruin.chain.mine(6)
+    require(
+        ruin.process.wait(PATIENCE) != 0 and wallet(cluster), "it gave up the fee wallet without that file"
+    )
 
 
 def test_the_close_of_a_nodes_channel_outlasts_an_outage(cluster: Cluster) -> None:

@@ -9,4 +9,4 @@
 
 **Cause.** The first file's error ended the whole folder. Stores had the same mistake.
 
-**Fix.** A backup or store that cannot be used is named, at the start and at the end, and the file's name still gives its node. It fails only if a path does not exist, or nothing can be used.
+**Fix.** A backup or store that cannot be used is named, at the start and at the end, and the file's name still gives its node. It refuses to begin only if a path does not exist, or nothing can be used. After sweeping it keeps the fee wallet and fails, since that file's claims may need coins.

@@ -126,6 +126,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         progress.claims == 0 && progress.blocks_to_wait == 0 && !awaits_others
     };
     tell_what_is_left(&watch::until(is_done, rescue, (remains.stores, &node), &runtime)?, remains.unread)?;
+    ensure!(
+        remains.unread == 0,
+        "the fee wallet was not emptied, since a file that could not be used may need it. Mend it or leave it out"
+    );
     wallet::empty(&args, &signer_of(&config, None), &patient, &runtime)
         .context("the fee wallet was not emptied")
 }
