@@ -224,7 +224,7 @@ mod tests {
 
     use super::*;
 
-    const KEYS: Request = Request::Keys { channel: ChannelName::of_first_node(0), first: 0, count: 1 };
+    const LIGHT: Request = Request::Vouch(Vec::new());
 
     fn job(from: Address, request: Request) -> Job {
         job_of(None, from, request)
@@ -278,7 +278,7 @@ mod tests {
     #[test]
     fn a_client_that_has_gone_leaves_no_work_and_holds_up_no_answer() {
         let lanes = Lanes::new();
-        [1, 2, 1].into_iter().for_each(|client| drop(lanes.push(job(Address::Client(client), KEYS))));
+        [1, 2, 1].into_iter().for_each(|client| drop(lanes.push(job(Address::Client(client), LIGHT))));
         let held = Action::Send(Address::Client(2), Message::refusal(0, Refusal::Overloaded));
         lanes.light.queues.lock().as_mut().unwrap().answers.push(held);
         assert_eq!(lanes.forget(NodeId::FIRST, Address::Client(1)).len(), 1);
@@ -302,8 +302,9 @@ mod tests {
     #[test]
     fn a_node_that_has_filled_the_queue_neither_keeps_another_out_nor_long_waiting() {
         let lane = Lane::new(50, 0);
-        let push =
-            |node| lane.push(job_of(Some(NodeId(node)), Address::Client(node), KEYS)).map(|shed| shed.node());
+        let push = |node| {
+            lane.push(job_of(Some(NodeId(node)), Address::Client(node), LIGHT)).map(|shed| shed.node())
+        };
         (0..50).for_each(|_| assert_eq!(push(1), None));
         assert_eq!(push(2), Some(NodeId(1)));
         assert!((0..3).any(|_| lane.pop().unwrap().1.node() == NodeId(2)));
@@ -324,7 +325,7 @@ mod tests {
     #[test]
     fn the_two_answers_to_one_request_leave_together() {
         let lanes = Lanes::new();
-        [1, 1, 2].into_iter().for_each(|client| drop(lanes.push(job(Address::Client(client), KEYS))));
+        [1, 1, 2].into_iter().for_each(|client| drop(lanes.push(job(Address::Client(client), LIGHT))));
         let sent = [(); 3].map(|()| {
             let (_, job) = lanes.light.pop().unwrap();
             let request = job.request();

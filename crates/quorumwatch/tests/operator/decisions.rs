@@ -1,7 +1,7 @@
 use client::{Error, Refusal, Revocation, Verdict};
 use trace::Op;
 
-use crate::support::{Site, open, wait_until};
+use crate::support::{Site, decided, open, wait_until};
 
 fn apply(site: &Site, replicas: impl IntoIterator<Item = u8>, op: fn(u8) -> Op) {
     replicas.into_iter().for_each(|replica| site.cluster.apply(&op(replica)).unwrap());
@@ -68,9 +68,9 @@ fn a_peer_s_secret_stops_every_close() {
     let facts = vec![lost, quorum::Fact::Revocation(spared.state().revocation_of(0))];
     let saving = writer.save_usable_facts(spared.id(), facts);
     assert_eq!(tokio::runtime::Runtime::new().unwrap().block_on(saving), Err(Error::Unknown));
-    assert_eq!(writer.close(outdated.id(), 6).wait(), behind);
+    assert_eq!(decided(|| writer.close(outdated.id(), 6).wait()), behind);
     let close = site.run(&format!("close {} --timeout 60", outdated.id()));
     close.fails_with("is proven to have lost updates");
     assert!(!close.stderr.contains("no majority answered in time"), "{close:?}");
-    assert_eq!(writer.close(spared.id(), 6).wait(), behind);
+    assert_eq!(decided(|| writer.close(spared.id(), 6).wait()), behind);
 }

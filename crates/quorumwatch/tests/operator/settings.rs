@@ -7,7 +7,7 @@ use counterparty::Peer;
 use trace::Op;
 use wire::{CLUSTER_FILE, ClusterFile, Member};
 
-use crate::support::{Site, open, wait_until};
+use crate::support::{Site, decided, open, wait_until};
 
 const CHEATS: u64 = 20;
 
@@ -57,11 +57,6 @@ impl Site {
         wait_until("the penalties", || self.in_mempool() >= CHEATS);
         self.cluster.chain().mine(1).unwrap();
     }
-}
-
-/// A slow replica leaves the outcome unknown, and a node then asks again.
-fn decided<T>(ask: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
-    (0..20).map(|_| ask()).find(|answer| !matches!(answer, Err(Error::Unknown))).expect("a known outcome")
 }
 
 #[test]

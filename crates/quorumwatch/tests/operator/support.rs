@@ -165,3 +165,11 @@ pub fn connect(address: SocketAddr, mut tls: ClientConfig) -> Channel {
     });
     Endpoint::from_shared(format!("http://{address}")).unwrap().connect_with_connector_lazy(dial)
 }
+
+/// A slow replica leaves the outcome unknown, and a node then asks again.
+pub fn decided<T>(ask: impl Fn() -> Result<T, client::Error>) -> Result<T, client::Error> {
+    (0..20)
+        .map(|_| ask())
+        .find(|answer| !matches!(answer, Err(client::Error::Unknown)))
+        .expect("a known outcome")
+}
