@@ -14,7 +14,7 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 ## Gaps in fixes, known from reading, with no test
 
 - A returning disk misses an image whose incarnation ranks lower, or one that was emptied first. A revoked close is then possible: see [kept-shares](kept-shares.md).
-- Core Lightning: a crash inside `recover`, between its header and its entries, can skip the hold on preimages. A disk that is lost in an outage can take an unguarded payee's preimage.
+- Core Lightning: a crash inside `recover`, between its header and its entries, can skip the hold on preimages. So can another old database under a newer journal, with no `recover`. Either can publish an unguarded channel's revoked commitment. A disk that is lost in an outage can take an unguarded payee's preimage.
 - A Bitcoin node that falsely names a rival or a missing input is believed. One claim that every node rejects may mark all five as unable to send.
 - A node that speaks the wire can make any number of records.
 - A full ZFS disk blocks an upgrade. Copies can fill a smaller disk whatever the quota. Several nodes' puts can exceed a full rejoin's 8 MiB, and a long backlog of puts can use the freezes' reserve.

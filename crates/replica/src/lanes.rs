@@ -224,7 +224,9 @@ mod tests {
 
     use super::*;
 
-    const LIGHT: Request = Request::Vouch(Vec::new());
+    fn light() -> Request {
+        Request::Vouch(vec![channel::Secret([1; 32]); 6])
+    }
 
     fn job(from: Address, request: Request) -> Job {
         job_of(None, from, request)
@@ -278,7 +280,7 @@ mod tests {
     #[test]
     fn a_client_that_has_gone_leaves_no_work_and_holds_up_no_answer() {
         let lanes = Lanes::new();
-        [1, 2, 1].into_iter().for_each(|client| drop(lanes.push(job(Address::Client(client), LIGHT))));
+        [1, 2, 1].into_iter().for_each(|client| drop(lanes.push(job(Address::Client(client), light()))));
         let held = Action::Send(Address::Client(2), Message::refusal(0, Refusal::Overloaded));
         lanes.light.queues.lock().as_mut().unwrap().answers.push(held);
         assert_eq!(lanes.forget(NodeId::FIRST, Address::Client(1)).len(), 1);
@@ -303,7 +305,7 @@ mod tests {
     fn a_node_that_has_filled_the_queue_neither_keeps_another_out_nor_long_waiting() {
         let lane = Lane::new(50, 0);
         let push = |node| {
-            lane.push(job_of(Some(NodeId(node)), Address::Client(node), LIGHT)).map(|shed| shed.node())
+            lane.push(job_of(Some(NodeId(node)), Address::Client(node), light())).map(|shed| shed.node())
         };
         (0..50).for_each(|_| assert_eq!(push(1), None));
         assert_eq!(push(2), Some(NodeId(1)));
@@ -325,7 +327,7 @@ mod tests {
     #[test]
     fn the_two_answers_to_one_request_leave_together() {
         let lanes = Lanes::new();
-        [1, 1, 2].into_iter().for_each(|client| drop(lanes.push(job(Address::Client(client), LIGHT))));
+        [1, 1, 2].into_iter().for_each(|client| drop(lanes.push(job(Address::Client(client), light()))));
         let sent = [(); 3].map(|()| {
             let (_, job) = lanes.light.pop().unwrap();
             let request = job.request();
