@@ -6,7 +6,8 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 
 1. **Whole images.** Four bugs can still publish a revoked state there, and two lose values. Most were called fixed after their tests got an easier fault, and have had no new attempt.
 2. **`recover` and the salvage:** six losses and two wrong answers, none tried. They need one rule for when nothing is left.
-3. **Fees.** The cap of 25 sat/vB in both connectors. Seven reopened limits, of which two had a trial and none was measured in the sieges. A mass close beside distant HTLCs has 505 of 10,000 late, down from 3,530.
+3. **Fees.** First three regressions that lose HTLCs which 0.5.0 wins: [a lone coin](bugs/lone-coin-misses-cheap-blocks.md), [frugal closes](bugs/frugal-closes-miss-a-small-rise.md) and [healthy forwards](bugs/healthy-forwards-displace-a-due-htlc.md). No mend was tried. The fixes behind them stay, since those end the loss of most HTLCs in plain use.
+   The cap of 25 sat/vB in both connectors. Seven reopened limits, of which two had a trial and none was measured in the sieges. A mass close beside distant HTLCs has 505 of 10,000 late, down from 3,530.
 4. **Answers.** An HTLC's outcome must be stored, twins must be judged, and the step that a read denied needs the model. The pages still disagree on another node's preimage.
 5. **Moves.** The voters must follow the placer's rule, and a successor must copy before it asks for votes.
 6. Three limits have yet to be reopened and tried: `peers-dear-fee-bounds-its-payments`, `gateway-image-takes-over` and `ldk-peers-shutdown-overtakes-htlc`, whose test still requires the forced close.

@@ -1,12 +1,12 @@
-# A top-up keeps small fee coins from closes in their last chance, and their HTLCs expire
+# A top-up made the wallet's small coins unusable, and HTLCs in their last blocks were lost
 
-- State: open
+- State: fixed
 - Harm: money
-- Found by: a tester of the fee wallet
+- Found by: a tester of the fixes to the fee wallet
 - Test: `a_top_up_leaves_small_coins_to_closes_in_their_last_chance` in `crates/claims/tests/chain/lost_bids.rs`
 
-**How it showed.** After an outage, 6 of 6 HTLCs expired with 7,700,000 sat in the wallet. 0.5.0 wins all.
+**How it showed.** After an outage, with two blocks left, all six HTLCs expired. No release had this.
 
-**Cause.** Worn coins [are left alone while a large one can be split](../holding-caps.md), even by closes with no block left for a split.
+**Cause.** Small coins were set aside as soon as a large one could be split, though a split takes a block.
 
-**Not yet tried.** Hide them only from claims that can wait.
+**Fix.** They are set aside only while every claim has a block to spare.

@@ -164,7 +164,15 @@ impl Planner<'_> {
         let mut shares = Shares::default();
         if ranked.iter().any(|entry| entry.claim.takes_coins()) {
             let held = ranked.iter().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect();
-            shares = Shares::deal(self.wallet, self.is_split_stuck(&ranked), &held, spenders, going_rate);
+            let can_wait = !ranked.iter().any(|entry| entry.is_last_chance(self.height));
+            shares = Shares::deal(
+                self.wallet,
+                self.is_split_stuck(&ranked),
+                can_wait,
+                &held,
+                spenders,
+                going_rate,
+            );
         }
         plan.has_few_coins = shares.coins() < 2 * grants.ledger.reservations.len() as u64;
         // Before its scan a replica pays nothing, and must not take the others' full premiums for a climb.

@@ -56,12 +56,13 @@ impl Shares {
     pub fn deal(
         wallet: &Wallet,
         is_split_stuck: bool,
+        can_wait: bool,
         held: &FxHashSet<OutPoint>,
         spenders: Rotation,
         rate: FeeRate,
     ) -> Self {
         let mut shares = Self::default();
-        for coin in wallet.usable(rate, is_split_stuck, |coin| held.contains(&coin)) {
+        for coin in wallet.usable(rate, is_split_stuck, can_wait, |coin| held.contains(&coin)) {
             let Some(user) = spenders.user_of(coin.outpoint) else {
                 continue;
             };

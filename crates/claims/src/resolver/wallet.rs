@@ -323,16 +323,17 @@ impl Wallet {
         unspent.map(|(outpoint, coin)| FeeCoin { value: coin.value, outpoint: *outpoint })
     }
 
-    /// What claims may take. While a large coin can be split for them, that leaves out those that would go mostly on their
+    /// What claims may take. While a large coin can be split in time, that leaves out those that would go mostly on their
     /// own inputs, which no budget allows for.
     pub fn usable(
         &self,
         rate: FeeRate,
         is_split_stuck: bool,
+        can_wait: bool,
         is_held: impl Fn(OutPoint) -> bool,
     ) -> Vec<FeeCoin> {
         let (large, input) = (piece_at(rate) * SPLITTABLE, fee_at(rate, FeeCoin::INPUT_WEIGHT));
-        let has_large = self.staying().any(|coin| coin.value >= large && !is_held(coin.outpoint));
+        let has_large = can_wait && self.staying().any(|coin| coin.value >= large && !is_held(coin.outpoint));
         let coins = self.spendable(rate).filter(|coin| !has_large || coin.value >= input * 3);
         coins.filter(|coin| is_split_stuck || !self.splitting.contains(&coin.outpoint)).collect()
     }

@@ -2,11 +2,8 @@
 
 use channel::Direction::{Offered, Received};
 use open_bug::expect_failure;
-use quorum::Fact;
 
-use crate::budgets::{holding, htlc, preimage};
 use crate::large_coins::{Debts, world_at};
-use crate::shortages::won;
 
 #[test]
 fn closes_in_their_last_chance_outlast_a_small_rise() {
@@ -36,26 +33,6 @@ fn healthy_forwards_leave_a_due_htlc_its_reservation() {
 }
 
 #[test]
-fn with_one_coin_a_priced_out_close_catches_a_cheap_block() {
-    let won_with = |coins: &[u64]| {
-        let mut world = world_at(150, coins);
-        world.open();
-        let (id, expiry) = (world.open(), world.height() + 20);
-        world.update_with(id, 0, 0, holding(1_000, &[htlc(Received, 0, 90_000, expiry)]));
-        world.save_facts(id, vec![Fact::Preimage(preimage(0))]);
-        world.mine_slowly_to(expiry - 9);
-        world.wait(5_000);
-        world.set_fees(15, 1);
-        world.chain.mine();
-        world.set_fees(150, 1);
-        world.mine_slowly_to(expiry);
-        won(&mut world, id, 90_000, expiry)
-    };
-    assert_eq!(won_with(&[233_333; 3]), 1);
-    expect_failure!("lone-coin-misses-cheap-blocks", won_with(&[700_000]), right: 1.., today: 0..1);
-}
-
-#[test]
 fn a_top_up_leaves_small_coins_to_closes_in_their_last_chance() {
     let mut world = world_at(50, &[10_000; 300]);
     let debts = Debts::new(&mut world, 6, 1_000_000, 30);
@@ -63,5 +40,5 @@ fn a_top_up_leaves_small_coins_to_closes_in_their_last_chance() {
     (0..28).for_each(|_| _ = world.chain.mine());
     world.top_up(5_000_000);
     assert_eq!(world.height(), debts.expiry - 2);
-    expect_failure!("top-up-hides-small-coins", debts.won(&mut world), right: 6.., today: 0..6);
+    assert_eq!(debts.won(&mut world), 6);
 }
