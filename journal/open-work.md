@@ -67,3 +67,8 @@ Newly looser, by second readers, and to be put right:
 | LDK's `backup-one-write-old`, 2 of 10 | It seems to have taken gossip for the forward. It then passed 16 of 16 |
 | LDK's `a_close_that_waits_for_the_chain…`, once | Not proven. It now waits for the heights to be withdrawn |
 | Core Lightning's `the_journal_proves_a_cluster_old`, once | Its set-up read a status once |
+| The quick mass cheat took four blocks, and a takeover of `ldk_failover` 4.2 s, once each | Both ran beside builds, at a load of 200 to 300. Both passed at about 70 |
+| Eight of 225 reproductions of older bugs, beside builds. Four more were not played | See below |
+
+Of those eight, `full_in_mass_close` and `read_error_once history` passed at a lower load. `paid_on_closed_channel` allows 2 s for forwards to resume: under load 0.5.0 fails it too, and with 8 s it passes.
+`pruned_room_on_full_disks` fills the disks with values, which the quota now prevents, so it needs a replacement. `power_cuts ext4` stalled for 6 s, `twin_replica` was slow in both forms, and `latent_damage three 2` was not set up in time. Those four have yet to run on a calm machine.
