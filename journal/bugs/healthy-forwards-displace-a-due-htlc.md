@@ -1,6 +1,6 @@
-# After a steep rise in fees, distant forwards can take a due HTLC's reservation, and it expires
+# After a steep rise in fees, distant forwards could take a due HTLC's reservation, and it expired
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: a tester of the fee wallet
 - Test: `healthy_forwards_leave_a_due_htlc_its_reservation` in `crates/claims/tests/chain/lost_bids.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** Since [the ledger reserves incoming closes](../one-valuation.md), a short wallet ranks each forward twice.
 
-**Not yet tried.** Rank an incoming close after earned HTLCs that are due.
+**Fix.** While both channels of a forward are open, its margin and its incoming close come after its node's HTLCs that are due (`claims/src/plan/ledger/rations.rs`). The dearest forward's incoming close keeps its place. A forward gets its whole rank back once either channel closes.
+
+**Cost.** Due HTLCs may use up a short wallet down to one close and one claim for each forward, and one close more. If both peers of several forwards then fail, some of those are lost.

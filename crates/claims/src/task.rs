@@ -71,7 +71,7 @@ pub(crate) enum Finding {
     WalletScanned { era: u64, coins: Result<Vec<Coin>, Error> },
     HintChecked { era: u64, hint: Vec<OutPoint>, coins: Result<Vec<Coin>, Error> },
     CoinsChecked(Vec<OutPoint>, Result<Vec<Option<CoinUse>>, Error>),
-    FoundLeaving(Result<Vec<OutPoint>, Error>),
+    FoundLeaving(Result<Vec<(bitcoin::Txid, OutPoint)>, Error>),
     Checked(Checkup),
     LookedUp { era: u64, tip: Tip, batch: Batch, answers: Answers },
     Identified(Priority, Vec<(ChannelName, Spend, Closure, Vetting)>),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{OutPoint, Weight};
+use bitcoin::{OutPoint, Txid, Weight};
 use bitcoind::Error;
 use rustc_hash::FxHashSet;
 use signer::Signer;
@@ -86,7 +86,7 @@ impl Engine {
         }
     }
 
-    pub(crate) fn found_leaving(&mut self, coins: Result<Vec<OutPoint>, Error>) {
+    pub(crate) fn found_leaving(&mut self, coins: Result<Vec<(Txid, OutPoint)>, Error>) {
         if self.wallet.leaving.answered(self.now, self.tracker.height(), coins.ok()) {
             self.forecast.cover.report_at_once();
             self.attempts.wallet_changed();

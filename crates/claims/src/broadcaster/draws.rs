@@ -160,7 +160,7 @@ impl Entry {
         grants: &mut Grants,
         height: u32,
         [rate, least_rate]: [FeeRate; 2],
-        change: Amount,
+        [its_change, most_change]: [Amount; 2],
     ) -> Holder {
         let fees = self.bid.and_then(|bid| {
             let fee = self.fee_from_coins(bid)?;
@@ -185,6 +185,11 @@ impl Entry {
             _ => Kind::CanWait,
         };
         let reserved = self.grant.reserved + self.grant.for_later;
+        let has_htlcs = !self.claim.stake.contested.is_empty();
+        let awaits_cheap_block = has_htlcs && kind == Kind::Hopeless && !self.is_outbid;
+        // What any close could replace keeps no coin from another channel.
+        let is_cheap = awaits_cheap_block || has_htlcs && wanted <= close_cost(rate);
+        let change = if is_cheap { most_change } else { its_change };
         let cap = self.claim.stake.contested_value().max(reserved).max(wanted * 2) + change;
         // Whoever has lent it a coin can afford to replace its child.
         let may_borrow =
@@ -198,6 +203,7 @@ impl Entry {
             cap,
             is_pinnable,
             may_borrow,
+            awaits_cheap_block,
             kind,
         }
     }
@@ -220,7 +226,7 @@ impl Entry {
     }
 
     pub(super) fn most_from_wallet(&self, surplus: Amount) -> Amount {
-        if self.claim.takes_coins() { self.grant.most + surplus } else { Amount::MAX_MONEY }
+        if self.claim.takes_coins() { self.grant.most_with(surplus) } else { Amount::MAX_MONEY }
     }
 
     /// What the wallet loses if its transaction confirms as it is.

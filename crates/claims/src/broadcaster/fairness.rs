@@ -33,7 +33,7 @@ pub(super) fn share_among_nodes(
         return;
     }
     let (mut coins, mut surplus_sat) =
-        (shares.coins(), ledger.surplus_sat.saturating_sub(ledger.cushion_sat));
+        (shares.coins().len() as u64, ledger.surplus_sat.saturating_sub(ledger.cushion_sat));
     let coin_sat = (shares.worth().to_sat() / coins.max(1)).max(1);
     let coins_of = |entry: &Entry| fee_sat(entry).div_ceil(coin_sat);
     let class = |entry: &Entry| discriminant(&entry.need(height));

@@ -120,7 +120,7 @@ impl Engine {
         let draws_on_wallet = claim.takes_coins() || claim.key.channel.is_none();
         let allowed = |grant: Grant, coins: usize| {
             if draws_on_wallet {
-                grant.most + surplus + for_further_coins(coins, rate)
+                grant.most_with(surplus) + for_further_coins(coins, rate)
             } else {
                 Amount::MAX_MONEY
             }
@@ -128,10 +128,7 @@ impl Engine {
         let fair_price =
             if claim.deadline <= height + 2 { Amount::MAX_MONEY } else { draft.bid.fee(claim, 1) * 2 };
         // With no block left for a split, a premium must not take the coin that another claim needs for the going rate.
-        let is_frugal = self.attempts.plan.has_few_coins
-            && entry.is_last_chance(height)
-            && !entry.seems_pinned
-            && entry.rival_fee.is_none();
+        let thrift = grant.thrift.filter(|_| !entry.seems_pinned && entry.rival_fee.is_none());
         let bare =
             |coins: usize| less(just_above(draft.bid.to_beat, claim.weight_with(coins)), claim.parent.fee);
         let may_grow = coins.is_empty() || !entry.cannot_grow;
@@ -143,7 +140,9 @@ impl Engine {
                 || fee.min(allowed(grant, coins.len())) > means(claim, &coins)
                 || funded && self.wants_spare_coin(&draft, fee, &coins, market, refusals))
         {
-            let has_enough = is_frugal && means(claim, &coins) > bare(coins.len());
+            let has_enough = thrift.is_some_and(|thrift| {
+                means(claim, &coins) > bare(coins.len()).max(thrift.assured(grant, coins.len()))
+            });
             if has_enough || draft.would_overshoot(market, (coins.len(), means(claim, &coins)), refusals) {
                 break;
             }
@@ -177,6 +176,11 @@ impl Engine {
                     draft.standing.conflicts += idle.fee;
                     draft.standing.add_other(Some(idle.rate));
                 }
+                // Small coins that this one makes needless may complete another claim's fee.
+                if thrift.is_some() && means(claim, &[coin]) > bare(1).max(grant.reserved) {
+                    coins.clear();
+                    new_coins.clear();
+                }
                 new_coins.push(Probe { outpoint: coin.outpoint, spender });
                 grant.holding.more -= worth(coin.value, rate);
                 coins.push(coin);
@@ -205,8 +209,9 @@ impl Engine {
 
         self.attempts.ran_short |= is_short && funded && self.wallet.spent_in_mempool().next().is_some();
         let mut allowed = allowed(grant, coins.len());
-        if is_frugal {
-            allowed = allowed.min(less(means(claim, &coins), grant.for_later).max(bare(coins.len())));
+        if let Some(thrift) = thrift {
+            let most = thrift.most_of(means(claim, &coins), grant, coins.len(), rate);
+            allowed = allowed.min(most.max(bare(coins.len())));
         }
         let within =
             |most: Amount| draft.offer(market, (coins.len(), means(claim, &coins).min(most)), refusals);

@@ -27,10 +27,11 @@ use crate::plan::ledger::Ledger;
 use crate::plan::market::{Market, fee_at};
 use crate::plan::price::Cause;
 use crate::plan::promise::EmptyBlocks;
+use crate::plan::thrift::Thrift;
 use crate::priority::Priority;
 use crate::resolver::budget::less;
 use crate::resolver::claim::{Key, Split};
-use crate::resolver::wallet::{ONE_MORE_COIN, Wallet, worth};
+use crate::resolver::wallet::{ONE_MORE_COIN, Wallet, worth, worth_of};
 use crate::tracker::deadlines::PROMPT;
 
 /// Less than this of our claims overflows no mempool.
@@ -53,8 +54,6 @@ pub(crate) struct Plan {
     pub surplus: Amount,
     /// Some claim has found no coin that it may hold.
     pub is_any_left_out: bool,
-    /// There are under two coins for each channel that has claims to make.
-    pub has_few_coins: bool,
     /// What would make such coins, and the least that each has to be.
     pub split: Option<Split>,
     pub pieces_needed: Vec<Amount>,
@@ -174,7 +173,6 @@ impl Planner<'_> {
                 going_rate,
             );
         }
-        plan.has_few_coins = shares.coins() < 2 * grants.ledger.reservations.len() as u64;
         // Before its scan a replica pays nothing, and must not take the others' full premiums for a climb.
         let is_unscanned = !self.wallet.is_ready() && shares.worth() == Amount::ZERO;
         self.set_bids(&mut ranked, if is_unscanned { 1000 } else { headroom(shares.worth(), cost, doubled) });
@@ -191,6 +189,10 @@ impl Planner<'_> {
         for entry in &mut ranked {
             entry.grant =
                 grants.open(&entry.claim, entry.fee_out(going_rate), entry.may_be_pinned(self.height));
+        }
+        let last_chances = ranked.iter_mut().filter(|entry| entry.is_last_chance(self.height));
+        for (entry, thrift) in last_chances.zip(Thrift::deal(&shares.coins(), grants.ledger, going_rate)) {
+            entry.grant.thrift = Some(thrift);
         }
         share_among_nodes(&mut ranked, &shares, grants.ledger, self.charges, self.height);
 
@@ -218,9 +220,16 @@ impl Planner<'_> {
                 let turns = || spenders.in_turn(claim.key.channel.unwrap_or(ChannelName::MIN));
                 let funding = grants.within(claim, entry.grant, fee, least).and_then(|fee| {
                     // The fee includes one coin's input, which a coin's worth has already paid for.
-                    shares
-                        .take(turns(), worth(fee, going_rate), entry.grant)
-                        .inspect(|_| grants.extend(claim, &mut entry.grant, fee))
+                    let mut funding = shares.take(turns(), worth(fee, going_rate), entry.grant);
+                    let holding = entry.grant.holding;
+                    if holding.is_provided() && entry.grant.reserved > Amount::ZERO {
+                        let lacking = less(worth(least, going_rate), worth_of(&entry.coins, going_rate));
+                        let dealt = funding.map(|funding| funding.payer);
+                        let payer =
+                            shares.lend_free_coins(dealt, turns(), [lacking, holding.more], going_rate);
+                        funding = funding.or(payer.map(|payer| Funding { payer, is_enough: true }));
+                    }
+                    funding.inspect(|_| grants.extend(claim, &mut entry.grant, fee))
                 });
                 let enough = worth(fee, going_rate)..=entry.grant.holding.most;
                 let serves = |coin: &FeeCoin| enough.contains(&worth(coin.value, going_rate));
@@ -288,6 +297,14 @@ impl Planner<'_> {
         plan
     }
 
+    /// Whether a close has only just confirmed, and a claim that has one block left is yet to ask for its coins.
+    fn awaits_last_chance(&self, ranked: &[&mut Entry]) -> bool {
+        let on_htlcs = ranked.iter().filter(|entry| entry.claim.is_for_htlcs());
+        let asking = BTreeSet::from_iter(on_htlcs.filter_map(|entry| entry.claim.key.channel));
+        let mut others = self.exposure.closing().filter(|(id, _)| !asking.contains(id));
+        others.any(|(_, channel)| channel.has_last_claim_at(self.height, self.exposure.rates().least))
+    }
+
     /// A split that blocks pass over although it pays enough, or that cannot get in, is of no use to the claims that wait for its coins.
     /// But taking its coin serves only one of them, so for several it first gets a block at a higher bid.
     fn is_split_stuck(&self, ranked: &[&mut Entry]) -> bool {
@@ -309,6 +326,7 @@ impl Planner<'_> {
         least_rate: FeeRate,
     ) {
         let (rate, is_split_stuck) = (self.market.planning_rate(), self.is_split_stuck(ranked));
+        let awaits_last_chance = self.awaits_last_chance(ranked);
         let is_live =
             |entry: &Entry| entry.coins.iter().all(|coin| self.wallet.coin(coin.outpoint).is_some());
         let split = ranked.iter().find(|entry| entry.claim.key.channel.is_none());
@@ -325,7 +343,7 @@ impl Planner<'_> {
                 &mut grants,
                 self.height,
                 [rate, least_rate],
-                if is_sturdy { change } else { half },
+                [if is_sturdy { change } else { half }, change],
             );
             // A block has spent its coin, and has most likely ended it too.
             let none = Amount::ZERO;
@@ -348,6 +366,7 @@ impl Planner<'_> {
             surplus,
             loan: Amount::from_sat(grants.ledger.loan.coins_sat),
             for_hopeless,
+            awaits_last_chance,
             is_short,
             is_split_stuck,
             rate,

@@ -8,6 +8,7 @@ use signer::onchain::FeeCoin;
 use crate::broadcaster::peers::Rotation;
 use crate::plan::grants::Grant;
 use crate::plan::holdings::Provision;
+use crate::resolver::budget::less;
 use crate::resolver::wallet::{Wallet, worth};
 
 /// Every replica's coins, as every replica counts them.
@@ -80,8 +81,8 @@ impl Shares {
         self.0.iter().flat_map(|share| &share.left).copied().sum()
     }
 
-    pub fn coins(&self) -> u64 {
-        self.0.iter().map(|share| share.left.len() as u64).sum()
+    pub fn coins(&self) -> Vec<Amount> {
+        self.0.iter().flat_map(|share| &share.left).copied().collect()
     }
 
     pub fn free(&self) -> impl Iterator<Item = FeeCoin> {
@@ -127,6 +128,32 @@ impl Shares {
             return payer;
         }
         turns.find(|replica| free(*replica).iter().any(&serves)).unwrap_or(payer)
+    }
+
+    /// The deal ignores who holds what, so the coins that are left for a claim may lie with others than its `payer`, who
+    /// then borrows them. Returns the payer, which is the first of them if the deal found none.
+    pub fn lend_free_coins(
+        &mut self,
+        mut payer: Option<u8>,
+        turns: impl Iterator<Item = u8>,
+        [mut lacking, room]: [Amount; 2],
+        rate: FeeRate,
+    ) -> Option<u8> {
+        let dealt = payer;
+        for lender in dealt.into_iter().chain(turns.filter(|replica| Some(*replica) != dealt)) {
+            let had_lacked = lacking;
+            let free = self.0[usize::from(lender)].free.iter();
+            let mut fitting = free.map(|coin| worth(coin.value, rate)).filter(|coin| *coin <= room);
+            while lacking > Amount::ZERO
+                && let Some(coin) = fitting.next()
+            {
+                lacking = less(lacking, coin);
+            }
+            if lacking < had_lacked {
+                self.0[usize::from(*payer.get_or_insert(lender))].lenders[usize::from(lender)] = true;
+            }
+        }
+        payer
     }
 
     /// To be taken from the end: the replica's own, and then what it may borrow.

@@ -14,6 +14,7 @@ use crate::plan::exposure::RESERVED_PERCENT;
 use crate::plan::market::{REACH, fee_at};
 use crate::resolver::budget::less;
 use crate::resolver::claim::Split;
+use crate::resolver::reserve::close_cost;
 use crate::resolver::wallet::{MAX_PIECES, MIN_CHANGE, MIN_COIN, worth};
 
 /// With the most pieces, a split then stays under the largest standard transaction.
@@ -33,6 +34,8 @@ pub(crate) struct Holder {
     pub is_pinnable: bool,
     /// It may hold the coins of distant HTLCs.
     pub may_borrow: bool,
+    /// It is priced out, and only a bid that waits in the mempool can win its HTLCs.
+    pub awaits_cheap_block: bool,
     pub kind: Kind,
 }
 
@@ -57,6 +60,8 @@ pub(crate) struct Holding {
     pub most: Amount,
     /// The part of that which it does not hold yet. Coins that it loses to another claim do not add to it.
     pub more: Amount,
+    /// It holds more than its part, and so pays only what any close could replace.
+    pub most_fee: Option<Amount>,
     pub provision: Provision,
     /// It has found no coin that it may hold, and a split could make one.
     pub awaits_split: bool,
@@ -75,9 +80,15 @@ impl Holding {
     pub const ANY: Self = Self {
         most: Amount::MAX_MONEY,
         more: Amount::MAX_MONEY,
+        most_fee: None,
         provision: Provision::TooLittle,
         awaits_split: false,
     };
+
+    /// Whether the wallet has the coins for its going rate now.
+    pub fn is_provided(&self) -> bool {
+        self.provision != Provision::TooLittle && !self.awaits_split
+    }
 
     /// A claim with a reservation would turn to the coins that others have reserved.
     pub fn may_take_from(&self, reserved: Amount) -> bool {
@@ -119,6 +130,7 @@ pub(crate) struct Funds {
     pub loan: Amount,
     /// What claims that no coin would get mined may still take, in the hope of a cheap block.
     pub for_hopeless: Amount,
+    pub awaits_last_chance: bool,
     pub is_short: bool,
     pub is_split_stuck: bool,
     pub rate: FeeRate,
@@ -162,8 +174,10 @@ impl Funds {
         let [mut pressed_later, mut late_later] = [Kind::Pressed, Kind::Late]
             .map(|kind| holders.iter().take(MAX_PIECES).map(|holder| piece_if(kind, holder)).sum::<Amount>());
         let (mut each, mut pieces, mut left_out) = (Vec::with_capacity(holders.len()), Vec::new(), None);
-        for (place, holder @ &Holder { reserved, held, wanted, least, cap, is_pinnable, may_borrow, kind }) in
-            holders.iter().enumerate()
+        for (
+            place,
+            holder @ &Holder { reserved, held, wanted, least, cap, is_pinnable, may_borrow, kind, .. },
+        ) in holders.iter().enumerate()
         {
             wanted_later = less(wanted_later, from_surplus(holder));
             pressed_later = less(pressed_later, piece_if(Kind::Pressed, holder));
@@ -175,12 +189,13 @@ impl Funds {
             };
             let own = reserved.max(held);
             let overdrawn = if kind == Kind::Pinned { positive(-self.surplus) } else { Amount::ZERO };
-            let mut room =
-                if kind == Kind::Hopeless { cap.min(held + self.for_hopeless) } else { cap }.max(own);
+            let mut whole = cap.max(own);
             if is_pinnable {
                 let loan = if may_borrow { self.loan } else { Amount::ZERO };
-                room = room.min(less(own + loan + self.spare(own - held), overdrawn));
+                whole = whole.min(less(own + loan + self.spare(own - held), overdrawn));
             }
+            let room =
+                if kind == Kind::Hopeless { whole.min(own.max(held + self.for_hopeless)) } else { whole };
             let mut most = room;
             if is_pinnable && Some(holder.class()) <= sparing && held < wanted {
                 let smallest = self.free.range(below(wanted - held + input)..).next();
@@ -201,6 +216,8 @@ impl Funds {
             } else if is_pinnable && holder.class() == Class::Reserved && kind != Kind::Pinned {
                 let most = room.max(cap.min(reserved + self.not_worth_a_split()));
                 got = self.take(got, [least.min(reserved); 2], most);
+            } else if holder.awaits_cheap_block && got == Amount::ZERO && left_out.is_none() {
+                got = self.take(got, [wanted.min(Amount::ONE_SAT); 2], whole);
             }
             let most = got.max(if is_pinnable || kind == Kind::Hopeless { reserved.min(room) } else { room });
             // Only a claim that is within its reservation may have a split at the cost of the reservations.
@@ -226,7 +243,15 @@ impl Funds {
                 }
             }
             self.count(holder, held, got);
-            each.push(Holding { most, more: less(most, held), provision: provision(got), awaits_split });
+            let is_overdrawn = holder.awaits_cheap_block && self.for_hopeless == Amount::ZERO;
+            let most_fee = is_overdrawn.then(|| close_cost(self.rate).max(reserved));
+            each.push(Holding {
+                most,
+                more: less(most, held),
+                most_fee,
+                provision: provision(got),
+                awaits_split,
+            });
         }
         if pieces.is_empty() {
             let part = self.spare(Amount::ZERO) / holders.len().max(1) as u64;
@@ -236,6 +261,12 @@ impl Funds {
                     (holding.most, holding.more) = (holding.most + part, holding.more + part)
                 },
             );
+        }
+        // Claims that are late go out first, and must not reach for a coin that another needs for its last block.
+        let is_needy = |holder: &Holder| holder.kind == Kind::LastChance && holder.held < holder.least;
+        if self.awaits_last_chance || holders.iter().any(is_needy) {
+            let late = each.iter_mut().zip(holders).filter(|(_, holder)| holder.kind == Kind::Late);
+            late.for_each(|(holding, _)| holding.more = Amount::ZERO);
         }
         // A close without HTLCs has no pin to outbid, and would only leave small change.
         let all_may_climb = holders.iter().all(|holder| holder.class() == Class::Reserved);

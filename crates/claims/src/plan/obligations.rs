@@ -195,6 +195,12 @@ impl Obligations {
         self.close_sat(prices) + prices.claims_sat(htlcs)
     }
 
+    /// Whether only the next block can still take a claim by preimage.
+    pub fn has_last_claim_at(&self, height: u32, prices: Prices) -> bool {
+        self.close == Close::Confirmed
+            && self.worthwhile(prices).any(|htlc| htlc.title == Title::Earned && htlc.expiry == height + 1)
+    }
+
     pub fn has_earned(&self) -> bool {
         self.htlcs.iter().any(|htlc| htlc.title == Title::Earned)
     }

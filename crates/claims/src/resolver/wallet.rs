@@ -216,6 +216,7 @@ impl Wallet {
         if let Some(height) = spent_at {
             coin.state = State::Spent { height };
             self.in_mempool.remove(&outpoint);
+            self.leaving.note_spent(outpoint, height);
         }
         true
     }
@@ -297,6 +298,7 @@ impl Wallet {
     pub fn undo_above(&mut self, fork: u32) {
         self.coins.retain(|_, coin| coin.height <= fork);
         self.immature.retain(|_, (_, height)| *height <= fork);
+        self.leaving.undo_above(fork);
         for coin in self.coins.values_mut() {
             if matches!(coin.state, State::Spent { height } if height > fork) {
                 coin.state = State::Unspent;

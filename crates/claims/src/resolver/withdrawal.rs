@@ -170,7 +170,7 @@ pub(crate) fn leaving(
     node: &dyn Node,
     signer: &Signer,
     coins: Vec<OutPoint>,
-) -> Result<Vec<OutPoint>, bitcoind::Error> {
+) -> Result<Vec<(bitcoin::Txid, OutPoint)>, bitcoind::Error> {
     let spenders = node.mempool_spenders(&coins)?;
     let spent =
         Vec::from_iter(coins.into_iter().zip(spenders).filter_map(|(coin, txid)| Some((txid?, coin))));
@@ -181,7 +181,7 @@ pub(crate) fn leaving(
         transaction.filter(|transaction| is_withdrawal(signer, transaction)).map(|_| *txid)
     });
     let withdrawals = BTreeSet::from_iter(withdrawals);
-    Ok(spent.into_iter().filter(|(txid, _)| withdrawals.contains(txid)).map(|(_, coin)| coin).collect())
+    Ok(spent.into_iter().filter(|(txid, _)| withdrawals.contains(txid)).collect())
 }
 
 /// The coins that nothing spends, and the withdrawals that are in the mempool.

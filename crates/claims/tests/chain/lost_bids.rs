@@ -1,35 +1,101 @@
-//! HTLCs that expire although the fee wallet could pay for them.
+//! HTLCs that must not expire, since the fee wallet can pay for them.
 
 use channel::Direction::{Offered, Received};
-use open_bug::expect_failure;
+use quorum::Fact;
 
+use crate::budgets::{holding, htlc, preimage};
 use crate::large_coins::{Debts, world_at};
+use crate::shortages::won;
 
-#[test]
-fn closes_in_their_last_chance_outlast_a_small_rise() {
-    let mut world = world_at(280, &[250_000; 38]);
+/// Of 20 HTLCs with two blocks left at 280 sat/vB, if those blocks ask these rates.
+fn won_in_the_last_chance(coins: &[u64], rates: [u32; 2]) -> usize {
+    let mut world = world_at(280, coins);
     let debts = Debts::new(&mut world, 20, 1_000_000, 30);
     world.wait(6_000);
     world.leap(28);
     world.wait(8_000);
-    world.set_fees(314, 1);
+    world.set_fees(rates[0], 1);
     world.mine(1);
-    expect_failure!("frugal-closes-miss-a-small-rise", debts.won(&mut world), right: 20.., today: 0..20);
+    world.set_fees(rates[1], 1);
+    debts.won(&mut world)
+}
+
+#[test]
+fn closes_in_their_last_chance_outlast_a_small_rise() {
+    let scenes = [(38, 314), (30, 314), (39, 350), (34, 340)];
+    assert_eq!(scenes.map(|(coins, rate)| won_in_the_last_chance(&vec![250_000; coins], [rate; 2])), [20; 4]);
+}
+
+#[test]
+fn premiums_in_the_last_chance_leave_every_claim_a_coin() {
+    assert_eq!(
+        [20, 22, 26, 30, 38].map(|coins| won_in_the_last_chance(&vec![250_000; coins], [280; 2])),
+        [20; 5]
+    );
+}
+
+#[test]
+fn closes_in_their_last_chance_keep_no_change_that_a_spare_coin_makes_needless() {
+    // A close and its claim take two such coins.
+    assert!(won_in_the_last_chance(&[170_000; 38], [314; 2]) >= 18);
 }
 
 #[test]
 fn healthy_forwards_leave_a_due_htlc_its_reservation() {
-    let mut world = world_at(10, &[250_000; 9]);
-    for payment in 1_000..1_010 {
-        for (direction, blocks) in [(Received, 150), (Offered, 110)] {
-            let (id, htlc) = (world.open(), world.htlc(direction, payment, 2_000_000, blocks));
-            world.wait(1_000);
-            world.carry(id, &[htlc]).unwrap();
+    let scenes = [(10, 2_000_000), (8, 2_000_000), (7, 4_000_000), (10, 4_000_000), (11, 4_000_000)];
+    let won = scenes.map(|(forwards, sat)| {
+        let mut world = world_at(10, &[250_000; 9]);
+        for payment in 1_000..1_000 + forwards {
+            for (direction, blocks) in [(Received, 150), (Offered, 110)] {
+                let (id, htlc) = (world.open(), world.htlc(direction, payment, sat, blocks));
+                world.wait(1_000);
+                world.carry(id, &[htlc]).unwrap();
+            }
         }
+        let debts = Debts::new(&mut world, 1, 300_000, 22);
+        world.set_fees(200, 1);
+        debts.won(&mut world)
+    });
+    assert_eq!(won, [1; 5]);
+}
+
+#[test]
+fn priced_out_closes_catch_a_cheap_block_with_a_small_wallets_last_coins() {
+    let scenes = [(&[700_000][..], 1, 90_000), (&[700_000], 8, 55_000), (&[300_000; 3], 1, 90_000)];
+    let lost = scenes.map(|(coins, count, sat)| {
+        let mut world = world_at(150, coins);
+        let (ids, expiry) = (world.open_many(coins.len() + 1), world.height() + 20);
+        for (first, id) in (0..).step_by(count).zip(&ids[1..]) {
+            let htlcs = Vec::from_iter((first..first + count).map(|n| htlc(Received, n, sat, expiry)));
+            world.update_with(*id, 0, 0, holding(1_000, &htlcs));
+            world.save_facts(*id, (first..first + count).map(|n| Fact::Preimage(preimage(n))).collect());
+        }
+        world.mine_slowly_to(expiry - 9);
+        world.wait(5_000);
+        // Too briefly for any estimate.
+        world.set_fees(15, 1);
+        world.chain.mine();
+        world.set_fees(150, 1);
+        let is_caught = ids[1..].iter().all(|id| world.is_closed(*id));
+        world.mine_slowly_to(expiry);
+        (is_caught, ids[1..].iter().map(|id| count - won(&mut world, *id, sat, expiry)).sum::<usize>())
+    });
+    assert_eq!(lost, [(true, 0); 3]);
+}
+
+#[test]
+fn a_priced_out_close_gives_the_only_coin_up_to_closes_that_are_worth_their_fee() {
+    for (count, sat) in [(1, 90_000), (50, 350_000)] {
+        let mut world = world_at(150, &[700_000]);
+        let ([id, _], expiry) = ([world.open(), world.open()], world.height() + 19);
+        let htlcs = Vec::from_iter(
+            (0..count).map(|n| htlc(Received, 9_000 + n, if n == 0 { sat } else { 1_000 }, expiry)),
+        );
+        world.update_with(id, 0, 0, holding(1_000, &htlcs));
+        world.save_facts(id, vec![Fact::Preimage(preimage(9_000))]);
+        world.mine_slowly_to(expiry - 14);
+        assert_eq!(Debts::new(&mut world, 3, 180_000, 12).won(&mut world), 3, "beside {count} HTLCs");
     }
-    let debts = Debts::new(&mut world, 1, 300_000, 22);
-    world.set_fees(200, 1);
-    expect_failure!("healthy-forwards-displace-a-due-htlc", debts.won(&mut world), right: 1.., today: 0..1);
 }
 
 #[test]

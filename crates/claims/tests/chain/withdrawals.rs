@@ -2,7 +2,9 @@
 
 use bitcoin::{Amount, FeeRate};
 use channel::Direction::Offered;
+use quorum::replicas;
 use quorumwatch_claims::{Node, Reserve, SimulatedNode, Withdrawal};
+use simchain::NodeSettings;
 use writer::Operation;
 
 use crate::world::World;
@@ -86,6 +88,37 @@ fn a_close_whose_coin_a_withdrawal_takes_loses_one_block() {
     assert!(world.is_closed(id));
 }
 
+/// Its defence takes about 45,000,000 sat with the margin, and 25,250,000 stay.
+fn admits_a_flood(world: &mut World) -> bool {
+    let flood = Vec::from_iter((0..2_000).map(|payment| world.htlc(Offered, payment, 100_000, 30)));
+    let result = world.run(Operation::MayForward(flood));
+    // Until the grant has lapsed.
+    world.wait(61_000);
+    result.is_ok()
+}
+
+#[test]
+fn a_dropped_withdrawals_coins_back_forwards_once_it_can_no_longer_confirm() {
+    for is_dropped_first in [true, false] {
+        let mut world = world_that_will_keep(101);
+        replicas().for_each(|replica| world.chain.set_node(replica, NodeSettings::default()));
+        world.open();
+        world.set_fees(50, 1);
+        let smaller = plan(&mut world, 500, 60);
+        withdraw_too_cheaply(&mut world, 101);
+        world.wait(3_000);
+        if is_dropped_first {
+            world.set_fees(50, 10);
+            world.mine(2);
+        }
+        assert!(!admits_a_flood(&mut world));
+        let smaller = world.signer().sign_withdrawal(&smaller.payments[0]).unwrap();
+        world.give_to_miner([smaller]);
+        world.mine(2);
+        assert!(admits_a_flood(&mut world), "dropped first: {is_dropped_first}");
+    }
+}
+
 #[test]
 fn coins_that_are_being_withdrawn_back_no_forward() {
     for restarts in [false, true] {
@@ -93,21 +126,13 @@ fn coins_that_are_being_withdrawn_back_no_forward() {
         world.open();
         world.set_fees(50, 1);
         world.wait(2_000);
-        // Their defence takes about 45,000,000 sat with the margin, and 25,250,000 stay.
-        let flood = Vec::from_iter((0..2_000).map(|payment| world.htlc(Offered, payment, 100_000, 30)));
-        let is_admitted = |world: &mut World| {
-            let result = world.run(Operation::MayForward(flood.clone()));
-            // Until the grant has lapsed.
-            world.wait(61_000);
-            result.is_ok()
-        };
-        assert!(is_admitted(&mut world));
+        assert!(admits_a_flood(&mut world));
         withdraw_too_cheaply(&mut world, 101);
         if restarts {
             world.restart_all();
         }
         world.wait(500);
-        assert!(!is_admitted(&mut world));
+        assert!(!admits_a_flood(&mut world));
         assert!(world.run(Operation::MayForward(Vec::new())).is_ok());
     }
 }

@@ -10,6 +10,7 @@ use rustc_hash::FxHashSet;
 use super::Reservation;
 use crate::plan::exposure::{Exposure, RESERVED_PERCENT, Rates};
 use crate::plan::obligations::{Obligation, Obligations, Title, value_sat};
+use crate::tracker::deadlines::RECEIVED_LEAD;
 
 /// The least that beats a rate, and leaves room for a replacement.
 pub(super) const BARE_PERCENT: u64 = 103;
@@ -189,7 +190,7 @@ pub(super) fn ration(
     let rates = exposure.rates();
     let mut accounts =
         Vec::from_iter(exposure.channels().map(|(id, channel)| (id, Account::new(channel, rates))));
-    let steps = steps(&mut accounts, rates, height);
+    let steps = steps(&mut accounts, exposure, height);
     let plan = |first: &[Step]| {
         Outcome::of(accounts.clone(), first.iter().chain(&steps), (parts.clone(), supply_sat), rates, height)
     };
@@ -218,30 +219,69 @@ pub(super) fn ration(
     Rations { reservations: closing.collect(), incoming_sat, left_sat: best.left_sat }
 }
 
-fn steps(accounts: &mut [(ChannelName, Account)], rates: Rates, height: u32) -> Vec<Step> {
-    let offered = FxHashSet::from_iter(accounts.iter().flat_map(|(id, account)| {
-        account
-            .channel
-            .htlcs
-            .iter()
-            .filter(|htlc| htlc.title == Title::Offered)
-            .map(|htlc| (id.node, htlc.hash))
-    }));
-    let mut steps = Vec::new();
+/// A forward whose channels are both open most likely needs no fee, and seldom both closes. So what only insures such
+/// forwards comes after their node's HTLCs that are due. The dearest one's incoming close stays, and insures them all.
+fn steps(accounts: &mut [(ChannelName, Account)], exposure: &Exposure, height: u32) -> Vec<Step> {
+    let (rates, closing) = (exposure.rates(), FxHashSet::from_iter(exposure.closing().map(|(id, _)| id)));
+    let [mut offered, mut received, mut on_chain] = [(); 3].map(|()| FxHashSet::default());
+    for (id, channel) in exposure.channels() {
+        for htlc in &channel.htlcs {
+            if htlc.title == Title::Offered { &mut offered } else { &mut received }
+                .insert((id.node, htlc.hash));
+            on_chain.extend(closing.contains(&id).then_some((id.node, htlc.hash)));
+        }
+    }
+    let (mut steps, mut nodes) = (Vec::new(), BTreeMap::<NodeId, Insurance>::new());
     for (number, (id, account)) in accounts.iter_mut().enumerate() {
-        let channel = account.channel;
+        let (channel, insurance) = (account.channel, nodes.entry(id.node).or_default());
+        let is_healthy = |htlc: &Obligation| {
+            let key = (id.node, htlc.hash);
+            offered.contains(&key) && received.contains(&key) && !on_chain.contains(&key)
+        };
+        let steps_of = |htlc, merit| {
+            steps_up(rates, merit).map(|(prices, merit)| Step {
+                merit: Reverse(merit),
+                prices,
+                account: number,
+                htlc,
+            })
+        };
+        for (place, merit) in account.rank(rates.least, height).into_iter().enumerate() {
+            let ([bare, margins @ ..], (htlc, _)) = (steps_of(Some(place), merit), account.htlcs[place]);
+            steps.push(bare);
+            if is_healthy(htlc) { &mut insurance.steps } else { &mut steps }.extend(margins);
+            if closing.contains(id) && htlc.expiry <= height + RECEIVED_LEAD {
+                insurance.after = insurance.after.max(Some(bare.merit));
+            }
+        }
         let forwarded =
             channel.htlcs.iter().filter(|htlc| !htlc.is_ours() && offered.contains(&(id.node, htlc.hash)));
         let cost_sat = channel.cost_sat(rates.least, forwarded.clone()).max(1);
-        let incoming = (value_sat(forwarded.clone()) > cost_sat)
-            .then(|| (None, weighed_sum(forwarded, height) / cost_sat));
-        for (htlc, merit) in (0..).map(Some).zip(account.rank(rates.least, height)).chain(incoming) {
-            let step = |(prices, merit)| Step { merit: Reverse(merit), prices, account: number, htlc };
-            steps.extend(steps_up(rates, merit).map(step));
+        if value_sat(forwarded.clone()) > cost_sat {
+            let incoming = steps_of(None, weighed_sum(forwarded.clone(), height) / cost_sat);
+            if forwarded.clone().all(is_healthy) { &mut insurance.steps } else { &mut steps }
+                .extend(incoming);
         }
     }
+    steps.extend(nodes.into_values().flat_map(Insurance::into_steps));
     steps.sort_unstable();
     steps
+}
+
+/// The margins and the incoming closes of one node's healthy forwards.
+#[derive(Default)]
+struct Insurance {
+    steps: Vec<Step>,
+    /// The least merit of its HTLCs that are due.
+    after: Option<Reverse<u64>>,
+}
+
+impl Insurance {
+    fn into_steps(self) -> impl Iterator<Item = Step> {
+        let dearest = self.steps.iter().filter(|step| step.htlc.is_none()).min().copied();
+        let most = Reverse(self.after.map_or(u64::MAX, |Reverse(merit)| merit.saturating_sub(1)));
+        self.steps.into_iter().map(move |step| Step { merit: step.merit.max(most), ..step }).chain(dearest)
+    }
 }
 
 impl<'a> Outcome<'a> {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 use quorum::Time;
 
 const WATCH_EVERY: Duration = Duration::from_millis(250);
@@ -19,11 +19,19 @@ enum Question {
     All,
 }
 
+/// A withdrawal that is or was in our mempool.
+#[derive(Default)]
+struct Seen {
+    coins: BTreeSet<OutPoint>,
+    last_height: u32,
+    /// The first block that spent one of its coins, after which it can take no other.
+    ended_at: Option<u32>,
+}
+
 #[derive(Default)]
 pub(crate) struct Leaving {
     coins: BTreeSet<OutPoint>,
-    /// Those whose withdrawal has left our mempool, and the height at which it did.
-    dropped: BTreeMap<OutPoint, u32>,
+    seen: BTreeMap<Txid, Seen>,
     asked: Option<Question>,
     /// The height at which all coins were last asked about, unless that has to be done again.
     searched_at: Option<u32>,
@@ -37,11 +45,21 @@ impl Leaving {
     }
 
     pub fn may_be_at_miners(&self, coin: OutPoint) -> bool {
-        self.dropped.contains_key(&coin)
+        self.seen.values().any(|seen| seen.ended_at.is_none() && seen.coins.contains(&coin))
+    }
+
+    pub fn note_spent(&mut self, coin: OutPoint, height: u32) {
+        for seen in self.seen.values_mut().filter(|seen| seen.coins.contains(&coin)) {
+            seen.ended_at.get_or_insert(height);
+        }
+    }
+
+    pub fn undo_above(&mut self, fork: u32) {
+        self.seen.values_mut().for_each(|seen| _ = seen.ended_at.take_if(|height| *height > fork));
     }
 
     pub fn forget_expired(&mut self, tip: u32) {
-        self.dropped.retain(|_, height| tip < *height + MEMPOOL_EXPIRY);
+        self.seen.retain(|_, seen| tip < seen.last_height + MEMPOOL_EXPIRY);
     }
 
     pub fn is_asking(&self) -> bool {
@@ -81,13 +99,15 @@ impl Leaving {
     }
 
     /// `None` if the node failed, which proves nothing gone from the mempool. Returns whether anything has changed.
-    pub fn answered(&mut self, now: Time, height: u32, found: Option<Vec<OutPoint>>) -> bool {
+    pub fn answered(&mut self, now: Time, height: u32, found: Option<Vec<(Txid, OutPoint)>>) -> bool {
+        for (txid, coin) in found.iter().flatten() {
+            let seen = self.seen.entry(*txid).or_default();
+            seen.coins.insert(*coin);
+            seen.last_height = height;
+        }
+        let found = found.map(|found| BTreeSet::from_iter(found.into_iter().map(|(_, coin)| coin)));
         match (self.asked.take(), found) {
-            (Some(Question::All), Some(found)) => {
-                let found = BTreeSet::from_iter(found);
-                self.dropped.extend(self.coins.difference(&found).map(|coin| (*coin, height)));
-                std::mem::replace(&mut self.coins, found) != self.coins
-            }
+            (Some(Question::All), Some(found)) => std::mem::replace(&mut self.coins, found) != self.coins,
             (Some(Question::All), None) => {
                 (self.searched_at, self.next_watch) = (None, now + WATCH_EVERY);
                 false

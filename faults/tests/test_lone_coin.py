@@ -13,7 +13,7 @@ from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.node_proxy import Forward, Json
 from faults.rig.scenes import owed, with_estimate
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 
 
 def lost_at_expiry(
@@ -69,5 +69,4 @@ def scene(cleanup: ExitStack, coins: list[int]) -> None:
 
 
 def test_with_one_coin_a_priced_out_close_catches_a_cheap_block(cleanup: ExitStack) -> None:
-    with expect_wrong("lone-coin-misses-cheap-blocks", today="the HTLC expired", is_race=True):
-        scene(cleanup, [700_000])
+    scene(cleanup, [700_000])
