@@ -21,7 +21,9 @@ pub(super) fn may_raise_promise(core: &mut Core, node: NodeId, request: &Request
         Request::Update(proposal, _) => proposal.stamp.epoch,
         _ => return true,
     };
-    core.epochs.entry(node).or_default().take(core.image.promises(node).promised, epoch, core.now)
+    let free = core.image.promises(node).promised.counter;
+    let free = if epoch.counter > free { free.max(core.vector().least_epoch_counter()) } else { free };
+    core.epochs.entry(node).or_default().take(free, epoch, core.now)
 }
 
 pub(super) fn promise(core: &mut Core, reply: ReplyTo, epoch: Epoch, announce: bool) {

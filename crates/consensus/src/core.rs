@@ -4,8 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use channel::{ChannelName, ChannelState, Digest, NodeId};
 use quorum::{
-    Address, Answer, Body, Change, Channel, Chunked, DiskStatus, Epoch, Head, Image, Liveness, MAJORITY,
-    Message, REPLICAS, RecordCopy, RecordSummary, ReplicaSet, Request, Summary, Time, Vector, replicas,
+    Address, Answer, Body, Change, Channel, Chunked, Date, DiskStatus, Epoch, Head, Image, Liveness,
+    MAJORITY, Message, REPLICAS, RecordCopy, RecordSummary, ReplicaSet, Request, Summary, Time, Vector,
+    replicas,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -47,6 +48,7 @@ pub(super) struct Core {
     /// Tells this run of the process from every other.
     pub run: u64,
     pub now: Time,
+    pub started_on: Date,
     pub height: Height,
     pub disk: DiskStatus,
     /// Counted only with each status of the disk, whose room they share.
@@ -116,6 +118,7 @@ impl Core {
             index,
             run,
             now,
+            started_on: Date::default(),
             height: Height::default(),
             signer,
             census: image.channels.unordered().map(Arc::as_ref).collect(),

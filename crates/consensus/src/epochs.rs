@@ -11,7 +11,7 @@ use quorum::{Answer, Change, Epoch, MAJORITY, Meta, Promises, Refusal, Time};
 use super::core::Core;
 use crate::{Action, Notice};
 
-/// At this pace five replicas that are all pushed without a pause need over two years to use up the counter.
+/// At this pace five replicas that are all pushed without a pause need over a year to use up the counter.
 const PER_STEP: Duration = Duration::from_millis(100);
 /// The steps that can be taken at once. A node takes one or two for each start.
 const BURST: u32 = 1 << 16;
@@ -34,9 +34,9 @@ impl EpochAllowance {
         self.reached = self.reached.max(promised.counter);
     }
 
-    /// Whether a node may take the promise from `promised` to `wanted` now. A yes is taken as done.
-    pub fn take(&mut self, promised: Epoch, wanted: Epoch, now: Time) -> bool {
-        let steps = wanted.counter.saturating_sub(promised.counter.max(self.reached));
+    /// Whether a node may take the promise from the counter `free` to `wanted` now. A yes is taken as done.
+    pub fn take(&mut self, free: u32, wanted: Epoch, now: Time) -> bool {
+        let steps = wanted.counter.saturating_sub(free.max(self.reached));
         let paid_at = self.paid_at.max(now) + PER_STEP * steps;
         let is_allowed = paid_at <= now + PER_STEP * BURST;
         if is_allowed {

@@ -67,8 +67,8 @@ use std::{mem, sync::Arc};
 
 use channel::ChannelName;
 use quorum::{
-    Address, Body, ChainStatus, Change, Condition, Event, Image, Intent, Message, Meta, ReplicaSet, Request,
-    SettingsReport, Time, Vector, marks_for_setback, replicas,
+    Address, Body, ChainStatus, Change, Condition, Date, Event, Image, Intent, Message, Meta, ReplicaSet,
+    Request, SettingsReport, Time, Vector, marks_for_setback, replicas,
 };
 use signer::Signer;
 
@@ -139,6 +139,7 @@ impl Replica {
         condition: Condition,
         random_seed: u64,
         now: Time,
+        date: Date,
     ) -> Self {
         // Release 0.3.0 could leave a store trusted in a life that its peers exclude.
         let is_retired = image.meta.vector.of(index).is_retired();
@@ -147,6 +148,7 @@ impl Replica {
             image.channels.unordered().filter(|record| record.seal.is_some()).cloned().collect();
         let mut core = Core::new(index, signer, image, random_seed, now);
         marks_for_setback(&core.image).into_iter().for_each(|mark| core.commit(mark));
+        core.started_on = date;
         core.is_unwitnessed = condition == Condition::Unwitnessed;
         core.opened_blank = condition == Condition::Blank;
         let mut replica = Self {

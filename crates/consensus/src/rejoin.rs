@@ -262,11 +262,12 @@ fn await_pages(core: &mut Core, merge: &mut Merge) {
 fn new_life(core: &mut Core) -> Merge {
     let mut meta = core.image.meta;
     let (newest, random) = (meta.vector.of(core.index), core.random());
-    meta.vector.0[usize::from(core.index)] = if core.opened_blank || core.is_unwitnessed {
+    let life = if core.opened_blank || core.is_unwitnessed {
         newest.next(random)
     } else {
         newest.next_inheriting(meta.admitted, random)
     };
+    meta.vector.0[usize::from(core.index)] = core.started_on.stamp(life);
     core.commit(Change::Meta(meta));
     core.has_life = true;
     Merge::new(core, Scope::From(RecordId::default()))

@@ -237,7 +237,15 @@ mod tests {
         let signer = Signer::new(&Seed([7; 32]), 0, ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros()));
         let (mut image, birth) = (Image::default(), Some(quorum::Birth([1; 16])));
         image.meta.birth = birth;
-        let mut replica = Replica::new(0, signer.into(), image, Condition::Unproven, 0, Time::ZERO);
+        let mut replica = Replica::new(
+            0,
+            signer.into(),
+            image,
+            Condition::Unproven,
+            0,
+            Time::ZERO,
+            quorum::Date::default(),
+        );
         (0..100).for_each(|id| replica.prune(ChannelName::of_first_node(id)));
         replica.receive(
             Time::ZERO,

@@ -6,11 +6,11 @@ use std::{
     pin::pin,
     sync::Arc,
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use consensus::Replica;
-use quorum::Time;
+use quorum::{Date, Time};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use store::{AfterReboot, Flusher, Opened, Owner};
 use tokio::{
@@ -139,8 +139,15 @@ impl Server {
         let timings = metrics::Timings::default();
         let flusher =
             Flusher::start(store, move |actions| after_flush.perform(actions), timings.flush_observer());
-        let mut machine =
-            Replica::new(config.index, signer.clone(), image, condition, rand::random(), Time::ZERO);
+        let mut machine = Replica::new(
+            config.index,
+            signer.clone(),
+            image,
+            condition,
+            rand::random(),
+            Time::ZERO,
+            Date::of(SystemTime::now()),
+        );
         machine.take_place(config.placement(), roster.clone());
         machine.set_limits(config.cluster.limits);
         machine.set_exclusion_delay(config.cluster.exclude_after.unwrap_or(consensus::EXCLUDE_AFTER));

@@ -109,7 +109,9 @@ impl Takeover {
             _ if self.is_fenced() => {}
             Some(mine) if mine.is_fenced_by(announced) => self.fence(Error::Fenced),
             None if announced == Epoch::LAST => self.fence(Refusal::NodeRemoved.into()),
-            _ => {}
+            // A replica may have heard of a writer whose epoch it has not promised.
+            None => self.highest_seen = self.highest_seen.max(announced),
+            Some(_) => {}
         }
     }
 
@@ -135,6 +137,10 @@ impl Takeover {
         if let Answer::Epochs { promised, announced } = answer {
             link.peers.set_serving(from, true);
             self.observe(link, promised, announced);
+            if link.epoch.is_none() && self.epoch.counter <= 1 {
+                let least = Epoch { counter: vector.least_epoch_counter(), random: 0 };
+                self.highest_seen = self.highest_seen.max(least);
+            }
         }
         if let Stage::Asking(_, call) = &mut self.stage {
             call.hear(link, from, vector, answer);

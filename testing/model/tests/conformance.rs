@@ -218,7 +218,15 @@ impl Real {
             }
         };
         *image.channels.slot(ID) = Arc::new(channel);
-        let mut replica = Replica::new(0, self.signer.clone(), image, Condition::Witnessed, 1, Time::ZERO);
+        let mut replica = Replica::new(
+            0,
+            self.signer.clone(),
+            image,
+            Condition::Witnessed,
+            1,
+            Time::ZERO,
+            quorum::Date::default(),
+        );
         let answers = self.answers(&mut replica, request, matches!(input, Input::Judge));
         let image = replica.image();
         *acceptor = Acceptor {

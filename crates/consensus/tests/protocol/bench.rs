@@ -162,6 +162,8 @@ type Filter = Box<dyn Fn(Address, Address, &Message) -> bool>;
 
 pub struct Bench {
     pub now: Time,
+    /// What the wall clocks show. It stands still unless a test moves it, since no promise may rest on it.
+    pub wall_clock: Duration,
     pub disks: [Disk; 5],
     pub replicas: [Option<Replica>; 5],
     /// What each has last told its watcher.
@@ -206,6 +208,7 @@ impl Bench {
     fn on(disk: Disk) -> Self {
         let mut bench = Self {
             now: Time::ZERO,
+            wall_clock: Duration::ZERO,
             disks: Default::default(),
             replicas: Default::default(),
             is_saving: [false; 5],
@@ -246,12 +249,17 @@ impl Bench {
         &self.keys
     }
 
+    pub fn date(&self) -> Date {
+        Date::after_start(self.wall_clock)
+    }
+
     pub fn start(&mut self, index: u8, condition: Condition) {
         self.starts += 1;
         let at = usize::from(index);
         self.signers[at] = new_signer(index);
         let (signer, image) = (self.signers[at].clone(), self.disks[at].image.clone());
-        self.replicas[at] = Some(Replica::new(index, signer, image, condition, self.starts, self.now));
+        self.replicas[at] =
+            Some(Replica::new(index, signer, image, condition, self.starts, self.now, self.date()));
     }
 
     pub fn restore(&mut self, index: u8, disk: Disk) {

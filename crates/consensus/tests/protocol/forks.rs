@@ -320,8 +320,8 @@ fn two_histories_that_are_far_apart_are_known_for_two() {
     open_bug::expect_failure!("distant-fork-goes-unmarked", u8::from(bench.record(0, A).is_forked()), right: 1, today: 0);
 }
 
-#[test]
-fn a_value_that_was_put_on_images_is_not_overwritten_by_an_earlier_put() {
+/// Returns the byte that is left of two puts: 1 on the real disks, and then 2 on images that start after `outage`.
+fn put_on_both_histories(outage: Time, has_proof: bool) -> u8 {
     let put = |byte| Operation::PutValue { id: ValueId(1), bytes: vec![byte].into() };
     let mut bench = Bench::new();
     let backups = bench.disks.clone();
@@ -330,11 +330,29 @@ fn a_value_that_was_put_on_images_is_not_overwritten_by_an_earlier_put() {
     bench.run(writer, put(1)).unwrap();
     let newest = bench.disks.clone();
     bench.silence_writers();
+    bench.wall_clock += outage;
     roll_back(&mut bench, &backups);
     let writer = bench.new_writer();
     bench.run(writer, put(2)).unwrap();
-    check(&mut bench, writer, A, secret);
+    if has_proof {
+        check(&mut bench, writer, A, secret);
+    }
     bring_back(&mut bench, &newest, 0..5);
-    let held = bench.disks[0].values[&ValueId(1).into()].bytes[0];
+    bench.disks[0].values[&ValueId(1).into()].bytes[0]
+}
+
+#[test]
+fn a_value_that_was_put_on_images_is_not_overwritten_by_an_earlier_put() {
+    for outage_s in [60, 1 << 27, u32::MAX.into()] {
+        assert_eq!(
+            [true, false].map(|has_proof| put_on_both_histories(Time::from_secs(outage_s), has_proof)),
+            [2, 2]
+        );
+    }
+}
+
+#[test]
+fn nor_is_one_that_was_put_on_images_whose_clocks_have_lost_the_date() {
+    let held = put_on_both_histories(Time::ZERO, true);
     open_bug::expect_failure!("restored-values-merge-by-stamp", held, right: 2, today: 1);
 }

@@ -111,8 +111,15 @@ fn a_backup_does_not_answer_for_what_the_real_disk_had_listed() {
 fn a_booted_backup_that_cannot_rejoin_does_not_have_the_real_replica_retired() {
     let (mut bench, backups, _) = backed_up();
     let before = bench.status(4).incarnation;
-    let mut twin =
-        Replica::new(4, new_signer(4), backups[4].image.clone(), Condition::Unwitnessed, 99, bench.now);
+    let mut twin = Replica::new(
+        4,
+        new_signer(4),
+        backups[4].image.clone(),
+        Condition::Unwitnessed,
+        99,
+        bench.now,
+        bench.date(),
+    );
     for _ in 0..5000 {
         bench.wait(1);
         twin.tick(bench.now);

@@ -82,7 +82,15 @@ impl Recording {
     }
 
     fn replica(&self) -> Replica {
-        Replica::new(0, self.signer.clone(), self.disk.image.clone(), self.condition, 99, self.start)
+        Replica::new(
+            0,
+            self.signer.clone(),
+            self.disk.image.clone(),
+            self.condition,
+            99,
+            self.start,
+            Date::default(),
+        )
     }
 
     /// Whatever it hears, a replica must not panic, and its log alone must rebuild its image.

@@ -63,6 +63,38 @@ fn the_only_writer_is_not_fenced_by_its_earlier_runs_when_the_real_disks_return(
 }
 
 #[test]
+fn a_new_writer_outbids_one_that_the_replicas_have_only_heard_of() {
+    let mut bench = Bench::new();
+    bench.silence_writers();
+    // As real disks hear it from an image that is then switched off.
+    let head = Head {
+        writer: Some(Epoch { counter: 50, random: 7 }),
+        vector: bench.disks[0].image.meta.vector,
+        ..HEAD
+    };
+    for index in 0..4 {
+        let ping = Message { id: 0, head, body: Body::Request(Request::Ping) };
+        bench.replicas[index].as_mut().unwrap().receive(bench.now, Address::Replica(4), ping);
+    }
+    let writer = bench.new_writer();
+    bench.advance(writer, A, 1);
+}
+
+#[test]
+fn a_takeover_does_not_wait_for_clocks_that_are_years_apart() {
+    let mut bench = Bench::new();
+    for (index, years) in replicas().zip([500, 0, 3, 40, 1]) {
+        bench.wall_clock = Duration::from_secs(years * 365 * 86_400);
+        bench.start(index, Condition::Unproven);
+        await_trust(&mut bench);
+        let began = bench.now;
+        let writer = bench.new_writer();
+        assert!(bench.now - began < Duration::from_millis(500));
+        bench.advance(writer, A, 1);
+    }
+}
+
+#[test]
 fn a_standby_takes_over_from_a_busy_writer_at_any_distance() {
     for one_way_ms in [50, 150, 400, 1500] {
         let mut bench = Bench::new();

@@ -10,7 +10,15 @@ struct Twin(Replica);
 
 impl Twin {
     fn new(bench: &Bench, condition: Condition) -> Self {
-        Self(Replica::new(4, new_signer(4), bench.disks[4].image.clone(), condition, 4444, bench.now))
+        Self(Replica::new(
+            4,
+            new_signer(4),
+            bench.disks[4].image.clone(),
+            condition,
+            4444,
+            bench.now,
+            bench.date(),
+        ))
     }
 
     /// It dials the other four. Only those in `dialled_by` reach it at replica 4's address.
@@ -44,7 +52,15 @@ fn two_replicas_that_doubt_each_others_life_do_not_answer_ping_with_ping() {
     let start = |index: u8| {
         let mut image = bench.disks[usize::from(index)].image.clone();
         image.meta.vector.0[usize::from(index)].counter += 1;
-        Replica::new(index, new_signer(index), image, Condition::Witnessed, index.into(), bench.now)
+        Replica::new(
+            index,
+            new_signer(index),
+            image,
+            Condition::Witnessed,
+            index.into(),
+            bench.now,
+            bench.date(),
+        )
     };
     let mut pair = [start(0), start(1)];
     for (replica, other) in pair.iter_mut().zip([1, 0]) {

@@ -17,7 +17,8 @@ struct Verdict {
 
 /// Also says whether it took a worker.
 fn offer(signer: &Signer, disk: &Disk, condition: Condition, sets: Vec<FactSet>) -> (Verdict, bool) {
-    let mut replica = Replica::new(0, new_signer(0), disk.image.clone(), condition, 0, Time::ZERO);
+    let mut replica =
+        Replica::new(0, new_signer(0), disk.image.clone(), condition, 0, Time::ZERO, Date::default());
     replica.take_effects();
     let head = Head { birth: disk.image.meta.birth, ..Head::default() };
     for set in sets {

@@ -122,6 +122,7 @@ impl Site {
             opened.condition,
             self.dice.bits(),
             self.now,
+            quorum::Date::after_start(self.now),
         );
         replica.take_place(host.placement.clone(), host.stored.clone());
         self.runs += 1;

@@ -60,6 +60,8 @@ pub struct Cluster {
     writers: BTreeMap<NodeId, (u64, Writer)>,
     agenda: Agenda<Event>,
     runs: u64,
+    /// How fast the wall clocks go, since a run packs days into seconds. At 0 they have lost the date.
+    pub clock_speed: u32,
 }
 
 impl Cluster {
@@ -75,6 +77,7 @@ impl Cluster {
             writers: BTreeMap::new(),
             agenda: Agenda::new(),
             runs: 0,
+            clock_speed: 0,
             dice,
             record,
         }
@@ -99,8 +102,16 @@ impl Cluster {
         note!(self.record, "r{index} starts {:?}", opened.condition);
         require!(self.record, opened.damage.is_none(), "a sound disk works", "{:?}", opened.damage);
         let (signer, admitted_at_start) = (new_signer(index), opened.image.meta.admitted);
-        let replica =
-            Replica::new(index, signer.clone(), opened.image, opened.condition, self.dice.bits(), self.now);
+        let date = quorum::Date::after_start(self.now * self.clock_speed);
+        let replica = Replica::new(
+            index,
+            signer.clone(),
+            opened.image,
+            opened.condition,
+            self.dice.bits(),
+            self.now,
+            date,
+        );
         self.runs += 1;
         self.processes[usize::from(index)] =
             Some(Process { replica, store: opened.store, signer, run: self.runs, admitted_at_start });

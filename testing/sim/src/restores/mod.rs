@@ -54,7 +54,8 @@ type Stores = Vec<(u8, Snapshot)>;
 
 impl Restores {
     pub fn new(seed: u64, record: Rc<Record>) -> Self {
-        let cluster = Cluster::new(Dice::new(seed), record.clone());
+        let mut cluster = Cluster::new(Dice::new(seed), record.clone());
+        cluster.clock_speed = [0, 1, 1000][seed as usize % 3];
         let mut nodes = crate::nodes::of_seed(seed);
         // Any of them may be the one that has the proof.
         let prover = (seed / 20) as usize % nodes.len();

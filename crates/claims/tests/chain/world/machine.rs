@@ -110,8 +110,19 @@ impl Machine {
         engine.set_siblings(self.siblings.clone());
         self.disk.image.channels.values().for_each(|record| engine.changed(record.clone()));
         let (signer, image) = (self.signer.clone(), self.disk.image.clone());
-        self.running =
-            Some((Replica::new(self.index, signer, image, condition, random_seed, now), engine, Vec::new()));
+        self.running = Some((
+            Replica::new(
+                self.index,
+                signer,
+                image,
+                condition,
+                random_seed,
+                now,
+                quorum::Date::after_start(now),
+            ),
+            engine,
+            Vec::new(),
+        ));
     }
 
     pub(super) fn step(&mut self, now: Time, chain: &mut Chain) -> Vec<Sent> {

@@ -268,6 +268,24 @@ fn one_real_disk_that_gave_its_share_keeps_the_revoked_state_unsigned() {
     }
 }
 
+#[test]
+fn it_does_so_though_its_machine_had_rebooted_since_the_image_was_taken() {
+    for reboots in 1..=3 {
+        let (mut bench, real) = on_images(OnImages::Connects, |bench, step| {
+            for _ in 0..reboots {
+                bench.wall_clock += Time::from_secs(60);
+                bench.start(2, Condition::Unproven);
+                await_trust(bench);
+                bench.wait(600);
+            }
+            save_on(SIDES[0])(bench, step);
+            bench.wall_clock += Time::from_secs(60);
+        });
+        put_back(&mut bench, 2, &real[2]);
+        assert!(!signed(&mut bench).contains(&Some(0)), "after {reboots} reboots");
+    }
+}
+
 /// Replica 0's disk is put aside with a step that only it has. It returns after a stand-in, some reboots and a read.
 fn return_with_an_unsaved_step(stand_in_is: Condition, reboots: u8) -> (Bench, usize, Step) {
     let mut bench = Bench::new();
