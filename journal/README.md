@@ -31,6 +31,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [fee-share](fee-share.md) | The node declares its share of a fee, and a channel's limits are fixed at its opening | Histories that need opposite verdicts have the same commitments |
 | [named-votes](named-votes.md) | A full replica's vote names a saved state by its digest | Naming a tail too leaves a channel with no close in the model |
 | [salvage](salvage.md) | A proven loss makes the stores lost, and no command overrides that | Setbacks and `accept-loss` had nine open bugs |
+| [dated-lives](dated-lives.md) | Incarnations and a new writer's epoch count on from the date | Nothing else ranks whole images above the real disks |
 | [kept-shares](kept-shares.md) | A tail that gives way leaves its shares behind, and three of one attempt prove the update | Without the count, 65 of 200 restores sign a revoked state |
 | [rations](rations.md) | On half-full disks the writer is slow to sign for HTLCs that nothing has paid for | A flood on 48 channels stops with a third of the disk free |
 | [crates](crates.md) | The protocol's types, its two sides and its policy are four crates | The simulator's runs are the same, event for event |

@@ -37,4 +37,5 @@ With fewer than three, [a revoked state was signed](bugs/four-real-disks-lose-th
 
 A store that opens whole passes half of its last incarnation's random number on to the next, and a lost one draws it anew. So a returning disk can tell whether its stand-in took itself for that disk. A mere backup sees the same, but its replica has kept the share since. An orphan is stored as the attempt's hash without its lowest bit, which was always set, so no format changes.
 
-**What is left.** The first real disk to return notices no image whose incarnation ranks below its own, as after reboots that the images lack. Its vector then makes the others take later ones, so every further disk does. Nor does a disk notice an image that was emptied before it came back.
+**What is left.** An image ranks above its real disk [by the date](dated-lives.md). If its clock has lost that, the first real disk to return may miss it, and every further disk notices.
+Nor does a disk notice an image that was emptied before it came back. The five then hold just what they would if an unmounted disk had been replaced, two machines had rebooted, and the disk had returned with an unsaved step. That is within the faults covered, and its close is owed.

@@ -1,14 +1,12 @@
-# A writer that starts just after the real disks have returned can be fenced by the one that had run on the images
+# A writer that started just after the real disks had returned could be fenced by the one that had run on the images
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: a developer, who played the scenes of restores on whole images
-- Test: `whole_images_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`
+- Test: `a_new_writer_outbids_one_that_the_replicas_have_only_heard_of` in `crates/consensus/tests/protocol/returns.rs`
 
-**How it showed.** A fresh LDK node was told that another writer had taken over. A later start got through.
+**How it showed.** In about half of the runs, a fresh LDK node was told that another writer had taken over. A later start got through.
 
-**Cause.** Not proven. By reading, the real disks have heard of the images' last writer but hold a lower promise, and the new writer outbids only that.
+**Cause.** The real disks had heard of the images' last writer but held a lower promise, and the new writer outbid only that.
 
-**Tried.** Outbidding the announced epoch in the answers to a promise did not help, since those name only the stored one. Left to try: outbidding the one in each answer's head.
-
-It shows in about half of the runs.
+**Fix.** A writer that is taking over also outbids the epoch in each answer's head. A first try had used the one in the answers to a promise, which is only the stored one.

@@ -67,8 +67,8 @@ impl Core {
         let is_new = node != NodeId::FIRST && !self.image.added_nodes.contains_key(&node);
         let is_news = (is_new || writer == Epoch::LAST) && self.trusted.anything();
         // The stores that have upheld it may all be gone before any page is copied.
-        let is_upheld = writer != Epoch::LAST
-            && writer.counter.saturating_sub(self.promises(node).promised.counter) > PAST_ANY_LOST / 2;
+        let is_upheld =
+            writer != Epoch::LAST && writer > self.promises(node).promised && !self.trusted.anything();
         if (is_news || is_upheld) && self.disk.takes_updates() {
             self.raise_promises(node, Promises { promised: writer, announced: writer });
         }

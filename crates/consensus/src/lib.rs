@@ -148,7 +148,10 @@ impl Replica {
             image.channels.unordered().filter(|record| record.seal.is_some()).cloned().collect();
         let mut core = Core::new(index, signer, image, random_seed, now);
         marks_for_setback(&core.image).into_iter().for_each(|mark| core.commit(mark));
-        core.started_on = date;
+        // Only such a store can be an image that nothing exposes.
+        if matches!(condition, Condition::Unproven | Condition::Unwitnessed) {
+            core.started_on = date;
+        }
         core.is_unwitnessed = condition == Condition::Unwitnessed;
         core.opened_blank = condition == Condition::Blank;
         let mut replica = Self {

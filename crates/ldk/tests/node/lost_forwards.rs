@@ -20,7 +20,7 @@ use lightning::sign::KeysManager;
 use trace::Op;
 use wire::Member;
 
-use crate::{recoveries::expect_swept, refunds, restores::despite_the_images_writer};
+use crate::{recoveries::expect_swept, refunds};
 
 const SAT: u64 = 1_000_000;
 
@@ -261,7 +261,7 @@ impl Lost {
         world.run_until("the proof", old_cluster::is_proven_behind)?;
         old_cluster::bring_real_disks_back(world)?;
         // On a slow machine B has written on the images before the proof.
-        if !despite_the_images_writer(|| world.try_start_b(self.newest.clone()))? {
+        if !world.try_start_b(self.newest.clone())? {
             world.recover_b(self.newest.clone())?;
         }
         world.crash_b();

@@ -61,7 +61,7 @@ pub fn a_node_that_has_read_an_image_stops_and_closes_nothing_on_the_real_disks(
     world.run_for(Duration::from_secs(2))?;
     ensure!(!world.record(&path.bc)?.is_closing(), "B has closed a healthy channel");
     let image = world.crash_b();
-    despite_the_images_writer(|| world.start_b(image.clone()))?;
+    world.start_b(image.clone())?;
     ensure!(store_of_b(&world)?.read("app", "", "invoice").is_ok(), "B has lost a confirmed write");
     world.connect_b()?;
     world.pay_c(&path.bc, 5_000)
@@ -77,7 +77,7 @@ pub fn a_current_node_starts_again_after_a_rollback_under_it(cluster: &Arc<Clust
     old_cluster::bring_real_disks_back(&mut world)?;
     world.run_until("B to stop", is_told_to_stop)?;
     let image = world.crash_b();
-    despite_the_images_writer(|| world.start_b(image.clone()))?;
+    world.start_b(image.clone())?;
     world.connect_b()?;
     world.pay_c(&path.bc, 5_000)
 }
@@ -89,7 +89,7 @@ pub fn a_node_that_has_run_on_images_signs_no_old_commitment_on_the_real_disks(
     store_of_b(&world)?.write("app", "", "started", vec![1])?;
     world.crash_b();
     old_cluster::bring_real_disks_back(&mut world)?;
-    let goes_on = despite_the_images_writer(|| world.try_start_b(Image::new()))?;
+    let goes_on = world.try_start_b(Image::new())?;
     ensure!(!goes_on || store_of_b(&world)?.read("app", "", "invoice").is_ok(), "B goes on from the image");
     let outcome = if goes_on { "whole" } else { "forked" };
     expect_failure!("ldk-start-on-backups-outranks-newer-store", outcome, right: "whole", today: "forked");
@@ -160,18 +160,7 @@ pub fn the_real_disks_end_the_doubt_of_an_adopted_proof(cluster: &Arc<Cluster>) 
     let (mut world, guarded, _) = hear_an_adopted_proof(cluster, true)?;
     world.crash_b();
     old_cluster::bring_real_disks_back(&mut world)?;
-    despite_the_images_writer(|| world.recover_b(Image::new()))?;
+    world.recover_b(Image::new())?;
     ensure!(world.record(&guarded)?.is_closing(), "the recovery has left a channel open");
     Ok(())
-}
-
-/// For the first start on the real disks.
-pub fn despite_the_images_writer<T>(mut start: impl FnMut() -> Result<T>) -> Result<T> {
-    let is_fenced = |error: &anyhow::Error| format!("{error:#}").contains("another writer has taken over");
-    let (mut started, mut fenced_starts) = (start(), 0);
-    while started.as_ref().is_err_and(is_fenced) && fenced_starts < 4 {
-        (started, fenced_starts) = (start(), fenced_starts + 1);
-    }
-    open_bug::expect_race!("new-writer-fenced-by-the-images", fenced_starts, right: 0, today: 1..=4);
-    started
 }
