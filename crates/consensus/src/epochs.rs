@@ -78,12 +78,11 @@ impl Core {
     /// both count their epochs on from the backup, and its own earlier runs would fence it.
     pub fn uphold_writer(&mut self, node: NodeId, writer: Epoch) {
         if self.tripped_replicas.len() >= MAJORITY && self.newest_writer(node).random == writer.random {
-            let heard = self.epochs.entry(node).or_default().promised_by_peers;
-            let counter = heard
-                .counter
-                .checked_add(PAST_ANY_LOST)
-                .filter(|_| self.newest_writer(node).is_fenced_by(heard));
-            counter.into_iter().for_each(|counter| self.hear_of_writer(node, Epoch { counter, ..writer }));
+            let (newest, heard) =
+                (self.newest_writer(node), self.epochs.entry(node).or_default().promised_by_peers);
+            let lifted = heard.counter.checked_add(PAST_ANY_LOST).filter(|_| newest.is_fenced_by(heard));
+            // Also with no new lift, since a doubted store tells only what it has heard since its start.
+            self.hear_of_writer(node, Epoch { counter: lifted.unwrap_or(newest.counter), ..writer });
         }
     }
 
