@@ -1,5 +1,6 @@
 """The operator's commands on a cluster with several nodes."""
 
+import re
 import shutil
 from contextlib import ExitStack
 
@@ -10,6 +11,7 @@ from faults.rig.backups import Ruin, wallet
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.pool import WAIT, Pool, run
+from faults.rig.transaction import named
 from faults.rig.verdict import require
 from faults.rig.waiting import PATIENCE, until, within
 
@@ -38,6 +40,17 @@ def test_a_folder_of_backups_needs_every_node_and_an_empty_file_stops_no_recover
     require(
         ruin.process.wait(PATIENCE) != 0 and wallet(cluster), "it gave up the fee wallet without that file"
     )
+
+
+def test_a_channel_is_shown_by_the_name_that_logs_and_alarms_give(cluster: Cluster) -> None:
+    paris = cluster.add_node("paris")
+    channel = Channel(paris)
+    cluster.must("close", f"{channel.id:016x}", "--node", "paris")
+    pattern = rf"[0-9a-f]{{16}}\.{channel.id:016x}"
+    until(lambda: re.search(pattern, cluster.log("replica0")), "its line")
+    name = re.findall(pattern, cluster.log("replica0"))[0]
+    require(named(channel.funding) in cluster.must("channel", "show", name), "it shows another")
+    assert "another node's" in cluster.command("channel", "show", name, "--node", "node").stderr
 
 
 def test_the_close_of_a_nodes_channel_outlasts_an_outage(cluster: Cluster) -> None:

@@ -117,6 +117,15 @@ def test_a_releases_ids_and_its_store_are_enough_to_recover(cleanup: ExitStack, 
     ruin.require_swept(owed(*cluster.scene["revoked"]))
 
 
+def test_a_dry_run_moves_no_file_of_the_first_releases_history(cleanup: ExitStack) -> None:
+    cluster, store = Upgraded(cleanup, ARCHIVES[0]), "untouched/replica4/data"
+    with tarfile.open(ARCHIVES[0]) as untouched:
+        untouched.extractall(cluster.folder / "untouched", filter="data")
+    before = set(cluster.folder.glob(f"{store}/history*/**/*"))
+    cluster.must("recover", "--replica", cluster.bundle(0), "--store", cluster.folder / store, "--dry-run")
+    require(set(cluster.folder.glob(f"{store}/history*/**/*")) == before, "the history was changed")
+
+
 def test_the_last_releases_bundles_are_generation_0_and_a_replica_can_move(cleanup: ExitStack) -> None:
     cluster = Upgraded(cleanup, ARCHIVES[-1])
     old = first_hosts(cluster)[2]

@@ -53,7 +53,7 @@ impl Engine {
             Gossip::Coins(coins) => self.hear_coins(&coins),
             Gossip::Opinion(opinion) => self.hear_opinion(from, opinion),
             Gossip::Sent(sent) => sent.iter().for_each(|sent| self.hear_of(sent)),
-            Gossip::Preimages(channel, preimages) => drop(self.take_preimages(channel, &preimages)),
+            Gossip::Preimages(channel, preimages) => self.hear_preimages(channel, &preimages),
             Gossip::Divided(channel, outputs) => {
                 self.record_passed_over(channel, outputs.iter().map(Into::into).collect())
             }

@@ -32,7 +32,7 @@ pub use chronicle::Milestone;
 pub use command::Command;
 pub use engine::{Effects, Engine};
 pub use node::Node;
-pub use rescue::{Progress, Rescue};
+pub use rescue::{Histories, Progress, Records, Rescue};
 pub use resolver::reserve::{Reserve, close_cost, closes_payable, closes_payable_by, mass_close_covered_by};
 pub use resolver::withdrawal::{Withdrawal, WithdrawalError};
 #[cfg(feature = "simchain")]

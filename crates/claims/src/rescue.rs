@@ -2,6 +2,9 @@
 //!
 //! Its records may be of any age, so it must never publish a commitment. Its signer takes no certificate.
 
+mod histories;
+mod records;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -9,12 +12,15 @@ use bitcoin::Txid;
 use bitcoin::hashes::Hash;
 use channel::{ChannelName, NodeId, PaymentHash, Preimage};
 use consensus::Notice;
-use quorum::{Channel, Confirmed, Fact, MAJORITY, Time, TransactionKind};
+use quorum::{Channel, Confirmed, Fact, MAJORITY, Prospect, Time, TransactionKind};
 use signer::{PaymentKey, Signer};
 
+pub use self::histories::Histories;
+pub use self::records::Records;
 use crate::alarm::{self, Alarm};
 use crate::gossip::Gossip;
-use crate::resolver::case::Case;
+use crate::resolver::case::{Case, Fate};
+use crate::tracker::channels::Channels;
 use crate::tracker::identify::{Kind, Role};
 use crate::tracker::index::params;
 use crate::{Command, Effects, Engine, Heartbeat, Milestone, Report};
@@ -25,6 +31,7 @@ const FINAL_DEPTH: u32 = 6;
 pub struct Rescue {
     engine: Engine,
     signer: Arc<Signer>,
+    records: Records,
     by_hash: BTreeSet<(PaymentHash, ChannelName)>,
     confirmed: BTreeMap<Txid, Confirmed>,
     may_sweep_own_channels: bool,
@@ -40,6 +47,13 @@ pub struct Progress {
     pub closed: usize,
     /// The closes that have HTLCs which no record explains.
     pub with_unknown_htlcs: usize,
+    /// The unspent outputs of commitments that no record explains, and their sum. The peers' balances are among them.
+    pub unexplained: usize,
+    pub unexplained_sat: u64,
+    /// Our balances from closes of channels that no record has, whose other outputs are not known.
+    pub strays: usize,
+    /// The channels with an HTLC that a close or a preimage could yet give us.
+    pub undecided: usize,
     /// Transactions yet to confirm, and outputs of ours that are still locked.
     pub claims: usize,
     /// Further claims, which wait for fees to fall.
@@ -50,31 +64,41 @@ pub struct Progress {
     pub fees_sat: u64,
 }
 
+impl Progress {
+    /// Whether only others can bring more: peers by a close or a preimage, or miners by lower fees.
+    pub fn is_idle(&self) -> bool {
+        self.claims == 0 && self.blocks_to_wait == 0
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_idle() && self.open + self.undecided + self.negligible_claims == 0
+    }
+}
+
 impl Rescue {
     /// `known_by_id` are further channels, which may have [their own payment key](PaymentKey::Own).
-    pub fn new(
-        signer: Signer,
-        records: impl IntoIterator<Item = Channel>,
-        known_by_id: &[ChannelName],
-    ) -> Self {
+    pub fn new(signer: Signer, records: Records, known_by_id: &[ChannelName]) -> Self {
         let signer = Arc::new(signer.that_takes_no_certificate());
         let (mut engine, mut by_hash) = (Engine::new(0, &signer, Time::ZERO), BTreeSet::new());
         engine.keeps_reserve = false;
         let own_keys = known_by_id.iter().map(|id| PaymentKey::Own(*id));
         Arc::make_mut(&mut engine.strays.scripts)
             .extend(own_keys.map(|key| (signer.payment_script(key), key)));
-        let mut preimages = BTreeSet::new();
-        for mut record in records {
-            preimages.extend(record.preimages());
-            if let Some(choice) = record.seal.as_mut().and_then(|seal| Arc::make_mut(seal).choice.as_mut()) {
-                choice.certificate = None;
-            }
+        for record in records.all() {
             let htlcs = record.states().flat_map(|state| state.live_htlcs());
             by_hash.extend(htlcs.map(|htlc| (htlc.payment_hash, record.id)));
-            engine.changed(Arc::new(record));
+            by_hash.extend(record.preimages().map(|preimage| (preimage.hash(), record.id)));
         }
-        let mut rescue =
-            Self { engine, signer, by_hash, confirmed: BTreeMap::new(), may_sweep_own_channels: false };
+        records.merged().for_each(|record| engine.changed(without_certificate(record.clone())));
+        let preimages = BTreeSet::from_iter(records.all().flat_map(|record| record.preimages()));
+        let mut rescue = Self {
+            engine,
+            signer,
+            records,
+            by_hash,
+            confirmed: BTreeMap::new(),
+            may_sweep_own_channels: false,
+        };
         preimages.into_iter().for_each(|preimage| rescue.learn(preimage));
         rescue
     }
@@ -103,6 +127,7 @@ impl Rescue {
     /// As [`Engine::tick`]. The commands have been carried out.
     pub fn tick(&mut self, now: Time, reports: impl IntoIterator<Item = Report>) -> Effects {
         reports.into_iter().for_each(|report| self.engine.finished(now, report));
+        self.pick_records();
         self.engine.tick(now);
         if self.awaits_own_channels() && self.knows_chain() {
             self.engine.sweeps_own_channels = true;
@@ -127,13 +152,28 @@ impl Rescue {
         Effects { commands: Vec::new(), tasks, milestones }
     }
 
+    /// For the closes that are about to be read.
+    fn pick_records(&mut self) {
+        let Channels { index, cases, stale, .. } = &mut self.engine.channels;
+        for id in stale.iter() {
+            let unread = cases.get(id).filter(|case| case.closure.is_none() && !case.identifying);
+            if let Some((case, held)) = unread.zip(index.get(*id))
+                && let Some(best) = self.records.best_for(&self.signer, held, &case.spend)
+            {
+                index.update(&without_certificate(best));
+            }
+        }
+    }
+
     fn awaits_own_channels(&self) -> bool {
         self.may_sweep_own_channels && !self.engine.sweeps_own_channels
     }
 
     fn knows_chain(&self) -> bool {
         let engine = &self.engine;
-        engine.knows_open_channels() && engine.channels.knows_every_close() && engine.wallet.is_ready()
+        engine.knows_open_channels()
+            && engine.channels.knows_every_close()
+            && engine.prospect() != Prospect::Reading
     }
 
     /// What the sweep of that channel's funding output has paid us, and its fee.
@@ -146,15 +186,24 @@ impl Rescue {
 
     /// `None` until a fit node has answered for every channel and every payment key.
     pub fn progress(&self) -> Option<Progress> {
-        let engine @ Engine { channels, strays, pending, .. } = &self.engine;
+        let engine @ Engine { channels, pending, .. } = &self.engine;
         if !self.knows_chain() || self.awaits_own_channels() {
             return None;
         }
         let (height, cases) = (engine.tracker.height(), || channels.cases.values());
         let heights =
             cases().map(|case| case.spend.height).chain(self.confirmed.values().map(|claim| claim.height));
-        let strays =
-            strays.waiting().filter(|outpoint| channels.watched.channels(*outpoint).next().is_none());
+        let mut unexplained = Vec::new();
+        for (case, outpoint) in cases().flat_map(|case| case.unlisted().map(move |outpoint| (case, outpoint)))
+        {
+            match case.fates.get(&outpoint)? {
+                Fate::Unknown => return None,
+                Fate::Unspent => {
+                    unexplained.push(case.spend.transaction.output[outpoint.vout as usize].value.to_sat())
+                }
+                Fate::Spent(_) => {}
+            }
+        }
         let (swept_sat, fees_sat) = (self.own_channels().filter_map(|id| self.swept_whole(id)))
             .chain(self.confirmed.values().map(|claim| (claim.swept_sat, claim.fee_sat.unwrap_or(0))))
             .fold((0, 0), |sums, (swept_sat, fee_sat)| (sums.0 + swept_sat, sums.1 + fee_sat));
@@ -164,7 +213,11 @@ impl Rescue {
             unfunded: channels.index.len() - engine.funded_channels(),
             closed: cases().len(),
             with_unknown_htlcs: cases().filter(|case| has_unknown_htlcs(case)).count(),
-            claims: pending.count_owed() + cases().filter(|case| case.waiting).count() + strays.count(),
+            unexplained: unexplained.len(),
+            unexplained_sat: unexplained.iter().sum(),
+            strays: self.confirmed.values().filter(|claim| claim.kind == TransactionKind::StraySweep).count(),
+            undecided: engine.undecided().count(),
+            claims: engine.unclaimed(),
             negligible_claims: pending.of_channels().filter(|entry| entry.is_negligible()).count(),
             blocks_to_wait: heights.max().map_or(0, |last| (last + FINAL_DEPTH - 1).saturating_sub(height)),
             swept_sat,
@@ -217,14 +270,22 @@ impl Rescue {
     }
 }
 
+fn without_certificate(mut record: Arc<Channel>) -> Arc<Channel> {
+    if record.choice().is_some_and(|choice| choice.certificate.is_some()) {
+        let seals = Arc::make_mut(&mut record).seal.iter_mut();
+        seals.flat_map(|seal| &mut Arc::make_mut(seal).choice).for_each(|choice| choice.certificate = None);
+    }
+    record
+}
+
 fn has_unknown_htlcs(case: &Case) -> bool {
     case.closure.as_ref().is_some_and(|closure| match closure.kind {
-        // Two are the balances of a cooperative close. Beside our balance, one is the peer's.
-        Kind::Unknown => closure.outputs.len() + closure.unexplained > 2,
+        // One may be the peer's balance.
+        Kind::Unknown => closure.unexplained.len() > 1,
         Kind::Forgotten { .. } => {
             closure.outputs.len() > 1
                 && closure.outputs.iter().any(|it| matches!(it.role, Role::ForgottenHtlc))
         }
-        _ => closure.unexplained > 0,
+        _ => !closure.unexplained.is_empty(),
     })
 }

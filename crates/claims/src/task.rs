@@ -14,6 +14,7 @@ use crate::broadcaster::mempool_watch::{Changes, Probe, probe};
 use crate::broadcaster::preimages::{Offered, Reading, read_spenders};
 use crate::broadcaster::send::{Order, Verdict, send};
 use crate::broadcaster::survey::{Survey, survey};
+use crate::broadcaster::waiting_closes::{Closes, find_closes};
 use crate::node::Node;
 use crate::plan::block_rates::Paid;
 use crate::plan::market::Market;
@@ -60,6 +61,7 @@ pub(crate) enum Work {
     Send(Priority, Vec<Order>),
     Probe(Vec<(Key, Probe)>),
     ReadSpenders(Vec<Offered>),
+    FindCloses(Vec<(ChannelName, OutPoint)>),
 }
 
 pub(crate) enum Finding {
@@ -78,11 +80,12 @@ pub(crate) enum Finding {
     Surveyed(Priority, Vec<Arc<Claim>>, Result<(Market, Survey), Error>),
     Probed(Result<Option<Changes>, Error>),
     SpendersRead(Result<Vec<Reading>, Error>),
+    FoundCloses(Result<Closes, Error>),
     Sent(Priority, Vec<Order>, Result<Vec<Verdict>, Error>),
 }
 
 // How many tasks of each kind may be out. Following, reading recent or empty blocks, their rates or old fees, scanning, checking the
-// node, a hint or coins, and the two watches of the mempool have one each. The last three are for each priority.
+// node, a hint or coins, and the three watches of the mempool have one each. The last three are for each priority.
 pub(crate) const MAX_LOOK_UPS: usize = 4;
 pub(crate) const MAX_IDENTIFIES: usize = 2;
 pub(crate) const MAX_SURVEYS: usize = 2;
@@ -90,7 +93,7 @@ pub(crate) const MAX_SENDS: usize = 3;
 
 impl Task {
     pub const MAX_AT_ONCE: usize =
-        11 + MAX_LOOK_UPS + Priority::COUNT * (MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS);
+        12 + MAX_LOOK_UPS + Priority::COUNT * (MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS);
 
     /// Whether a penalty, or a claim near its deadline, may be waiting for it. The others can give way to updates.
     pub fn is_urgent(&self) -> bool {
@@ -102,6 +105,7 @@ impl Task {
             | Work::CheckHint { .. }
             | Work::Check { .. }
             | Work::Probe(_)
+            | Work::FindCloses(_)
             | Work::ReadSpenders(_) => true,
             Work::FindEmptyBlocks { .. } | Work::ReadFees(_) | Work::CheckCoins(_) | Work::FindLeaving(_) => {
                 false
@@ -169,6 +173,7 @@ impl Task {
             }
             Work::Probe(probes) => Finding::Probed(probe(node, probes)),
             Work::ReadSpenders(outputs) => Finding::SpendersRead(read_spenders(node, outputs)),
+            Work::FindCloses(fundings) => Finding::FoundCloses(find_closes(node, fundings)),
             Work::Send(priority, orders) => {
                 let verdicts = send(node, signer, &orders);
                 Finding::Sent(priority, orders, verdicts)

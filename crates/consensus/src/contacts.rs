@@ -68,7 +68,11 @@ impl Contacts {
 impl Replica {
     /// The name in the certificate of a node that has connected.
     pub fn name_node(&mut self, node: NodeId, name: String) {
-        self.contacts.by_node.entry(node).or_default().name = Some(name);
+        let is_first = self.contacts.by_node.entry(node).or_default().name.replace(name).is_none();
+        // A doubted store gives no promise, and would never learn of a node that its backup lacks.
+        if is_first && !self.core.image.added_nodes.contains_key(&node) {
+            self.core.effects.now.push(crate::Action::Notify(crate::Notice::AddedNode(node)));
+        }
     }
 
     /// A ping has come from the node's writer. Only the shell can tell that from an operator's.

@@ -60,6 +60,6 @@ pub enum Notice {
     ClusterBehind(bool),
     /// Until this comes, no close may begin that nobody ordered. It comes at once unless all five had to rejoin.
     ProofWaitOver,
-    /// Comes once in a run for each.
+    /// Comes at least once in a run for each.
     AddedNode(channel::NodeId),
 }

@@ -400,6 +400,21 @@ impl DiskStatus {
     }
 }
 
+/// Whether a chain watcher may have anything left to claim.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub enum Prospect {
+    /// Its release does not say, or it has yet to report.
+    #[default]
+    Untold,
+    /// A scan is wanted, or a funding has yet to be looked up.
+    Reading,
+    /// An unspent output is ours, or could still become so.
+    Unfinished,
+    Finished,
+}
+
 /// The chain watcher's part of [`Status`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct ChainStatus {
@@ -432,6 +447,8 @@ pub struct ChainStatus {
     pub fee_script: Vec<u8>,
     /// Transactions yet to confirm, and closed channels with an output of ours that is still locked.
     pub claims_pending: u64,
+    #[serde(default)]
+    pub prospect: Prospect,
     /// The earliest height by which one of those transactions should confirm.
     pub nearest_deadline: Option<u32>,
     pub claims_near_deadline: u64,

@@ -4,7 +4,7 @@ use std::{fmt, path::Path, str::FromStr};
 
 use anyhow::{anyhow, ensure};
 use bitcoin::OutPoint;
-use channel::ChannelId;
+use channel::{ChannelId, NodeId};
 
 /// An id with fewer digits is refused, since it may have been cut short or read as a number by a spreadsheet.
 const ID_DIGITS: usize = 16;
@@ -31,6 +31,23 @@ impl FromStr for ChannelRef {
     }
 }
 
+/// Alarms and logs put an added node's id before its channel's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AnyNodesChannel(pub Option<NodeId>, pub ChannelRef);
+
+impl FromStr for AnyNodesChannel {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.split_once('.').map(|(node, id)| (node.parse(), id.parse())) {
+            Some((Ok(ChannelRef::Id(node)), Ok(id @ ChannelRef::Id(_)))) => {
+                Ok(Self(Some(NodeId(node.0)), id))
+            }
+            _ => Ok(Self(None, text.parse()?)),
+        }
+    }
+}
+
 impl fmt::Display for ChannelRef {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -47,8 +64,7 @@ pub fn read_list(path: &Path) -> anyhow::Result<Vec<(usize, ChannelRef)>> {
 
 fn parse_list(text: &str) -> anyhow::Result<Vec<(usize, ChannelRef)>> {
     let mut names = Vec::new();
-    // A lone carriage return ends a line too, or a comment could swallow the channels after it.
-    for (line, number) in text.replace("\r\n", "\n").split(['\n', '\r']).zip(1..) {
+    for (line, number) in text.lines().zip(1..) {
         let uncommented = line.split_once('#').map_or(line, |(entry, _)| entry);
         // Quotes and empty cells are what a spreadsheet or a pasted list leaves around a name.
         let entry = uncommented.trim_matches(|c: char| c.is_whitespace() || "\"',;".contains(c));

@@ -56,7 +56,7 @@ const SALVAGES_FOR_A_READ: usize = 3;
 #[derive(Clone)]
 pub struct HistoryReader {
     recent: Arc<RwLock<Recent>>,
-    stored: Arc<StoredHistory>,
+    pub(crate) stored: Arc<StoredHistory>,
     pub(crate) values: Arc<Values>,
 }
 

@@ -4,15 +4,18 @@
 
 use std::sync::Arc;
 
-use quorum::{Change, Condition, Damage, Extent, Image, Meta, RecordId, Setback};
+use channel::ChannelName;
+use quorum::{Change, Condition, Damage, Extent, Image, Meta, RecordId, Setback, Write};
 
 use crate::{
     Error, HistoryReader, Owner, Result, Sizes, Store, Upkeep,
     backlog::Backlog,
     checkpoint::{self, Checkpoint, Loaded, Tables},
     durable_witness::{Anchor, DurableWitness, UnreachedWitness, Verdict},
+    entry::Entry,
     error::damaged,
     frame::{HEADER_LEN, Link},
+    holdings::Holdings,
     identity::{self, Salt},
     log::{Log, Position},
     medium::{Disk, Patience, Table, TableKind, WitnessFolder, WitnessMemory},
@@ -255,27 +258,65 @@ pub(crate) fn read(disk: &Arc<dyn Disk>, salt: Salt) -> Result<(Image, HistoryRe
     Ok((image, backlog.history, damage))
 }
 
+/// The same with no history, which opening may rearrange.
+pub(crate) fn read_records(disk: &dyn Disk, salt: Salt) -> Result<(Image, Option<String>)> {
+    let follow = |start| Trail::follow(disk, &salt, start, |_: &Trail| false);
+    let ((Loaded { mut image, in_doubt, .. }, mut trail), damage) =
+        read_checkpoint_and_log(disk, &*disk.open_table(TableKind::Records)?, follow)?;
+    let mut holdings = Holdings::of(&image);
+    for entry in take_entries(&mut trail, |id| in_doubt.holds(id)) {
+        replay(&mut image, &holdings, entry)?.channel.into_iter().for_each(|it| holdings.put_channel(it));
+    }
+    Ok((image, damage.or(trail.damage)))
+}
+
+/// Also says what was damaged in the checkpoint.
+fn read_checkpoint_and_log(
+    disk: &dyn Disk,
+    records: &dyn Table,
+    follow: impl Fn(Position) -> Result<Trail> + Sync,
+) -> Result<((Loaded, Trail), Option<String>)> {
+    let whole = checkpoint::head(records).and_then(|head| {
+        parallel::join(
+            disk.threads(),
+            || checkpoint::load(records, head.clone(), disk.threads()),
+            || follow(head.0),
+        )
+    });
+    let Err(Error::Damaged(what)) = whole else { return Ok((whole?, None)) };
+    let loaded = checkpoint::salvage(records)?;
+    let trail = if loaded.head_is_newest { follow(loaded.position)? } else { Trail::at(loaded.position) };
+    Ok(((loaded, trail), Some(what)))
+}
+
+/// Each with its frame's number. A change means something only on the record that it was made to.
+fn take_entries(
+    trail: &mut Trail,
+    is_in_doubt: impl Fn(ChannelName) -> bool,
+) -> impl Iterator<Item = (u64, Entry)> {
+    let frames = std::mem::take(&mut trail.frames).into_iter();
+    let entries = frames.flat_map(|(number, entries)| entries.into_iter().map(move |entry| (number, entry)));
+    entries.filter(move |(_, entry)| !entry.change.channel().is_some_and(&is_in_doubt))
+}
+
+fn replay(image: &mut Image, holdings: &Holdings, (number, entry): (u64, Entry)) -> Result<Write> {
+    let held = entry.change.channel().and_then(|id| holdings.channel(id));
+    let change =
+        entry.in_full(held).ok_or_else(|| undecodable(number, &"it names a state that is not held"))?;
+    image.replay(change).map_err(|cause| undecodable(number, &cause))
+}
+
 /// Fails as damaged only if nothing can be kept.
 fn recover(disk: &Arc<dyn Disk>, salt: Salt, testimony: Option<Testimony>) -> Result<Recovered> {
     // A log that reaches the witness holds all that was answered for, whatever may lie beyond it.
     let is_witnessed = |trail: &Trail| testimony.is_some_and(|testimony| testimony.vouches_for(&trail.chain));
     let follow = |start| Trail::follow(&**disk, &salt, start, is_witnessed);
     let records = disk.open_table(TableKind::Records)?;
-    let read_checkpoint_and_log = || {
-        let whole = checkpoint::head(&*records).and_then(|head| {
-            parallel::join(
-                disk.threads(),
-                || checkpoint::load(&*records, head.clone(), disk.threads()),
-                || follow(head.0),
-            )
-        });
-        let Err(Error::Damaged(what)) = whole else { return Ok((whole?, None)) };
-        let loaded = checkpoint::salvage(&*records)?;
-        let trail = if loaded.head_is_newest { follow(loaded.position)? } else { Trail::at(loaded.position) };
-        Ok(((loaded, trail), Some(what)))
-    };
-    let (table, ((loaded, mut trail), in_records)) =
-        parallel::join(disk.threads(), || disk.open_table(TableKind::History), read_checkpoint_and_log)?;
+    let (table, ((loaded, mut trail), in_records)) = parallel::join(
+        disk.threads(),
+        || disk.open_table(TableKind::History),
+        || read_checkpoint_and_log(&**disk, &*records, follow),
+    )?;
     table.expect_generation(trail.named.history_generation);
     let (history, history_is_ahead) = StoredHistory::open(table, &trail.chain)?;
     let other_signs = [
@@ -296,17 +337,8 @@ fn recover(disk: &Arc<dyn Disk>, salt: Salt, testimony: Option<Testimony>) -> Re
     let history = Arc::new(history);
     let reader = HistoryReader::new(history.clone(), Values::open(disk.clone(), values)?);
     let mut backlog = Backlog::new(&image, trail.bytes, reader);
-    for (number, entries) in std::mem::take(&mut trail.frames) {
-        // A change means something only on the record that it was made to.
-        for entry in
-            entries.into_iter().filter(|entry| entry.change.channel().is_none_or(|id| !in_doubt.holds(id)))
-        {
-            let held = entry.change.channel().and_then(|id| backlog.holdings.channel(id));
-            let change = entry
-                .in_full(held)
-                .ok_or_else(|| undecodable(number, &"it names a state that is not held"))?;
-            backlog.add(image.replay(change).map_err(|cause| undecodable(number, &cause))?);
-        }
+    for entry in take_entries(&mut trail, |id| in_doubt.holds(id)) {
+        backlog.add(replay(&mut image, &backlog.holdings, entry)?);
     }
     Ok(Recovered {
         salt,

@@ -207,6 +207,20 @@ impl StoredHistory {
         Ok(())
     }
 
+    /// For a store with no upkeep: salvages and rereads for as long as that brings anything back.
+    pub fn take_back_all(&self) -> Result<()> {
+        let left = || {
+            let unread = self.with_missing(|missing| missing.unread_within(Gap::EVERYTHING).count());
+            (self.table.flaws().len(), unread)
+        };
+        let mut before = None;
+        while left() > (0, 0) && before.replace(left()).is_none_or(|before| left() < before) {
+            // A flaw that cannot be salvaged yet must not keep other rows from coming back.
+            self.salvage().and(self.reread())?;
+        }
+        Ok(())
+    }
+
     /// `link` must be locked. Readers hear of the result only once the rows are there.
     fn commit_salvages(&self, link: Link, reread: &[Part], mut salvages: Vec<Salvage>) -> Result<()> {
         if salvages.is_empty() {

@@ -2,7 +2,7 @@
 
 use std::{io, path::Path, sync::Arc};
 
-use quorum::Image;
+use quorum::{History, Image};
 
 use crate::{
     Error, HistoryReader, Owner, Result, error::Doing, identity, machine::Folder, medium::Disk, recovery,
@@ -11,7 +11,7 @@ use crate::{
 /// Whatever a store still holds, which may be old.
 pub struct Survivor {
     pub image: Image,
-    pub history: HistoryReader,
+    history: Option<HistoryReader>,
     /// What was wrong with the data, if some of it is lost.
     pub damage: Option<String>,
     /// Holds the lock.
@@ -21,6 +21,32 @@ pub struct Survivor {
 impl Survivor {
     /// It may be any replica's.
     pub fn read(data: &Path, cluster: [u8; 32]) -> Result<Self> {
+        let (folder, salt) = Self::open(data, cluster)?;
+        let (image, history, damage) = recovery::read(&folder, salt)?;
+        let survivor = Self { image, history: Some(history), damage, _folder: folder };
+        survivor.reread();
+        Ok(survivor)
+    }
+
+    /// Leaves the history's files as they are, even if they are damaged or of an early release.
+    pub fn read_without_history(data: &Path, cluster: [u8; 32]) -> Result<Self> {
+        let (folder, salt) = Self::open(data, cluster)?;
+        let (image, damage) = recovery::read_records(&*folder, salt)?;
+        Ok(Self { image, history: None, damage, _folder: folder })
+    }
+
+    pub fn history(&self) -> Option<&dyn History> {
+        self.history.as_ref().map(|history| history as _)
+    }
+
+    /// Takes back the rows that damage or a failed read had hidden, and that can be read now.
+    pub fn reread(&self) {
+        if let Some(Err(error)) = self.history.as_ref().map(|history| history.stored.take_back_all()) {
+            tracing::warn!("some history cannot be read yet: {error}");
+        }
+    }
+
+    fn open(data: &Path, cluster: [u8; 32]) -> Result<(Arc<dyn Disk>, identity::Salt)> {
         // Opening would make the folder, or make a stranger's private.
         if !data.join("log").is_dir() && !data.join("identity").is_file() {
             return Err(io::Error::from(io::ErrorKind::NotFound)).doing("find a store in", data);
@@ -34,7 +60,6 @@ impl Survivor {
             }
             checked => checked,
         }?;
-        let (image, history, damage) = recovery::read(&folder, salt)?;
-        Ok(Self { image, history, damage, _folder: folder })
+        Ok((folder, salt))
     }
 }

@@ -41,7 +41,8 @@ pub fn read_text(path: &Path) -> Result<String, ConfigError> {
         let cause = format!("line {line}: not valid {}; save the file as UTF-8", encoding.name());
         return Err(ConfigError::new(path, cause));
     }
-    Ok(text.into_owned())
+    // A lone carriage return ends a line too, or a comment could swallow the lines after it.
+    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }
 
 /// Says at which line of a file's text the cause lies.

@@ -28,6 +28,7 @@ mod pace;
 mod seats;
 mod settings;
 mod siblings;
+mod stranger;
 mod tls;
 mod turns;
 
@@ -56,5 +57,6 @@ pub use pace::Pace;
 pub use seats::{MAX_OBSERVERS, Purpose};
 pub use settings::Settings;
 pub use siblings::{SIBLINGS_FILE, make_siblings};
+pub use stranger::claimed_cluster;
 pub use tls::{ALPN, Credentials};
 pub use turns::Rota;

@@ -21,6 +21,7 @@ use crate::broadcaster::preimages::PreimageWatch;
 use crate::broadcaster::shared::Shared;
 use crate::broadcaster::state::State;
 use crate::broadcaster::survey::{Sighting, Survey};
+use crate::broadcaster::waiting_closes::WaitingCloses;
 use crate::engine::{Engine, Purpose};
 
 use crate::broadcaster::plan::{Plan, Planner};
@@ -77,6 +78,7 @@ pub(crate) struct Attempts {
     pub(super) echoes: Echoes,
     pub(super) mempool_watch: MempoolWatch,
     pub(super) preimage_watch: PreimageWatch,
+    pub(super) waiting_closes: WaitingCloses,
     pub(super) shared: Shared,
 }
 
@@ -320,8 +322,9 @@ impl Engine {
                 let id = claim.key.channel.filter(|_| !claim.is_penalty).unwrap_or_default();
                 let have_all_had_a_turn =
                     self.pending.current(&claim).is_some_and(|entry| entry.have_all_had_a_turn(self.now));
+                let publishes = claim.is_commitment() && draft.their_anchor.is_none();
                 let cleared = Cleared { priority, claim: claim.clone(), draft, have_all_had_a_turn };
-                self.look(id, claim.is_commitment(), Purpose::Send(Box::new(cleared)));
+                self.look(id, publishes, Purpose::Send(Box::new(cleared)));
             }
         }
     }
@@ -493,7 +496,8 @@ impl Engine {
             rate > draft.bid.to_beat
                 && rate.to_sat_per_kwu() >= draft.bid.opening_rate.to_sat_per_kwu() / 10 * 9
         });
-        is_paid_for || claim.is_commitment() && sighting.is_contested() && has_time
+        let lacks_parent = claim.is_only_a_child() && draft.their_anchor.is_none();
+        is_paid_for || lacks_parent || claim.is_commitment() && sighting.is_contested() && has_time
     }
 
     pub(crate) fn cleared(&mut self, cleared: Cleared, by_majority: bool) {

@@ -28,3 +28,4 @@ mod state;
 pub(crate) mod survey;
 mod turns;
 mod verdicts;
+pub(crate) mod waiting_closes;

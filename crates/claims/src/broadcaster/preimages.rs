@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use bitcoin::hashes::{Hash, hash160};
 use bitcoin::{OutPoint, Transaction, Txid};
 use bitcoind::Error;
 use channel::{ChannelName, Direction, PaymentHash, Preimage};
@@ -20,7 +21,7 @@ const OUTPUTS_PER_ROUND: usize = 1_000;
 /// Each may be 100 kvB. The rest wait for the next lap.
 const TRANSACTIONS_PER_ROUND: usize = 32;
 
-/// An HTLC that we offered, on a confirmed commitment, whose preimage has not been seen.
+/// What is or may be an HTLC that we offered, on a confirmed commitment, whose preimage has not been seen.
 #[derive(Clone, Copy)]
 pub(crate) struct Offered {
     channel: ChannelName,
@@ -42,6 +43,16 @@ pub(crate) struct Reading {
     txid: Txid,
     spent: Vec<Offered>,
     shown: Vec<Preimage>,
+    /// What each spent output's script proves to be its preimage.
+    opened: Vec<(ChannelName, Preimage)>,
+}
+
+/// The preimage by which it spends an HTLC. That takes no record, since the HTLC's script holds the hash.
+pub(crate) fn opening(transaction: &Transaction, spent: OutPoint) -> Option<Preimage> {
+    let witness = &transaction.input.iter().find(|input| input.previous_output == spent)?.witness;
+    let preimage = Preimage(witness.second_to_last()?.try_into().ok()?);
+    let hash = hash160::Hash::hash(&preimage.0).to_byte_array();
+    witness.last()?.windows(hash.len()).any(|part| part == hash).then_some(preimage)
 }
 
 /// Everything in its witnesses that has a preimage's length.
@@ -63,7 +74,9 @@ pub(crate) fn read_spenders(node: &dyn Node, outputs: Vec<Offered>) -> Result<Ve
     let found = unread.into_values().zip(node.mempool_transactions(&samples)?);
     let readings = found.filter_map(|(spent, transaction)| {
         let transaction = transaction?;
-        Some(Reading { txid: transaction.compute_txid(), spent, shown: shown_by(&transaction).collect() })
+        let opened = spent.iter().filter_map(|it| Some((it.channel, opening(&transaction, it.outpoint)?)));
+        let (opened, shown) = (opened.collect(), shown_by(&transaction).collect());
+        Some(Reading { txid: transaction.compute_txid(), spent, shown, opened })
     });
     Ok(readings.collect())
 }
@@ -90,7 +103,7 @@ impl Engine {
         let outputs = laps.take(self.now, OUTPUTS_PER_ROUND, || {
             let mut outputs = VecDeque::new();
             for (&channel, case) in &self.channels.cases {
-                let outpoints = unrevealed(case).map(|(outpoint, _)| outpoint);
+                let outpoints = unrevealed(case).map(|(outpoint, _)| outpoint).chain(case.unlisted());
                 let unspent = outpoints.filter(|at| !matches!(case.fates.get(at), Some(Fate::Spent(_))));
                 outputs.extend(unspent.map(|outpoint| Offered {
                     channel,
@@ -109,10 +122,15 @@ impl Engine {
 
     pub(crate) fn spenders_read(&mut self, readings: Result<Vec<Reading>, Error>) {
         self.attempts.preimage_watch.is_out = false;
-        for Reading { txid, spent, shown } in readings.into_iter().flatten() {
+        for Reading { txid, spent, shown, opened } in readings.into_iter().flatten() {
             self.attempts.preimage_watch.read.extend(spent.iter().map(|output| (output.outpoint, txid)));
             for channel in spent.iter().map(|output| output.channel).collect::<BTreeSet<_>>() {
                 self.saw_preimages(channel, &shown);
+            }
+            for (channel, preimage) in opened {
+                if self.reveal(channel, preimage) {
+                    self.tell(&Gossip::Preimages(channel, vec![preimage]));
+                }
             }
         }
     }
@@ -125,6 +143,15 @@ impl Engine {
         }
     }
 
+    /// The replica that saw them has checked them, against a record or a script that this one may lack.
+    pub(crate) fn hear_preimages(&mut self, channel: ChannelName, shown: &[Preimage]) {
+        if self.channels.incomplete.contains(&channel) {
+            shown.iter().for_each(|preimage| _ = self.reveal(channel, *preimage));
+        } else {
+            self.take_preimages(channel, shown);
+        }
+    }
+
     /// Returns those that were new, and open an HTLC that we offered on this channel.
     pub(crate) fn take_preimages(&mut self, channel: ChannelName, shown: &[Preimage]) -> Vec<Preimage> {
         let Some(case) = self.channels.cases.get(&channel).filter(|_| !shown.is_empty()) else {
@@ -132,7 +159,7 @@ impl Engine {
         };
         let mut wanted: BTreeSet<_> = unrevealed(case).map(|(_, hash)| hash).collect();
         let new: Vec<_> = shown.iter().copied().filter(|preimage| wanted.remove(&preimage.hash())).collect();
-        new.iter().for_each(|preimage| self.reveal(channel, *preimage));
+        new.iter().for_each(|preimage| _ = self.reveal(channel, *preimage));
         new
     }
 }

@@ -176,7 +176,7 @@ impl Sighting {
         let Some((txid, close, entry)) = spenders.of(funding) else {
             return Self { probes: vec![Probe { outpoint: funding, spender: None }], ..Self::default() };
         };
-        let is_ours = is_our_commitment(signer, state, close);
+        let is_ours = !claim.is_only_a_child() && is_our_commitment(signer, state, close);
         let mut sighting = Self {
             spends: vec![MempoolSpend::new((txid, close, entry), is_ours, funding)],
             probes: vec![Probe { outpoint: funding, spender: Some(txid) }],

@@ -1,5 +1,6 @@
 //! What joins the tracker, the resolver and the broadcaster.
 
+mod prospect;
 mod status;
 
 use std::collections::BTreeMap;
@@ -191,6 +192,7 @@ impl Engine {
             Finding::Surveyed(priority, claims, standings) => self.surveyed(priority, claims, standings),
             Finding::Probed(changes) => self.mempool_probed(changes),
             Finding::SpendersRead(readings) => self.spenders_read(readings),
+            Finding::FoundCloses(closes) => self.found_closes(closes),
             Finding::Sent(priority, orders, verdicts) => self.sent(priority, orders, verdicts),
         }
     }
@@ -219,6 +221,7 @@ impl Engine {
         }
         self.track();
         self.start_preimage_watch();
+        self.start_finding_closes();
         if let Some(market) = self.market().filter(|_| self.peers.is_settled(now)) {
             self.start_reviews();
             self.advance_forecast(&market);

@@ -78,6 +78,7 @@ impl Engine {
             dormant_channels: self.dormant_channels(),
             fee_script: self.fee_script.to_bytes(),
             claims_pending: (owed + waiting) as u64,
+            prospect: self.prospect(),
             nearest_deadline: deadlines.clone().chain(at_risk.map(|htlcs| htlcs.due)).min(),
             claims_near_deadline: deadlines.filter(|deadline| *deadline <= near).count() as u64
                 + at_risk.map_or(0, |htlcs| htlcs.channels),

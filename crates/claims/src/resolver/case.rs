@@ -8,6 +8,7 @@ use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage, Side, t
 use quorum::{Channel, Spender, Story, Time};
 use signer::onchain::{Basis, HtlcClaim, Lock, Swept};
 
+use crate::broadcaster::preimages::opening;
 use crate::plan::ledger::RatesByOutput;
 use crate::plan::market::Market;
 use crate::plan::obligations::last_use_of_received;
@@ -57,6 +58,8 @@ pub(crate) struct Case {
     pub resolved: bool,
     /// Something of ours cannot be claimed yet.
     pub waiting: bool,
+    /// Below this height, a preimage could still make an unspent HTLC ours.
+    pub undecided_until: u32,
     /// An output that may be ours has yet to be looked up.
     pub is_partial: bool,
     /// Its claims have never been worked out.
@@ -86,6 +89,7 @@ pub(crate) struct Assessment {
     pub claims: Vec<Claim>,
     /// Some outputs have yet to be looked up, so the claims may lack inputs.
     pub is_partial: bool,
+    pub undecided_until: u32,
     pub watched: BTreeSet<OutPoint>,
     pub preimages: Vec<Preimage>,
     /// The next height at which this changes with no transaction's help.
@@ -132,6 +136,7 @@ impl Case {
             ceded: BTreeMap::new(),
             resolved: false,
             waiting: true,
+            undecided_until: 0,
             is_partial: true,
             is_unread: true,
         }
@@ -152,6 +157,15 @@ impl Case {
         let mut outputs = (0..).zip(&self.spend.transaction.output);
         let (vout, _) = outputs.find(|(_, output)| output.script_pubkey == script)?;
         Some(OutPoint::new(self.spend.txid, vout))
+    }
+
+    /// Whether an output that has no claim yet could still become ours.
+    pub fn may_bring_more(&self, height: u32) -> bool {
+        self.waiting || height < self.undecided_until
+    }
+
+    pub fn unlisted(&self) -> impl Iterator<Item = OutPoint> {
+        self.closure.iter().flat_map(|closure| closure.unlisted(&self.spend))
     }
 
     pub fn is_incomplete(&self) -> bool {
@@ -205,6 +219,7 @@ impl Case {
             result: Assessment::default(),
         };
         closure.outputs.iter().for_each(|output| assessor.output(output));
+        self.unlisted().for_each(|outpoint| assessor.unlisted(outpoint));
         // What its child paid comes out of the HTLCs' budget. No claim waits for the look-up.
         if !assessor.is_revoked() && closure.outputs.iter().any(|output| matches!(output.role, Role::Htlc(_)))
         {
@@ -254,6 +269,14 @@ impl<'a> Assessor<'a> {
                     self.second_stage(outpoint, spend);
                 }
             }
+        }
+    }
+
+    /// Its spend may show the preimage of an HTLC on another channel. No claim waits for the look-up.
+    fn unlisted(&mut self, outpoint: OutPoint) {
+        self.result.watched.insert(outpoint);
+        if let Some(Fate::Spent(spend)) = self.case.fates.get(&outpoint) {
+            self.result.preimages.extend(opening(&spend.transaction, outpoint));
         }
     }
 
@@ -322,8 +345,9 @@ impl<'a> Assessor<'a> {
             }
             // Its preimage may yet come, and it is ours until they time it out.
             (Direction::Received, None) => {
-                self.buried_at =
-                    self.buried_at.max(last_use_of_received(self.last_expiry(htlc), confirmed) + BURIED);
+                let last_use = last_use_of_received(self.last_expiry(htlc), confirmed);
+                self.result.undecided_until = self.result.undecided_until.max(last_use);
+                self.buried_at = self.buried_at.max(last_use + BURIED);
             }
             (Direction::Offered, preimage) if self.is_left_to_other_end(outpoint, hash, preimage) => {}
             (Direction::Offered, _) if self.has_reached(expiry) => {

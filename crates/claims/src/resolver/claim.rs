@@ -9,7 +9,7 @@ use channel::{ChannelName, ChannelParams, ChannelState, Side, commitment_weight,
 use signer::onchain::{
     ANCHOR_INPUT_WEIGHT, BARE_WEIGHT, Basis, ClaimError, FeeCoin, HtlcClaim, Lock, Payment, Swept,
 };
-use signer::{Certificate, PaymentKey, Signer};
+use signer::{Certificate, PaymentKey, SignError, Signer};
 
 use crate::plan::market::fee_at;
 use crate::plan::promise::Promise;
@@ -59,10 +59,24 @@ pub(crate) enum Keys {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Recipe {
-    Commitment { state: Arc<ChannelState>, certificate: Box<Certificate> },
-    Htlcs { state: Arc<ChannelState>, claims: Vec<HtlcClaim> },
-    Sweep { keys: Keys, basis: Basis, inputs: Vec<Swept> },
-    Split { coins: Vec<FeeCoin>, pieces: Vec<Amount> },
+    /// With no certificate, it is only a child for whichever commitment the mempool holds.
+    Commitment {
+        state: Arc<ChannelState>,
+        certificate: Option<Box<Certificate>>,
+    },
+    Htlcs {
+        state: Arc<ChannelState>,
+        claims: Vec<HtlcClaim>,
+    },
+    Sweep {
+        keys: Keys,
+        basis: Basis,
+        inputs: Vec<Swept>,
+    },
+    Split {
+        coins: Vec<FeeCoin>,
+        pieces: Vec<Amount>,
+    },
 }
 
 /// The coins to be made of others. The change pays the fee.
@@ -121,14 +135,17 @@ impl Claim {
     /// `None` if the counterparty never signed a commitment for us.
     pub fn commitment(
         state: &Arc<ChannelState>,
-        certificate: &Certificate,
+        certificate: Option<&Certificate>,
         stake: Stake,
         deadline: u32,
     ) -> Option<Self> {
         let commitment = &state.holder.as_ref()?.commitment;
         Some(Self {
             key: Key { channel: Some(state.id), slot: Slot::Commitment },
-            recipe: Recipe::Commitment { state: state.clone(), certificate: Box::new(certificate.clone()) },
+            recipe: Recipe::Commitment {
+                state: state.clone(),
+                certificate: certificate.cloned().map(Box::new),
+            },
             outpoints: vec![tx::funding_outpoint(&state.params)],
             weight: BARE_WEIGHT + ANCHOR_INPUT_WEIGHT + CHANGE_WEIGHT,
             parent: Parent {
@@ -136,7 +153,7 @@ impl Claim {
                 fee: Amount::from_sat(commitment.fee_sat),
             },
             is_unfunded: false,
-            has_anchor: commitment.has_anchor(Side::Holder),
+            has_anchor: certificate.is_none() || commitment.has_anchor(Side::Holder),
             stake,
             own_means: Amount::ZERO,
             deadline,
@@ -267,6 +284,10 @@ impl Claim {
         self.key.slot == Slot::Commitment
     }
 
+    pub fn is_only_a_child(&self) -> bool {
+        matches!(self.recipe, Recipe::Commitment { certificate: None, .. })
+    }
+
     /// Whether it claims HTLCs of an unrevoked commitment, which the peer can take from us.
     pub fn is_for_htlcs(&self) -> bool {
         !self.is_commitment() && !self.is_penalty && !self.stake.contested.is_empty()
@@ -301,10 +322,11 @@ impl Claim {
     /// A commitment with no coins to pay from goes out alone.
     pub fn sign(&self, signer: &Signer, payment: &Payment) -> Result<Vec<Transaction>, ClaimError> {
         Ok(match &self.recipe {
-            Recipe::Commitment { state, certificate } if payment.coins.is_empty() => {
+            Recipe::Commitment { certificate: None, .. } => return Err(SignError::NoMajority.into()),
+            Recipe::Commitment { state, certificate: Some(certificate) } if payment.coins.is_empty() => {
                 vec![signer.sign_holder_commitment(state, certificate)?]
             }
-            Recipe::Commitment { state, certificate } => {
+            Recipe::Commitment { state, certificate: Some(certificate) } => {
                 signer.sign_commitment_with_child(state, certificate, payment)?.into()
             }
             Recipe::Htlcs { state, claims } => vec![signer.sign_htlc_claims(state, claims, payment)?],

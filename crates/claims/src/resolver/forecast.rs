@@ -191,7 +191,7 @@ impl Engine {
     pub(crate) fn dormant_channels(&self) -> u64 {
         let is_dormant = |(id, case): &(&ChannelName, &Case)| {
             self.tracker.height() >= case.spend.height + BURIED
-                && !case.waiting
+                && !case.may_bring_more(self.tracker.height())
                 && self.pending.has_only_negligible(**id)
                 && self
                     .forecast

@@ -121,7 +121,14 @@ impl Case {
         let witness =
             &spend.transaction.input.iter().find(|input| input.previous_output == outpoint)?.witness;
         let is_htlc = witness.witness_script().and_then(Script::first_opcode) == Some(OP_DUP);
-        let is_ours = match self.closure.as_ref()?.kind {
+        let closure = self.closure.as_ref()?;
+        let is_ours = match closure.kind {
+            // The peer sweeps its balance with the same witness as we do ours.
+            _ if outpoint.txid == self.spend.txid
+                && closure.unexplained.binary_search(&outpoint.vout).is_ok() =>
+            {
+                false
+            }
             Kind::Holder(_) | Kind::Forgotten { .. } if is_htlc => witness.len() == 5,
             // After 16 blocks anyone can spend an anchor, with no signature.
             _ => needs_our_key_alone(witness, is_cheat) && !witness[0].is_empty(),

@@ -15,14 +15,17 @@ use crate::tracker::deadlines::{PROMPT, htlcs_due};
 use crate::tracker::index::{Arrival, params};
 
 impl Engine {
-    /// Tells the node of a preimage that a closed channel has shown, and has it saved wherever it is of use.
-    pub(crate) fn reveal(&mut self, id: ChannelName, preimage: Preimage) {
+    /// Tells the node of a preimage that a closed channel has shown, and has it saved wherever it is of use. Returns
+    /// whether it is new.
+    pub(crate) fn reveal(&mut self, id: ChannelName, preimage: Preimage) -> bool {
         let (channels, hash) = (&mut self.channels, preimage.hash());
-        if channels.cases.get_mut(&id).is_some_and(|case| case.revealed.insert(hash)) {
+        let is_new = channels.cases.get_mut(&id).is_some_and(|case| case.revealed.insert(hash));
+        if is_new {
             channels.preimages.insert(id, preimage);
             channels.unsaved_preimages.push((id, preimage));
             self.command(Command::Publish(Event::Preimage { channel: id, preimage }));
         }
+        is_new
     }
 
     pub(crate) fn refresh(&mut self, id: ChannelName) {
@@ -41,7 +44,8 @@ impl Engine {
             self.assess_case(&record)
         } else {
             self.watch_deadlines(&record);
-            Some(self.commitment_claim(&record).or_else(|| self.funding_sweep(&record)).into_iter().collect())
+            let claim = self.commitment_claim(&record).or_else(|| self.funding_sweep(&record));
+            Some(claim.or_else(|| self.child_for_waiting_close(&record)).into_iter().collect())
         };
         self.count_obligations(id);
         for promise in claims.iter().flatten().filter_map(|claim| claim.promise) {
@@ -74,7 +78,7 @@ impl Engine {
         }
         let for_htlcs = htlcs_due(record, state).map_or(u32::MAX, |due| due.saturating_add(PROMPT));
         let stake = Stake { is_ordered: !intent.is_unasked(), ..Stake::of_channel(record, state) };
-        let mut claim = Claim::commitment(state, certificate, stake, intent.height().min(for_htlcs))?;
+        let mut claim = Claim::commitment(state, Some(certificate), stake, intent.height().min(for_htlcs))?;
         // A child would pay for the peer's funding transaction too.
         claim.is_unfunded = self.lacks_funding_output(record.id) && claim.stake.contested.is_empty();
         claim.has_anchor &= !claim.is_unfunded;
@@ -120,7 +124,7 @@ impl Engine {
         Claim::budget_for_haste(&mut assessment.claims, case, params, ordinary);
         index.set_wake(id, assessment.wake);
         (case.resolved, case.waiting) = (assessment.resolved, assessment.waiting);
-        case.is_partial = assessment.is_partial;
+        (case.is_partial, case.undecided_until) = (assessment.is_partial, assessment.undecided_until);
         case.is_unread &= case.closure.is_none() || assessment.is_partial;
         if case.is_incomplete() {
             incomplete.insert(id)
@@ -162,7 +166,7 @@ impl Engine {
             events.push(Event::FundingSpent { channel: id, txid, by });
         }
         self.effects.commands.extend(events.into_iter().map(Command::Publish));
-        assessment.preimages.into_iter().for_each(|preimage| self.reveal(id, preimage));
+        assessment.preimages.into_iter().for_each(|preimage| _ = self.reveal(id, preimage));
         self.read_story(record, params);
         self.tell_of_case(id);
         self.schedule_review(id);

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::policy::MAX_STANDARD_TX_WEIGHT;
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Weight};
 use bitcoind::{Coin, Spender};
-use quorum::{MAJORITY, Status, Trust};
+use quorum::{MAJORITY, Prospect, Status, Trust};
 use signer::Signer;
 use signer::onchain::{BARE_WEIGHT, FeeCoin, Payment, output_weight};
 
 use crate::node::Node;
+use crate::plan::block_rates::RECENT_BLOCKS;
 use crate::plan::market::{Market, fee_at, median};
 use crate::resolver::reserve::Reserve;
 use crate::resolver::wallet::{SPLITTABLE, WORN, worth};
@@ -31,7 +32,9 @@ pub struct Withdrawal {
 
 #[derive(Debug, thiserror::Error)]
 pub enum WithdrawalError {
-    #[error("only {0} trusted replicas answer and are level with the chain, and {MAJORITY} must be")]
+    #[error(
+        "only {0} trusted replicas answer and are level with the chain, with no scan under way, and {MAJORITY} must be"
+    )]
     NoMajority(usize),
     #[error(
         "this Bitcoin node is at height {ours} and the replicas at {theirs}, so it may list coins that are spent"
@@ -87,7 +90,7 @@ impl Withdrawal {
         agreed: FeeRate,
         rate: Option<FeeRate>,
     ) -> Result<Self, WithdrawalError> {
-        let market = Market::read(node)?;
+        let market = read_market(node)?;
         let rate = checked_rate(&market, agreed, rate)?;
         let bare = BARE_WEIGHT + output_weight(signer.sweep_script());
         let weight = |coins: &[FeeCoin]| bare + FeeCoin::INPUT_WEIGHT * coins.len() as u64;
@@ -126,7 +129,9 @@ impl Withdrawal {
 /// The replicas that are trusted and level with the chain, if they are a majority.
 fn current(statuses: &[Status], height: u32) -> Result<Vec<&Status>, WithdrawalError> {
     let is_current = |status: &&Status| {
-        status.trust == Trust::Trusted && status.chain.reachable && status.chain.height >= Some(height)
+        let chain = &status.chain;
+        let is_level = chain.reachable && chain.height >= Some(height) && chain.prospect != Prospect::Reading;
+        status.trust == Trust::Trusted && is_level
     };
     let current: Vec<_> = statuses.iter().filter(is_current).collect();
     let mut heights = Vec::from_iter(current.iter().filter_map(|status| status.chain.height));
@@ -136,6 +141,22 @@ fn current(statuses: &[Status], height: u32) -> Result<Vec<&Status>, WithdrawalE
         Some(theirs) if theirs > height => Err(WithdrawalError::NodeBehind { ours: height, theirs }),
         Some(_) => Ok(current),
     }
+}
+
+/// A node that has just synced has no estimates. The lowest median of the last blocks then stands in, so that no one
+/// miner sets it. An empty block says nothing.
+fn read_market(node: &dyn Node) -> Result<Market, bitcoind::Error> {
+    let mut market = Market::read(node)?;
+    if !market.has_estimate {
+        let (tip, mut medians) = (node.tip()?.height, Vec::new());
+        for header in node.mined_headers(tip.saturating_sub(RECENT_BLOCKS as u32 - 1)..=tip)? {
+            let [_, _, median, _, _] = node.block_rates(header.block_hash())?.sat_vb;
+            medians.extend((median > 0).then(|| FeeRate::from_sat_per_vb_u32(median)));
+        }
+        let paid = medians.into_iter().min().unwrap_or(FeeRate::ZERO);
+        market.estimates = market.estimates.map(|floor| floor.max(paid));
+    }
+    Ok(market)
 }
 
 /// The most is under a penalty's first bid, so a withdrawal cannot outbid one that takes a coin meanwhile.

@@ -63,7 +63,7 @@ impl Engine {
                     self.wallet = Wallet::default();
                 }
                 self.look_up_everything();
-                self.forget_strays();
+                self.look_up_strays();
                 self.ask_for_coins_again();
             }
         }

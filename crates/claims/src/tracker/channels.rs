@@ -79,7 +79,11 @@ pub(crate) fn is_suspect(record: &Channel, spend: &Spend) -> bool {
 impl Channels {
     /// Whether every funding has been looked up, and every close has been read.
     pub fn knows_every_close(&self) -> bool {
-        self.openness.unchecked.is_empty() && self.unread.is_empty() && self.stale.is_empty()
+        self.knows_every_funding() && self.unread.is_empty() && self.stale.is_empty()
+    }
+
+    pub fn knows_every_funding(&self) -> bool {
+        self.openness.unchecked.is_empty()
     }
 
     pub fn concerned_with(&self, outpoint: OutPoint) -> Vec<ChannelName> {
@@ -115,6 +119,7 @@ impl Engine {
                 self.command(Command::ForgetFindings(id));
             }
             self.forget(id);
+            self.strays.watch_for(id.node);
             let Some(outpoint) = funding(&record) else { return };
             self.channels.index.insert(record.clone(), outpoint);
             if !matches!(self.tracker.arrival(self.now), Arrival::AtHeight(_)) {

@@ -113,6 +113,14 @@ impl Engine {
         self.tracker.expiries.outages.is_saving = is_saving;
     }
 
+    pub(crate) fn is_saving(&self) -> bool {
+        self.tracker.expiries.outages.is_saving
+    }
+
+    pub(crate) fn channels_near_expiry(&self) -> impl Iterator<Item = ChannelName> {
+        self.tracker.expiries.near.keys().copied()
+    }
+
     pub(crate) fn freeze_for_peer(&mut self, id: ChannelName, intent: Intent) {
         if self.tracker.expiries.is_proof_wait_over {
             self.command(Command::FreezeForPeer(id, intent));

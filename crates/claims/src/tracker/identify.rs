@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bitcoin::{Amount, Script, ScriptBuf, Transaction};
+use bitcoin::{Amount, OutPoint, Script, ScriptBuf, Transaction};
 use channel::tx::{self, CommitmentTx, Scripts};
 use channel::{ChannelName, ChannelParams, ChannelState, Closing, Htlc, PastHtlc, Point, Side};
 use quorum::{Channel, Gap, History};
@@ -31,8 +31,8 @@ pub(crate) struct Closure {
     pub outputs: Vec<Output>,
     /// Guards the owner's balance, and the outputs of its HTLC transactions.
     pub delayed_script: ScriptBuf,
-    /// The outputs that match nothing this replica holds. A newer record or history may explain them.
-    pub unexplained: usize,
+    /// The outputs that match nothing this replica holds. A newer record or history may explain them. In order.
+    pub unexplained: Vec<u32>,
 }
 
 #[derive(Clone, Debug)]
@@ -76,7 +76,14 @@ pub(crate) enum Role {
 
 impl Closure {
     pub fn is_complete(&self) -> bool {
-        self.unexplained == 0 && !matches!(self.kind, Kind::Forgotten { .. } | Kind::Unknown)
+        self.unexplained.is_empty() && !matches!(self.kind, Kind::Forgotten { .. } | Kind::Unknown)
+    }
+
+    /// The outputs of a commitment that may be HTLCs which no record lists.
+    pub fn unlisted(&self, close: &Spend) -> impl Iterator<Item = OutPoint> {
+        let forgotten = self.outputs.iter().filter(|output| matches!(output.role, Role::ForgottenHtlc));
+        let vouts = self.unexplained.iter().copied().chain(forgotten.map(|output| output.vout));
+        vouts.map(|vout| OutPoint::new(close.txid, vout))
     }
 }
 
@@ -99,20 +106,22 @@ pub(crate) fn identify_around_gaps(
 
 /// Every match is against the transaction itself, so a stale record or a junk tail can leave the result
 /// incomplete, but never wrong.
-fn identify(signer: &Signer, history: &dyn History, close: &Unidentified) -> Closure {
+pub(crate) fn identify(signer: &Signer, history: &dyn History, close: &Unidentified) -> Closure {
     let Unidentified { record, params, spend, .. } = close;
     let transaction = &*spend.transaction;
     if record.states().all(|state| is_only_promised(state)) && !opens_funding_script(params, transaction) {
-        let (outputs, delayed_script) = Default::default();
-        return Closure { kind: Kind::Foreign, outputs, delayed_script, unexplained: 0 };
+        let (outputs, delayed_script, unexplained) = Default::default();
+        return Closure { kind: Kind::Foreign, outputs, delayed_script, unexplained };
     }
     let Some(number) = tx::commitment_number(params, transaction) else {
         let mut closure = Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new());
+        // Only a commitment has outputs that we could claim.
+        closure.unexplained.clear();
         // Against an earlier state, the peer's output may be the only one that fits our balance.
         let is_current = record.frozen().is_some() || close.evidence == Vetting::TrustedMajority;
         let paid = paid_cooperatively(signer, record, spend);
         if let Some(paid) = paid.filter(|paid| is_current || **paid == *signer.sweep_script()) {
-            (closure.kind, closure.unexplained) = (Kind::Cooperative { paid }, 0);
+            closure.kind = Kind::Cooperative { paid };
         }
         return closure;
     };
@@ -133,7 +142,7 @@ fn identify(signer: &Signer, history: &dyn History, close: &Unidentified) -> Clo
         points.dedup();
         let readings = points.into_iter().filter_map(|point| of_counterparty(history, close, number, point));
         let best = readings
-            .min_by_key(|closure| closure.unexplained)
+            .min_by_key(|closure| closure.unexplained.len())
             .or_else(|| of_forgotten(signer, close, number));
         best.unwrap_or_else(|| Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new()))
     })
@@ -200,7 +209,7 @@ fn of_holder(state: &Arc<ChannelState>, built: &CommitmentTx) -> Closure {
         kind: Kind::Holder(state.clone()),
         outputs: balance.into_iter().chain(htlcs).collect(),
         delayed_script: built.to_local_script.to_p2wsh(),
-        unexplained: 0,
+        unexplained: Vec::new(),
     }
 }
 
@@ -308,7 +317,8 @@ impl<'a> Matcher<'a> {
 
     fn finish(mut self, kind: Kind, delayed_script: ScriptBuf) -> Closure {
         self.outputs.sort_unstable_by_key(|output| output.vout);
-        let unexplained = self.open.values().map(Vec::len).sum();
+        let mut unexplained = Vec::from_iter(self.open.into_values().flatten());
+        unexplained.sort_unstable();
         Closure { kind, outputs: self.outputs, delayed_script, unexplained }
     }
 }

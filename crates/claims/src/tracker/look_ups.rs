@@ -166,10 +166,12 @@ impl Engine {
         let Some(tip) = self.tracker.follower.tip.filter(|_| self.tracker.is_reachable(self.now)) else {
             return;
         };
-        let (era, look_ups) = (self.tracker.follower.era, &mut self.tracker.look_ups);
-        if self.wallet.wants_scan() && !look_ups.scanning && self.now >= look_ups.scan_not_before {
+        let (wants_scan, era) = (self.wants_scan(), self.tracker.follower.era);
+        let look_ups = &mut self.tracker.look_ups;
+        if wants_scan && !look_ups.scanning && self.now >= look_ups.scan_not_before {
             look_ups.scanning = true;
-            self.start(Work::ScanWallet { era, strays: self.strays.scripts.clone() });
+            let strays = self.strays.begin_scan();
+            self.start(Work::ScanWallet { era, strays });
         }
         self.follow_coin_hints(era);
         // A batch that began now would hold the node until long after those blocks had shown a cheat.
@@ -222,8 +224,9 @@ impl Engine {
         let lasts = |error: &&Error| {
             since.is_some_and(|since| error.is_refusal() || self.now >= since + PASSING_FAILURE)
         };
-        // Replicas that share a node take turns, and one that has a hint can wait for its own.
-        let matters = |error: &&Error| !error.is_scan_in_progress() || !self.wallet.is_hinted;
+        // Replicas that share a node take turns, and one that knows its coins can wait for its own.
+        let lacks_coins = self.wallet.wants_scan() && !self.wallet.is_hinted;
+        let matters = |error: &&Error| !error.is_scan_in_progress() || lacks_coins;
         look_ups.scan_failure = coins.as_ref().err().filter(lasts).filter(matters).map(Error::to_string);
         look_ups.scans_failing_since = coins.is_err().then(|| since.unwrap_or(self.now));
         match coins {

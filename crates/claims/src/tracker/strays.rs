@@ -24,6 +24,10 @@ use crate::tracker::past::Past;
 pub(crate) struct Strays {
     pub scripts: Arc<PaymentScripts>,
     added_nodes: NodeSecrets,
+    nodes: BTreeSet<NodeId>,
+    /// How many scripts the last scan to begin and the last to succeed looked for. None is ever removed.
+    being_scanned: usize,
+    scanned: usize,
     outputs: BTreeMap<OutPoint, Stray>,
     /// The heights at which outputs are next considered.
     due: BTreeSet<(u32, OutPoint)>,
@@ -61,15 +65,29 @@ impl Strays {
         Self {
             scripts: signer.fixed_payment_scripts(),
             added_nodes: signer.node_secrets().clone(),
+            nodes: [NodeId::FIRST].into(),
+            being_scanned: 0,
+            scanned: 0,
             outputs: BTreeMap::new(),
             due: BTreeSet::new(),
             postponed: BTreeSet::new(),
         }
     }
 
-    /// Outputs that pay this added node are found in later blocks and scans.
+    /// Restored stores may have forgotten a node, so its peers may have closed long ago.
     pub fn watch_for(&mut self, node: NodeId) {
-        Arc::make_mut(&mut self.scripts).extend(self.added_nodes.payment_scripts(node));
+        if self.nodes.insert(node) {
+            Arc::make_mut(&mut self.scripts).extend(self.added_nodes.payment_scripts(node));
+        }
+    }
+
+    pub fn wants_scan(&self) -> bool {
+        self.scanned < self.scripts.len()
+    }
+
+    pub fn begin_scan(&mut self) -> Arc<PaymentScripts> {
+        self.being_scanned = self.scripts.len();
+        self.scripts.clone()
     }
 
     pub fn is_paid_by(&self, script: &Script) -> bool {
@@ -102,6 +120,7 @@ impl Strays {
 impl Engine {
     /// Takes what a scan has found for the payment keys, and leaves the fee wallet's coins.
     pub(crate) fn take_strays(&mut self, mut coins: Vec<Coin>) -> Vec<Coin> {
+        self.strays.scanned = self.strays.being_scanned;
         let found = Vec::from_iter(coins.extract_if(.., |coin| self.strays.is_paid_by(&coin.script)));
         for coin in found.into_iter().filter(|coin| !coin.coinbase) {
             let (key, Coin { value, height, .. }) = (self.strays.scripts[&coin.script], &coin);
@@ -120,7 +139,9 @@ impl Engine {
         match (past, stray.state) {
             (Past::Spent(spend), _) => return self.stray_spent(outpoint, spend),
             (Past::Stale, _) => {}
-            (Past::Missing, State::Unverified) => stray.state = State::Spent { height: as_of },
+            (Past::Missing, state) if state == State::Unverified || as_of > stray.height => {
+                stray.state = State::Spent { height: as_of }
+            }
             (_, State::Unverified) => stray.state = State::Unspent,
             _ => {}
         }
@@ -151,10 +172,11 @@ impl Engine {
         }
     }
 
-    /// For when blocks have gone by unread. The scan that follows finds those that are still unspent.
-    pub(super) fn forget_strays(&mut self) {
-        let Strays { outputs, due, .. } = &mut self.strays;
-        due.extend(std::mem::take(outputs).into_keys().map(|outpoint| (0, outpoint)));
+    /// For when blocks have gone by unread. Their sweeps go on meanwhile, and the scan that follows finds any others.
+    pub(super) fn look_up_strays(&mut self) {
+        let unspent =
+            self.strays.outputs.iter().filter(|(_, stray)| !matches!(stray.state, State::Spent { .. }));
+        unspent.for_each(|(outpoint, _)| self.tracker.ask(*outpoint, Some(name(*outpoint))));
     }
 
     pub(super) fn tend_strays(&mut self) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use channel::Direction::{Offered, Received};
 use quorum::Channel;
-use quorumwatch_claims::{Rescue, SimulatedNode};
+use quorumwatch_claims::{Records, Rescue, SimulatedNode};
 use signer::{Seed, Signer};
 
 use crate::world::World;
@@ -26,8 +26,9 @@ fn a_preimage_that_one_record_holds_claims_the_htlc_of_another() {
     world.mine(1);
 
     let signer = Signer::new(&Seed([7; 32]), 0, world.signer().sweep_script().into());
-    let (mut rescue, mut reports) =
-        (Rescue::new(signer, [without_preimage, record(&world, onward)], &[]), Vec::new());
+    let mut records = Records::default();
+    [without_preimage, record(&world, onward)].iter().for_each(|record| records.add_stored(&signer, record));
+    let (mut rescue, mut reports) = (Rescue::new(signer, records, &[]), Vec::new());
     for tick in 0..300 {
         let (tasks, node) = (
             rescue.tick(Duration::from_millis(10 * tick), reports).tasks,

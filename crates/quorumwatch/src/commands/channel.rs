@@ -2,7 +2,7 @@
 
 mod on_chain;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use channel::{Commitment, Direction};
 use client::View;
 use quorum::{ChannelBrief, HistoryReport, OnChain, Spender};
@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use self::on_chain::{Chain, Transaction};
 use crate::{
-    channel_names::ChannelRef,
+    channel_names::{AnyNodesChannel, ChannelRef},
     commands::status::history,
     operator::{Directory, OfNode, all_channels, outpoint},
     output,
@@ -41,8 +41,8 @@ enum Action {
     },
     /// Show a channel as a majority holds it
     Show {
-        /// Its id, or its funding txid:vout
-        channel: ChannelRef,
+        /// Its id, its funding txid:vout, or NODE.ID as alarms give it
+        channel: AnyNodesChannel,
     },
 }
 
@@ -134,7 +134,7 @@ struct HtlcView {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let (_, operator) = args.bundle.connect().await?;
+    let (config, operator) = args.bundle.connect().await?;
     let output = match args.action {
         Action::List { phase, ids } => {
             let channels = all_channels(&operator).await?;
@@ -146,7 +146,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                 _ => vec![list_table(lines)],
             }
         }
-        Action::Show { channel: name } => {
+        Action::Show { channel: AnyNodesChannel(node, name) } => {
+            let is_chosen = args.bundle.node.is_some() || config.identity.member.node().is_some();
+            let node = node.unwrap_or(operator.node());
+            ensure!(
+                !is_chosen || node == operator.node(),
+                "that channel is another node's than the bundle or --node names"
+            );
+            let operator = operator.of_node(node);
             let id = match name {
                 ChannelRef::Id(id) => id,
                 ChannelRef::Funding(_) => {

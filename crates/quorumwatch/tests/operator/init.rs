@@ -44,9 +44,12 @@ fn each_bundle_holds_only_what_its_host_needs() {
         "ReadWritePaths=/var/lib/quorumwatch/replica3",
         "RuntimeDirectory=quorumwatch/replica3",
         "RuntimeDirectoryPreserve=yes",
+        "LogRateLimitIntervalSec=0",
     ] {
         assert!(unit.lines().any(|written| written == line), "{unit}");
     }
+    let unit = fs::read_to_string(cluster.join("node/quorumwatch-gateway.service")).unwrap();
+    assert!(unit.contains("\nReadWritePaths=-/etc/quorumwatch/node/backup\n"), "{unit}");
 }
 
 /// Runs a unit's `ExecStartPre=` lines with stand-ins for systemd's programs, of which `/srv` is the one mount.
@@ -138,6 +141,8 @@ fn a_fleets_clusters_are_siblings_and_a_later_one_can_join_them() {
     let (file, bundle) = (at("cluster/replica2/siblings"), "cluster/replica2");
     let text = fs::read_to_string(&file).unwrap();
     fs::write(&file, format!("\u{feff}{}\r\n", text.replace('\n', "  \r\n"))).unwrap();
+    assert_eq!(siblings(bundle).unwrap(), all);
+    fs::write(&file, text.replace('\n', "\r")).unwrap();
     assert_eq!(siblings(bundle).unwrap(), all);
     fs::write(&file, text + "bc1qtypo").unwrap();
     assert_eq!(siblings(bundle).unwrap_err().cause, "line 5 is not a fee address on bitcoin");

@@ -20,6 +20,8 @@ const USER: &str = "quorumwatch";
 
 const SERVICE: &str = "\
 Environment=QUORUMWATCH_LOG_FORMAT=json
+# The program limits its own lines, and spares those that name a channel.
+LogRateLimitIntervalSec=0
 Restart=always
 RestartSec=200ms
 UMask=0077
@@ -71,6 +73,13 @@ pub fn agent_unit(host: &pool::Host, adopted: &[ReplicaEntry]) -> anyhow::Result
     }
     lines += "# The replicas outlive the agent, each in a control group of its own.\n";
     lines += "KillMode=process\nOOMPolicy=continue\nDelegate=cpu io\nDelegateSubgroup=agent\n";
+    lines += "# systemd 258 starts a process in the unit's own group, which takes none while it shares out controllers.\n";
+    let share = |sign| {
+        format!(
+            "-+/bin/sh -c 'for it in cpu io; do echo {sign}$$it >{AGENT_CGROUP}/cgroup.subtree_control; done'"
+        )
+    };
+    lines += &format!("Type=exec\nExecStopPost={}\nExecStartPost={}\n", share('-'), share('+'));
     let command = ours(&format!("quorumwatch pool agent --cgroup {AGENT_CGROUP}"), HOST_BUNDLE.as_ref());
     Ok(unit("agent", &command, &lines).replace("ProtectControlGroups=yes\n", ""))
 }
@@ -126,7 +135,8 @@ fn folders(data: Option<&Path>, witness: Option<&Path>, durable_witness: &Path) 
 
 pub fn gateway_unit() -> String {
     let folders = format!(
-        "# It writes the cluster's birth there.\nReadWritePaths={}\n",
+        "# It writes the cluster's birth there. `backup` may be a link to another disk.\n\
+         ReadWritePaths={0}\nReadWritePaths=-{0}/backup\n",
         bundle(Member::Node).display()
     );
     unit("gateway", &ours("quorumwatch gateway", &bundle(Member::Node)), &folders)

@@ -27,7 +27,7 @@ use crate::{
     channel_names::{ChannelRef, read_list},
     operator::Bundle,
     output::{self, say},
-    text::count,
+    text::{count, grouped},
 };
 
 #[derive(clap::Args)]
@@ -73,7 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (client, operator) = runtime.block_on(args.bundle.connect())?;
     ensure_alike(&client, &config)?;
     let ids = args.ids.as_deref().map(read_ids).transpose()?.unwrap_or_default();
-    let remains = Remains::gather(&config, &args.backup, &args.store, operator.known_birth()?)?;
+    let remains = Remains::gather(&config, &args, operator.known_birth()?)?;
     drop(operator);
     ensure!(
         ids.is_empty() || remains.birth.is_some(),
@@ -116,16 +116,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     output::note(
         "Searching the chain, which takes minutes on the real one. It is safe to stop this and run it again.",
     );
-    let mut rescue = Rescue::new(remains.signer, remains.records.into_values(), &ids);
+    let mut rescue = Rescue::new(remains.signer, remains.records, &ids);
     added_nodes.into_iter().for_each(|node| rescue.watch_for(node));
     if no_cluster.is_ok() {
         rescue.sweep_own_channels();
     }
-    let is_done = |progress: &Progress| {
-        let awaits_others = !args.leave_open && progress.open + progress.negligible_claims > 0;
-        progress.claims == 0 && progress.blocks_to_wait == 0 && !awaits_others
-    };
-    tell_what_is_left(&watch::until(is_done, rescue, (remains.stores, &node), &runtime)?, remains.unread)?;
+    let is_done = if args.leave_open { Progress::is_idle } else { Progress::is_finished };
+    let progress = watch::until(is_done, rescue, (remains.stores, &node), &runtime)?;
+    tell_what_is_left(&progress, remains.unread)?;
+    ensure!(
+        progress.undecided == 0,
+        "the fee wallet was not emptied, since those HTLCs may need it. Nothing claims them unless this runs, so \
+         run it again without --leave-open until they have expired"
+    );
     ensure!(
         remains.unread == 0,
         "the fee wallet was not emptied, since a file that could not be used may need it. Mend it or leave it out"
@@ -160,19 +163,27 @@ fn read_ids(path: &Path) -> anyhow::Result<Vec<ChannelName>> {
 }
 
 fn tell_what_is_left(progress: &Progress, unread: usize) -> anyhow::Result<()> {
-    for (number, noun, fate) in [
+    let unexplained = format!(
+        "of {} sat in all that no record explains. Each is a peer's balance, or ours to claim with a newer store",
+        grouped(progress.unexplained_sat)
+    );
+    let mut left = vec![
         (progress.open.saturating_sub(progress.unfunded), "channel", "still open"),
         (progress.unfunded, "channel", "whose funding is in no block"),
+        (progress.undecided, "channel", "with HTLCs that could still become ours"),
         (progress.with_unknown_htlcs, "close", "with HTLCs that only a newer store could claim"),
+        (progress.unexplained, "output", &unexplained),
+        (progress.strays, "close", "that no record has, so that only our balance was looked for"),
         (progress.negligible_claims, "claim", "not worth today's fee"),
         (unread, "file", "that could not be used"),
-    ] {
-        if number > 0 {
-            say!("Left: {} {fate}.", count(number as u64, noun))?;
-        }
+    ];
+    left.retain(|(number, ..)| *number > 0);
+    for (number, noun, fate) in &left {
+        say!("Left: {} {fate}.", count(*number as u64, noun))?;
     }
     say!(
-        "Every close so far is swept. Run this again if a peer closes later, also a channel that was not listed."
+        "Every close so far is swept{}. Run this again if a peer closes later, also a channel that was not listed.",
+        if left.is_empty() { "" } else { ", but for what is left above" }
     )?;
     Ok(())
 }

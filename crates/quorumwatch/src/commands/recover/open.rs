@@ -18,7 +18,7 @@ const LOOK_UPS_AT_ONCE: usize = 512;
 /// Those with HTLCs come first, in the order of their expiries.
 pub fn list(remains: &Remains, node: &dyn Node) -> anyhow::Result<()> {
     let (states, mut open) =
-        (Vec::from_iter(remains.records.values().filter_map(|it| it.current())), Vec::new());
+        (Vec::from_iter(remains.records.merged().filter_map(|it| it.current())), Vec::new());
     for some in states.chunks(LOOK_UPS_AT_ONCE) {
         let fundings = Vec::from_iter(some.iter().map(|state| funding_outpoint(&state.params)));
         let closed = spent_in_blocks(node, &fundings).context("cannot ask the Bitcoin node")?;

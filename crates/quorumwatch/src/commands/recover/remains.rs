@@ -1,18 +1,19 @@
-//! What is left of a cluster, merged into one record for each channel.
+//! What is left of a cluster.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 use anyhow::{Context, bail, ensure};
-use channel::{ChannelName, ChannelParams, ChannelState, Digest, HistoryRow, NodeId};
-use quorum::{Birth, Channel, History, Place};
+use channel::{ChannelName, NodeId};
+use claims::Records;
+use quorum::Birth;
 use signer::Signer;
 use store::Survivor;
 use wire::ReplicaConfig;
 
+use super::Args;
 use crate::{
     backups::{NamedBackup, files_at, node_in_name, signer_of},
     output,
@@ -22,24 +23,20 @@ use crate::{
 pub struct Remains {
     pub birth: Option<Birth>,
     pub signer: Signer,
-    pub records: BTreeMap<ChannelName, Channel>,
+    pub records: Records,
     pub peers: BTreeMap<ChannelName, String>,
-    pub stores: Stores,
+    pub stores: Vec<Survivor>,
     /// Those that any backup or store names.
     pub nodes: BTreeSet<NodeId>,
     /// The backups and stores that could not be used.
     pub unread: usize,
 }
 
-/// Each may have rows that the others lack.
-pub struct Stores(Vec<Survivor>);
-
 impl Remains {
     /// `known_birth` counts only if nothing else names one.
     pub fn gather(
         config: &ReplicaConfig,
-        backups: &[PathBuf],
-        stores: &[PathBuf],
+        Args { backup: backups, store: stores, dry_run, .. }: &Args,
         known_birth: Option<Birth>,
     ) -> anyhow::Result<Self> {
         for (kind, paths) in [("backup", backups), ("store", stores)] {
@@ -53,7 +50,9 @@ impl Remains {
         let backups = Vec::from_iter(
             files.iter().filter_map(|path| load(path).map_err(|cause| failures.push(cause)).ok()),
         );
-        let read = |path| Some((read_store(config, path).map_err(|cause| failures.push(cause)).ok()?, path));
+        let read = |path| {
+            Some((read_store(config, path, *dry_run).map_err(|cause| failures.push(cause)).ok()?, path))
+        };
         let (survivors, stores): (Vec<_>, Vec<&Path>) =
             stores.iter().map(PathBuf::as_path).filter_map(read).unzip();
         let unread = failures.len();
@@ -69,16 +68,13 @@ impl Remains {
             bail!("{first} and {second} are of different births, so recover each by itself");
         }
         let birth = births.into_keys().next().or(known_birth);
-        let (signer, mut records) = (signer_of(config, birth), BTreeMap::new());
+        let (signer, mut records) = (signer_of(config, birth), Records::default());
 
         for record in survivors.iter().flat_map(|store| store.image.channels.values()) {
-            records
-                .entry(record.id)
-                .or_insert_with(|| Channel::empty(record.id))
-                .merge(&checked(&signer, record));
+            records.add_stored(&signer, record);
         }
         let promised = survivors.iter().flat_map(|store| store.image.nodes()).map(|(node, _)| node);
-        let recorded = records.keys().map(|channel| channel.node);
+        let recorded = records.merged().map(|record| record.id.node);
         let nodes = backups
             .iter()
             .map(|backup| backup.node)
@@ -98,73 +94,22 @@ impl Remains {
                 .all(|(id, it)| signer.owns(node.channel(*id), &it.holder.keys));
             ensure!(is_ours, "this seed and birth do not give the keys in {}", quoted(&backup.path));
             peers.extend(backup.contents.peers.into_iter().map(|(id, peer)| (node.channel(id), peer)));
-            for (id, params) in backup.contents.channels {
-                let id = node.channel(id);
-                let record = records.entry(id).or_insert_with(|| Channel::empty(id));
-                if !record.pruned && record.states().next().is_none() {
-                    record.saved = Some(Arc::new(without_commitments(id, params)));
-                }
-            }
+            backup
+                .contents
+                .channels
+                .into_iter()
+                .for_each(|(id, it)| records.add_listed(node.channel(id), it));
         }
-        Ok(Self { birth, signer, records, peers, nodes, unread, stores: Stores(survivors) })
+        Ok(Self { birth, signer, records, peers, nodes, unread, stores: survivors })
     }
 }
 
-fn read_store(config: &ReplicaConfig, path: &Path) -> anyhow::Result<Survivor> {
-    let store = Survivor::read(path, replica::store_config(config).owner.cluster);
+fn read_store(config: &ReplicaConfig, path: &Path, only_lists: bool) -> anyhow::Result<Survivor> {
+    let read = if only_lists { Survivor::read_without_history } else { Survivor::read };
+    let store = read(path, replica::store_config(config).owner.cluster);
     let store = store.with_context(|| format!("cannot use the store {}", quoted(path)))?;
     if let Some(damage) = &store.damage {
         output::note(format!("warning: {} is damaged: {damage}. The rest is used.", quoted(path)));
     }
     Ok(store)
-}
-
-/// The newest update may be a tail in every store, and a tail may be junk.
-fn checked(signer: &Signer, record: &Channel) -> Channel {
-    let mut record = record.clone();
-    record.tail.take_if(|tail| signer.check(record.saved.as_deref(), &tail.update, &tail.state).is_err());
-    record.tail.iter_mut().for_each(|tail| Arc::make_mut(tail).checked = true);
-    record
-}
-
-fn without_commitments(id: ChannelName, params: Arc<ChannelParams>) -> ChannelState {
-    let (fees, holder, counterparty, revocations) = Default::default();
-    ChannelState {
-        id,
-        seq: 0,
-        digest: Digest::NONE,
-        previous: Digest::NONE,
-        params,
-        fees,
-        holder,
-        counterparty,
-        revocations,
-    }
-}
-
-impl Stores {
-    /// In the order of `key`, as far as every store's page reaches.
-    fn merged<K: Ord>(
-        &self,
-        page: impl Fn(&dyn History) -> Vec<HistoryRow>,
-        key: impl Fn(Place) -> K,
-    ) -> Vec<HistoryRow> {
-        let place = |row: &HistoryRow| key((row.number, row.seq));
-        let pages = Vec::from_iter(self.0.iter().map(|store| page(&store.history)));
-        let end = pages.iter().filter_map(|page| page.last()).map(place).min();
-        let mut rows = Vec::from_iter(pages.into_iter().flatten().filter(|row| Some(place(row)) <= end));
-        rows.sort_by_key(place);
-        rows.dedup();
-        rows
-    }
-}
-
-impl History for Stores {
-    fn rows_from(&self, channel: ChannelName, from: Place, max_htlcs: usize) -> Vec<HistoryRow> {
-        self.merged(|store| store.rows_from(channel, from, max_htlcs), |place| place)
-    }
-
-    fn rows_back(&self, channel: ChannelName, through: Place, max_htlcs: usize) -> Vec<HistoryRow> {
-        self.merged(|store| store.rows_back(channel, through, max_htlcs), std::cmp::Reverse)
-    }
 }

@@ -1,15 +1,20 @@
 //! Emptying the fee wallet, once no cluster can need it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{Amount, FeeRate};
 use claims::{Node, Withdrawal};
 use client::Status;
 use futures_util::future::join_all;
-use quorum::MAJORITY;
+use quorum::{MAJORITY, Prospect};
 use signer::Signer;
-use tokio::{net::TcpStream, runtime::Runtime, time::timeout};
+use tokio::{
+    net::TcpStream,
+    runtime::Runtime,
+    time::{sleep, timeout},
+};
+use wire::ClusterId;
 
 use super::Args;
 use crate::{
@@ -22,6 +27,7 @@ use crate::{
 /// There is no hurry, one node's estimate may be wild, and `--yes` may have been given days ago.
 const MAX_UNASKED_FEE_PERCENT: u64 = 1;
 const DIAL_PATIENCE: Duration = Duration::from_secs(5);
+const ASK_EVERY: Duration = Duration::from_millis(250);
 
 pub fn empty(args: &Args, signer: &Signer, node: &dyn Node, runtime: &Runtime) -> anyhow::Result<()> {
     runtime.block_on(ensure_unneeded(&args.bundle))?;
@@ -44,10 +50,32 @@ pub fn empty(args: &Args, signer: &Signer, node: &dyn Node, runtime: &Runtime) -
     send(&withdrawal, signer, node)
 }
 
+/// Only a channel's claims take fee coins. A replica may be a moment behind this command in reading a block.
 async fn ensure_unneeded(bundle: &Bundle) -> anyhow::Result<()> {
-    let is_claiming = ensure_no_cluster(bundle).await?.iter().any(|status| status.chain.claims_pending > 0);
-    ensure!(!is_claiming, "the replicas still have claims pending");
-    Ok(())
+    let needs_coins = |status: &Status| {
+        status.open + status.sealed + status.frozen > 0 && status.chain.prospect != Prospect::Finished
+    };
+    let give_up = Instant::now() + DIAL_PATIENCE;
+    loop {
+        let statuses = ensure_no_cluster(bundle).await?.into_iter();
+        let needy = Vec::from_iter(statuses.filter(needs_coins).map(|status| status.replica));
+        if needy.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < give_up,
+            "{} may still need it for claims or HTLCs. Run this again once those are resolved or have expired",
+            named("replica", &needy)
+        );
+        sleep(ASK_EVERY).await;
+    }
+}
+
+/// One that is paused, or that refuses an old bundle's certificate, tells nothing but still listens. A cluster of
+/// another seed has another wallet.
+async fn may_be_listening(address: String, ours: ClusterId) -> bool {
+    let Ok(Ok(socket)) = timeout(DIAL_PATIENCE, TcpStream::connect(address)).await else { return false };
+    timeout(DIAL_PATIENCE, wire::claimed_cluster(socket)).await.ok().flatten().is_none_or(|its| its == ours)
 }
 
 /// Returns the statuses of the replicas that still salvage. Every birth of a seed has the same wallet, so a cluster of
@@ -55,14 +83,13 @@ async fn ensure_unneeded(bundle: &Bundle) -> anyhow::Result<()> {
 pub async fn ensure_no_cluster(bundle: &Bundle) -> anyhow::Result<Vec<Status>> {
     let (config, operator) = bundle.connect().await.context("cannot ask whether a cluster serves")?;
     let statuses = operator.status().await;
-    // One that is paused, or that refuses an old bundle's certificate, tells nothing but still listens.
     let dial =
-        |entry: &wire::ReplicaEntry| timeout(DIAL_PATIENCE, TcpStream::connect(entry.address.to_string()));
+        |entry: &wire::ReplicaEntry| may_be_listening(entry.address.to_string(), config.identity.cluster);
     let cluster = config.cluster.following(&operator.directory().roster());
     let dialled = join_all(cluster.replicas.iter().map(dial)).await;
     let may_serve = |replica: &usize| match &statuses[*replica] {
         Some(status) => !is_lost(status),
-        None => matches!(dialled[*replica], Ok(Ok(_))),
+        None => dialled[*replica],
     };
     let running = Vec::from_iter((0..statuses.len()).filter(may_serve));
     if !running.is_empty() && statuses.iter().flatten().filter(|status| is_lost(status)).count() < MAJORITY {

@@ -5,12 +5,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use claims::{Milestone, Progress, Rescue};
+use claims::{Histories, Milestone, Progress, Rescue};
 use quorum::Spender;
 use replica::RpcNode;
-use tokio::runtime::Runtime;
+use store::Survivor;
+use tokio::{runtime::Runtime, task::JoinHandle};
 
-use super::remains::Stores;
 use crate::{
     output::{self, say},
     text::{count, grouped},
@@ -22,18 +22,22 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
 pub fn until(
     is_done: impl Fn(&Progress) -> bool,
     mut rescue: Rescue,
-    (stores, node): (Stores, &Arc<RpcNode>),
+    (stores, node): (Vec<Survivor>, &Arc<RpcNode>),
     runtime: &Runtime,
 ) -> anyhow::Result<Progress> {
     let (started, stores, (finished, reports)) = (Instant::now(), Arc::new(stores), mpsc::channel());
     let (mut report_at, mut told, mut alarms) = (REPORT_EVERY, None, Vec::new());
+    let mut rereading = None::<JoinHandle<()>>;
     loop {
         let arrived = reports.recv_timeout(TICK).into_iter().chain(reports.try_iter());
         let effects = rescue.tick(started.elapsed(), arrived);
         for task in effects.tasks {
             let (signer, stores, node, finished) =
                 (rescue.signer().clone(), stores.clone(), node.clone(), finished.clone());
-            runtime.spawn_blocking(move || drop(finished.send(task.run(&signer, &*stores, &*node))));
+            runtime.spawn_blocking(move || {
+                let history = Histories(stores.iter().filter_map(Survivor::history).collect());
+                drop(finished.send(task.run(&signer, &history, &*node)));
+            });
         }
         for (channel, milestone) in effects.milestones {
             // Without a current store, that is every honest close.
@@ -43,6 +47,10 @@ pub fn until(
         }
         if started.elapsed() < report_at {
             continue;
+        }
+        if rereading.as_ref().is_none_or(JoinHandle::is_finished) {
+            let stores = stores.clone();
+            rereading = Some(runtime.spawn_blocking(move || stores.iter().for_each(Survivor::reread)));
         }
         let earlier = std::mem::replace(&mut alarms, rescue.alarms());
         alarms
@@ -67,6 +75,7 @@ fn tell(progress: &Progress) -> std::io::Result<bool> {
         closed,
         claims,
         negligible_claims,
+        undecided,
         blocks_to_wait,
         swept_sat,
         fees_sat,
@@ -76,8 +85,12 @@ fn tell(progress: &Progress) -> std::io::Result<bool> {
         true => format!(", final in {}", count(blocks_to_wait.into(), "block")),
         false => String::new(),
     };
+    let htlcs = match undecided {
+        0 => String::new(),
+        _ => format!(" HTLCs are undecided on {}.", count(undecided as u64, "channel")),
+    };
     say!(
-        "Block {height}: {} open, {} closed, {} pending. Swept {} sat after {} sat in fees{wait}.",
+        "Block {height}: {} open, {} closed, {} pending. Swept {} sat after {} sat in fees{wait}.{htlcs}",
         grouped(open as u64),
         grouped(closed as u64),
         count((claims + negligible_claims) as u64, "claim"),

@@ -13,7 +13,7 @@ from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.restores import as_it_is_now, back_up_all, restore_unnoticed
 from faults.rig.scenes import cheat, owed
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until
 
 
@@ -58,10 +58,8 @@ def play_htlc(cluster: Cluster, stores: list[str]) -> None:
 
 
 def test_one_more_store_takes_no_penalty_away(cluster: Cluster) -> None:
-    with expect_wrong("recover-drops-a-forks-revocation", today="no penalty"):
-        play(cluster, ["real", "data"])
+    play(cluster, ["real", "data"])
 
 
 def test_nor_an_htlc(cluster: Cluster) -> None:
-    with expect_wrong("recover-drops-a-forks-revocation", today="no claim"):
-        play_htlc(cluster, ["real", "data"])
+    play_htlc(cluster, ["real", "data"])

@@ -14,7 +14,7 @@ from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.restores import Kind, await_salvage, back_up_all, restore_all
 from faults.rig.scenes import peer_closes
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 from faults.tests.test_nodes import reached
 
@@ -49,5 +49,4 @@ def scene(cluster: Cluster, kind: Kind, is_added_after_backup: bool) -> None:
 
 @pytest.mark.parametrize("kind", ["stores", "images"])
 def test_restored_stores_sweep_for_a_node_that_they_lack(cluster: Cluster, kind: Kind) -> None:
-    with expect_wrong("added-after-backup-not-swept", today="3,000,000 sat are unspent"):
-        scene(cluster, kind, is_added_after_backup=True)
+    scene(cluster, kind, is_added_after_backup=True)

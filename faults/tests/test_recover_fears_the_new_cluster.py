@@ -11,7 +11,7 @@ from faults.rig.backups import Ruin, backup_of, wallet
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, PROGRAM, Cluster
 from faults.rig.scenes import peer_closes
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import PATIENCE, until
 
 
@@ -39,5 +39,4 @@ def play(cluster: Cluster, new_cluster_runs: bool) -> None:
 
 
 def test_recover_empties_the_wallet_beside_a_cluster_of_another_seed(cluster: Cluster) -> None:
-    with expect_wrong("recover-fears-the-new-cluster", today="may serve again"):
-        play(cluster, new_cluster_runs=True)
+    play(cluster, new_cluster_runs=True)

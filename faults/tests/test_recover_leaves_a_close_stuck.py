@@ -12,7 +12,7 @@ from faults.rig.backups import Ruin
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.scenes import owed
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until
 
 
@@ -43,5 +43,4 @@ def play(cluster: Cluster, asked: int) -> None:
 
 
 def test_recover_adds_a_fee_to_a_peers_stuck_close(cluster: Cluster) -> None:
-    with expect_wrong("recover-leaves-a-close-stuck", today="waited until the expiry"):
-        play(cluster, asked=10)
+    play(cluster, asked=10)

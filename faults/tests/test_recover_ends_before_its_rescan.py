@@ -15,7 +15,7 @@ from faults.rig.backups import Ruin
 from faults.rig.cluster import Cluster
 from faults.rig.node_proxy import Forward, HttpFailure, Json
 from faults.rig.scenes import channels, peer_closes
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 
 
@@ -57,7 +57,4 @@ def play(cleanup: ExitStack, a_block_fails: bool) -> None:
 
 
 def test_recover_sweeps_what_it_found_before_an_unreadable_block(cleanup: ExitStack) -> None:
-    with expect_wrong(
-        "recover-ends-before-its-rescan", today="12000000 sat of ours are not swept", is_race=True
-    ):
-        play(cleanup, a_block_fails=True)
+    play(cleanup, a_block_fails=True)

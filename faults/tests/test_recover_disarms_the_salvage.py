@@ -15,7 +15,7 @@ from faults.rig.bolt3 import IN, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.scenes import mine_until_spent, pay_onward, peer_closes
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 
 
@@ -63,5 +63,8 @@ def play(cluster: Cluster, *options: str, backup_is_old: bool = False) -> None:
 
 
 def test_recover_leaves_salvaging_replicas_their_coins(cluster: Cluster) -> None:
-    with expect_wrong("recover-disarms-the-salvage", today="left 0 fee coins", is_race=True):
-        play(cluster, "--leave-open")
+    play(cluster, "--leave-open")
+
+
+def test_also_with_a_backup_that_lacks_the_onward_channel(cluster: Cluster) -> None:
+    play(cluster, backup_is_old=True)

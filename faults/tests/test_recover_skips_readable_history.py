@@ -11,7 +11,7 @@ from faults.rig.bolt3 import IN, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.scenes import cheat, cheatable, mine_until_spent
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until
 
 
@@ -47,5 +47,4 @@ def play(cluster: Cluster, is_damaged: bool, salvages: bool = False) -> None:
 
 
 def test_a_damaged_manifest_costs_recover_no_penalty(cluster: Cluster) -> None:
-    with expect_wrong("recover-skips-readable-history", today="no penalty for the HTLC"):
-        play(cluster, is_damaged=True)
+    play(cluster, is_damaged=True)

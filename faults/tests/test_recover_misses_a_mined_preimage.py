@@ -17,7 +17,7 @@ from faults.rig.bolt3 import IN, Htlc
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.disks import back_up
 from faults.rig.scenes import channels, pay_onward, peer_closes
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 
 
@@ -97,10 +97,8 @@ def salvage(cluster: Cluster, onward_channel_moves_on: bool) -> None:
 
 
 def test_recover_uses_a_preimage_from_a_close_that_it_cannot_explain(cluster: Cluster) -> None:
-    with expect_wrong("recover-misses-a-mined-preimage", today="the payer got its refund"):
-        play(cluster, onward_channel_moves_on=True)
+    play(cluster, onward_channel_moves_on=True)
 
 
 def test_so_do_salvaging_replicas(cluster: Cluster) -> None:
-    with expect_wrong("recover-misses-a-mined-preimage", today="the payer's HTLC is unclaimed"):
-        salvage(cluster, onward_channel_moves_on=True)
+    salvage(cluster, onward_channel_moves_on=True)

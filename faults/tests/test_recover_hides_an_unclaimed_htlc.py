@@ -16,7 +16,7 @@ from faults.rig.backups import Ruin, backup_of
 from faults.rig.bolt3 import OUT, Commitment, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until
 
 SAT, FEE = 10_000_000, 1_000
@@ -61,5 +61,4 @@ def scene(cluster: Cluster, to_peer: int) -> None:
 
 
 def test_recover_names_an_htlc_beside_a_lone_balance(cluster: Cluster) -> None:
-    with expect_wrong("recover-hides-an-unclaimed-htlc", today="3,000,000 sat of ours are unclaimed"):
-        scene(cluster, to_peer=0)
+    scene(cluster, to_peer=0)

@@ -6,7 +6,7 @@ and the operator names 12. The fee wallet must be emptied.
 
 from faults.rig.backups import Ruin
 from faults.rig.cluster import SWEEP, Cluster
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import PATIENCE
 
 
@@ -24,5 +24,4 @@ def play(cluster: Cluster, estimate_percent: int) -> None:
 
 
 def test_recover_takes_the_operators_rate_without_an_estimate(cluster: Cluster) -> None:
-    with expect_wrong("recover-refuses-any-feerate", today="from 1 to 1 sat/vB"):
-        play(cluster, estimate_percent=0)
+    play(cluster, estimate_percent=0)
