@@ -137,6 +137,10 @@ fn the_first_restores_sign_nothing_revoked_and_end_by_the_runbook() {
         "a blackout on the way back",
         "three stores are exposed",
         "a backup on a new machine",
+        "a recovery punishes",
+        "a recovery has two histories",
+        "a recovery pays for a close",
+        "a recovery reads an unlisted preimage",
     ]
     .map(|name| ("path", name));
     for wanted in restores.iter().chain(&paths) {

@@ -28,6 +28,7 @@ impl Restores {
             self.mount_the_real_disks();
             self.check_nothing_is_lost();
         }
+        self.old_stores.append(&mut self.shelf.backups);
     }
 
     fn blunder(&mut self) {

@@ -9,6 +9,7 @@ mod exposed;
 mod held;
 mod histories;
 pub mod node;
+mod recovery;
 mod rogue;
 mod unnoticed;
 mod way_back;
@@ -48,6 +49,8 @@ pub struct Restores {
     shelf: exposed::Shelf,
     /// The channels whose peers have sent an error on images.
     failed: Vec<ChannelName>,
+    /// The stores that were ever copied or taken out.
+    old_stores: Stores,
 }
 
 type Stores = Vec<(u8, Snapshot)>;
@@ -70,6 +73,7 @@ impl Restores {
             asked: Vec::new(),
             shelf: Default::default(),
             failed: Vec::new(),
+            old_stores: Vec::new(),
         }
     }
 
@@ -85,6 +89,7 @@ impl Restores {
         if self.dice().percent(40) {
             self.return_unnoticed();
         }
+        self.give_up_and_recover();
     }
 
     fn restore_images(&mut self) {
@@ -164,6 +169,7 @@ impl Restores {
         self.try_updates_while_behind();
         self.await_catching_up();
         let tripped = self.snapshots(ReplicaSet::ALL);
+        self.old_stores.extend([backups, &newer, &tripped].into_iter().flatten().cloned());
         self.bring_back(newer);
         require!(
             self.record,

@@ -1,7 +1,7 @@
 //! What the node and its peer do with one channel, and what they have been given.
 
-use channel::{ChannelName, ChannelState, Revocation, Step};
-use counterparty::{Peer, State};
+use channel::{ChannelName, ChannelState, CommitmentSignatures, Revocation, Step};
+use counterparty::{Peer, Routed, State};
 use signer::Signer;
 use writer::{Error, Operation, Reply};
 
@@ -16,6 +16,8 @@ pub struct Book {
     /// The newest secret of ours that the peer holds, from any history.
     pub secret: Option<Revocation>,
     pub newest_saved: Option<u64>,
+    /// The commitments that the peer could publish, from any history.
+    pub signed: Vec<(State, CommitmentSignatures)>,
 }
 
 impl Book {
@@ -23,7 +25,14 @@ impl Book {
         let first = Peer::named(id.id.0, id, signer.basepoints(id), true).state();
         let step = first.step(signer.commitment_point(id, 0));
         (
-            Self { id, states: vec![first], numbers: None, secret: None, newest_saved: None },
+            Self {
+                id,
+                states: vec![first],
+                numbers: None,
+                secret: None,
+                newest_saved: None,
+                signed: Vec::new(),
+            },
             Operation::Update { channel: id, step },
         )
     }
@@ -60,6 +69,14 @@ impl Book {
         Operation::Update { channel: self.id, step: Step { holder, ..step } }
     }
 
+    /// Moves both sides to a state with just these HTLCs. The channel must have had no other kind of step.
+    pub fn carry(&mut self, htlcs: &[Routed], signer: &Signer) -> Operation {
+        let next = self.states[self.states.len() - 1].next_holding(htlcs, 0);
+        let step = next.step(signer.commitment_point(self.id, next.number()));
+        self.states.push(next);
+        Operation::Update { channel: self.id, step }
+    }
+
     pub fn hear(&mut self, asked: &Operation, result: &Result<Reply, Error>) {
         match (asked, result) {
             (Operation::Update { step, .. }, Ok(Reply::Saved(saved))) => {
@@ -68,6 +85,8 @@ impl Book {
                 self.secret = self.secret.into_iter().chain(released).max_by_key(|secret| secret.number);
                 let ours = step.holder.as_ref().map(|ours| ours.commitment.number as usize);
                 let theirs = step.counterparty.as_ref().map(|theirs| theirs.commitment.number as usize);
+                let state = theirs.and_then(|number| self.states.get(number));
+                self.signed.extend(state.cloned().zip(saved.signatures.clone()));
                 let before = self.numbers.or(ours.zip(theirs));
                 self.numbers = before.map(|before| (ours.unwrap_or(before.0), theirs.unwrap_or(before.1)));
             }
