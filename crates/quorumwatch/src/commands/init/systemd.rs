@@ -216,3 +216,24 @@ fn plain(folder: &Path) -> anyhow::Result<String> {
     );
     Ok(path.into_owned())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stopped_agent_leaves_its_group_able_to_take_a_process() {
+        let host =
+            serde_json::json!({ "name": "a0", "zone": "a", "address": "a0", "durable_witness": "/srv/w" });
+        let unit = agent_unit(&serde_json::from_value(host).unwrap(), &[]).unwrap();
+        let written_by = |setting| {
+            let command = unit.lines().find_map(|line| line.strip_prefix(setting)).unwrap();
+            let command =
+                command.replace(&format!(">{AGENT_CGROUP}/cgroup.subtree_control"), "").replace("$$", "$");
+            assert!(!command.contains('>'), "{command}");
+            std::process::Command::new("/bin/sh").args(["-c", &command]).output().unwrap().stdout
+        };
+        assert_eq!(written_by("ExecStopPost=-+"), b"-cpu\n-io\n");
+        assert_eq!(written_by("ExecStartPost=-+"), b"+cpu\n+io\n");
+    }
+}
