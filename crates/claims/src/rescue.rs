@@ -89,7 +89,7 @@ impl Rescue {
             by_hash.extend(htlcs.map(|htlc| (htlc.payment_hash, record.id)));
             by_hash.extend(record.preimages().map(|preimage| (preimage.hash(), record.id)));
         }
-        records.merged().for_each(|record| engine.changed(without_certificate(record.clone())));
+        let merged = Vec::from_iter(records.merged().cloned());
         let preimages = BTreeSet::from_iter(records.all().flat_map(|record| record.preimages()));
         let mut rescue = Self {
             engine,
@@ -99,6 +99,7 @@ impl Rescue {
             confirmed: BTreeMap::new(),
             may_sweep_own_channels: false,
         };
+        merged.into_iter().for_each(|record| rescue.hold(without_certificate(record)));
         preimages.into_iter().for_each(|preimage| rescue.learn(preimage));
         rescue
     }
@@ -258,13 +259,22 @@ impl Rescue {
         }
     }
 
+    fn hold(&mut self, record: Arc<Channel>) {
+        let rivals = self.records.rivals_of(&record);
+        if !rivals.is_empty() {
+            self.engine.set_other_records(record.id, rivals);
+        }
+        self.engine.changed(record);
+    }
+
     fn learn(&mut self, preimage: Preimage) {
         let (hash, fact) = (preimage.hash(), Fact::Preimage(preimage));
-        for (_, id) in self.by_hash.range((hash, ChannelName::MIN)..=(hash, ChannelName::MAX)) {
-            let Some(mut record) = self.engine.channels.index.get(*id).cloned() else { continue };
+        let concerned = self.by_hash.range((hash, ChannelName::MIN)..=(hash, ChannelName::MAX));
+        for (_, id) in Vec::from_iter(concerned.copied()) {
+            let Some(mut record) = self.engine.channels.index.get(id).cloned() else { continue };
             if let Err(place) = record.facts.binary_search(&fact) {
                 Arc::make_mut(&mut record).facts.insert(place, fact);
-                self.engine.changed(record);
+                self.hold(record);
             }
         }
     }

@@ -33,6 +33,7 @@ use crate::tracker::identify::{Closure, Unidentified, identify_around_gaps};
 use crate::tracker::look_ups::{Batch, Lane};
 use crate::tracker::past::{Answers, look_up};
 use crate::tracker::past_rates::read_past_rates;
+use crate::tracker::preimage_search::{Searched, search};
 use crate::tracker::recent::read_closes;
 use crate::tracker::siblings::Siblings;
 
@@ -49,6 +50,7 @@ pub(crate) enum Work {
     ReadCloses { tip: u32 },
     ReadPastRates(Vec<Arc<Block>>, Siblings),
     FindEmptyBlocks { era: u64, heights: RangeInclusive<u32> },
+    SearchPreimages(Vec<u32>),
     ReadFees(Vec<Unpriced>),
     ScanWallet { era: u64, strays: Arc<PaymentScripts> },
     CheckHint { era: u64, hint: Vec<OutPoint> },
@@ -69,6 +71,7 @@ pub(crate) enum Finding {
     ClosesRead((Vec<Spend>, Vec<Arc<Block>>)),
     PastRatesRead(Vec<(Arc<Block>, Paid, Vec<bool>)>),
     FoundEmptyBlocks { era: u64, heights: Vec<u32> },
+    PreimagesSearched(Searched),
     FeesRead(Vec<Unpriced>, Vec<Option<Amount>>),
     WalletScanned { era: u64, coins: Result<Vec<Coin>, Error> },
     HintChecked { era: u64, hint: Vec<OutPoint>, coins: Result<Vec<Coin>, Error> },
@@ -84,7 +87,7 @@ pub(crate) enum Finding {
     Sent(Priority, Vec<Order>, Result<Vec<Verdict>, Error>),
 }
 
-// How many tasks of each kind may be out. Following, reading recent or empty blocks, their rates or old fees, scanning, checking the
+// How many tasks of each kind may be out. Following, reading recent or empty blocks, their rates or old fees, searching, scanning, checking the
 // node, a hint or coins, and the three watches of the mempool have one each. The last three are for each priority.
 pub(crate) const MAX_LOOK_UPS: usize = 4;
 pub(crate) const MAX_IDENTIFIES: usize = 2;
@@ -93,7 +96,7 @@ pub(crate) const MAX_SENDS: usize = 3;
 
 impl Task {
     pub const MAX_AT_ONCE: usize =
-        12 + MAX_LOOK_UPS + Priority::COUNT * (MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS);
+        13 + MAX_LOOK_UPS + Priority::COUNT * (MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS);
 
     /// Whether a penalty, or a claim near its deadline, may be waiting for it. The others can give way to updates.
     pub fn is_urgent(&self) -> bool {
@@ -107,9 +110,11 @@ impl Task {
             | Work::Probe(_)
             | Work::FindCloses(_)
             | Work::ReadSpenders(_) => true,
-            Work::FindEmptyBlocks { .. } | Work::ReadFees(_) | Work::CheckCoins(_) | Work::FindLeaving(_) => {
-                false
-            }
+            Work::FindEmptyBlocks { .. }
+            | Work::SearchPreimages(_)
+            | Work::ReadFees(_)
+            | Work::CheckCoins(_)
+            | Work::FindLeaving(_) => false,
             Work::LookUp { batch, .. } => batch.lane != Lane::Routine,
             Work::Identify(priority, _) | Work::Survey(priority, ..) | Work::Send(priority, _) => {
                 *priority != Priority::Routine
@@ -132,6 +137,7 @@ impl Task {
             Work::FindEmptyBlocks { era, heights } => {
                 Finding::FoundEmptyBlocks { era, heights: find_empty_blocks(node, heights) }
             }
+            Work::SearchPreimages(heights) => Finding::PreimagesSearched(search(node, heights)),
             Work::ReadFees(asked) => {
                 let fees = read_fees(node, &asked);
                 Finding::FeesRead(asked, fees)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::hashes::{Hash, hash160};
-use bitcoin::{OutPoint, Transaction, Txid};
+use bitcoin::{OutPoint, Transaction, TxIn, Txid};
 use bitcoind::Error;
 use channel::{ChannelName, Direction, PaymentHash, Preimage};
 use quorum::Time;
@@ -49,7 +49,10 @@ pub(crate) struct Reading {
 
 /// The preimage by which it spends an HTLC. That takes no record, since the HTLC's script holds the hash.
 pub(crate) fn opening(transaction: &Transaction, spent: OutPoint) -> Option<Preimage> {
-    let witness = &transaction.input.iter().find(|input| input.previous_output == spent)?.witness;
+    opening_of(transaction.input.iter().find(|input| input.previous_output == spent)?)
+}
+
+pub(crate) fn opening_of(TxIn { witness, .. }: &TxIn) -> Option<Preimage> {
     let preimage = Preimage(witness.second_to_last()?.try_into().ok()?);
     let hash = hash160::Hash::hash(&preimage.0).to_byte_array();
     witness.last()?.windows(hash.len()).any(|part| part == hash).then_some(preimage)

@@ -3,10 +3,11 @@
 //! A child on our anchor signs no commitment, so it is safe on a record of any age.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid};
 use bitcoind::Error;
-use channel::ChannelName;
+use channel::{ChannelName, ChannelState};
 use quorum::{Channel, Time};
 
 use crate::broadcaster::mempool_watch::{Laps, ROUND_EVERY};
@@ -22,7 +23,9 @@ const FUNDINGS_PER_ROUND: usize = 1_000;
 
 #[derive(Default)]
 pub(crate) struct WaitingCloses {
-    seen: BTreeMap<ChannelName, Txid>,
+    /// With the height at which each was last seen, since every block can make a further HTLC due.
+    seen: BTreeMap<ChannelName, u32>,
+    other_records: BTreeMap<ChannelName, Vec<Arc<Channel>>>,
     laps: Laps<(ChannelName, OutPoint)>,
     is_out: bool,
     next_round: Time,
@@ -37,19 +40,35 @@ pub(crate) fn find_closes(node: &dyn Node, fundings: Vec<(ChannelName, OutPoint)
 }
 
 impl Engine {
-    /// The height since which an HTLC has called for a close that we cannot make.
-    fn awaits_close_since(&self, record: &Channel) -> Option<u32> {
-        let cannot_close =
-            self.is_cluster_behind || record.is_outdated() || record.frozen().is_none() && !self.is_saving();
-        let state =
-            record.current().filter(|_| cannot_close && !self.channels.cases.contains_key(&record.id))?;
-        htlcs_due(record, state).filter(|due| *due <= self.tracker.height())
+    /// For a rescue: the channel's other stores may each list an HTLC that its record lacks.
+    pub(crate) fn set_other_records(&mut self, id: ChannelName, records: Vec<Arc<Channel>>) {
+        self.attempts.waiting_closes.other_records.insert(id, records);
     }
 
-    pub(crate) fn child_for_waiting_close(&self, record: &Channel) -> Option<Claim> {
-        self.attempts.waiting_closes.seen.get(&record.id)?;
-        let (due, state) = (self.awaits_close_since(record)?, record.current()?);
-        Claim::commitment(state, None, Stake::of_channel(record, state), due.saturating_add(PROMPT))
+    /// The records with an HTLC that calls for a close which we cannot make, each with the height since which it has.
+    fn awaiting_close(&self, id: ChannelName) -> impl Iterator<Item = (&Channel, &Arc<ChannelState>, u32)> {
+        let cannot_close = |record: &&Arc<Channel>| {
+            self.is_cluster_behind || record.is_outdated() || record.frozen().is_none() && !self.is_saving()
+        };
+        let held = self
+            .channels
+            .index
+            .get(id)
+            .filter(cannot_close)
+            .filter(|_| !self.channels.cases.contains_key(&id));
+        let others = held.and_then(|_| self.attempts.waiting_closes.other_records.get(&id));
+        held.into_iter().chain(others.into_iter().flatten()).filter_map(|record| {
+            let state = record.current()?;
+            Some((&**record, state, htlcs_due(record, state).filter(|due| *due <= self.tracker.height())?))
+        })
+    }
+
+    pub(crate) fn child_for_waiting_close(&self, id: ChannelName) -> Option<Claim> {
+        self.attempts.waiting_closes.seen.get(&id)?;
+        let claims = self.awaiting_close(id).filter_map(|(record, state, due)| {
+            Claim::commitment(state, None, Stake::of_channel(record, state), due.saturating_add(PROMPT))
+        });
+        claims.max_by_key(|claim| claim.stake.contested_value())
     }
 
     pub(crate) fn start_finding_closes(&mut self) {
@@ -59,10 +78,11 @@ impl Engine {
         }
         let mut laps = std::mem::take(&mut watch.laps);
         let fundings = laps.take(self.now, FUNDINGS_PER_ROUND, || {
-            let (index, seen) = (&self.channels.index, self.attempts.waiting_closes.seen.keys().copied());
-            let ids = self.channels_near_expiry().chain(self.forecast.exposure.closing().map(|(id, _)| id));
-            let due = ids.filter(|id| index.get(*id).and_then(|it| self.awaits_close_since(it)).is_some());
-            let all = BTreeSet::from_iter(due.chain(seen));
+            let (index, watch) = (&self.channels.index, &self.attempts.waiting_closes);
+            let closing = self.forecast.exposure.closing().map(|(id, _)| id);
+            let ids = self.channels_near_expiry().chain(closing).chain(watch.other_records.keys().copied());
+            let due = ids.filter(|id| self.awaiting_close(*id).next().is_some());
+            let all = BTreeSet::from_iter(due.chain(watch.seen.keys().copied()));
             all.into_iter().filter_map(|id| Some((id, funding(index.get(id)?)?))).collect()
         });
         let watch = &mut self.attempts.waiting_closes;
@@ -77,13 +97,14 @@ impl Engine {
     pub(crate) fn found_closes(&mut self, closes: Result<Closes, Error>) {
         self.attempts.waiting_closes.is_out = false;
         for (id, close) in closes.into_iter().flatten() {
-            let due = self.channels.index.get(id).and_then(|record| self.awaits_close_since(record));
-            let (close, seen) = (due.and(close), &mut self.attempts.waiting_closes.seen);
-            let before = match close {
-                Some(txid) => seen.insert(id, txid),
+            let is_needed = close.is_some() && self.awaiting_close(id).next().is_some();
+            let (seen, now) =
+                (&mut self.attempts.waiting_closes.seen, is_needed.then_some(self.tracker.height()));
+            let before = match now {
+                Some(height) => seen.insert(id, height),
                 None => seen.remove(&id),
             };
-            if before != close {
+            if before != now {
                 self.channels.stale.insert(id);
             }
         }

@@ -181,6 +181,7 @@ impl Engine {
             Finding::ClosesRead((closes, blocks)) => self.closes_read(closes, blocks),
             Finding::PastRatesRead(blocks) => self.past_rates_read(blocks),
             Finding::FoundEmptyBlocks { era, heights } => self.found_empty_blocks(era, heights),
+            Finding::PreimagesSearched(blocks) => self.preimages_searched(blocks),
             Finding::FeesRead(asked, fees) => self.fees_read(asked, fees),
             Finding::WalletScanned { era, coins } => self.wallet_scanned(era, coins),
             Finding::HintChecked { era, hint, coins } => self.hint_checked(era, hint, coins),

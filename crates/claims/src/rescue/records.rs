@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use channel::{ChannelName, ChannelParams, ChannelState, Digest, Revocation, tx};
+use channel::{ChannelName, ChannelParams, ChannelState, Commitment, Digest, Revocation, tx};
 use quorum::{Channel, Fact};
 use signer::Signer;
 
@@ -59,6 +59,21 @@ impl Records {
         self.0.values().flatten()
     }
 
+    /// The stores' other records that list an HTLC on a commitment which the peer may still publish unpunished.
+    pub(super) fn rivals_of(&self, held: &Channel) -> Vec<Arc<Channel>> {
+        let versions = self.0.get(&held.id).into_iter().flatten();
+        let is_live = |theirs: &Commitment| {
+            !theirs.htlcs.is_empty() && versions.clone().all(|any| any.revocation(theirs.number).is_none())
+        };
+        let rivals = versions.clone().filter(|version| {
+            let state = version
+                .current()
+                .filter(|state| Some(*state) != held.current() && params(version) == params(held));
+            state.is_some_and(|state| state.counterparty.iter().any(|theirs| is_live(&theirs.commitment)))
+        });
+        rivals.map(|version| Arc::new(with_preimages_of(held, version))).collect()
+    }
+
     /// The record that makes the most of a close, with any store's revocation of it. `None` if there is no choice.
     pub(super) fn best_for(&self, signer: &Signer, held: &Channel, close: &Spend) -> Option<Arc<Channel>> {
         let versions = self.0.get(&held.id).filter(|versions| versions.len() > 2)?;
@@ -69,11 +84,10 @@ impl Records {
         let secrets = BTreeSet::from_iter(versions.clone().map(|version| version.revocation(number)));
         let candidates = versions.flat_map(|version| {
             secrets.iter().map(move |secret| {
-                let mut record = Channel::clone(version);
+                let mut record = with_preimages_of(held, version);
                 if let Some(secret) = secret.filter(|_| version.revocation(number).is_none()) {
                     record.add_facts(&[Fact::Revocation(Revocation { number, secret })]);
                 }
-                record.add_facts(&Vec::from_iter(held.preimages().map(Fact::Preimage)));
                 Arc::new(record)
             })
         });
@@ -91,4 +105,10 @@ impl Records {
             (is_unknown, closure.unexplained.len(), Reverse(record.revocation(number).is_some()))
         })
     }
+}
+
+fn with_preimages_of(held: &Channel, version: &Channel) -> Channel {
+    let mut record = version.clone();
+    record.add_facts(&Vec::from_iter(held.preimages().map(Fact::Preimage)));
+    record
 }

@@ -45,7 +45,7 @@ impl Engine {
         } else {
             self.watch_deadlines(&record);
             let claim = self.commitment_claim(&record).or_else(|| self.funding_sweep(&record));
-            Some(claim.or_else(|| self.child_for_waiting_close(&record)).into_iter().collect())
+            Some(claim.or_else(|| self.child_for_waiting_close(id)).into_iter().collect())
         };
         self.count_obligations(id);
         for promise in claims.iter().flatten().filter_map(|claim| claim.promise) {

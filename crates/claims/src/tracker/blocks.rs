@@ -50,6 +50,7 @@ impl Engine {
                 self.tracker.follower.era += 1;
                 self.tracker.agreement.undo_above(fork);
                 self.tracker.empty_blocks.undo_above(fork);
+                self.tracker.preimage_search.undo_above(fork);
                 self.wallet.undo_above(fork);
                 self.undo_cases_above(fork);
                 self.undo_strays_above(fork);

@@ -21,6 +21,7 @@ pub(crate) mod look_ups;
 pub(crate) mod parts;
 pub(crate) mod past;
 pub(crate) mod past_rates;
+pub(crate) mod preimage_search;
 pub(crate) mod recent;
 mod refunds;
 mod replay;
@@ -62,6 +63,7 @@ pub(crate) struct Tracker {
     fundings: Fundings,
     expiries: Expiries,
     past_rates: PastRates,
+    preimage_search: preimage_search::PreimageSearch,
     recent: Recent,
     refunds: Refunds,
     reviews: Reviews,
@@ -198,6 +200,7 @@ impl Engine {
         self.start_finding_empty_blocks();
         self.start_look_ups();
         self.start_reading_fees();
+        self.start_preimage_search();
     }
 
     fn judge_chain(&mut self) {

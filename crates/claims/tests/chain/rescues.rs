@@ -1,13 +1,69 @@
 //! One engine on what is left of a cluster's records.
 
-use std::time::Duration;
-
-use channel::Direction::{Offered, Received};
-use quorum::Channel;
-use quorumwatch_claims::{Records, Rescue, SimulatedNode};
+use bitcoin::{OutPoint, Transaction};
+use channel::ChannelName;
+use channel::Direction::{self, Offered, Received};
+use counterparty::Routed;
+use quorum::{Channel, Fact, Time};
+use quorumwatch_claims::{Records, Report, Rescue, SimulatedNode};
 use signer::{Seed, Signer};
 
 use crate::world::World;
+
+const SAT: u64 = 50_000;
+
+struct Recovery {
+    rescue: Rescue,
+    reports: Vec<Report>,
+    now: Time,
+}
+
+impl Recovery {
+    fn new(world: &mut World, stored: &[Channel]) -> Self {
+        (0..5).for_each(|index| world.kill(index));
+        let signer = Signer::new(&Seed([7; 32]), 0, world.signer().sweep_script().into());
+        let mut records = Records::default();
+        stored.iter().for_each(|record| records.add_stored(&signer, record));
+        Self { rescue: Rescue::new(signer, records, &[]), reports: Vec::new(), now: Time::ZERO }
+    }
+
+    /// It runs for a while before each block.
+    fn mine(&mut self, world: &mut World, blocks: u32) {
+        for _ in 0..blocks {
+            for _ in 0..300 {
+                self.now += Time::from_millis(10);
+                let tasks = self.rescue.tick(self.now, self.reports.drain(..)).tasks;
+                let (node, disk) = (SimulatedNode::new(Some(&mut world.chain)), &world.machines[0].disk);
+                self.reports
+                    .extend(tasks.into_iter().map(|task| task.run(self.rescue.signer(), disk, &node)));
+            }
+            world.mine(1);
+        }
+    }
+}
+
+fn record(world: &mut World, id: ChannelName) -> Channel {
+    world.wait(100);
+    Channel::clone(&world.machines[0].disk.image.channels[&id])
+}
+
+fn is_htlc_ours(world: &World, close: &Transaction) -> bool {
+    let vout = close.output.iter().position(|output| output.value.to_sat() == SAT).unwrap();
+    let spender = world.chain.spender(OutPoint::new(close.compute_txid(), vout as u32));
+    spender.is_some_and(|it| {
+        it.block.is_some() && *it.transaction.output[0].script_pubkey == *world.signer().sweep_script()
+    })
+}
+
+fn payment(world: &World, direction: Direction, blocks: u32) -> Routed {
+    Routed { payment: 1, direction, amount_sat: SAT as u32, expiry: world.height() + blocks }
+}
+
+/// Saves a channel's first update, and returns the peer's commitment.
+fn add(world: &mut World, id: ChannelName, htlc: Routed) -> counterparty::Published {
+    let state = world.state(id).next_with(&[htlc]);
+    state.publish(&world.save(id, world.step_to(&state)).unwrap().signatures.unwrap()).unwrap()
+}
 
 /// A replica copies a preimage to the other channels with its hash only after it has saved it.
 #[test]
@@ -15,31 +71,56 @@ fn a_preimage_that_one_record_holds_claims_the_htlc_of_another() {
     let mut world = World::new();
     let (incoming, onward) = (world.open(), world.open());
     world.mine(2);
-    let commitment = world.carry(incoming, &[world.htlc(Received, 1, 50_000, 200)]).unwrap();
-    world.carry(onward, &[world.htlc(Offered, 1, 50_000, 150)]).unwrap();
-    world.wait(100);
-    let record = |world: &World, id| Channel::clone(&world.machines[0].disk.image.channels[&id]);
-    let without_preimage = record(&world, incoming);
+    let commitment = world.carry(incoming, &[world.htlc(Received, 1, SAT, 200)]).unwrap();
+    world.carry(onward, &[world.htlc(Offered, 1, SAT, 150)]).unwrap();
+    let without_preimage = record(&mut world, incoming);
     world.save_preimages(onward, [1]);
-    (0..5).for_each(|index| world.kill(index));
+    let stored = [without_preimage, record(&mut world, onward)];
+    let mut recovery = Recovery::new(&mut world, &stored);
     let close = world.publish_edited(incoming, &commitment);
     world.mine(1);
+    recovery.mine(&mut world, 1);
+    assert!(is_htlc_ours(&world, &close));
+}
 
-    let signer = Signer::new(&Seed([7; 32]), 0, world.signer().sweep_script().into());
-    let mut records = Records::default();
-    [without_preimage, record(&world, onward)].iter().for_each(|record| records.add_stored(&signer, record));
-    let (mut rescue, mut reports) = (Rescue::new(signer, records, &[]), Vec::new());
-    for tick in 0..300 {
-        let (tasks, node) = (
-            rescue.tick(Duration::from_millis(10 * tick), reports).tasks,
-            SimulatedNode::new(Some(&mut world.chain)),
-        );
-        reports =
-            tasks.into_iter().map(|task| task.run(rescue.signer(), &world.machines[0].disk, &node)).collect();
+#[test]
+fn a_preimage_is_found_on_a_channel_that_no_record_has() {
+    for is_running in [false, true] {
+        let mut world = World::new();
+        let (incoming, onward) = (world.open(), world.open());
+        world.mine(2);
+        let [received, offered] = [payment(&world, Received, 200), payment(&world, Offered, 150)];
+        let (payers, payees) = (add(&mut world, incoming, received), add(&mut world, onward, offered));
+        let stored = [record(&mut world, incoming)];
+        let mut recovery = Recovery::new(&mut world, &stored);
+        world.give_to_miner([payers.tx.clone(), payees.tx.clone()]);
+        world.mine(1);
+        recovery.mine(&mut world, if is_running { 10 } else { 0 });
+        world.give_to_miner(payees.second_stage(0, true));
+        world.leap(50);
+        recovery.mine(&mut world, 1);
+        assert!(is_htlc_ours(&world, &payers.tx));
     }
-    world.mine(1);
-    let vout = close.output.iter().position(|output| output.value.to_sat() == 50_000).unwrap();
-    assert!(
-        world.chain.confirmed_spender(bitcoin::OutPoint::new(close.compute_txid(), vout as u32)).is_some()
-    );
+}
+
+#[test]
+fn a_waiting_close_is_paid_for_if_either_history_has_an_htlc_on_it() {
+    let [mut world, mut images] = [World::new(), World::new()];
+    let id = world.open();
+    assert_eq!(images.open(), id);
+    let htlc = payment(&world, Received, 25);
+    let close = add(&mut world, id, htlc).tx;
+    world.save_facts(id, vec![Fact::Preimage(htlc.preimage())]);
+    // They get further, and have no revocation of that commitment.
+    for _ in 0..2 {
+        let step = images.next_step(id, 0, 0);
+        images.save(id, step).unwrap();
+    }
+    images.wait(1000);
+    let stored = [record(&mut images, id), record(&mut world, id)];
+    let mut recovery = Recovery::new(&mut world, &stored);
+    world.set_fees(10, 1);
+    world.chain.broadcast(std::slice::from_ref(&close)).unwrap();
+    recovery.mine(&mut world, 20);
+    assert!(is_htlc_ours(&world, &close));
 }

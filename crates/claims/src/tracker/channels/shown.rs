@@ -6,23 +6,27 @@ use std::ops::RangeInclusive;
 use channel::{ChannelName, Direction, Htlc, NodeId, PaymentHash, Preimage};
 
 #[derive(Default)]
-pub(crate) struct Shown(BTreeMap<(PaymentHash, ChannelName), Preimage>);
+pub(crate) struct Shown {
+    of_ours: BTreeMap<(PaymentHash, ChannelName), Preimage>,
+    /// What a search of whole blocks has found, until the next start. They only defend received HTLCs.
+    pub of_strangers: BTreeMap<PaymentHash, Preimage>,
+}
 
 impl Shown {
     pub fn insert(&mut self, id: ChannelName, preimage: Preimage) {
-        self.0.insert((preimage.hash(), id), preimage);
+        self.of_ours.insert((preimage.hash(), id), preimage);
     }
 
     pub fn remove(&mut self, id: ChannelName, hash: PaymentHash) {
-        self.0.remove(&(hash, id));
+        self.of_ours.remove(&(hash, id));
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.of_ours.is_empty()
     }
 
     pub fn by_any_channel(&self, hash: PaymentHash) -> Option<&Preimage> {
-        self.by(ChannelName::MIN..=ChannelName::MAX, hash)
+        self.by(ChannelName::MIN..=ChannelName::MAX, hash).or(self.of_strangers.get(&hash))
     }
 
     /// Any node's preimage defends a received HTLC, but says nothing of what became of an offered one.
@@ -34,6 +38,6 @@ impl Shown {
     }
 
     fn by(&self, names: RangeInclusive<ChannelName>, hash: PaymentHash) -> Option<&Preimage> {
-        self.0.range((hash, *names.start())..=(hash, *names.end())).next().map(|(_, preimage)| preimage)
+        self.of_ours.range((hash, *names.start())..=(hash, *names.end())).next().map(|(_, preimage)| preimage)
     }
 }
