@@ -9,4 +9,4 @@
 
 **Cause.** The code in crates/quorumwatch/src/commands/recover/remains.rs merges with the bare `Channel::merge`, which keeps only the state with the higher `seq`. The other's revocations, commitments and preimages go. Replicas call `forks::made_harmless` first, which keeps the revocations (by reading, not the commitments).
 
-**Fix.** Every store's record is kept. A close is read against the one that explains most of it, with any store's revocation and every store's preimages. `made_harmless` would not do: it keeps no commitments, and two histories that are far apart need not show.
+**Fix.** Every store's record is kept. A close is read against the one that explains most of it, with any store's revocation and every store's preimages. A waiting close gets its child for an HTLC of either history (`crates/claims/tests/chain/rescues.rs`). `made_harmless` would not do: it keeps no commitments, and two histories that are far apart need not show.
