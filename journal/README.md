@@ -26,6 +26,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [values](values.md) | The node's state goes in numbered registers, where the highest stamp wins | By argument. A read moves 1.5 GB, and not a majority's 4.5 |
 | [formats](formats.md) | Stored bytes are fixed, and grow through unused values | By argument: one new field would have voided every frozen channel |
 | [tickets](tickets.md) | Each read and each step voids the channel's earlier tickets | Under late and repeated requests a checker had 326 findings, and now has none |
+| [outcomes](outcomes.md) | A failure is stored, and outranks a later preimage | Nothing else says which came first after a restart |
 | [lone-tails](lone-tails.md) | A rejoin drops a tail only if three trusted peers lack it | Both wider rules freeze a revoked state in the model |
 | [takeovers](takeovers.md) | A gateway replaces another only at the operator's word, which names the epoch | A backup has the same bytes as a standby |
 | [fee-share](fee-share.md) | The node declares its share of a fee, and a channel's limits are fixed at its opening | Histories that need opposite verdicts have the same commitments |

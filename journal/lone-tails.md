@@ -12,10 +12,11 @@ and [brought that back](bugs/unvetoed-step-comes-back.md).
 
 **A wrong guess.** Dropping was thought to be enough. But peers copy from a doubted store while it rejoins, and two old disks copy from each other, so the tail
 was on a trusted replica before it was dropped (`TakeNoDoubtedTail`). A copy now says whether its sender is doubted, and its tail is left out while three replicas are trusted.
-With fewer it is taken, as it is by a chain watcher's look, since it may hold the only revocation that punishes a cheat.
+A replica that is cut off cannot know how many are, and took it (`CutOffKeepsDoubt`). Now a doubted one takes it as if it had brought it along, so its rejoin drops it too.
+A trusted one takes it only if it has promised no later writer. Otherwise it keeps just the peer's revocation, which may be all that punishes a cheat.
 
 **A second one.** That rule was still too wide past the faults covered: beside whole images it [dropped the real disks' last update](bugs/rejoin-drops-real-disks-update.md). Only a later writer can have denied a step, so a tail of the newest epoch now stays.
 
-Only tails from before the rejoin are dropped. A later copy may be newer than the pages, and no peer would list it again.
+Only those tails are dropped. A trusted peer's copy may be newer than the pages, and no peer would list it again.
 
 **What is left** is the old disk that returns while fewer than three replicas are trusted. The five then hold what they would if the step had been saved on that disk and two that are now old, so it must be kept.

@@ -47,4 +47,5 @@ Half an hour clears them too. A least share only for replicas without a height f
 
 - A peer whose payments succeed once in eight is not slowed, and now needs one channel to fill the disk where it needed 48. It pays the node's fees on some billions of payments, and the alerts give weeks of notice.
 - A flood that never stops can use the last quarter too. On 48 channels and 1 TB that takes 16 months, or half that if it is forwarded, and on 1,000 channels three weeks. `status` warns all that time.
+- A saved preimage [lets three steps pass](bugs/rations-close-a-channel.md), so a peer that fills each of them needs only one success in 1,449.
 - An honest peer that relays a flood is slowed with it.

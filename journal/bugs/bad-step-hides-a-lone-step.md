@@ -9,6 +9,6 @@
 
 **Cause.** A step is stored before its signatures are checked. The bad one replaced the lone tail and was then dropped. Five empty answers counted as decided, so no veto outranked the copy.
 
-**Fix.** Once a writer's step has been stored and found invalid, five empty answers decide nothing on that channel until a veto is flushed. The refusal waits for it. A step that is only out of place is never stored, and still needs no veto: on restored stores one would stand against [the last update](last-update-gives-way.md).
+**Fix.** Once a replica has lost a tail, five empty answers [decide nothing](dead-writers-bad-step-hides-a-lone-step.md) on that channel until a veto is flushed. The refusal waits for it. A step that is only out of place is never stored, and still needs no veto: on restored stores one would stand against [the last update](last-update-gives-way.md).
 
-**Cost.** One flush for such a refusal, at most once for each writer and channel. [A writer that dies before its veto](dead-writers-bad-step-hides-a-lone-step.md) leaves the gap open.
+**Cost.** One flush for such a refusal, at most once for each writer and channel.

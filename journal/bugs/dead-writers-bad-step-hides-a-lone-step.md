@@ -1,6 +1,6 @@
 # A step that a read denied can come back if two writers die in a row, the second while its invalid step is checked
 
-- State: open
+- State: fixed
 - Harm: wrong answer
 - Found by: a developer
 - Test: `nor_if_the_invalid_steps_writer_dies_before_its_veto` in `crates/consensus/tests/protocol/writers/denials.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** Only the second writer knew that a tail may have been wiped.
 
-**Left to try.** A replica could store that an invalid step has replaced a tail, and say so to readers. That changes the disk and the wire. A veto at every first read would bring back [a worse bug](last-update-gives-way.md).
+**Fix.** A record already keeps how far any dropped tail had come. A replica now tells a reader if one lay past its saved state, and five empty answers then need a veto. The writer's own note of invalid steps is gone.
+
+**Cost.** One flush at each new writer's first read of such a channel, until its next step. A replica of 0.5.0 does not tell.

@@ -1,12 +1,15 @@
 # A neighbour's preimage force-closes a channel, for an HTLC that its node has failed
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: a tester of many nodes
-- Test: `faults/tests/open/test_neighbours_preimage_closes_channel.py`
+- Test: `a_neighbours_preimage_closes_no_channel_for_an_htlc_that_its_node_has_failed` in `crates/claims/tests/chain/crossings.rs`, and `faults/tests/test_neighbours_preimage_closes_channel.py`
 
 **How it showed.** Paris forwarded nothing and failed the HTLC. After the first node saved that preimage, the cluster closed Paris's channel and claimed the failed 500,000 sat. It takes one hash at two nodes, and a peer that is away.
 
 **Cause.** The code in crates/consensus/src/hashes.rs saves it on every node's received HTLC. `with_due_heights` (crates/claims/src/tracker/deadlines.rs) cannot tell whose it is, and only HTLCs that come afterwards count as late.
 
-**Left to try.** Treat an HTLC with only another node's preimage as late, until its own node offers or saves that hash. Or correct the page.
+**Fix.** An HTLC that has only another node's preimage is late once the peer's newest commitment lacks it, until its own node offers, saves or settles that hash.
+The first try made it late at once. That could lose a part of an invoice that two nodes share, so a pending one is still defended.
+
+**Cost.** Lateness is [kept in memory](../forwards.md#late-htlcs-and-outages), so such an HTLC counts again once three replicas have restarted or missed it.

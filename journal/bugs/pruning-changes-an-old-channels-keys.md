@@ -1,6 +1,6 @@
 # `GetKeys` gives a channel of 0.4.0 another payment basepoint once it is pruned
 
-- State: open
+- State: fixed
 - Harm: minor
 - Found by: a tester of the operator's tools
 - Test: `a_channel_keeps_its_keys_once_it_is_pruned` in `crates/consensus/tests/protocol/writers/laggards.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** The kind of payment key is read from the channel's state, and a tombstone has none.
 
-**Left to try.** Keep the kind in the tombstone. Existing tombstones have lost it, so they could only refuse the basepoints, and nodes still ask the same request for their points.
+**Fix.** The tombstone keeps the payment basepoint. One that an earlier release made has lost it.
+
+**Cost.** 33 bytes for each tombstone.

@@ -1,6 +1,6 @@
 # Rations slow a channel on which one payment in four succeeds, if payments come in parts
 
-- State: open
+- State: fixed
 - Harm: minor
 - Found by: a tester of the clients
 - Test: `a_channel_on_which_one_split_payment_in_four_succeeds_is_never_slowed` in `crates/consensus/tests/protocol/rations.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** Each part is charged, but a call credits only one HTLC for each hash (crates/writer/src/admission.rs). By reading, credit is also lost whenever a channel has no debt (crates/policy/src/rations.rs), so successes before failures count for nothing.
 
-**Left to try.** Credit each received HTLC that a step removes with its preimage saved, and let credit accumulate up to a cap.
+**Fix.** Each part earns credit, and a channel keeps what it has not used, up to 3,864 HTLCs.
+
+**Cost.** A few bytes of the writer's memory for each channel, while rations are in force.

@@ -9,6 +9,4 @@
 
 **Cause.** A read stops waiting for a decision while three disks are full. The writer took any lack of three connected replicas with room for that.
 
-**Fix.** It takes three that have said they are full. Otherwise the read waits for an absent replica, like an update.
-
-**Cost.** While full disks and absent replicas together leave no majority with room, a new writer's reads fail as `NoMajority`.
+**Fix.** It takes three that have said they are full. Otherwise a read [shows no step in flight](two-full-disks-stop-reads.md).

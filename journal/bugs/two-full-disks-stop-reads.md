@@ -1,9 +1,9 @@
 # Two full disks beside one absent replica stop all reads, though three full disks do not
 
-- State: open
+- State: fixed
 - Harm: minor
 - Found by: a tester of the core
-- Test: `faults/tests/open/test_two_full_disks_stop_reads.py`
+- Test: `faults/tests/test_two_full_disks_stop_reads.py`
 
 **How it showed.** Four trusted replicas answer, yet every `Read` ends as `CAUSE_NO_MAJORITY`, so the node cannot read its preimages. With a third disk full, the read brings them. It takes one replica down, two disks full, and a restart of the node or gateway.
 
@@ -11,4 +11,7 @@
 
 **Tried.** Using `!link.has_majority_with_room()` there. That brings back [a wrong answer](read-shows-step-beside-full-disk.md), since `read` drops the mark of an undecided view.
 
-**Left to try.** Make every caller of `read` heed that mark first.
+**Fix.** Whenever fewer than three serving replicas have room, a read is marked as undecided and brings the preimages. Unless three disks are full it shows no step in flight.
+Rust's `read` has no mark, so it still refuses such a view as `NoMajority`, and both connectors wait as before.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# A step that a read did not show can come back with an old disk, if that returns while a replica beside it hears fewer than three trusted ones
+# A step that a read did not show can come back with an old disk, if that returns while fewer than three replicas are trusted
 
 - State: open
 - Harm: wrong answer
@@ -13,8 +13,11 @@
 
 **Fix.** A rejoin [drops a tail](../lone-tails.md) that three trusted peers lack. A read that can flush no veto is marked as undecided.
 
-**The limit.** With fewer than three trusted replicas the tail must be kept, since it may be a saved update. The channel's next step ends that.
+**Fixed since.** It also happened with four trusted, if the old disk returned in a zone that was cut off, whose other replica copied the tail. The doubt now [stays with the tail](../lone-tails.md).
 
-**Reopened.** It also happens with four trusted, if the old disk returns in a zone that is cut off. Its trusted neighbour hears no majority, so it copies the tail, and later spreads it as its own.
+**What is open.** The old disk takes part in a comparison of five, before the channel's next step.
 
-**Left to try.** The neighbour cannot tell this from a blackout, where the tail may be a saved update. The doubt could travel with the tail until three trusted pages decide, which is a new safety rule and needs the model first. Taking only the tail's revocation risks [a revoked state](rejoin-drops-real-disks-update.md).
+**Why no rule was taken.** A comparison that drops a tail which one store holds freezes a revoked state in the model (`DropOnlyBesideTrusted`).
+A narrower rule could drop it only from a store whose replica has since rejoined on another. By argument that is safe within the faults covered, but not beside whole images.
+Let a step be saved as power is cut. Four images and an empty disk run, a node reads them, and one real disk returns in a blackout. The stores differ from this bug's in nothing that bears on the step, and here its secret is out.
+`a_real_disk_that_returns_in_a_blackout_keeps_the_update_that_images_have_denied`, beside the other tests, holds that run.

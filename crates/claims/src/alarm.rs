@@ -1,10 +1,11 @@
 //! What an operator has to be told.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::mem::{Discriminant, discriminant};
 
 use bitcoin::{Amount, Txid};
-use channel::ChannelName;
+use channel::{ChannelName, NodeId};
 use rustc_hash::FxHashMap;
 
 /// Of each kind. It keeps the status small, however many channels are in trouble.
@@ -83,6 +84,14 @@ pub(crate) fn listed(alarms: &[Alarm]) -> Vec<String> {
     let more = alarms.len() - lines.len();
     lines.extend((more > 0).then(|| format!("{more} more alarms about channels, which the log names")));
     lines
+}
+
+pub(crate) fn listed_by_node(alarms: &[Alarm]) -> BTreeMap<Option<NodeId>, Vec<String>> {
+    let mut by_node = BTreeMap::<_, Vec<_>>::new();
+    for alarm in alarms {
+        by_node.entry(alarm.channel().map(|channel| channel.node)).or_default().push(alarm.clone());
+    }
+    by_node.into_iter().map(|(node, alarms)| (node, listed(&alarms))).collect()
 }
 
 impl fmt::Display for Alarm {

@@ -67,9 +67,13 @@ impl Operator {
         })
     }
 
-    /// Only the record of a [`view`](Self::view), whose `tail` may be undecided.
+    /// Only the record of a [`view`](Self::view), whose `tail` may be undecided. One that
+    /// [awaits a replica](View::awaits_replica) is refused as `NoMajority`.
     pub fn read(&self, channel: ChannelId) -> Pending<Arc<Channel>> {
         self.thread.submit(Operation::Read { channel: self.node.channel(channel) }, |reply| match reply {
+            Reply::Channel(view) if view.awaits_replica => {
+                Some(Err(crate::Error::Refused(quorum::Refusal::NoMajority)))
+            }
             Reply::Channel(view) => Some(Ok(view.record)),
             _ => None,
         })

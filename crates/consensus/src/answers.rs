@@ -85,6 +85,10 @@ impl Replica {
                         if core.liveness.majority_serving(core.now) {
                             fetched.copies.iter_mut().for_each(super::lone_tails::leave_out_if_doubted);
                         }
+                        fetched
+                            .copies
+                            .iter_mut()
+                            .for_each(|copy| super::lone_tails::keep_doubted(core, copy));
                         self.catch_up.copied(core, peer, id, fetched)
                     }
                 }

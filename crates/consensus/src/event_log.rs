@@ -57,12 +57,16 @@ impl EventLog {
     }
 
     pub fn push(&mut self, event: Event) {
-        let ring = self.rings.entry(event.node()).or_default();
+        self.push_for(event.node(), &event);
+    }
+
+    pub fn push_for(&mut self, node: NodeId, event: &Event) {
+        let ring = self.rings.entry(node).or_default();
         if ring.events.len() == EVENTS_KEPT {
             ring.events.pop_front();
             ring.dropped += 1;
         }
-        ring.events.push_back(borsh::to_vec(&event).expect("encoding to memory cannot fail")[..].into());
+        ring.events.push_back(borsh::to_vec(event).expect("encoding to memory cannot fail")[..].into());
     }
 
     pub fn end(&self, node: NodeId) -> Cursor {
@@ -71,7 +75,7 @@ impl EventLog {
     }
 
     /// Another run's cursor gets everything kept.
-    pub fn after(&self, node: NodeId, cursor: Cursor, still_holds: impl Fn(&Event) -> bool) -> Answer {
+    pub fn after(&self, node: NodeId, cursor: Cursor, still_holds: impl FnMut(&Event) -> bool) -> Answer {
         let ring = self.ring(node);
         let skipped = if cursor.run == self.run { cursor.index.saturating_sub(ring.dropped) } else { 0 };
         let start = skipped.min(ring.events.len() as u64) as usize;

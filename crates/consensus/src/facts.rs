@@ -52,7 +52,7 @@ impl Incoming {
         if !is_within_limit(core, reply, set.facts.len()) {
             return;
         }
-        if set.facts.iter().any(|fact| matches!(fact, Fact::KeepUntil(_) | Fact::HeldClose(_))) {
+        if set.facts.iter().any(Fact::is_replicas_own) {
             let why = "only a replica makes such a fact".into();
             return core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
         }
@@ -166,12 +166,12 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
     facts.retain(|fact| is_new(&record, fact));
     let record = reserve::with_unstored(core, record);
     let passes_by_voucher = |fact: &Fact| match (fact, &record.saved, &voucher) {
-        (Fact::Preimage(_) | Fact::Fee(_) | Fact::KeepUntil(_) | Fact::HeldClose(_), ..) => true,
         (Fact::Revocation(revocation), Some(saved), Some(voucher)) => {
             let is_its_point = |point: &_| core.signer.is_vouched_for(&revocation.secret, point, voucher);
             saved.check_revocation_by(revocation, is_its_point).is_ok()
         }
         (Fact::Revocation(_), ..) => false,
+        _ => true,
     };
     let is_vouched_for = facts.iter().all(passes_by_voucher);
     let is_known = record.states().next().is_some() || record.pruned;
@@ -225,9 +225,7 @@ fn is_new(record: &Channel, fact: &Fact) -> bool {
         (Fact::Revocation(revocation), Some(saved)) => {
             saved.revocations.get(revocation.number) == Some(revocation.secret)
         }
-        (Fact::HeldClose(intent), _) => {
-            record.facts.last().and_then(Fact::held_close).is_some_and(|held| held.covers(*intent))
-        }
+        (Fact::HeldClose(intent), _) => record.close_ever_held().is_some_and(|held| held.covers(*intent)),
         _ => false,
     };
     !record.pruned && !is_covered && record.facts.binary_search(fact).is_err()

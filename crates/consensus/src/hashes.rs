@@ -11,7 +11,7 @@ mod order;
 mod sharing;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -59,6 +59,8 @@ pub(super) struct Hashes {
     /// payer can send those, and giving them up costs us nothing, so they set no deadline.
     late: BTreeMap<ChannelName, Vec<Htlc>>,
     late_by_hash: HashIndex,
+    /// The preimages that a node holds only because another has shown them. An HTLC that it fails is then late too.
+    borrowed: BTreeSet<(PaymentHash, NodeId)>,
     /// The channels whose late HTLCs the watcher has yet to be told.
     retold: BTreeSet<ChannelName>,
     /// Preimages that a channel with their hash may lack.
@@ -66,8 +68,9 @@ pub(super) struct Hashes {
     backlogs: BTreeMap<NodeId, Backlog>,
     /// The work done on each node's backlog since the last tick.
     spent: BTreeMap<NodeId, usize>,
-    /// The preimages of HTLCs that we offered on closing channels, which the node has yet to be told.
-    to_tell: Vec<(ChannelName, Preimage)>,
+    /// The preimages of HTLCs that we offered on closing channels, which the node has yet to be told, each with
+    /// when it came. This replica may have missed a failure that outranks it, so it first catches up to then.
+    to_tell: VecDeque<(Time, ChannelName, Preimage)>,
 }
 
 impl Hashes {
@@ -112,6 +115,7 @@ impl Hashes {
         if before.pruned != after.pruned || before.preimages().ne(after.preimages()) {
             self.note_preimages(before, after);
         }
+        self.make_failed_htlcs_late(after);
         if after.is_closing() {
             self.note_paid_htlcs(before, after);
         }
@@ -127,7 +131,7 @@ impl Hashes {
             let hashes: BTreeSet<_> = pending.map(|htlc| htlc.payment_hash).collect();
             untold.retain(|preimage| hashes.contains(&preimage.hash()));
         }
-        self.to_tell.extend(untold.into_iter().map(|preimage| (after.id, preimage)));
+        self.to_tell.extend(untold.into_iter().map(|preimage| (self.now, after.id, preimage)));
     }
 
     /// A forward that came and went while this replica was away shows only in the history.
@@ -177,9 +181,7 @@ impl Hashes {
         self.late_by_hash.replace(id, Direction::Received, &[&told], &[&late]);
         self.retold.extend((late != told).then_some(id));
         self.late.extend((!late.is_empty()).then_some((id, late)));
-        if self.has_late_htlcs() {
-            forwarded.iter().for_each(|hash| self.count_in(id.node, hash));
-        }
+        forwarded.iter().for_each(|hash| self.count_in(id.node, hash));
     }
 
     fn note_preimages(&mut self, before: &Channel, after: &Channel) {
@@ -212,18 +214,12 @@ impl Hashes {
         if !self.has_preimage(id.node, &hash) {
             self.share(id, preimage);
         }
-        if self.has_late_htlcs() {
-            self.count_in(id.node, &hash);
-        }
+        self.count_in(id.node, &hash);
         // It may have overtaken its HTLC, which is then among the copies still to come. It has if there is none.
         self.known.entry(hash).and_modify(|known| known.learned_at = self.now);
         if !self.received.has(&hash, id) && !self.offered.has(&hash, id) {
             self.order.break_at(self.now);
         }
-    }
-
-    fn has_late_htlcs(&self) -> bool {
-        !self.late.is_empty()
     }
 }
 

@@ -100,7 +100,7 @@ pub(crate) enum Work {
     Keys {
         channel: ChannelName,
         /// Those that it was opened with, which may have its own payment key.
-        named: Option<Box<Basepoints>>,
+        named: Option<channel::Point>,
         first: u64,
         count: u32,
     },
@@ -312,13 +312,13 @@ impl Job {
             Work::Tip(record) => tip(signer, &runner.checked(record)),
             Work::Record { export, accepts } => {
                 let gave = GivenShares::for_tail_of(&export.record);
-                Answer::Record { copy: Some(runner.copy(export)), accepts, gave }
+                Answer::Record { copy: Some(runner.copy(export)), accepts, gave, newer_facts: Vec::new() }
             }
             Work::RecordAlone { record, history_from } => {
                 let record = runner.checked(record);
                 let more_from = history_from.filter(|from| from.1 < record.saved_count());
                 let copy = RecordCopy { record, history: Vec::new(), more_from, is_doubted: true };
-                Answer::Record { copy: Some(copy), accepts: None, gave: None }
+                Answer::Record { copy: Some(copy), accepts: None, gave: None, newer_facts: Vec::new() }
             }
             Work::Rows { wanted, lacks_from } => {
                 let rows = Rows::read(history, wanted, lacks_from, HTLCS_PER_ANSWER);
@@ -349,9 +349,7 @@ impl Job {
             Work::List(page) => runner.list(page),
             Work::Copies { exports, asked } => runner.copies(exports, asked),
             Work::Keys { channel, named, first, count } => Answer::Keys {
-                basepoints: named
-                    .filter(|keys| signer.owns(channel, keys))
-                    .unwrap_or_else(|| signer.basepoints(channel).into()),
+                basepoints: basepoints(signer, channel, named).into(),
                 points: (first..).take(count as usize).map(|n| signer.commitment_point(channel, n)).collect(),
             },
             Work::SignAnnouncement { channel, announcement } => {
@@ -364,16 +362,22 @@ impl Job {
             }
             Work::SignClosing { record, closing } => sign_closing(signer, &record, &closing),
         };
-        for copy in answer.copies_mut().iter_mut().filter(|_| !self.reply.reads_held_closes) {
-            if copy.record.facts.last().is_some_and(|fact| fact.held_close().is_some()) {
-                Arc::make_mut(&mut copy.record).facts.pop();
-            }
+        if !self.reply.reads_held_closes {
+            answer.make_readable_for_0_5();
         }
         if runner.read_history {
             return (None, Some(Outcome(Finding::Copied(self.reply, Box::new(answer), runner.verdicts))));
         }
         (Some(self.reply.with(answer)), runner.outcome())
     }
+}
+
+/// `payment` is the one that the channel was opened with.
+fn basepoints(signer: &Signer, channel: ChannelName, payment: Option<channel::Point>) -> Basepoints {
+    let usual = signer.basepoints(channel);
+    let original =
+        payment.filter(|point| *point != usual.payment).map(|_| signer.original_basepoints(channel));
+    original.filter(|keys| Some(keys.payment) == payment).unwrap_or(usual)
 }
 
 fn is_large(commitment: &Commitment) -> bool {
@@ -412,6 +416,8 @@ pub(crate) fn tip(signer: &Signer, record: &Channel) -> Answer {
             .rev()
             .find_map(quorum::Fact::fee)
             .map_or(0, |mark| mark.excess_sat),
+        has_lost_tail: record.displaced.saved_count > record.saved_count(),
+        ended_offers: record.ended_offers(),
     }
 }
 

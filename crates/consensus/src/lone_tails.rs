@@ -4,16 +4,18 @@
 //! Three trusted replicas hold every saved update between them, so a tail that they all lack can go. Any wider rule
 //! would freeze a revoked state, since a saved update may be only a tail wherever it is held.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeSet, mem, sync::Arc};
 
 use channel::ChannelName;
-use quorum::{Change, Channel, Image, MAJORITY, Page, RecordCopy, RecordId, RecordSummary, Scope, Stamp};
+use quorum::{
+    Change, Channel, Fact, Image, MAJORITY, Page, RecordCopy, RecordId, RecordSummary, Scope, Stamp,
+};
 
 use super::{core::Core, displaced_tails, merge::Merge};
 
-/// Those held when the rejoin began. A later copy may be of an update that is newer than the pages.
+/// Those held when the rejoin began, or copied from a doubted peer. Any other may be of an update that is newer than the pages.
 #[derive(Default)]
-pub(super) struct DoubtedTails(BTreeMap<ChannelName, Stamp>);
+pub(super) struct DoubtedTails(BTreeSet<(ChannelName, Stamp)>);
 
 impl DoubtedTails {
     pub fn all_in(image: &Image) -> Self {
@@ -56,7 +58,7 @@ pub(super) fn drop_unless_proven(core: &mut Core, lone: &[ChannelName], end: Opt
 
 fn is_still_doubted(core: &Core, record: &Channel) -> bool {
     !core.trusted.channel(record.id)
-        && record.tail.as_ref().is_some_and(|tail| core.doubted_tails.0.get(&record.id) == Some(&tail.stamp))
+        && record.tail.as_ref().is_some_and(|tail| core.doubted_tails.0.contains(&(record.id, tail.stamp)))
 }
 
 pub(super) fn vouches(core: &Core, page: &Page) -> bool {
@@ -81,9 +83,29 @@ pub(super) fn leave_out_if_doubted(copy: &mut RecordCopy) {
     }
 }
 
+/// For a copy that no rejoin depends on, which may come while this replica is cut off. The doubt stays with the tail:
+/// a doubted store takes it as if it had brought it along, and a trusted one only if no writer can have denied it.
+pub(super) fn keep_doubted(core: &mut Core, copy: &mut RecordCopy) {
+    let id = copy.record.id;
+    let Some(tail) = copy.record.tail.clone().filter(|_| copy.is_doubted) else { return };
+    if !core.trusted.channel(id) {
+        let own = core.record(id);
+        if (copy.record.saved_count(), Some(tail.stamp))
+            > (own.saved_count(), own.tail.as_ref().map(|own| own.stamp))
+        {
+            core.doubted_tails.0.insert((id, tail.stamp));
+        }
+    } else if tail.stamp.epoch < core.promises(id.node).promised {
+        // The peer's secret is true whatever became of the step, and may be all that punishes a cheat.
+        let record = Arc::make_mut(&mut copy.record);
+        record.add_facts(tail.update.step.revocation.map(Fact::Revocation).as_slice());
+        record.tail = None;
+    }
+}
+
 /// Peers may have left out the tails that have outlasted the rejoin.
 pub(super) fn list_the_rest(core: &mut Core) {
-    for id in mem::take(&mut core.doubted_tails).0.into_keys() {
+    for (id, _) in mem::take(&mut core.doubted_tails).0 {
         core.changes.push(core.now, RecordSummary::Channel(core.summary(id)));
     }
 }

@@ -67,8 +67,6 @@ impl Offered {
             Fact::Preimage(_) => Err(Invalid::UnknownPaymentHash),
             // It can only make the limits stricter.
             Fact::Fee(_) => Ok(()),
-            // A request with one of these is refused as it comes.
-            Fact::KeepUntil(_) | Fact::HeldClose(_) => Ok(()),
             Fact::Revocation(_) if self.is_vouched_for => Ok(()),
             // A tail may be junk, with any point in it. A freeze's choice is valid and follows a saved state, and the
             // node may have been told that it is saved.
@@ -85,6 +83,8 @@ impl Offered {
                         .or(Err(invalid))
                 })
             }
+            // A request with a replica's own is refused as it comes.
+            _ => Ok(()),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! What the chain watcher has found out about channels, for clients to read. It finds that again after a restart.
+//! What the chain watcher has found out about channels, for clients to read. Only failures are stored: it finds the rest again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,12 +8,12 @@ use std::{
 
 use channel::{ChannelName, NodeId};
 use quorum::{
-    Answer, ChainStatus, Change, Channel, CloseStatus, Cursor, Event, FirstBids, OnChain, Story, Time,
-    UnclaimedHtlc, Unpaid, prefix,
+    Answer, ChainStatus, Change, Channel, CloseStatus, Cursor, Event, Fact, FailedHtlc, FirstBids, OnChain,
+    Story, Time, UnclaimedHtlc, Unpaid, prefix,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Replica, core::Core};
+use super::{Replica, core::Core, facts, reserve};
 
 /// A replica that has not caught up for this long may have missed a whole close.
 const STALE_AFTER: Duration = Duration::from_secs(5);
@@ -41,10 +41,12 @@ pub(super) struct Findings {
 impl Findings {
     pub fn of(&self, core: &Core, chain: &ChainStatus, id: ChannelName) -> OnChain {
         let mut found = self.told.get(&id).cloned().unwrap_or_default();
-        found.failed_htlcs.retain(|htlc| !core.hashes.has_preimage(id.node, &htlc.payment_hash));
+        if found.is_close_final || core.record(id).pruned {
+            found.failed_htlcs = failures(core, id, &found.failed_htlcs);
+        }
         found.unclaimed_htlcs.retain(|htlc| !core.hashes.has_preimage(id.node, &htlc.payment_hash));
         if found.is_close_final {
-            found.preimages.extend(core.record(id).preimages());
+            found.preimages.extend(core.record(id).shown_preimages());
         }
         let is_sealed = core.record(id).seal.is_some();
         let is_unread = is_sealed && (!self.read.contains(&id) || self.held_back.contains_key(&id));
@@ -149,6 +151,7 @@ impl Replica {
         if let Some((_, report)) = self.findings.held_back.remove(&id) {
             self.tell(id, report);
         }
+        self.tell_preimages_of(id);
         // One that never closed on chain has nothing to tell.
         if !self.findings.is_final(id) && !self.core.record(id).pruned {
             self.events.note_told_and_pruned(id.node);
@@ -171,6 +174,8 @@ impl Replica {
 
     fn tell(&mut self, channel: ChannelName, Report { is_close_final, unpaid }: Report) {
         let Unpaid { failed, unclaimed } = surely_unpaid(&self.core, channel, unpaid);
+        store_failures(&mut self.core, channel, &failed);
+        let failed = if is_close_final { failures(&self.core, channel, &failed) } else { failed };
         let found = self.findings.told.entry(channel).or_default();
         for htlc in failed.iter().filter(|htlc| found.failed_htlcs.binary_search(htlc).is_err()) {
             self.events.push(Event::HtlcFailed { channel, htlc: *htlc });
@@ -182,13 +187,40 @@ impl Replica {
             (is_close_final, failed, unclaimed);
     }
 
-    /// What a client that has come this far is sent next. It leaves out the failures that a preimage has overtaken.
+    /// What a client that has come this far is sent next. It leaves out the outcomes that another has outranked.
     pub fn events_after(&self, node: NodeId, cursor: Cursor) -> Answer {
+        let is_known = |hash| self.core.hashes.has_preimage(node, &hash);
+        let (mut failed, mut taken_back) = (FxHashMap::default(), FxHashMap::default());
         self.events.after(node, cursor, |event| match event {
-            Event::HtlcFailed { htlc, .. } => !self.core.hashes.has_preimage(node, &htlc.payment_hash),
-            Event::HtlcUnclaimed { htlc, .. } => !self.core.hashes.has_preimage(node, &htlc.payment_hash),
+            Event::HtlcFailed { channel, htlc } if is_known(htlc.payment_hash) => {
+                let failed = failed.entry(*channel).or_insert_with(|| failures(&self.core, *channel, &[]));
+                failed.binary_search(htlc).is_ok()
+            }
+            Event::HtlcUnclaimed { htlc, .. } => !is_known(htlc.payment_hash),
+            Event::Preimage { channel, preimage } => {
+                let hashes =
+                    taken_back.entry(*channel).or_insert_with(|| self.core.record(*channel).taken_back());
+                !hashes.contains(&preimage.hash())
+            }
             _ => true,
         })
+    }
+}
+
+/// The channel's failures that stand. Only one that is stored as taken back outlasts a preimage on another channel.
+fn failures(core: &Core, id: ChannelName, told: &[FailedHtlc]) -> Vec<FailedHtlc> {
+    let is_unpaid = |htlc: &FailedHtlc| !core.hashes.has_preimage(id.node, &htlc.payment_hash);
+    let stored = core.record(id).failed_htlcs().into_iter().filter(|htlc| !htlc.is_absent || is_unpaid(htlc));
+    Vec::from_iter(BTreeSet::from_iter(stored.chain(told.iter().copied().filter(is_unpaid))))
+}
+
+/// A full disk whose reserve has no room for them tells them all the same, since the refunds cannot wait.
+fn store_failures(core: &mut Core, id: ChannelName, failed: &[FailedHtlc]) {
+    let (record, mut new) = (core.record(id), Vec::from_iter(failed.iter().copied().map(Fact::Failed)));
+    new.retain(|fact| record.facts.binary_search(fact).is_err());
+    if reserve::has_shared(core, size_of_val(&new[..])) || !core.disk.is_full {
+        reserve::charge_shared(core, size_of_val(&new[..]));
+        facts::keep(core, id, new);
     }
 }
 

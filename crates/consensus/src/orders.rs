@@ -76,7 +76,7 @@ impl Order {
     }
 
     pub fn confirm(self, core: &mut Core, record: &Arc<Channel>) {
-        let holder_number = record.frozen().and_then(|(state, _)| state.holder_number());
+        let holder_number = record.frozen_number();
         match self.kind.closing().cloned() {
             Some(closing) => core.work(self.reply, Work::SignClosing { record: record.clone(), closing }),
             None => core.answer(self.reply, Answer::Frozen { holder_number, signature: None }),

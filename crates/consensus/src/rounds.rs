@@ -173,11 +173,12 @@ impl Rounds {
         round.poll.follow(&core.vector());
         round.doubted[usize::from(peer)] = matches!(answer, Answer::Doubted);
         match answer {
-            Answer::Record { copy, accepts, gave } => {
-                if let Some(copy) = copy.filter(|copy| copy.record.id == round.view.id) {
+            Answer::Record { copy, accepts, gave, .. } => {
+                if let Some(mut copy) = copy.filter(|copy| copy.record.id == round.view.id) {
                     let harmless = forks::made_harmless(&round.view, &copy.record);
                     round.view.merge(harmless.as_ref().unwrap_or(&copy.record));
                     if round.takes_copies() {
+                        crate::lone_tails::keep_doubted(core, &mut copy);
                         let rest = core.take_copy(copy);
                         core.lacking.extend(rest.map(|want| (Some(peer), want)));
                     }

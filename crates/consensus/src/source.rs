@@ -21,7 +21,7 @@ pub(super) fn keys(core: &mut Core, reply: ReplyTo, channel: ChannelName, first:
         let why = format!("at most {MAX_POINTS} points at a time, numbered below 2^48");
         return core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
     }
-    let named = core.record(channel).states().next().map(|state| Box::new(state.params.holder.keys));
+    let named = core.record(channel).payment_basepoint();
     // A channel that an earlier release opened has other keys, and this replica may have missed its opening.
     if named.is_none() && (core.is_lost() || !core.trusted.has_caught_up) {
         return core.answer_now(reply, Answer::Doubted);
@@ -41,7 +41,7 @@ pub(super) fn record(core: &mut Core, reply: ReplyTo, have: Have) {
         Some(export) => core.work(reply, Work::Record { export, accepts }),
         None => {
             let gave = GivenShares::for_tail_of(&core.record(have.summary.id));
-            core.answer(reply, Answer::Record { copy: None, accepts, gave })
+            core.answer(reply, Answer::Record { copy: None, accepts, gave, newer_facts: Vec::new() })
         }
     }
 }
@@ -67,6 +67,9 @@ pub(super) fn send_copies(core: &mut Core, reply: ReplyTo, mut answer: Answer) {
         if record.pruned {
             *copy = RecordCopy { record, history: Vec::new(), more_from: None, ..*copy };
         }
+    }
+    if !reply.reads_held_closes {
+        answer.make_readable_for_0_5();
     }
     core.answer_now(reply, answer);
 }

@@ -41,9 +41,10 @@ impl Replica {
         let outdated_channels = census.outdated - census.wholly_lost;
         let lasting = RecoveryStatus { outdated_channels, ..recovery.clone() }.alarms();
         chain.alarms.extend(self.mender.alarms());
-        // These name anyone's channels. A node gets its own as events.
+        let mut by_node = std::mem::take(&mut chain.alarms_by_node);
         if among_others.is_some() {
-            chain.alarms.clear();
+            chain.alarms =
+                [None, among_others].iter().filter_map(|node| by_node.remove(node)).flatten().collect();
         }
         chain.alarms.extend(self.settings.differences.iter().cloned().chain(lasting));
         let own_values = asker.map(|node| core.image.values.use_of(node));

@@ -30,6 +30,11 @@ impl Replica {
     }
 
     pub fn publish(&mut self, event: Event) {
+        // The chain and the fee wallet are everyone's.
+        if let Event::Alarm { channel: None, .. } = event {
+            let others = self.core.image.live_nodes().filter(|node| *node != event.node());
+            others.for_each(|node| self.events.push_for(node, &event));
+        }
         self.events.push(event);
     }
 

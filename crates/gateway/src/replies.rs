@@ -68,7 +68,10 @@ pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Cha
     // A replica that has told of a failure may have yet to copy a preimage that came after it.
     let preimages: BTreeSet<_> = record.preimages().chain(on_chain.preimages.iter().copied()).collect();
     let paid: HashSet<_> = preimages.iter().map(|preimage| preimage.hash()).collect();
-    let unpaid = on_chain.failed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash));
+    let stored = record.failed_htlcs();
+    let outranks_it = |htlc: &FailedHtlc| !htlc.is_absent && stored.binary_search(htlc).is_ok();
+    let unpaid =
+        on_chain.failed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash) || outranks_it(htlc));
     let unspent = on_chain.unclaimed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash));
     pb::Channel {
         channel: record.id.id.0,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Limits, Node, OverLimit};
+use crate::{EndedOffers, Limits, Node, OverLimit};
 use channel::{
     ChannelLimits, ChannelParams, ChannelState, Commitment, Direction, Fees, Htlc, MAX_HTLCS, Side, Step,
     added, check_params,
@@ -27,6 +27,8 @@ pub struct Ledger {
     /// The count at which this writer first found the channel full. The limit may have fallen far below it.
     #[borsh(skip)]
     full_at: Option<u64>,
+    #[borsh(skip)]
+    ended: EndedOffers,
 }
 
 impl Ledger {
@@ -46,6 +48,7 @@ impl Ledger {
             earlier_excess_sat: 0,
             past_htlcs: 0,
             full_at: None,
+            ended: EndedOffers::default(),
         }
     }
 
@@ -61,6 +64,10 @@ impl Ledger {
 
     pub fn with_earlier_excess(self, earlier_excess_sat: u64) -> Self {
         Self { earlier_excess_sat, ..self }
+    }
+
+    pub fn with_ended(self, ended: EndedOffers) -> Self {
+        Self { ended, ..self }
     }
 
     /// Whether the step's commitments add up. If not, the replicas say why.
@@ -103,12 +110,18 @@ impl Ledger {
             theirs.htlcs = Arc::clone(&ours.htlcs);
         }
         let past_htlcs = self.past_htlcs + self.added_by(step).len() as u64;
-        Self { holder, counterparty, fees: self.fees.after(step), past_htlcs, ..*self }
+        let ended = self.ended.after(self.holder.as_ref(), self.counterparty.as_ref(), step);
+        Self { holder, counterparty, fees: self.fees.after(step), past_htlcs, ended, ..*self }
     }
 
     /// The HTLCs that the holder offers with this step. It can still take them back.
     pub fn offered_by(&self, step: &Step) -> Vec<Htlc> {
-        let mut new = self.added_by(step);
+        let Some(next) = step.commitment(Side::Counterparty) else { return Vec::new() };
+        let old = self
+            .counterparty
+            .as_ref()
+            .map(|theirs| self.ended.carried_on(self.holder.as_ref(), theirs, step));
+        let mut new = added(&old.unwrap_or_default(), &next.htlcs);
         new.retain(|htlc| htlc.direction == Direction::Offered);
         new
     }
@@ -130,6 +143,12 @@ impl Ledger {
     pub fn received(&self) -> impl Iterator<Item = &Htlc> {
         let htlcs = self.commitments().flat_map(|(_, commitment)| commitment.htlcs.iter());
         htlcs.filter(|htlc| htlc.direction == Direction::Received)
+    }
+
+    /// The most that one side's commitment lists.
+    pub fn count_received(&self, counts: impl Fn(&Htlc) -> bool) -> usize {
+        let counts = |htlc: &&Htlc| htlc.direction == Direction::Received && counts(htlc);
+        self.commitments().map(|(_, one)| one.htlcs.iter().filter(counts).count()).max().unwrap_or(0)
     }
 
     pub fn is_full(&self, limits: &Limits) -> bool {

@@ -2,6 +2,7 @@
 //! knows of replicas.
 
 mod admission;
+mod ended_offers;
 mod ledger;
 mod mass_close;
 mod parts;
@@ -9,6 +10,7 @@ mod prices;
 mod rations;
 
 pub use admission::{BYTES_PER_PAST_HTLC, Limits, Node, OverLimit, Undefended};
+pub use ended_offers::EndedOffers;
 pub use ledger::Ledger;
 pub use mass_close::MassClose;
 pub use parts::{Demand, Draw, allot, guaranteed_sat, in_proportion, max_min_parts};

@@ -3,7 +3,7 @@
 //! Each HTLC that a peer sends is stored for as long as its channel lives, and one that fails costs the peer nothing.
 //! A node cannot decline it, but can be slow to sign for it. So once the disks are half full, all channels share one
 //! rate for HTLCs that nothing has paid for, and a step that is over its channel's share is tried again later.
-//! An HTLC that waits too long closes its channel, so no debt outlasts a block.
+//! An HTLC that waits too long closes its channel, so no debt outlasts a block, or holds up the settling of one.
 
 use std::time::Duration;
 
@@ -14,6 +14,10 @@ use rustc_hash::FxHashMap;
 const BURST: f64 = MAX_HTLCS as f64;
 /// A payment that succeeds makes up for this many HTLCs, since most honest attempts fail too.
 const HTLCS_FOR_A_SUCCESS: f64 = 8.0;
+/// What the successes of one full commitment make up for.
+const MOST_CREDIT: f64 = HTLCS_FOR_A_SUCCESS * (MAX_HTLCS / 2) as f64;
+/// The step that waits, the one that adds an HTLC and the one that removes it.
+const STEPS_TO_END_AN_HTLC: u8 = 3;
 /// Debts end after this long without a block too, since the replicas' Bitcoin nodes may be down or stuck.
 const LONGEST_DEBT: Duration = Duration::from_secs(30 * 60);
 /// Shares follow the count of channels that use theirs, and counting those reads them all.
@@ -32,13 +36,22 @@ pub struct Rations {
     counted_at: Duration,
     /// On the same scale, what each has had. One that is not above `granted` is left out.
     used: FxHashMap<ChannelName, f64>,
+    earned: FxHashMap<ChannelName, Earned>,
+}
+
+/// What is left of a channel's successes.
+#[derive(Default)]
+struct Earned {
+    htlcs: f64,
+    /// They pass whatever the debt. With its preimage an HTLC may call for a close at once, and not only at a block.
+    steps: u8,
 }
 
 impl Rations {
     pub fn set_rate(&mut self, rate: Option<u64>) {
         self.rate = rate;
-        if rate.is_none() && !self.used.is_empty() {
-            self.used = FxHashMap::default();
+        if rate.is_none() {
+            (self.used, self.earned) = Default::default();
         }
     }
 
@@ -73,17 +86,31 @@ impl Rations {
             self.counted_at = now;
         }
         let used = self.used.entry(channel).or_insert(self.granted);
-        let may_go_on = *used - self.granted <= BURST;
+        let earned = self.earned.entry(channel).or_default();
+        let may_go_on = *used - self.granted <= BURST || earned.steps > 0;
         if may_go_on {
-            *used = used.max(self.granted) + htlcs as f64;
+            let paid_for = earned.htlcs.min(htlcs as f64);
+            (earned.htlcs, earned.steps) = (earned.htlcs - paid_for, earned.steps.saturating_sub(1));
+            *used = used.max(self.granted) + htlcs as f64 - paid_for;
         }
         may_go_on
     }
 
     /// The node has the preimages of this many HTLCs that came in on the channel.
     pub fn credit(&mut self, channel: ChannelName, successes: usize) {
-        if let Some(used) = self.used.get_mut(&channel) {
-            *used -= HTLCS_FOR_A_SUCCESS * successes as f64;
+        if successes == 0 {
+            return;
         }
+        let mut htlcs = HTLCS_FOR_A_SUCCESS * successes as f64;
+        if let Some(used) = self.used.get_mut(&channel) {
+            let repaid = (*used - self.granted).clamp(0.0, htlcs);
+            (*used, htlcs) = (*used - repaid, htlcs - repaid);
+        }
+        let earned = self.earned.entry(channel).or_default();
+        *earned = Earned { htlcs: MOST_CREDIT.min(earned.htlcs + htlcs), steps: STEPS_TO_END_AN_HTLC };
+    }
+
+    pub fn forget(&mut self, channel: ChannelName) {
+        self.earned.remove(&channel);
     }
 }

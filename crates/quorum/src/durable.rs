@@ -227,8 +227,10 @@ impl Change {
                     rows.extend(if lists_all { tail.state.history_row(None) } else { row });
                     let past_rows = if record.saved.is_none() { Some(0) } else { record.past_rows };
                     record.past_rows = past_rows.and_then(|count| count.checked_add(rows.len() as u32));
+                    let ended = record.ended_offers().after_in(record.saved.as_deref(), &tail.update.step);
                     (record.saved, record.veto) = (Some(tail.state.clone()), None);
                     record.drop_spent_facts();
+                    record.facts.extend(ended.0.into_iter().map(Fact::EndedOffer));
                     record.shares.drop_reached(Some(&tail.state));
                     record.set_expiry_delta(record.expiry_deltas.current);
                 }

@@ -48,7 +48,12 @@ pub(crate) mod refusal {
 
 /// A flag at the end of a message, which an earlier release leaves out.
 pub(crate) fn last_flag(reader: &mut impl io::Read) -> io::Result<bool> {
-    Ok(bool::deserialize_reader(reader).unwrap_or_default())
+    last(reader)
+}
+
+/// The same for any other field.
+pub(crate) fn last<T: BorshDeserialize + Default>(reader: &mut impl io::Read) -> io::Result<T> {
+    Ok(T::deserialize_reader(reader).unwrap_or_default())
 }
 
 /// Fields added at the end are ignored.

@@ -281,6 +281,9 @@ pub enum Answer {
         /// The tail's stamp, if its writer would get a share for it now.
         accepts: Option<Stamp>,
         gave: Option<Box<GivenShares>>,
+        /// Those that the copy leaves out, since the asker may run release 0.5.0.
+        #[borsh(deserialize_with = "extensible::last")]
+        newer_facts: Vec<Fact>,
     } = 8,
     List(Vec<ChannelBrief>) = 9,
     Events {
@@ -309,6 +312,12 @@ pub enum Answer {
         veto: Option<Epoch>,
         /// From a [`Fact::Fee`].
         earlier_excess_sat: u64,
+        /// A tail after the saved update has given way, and a copy of it may still be on its way to a peer.
+        #[borsh(deserialize_with = "extensible::last")]
+        has_lost_tail: bool,
+        /// Part of the ledger.
+        #[borsh(deserialize_with = "extensible::last")]
+        ended_offers: policy::EndedOffers,
     } = 14,
     /// The update is flushed here.
     Accepted(Share) = 15,
@@ -376,6 +385,19 @@ impl Answer {
             Self::Record { copy, .. } => copy.as_slice(),
             Self::Copies { copies, .. } => copies,
             _ => &[],
+        }
+    }
+
+    /// Moves the facts that release 0.5.0 cannot read to the end of a look's answer, and out of any other.
+    pub fn make_readable_for_0_5(&mut self) {
+        let mut moved = Vec::new();
+        for RecordCopy { record, .. } in self.copies_mut() {
+            if let Some(first) = record.facts.iter().position(Fact::is_newer_than_0_5) {
+                moved = Arc::make_mut(record).facts.split_off(first);
+            }
+        }
+        if let Self::Record { newer_facts, .. } = self {
+            newer_facts.extend(moved);
         }
     }
 

@@ -4,14 +4,15 @@ use std::{cmp::Ordering, mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    ChannelName, ChannelState, Commitment, Digest, Direction, Htlc, PaymentHash, Preimage, Revocation,
+    ChannelName, ChannelState, Commitment, Digest, Direction, Htlc, PaymentHash, Point, Preimage, Revocation,
     Secret, Update,
 };
+use policy::EndedOffers;
 use rustc_hash::FxHashSet;
 use signer::Certificate;
 
 use crate::{
-    Ballot, Epoch, ExpiryDeltas, FirstBids, Intent, PackedStory, Proven, Shares, Stamp,
+    Ballot, Epoch, ExpiryDeltas, FailedHtlc, FirstBids, Intent, PackedStory, Proven, Shares, Stamp,
     migration::fee_mark::FeeMark,
 };
 
@@ -26,7 +27,7 @@ pub struct Channel {
     /// Sorted. A fact is dropped only once a saved state makes it useless.
     pub facts: Vec<Fact>,
     pub seal: Option<Arc<Seal>>,
-    /// The channel is closed and buried, and this record is its tombstone. Its facts are the preimages that we paid for.
+    /// The channel is closed and buried, and this record is its tombstone. Its facts say how it ended.
     pub pruned: bool,
     /// The HTLCs in its history up to the saved state, but for those saved by a release that kept no count.
     pub past_htlcs: u64,
@@ -64,6 +65,20 @@ pub enum Fact {
     KeepUntil(u64),
     /// A close that nobody ordered, asked for during the wait for a proof. It seals nothing.
     HeldClose(Intent),
+    /// The node may have been told so.
+    Failed(FailedHtlc),
+    /// The channel's own close has shown this preimage after the failure, which takes a reorg of over six blocks.
+    Claimed(PaymentHash),
+    /// For a tombstone: beside the HTLC that failed, one with another expiry was paid.
+    PartlyPaid(PaymentHash),
+    /// For a tombstone: how many commitments we had when it froze, and the one basepoint that depends on which release
+    /// opened the channel.
+    Ending {
+        holder_count: u64,
+        payment: Point,
+    },
+    /// One of the saved state's [`EndedOffers`]. It stays last in the order.
+    EndedOffer(u16),
 }
 
 /// A sealed channel takes no update, ever again.
@@ -106,6 +121,16 @@ impl From<Option<Arc<ChannelState>>> for Chosen {
 }
 
 impl Fact {
+    /// Release 0.5.0 cannot read it.
+    pub fn is_newer_than_0_5(&self) -> bool {
+        *self > Self::KeepUntil(u64::MAX)
+    }
+
+    /// No client may send it.
+    pub fn is_replicas_own(&self) -> bool {
+        *self >= Self::KeepUntil(0)
+    }
+
     pub fn fee(&self) -> Option<FeeMark> {
         if let Self::Fee(mark) = self { Some(*mark) } else { None }
     }
@@ -237,9 +262,13 @@ impl Channel {
         self.seal.is_some() || self.pruned
     }
 
+    pub fn close_ever_held(&self) -> Option<Intent> {
+        self.facts[self.facts.partition_point(|fact| !fact.is_newer_than_0_5())..].first()?.held_close()
+    }
+
     /// A close that was held, and has yet to be sealed. It goes on waiting while its commitment would be revoked.
     pub fn held_close(&self) -> Option<Intent> {
-        let held = self.facts.last()?.held_close()?;
+        let held = self.close_ever_held()?;
         let is_sealed = self.seal.as_ref().is_some_and(|seal| seal.intent.covers(held));
         (!is_sealed && !self.is_outdated()).then_some(held)
     }
@@ -360,29 +389,24 @@ impl Channel {
         self.facts.retain(|fact| match fact {
             Fact::Revocation(revocation) => revocation.number >= revoked,
             Fact::Preimage(preimage) => is_behind || live.contains(&preimage.hash()),
-            Fact::Fee(_) | Fact::HeldClose(_) => true,
             Fact::KeepUntil(_) => is_behind,
+            Fact::EndedOffer(_) => false,
+            _ => true,
         });
     }
 
-    /// What a tombstone keeps: the preimages of the HTLCs that we offered, without which they would read as failed.
-    /// Until it is frozen, one whose HTLC this record has missed may be among them.
-    fn paid_facts(&self) -> Vec<Fact> {
-        let htlcs = self.states().flat_map(|state| state.live_htlcs());
-        let offered = htlcs.filter(|htlc| htlc.direction == Direction::Offered);
-        let (offered, live) =
-            (FxHashSet::from_iter(offered.map(|htlc| htlc.payment_hash)), self.live_hashes());
-        let may_have_missed = self.frozen().is_none() || self.is_outdated();
-        let is_paid = |hash| offered.contains(&hash) || (may_have_missed && !live.contains(&hash));
-        self.preimages().filter(|preimage| is_paid(preimage.hash())).map(Fact::Preimage).collect()
+    pub fn ended_offers(&self) -> EndedOffers {
+        let place = |fact: &Fact| if let Fact::EndedOffer(place) = fact { Some(*place) } else { None };
+        EndedOffers(self.facts.iter().rev().map_while(place).collect())
     }
 
     /// Keeps the highest of everything and the union of facts. It never lifts a seal.
     pub fn merge(&mut self, other: &Self) {
         if self.pruned || other.pruned {
-            let paid = [self.paid_facts(), other.paid_facts()].concat();
+            let lasting = self.lasting_facts_with(other);
             *self = Self { story: self.story.fuller(&other.story), ..Self::tombstone(self.id) };
-            self.add_facts(&paid);
+            self.add_facts(&lasting);
+            self.facts.shrink_to_fit();
             return;
         }
         self.proven = self.proven.merged(other.proven);

@@ -453,6 +453,10 @@ pub struct ChainStatus {
     pub nearest_deadline: Option<u32>,
     pub claims_near_deadline: u64,
     pub alarms: Vec<String>,
+    /// The same by the node whose channel they name, for the replica to show each node its own.
+    #[serde(skip)]
+    #[borsh(skip)]
+    pub alarms_by_node: std::collections::BTreeMap<Option<NodeId>, Vec<String>>,
 }
 
 /// One line of a list of channels.

@@ -32,7 +32,8 @@ struct SealSummary {
 impl Summary {
     pub fn of(record: &Channel) -> Self {
         let mut revoked = record.saved.as_ref().map_or(0, |state| state.revocations.count());
-        let mut others = record.facts.as_slice();
+        // The ended offers go with the saved state.
+        let mut others = &record.facts[..record.facts.partition_point(|fact| *fact < Fact::EndedOffer(0))];
         while let [Fact::Revocation(revocation), rest @ ..] = others
             && revocation.number <= revoked
         {

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use channel::{ChannelName, Htlc, Invalid, Step, Update};
-use policy::{Ledger, Limits, Node, OverLimit, Undefended};
+use policy::{EndedOffers, Ledger, Limits, Node, OverLimit, Undefended};
 use quorum::{
     Advice, Answer, Fact, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time, ValueQuota, prefix,
 };
@@ -170,17 +170,18 @@ impl Admission {
 
     /// Takes up a channel from a majority's tips. `seq` is that of the newest saved update among them.
     pub fn read(&mut self, channel: ChannelName, call: &Call, seq: Option<u64>) {
-        let (mut newest, mut excess_sat) = (None, 0);
+        let (mut newest, mut excess_sat, mut ended) = (None, 0, EndedOffers::default());
         for (_, answer) in call.poll.answers() {
-            if let Answer::Tip { saved, ledger, earlier_excess_sat, .. } = answer {
+            if let Answer::Tip { saved, ledger, earlier_excess_sat, ended_offers, .. } = answer {
                 excess_sat = excess_sat.max(*earlier_excess_sat);
                 if saved.as_ref().map(|saved| saved.seq) == seq {
                     newest = ledger.as_deref();
+                    ended.0.extend(&ended_offers.0);
                 }
             }
         }
         self.forwards.padding.note(channel, newest.and_then(Ledger::holder_commitment));
-        match newest.map(|ledger| ledger.clone().with_earlier_excess(excess_sat)) {
+        match newest.map(|ledger| ledger.clone().with_earlier_excess(excess_sat).with_ended(ended)) {
             Some(ledger) => self.accounts.insert(channel, Box::new(Account { ledger, in_flight: None })),
             None => self.accounts.remove(&channel),
         };
@@ -226,6 +227,7 @@ impl Admission {
     pub fn forget(&mut self, now: Time, channel: ChannelName) {
         self.not_saved(now, channel);
         self.forwards.padding.note(channel, None);
+        self.rations.forget(channel);
         self.accounts.remove(&channel);
     }
 
@@ -270,9 +272,9 @@ impl Admission {
             && let Some(ledger) = self.ledger(channel)
         {
             // A trimmed HTLC earns nothing, or a peer could buy credit for a millisatoshi.
-            let mut hashes: FxHashSet<_> =
+            let hashes: FxHashSet<_> =
                 facts.iter().filter_map(Fact::preimage).map(|one| one.hash()).collect();
-            let successes = ledger.received().filter(|htlc| hashes.remove(&htlc.payment_hash)).count();
+            let successes = ledger.count_received(|htlc| hashes.contains(&htlc.payment_hash));
             self.rations.credit(channel, successes);
         }
     }

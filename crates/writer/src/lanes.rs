@@ -12,7 +12,7 @@ use channel::{ChannelName, Digest, Invalid, Step, Update};
 use quorum::{
     Answer, Epoch, MAJORITY, Position, Proposal, REPLICAS, Refusal, ReplicaSet, Request, Stamp, Time, Vector,
 };
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use signer::{Receipt, Release};
 
 use self::deciding::{Reader, Readers};
@@ -125,8 +125,6 @@ pub(super) struct Lanes {
     quota: Quota<MAX_PENDING>,
     window: Window,
     tips: Tips,
-    /// Where an invalid step may have taken an earlier writer's tail with it, of which a copy may still be on its way.
-    overwritten: FxHashSet<ChannelName>,
     find_unsettled_at: [Time; REPLICAS],
 }
 
@@ -489,10 +487,7 @@ impl Lanes {
                 // A cluster that is behind decides nothing. Any other refusal will meet the reads too.
                 self.clear_reads(channel, Horizon::Behind, |_| true);
             }
-            (Ending::Agreed, Some(Task::Veto(_))) => {
-                self.overwritten.remove(&channel);
-                self.tips.note_vetoed(channel)
-            }
+            (Ending::Agreed, Some(Task::Veto(_))) => self.tips.note_vetoed(channel),
             (Ending::Agreed, Some(Task::Read(call))) => self.read(link, channel, epoch, &call),
             (Ending::Agreed, Some(Task::Ask(call))) => {
                 let first = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut());
@@ -525,8 +520,10 @@ impl Lanes {
         }
         self.admission.read(channel, call, seq(saved));
         // The veto that outranks it may be on a minority too, and an invalid step that replaced it is gone.
-        let has_void_tail = self.overwritten.contains(&channel)
-            || tail.is_none() && tips.iter().any(|tip| seq(tip.0) == seq(saved) && tip.1.is_some());
+        let has_lost_tail = |answer: &Answer| matches!(answer, Answer::Tip { saved: at, has_lost_tail: true, .. } if seq(at) == seq(saved));
+        let has_void_tail = tail.is_none()
+            && (call.poll.answers().any(|(_, answer)| has_lost_tail(answer))
+                || tips.iter().any(|tip| seq(tip.0) == seq(saved) && tip.1.is_some()));
         let lane = &self.lanes[&channel];
         let certainty = match tips.len() {
             REPLICAS if !has_void_tail => Certainty::Decided,
@@ -564,11 +561,6 @@ impl Lanes {
             SaveEnding::Refused(refusal) => {
                 self.admission.not_saved(link.now, channel);
                 link.send(ReplicaSet::ALL, 0, Request::Withdraw(channel));
-                if self.tips.certainty(channel) != Certainty::Decided
-                    && may_have_been_held(save.update(), &refusal)
-                {
-                    self.overwritten.insert(channel);
-                }
                 // No writer can have saved an invalid opening, so it needs no veto, which would leave a record.
                 if for_caller && is_opening(save.update()) && matches!(refusal, Refusal::Invalid(_)) {
                     self.answer_first(link, channel, Err(refusal.into()));
@@ -622,23 +614,6 @@ impl Lanes {
 
 fn is_opening(update: &Update) -> bool {
     update.seq == 0 && update.step.open.is_some()
-}
-
-/// An opening is checked before it is stored, and so is a step's place. Restored stores find every step out of place, and
-/// a veto there would stand against the update that they lack.
-fn may_have_been_held(update: &Update, refusal: &Refusal) -> bool {
-    let is_out_of_place = matches!(
-        refusal,
-        Refusal::Invalid(
-            Invalid::OutOfOrder
-                | Invalid::HolderNumber { .. }
-                | Invalid::CounterpartyNumber { .. }
-                | Invalid::NotRevoked { .. }
-                | Invalid::RevokesNewest
-                | Invalid::UnknownCommitment
-        )
-    );
-    update.seq > 0 && !is_out_of_place
 }
 
 impl Task {

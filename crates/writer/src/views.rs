@@ -13,6 +13,8 @@ pub struct View {
     pub record: Arc<Channel>,
     /// The newest update shown may yet be lost. In a node's read, one that is not shown may also yet be saved.
     pub is_undecided: bool,
+    /// It is undecided only until a replica that is away returns, since too few of the others have room.
+    pub awaits_replica: bool,
 }
 
 /// How much of a majority's records a read may show.
@@ -24,6 +26,8 @@ pub(super) enum Horizon {
     Decided(Option<(u64, Digest)>),
     /// The same, where full disks can save neither that update nor a veto after it.
     Undecided(Option<(u64, Digest)>),
+    /// The same, until a replica returns that may have room.
+    AwaitsReplica(Option<(u64, Digest)>),
     /// All, from a cluster that decides nothing.
     Behind,
     /// The freeze has decided, so the read waits for a record that says how.
@@ -40,11 +44,16 @@ impl Horizon {
     pub fn view(self, channel: ChannelName, look: &Call) -> Option<View> {
         let (mut record, mut accepted) = (Channel::empty(channel), Vec::new());
         for (_, answer) in look.poll.answers() {
-            if let Answer::Record { copy, accepts, .. } = answer {
-                copy.iter().for_each(|copy| record.merge(&copy.record));
+            if let Answer::Record { copy, accepts, newer_facts, .. } = answer {
+                if let Some(copy) = copy {
+                    let mut theirs = Channel::clone(&copy.record);
+                    theirs.add_facts(newer_facts);
+                    record.merge(&theirs);
+                }
                 accepted.extend(*accepts);
             }
         }
+        record.keep_only_shown_preimages();
         let is_undecided = match self {
             _ if record.pruned || record.frozen().is_some() => false,
             Self::Frozen => return None,
@@ -53,14 +62,18 @@ impl Horizon {
                 .tail
                 .as_ref()
                 .is_some_and(|tail| accepted.iter().filter(|stamp| **stamp == tail.stamp).count() < MAJORITY),
-            Self::Decided(newest) | Self::Undecided(newest) => {
+            Self::Decided(newest) | Self::Undecided(newest) | Self::AwaitsReplica(newest) => {
                 record.tail = record.tail.filter(|tail| {
                     newest.is_some_and(|(seq, digest)| tail.state.seq < seq || tail.state.digest == digest)
                 });
-                matches!(self, Self::Undecided(_))
+                !matches!(self, Self::Decided(_))
             }
         };
-        Some(View { record: record.into(), is_undecided })
+        Some(View {
+            record: record.into(),
+            is_undecided,
+            awaits_replica: matches!(self, Self::AwaitsReplica(_)),
+        })
     }
 }
 

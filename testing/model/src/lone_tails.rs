@@ -16,8 +16,12 @@ const MAJORITY: usize = 3;
 pub enum TailRule {
     /// A rejoin drops a tail that three trusted peers lack.
     DropLoneTail,
-    /// Only a comparison of five copies a doubted store's tail.
+    /// A replica that hears three trusted ones copies no doubted store's tail.
     TakeNoDoubtedTail,
+    /// A replica that is cut off takes a doubted store's tail only if it is doubted too, or knows no later writer.
+    CutOffKeepsDoubt,
+    /// A replica tells a reader that an invalid step has wiped its tail, and the reader then flushes a veto.
+    TellOfLostTail,
     /// A comparison of five drops nothing.
     DropOnlyBesideTrusted,
     /// A tail stays if one of the three holds it too.
@@ -49,6 +53,8 @@ struct Replica {
     has_tail: bool,
     /// So one of its old disks has it.
     ever_had_tail: bool,
+    /// An invalid step has wiped its tail, of which a copy is on its way. One that outlives the disk counts as doubted.
+    has_lost_tail: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -68,7 +74,8 @@ struct State {
 impl State {
     fn with(mut self, at: usize, standing: Standing, has_tail: bool) -> Self {
         let ever_had_tail = has_tail || self.replicas[at].ever_had_tail;
-        self.replicas[at] = Replica { standing, has_tail, ever_had_tail };
+        let has_lost_tail = self.replicas[at].has_lost_tail && standing != Standing::Bad;
+        self.replicas[at] = Replica { standing, has_tail, ever_had_tail, has_lost_tail };
         self.replicas.sort_unstable();
         self
     }
@@ -124,7 +131,10 @@ impl Model for LoneTails {
         if state.fate == Fate::Open && state.trusted(true) >= MAJORITY {
             visit(State { fate: Fate::Saved, ..state }, format_args!("the secret is released"));
         }
-        if state.fate == Fate::Open && state.trusted(false) == REPLICAS {
+        // The search by messages has the reads that flush a veto.
+        let needs_veto =
+            self.holds(TailRule::TellOfLostTail) && state.count(|replica| replica.has_lost_tail) > 0;
+        if state.fate == Fate::Open && state.trusted(false) == REPLICAS && !needs_veto {
             visit(
                 State { fate: Fate::ReadAsUnsaved, ..state },
                 format_args!("a later writer reads all five"),
@@ -132,10 +142,28 @@ impl Model for LoneTails {
         }
         let has_source = state.fate == Fate::Open
             || state.trusted(true) > 0
+            || state.count(|replica| replica.has_lost_tail) > 0
             || (!self.holds(TailRule::TakeNoDoubtedTail) && state.count(|replica| replica.has_tail) > 0);
-        for (at, Replica { standing, has_tail, ever_had_tail }) in state.replicas.into_iter().enumerate() {
+        for (at, Replica { standing, has_tail, ever_had_tail, .. }) in state.replicas.into_iter().enumerate()
+        {
             if has_source {
                 visit(state.with(at, standing, true), format_args!("a replica accepts or copies the tail"));
+            }
+            let may_take = standing != Standing::Trusted || !self.holds(TailRule::CutOffKeepsDoubt);
+            if may_take && state.count(|replica| replica.ever_had_tail) > 0 {
+                visit(
+                    state.with(at, standing, true),
+                    format_args!("a replica that is cut off copies a doubted tail"),
+                );
+            }
+            if has_tail
+                && standing == Standing::Trusted
+                && state.fate == Fate::Open
+                && state.trusted(false) >= MAJORITY
+            {
+                let mut next = state;
+                next.replicas[at].has_lost_tail = true;
+                visit(next.with(at, standing, false), format_args!("an invalid step wipes the tail"));
             }
             if standing == Standing::Trusted {
                 visit(state.with(at, Standing::Rebooted, has_tail), format_args!("a replica reboots"));

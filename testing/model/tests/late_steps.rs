@@ -30,6 +30,8 @@ fn dropping_fewer_tails_makes_a_read_untrue_and_dropping_more_freezes_a_revoked_
     for (rule, property) in [
         (DropLoneTail, ReadStaysTrue),
         (TakeNoDoubtedTail, ReadStaysTrue),
+        (CutOffKeepsDoubt, ReadStaysTrue),
+        (TellOfLostTail, ReadStaysTrue),
         (NoOldTailInComparison, ReadStaysTrue),
         (DropOnlyBesideTrusted, NeverRevoked),
         (DropOnlyWhatAllLack, NeverRevoked),

@@ -83,6 +83,7 @@ impl Engine {
             claims_near_deadline: deadlines.filter(|deadline| *deadline <= near).count() as u64
                 + at_risk.map_or(0, |htlcs| htlcs.channels),
             alarms: alarm::listed(&self.reporter.raised),
+            alarms_by_node: alarm::listed_by_node(&self.reporter.raised),
         };
         if status != self.reporter.last {
             self.reporter.last = status.clone();

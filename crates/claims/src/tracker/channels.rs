@@ -283,6 +283,8 @@ impl Engine {
         let states = record.states().take_while(|_| !seen.is_empty());
         let useful = states
             .flat_map(|state| state.live_htlcs())
+            // No offer comes to a frozen channel, and one there may have failed before another close showed its preimage.
+            .filter(|htlc| htlc.direction == channel::Direction::Received || record.frozen().is_none())
             .filter_map(|htlc| seen.for_htlc(record.id.node, htlc));
         useful
             .copied()

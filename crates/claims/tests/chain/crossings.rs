@@ -164,3 +164,33 @@ fn an_htlc_that_came_after_its_preimage_sets_a_deadline_only_once_its_own_node_p
         assert!(world.is_closed(late));
     }
 }
+
+#[test]
+fn a_neighbours_preimage_closes_no_channel_for_an_htlc_that_its_node_has_failed() {
+    type Act = fn(&mut World, ChannelName);
+    let neighbour: Act = |world, _| settle(world, PARIS);
+    let save: Act = |world, id| world.save_preimages(id, [0]);
+    let forward: Act = |world, _| _ = carrying(world, ROME, Offered, 300);
+    let remove: Act = |world, id| {
+        let step = world.step_to(&world.state(id).next(0, 0));
+        world.save(id, channel::Step { holder: None, ..step }).unwrap();
+    };
+    let cases: [(&[Act], bool); 6] = [
+        (&[remove, neighbour], false),
+        (&[neighbour, remove], false),
+        (&[save, remove, neighbour], true),
+        (&[neighbour, save, remove], true),
+        (&[neighbour, remove, save], true),
+        (&[forward, neighbour, remove], true),
+    ];
+    for (case, (acts, is_owed)) in cases.into_iter().enumerate() {
+        let mut world = World::new();
+        let id = carrying(&mut world, ROME, Received, 30);
+        for act in acts {
+            act(&mut world, id);
+            world.act_as(ROME);
+        }
+        world.mine(14);
+        assert_eq!(world.is_sealed_anywhere(id), is_owed, "{case}");
+    }
+}

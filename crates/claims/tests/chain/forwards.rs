@@ -926,3 +926,51 @@ fn a_new_writer_forwards_within_two_seconds_however_many_channels_are_changing()
         println!("{:?}", world.now - began);
     }
 }
+
+#[test]
+fn a_forward_that_takes_the_place_of_its_failed_twin_is_judged() {
+    let pauses: [Option<fn(&mut World)>; 3] = [
+        None,
+        Some(|_| ()),
+        Some(|world| {
+            world.wait(1000);
+            world.restart_all();
+            world.new_writer();
+            world.wait(5000);
+        }),
+    ];
+    for pause in pauses {
+        let mut world = World::new();
+        let [incoming, onward] = [world.open(), world.open()];
+        world.receive(incoming, 0..1);
+        let part = [world.htlc(Offered, 0, SAT, 300)];
+        world.carry(onward, &part).unwrap();
+        world.close(&[incoming], 6);
+        world.carry(onward, &part).expect("the first part is only carried on");
+
+        let without = world.step_to(&world.state(onward).next(0, 0));
+        let mut holder = without.holder.clone();
+        if let Some(pause) = pause {
+            world
+                .save(onward, channel::Step { counterparty: None, holder: holder.take(), ..without })
+                .unwrap();
+            pause(&mut world);
+        }
+        let twin = world.carry_with(onward, &part, |step| step.holder = holder);
+        assert_eq!(cause(twin), Some(Undefended::IncomingClosed));
+    }
+}
+
+#[test]
+fn an_offer_that_our_commitment_has_yet_to_list_is_not_judged_again() {
+    let mut world = World::new();
+    let [incoming, onward] = [world.open(), world.open()];
+    world.receive(incoming, 0..1);
+    let part = [world.htlc(Offered, 0, SAT, 300)];
+    for _ in 0..2 {
+        let without = world.step_to(&world.state(onward).next(0, 0)).holder;
+        world.carry_with(onward, &part, |step| step.holder = without).unwrap();
+        world.close(&[incoming], 6);
+        world.new_writer();
+    }
+}

@@ -441,6 +441,78 @@ fn a_refunded_forward_stays_failed_when_its_retry_succeeds_at_another_node() {
 fn a_timed_out_forward_stays_failed_whatever_preimage_comes_later() {
     for (node, has_payer_revoked) in [(NodeId::FIRST, true), (NodeId(7), false)] {
         let read = after_a_retry_at(node, has_payer_revoked);
-        open_bug::expect_failure!("failed-payment-turns-paid", read, right: (1, 0), today: (0, 1));
+        assert_eq!(read, (1, 0));
     }
+}
+
+/// Payment 0 has timed out on the first channel, and its retry has come in on the second.
+fn timed_out_and_retried(world: &mut World, away: Option<u8>) -> [ChannelName; 2] {
+    let [onward, incoming] = [world.open(), world.open()];
+    world.carry(onward, &[world.htlc(Offered, 0, SAT, 5)]).unwrap();
+    world.mine(10);
+    away.into_iter().for_each(|replica| world.kill(replica));
+    world.mine(10);
+    assert_eq!(told(world).len(), 1);
+    world.carry(incoming, &[world.htlc(Received, 0, SAT, 900)]).unwrap();
+    [onward, incoming]
+}
+
+fn assert_failed(world: &mut World, id: ChannelName) {
+    let found = on_chain(world, id);
+    assert_eq!((found.failed_htlcs.len(), found.preimages, preimages_read(world, id)), (1, vec![], vec![]));
+    assert!(!is_told_paid(world, id));
+}
+
+#[test]
+fn a_failure_outlasts_a_replica_that_missed_it_and_the_pruning_of_its_channel() {
+    for away in replicas() {
+        let mut world = World::new();
+        let [onward, incoming] = timed_out_and_retried(&mut world, Some(away));
+        world.drops = |message| matches!(message.body, Body::Request(Request::Changes(_)));
+        world.machine(away).reaches_chain = false;
+        world.start(away, Condition::Witnessed);
+        world.wait(1000);
+        (0..2).for_each(|_| world.save_preimages(incoming, [0]));
+        world.save_preimages(onward, [0]);
+        world.wait(1000);
+        assert_failed(&mut world, onward);
+        world.drops = |_| false;
+        world.wait(5000);
+        assert_failed(&mut world, onward);
+        for _ in 0..8 {
+            world.leap(60);
+            world.mine(2);
+        }
+        assert!(world.machine(away).disk.image.channels[&onward].pruned);
+        assert_failed(&mut world, onward);
+    }
+}
+
+#[test]
+fn a_failure_outlasts_a_retry_that_is_claimed_on_chain() {
+    let mut world = World::new();
+    let [onward, incoming] = timed_out_and_retried(&mut world, None);
+    world.save_preimages(incoming, [0]);
+    close_for_good(&mut world, incoming);
+    world.restart_all();
+    world.wait(3000);
+    assert_failed(&mut world, onward);
+}
+
+#[test]
+fn a_part_that_has_failed_does_not_hide_that_a_later_one_on_its_channel_is_paid() {
+    let mut world = World::new();
+    let id = world.open();
+    world.carry(id, &[5, 60].map(|blocks| world.htlc(Offered, 0, SAT, blocks))).unwrap();
+    world.mine(20);
+    let failed = told(&world);
+    world.save_preimages(id, [0]);
+    for _ in 0..10 {
+        assert_eq!((failed.len(), on_chain(&mut world, id).failed_htlcs), (1, failed.clone()));
+        assert_eq!(preimages_read(&mut world, id), [preimage(0)]);
+        world.leap(60);
+        world.mine(2);
+    }
+    assert!(world.machines[0].disk.image.channels[&id].pruned);
+    assert_eq!(told(&world), failed);
 }

@@ -60,12 +60,50 @@ impl Hashes {
 
     /// Has every HTLC of the node's with this hash set its deadline: we may have paid for any of them.
     pub(super) fn count_in(&mut self, node: NodeId, hash: &PaymentHash) {
+        self.borrowed.remove(&(*hash, node));
         if self.late_by_hash.channels(hash, *node.channels().start()).next().is_some() {
             self.backlogs.entry(node).or_default().to_count.insert(*hash);
         }
     }
 
+    /// For another node's preimage, unless this one may have saved it too, or has offered its hash.
+    fn borrow(&mut self, node: NodeId, hash: &PaymentHash) {
+        if self.known.contains_key(hash)
+            && !self.has_preimage(node, hash)
+            && self.offered.channels(hash, *node.channels().start()).next().is_none()
+            && self.order.is_whole_until(self.now)
+        {
+            self.borrowed.insert((*hash, node));
+        }
+    }
+
+    /// An HTLC that the peer's commitment has dropped without the node saving its preimage has been failed.
+    pub(super) fn make_failed_htlcs_late(&mut self, record: &Channel) {
+        if self.borrowed.is_empty() || record.preimages().next().is_none() {
+            return;
+        }
+        let is_borrowed = |htlc: &&Htlc| {
+            htlc.direction == Direction::Received
+                && self.borrowed.contains(&(htlc.payment_hash, record.id.node))
+        };
+        let mut failed = FxHashSet::from_iter(lists(record).into_iter().flatten().filter(is_borrowed));
+        let theirs = record.states().filter_map(|state| state.counterparty.last());
+        let pending = theirs.flat_map(|newest| newest.commitment.htlcs.iter());
+        pending
+            .chain(self.late.get(&record.id).into_iter().flatten())
+            .for_each(|htlc| _ = failed.remove(htlc));
+        if !failed.is_empty() {
+            let late = self.late.entry(record.id).or_default();
+            late.extend(failed);
+            self.late_by_hash.replace(record.id, Direction::Received, &[], &[late]);
+            self.retold.insert(record.id);
+        }
+    }
+
     pub(super) fn count_in_everywhere(&mut self, hash: &PaymentHash) {
+        self.borrowed
+            .extract_if((*hash, ChannelName::MIN.node)..=(*hash, ChannelName::MAX.node), |_| true)
+            .for_each(drop);
         for node in Vec::from_iter(self.late_by_hash.nodes(prefix(hash))) {
             self.count_in(node, hash);
         }
@@ -88,16 +126,20 @@ impl Backlog {
         Some(RECORD_WORK + before.len() * SEARCH_WORK)
     }
 
-    fn offer_next(&mut self, core: &Core) -> Option<usize> {
+    fn offer_next(&mut self, core: &mut Core) -> Option<usize> {
         let (&hash, &(_, next)) = self.to_offer.first_key_value()?;
         let mut receivers = core.hashes.received.channels(&hash, next);
         let record = core.record(receivers.next().unwrap_or(next));
+        let after = { receivers }.next();
         for htlc in unrefunded(&record) {
             if let Some((preimage, _)) = self.to_offer.remove(&htlc.payment_hash) {
-                self.to_spread.insert(htlc.payment_hash, (preimage, *next.node.channels().start()));
+                let own = self.to_spread.insert(htlc.payment_hash, (preimage, *next.node.channels().start()));
+                if own.is_none() && core.trusted.every_channel() {
+                    core.hashes.borrow(next.node, &htlc.payment_hash);
+                }
             }
         }
-        match receivers.next() {
+        match after {
             Some(after) => _ = self.to_offer.entry(hash).and_modify(|(_, next)| *next = after),
             None => _ = self.to_offer.remove(&hash),
         }
@@ -170,9 +212,14 @@ impl Replica {
     /// Keeps the preimages that the closes of these channels have shown, on every channel with an HTLC for one.
     /// A channel's whole record is gone through once for each call, so they should come together.
     pub fn learn_preimages(&mut self, shown: &[(ChannelName, Preimage)]) {
+        let waiting = self.core.hashes.to_tell.len();
         for of_one in shown.chunk_by(|(one, _), (other, _)| one == other) {
             self.core.hashes.to_share.extend(of_one);
             of_one.iter().for_each(|&(id, preimage)| self.core.hashes.share(id, preimage));
+            let taken_back = self.core.record(of_one[0].0).failed_htlcs();
+            let undone = of_one.iter().map(|(_, preimage)| preimage.hash());
+            let undone = undone.filter(|hash| taken_back.iter().any(|htlc| htlc.payment_hash == *hash));
+            facts::keep(&mut self.core, of_one[0].0, undone.map(Fact::Claimed).collect());
             // It may have missed the HTLC for good, and its peers copy the preimage from here.
             if self.core.disk.is_full {
                 let facts = of_one.iter().map(|(_, preimage)| Fact::Preimage(*preimage));
@@ -180,13 +227,34 @@ impl Replica {
             }
         }
         share_preimages(&mut self.core);
+        // No failure outranks what the channel's own close shows.
+        let shown = BTreeSet::from_iter(shown);
+        for (at, channel, preimage) in self.core.hashes.to_tell.split_off(waiting) {
+            match shown.contains(&(channel, preimage)) {
+                true => self.events.push(Event::Preimage { channel, preimage }),
+                false => self.core.hashes.to_tell.push_back((at, channel, preimage)),
+            }
+        }
+    }
+
+    /// For a channel that is about to be pruned.
+    pub(crate) fn tell_preimages_of(&mut self, id: ChannelName) {
+        self.core.hashes.to_tell.retain(|&(_, channel, preimage)| {
+            if channel == id {
+                self.events.push(Event::Preimage { channel, preimage });
+            }
+            channel != id
+        });
     }
 
     pub(crate) fn follow_hashes(&mut self) {
         share_preimages(&mut self.core);
         let core = &mut self.core;
         (core.hashes.now, core.hashes.order.current_as_of) = (core.now, self.catch_up.current_as_of());
-        for (channel, preimage) in core.hashes.to_tell.drain(..) {
+        let current = core.hashes.order.current_as_of;
+        while let Some((_, channel, preimage)) =
+            core.hashes.to_tell.pop_front_if(|(at, ..)| Some(*at) <= current)
+        {
             self.events.push(Event::Preimage { channel, preimage });
         }
         while let Some(id) = core.hashes.retold.pop_first() {

@@ -180,7 +180,20 @@ fn a_step_that_settles_an_htlc_is_never_held_up() {
     disks.measure(ALL, 70 << 30);
     while disks.receive(A, 50) {}
     disks.settle(A, 1);
-    open_bug::expect_failure!("rations-close-a-channel", u8::from(disks.receive(A, 1)), right: 1, today: 0);
+    // The step that was waiting, the one that signs for the HTLC, and the one that settles it.
+    assert_eq!((0..10).take_while(|_| disks.receive(A, 50)).count(), 3);
+}
+
+#[test]
+fn successes_make_up_for_the_failures_that_follow_them() {
+    let mut disks = Disks::new(100 << 30, &[]);
+    disks.measure(ALL, 75 << 30);
+    for _ in 0..6 {
+        assert!(disks.receive(A, 50));
+        disks.settle(A, 50);
+    }
+    assert!((0..6 * 7).all(|_| disks.receive(A, 50)));
+    assert!(!(0..25).all(|_| disks.receive(A, 50)));
 }
 
 #[test]
@@ -196,5 +209,5 @@ fn a_channel_on_which_one_split_payment_in_four_succeeds_is_never_slowed() {
         disks.bench.run(0, Operation::Facts { channel: A, facts }).unwrap();
         !is_taken
     });
-    open_bug::expect_failure!("rations-slow-split-payments", slowed_at.unwrap_or(60), right: 60, today: 30..60);
+    assert_eq!(slowed_at, None);
 }

@@ -88,18 +88,22 @@ impl Lanes {
         let tip = self.tips.position(channel).map(|tip| (tip.seq, tip.digest));
         let certainty = self.tips.certainty(channel);
         let next_step = lane.queue.front().map_or(Ticket::MAX, |step| step.ticket);
+        let undecided = |newest| match link.peers.are_most_full() {
+            true => Horizon::Undecided(newest),
+            false => Horizon::AwaitsReplica(tip),
+        };
         match &lane.task {
             None if certainty == Certainty::Decided && lane.has_reader_due() => {
                 self.clear_reads(channel, Horizon::Decided(tip), |reader| reader.ticket < next_step);
             }
-            _ if !link.has_majority() || !link.peers.are_most_full() => {}
+            _ if !link.has_majority() || link.has_majority_with_room() => {}
             // Full disks can decide nothing for a long time, and the node needs the channel's preimages meanwhile.
             None | Some(Task::Veto(_)) if certainty == Certainty::Doubtful => {
-                self.clear_reads(channel, Horizon::Undecided(tip), |_| true)
+                self.clear_reads(channel, undecided(tip), |_| true)
             }
             Some(Task::Save { save, .. }) if save.call.age(link) >= PATIENCE => {
                 let in_flight = Some((save.update().seq, save.update().digest()));
-                self.clear_reads(channel, Horizon::Undecided(in_flight), |_| true);
+                self.clear_reads(channel, undecided(in_flight), |_| true);
             }
             _ => {}
         }

@@ -46,7 +46,7 @@ impl World {
             };
             *cursor = next;
             for event in events {
-                let is_own = channel_of(&event).map_or(NodeId::FIRST, |channel| channel.node) == node;
+                let is_own = channel_of(&event).is_none_or(|channel| channel.node == node);
                 require!(self.record, is_own, "a node gets only its own", "{node} is told {event:?}");
                 self.judge_event(event);
             }

@@ -328,8 +328,14 @@ impl Oracle {
 fn is_of_use(fact: &Fact, state: &ChannelState) -> bool {
     match fact {
         Fact::Revocation(revocation) => revocation.number >= state.revocations.count(),
-        Fact::Fee(_) | Fact::HeldClose(_) => true,
         Fact::KeepUntil(count) => state.seq + 1 < *count,
+        Fact::Fee(_)
+        | Fact::HeldClose(_)
+        | Fact::Failed(_)
+        | Fact::Claimed(_)
+        | Fact::PartlyPaid(_)
+        | Fact::Ending { .. }
+        | Fact::EndedOffer(_) => true,
         Fact::Preimage(preimage) => {
             let hash = preimage.hash();
             state.live_htlcs().any(|htlc| htlc.payment_hash == hash)

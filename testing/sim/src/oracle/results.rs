@@ -90,7 +90,14 @@ impl Oracle {
             for fact in facts {
                 match fact {
                     Fact::Preimage(preimage) => self.preimage_shown(*preimage),
-                    Fact::Fee(_) | Fact::KeepUntil(_) | Fact::HeldClose(_) => {}
+                    Fact::Fee(_)
+                    | Fact::KeepUntil(_)
+                    | Fact::HeldClose(_)
+                    | Fact::Failed(_)
+                    | Fact::Claimed(_)
+                    | Fact::PartlyPaid(_)
+                    | Fact::Ending { .. }
+                    | Fact::EndedOffer(_) => {}
                     Fact::Revocation(revocation) => {
                         _ = self.shown_revocations.insert((*channel, revocation.number))
                     }

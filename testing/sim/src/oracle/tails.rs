@@ -39,7 +39,9 @@ impl Oracle {
         }
         match (&asked.operation, result) {
             _ if !is_node => {}
-            (Operation::Read { channel }, Ok(Reply::Channel(_))) => self.write_off(asked, *channel, None),
+            (Operation::Read { channel }, Ok(Reply::Channel(view))) if !view.awaits_replica => {
+                self.write_off(asked, *channel, None)
+            }
             (
                 Operation::Update { channel, step },
                 Err(Error::Refused(Refusal::Invalid(_) | Refusal::OverLimit(_) | Refusal::Forward(_))),

@@ -171,7 +171,7 @@ impl Oracle {
             }
             Answer::Vetoed => self.record.path(true, "a veto is flushed"),
             Answer::Page(_) => self.check_vector_flushed(from, vector),
-            Answer::Record { copy, accepts, gave } => {
+            Answer::Record { copy, accepts, gave, .. } => {
                 copy.iter().for_each(|copy| self.check_shown(&copy.record));
                 accepts.iter().for_each(|stamp| self.accepted(from, key, vector, *stamp));
                 gave.iter().for_each(|given| self.gave(from, given));

@@ -1,7 +1,6 @@
 //! A read denies a step or a channel only if nothing can bring it back.
 
 use channel::{ChannelName, Step};
-use open_bug::expect_failure;
 
 use super::tails::{number_in_the_end, read, read_past_old_disks, restart, rivals, strand};
 use crate::bench::prelude::*;
@@ -68,21 +67,30 @@ fn nor_if_the_invalid_steps_writer_dies_before_its_veto() {
     overwrite(&mut bench, writer, bad);
     let writer = restart(&mut bench);
     assert_eq!(read(&mut bench, writer).seq, 0);
-    expect_failure!("dead-writers-bad-step-hides-a-lone-step", number_once_the_copies_arrive(&mut bench), right: 0, today: 1);
+    assert_eq!(number_once_the_copies_arrive(&mut bench), 0);
 }
 
 #[test]
 fn a_denied_step_does_not_come_back_with_an_old_disk_in_a_zone_that_is_cut_off() {
-    let (mut bench, [old, _]) = read_past_old_disks();
-    bench.pass_only(|from, to, _| match (from, to) {
-        (Address::Replica(from), Address::Replica(to)) => (from < 2) == (to < 2),
-        _ => false,
-    });
-    bench.wait(2000);
-    bench.restore(0, old);
-    bench.wait(4000);
-    assert_eq!(bench.trusted(), [1, 2, 3, 4]);
-    expect_failure!("unvetoed-step-comes-back", number_in_the_end(&mut bench), right: 0, today: 1);
+    let neighbours: [fn(&mut Bench, Disk); 4] = [
+        |_, _| (),
+        |bench, _| bench.start(1, Condition::Unproven),
+        |bench, _| bench.restore(1, Disk::default()),
+        |bench, old| bench.restore(1, old),
+    ];
+    for (case, treat_neighbour) in neighbours.into_iter().enumerate() {
+        let (mut bench, [old, other]) = read_past_old_disks();
+        bench.pass_only(|from, to, _| match (from, to) {
+            (Address::Replica(from), Address::Replica(to)) => (from < 2) == (to < 2),
+            _ => false,
+        });
+        bench.wait(2000);
+        bench.restore(0, old);
+        treat_neighbour(&mut bench, other);
+        bench.wait(4000);
+        assert_eq!(bench.trusted().len(), if case == 0 { 4 } else { 3 });
+        assert_eq!(number_in_the_end(&mut bench), 0, "{case}");
+    }
 }
 
 #[test]
@@ -93,4 +101,25 @@ fn full_disks_deny_no_opening_that_they_cannot_veto() {
     let writer = bench.new_writer();
     fill(&mut bench, 2..5);
     assert_eq!(bench.run(writer, Operation::Read { channel: C }).err(), Some(Refusal::DisksFull.into()));
+}
+
+/// The stores hold what they would if the step had never been saved, so no rule may drop it from an old disk here.
+#[test]
+fn a_real_disk_that_returns_in_a_blackout_keeps_the_update_that_images_have_denied() {
+    let mut bench = Bench::new();
+    let (mut images, step) = (bench.disks.clone(), bench.next_step(A, 1));
+    assert!(bench.save(0, A, step).unwrap().secret.is_some());
+    bench.silence_writers();
+    let real = bench.disks[0].clone();
+    images[0] = Disk::default();
+    replicas().zip(images).for_each(|(index, image)| bench.restore(index, image));
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    let writer = bench.new_writer();
+    bench.wait(500);
+    assert_eq!(read(&mut bench, writer).seq, 0);
+
+    bench.disks[0].image.channels = real.image.channels;
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    assert_eq!(number_in_the_end(&mut bench), 1);
 }

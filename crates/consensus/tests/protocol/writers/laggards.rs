@@ -2,7 +2,6 @@
 
 use channel::{Basepoints, ChannelName};
 use counterparty::Peer;
-use open_bug::expect_failure;
 
 use crate::bench::prelude::*;
 use crate::{
@@ -78,5 +77,24 @@ fn a_channel_keeps_its_keys_once_it_is_pruned() {
     let keys = open_old(&mut bench);
     bench.close(0, OLD).unwrap();
     bench.replicas.iter_mut().flatten().for_each(|replica| replica.prune(OLD));
-    expect_failure!("pruning-changes-an-old-channels-keys", wrong_answers(&mut bench, keys), right: 0, today: 40);
+    assert_eq!(wrong_answers(&mut bench, keys), 0);
+}
+
+#[test]
+fn a_close_gives_the_same_number_once_the_channel_is_pruned() {
+    let mut bench = Bench::new();
+    bench.kill(0);
+    bench.advance(0, A, 1);
+    assert_eq!(bench.close(0, A), Ok(1));
+    bench.wait(500);
+    bench.replicas[1].as_mut().unwrap().prune(A);
+    bench.wait(500);
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.wait(1000);
+    for index in replicas() {
+        bench.kill(index);
+        bench.wait(2000);
+        assert_eq!(bench.close(0, A), Ok(1));
+        bench.start(index, Condition::Witnessed);
+    }
 }

@@ -380,7 +380,11 @@ fn one_full_disk_beside_two_absent_replicas_lets_no_read_show_an_unsaved_step() 
     bench.replicas[2].as_mut().unwrap().set_disk(full, &Gaps::default());
     bench.submit(0, Operation::Update { channel: A, step });
     bench.wait(1000);
-    assert_eq!(bench.run(0, Operation::Read { channel: A }).unwrap_err(), Refusal::NoMajority.into());
+    for is_new in [false, true] {
+        let writer = if is_new { restart(&mut bench) } else { 0 };
+        let Ok(Reply::Channel(view)) = bench.run(writer, Operation::Read { channel: A }) else { panic!() };
+        assert!(view.is_undecided && view.awaits_replica && view.states().all(|state| state.seq == 0));
+    }
 }
 
 #[test]
@@ -445,7 +449,13 @@ fn in_a_blackout_it_can_but_only_until_the_channels_next_step() {
         replicas().for_each(|index| bench.start(index, Condition::Unproven));
         bench.wait_until(|bench| bench.trusted().len() == 5);
         let writer = restart(&mut bench);
-        assert_eq!(read(&mut bench, writer).digest == unshown, !has_moved);
+        let is_back = read(&mut bench, writer).digest == unshown;
+        match has_moved {
+            true => assert!(!is_back),
+            false => {
+                open_bug::expect_failure!("unvetoed-step-comes-back", u8::from(is_back), right: 0, today: 1)
+            }
+        }
     }
 }
 

@@ -12,7 +12,7 @@ from quorumwatch import pb
 from faults.rig.bolt3 import IN, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 
 
 def scene(cluster: Cluster, is_same_hash: bool) -> None:
@@ -37,5 +37,4 @@ def scene(cluster: Cluster, is_same_hash: bool) -> None:
 
 
 def test_a_neighbours_preimage_closes_no_channel(cluster: Cluster) -> None:
-    with expect_wrong("neighbours-preimage-closes-channel", today="was force-closed", is_race=True):
-        scene(cluster, is_same_hash=True)
+    scene(cluster, is_same_hash=True)

@@ -11,7 +11,7 @@ from quorumwatch import pb
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.scenes import mine_until_spent
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until
 
 
@@ -37,5 +37,4 @@ def scene(cluster: Cluster, is_pruned: bool) -> None:
 
 
 def test_a_close_names_our_commitment_after_pruning(cluster: Cluster) -> None:
-    with expect_wrong("pruned-close-denies-our-commitment", today="we never had a commitment"):
-        scene(cluster, is_pruned=True)
+    scene(cluster, is_pruned=True)

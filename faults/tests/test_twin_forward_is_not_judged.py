@@ -12,7 +12,7 @@ from faults.rig.bolt3 import IN, OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.scenes import refusal
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until
 
 
@@ -37,5 +37,4 @@ def second_part(cluster: Cluster, more_sat: int) -> None:
 
 
 def test_a_forward_that_replaces_its_twin_is_judged(cluster: Cluster) -> None:
-    with expect_wrong("twin-forward-is-not-judged", today="from a spent channel was signed"):
-        second_part(cluster, more_sat=0)
+    second_part(cluster, more_sat=0)

@@ -12,7 +12,7 @@ from contextlib import ExitStack
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.scenes import owed, refusal
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 
 
@@ -49,5 +49,4 @@ def scene(cleanup: ExitStack, full: int) -> None:
 
 
 def test_a_read_brings_the_preimages_beside_two_full_disks(cleanup: ExitStack) -> None:
-    with expect_wrong("two-full-disks-stop-reads", today="CAUSE_NO_MAJORITY"):
-        scene(cleanup, full=2)
+    scene(cleanup, full=2)

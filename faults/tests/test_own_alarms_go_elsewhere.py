@@ -10,7 +10,7 @@ from contextlib import ExitStack
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.events import Listener
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 
 SHORT = "waiting for fee coins"
@@ -35,5 +35,4 @@ def scene(cleanup: ExitStack, has_neighbour: bool) -> None:
 
 
 def test_an_added_node_hears_of_its_own_late_close(cleanup: ExitStack) -> None:
-    with expect_wrong("own-alarms-go-elsewhere", today="has no alarm"):
-        scene(cleanup, has_neighbour=True)
+    scene(cleanup, has_neighbour=True)
