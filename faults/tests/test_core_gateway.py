@@ -135,6 +135,17 @@ def test_an_image_of_a_gateways_disk_is_stale_once_that_gateway_has_restarted(cl
     channel.update(4_000_000)
 
 
+def test_an_image_on_another_machine_replaces_its_original_only_once_that_has_stopped(cluster: Cluster) -> None:
+    channel, image = Channel(cluster), cluster.folder / "image"
+    shutil.copytree(cluster.bundle(NODE), image, copy_function=os.link)
+    tenure, boot = image / "gateway-tenure.json", Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    tenure.write_text(tenure.read_text().replace(boot, "another"))
+    require(standing(start_from(cluster, image), channel) == "fenced", "the image has taken over")
+    require(standing(cluster.writer, channel) == "serves", "the image has fenced its original")
+    cluster.end("gateway")
+    require(standing(start_from(cluster, image), channel) == "serves", "a rebooted gateway stays fenced")
+
+
 def test_a_gateway_that_reaches_only_a_minority_gets_no_announcement_signed(cluster: Cluster) -> None:
     keys = cluster.writer.new_channel()
     nodes, funding_keys = sorted(keys.points), keys.basepoints.funding + keys.points[0]

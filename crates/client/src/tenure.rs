@@ -5,14 +5,14 @@ use std::{
     io::{ErrorKind, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::Context;
-use quorum::Epoch;
+use quorum::{Epoch, MAJORITY, NodeContact, Status};
 use serde::{Deserialize, Serialize};
 
-use crate::Succession;
+use crate::{ClientConfig, Operator, Succession};
 
 const FILE: &str = "gateway-tenure.json";
 /// Replicas that have gone back in time may know only an earlier run than the last.
@@ -21,6 +21,8 @@ const RUNS_OF_A_GATEWAY: usize = 16;
 const MAX_RUNS: usize = 256;
 /// A failover may be called off, and its word must not then fence the node at some later boot.
 const WORD_LASTS: Duration = Duration::from_secs(3600);
+/// No replica takes a writer that has died for connected this long.
+const WRITER_LINGERS: Duration = Duration::from_secs(5);
 
 /// The place of one program, which is known by its folder and the address that it listens on.
 pub struct Tenure {
@@ -68,6 +70,8 @@ struct Run {
     address: String,
     mark: u32,
     has_served: bool,
+    /// The kernel's boot id. Release 0.5.0 kept none.
+    boot: Option<String>,
 }
 
 impl Tenure {
@@ -98,7 +102,7 @@ impl Tenure {
                 .take(earlier.saturating_sub(RUNS_OF_A_GATEWAY))
                 .for_each(drop);
             runs.drain(..runs.len().saturating_sub(MAX_RUNS));
-            runs.push(Run { address: self.address.clone(), mark, has_served: false });
+            runs.push(Run { address: self.address.clone(), mark, has_served: false, boot: boot() });
             // A new address may be a standby beside the others, or one of them that has moved.
             let marks = runs.iter().filter(|run| earlier == 0 || is_own(run)).map(|run| run.mark);
             let is_first = !*is_copy && !runs.iter().any(|run| run.has_served);
@@ -110,12 +114,24 @@ impl Tenure {
         })
     }
 
+    /// As [`begin`](Self::begin), but an image of the whole disk does not replace an original that is still running.
+    pub async fn begin_beside(&self, cluster: &ClientConfig) -> anyhow::Result<Succession> {
+        let mut succession = self.begin()?;
+        let last = recall(&self.folder.join(FILE))?.runs.into_iter().rfind(|run| run.has_served);
+        // A reboot has ended that run, unless it was on another machine.
+        let may_be_image = last.and_then(|run| run.boot).is_some_and(|its| Some(its) != boot());
+        if may_be_image && has_lasting_writer(&Operator::start(cluster)?).await {
+            succession.only_after = Some(vec![succession.mark]);
+        }
+        Ok(succession)
+    }
+
     /// Must succeed before the first call is served.
     pub fn note_serving(&self, mark: u32) -> anyhow::Result<()> {
         self.edit(|Roll { runs, word, .. }| {
             *word = None;
             runs.retain(|run| run.mark != mark);
-            runs.push(Run { address: self.address.clone(), mark, has_served: true });
+            runs.push(Run { address: self.address.clone(), mark, has_served: true, boot: boot() });
         })
     }
 
@@ -141,6 +157,23 @@ impl Tenure {
             anyhow::Ok(result)
         };
         edit().with_context(|| format!("cannot keep {path:?}, which tells a restart from a takeover"))
+    }
+}
+
+fn boot() -> Option<String> {
+    Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
+}
+
+async fn has_lasting_writer(cluster: &Operator) -> bool {
+    let hears_it = |status: &&Status| status.vitals.node != NodeContact::Absent;
+    let began = Instant::now();
+    loop {
+        let has_lasted = began.elapsed() >= WRITER_LINGERS;
+        let is_heard = cluster.status().await.iter().flatten().filter(hears_it).count() >= MAJORITY;
+        if has_lasted || !is_heard {
+            return is_heard;
+        }
+        tokio::time::sleep(WRITER_LINGERS / 20).await;
     }
 }
 

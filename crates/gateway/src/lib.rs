@@ -60,8 +60,10 @@ pub async fn serve(
     tenure: &Tenure,
 ) -> anyhow::Result<()> {
     let credentials = Credentials::load(&config.bundle)?;
-    let succession =
-        tenure.begin().context("the gateway needs a folder to write in (--state names another folder)")?;
+    let succession = tenure
+        .begin_beside(config)
+        .await
+        .context("the gateway needs a folder to write in (--state names another folder)")?;
     let writer = service::Seat::default();
     let _flush = FlushBackupOnDrop(writer.clone());
     let (mark, connecting) = (succession.mark, Connecting::start(config, Some(succession))?);

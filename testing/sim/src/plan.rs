@@ -45,6 +45,8 @@ pub struct Plan {
     pub deed_gap: Duration,
     pub open_channels: usize,
     pub most_htlcs: usize,
+    /// Otherwise each payment has one channel.
+    pub routes_payments: bool,
     /// Tombstones that make a rejoin take several pages.
     pub ballast: usize,
     /// Any number of disks may be bad at once, so the cluster may stop for good.
@@ -119,6 +121,7 @@ impl Plan {
             deed_gap: storm / dice.pick(&[15, 40, 100]),
             open_channels: dice.pick(&[1, 1, 2, 3]),
             most_htlcs: dice.pick(if chain.is_some() { &[1, 3, 4, 6] } else { &[0, 1, 2, 4] }),
+            routes_payments: false,
             ballast: 0,
             past_fault_model: false,
             chain,

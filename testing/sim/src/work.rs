@@ -182,9 +182,13 @@ impl World {
         let (height, ahead) = self.chain.as_ref().map_or((1000, 100), |on| (on.height(), on.plan.expiries));
         let (htlcs, expiry) =
             (self.dice.below(self.plan.most_htlcs + 1), height + self.dice.within(0..ahead));
+        let routed =
+            self.plan.routes_payments.then(|| [self.draw_routed(expiry), self.draw_routed(expiry + 1)]);
         let book = self.book(node, first.name());
         let last = book.planned.back().and_then(|(_, state)| state.as_ref()).or(book.saved.as_ref());
-        last.map_or(first, |last| last.next(htlcs, expiry))
+        last.map_or(first, |last| {
+            routed.map_or_else(|| last.next(htlcs, expiry), |routed| last.next_holding(&routed, 0))
+        })
     }
 
     pub fn step_to(&self, state: &State) -> Step {

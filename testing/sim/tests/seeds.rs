@@ -120,6 +120,19 @@ fn the_first_payers_take_and_close_nothing_and_try_every_trick() {
 }
 
 #[test]
+fn no_retry_and_no_late_copy_changes_an_answer() {
+    let mut met = Coverage::new();
+    for seed in 0..80 {
+        let outcome = quorumwatch_sim::tempt_answers(seed, false);
+        assert_eq!(outcome.violation, None, "answers {seed}");
+        met.extend(outcome.coverage);
+    }
+    for wanted in ["a failed payment's retry is paid", "an invalid tail is dropped"] {
+        assert!(met.contains_key(&("path", wanted)), "no seed met {wanted:?}");
+    }
+}
+
+#[test]
 fn the_first_restores_sign_nothing_revoked_and_end_by_the_runbook() {
     let mut met = Coverage::new();
     for seed in 0..200 {

@@ -183,8 +183,10 @@ impl Node {
         self.edit_header(move |header| header.delta = Some(delta)).await;
 
         let tenure = folder::tenure(Path::new(folder::NAME));
-        let (mut succession, config) =
-            (tenure.begin()?, ClientConfig { cltv_expiry_delta: Some(delta), ..self.config.clone() });
+        let (mut succession, config) = (
+            tenure.begin_beside(&self.config).await?,
+            ClientConfig { cltv_expiry_delta: Some(delta), ..self.config.clone() },
+        );
         // A gateway's first run may replace a writer with no mark, which here would be another node.
         succession.only_after.iter_mut().for_each(|marks| marks.retain(|mark| *mark != Succession::UNMARKED));
         let (mark, connecting) = (succession.mark, Connecting::start(&config, Some(succession))?);

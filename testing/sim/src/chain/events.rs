@@ -16,6 +16,7 @@ const FINAL_DEPTH: u32 = 6;
 pub struct Told {
     cursors: BTreeMap<(u8, NodeId), Cursor>,
     failed: BTreeSet<(ChannelName, PaymentHash, u32)>,
+    taken_back: BTreeSet<(ChannelName, PaymentHash, u32)>,
     paid: BTreeSet<(ChannelName, PaymentHash)>,
     /// The first block that came after a preimage for a frozen channel was acknowledged, on whichever channel.
     saved_before: BTreeMap<(ChannelName, PaymentHash), u32>,
@@ -65,12 +66,16 @@ impl World {
             }
             Event::Preimage { channel, preimage } => {
                 self.record.hit("event", "a preimage is told");
-                self.told().paid.insert((channel, preimage.hash()));
+                let is_new = self.told().paid.insert((channel, preimage.hash()));
+                let has_changed = is_new && self.is_taken_back(channel, preimage.hash());
+                require!(self.record, !has_changed, "a failed HTLC is never paid", "{event:?}");
             }
             Event::HtlcFailed { channel, htlc } => {
                 self.record.hit("event", "a failure is told");
                 self.judge_failure(channel, htlc);
-                self.told().failed.insert((channel, htlc.payment_hash, htlc.cltv_expiry));
+                let name = (channel, htlc.payment_hash, htlc.cltv_expiry);
+                self.told().failed.insert(name);
+                self.told().taken_back.extend((!htlc.is_absent).then_some(name));
             }
             Event::HtlcUnclaimed { htlc, .. } => {
                 let is_true =
@@ -80,6 +85,18 @@ impl World {
             // The rules for pruning and for alarms judge these.
             Event::Resolved { .. } | Event::Alarm { .. } => {}
         }
+    }
+
+    pub fn has_failed(&self, hash: PaymentHash) -> bool {
+        self.truth().told.failed.iter().any(|(_, failed, _)| *failed == hash)
+    }
+
+    /// Whether the node has been told that of each of the channel's HTLCs with this hash.
+    fn is_taken_back(&self, id: ChannelName, hash: PaymentHash) -> bool {
+        let htlcs = self.oracle.frozen(id).into_iter().flat_map(|state| state.live_htlcs());
+        let mut htlcs = htlcs.filter(|htlc| htlc.payment_hash == hash).peekable();
+        htlcs.peek().is_some()
+            && htlcs.all(|htlc| self.truth().told.taken_back.contains(&(id, hash, htlc.cltv_expiry)))
     }
 
     fn judge_failure(&self, id: ChannelName, htlc: FailedHtlc) {
@@ -103,6 +120,7 @@ impl World {
     pub(super) fn note_saved_preimages(&mut self) {
         let next = self.truth().height() + 1;
         for key in self.oracle.paid_on_frozen_channels() {
+            self.record.path(self.is_taken_back(key.0, key.1), "a failed payment's retry is paid");
             self.told().saved_before.entry(key).or_insert(next);
         }
     }
@@ -121,8 +139,16 @@ impl World {
                 record.is_some_and(|record| record.preimages().any(|kept| kept.hash() == payment_hash))
             });
             let is_paid = paid.contains(&(id, payment_hash));
+            let saved_before = self.truth().told.saved_before.get(&(id, payment_hash));
             let is_told = match self.fate(id, payment_hash, cltv_expiry) {
-                _ if self.truth().told.saved_before.contains_key(&(id, payment_hash)) => is_paid && is_kept,
+                // The preimage came once the failure was final.
+                Fate::Lost { height, .. }
+                    if saved_before >= Some(&(height + FINAL_DEPTH))
+                        && self.is_taken_back(id, payment_hash) =>
+                {
+                    true
+                }
+                _ if saved_before.is_some() => is_paid && is_kept,
                 Fate::Claimed => is_paid && is_kept,
                 Fate::Lost { .. } => is_paid || failed.contains(&(id, payment_hash, cltv_expiry)),
                 Fate::Claimable => true,

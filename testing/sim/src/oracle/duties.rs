@@ -69,15 +69,21 @@ impl Oracle {
             .any(|fact| matches!(fact, Fact::Preimage(known) if known.hash() == hash))
     }
 
-    /// The hashes that frozen channels have offered, and whose preimage is acknowledged on any channel.
+    /// The hashes that frozen channels have offered, and whose preimage is acknowledged on any channel of their node.
     pub fn paid_on_frozen_channels(&self) -> Vec<(ChannelName, PaymentHash)> {
-        let facts = self.channels.values().filter(|truth| !truth.pruned).flat_map(|truth| &truth.facts);
-        let held: FxHashSet<_> = facts.filter_map(Fact::preimage).map(|preimage| preimage.hash()).collect();
+        let live = self.channels.iter().filter(|(_, truth)| !truth.pruned);
+        let held: FxHashSet<_> = live
+            .flat_map(|(id, truth)| {
+                truth.facts.iter().filter_map(Fact::preimage).map(|preimage| (id.node, preimage.hash()))
+            })
+            .collect();
         let frozen =
             self.channels.values().filter(|truth| !truth.pruned).filter_map(|truth| truth.frozen.as_ref());
         let htlcs = frozen.flat_map(|state| state.live_htlcs().map(|htlc| (state.id, htlc)));
         htlcs
-            .filter(|(_, htlc)| htlc.direction == Direction::Offered && held.contains(&htlc.payment_hash))
+            .filter(|(id, htlc)| {
+                htlc.direction == Direction::Offered && held.contains(&(id.node, htlc.payment_hash))
+            })
             .map(|(id, htlc)| (id, htlc.payment_hash))
             .collect()
     }
