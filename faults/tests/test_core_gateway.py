@@ -135,7 +135,9 @@ def test_an_image_of_a_gateways_disk_is_stale_once_that_gateway_has_restarted(cl
     channel.update(4_000_000)
 
 
-def test_an_image_on_another_machine_replaces_its_original_only_once_that_has_stopped(cluster: Cluster) -> None:
+def test_an_image_on_another_machine_replaces_its_original_only_once_that_has_stopped(
+    cluster: Cluster,
+) -> None:
     channel, image = Channel(cluster), cluster.folder / "image"
     shutil.copytree(cluster.bundle(NODE), image, copy_function=os.link)
     tenure, boot = image / "gateway-tenure.json", Path("/proc/sys/kernel/random/boot_id").read_text().strip()

@@ -397,7 +397,7 @@ impl Answer {
             }
         }
         if let Self::Record { newer_facts, .. } = self {
-            newer_facts.extend(moved);
+            newer_facts.extend(moved.into_iter().filter(|fact| fact.held_close().is_none()));
         }
     }
 

@@ -109,7 +109,9 @@ fn a_tombstone_spreads_and_the_id_is_never_used_again() {
     bench.close(0, A).unwrap();
     bench.replicas[3].as_mut().unwrap().prune(A);
     bench.wait(500);
-    assert!(replicas().all(|index| *bench.record(index, A) == Channel::tombstone(A)));
+    let facts = vec![Fact::Ending { holder_count: 1, payment: bench.signer().basepoints(A).payment }];
+    let tombstone = Channel { facts, ..Channel::tombstone(A) };
+    assert!(replicas().all(|index| *bench.record(index, A) == tombstone));
     let step = bench.peers[&A].state().step(bench.signer().commitment_point(A, 0));
     let new = bench.new_writer();
     assert_eq!(bench.save(new, A, step), Err(Error::Closing));

@@ -114,7 +114,9 @@ fn preimages_of_junk_tails_are_bounded_and_keep_out_none_that_is_needed() {
     bench.wait(100);
     bench.replicas.iter_mut().flatten().for_each(|replica| replica.prune(A));
     bench.wait(100);
-    assert!(bench.record(0, A).facts.iter().all(|fact| needed.contains(fact)));
+    let tombstone = bench.record(0, A);
+    let [kept @ .., Fact::Ending { .. }] = &tombstone.facts[..] else { panic!("{tombstone:?}") };
+    assert!(kept.iter().all(|fact| needed.contains(fact)));
 }
 
 #[test]

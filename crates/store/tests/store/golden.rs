@@ -45,10 +45,11 @@ fn version_1_still_reads() {
     let mut model = Model::default();
     // The first are in the checkpoint, and the rest in the log.
     changes(&mut model, 10);
-    // That release kept no shares and no count of HTLCs, so only those that the log replays are counted.
+    // That release kept no shares, ended offers or count of HTLCs, so only those that the log replays are counted.
     for id in (10..13).map(ChannelName::of_first_node) {
         let record = Arc::make_mut(model.image.channels.slot(id));
         (record.past_htlcs, record.past_rows, record.shares) = Default::default();
+        record.facts.retain(|fact| !matches!(fact, Fact::EndedOffer(_)));
     }
     changes(&mut model, 20);
     model.image.meta.birth = Some(Birth::FIRST_RELEASE);
