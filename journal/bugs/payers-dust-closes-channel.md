@@ -5,8 +5,19 @@
 - Found by: a tester of the clients
 - Test: `faults/tests/open/test_payers_dust_closes_channel.py`
 
-**How it showed.** At 2 sat/vB, with GetSettings' limits, 50 payments of 4,999 sat failed. A later commitment that left the peer 50,000 sat was refused as `CAUSE_FEE_OVER_LIMIT`, which means a forced close. It takes a distant payer, and a peer with a dust limit of 5,000 sat, which the manual allows if the node caps dust at D.
+**How it showed.** At 2 sat/vB, with GetSettings' limits, 50 payments of 4,999 sat failed. A later commitment that left the peer 50,000 sat was refused as `CAUSE_FEE_OVER_LIMIT`, which means a forced close. It takes a distant payer, and a peer with a dust limit of 5,000 sat.
 
 **Cause.** A node cannot cap the dust that it receives, and all of it counts as the peer's dearest fee (crates/channel/src/fees.rs, crates/policy/src/ledger.rs).
 
-**Left to try.** Make the bound on the peer's dust limit compulsory, and give it in GetSettings.
+The refusal is right. The peer can mine its revoked commitment, whose fee is 250,512 sat. A penalty then takes under 750,000 sat of the 950,000 that are ours, so the loss is over the limit of 164,525.
+
+**Weighed, and not built.**
+
+| option | why not |
+| --- | --- |
+| Leave failed dust out of the peer's dearest fee | A peer could send it to itself, and burn any amount of ours. |
+| Refuse the commitment with the dust | The peer has signed for those HTLCs, so that closes the channel sooner. |
+| Save the large HTLC, and refuse to forward it | It may be a payment to the node itself, which settles without asking. |
+| Refuse its preimage too | After a restart nothing says which HTLC was over the bound, and a forward's preimage must never be refused. |
+
+**Left to try.** Only the opening can prevent it, by a dust limit of at most 43 R. The manual now asks for that, and LDK always kept to it. The cluster is not told the limit, so enforcing it takes a new parameter.

@@ -11,3 +11,6 @@
 
 **The bound.** It must keep only the excess, and its channel reserve counts towards that. There is none up to 35 sat/vB, however a payer fills the slots, or up to 585 without HTLCs.
 The settings of 0.4.0 allowed this channel 52 sat/vB with full slots, at a risk of 240,500 sat in place of 164,525.
+
+**Weighed again, and not built.** Failing only the payment that reaches into the excess has [the same gaps as for dust](payers-dust-closes-channel.md).
+A larger channel reserve moves the bound and does not end it: 60 sat/vB on full slots would take 11% of this channel, from every peer and for good.

@@ -15,8 +15,7 @@ use crate::{
 };
 
 const PAYMENTS: u32 = 200;
-/// No run lasts until a received HTLC is due. The payers' runs judge which of those call for a close.
-const FAR: u32 = 100_000;
+const EXPIRY_DELTA: u32 = 60;
 const COPIES: u32 = Kind::Copies.bit() | Kind::Record.bit();
 const TIPS: u32 = Kind::Read.bit() | Kind::Settle.bit();
 
@@ -45,7 +44,7 @@ impl World {
         let payment = if is_retry { self.dice.pick(&failed) } else { self.dice.within(0..PAYMENTS) };
         match self.dice.percent(35) {
             true => Routed { direction: Direction::Offered, ..any(payment) },
-            false => Routed { expiry: expiry + FAR, ..any(payment) },
+            false => Routed { expiry: expiry + EXPIRY_DELTA, ..any(payment) },
         }
     }
 

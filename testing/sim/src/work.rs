@@ -303,6 +303,7 @@ impl World {
                 self.oracle.introduce(&step, &state, true);
                 self.book(node, channel).planned = [(step, Some(state))].into();
             }
+            Err(Error::Refused(Refusal::Forward(_))) if self.plan.routes_payments => book.planned.clear(),
             // The payment is given up, and another takes its place.
             Err(Error::Unknown) if self.dice.percent(30) => self.book(node, channel).planned.clear(),
             _ => {}

@@ -96,15 +96,21 @@ impl Oracle {
         let unrevoked = theirs.filter(|theirs| !self.shown_revocations.contains(&(id, theirs.number)));
         let htlcs = unrevoked.chain([&state.holder.as_ref()?.commitment]).flat_map(|any| any.htlcs.iter());
         let has_preimage = |hash| self.holds_preimage(id, hash);
-        // A node that has forgotten a step signs its payments again with other expiries. Such an HTLC sets no
-        // deadline if it came after its preimage, or any payer could close the channel.
+        let is_elsewhere = |hash| {
+            let others =
+                self.channels.iter().filter(|(other, _)| **other != id).flat_map(|(_, other)| &other.saved);
+            others.flat_map(|state| state.live_htlcs()).any(|htlc| htlc.payment_hash == hash)
+        };
+        // A node that has forgotten a step signs its payments again with other expiries, and a retry comes on any
+        // channel. Such an HTLC sets no deadline if it came after its preimage, or any payer could close the channel.
         let came_late = |htlc: &Htlc| {
             let mut earlier = truth.saved.iter().flat_map(|state| state.live_htlcs());
             htlc.direction == Direction::Received
                 && !truth.before_preimage.contains(htlc)
-                && earlier
-                    .find(|first| first.payment_hash == htlc.payment_hash)
-                    .is_some_and(|first| first != htlc)
+                && (is_elsewhere(htlc.payment_hash)
+                    || earlier
+                        .find(|first| first.payment_hash == htlc.payment_hash)
+                        .is_some_and(|first| first != htlc))
         };
         htlcs.filter(|htlc| !came_late(htlc)).filter_map(|htlc| due(htlc, has_preimage)).min()
     }

@@ -107,12 +107,13 @@ fn full_disks_deny_no_opening_that_they_cannot_veto() {
 #[test]
 fn a_real_disk_that_returns_in_a_blackout_keeps_the_update_that_images_have_denied() {
     let mut bench = Bench::new();
-    let (mut images, step) = (bench.disks.clone(), bench.next_step(A, 1));
+    let (images, step) = (bench.disks.clone(), bench.next_step(A, 1));
     assert!(bench.save(0, A, step).unwrap().secret.is_some());
     bench.silence_writers();
     let real = bench.disks[0].clone();
-    images[0] = Disk::default();
     replicas().zip(images).for_each(|(index, image)| bench.restore(index, image));
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    bench.restore(0, Disk::default());
     bench.wait_until(|bench| bench.trusted().len() == 5);
     let writer = bench.new_writer();
     bench.wait(500);
