@@ -28,9 +28,9 @@ impl World {
     fn forward_and_retry(&mut self) {
         let chain = &mut self.chain.as_mut().expect("it has a chain").plan;
         (chain.block_gap, chain.expiries) = (ms(500), 4);
-        (self.plan.storm, self.plan.deed_gap, self.plan.open_channels) = (ms(12_000), ms(150), 2);
+        (self.plan.storm, self.plan.deed_gap, self.plan.open_channels) = (ms(16_000), ms(150), 2);
         self.plan.fault_gap = self.plan.fault_gap.max(ms(1_000));
-        self.plan.deeds = Mix(vec![(Deed::Update, 4), (Deed::Facts, 1), (Deed::Read, 1)]);
+        self.plan.deeds = Mix(vec![(Deed::Update, 8), (Deed::Facts, 2), (Deed::Read, 1), (Deed::Close, 1)]);
         self.plan.routes_payments = true;
         self.run();
     }
