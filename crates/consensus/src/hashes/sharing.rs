@@ -216,9 +216,9 @@ impl Replica {
         for of_one in shown.chunk_by(|(one, _), (other, _)| one == other) {
             self.core.hashes.to_share.extend(of_one);
             of_one.iter().for_each(|&(id, preimage)| self.core.hashes.share(id, preimage));
-            let taken_back = self.core.record(of_one[0].0).failed_htlcs();
+            let taken_back = self.core.record(of_one[0].0).taken_back();
             let undone = of_one.iter().map(|(_, preimage)| preimage.hash());
-            let undone = undone.filter(|hash| taken_back.iter().any(|htlc| htlc.payment_hash == *hash));
+            let undone = undone.filter(|hash| taken_back.contains(hash));
             facts::keep(&mut self.core, of_one[0].0, undone.map(Fact::Claimed).collect());
             // It may have missed the HTLC for good, and its peers copy the preimage from here.
             if self.core.disk.is_full {
