@@ -16,7 +16,7 @@ from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.scenes import mine_until_spent, pay_onward, peer_closes
 from faults.rig.verdict import require
-from faults.rig.waiting import until, within
+from faults.rig.waiting import PATIENCE, until, within
 
 
 def play(cluster: Cluster, *options: str, backup_is_old: bool = False) -> None:
@@ -68,3 +68,17 @@ def test_recover_leaves_salvaging_replicas_their_coins(cluster: Cluster) -> None
 
 def test_also_with_a_backup_that_lacks_the_onward_channel(cluster: Cluster) -> None:
     play(cluster, backup_is_old=True)
+
+
+def test_a_stores_htlc_keeps_the_wallet_until_it_has_long_expired(cluster: Cluster) -> None:
+    channel = Channel(cluster)
+    # Every answer then needs the store that is left.
+    cluster.kill(0, 1)
+    channel.update(4_000_000, [Htlc(IN, 1_000_000, 300)])
+    ruin = Ruin(cluster, survivors=[3])
+    ruin.recover("--store", cluster.data(3), "--leave-open")
+    require(ruin.process.wait(PATIENCE) != 0 and len(wallet(cluster)) == 130, "it gave the wallet up")
+    assert "could still become ours" in cluster.log("recover")
+    ruin.chain.mine(300 + 145 - ruin.chain.height)
+    ruin.recover("--store", cluster.data(3), "--leave-open")
+    ruin.finish(channel)

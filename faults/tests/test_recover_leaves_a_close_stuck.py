@@ -8,12 +8,14 @@ expires.
 
 import time
 
+import pytest
+
 from faults.rig.backups import Ruin
 from faults.rig.channel import Channel
-from faults.rig.cluster import Cluster
+from faults.rig.cluster import ALL, Cluster
 from faults.rig.scenes import owed
 from faults.rig.verdict import require
-from faults.rig.waiting import until
+from faults.rig.waiting import until, within
 
 
 def play(cluster: Cluster, asked: int) -> None:
@@ -44,3 +46,26 @@ def play(cluster: Cluster, asked: int) -> None:
 
 def test_recover_adds_a_fee_to_a_peers_stuck_close(cluster: Cluster) -> None:
     play(cluster, asked=10)
+
+
+@pytest.mark.parametrize("was_frozen", [False, True])
+def test_so_do_salvaging_replicas(cluster: Cluster, was_frozen: bool) -> None:
+    channel, chain = Channel(cluster, we_fund=True), cluster.chain
+    htlc = owed(channel, 1_000_000, 230)
+    # Every answer then needs the two stores that are left.
+    cluster.kill(0, 1)
+    channel.update(3_000_000, [htlc])
+    theirs = channel.theirs[-1]
+    if was_frozen:
+        chain.ask(100_000, floor=100_000)
+        cluster.writer.close(channel.id, 6)
+        until(lambda: all("frozen" in cluster.log(f"replica{replica}") for replica in (3, 4)), "the freeze")
+    Ruin(cluster, survivors=[3, 4])
+    chain.ask(10)
+    chain.mine(htlc.expiry - 18 - chain.height)
+    chain.relay(theirs.tx)
+    cluster.start(*ALL)
+    outputs = [(theirs.tx.id, index) for index in range(len(theirs.tx.outputs))]
+    require(within(40, lambda: any(map(chain.waiting, outputs))), "the close gets no child")
+    chain.mine()
+    require(cluster.offers_claim(theirs.outpoint(htlc), 40), "the HTLC is not claimed")

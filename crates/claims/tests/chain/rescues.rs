@@ -104,6 +104,26 @@ fn a_preimage_is_found_on_a_channel_that_no_record_has() {
 }
 
 #[test]
+fn a_preimage_is_read_from_the_mempool_on_a_close_that_is_newer_than_its_record() {
+    let mut world = World::on(simchain::Chain::without_script_checks(), &[250_000; 60]);
+    let (incoming, onward) = (world.open(), world.open());
+    world.mine(2);
+    let old = record(&mut world, onward);
+    let [received, offered] = [payment(&world, Received, 200), payment(&world, Offered, 150)];
+    let (payers, payees) = (add(&mut world, incoming, received), add(&mut world, onward, offered));
+    let stored = [record(&mut world, incoming), old];
+    let mut recovery = Recovery::new(&mut world, &stored);
+    world.give_to_miner([payers.tx.clone(), payees.tx.clone()]);
+    world.mine(1);
+    // Enough for a mempool, and too little for a block.
+    let mut claim = payees.second_stage(0, true);
+    claim[0].output[0].value -= bitcoin::Amount::from_sat(250);
+    world.chain.broadcast(&claim).unwrap();
+    recovery.mine(&mut world, 1);
+    assert!(is_htlc_ours(&world, &payers.tx) && world.chain.mempool_entry(claim[0].compute_txid()).is_some());
+}
+
+#[test]
 fn a_waiting_close_is_paid_for_if_either_history_has_an_htlc_on_it() {
     let [mut world, mut images] = [World::new(), World::new()];
     let id = world.open();
