@@ -144,3 +144,22 @@ fn a_waiting_close_is_paid_for_if_either_history_has_an_htlc_on_it() {
     recovery.mine(&mut world, 20);
     assert!(is_htlc_ours(&world, &close));
 }
+
+#[test]
+fn a_close_is_read_against_the_history_that_has_its_commitment() {
+    let [mut world, mut images] = [World::new(), World::new()];
+    let id = world.open();
+    assert_eq!(images.open(), id);
+    let htlc = payment(&world, Received, 200);
+    let close = add(&mut world, id, htlc).tx;
+    world.save_facts(id, vec![Fact::Preimage(htlc.preimage())]);
+    for _ in 0..4 {
+        let holder = images.next_step(id, 0, 0).holder;
+        images.save(id, channel::Step { holder, ..Default::default() }).unwrap();
+    }
+    let stored = [record(&mut images, id), record(&mut world, id)];
+    let mut recovery = Recovery::new(&mut world, &stored);
+    world.give_to_miner([close.clone()]);
+    recovery.mine(&mut world, 2);
+    assert!(is_htlc_ours(&world, &close));
+}
