@@ -11,4 +11,4 @@
 
 **Fix.** Such a preimage is in the journal before its message goes on, and until the cluster has it. Each start saves what the journal holds.
 
-**Cost.** Two more flushes for a forward from a guarded channel to an unguarded one. A disk that is lost in that same outage still takes the only copy, since the unguarded channel must not wait.
+**Cost.** Two more flushes for a forward from a guarded channel to an unguarded one. A [disk that is lost](cln-lost-disk-in-an-outage-takes-preimage.md) in that same outage is another bug.

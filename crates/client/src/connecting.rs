@@ -68,6 +68,13 @@ impl Connecting {
         self.writer.sign_announcement(channel, announcement)
     }
 
+    /// While under three replicas are connected, hands them a preimage that `save_facts` would refuse. Nothing
+    /// says whether one has kept it, so go on trying to save it.
+    pub fn scatter_preimage(&self, channel: ChannelId, preimage: Preimage) -> Pending<()> {
+        let (channel, fact) = (self.writer.node.channel(channel), Fact::Preimage(preimage));
+        self.writer.thread.submit(writer::Operation::Scatter { channel, fact }, |_| Some(Ok(())))
+    }
+
     /// See [`Writer::save_facts`].
     pub fn save_facts(&self, channel: ChannelId, facts: Vec<Fact>) -> Pending<()> {
         self.writer.save_facts(channel, facts)

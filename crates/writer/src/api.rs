@@ -56,6 +56,11 @@ pub enum Operation {
     MayForward(Vec<Htlc>),
     /// From now on no step is refused for its forwards, since the node asks beforehand.
     AskBeforeForwarding,
+    /// While too few replicas are live to take facts, sends this one to those that are. It awaits no answer.
+    Scatter {
+        channel: ChannelName,
+        fact: Fact,
+    },
     Facts {
         channel: ChannelName,
         facts: Vec<Fact>,
@@ -150,6 +155,7 @@ impl Operation {
             | Self::Update { channel, .. }
             | Self::UpdateAfter { channel, .. }
             | Self::UpdateUnordered { channel, .. }
+            | Self::Scatter { channel, .. }
             | Self::Facts { channel, .. }
             | Self::CheckSecret { channel, .. }
             | Self::Read { channel }

@@ -421,6 +421,7 @@ impl Writer {
             Operation::Update { .. }
             | Operation::UpdateAfter { .. }
             | Operation::UpdateUnordered { .. }
+            | Operation::Scatter { .. }
             | Operation::Facts { .. }
             | Operation::MayForward(_)
             | Operation::AskBeforeForwarding
@@ -458,6 +459,16 @@ impl Writer {
             }
             Operation::AskBeforeForwarding => {
                 self.lanes.admission.forwards.node = policy::Node::AsksFirst;
+                link.finish(ticket, Ok(Reply::Confirmed));
+                return Ok(());
+            }
+            Operation::Scatter { channel, fact } => {
+                let set =
+                    FactSet { channel, receipt: None, facts: vec![fact], least_saved: 0, voucher: None };
+                let request = Request::Facts(set);
+                if !link.has_majority_for(&request) {
+                    link.tell_the_live(request);
+                }
                 link.finish(ticket, Ok(Reply::Confirmed));
                 return Ok(());
             }

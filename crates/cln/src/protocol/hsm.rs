@@ -41,8 +41,11 @@ pub enum NodeRequest {
     },
     /// Our commitment, or a cooperative close.
     SignClose {
+        peer: Point,
         dbid: u64,
         tx: Transaction,
+        /// Of our newest commitment in the database.
+        number: u64,
     },
     SignClaim {
         dbid: u64,
@@ -124,7 +127,12 @@ impl NodeRequest {
                     dbid: dbid(r)?,
                 }
             }
-            5 => Self::SignClose { dbid: dbid(r)?, tx: transaction(r)? },
+            5 => Self::SignClose {
+                peer: r.point()?,
+                dbid: r.u64()?,
+                tx: transaction(r)?,
+                number: r.skip(33)?.u64()?,
+            },
             142..=144 | 146 => Self::SignClaim { dbid: u64::from_be_bytes(*bytes.last_chunk()?) },
 
             kind @ (147 | 149) => {

@@ -21,8 +21,14 @@ pub struct Header {
     pub delta: Option<u16>,
     /// From a recovery on, any unguarded channel may be at a commitment that is revoked.
     pub has_recovered: bool,
-    /// The incoming HTLCs of each recovered database. A later one shows that its peer has agreed with the database.
-    pub recovered_htlcs: BTreeSet<(BoltId, u64)>,
+    /// The unguarded channels that have revoked a commitment since, so that the journal knows their newest again.
+    pub agreed: BTreeSet<BoltId>,
+}
+
+impl Header {
+    pub fn doubts(&self, unguarded: BoltId) -> bool {
+        self.has_recovered && !self.agreed.contains(&unguarded)
+    }
 }
 
 /// One guarded channel.

@@ -5,7 +5,7 @@
 use std::{
     collections::{HashMap, VecDeque, hash_map::Entry},
     future::pending,
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, OnceLock, atomic::Ordering},
     time::Duration,
 };
 
@@ -40,12 +40,20 @@ struct Relay {
 /// the reply if the offer is declined.
 type Replies = tokio::sync::Mutex<VecDeque<Option<Vec<u8>>>>;
 
-pub async fn relay(node: &'static Node, client: Client, mut master: Tapped, peer: Tapped) -> Option<()> {
+/// `named` gets the channel's id, which no request to the signer has.
+pub async fn relay(
+    node: &'static Node,
+    client: Client,
+    named: Arc<OnceLock<BoltId>>,
+    mut master: Tapped,
+    peer: Tapped,
+) -> Option<()> {
     let version = master.daemon.message().await?;
     let first = master.outer.ask(version).await?;
     let Some(mut init) = Init::parse(&first) else {
         log::stop(anyhow!("cannot read channeld's first message")).await
     };
+    _ = named.set(init.channel);
     let guarded = node.in_row(client.dbid);
     let relay =
         Relay { node, client, chain: init.chain, id: init.channel, guarded, incoming: Mutex::default() };

@@ -1,6 +1,6 @@
 //! Answers one daemon of one channel. Only that channel waits meanwhile.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::{Arc, OnceLock, atomic::Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use client::{Fact, Verdict};
@@ -50,19 +50,24 @@ async fn answer_all(
     stock: &mut Socket,
 ) -> Result<()> {
     node.await_start().await;
+    let named = Arc::new(OnceLock::new());
     while let Some(bytes) = daemon.message().await {
         let request = Request::parse(&bytes).context("it cannot be read")?;
         ensure!(client.may_ask(&request), "its daemon has no permission for it");
         let reply = match (&request, node.slot(client.dbid)) {
             (Request::TapChanneld, _) => {
                 let Some((master, peer)) = tapped(daemon).await.zip(tapped(daemon).await) else { break };
-                tokio::spawn(channeld::relay(node, client, master, peer));
+                tokio::spawn(channeld::relay(node, client, named.clone(), master, peer));
                 continue;
             }
             (Request::TapOnchaind, _) => {
                 let Some(master) = tapped(daemon).await else { break };
                 tokio::spawn(onchaind::relay(node, node.in_row(client.dbid), master));
                 continue;
+            }
+            (Request::Revoke(number), None) => {
+                node.note_revoked(client, named.get().copied(), *number).await;
+                stock.ask(bytes).await
             }
             (Request::Stock, _) | (_, None) => stock.ask(bytes).await,
             (Request::Point(0), Some(Slot::Opening(Some(keys)))) => Some(reply::point(keys.points[0])),

@@ -6,8 +6,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use channel::{ChannelId, Preimage};
-use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
+use channel::{ChannelId, Point, Preimage};
+use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 
 use crate::{
     folder,
@@ -21,6 +21,8 @@ const CHANNELS: TableDefinition<u64, &[u8]> = TableDefinition::new("channels 2")
 const CHANNELS_1: TableDefinition<u64, &[u8]> = TableDefinition::new("channels 1");
 /// Those that the cluster may lack.
 const PREIMAGES: TableDefinition<[u8; 32], ()> = TableDefinition::new("preimages 1");
+/// Our last revoked commitment on each unguarded channel, by the peer and row from which the stock signer derives it.
+const REVOKED: TableDefinition<([u8; 33], u64), u64> = TableDefinition::new("revoked 1");
 const CACHE_BYTES: usize = 16 << 20;
 /// The signer of a node that has just died may still have the file.
 const LAST_RUN_ENDS: Duration = Duration::from_secs(3);
@@ -79,6 +81,7 @@ impl Journal {
         change.delete_table(CHANNELS_1)?;
         change.open_table(CHANNELS)?;
         change.open_table(PREIMAGES)?;
+        change.open_table(REVOKED)?;
         change.commit()?;
         Ok(Self(database))
     }
@@ -90,13 +93,30 @@ impl Journal {
         Ok((header(&view.open_table(HEADER)?)?, entries.collect::<Result<_>>()?))
     }
 
-    pub fn edit_header(&self, edit: impl FnOnce(&mut Header)) -> Result<Header> {
+    pub fn edit_header(&self, edit: impl FnOnce(&mut Header)) -> Result<()> {
+        commit_with_header(self.0.begin_write()?, edit)
+    }
+
+    /// All or nothing, since a part could make the old database pass for level.
+    pub(super) fn write_recovery(&self, entries: impl IntoIterator<Item = Entry>) -> Result<()> {
         let change = self.0.begin_write()?;
-        let mut header = header(&change.open_table(HEADER)?)?;
-        edit(&mut header);
-        change.open_table(HEADER)?.insert((), &borsh::to_vec(&header)?[..])?;
-        change.commit()?;
-        Ok(header)
+        for entry in entries {
+            change.open_table(CHANNELS)?.insert(entry.id.0, &borsh::to_vec(&entry)?[..])?;
+        }
+        commit_with_header(change, |header| header.has_recovered = true)
+    }
+
+    pub(super) fn last_revoked(&self, peer: Point, dbid: u64) -> Result<Option<u64>> {
+        Ok(self.0.begin_read()?.open_table(REVOKED)?.get((peer.0, dbid))?.map(|number| number.value()))
+    }
+
+    pub(super) fn note_revoked(&self, peer: Point, dbid: u64, number: u64) -> Result<()> {
+        let change = self.0.begin_write()?;
+        if self.last_revoked(peer, dbid)? < Some(number) {
+            change.open_table(REVOKED)?.insert((peer.0, dbid), number)?;
+            change.commit()?;
+        }
+        Ok(())
     }
 
     /// `newest` is called once it is this write's turn, so an older entry never replaces a later one.
@@ -128,6 +148,13 @@ impl Journal {
         }
         Ok(change.commit()?)
     }
+}
+
+fn commit_with_header(change: WriteTransaction, edit: impl FnOnce(&mut Header)) -> Result<()> {
+    let mut header = header(&change.open_table(HEADER)?)?;
+    edit(&mut header);
+    change.open_table(HEADER)?.insert((), &borsh::to_vec(&header)?[..])?;
+    Ok(change.commit()?)
 }
 
 fn header(table: &impl ReadableTable<(), &'static [u8]>) -> Result<Header> {

@@ -78,8 +78,15 @@ async fn answer(
                 node.sign_announcement(channel, *announcement?).await?,
             )?
         }
-        NodeRequest::SignClose { dbid, tx } if let Some(channel) = node.in_row(dbid) => {
+        NodeRequest::SignClose { dbid, tx, .. } if let Some(channel) = node.in_row(dbid) => {
             reply::close_signature(sign_close(node, channel, &tx).await)
+        }
+        NodeRequest::SignClose { peer, dbid, number, .. } if node.is_revoked(peer, dbid, number).await => {
+            let peer = hex::encode(peer.0);
+            tracing::error!(
+                "the database has a revoked commitment of a channel with {peer}, who must close it"
+            );
+            reply::close_signature(FALSE_SIGNATURE)
         }
         NodeRequest::SignClaim { dbid } if is_guarded(&dbid) => reply::signature(FALSE_SIGNATURE),
         // The stock signer dies of a coin whose key it lacks.

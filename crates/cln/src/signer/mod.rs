@@ -19,6 +19,7 @@ mod preimages;
 mod rpc;
 mod search;
 mod start;
+mod unguarded;
 
 use std::{
     fs::Permissions,

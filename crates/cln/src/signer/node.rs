@@ -124,8 +124,10 @@ impl Node {
         }
     }
 
-    pub async fn edit_header(&'static self, edit: impl FnOnce(&mut Header) + Send + 'static) {
-        *self.header.lock() = self.journal(|journal| journal.edit_header(edit)).await;
+    pub async fn edit_header(&'static self, edit: impl FnOnce(&mut Header) + Clone + Send + 'static) {
+        let written = edit.clone();
+        self.journal(|journal| journal.edit_header(written)).await;
+        edit(&mut self.header.lock());
     }
 
     pub async fn write(&'static self, channel: &Arc<Channel>) {

@@ -91,8 +91,10 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
 /// Whether the preimage's forward may have come from a commitment that is revoked by now.
 fn predates_a_recovery(node: &Node, guarded: Option<&Channel>, preimage: Preimage) -> bool {
     let sources = node.payments.lock().with_hash(preimage.hash());
-    let is_recovered =
-        sources.iter().any(|one| node.header.lock().recovered_htlcs.contains(&(one.channel, one.id)));
+    let is_recovered = sources.iter().any(|one| {
+        let is_stored = node.payments.lock().stored_at_start.contains(&(one.channel, one.id));
+        is_stored && node.guarded(one.channel).is_none() && node.header.lock().doubts(one.channel)
+    });
     guarded.map_or(is_recovered, |channel| channel.with(|rules| rules.entry().is_abandoned))
 }
 

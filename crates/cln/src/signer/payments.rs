@@ -1,7 +1,7 @@
 //! What ties an incoming HTLC to its forward: forwards that are declined, and refunds that must wait.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     time::Duration,
 };
 
@@ -31,6 +31,7 @@ pub struct Payments {
     incoming: BTreeMap<(PaymentHash, BoltId, u64), (Htlc, Arrival)>,
     /// Those whose preimage the cluster had at the start. Nothing shows a database to be old if that is all it lacks.
     pub earned: HashMap<Key, Preimage>,
+    pub stored_at_start: HashSet<Key>,
     pub receipts: Receipts,
 }
 

@@ -1,6 +1,6 @@
 //! Takes each preimage to the cluster.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use channel::{ChannelId, PaymentHash, Preimage};
@@ -11,6 +11,8 @@ use serde_json::json;
 
 use super::{channel::Channel, journal::Journal, node::Node};
 use crate::{protocol::listing::Hex, rules::receipts::Key};
+
+const SCATTER_EVERY: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Saves each on the guarded channels that have received its hash, or else on the one where it was `seen`.
@@ -82,8 +84,23 @@ impl Node {
     }
 
     async fn save_kept(&'static self, preimages: Vec<Preimage>) {
-        self.level.wait().await;
-        self.save_preimages(preimages.clone(), None).await;
+        let save = async {
+            self.level.wait().await;
+            self.save_preimages(preimages.clone(), None).await;
+        };
+        // In an outage the journal would have the only copy, and its disk may be lost.
+        let scatter = async {
+            let cluster = self.connecting.wait().await;
+            loop {
+                for preimage in &preimages {
+                    for id in self.receivers(preimage.hash()) {
+                        _ = cluster.scatter_preimage(id, *preimage).await;
+                    }
+                }
+                tokio::time::sleep(SCATTER_EVERY).await;
+            }
+        };
+        tokio::select! { () = save => {}, () = scatter => {} }
         self.journal(move |journal| journal.set_preimages(&preimages, false)).await;
     }
 

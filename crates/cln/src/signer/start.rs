@@ -73,6 +73,7 @@ impl Node {
         _ = self.lightningd.set(Lightningd { rpc, id: Point(id), settings });
         self.adopt_rows(&listing);
         incoming(&listing).for_each(|incoming| self.payments.lock().insert(incoming, Arrival::Earlier));
+        self.payments.lock().stored_at_start.extend(incoming(&listing).map(|one| (one.channel, one.id)));
 
         // Until a first start or a recovery has heard the cluster, it cannot tell which channels are guarded.
         let needs_cluster = header.unguarded.is_none() || header.is_recovery_ordered;
@@ -89,6 +90,7 @@ impl Node {
             tracing::warn!("the cluster has not answered, so the guarded channels wait");
         }
         _ = self.started.set(());
+        tokio::spawn(self.save_missed_preimages());
         tokio::spawn(self.do_chores());
         Ok(())
     }
@@ -146,10 +148,9 @@ impl Node {
             self.recover(&survey, &listing).await?;
         }
         let unguarded: Vec<_> = listing.keys().copied().filter(|id| self.guarded(*id).is_none()).collect();
-        let htlcs: Vec<_> = incoming(&listing).map(|one| (one.channel, one.id)).collect();
         self.edit_header(|header| {
-            if header.is_recovery_ordered && header.has_recovered {
-                header.recovered_htlcs.extend(htlcs);
+            if header.is_recovery_ordered {
+                header.agreed.clear();
             }
             // None is dropped, or a start on an old database would make the newest look wrong.
             header.unguarded.get_or_insert_default().extend(unguarded);
@@ -168,7 +169,6 @@ impl Node {
         _ = self.level.set(());
         tracing::info!("the node is level with the cluster, which guards {} channels", survey.len());
         self.chores.notify_one();
-        tokio::spawn(self.save_missed_preimages());
         tokio::spawn(self.keep_stocked());
         tokio::spawn(self.follow(events));
         Ok(())
@@ -265,7 +265,6 @@ impl Node {
         let closes: Vec<_> = open.map(|(channel, _)| self.freeze(channel, true)).collect();
         stream::iter(closes).for_each_concurrent(AT_ONCE, |close| close).await;
         listing.values().for_each(warn_of_payments);
-        self.edit_header(|header| header.has_recovered = true).await;
         let dbids = self.rpc().await.dbids().await?;
         for (channel, _) in survey {
             channel.reach(Stage::Closing);
@@ -274,9 +273,11 @@ impl Node {
                 (entry.is_abandoned, entry.dbid) =
                     (true, dbids.get(&channel.bolt_id).copied().or(entry.dbid));
             });
-            self.write(channel).await;
             self.channels.lock().insert(channel.bolt_id, channel.clone());
         }
+        let entries = self.all().into_iter().map(|channel| channel.with(|rules| rules.entry().clone()));
+        self.journal(|journal| journal.write_recovery(entries)).await;
+        self.header.lock().has_recovered = true;
         self.adopt_rows(listing);
         Ok(())
     }

@@ -286,7 +286,9 @@ impl Node {
 
     pub fn commit<T>(&mut self, dbid: u64, change: impl FnOnce(&mut Row) -> T) -> Result<T> {
         if self.row(dbid).params.holder.keys == peers_secrets().basepoints() {
-            return Ok(self.edit(dbid, change));
+            let (old, changed) = (self.row(dbid).commitment.number, self.edit(dbid, change));
+            self.edit(dbid, Row::advance);
+            return self.channeld(dbid).signer.ask(message(40, &[&old.to_be_bytes()])).map(|_| changed);
         }
         let changed = self.commit_unrevoked(dbid, change)?;
         self.revoke(dbid).map(|_| changed)
@@ -378,8 +380,13 @@ impl Node {
     pub fn force_close(&mut self, dbid: u64, cause: &'static str) -> Result<()> {
         self.edit(dbid, |row| row.closed_by = Some(cause));
         self.daemons.remove(&dbid);
-        let request = message(5, &[&PEER, &dbid.to_be_bytes(), &with_psbt(&self.row(dbid).tx)]);
-        ensure!(self.signer().ask(request)? == hsm::reply::close_signature(hsm::FALSE_SIGNATURE));
+        ensure!(self.sign_our_commitment(dbid)? == hsm::reply::close_signature(hsm::FALSE_SIGNATURE));
         Ok(())
+    }
+
+    pub fn sign_our_commitment(&mut self, dbid: u64) -> Result<Vec<u8>> {
+        let row = self.row(dbid);
+        let (tx, number) = (with_psbt(&row.tx), row.commitment.number.to_be_bytes());
+        self.signer().ask(message(5, &[&PEER, &dbid.to_be_bytes(), &tx, &PEER, &number]))
     }
 }

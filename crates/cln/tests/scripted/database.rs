@@ -21,6 +21,8 @@ pub struct Database {
     pub tip: Vec<Transaction>,
     /// What the node's configuration has after the connector's lines.
     pub later_lines: &'static str,
+    /// The node dies at this command.
+    pub fails: &'static str,
     /// The commands that the signer has given, other than those that only read.
     pub orders: Vec<String>,
 }
@@ -127,6 +129,7 @@ impl Database {
             rows.into_iter().filter(|row| params[key].is_null() || row[key] == params[key]).collect()
         };
         match method {
+            _ if method == self.fails => Value::Null,
             "listconfigs" => json!({ "configs": configs(&[config, self.later_lines].concat()) }),
             "getinfo" => json!({ "id": hex::encode([3; 33]), "blockheight": self.height }),
             "listpeerchannels" => {

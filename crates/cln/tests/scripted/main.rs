@@ -9,6 +9,7 @@ mod old_state;
 mod preimages;
 mod refunds;
 mod restores;
+mod revoked;
 mod starts;
 mod terms;
 mod unguarded;
@@ -85,6 +86,9 @@ fn main() -> Result<()> {
         preimages::a_search_lasts_while_an_incoming_htlc_does,
         preimages::a_channel_that_the_node_has_forgotten_gets_its_preimage,
         preimages::a_preimage_outlives_a_restart_in_an_outage,
+        preimages::one_replica_keeps_a_preimage_whose_disk_is_lost,
+        preimages::one_replica_keeps_a_preimage_after_a_start_in_the_outage,
+        preimages::a_preimage_outlives_its_disk_with_no_replica,
         preimages::onchaind_gets_its_point_without_the_cluster,
         preimages::only_an_invoice_that_the_node_has_settled_is_claimed,
         preimages::a_close_for_a_preimage_that_only_the_node_has_is_paid_for,
@@ -100,6 +104,9 @@ fn main() -> Result<()> {
         restores::a_payment_that_was_paid_is_not_failed_after_pruning,
         restores::our_pruned_close_shows_a_backup_to_be_old,
         restores::a_peers_pruned_close_shows_a_backup_to_be_old,
+        revoked::a_recovery_that_is_cut_short_runs_again,
+        revoked::another_old_database_after_a_recovery_is_doubted_too,
+        revoked::a_commitment_that_the_journal_shows_revoked_is_not_signed,
         starts::a_later_line_for_a_daemon_is_refused,
         starts::a_first_start_fences_no_other_program,
         starts::a_new_journal_hides_no_wrong_bundle,

@@ -91,6 +91,45 @@ pub fn a_preimage_outlives_a_restart_in_an_outage(node: &mut Node) -> Result<()>
     Ok(())
 }
 
+/// An unguarded payee settles while so many replicas are down, and the node then loses its disk.
+fn lose_the_disk_in_an_outage(node: &mut Node, stopped: u8, restarts: bool) -> Result<&'static str> {
+    let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(down)?;
+    let (backup, (_, onward)) = (node.backup()?, node.forward(up, down, PREIMAGE)?);
+    node.stop_replicas(stopped)?;
+    if restarts {
+        node.start()?;
+        node.connect(down)?;
+    }
+    // The node has noticed the outage, and outlives the payment by a moment.
+    std::thread::sleep(3 * A_WHILE);
+    node.pay_onward(down, onward, PREIMAGE)?;
+    std::thread::sleep(5 * A_WHILE);
+    node.kill();
+    node.start_replicas(stopped)?;
+    recover(node, &backup)?;
+    match node.collects(&[PREIMAGE], EXPIRY) {
+        Err(error) if error.to_string().contains("is lost") => Ok("lost"),
+        outcome => outcome.map(|()| "collected"),
+    }
+}
+
+pub fn one_replica_keeps_a_preimage_whose_disk_is_lost(node: &mut Node) -> Result<()> {
+    ensure!(lose_the_disk_in_an_outage(node, 4, false)? == "collected");
+    Ok(())
+}
+
+pub fn one_replica_keeps_a_preimage_after_a_start_in_the_outage(node: &mut Node) -> Result<()> {
+    ensure!(lose_the_disk_in_an_outage(node, 4, true)? == "collected");
+    Ok(())
+}
+
+pub fn a_preimage_outlives_its_disk_with_no_replica(node: &mut Node) -> Result<()> {
+    let forward = lose_the_disk_in_an_outage(node, 5, false)?;
+    open_bug::expect_failure!("cln-cut-off-disk-takes-preimage", forward, right: "collected", today: "lost");
+    Ok(())
+}
+
 pub fn onchaind_gets_its_point_without_the_cluster(node: &mut Node) -> Result<()> {
     let (up, [down]) = (node.add_unguarded()?, node.start_with()?);
     node.connect(up)?;

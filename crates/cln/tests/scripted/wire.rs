@@ -81,7 +81,12 @@ pub fn play_stock_hsmd() -> Result<()> {
             }
             Some(NodeRequest::Socket(_)) => {
                 signer.send(request);
-                signer.pass_socket()?;
+                let Wire(mut daemon) = signer.pass_socket()?;
+                RUNTIME.spawn(async move {
+                    while let Some(request) = daemon.message().await {
+                        daemon.sender.send(request).await;
+                    }
+                });
             }
             _ => signer.send(request),
         }
