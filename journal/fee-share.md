@@ -60,3 +60,24 @@ They now declare what an honest node would, and are judged as before.
 ## What the slots cost a busy channel
 
 `ldk_failover` timed 256 payments in flight over four channels each way, which is 64 on each. With 50 slots some failed, so it now spreads the same window over 64 channels, and still allows no failure.
+
+## A rate that follows a spike
+
+The fixed cap of 25 sat/vB was a mistake: peers refuse or close a channel whose rate is under their mempools' floor. The fee limit is what a cheater can burn, so it stays, and slots pay for a higher rate.
+
+| slots each way | highest rate within 164,525 sat | within Core Lightning's 123,525 |
+| --- | --- | --- |
+| 50 | 35 | |
+| 30 | 56 | 42 |
+| **15** for LDK | 103 | 77 |
+| **10** for Core Lightning | 142 | 105 |
+| 5, the least that lnd takes | 228 | 170 |
+
+The aim is 100 sat/vB. That is over the traces' spike of 80, and half of a planned mass close's 200, which is what Core Lightning asks of an opening. A floor beyond it still makes peers refuse.
+
+- **The estimate stands for the floor.** A node cannot see its peers' floors, and an LDK node need not report its own.
+- **Slots by the opening rate** were rejected. LDK has one rate, so a channel from a calm day would hold all others down.
+- **The allowance for dust counts as room**, since a trimmed HTLC takes a slot and costs less than an output. With a dust limit over 1,075 sat it does not.
+- **Core Lightning's slots are one setting**, and no tap sees an opening. So the connector lowers only the slots for the node's own offers, in `channeld`'s first message.
+
+The payers of `ldk_routing` and `ldk_failover` wait for a free slot, and still allow no failure.

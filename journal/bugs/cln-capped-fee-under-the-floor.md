@@ -1,6 +1,6 @@
 # A Core Lightning channel that is opened while mempools ask over 25 sat/vB hangs at its first payment, and closes
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: a tester of Core Lightning
 - Test: `the_cap_lowers_no_rate_to_under_the_floor` in `crates/cln/tests/scripted/terms.rs`
@@ -9,4 +9,4 @@
 
 **Cause.** The channel opens at the node's rate, which the connector then lowers to a fixed cap.
 
-**Not tried.** Each channel's cap and fee limit could follow from its opening rate.
+**Fix.** The cap is [what the fee limit allows](../fee-share.md#a-rate-that-follows-a-spike) with every slot taken: 105 sat/vB with the ten that `setup` now prints, and 42 with 30. It never lowers a channel's rate. One that opens higher offers fewer HTLCs of its own instead.

@@ -1,6 +1,6 @@
 # If the peer is the first to use a channel that Core Lightning funded in a fee spike, its HTLCs close it
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: a tester of Core Lightning
 - Test: `a_peer_can_fill_its_slots_at_the_opening_rate` in `crates/cln/tests/scripted/terms.rs`
@@ -9,4 +9,8 @@
 
 **Cause.** The channel's limits assume the cap of 25 sat/vB, which applies only from our own first update.
 
-**Not tried.** The same as for [the cap under the floor](cln-capped-fee-under-the-floor.md).
+**Fix.** A channel is funded only at a rate that has room for the peer's slots and five of ours. `fundchannel` says why not, and the signer checks it again.
+
+**Cost.** No channel is funded over 68 sat/vB with 30 slots, or over 130 with ten.
+
+**The test changed.** It asked for 30 HTLCs to be accepted at 151 sat/vB, which is nearly twice the fee limit. It now requires that opening to be declined, as the tester's scene allowed, and fills every slot of those that are not.

@@ -9,6 +9,6 @@
 
 **Cause.** LDK asks for one rate for all anchor channels that the node funds.
 
-**Fix.** While the node funds an adopted channel there is no cap, and the guarded channels that it opens get slots but no limits of their own. A node that has funded both kinds under 0.5.0 [keeps the cap](ldk-capped-fee-closes-channels.md).
+**Fix.** While the node funds an adopted channel there is no cap.
 
-**Cost.** A fee spike or a payer can take such a guarded channel to its fee limit, which closes it.
+**Cost.** A fee spike or a payer can take [a guarded channel](ldk-one-rate-for-all-channels.md) to its fee limit, which closes it.

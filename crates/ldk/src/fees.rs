@@ -7,12 +7,11 @@ use std::{
     ops::Deref,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU32, Ordering},
     },
 };
 
-use bitcoin::FeeRate;
-use channel::{ChannelLimits, ChannelParams, Commitment, OwnFees, Side, Step};
+use channel::{ChannelLimits, ChannelParams, Commitment, MAX_HTLCS, OwnFees, Side, Step};
 use lightning::{
     chain::chaininterface::{ConfirmationTarget, FeeEstimator},
     ln::{
@@ -26,23 +25,26 @@ use lightning::{
     },
 };
 use parking_lot::Mutex;
-use policy::{Limits, Node};
+use policy::{FeeRoom, Limits, Node};
 
 use crate::{bursts::Link, ledger::Ledger};
+
+/// Any channel may pay this, so it is the cap until the guard has seen them all.
+const LEAST_CAP_PER_KW: u32 = ChannelLimits::USUAL.feerate_sat_vb * 250;
+const LDKS_MOST_DUST_LIMIT_SAT: u64 = 546;
 
 /// The `ChannelManager`'s fee estimator, from [`Guard::fee_estimator`](crate::Guard::fee_estimator).
 pub struct CappedFees<F> {
     estimator: F,
-    is_lifted: Arc<AtomicBool>,
+    cap_per_kw: Arc<AtomicU32>,
 }
 
 impl<F: Deref<Target: FeeEstimator>> FeeEstimator for CappedFees<F> {
     fn get_est_sat_per_1000_weight(&self, target: ConfirmationTarget) -> u32 {
-        const MOST: FeeRate = FeeRate::from_sat_per_vb_u32(ChannelLimits::USUAL.feerate_sat_vb);
         let estimate = self.estimator.get_est_sat_per_1000_weight(target);
         match target {
-            ConfirmationTarget::AnchorChannelFee if !self.is_lifted.load(Ordering::Relaxed) => {
-                estimate.min(MOST.to_sat_per_kwu() as u32)
+            ConfirmationTarget::AnchorChannelFee => {
+                estimate.min(self.cap_per_kw.load(Ordering::Relaxed).max(LEAST_CAP_PER_KW))
             }
             _ => estimate,
         }
@@ -55,34 +57,45 @@ pub(crate) struct Terms {
     /// What the replicas last agreed on.
     pub limits: Mutex<Limits>,
     is_rate_capped: AtomicBool,
-    is_cap_lifted: Arc<AtomicBool>,
+    cap_per_kw: Arc<AtomicU32>,
 }
 
 impl Terms {
     pub fn cap<F>(&self, estimator: F) -> CappedFees<F> {
         self.is_rate_capped.store(true, Ordering::Relaxed);
-        CappedFees { estimator, is_lifted: self.is_cap_lifted.clone() }
+        CappedFees { estimator, cap_per_kw: self.cap_per_kw.clone() }
     }
 
-    /// LDK has one rate for all channels that the node funds. Nobody sends an adopted one's commitment in a package,
-    /// so it has to pay its own way into mempools.
-    pub fn lift_cap(&self, is_lifted: bool) {
-        self.is_cap_lifted.store(is_lifted, Ordering::Relaxed);
+    /// LDK has one rate for all channels that the node funds, so the tightest guarded one caps it. But nobody sends
+    /// an adopted one's commitment in a package, so that has to pay its own way into mempools.
+    pub fn cap_for(&self, funded: &[Arc<ChannelParams>], funds_an_adopted_one: bool) {
+        let limits = *self.limits.lock();
+        let tightest =
+            funded.iter().map(|params| most_per_kw(params, &limits)).fold(self.opening_per_kw(), u32::min);
+        self.cap_per_kw.store(if funds_an_adopted_one { u32::MAX } else { tightest }, Ordering::Relaxed);
+    }
+
+    /// What a new channel of any size allows, since LDK takes its rate before the guard hears of it.
+    fn opening_per_kw(&self) -> u32 {
+        self.for_channel(0, Side::Holder)
+            .map_or(0, |limits| limits.feerate_sat_vb * 250)
+            .max(LEAST_CAP_PER_KW)
     }
 
     fn for_channel(&self, funding_sat: u64, funder: Side) -> Option<ChannelLimits> {
-        self.limits.lock().for_channel(funding_sat, funder, Node::AsksFirst)
+        let limits = self.limits.lock().for_channel(funding_sat, funder, Node::AsksFirst)?;
+        let sets_rate = funder == Side::Holder && self.is_rate_capped.load(Ordering::Relaxed);
+        Some(if sets_rate { policy::for_a_spike(limits) } else { limits })
     }
 
     /// A funder states no limits whose rate it might pass.
     pub fn stated_in(&self, params: ChannelParams) -> ChannelParams {
         let limits = self.for_channel(params.funding.value_sat, params.funder());
         let keeps_rate = self.is_rate_capped.load(Ordering::Relaxed)
-            && !self.is_cap_lifted.load(Ordering::Relaxed)
-            && limits.is_some_and(|limits| limits.feerate_sat_vb == ChannelLimits::USUAL.feerate_sat_vb);
+            && limits.is_some_and(|limits| limits.feerate_sat_vb * 250 >= self.opening_per_kw());
         if params.holder_is_funder && !keeps_rate {
             tracing::warn!(
-                "a new channel's fee rate is not capped: the node funds an adopted one, or lacks Guard::fee_estimator"
+                "a new channel has no limits: the node lacks Guard::fee_estimator, or its fee limit is too low"
             );
             return params;
         }
@@ -126,6 +139,15 @@ impl Terms {
             }
         }
     }
+}
+
+fn most_per_kw(params: &ChannelParams, limits: &Limits) -> u32 {
+    if let Some(own) = params.limits {
+        return FeeRoom::of(own, LDKS_MOST_DUST_LIMIT_SAT).most_per_kw(2 * own.htlcs_each_way);
+    }
+    let limit_sat =
+        limits.fee_limit_sat(params.funding.value_sat, 2 * MAX_HTLCS, Side::Holder, Node::AsksFirst);
+    FeeRoom { sat: limit_sat.saturating_sub(FeeRoom::SPARE_DUST_SAT) }.most_per_kw(2 * MAX_HTLCS as u16)
 }
 
 /// Only a channel without limits of its own needs a cap on its dust.

@@ -127,8 +127,8 @@ impl Guard {
     }
 
     /// For the node's `ChannelManager`, in place of `estimator`. It holds the commitments of channels that the node
-    /// funds to 25 sat/vB, so that neither a fee spike nor a payer takes them over the cluster's fee limit.
-    /// There is no cap while the node funds an adopted channel, and none with limits of its own.
+    /// funds to a rate at which no payer can take one over its fee limit. That is 100 sat/vB for new channels.
+    /// There is no cap while the node funds an adopted channel.
     pub fn fee_estimator<F>(&self, estimator: F) -> CappedFees<F> {
         self.desk.limiting.terms.cap(estimator)
     }

@@ -93,8 +93,8 @@ impl Desk {
         let limits = *self.limiting.terms.limits.lock();
         let channels = manager.get_cm().list_channels();
         self.state_expiry_delta(&mut state.least_delta, &channels, manager);
-        let mut full = HashSet::new();
-        let mut lifts_cap =
+        let (mut full, mut funded) = (HashSet::new(), Vec::new());
+        let funds_an_adopted_one =
             channels.iter().any(|ldk| ldk.is_outbound && self.adopted.lock().contains(ldk.channel_id));
         state.dust_caps_sat.clear();
         for ldk in &channels {
@@ -111,7 +111,7 @@ impl Desk {
                 full.insert(link);
             }
             let params = channel.ledger.lock().params.clone();
-            lifts_cap &= !params.as_ref().is_some_and(|it| it.holder_is_funder && it.limits.is_some());
+            funded.extend(params.clone().filter(|params| params.holder_is_funder));
             if let Some(cap_sat) = params.and_then(|params| fees::dust_cap_sat(&params, &limits)) {
                 fees::cap_dust(
                     link,
@@ -122,7 +122,7 @@ impl Desk {
                 state.dust_caps_sat.insert(link, cap_sat);
             }
         }
-        self.limiting.terms.lift_cap(lifts_cap);
+        self.limiting.terms.cap_for(&funded, funds_an_adopted_one);
         state.new_fees.retain(|link| state.dust_caps_sat.contains_key(link));
         (state.full, state.looked_at) = (full, Some(Instant::now()));
     }

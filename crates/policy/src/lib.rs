@@ -3,6 +3,7 @@
 
 mod admission;
 mod ended_offers;
+mod fee_room;
 mod ledger;
 mod mass_close;
 mod parts;
@@ -11,6 +12,7 @@ mod rations;
 
 pub use admission::{BYTES_PER_PAST_HTLC, Limits, Node, OverLimit, Undefended};
 pub use ended_offers::EndedOffers;
+pub use fee_room::{FeeRoom, for_a_spike};
 pub use ledger::Ledger;
 pub use mass_close::MassClose;
 pub use parts::{Demand, Draw, allot, guaranteed_sat, in_proportion, max_min_parts};

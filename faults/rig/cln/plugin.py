@@ -35,7 +35,10 @@ def getchaininfo(**_: object) -> Parsed:
 
 def estimatefees() -> Parsed:
     per_kvb = round(chain("estimatesmartfee", 2)["result"]["feerate"] * 1e8) + 1000
-    return {"feerate_floor": 1000, "feerates": [{"blocks": n, "feerate": per_kvb} for n in (2, 6, 12, 100)]}
+    rates = [{"blocks": n, "feerate": per_kvb} for n in (2, 6, 12, 100)]
+    mempool_per_kvb = round(chain("getmempoolinfo")["result"]["mempoolminfee"] * 1e8)
+    floor = {"feerate_floor": mempool_per_kvb} if mempool_per_kvb > 1000 else {"feerate_floor": 1000}
+    return {**floor, "feerates": rates}
 
 
 def getrawblockbyheight(height: int) -> Parsed:

@@ -138,7 +138,8 @@ pub fn route<S: Signing>(
 ) -> Result<()> {
     let (mut under_way, mut done, mut last_progress) = (Vec::new(), 0, Instant::now());
     while done < count {
-        while under_way.len() < window && done + (under_way.len() as u32) < count {
+        let most = window.min(free_slots(world, path, &under_way));
+        while under_way.len() < most && done + (under_way.len() as u32) < count {
             // One in ten is dust, which has no output.
             let serial = u64::from(done) + under_way.len() as u64;
             under_way.push(send(world, path, if serial % 10 == 9 { 100 } else { 400 + serial % 200 })?);
@@ -156,6 +157,15 @@ pub fn route<S: Signing>(
         between_turns(world, done)?;
     }
     check_balances(world, path)
+}
+
+/// Of the onward channel, for those `under_way` and new ones. An HTLC keeps its slot a little longer than its payment lasts.
+fn free_slots(world: &World<impl Signing>, path: &Path, under_way: &[Payment]) -> usize {
+    const ONWARD_SLOTS: usize = 15;
+    let onward =
+        world.b.iter().flat_map(|b| b.channel(path.bc.id)).flat_map(|end| end.pending_outbound_htlcs);
+    let ended = onward.filter(|htlc| under_way.iter().all(|payment| payment.hash != htlc.payment_hash));
+    ONWARD_SLOTS.saturating_sub(ended.count())
 }
 
 /// Waits for the channels to fall quiet, and compares both ends of each with our own account.

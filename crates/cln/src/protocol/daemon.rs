@@ -17,7 +17,6 @@ const TEMPORARY_NODE_FAILURE: u16 = 0x2002;
 
 const FEATURE_SETS: usize = 9;
 const HTLC_STATES: usize = 20;
-const CONFIG_BYTES: usize = 44;
 const ONION_BYTES: usize = 1366;
 
 /// The states of a received HTLC: just added, in both commitments for good, and resolved but not yet signed away.
@@ -136,6 +135,13 @@ pub struct Init<'a> {
     pub channel: BoltId,
     pub short_id: Option<u64>,
     pub htlcs: Vec<Existing<'a>>,
+    /// The highest of any commitment that is not revoked.
+    pub feerate_per_kw: u32,
+    /// The higher of the two sides'.
+    pub dust_limit_sat: u64,
+    /// The peer's `max_accepted_htlcs`.
+    pub most_offers: u16,
+    most_offers_at: usize,
     before_htlcs: &'a [u8],
     after_htlcs: &'a [u8],
 }
@@ -153,15 +159,26 @@ pub struct Existing<'a> {
 impl<'a> Init<'a> {
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let r = &mut Reader(bytes);
+        let (mut feerate_per_kw, mut dust_limit_sat, mut most_offers, mut most_offers_at) = (0, 0, 0, 0);
         let (before_htlcs, (chain, channel, count)) = spanned(r, |r| {
-            let by_state = |r: &mut Reader| (0..HTLC_STATES).try_for_each(|_| r.skip_optional(4).map(drop));
+            let most_by_state = |r: &mut Reader| {
+                (0..HTLC_STATES)
+                    .try_fold(0, |most, _| Some(if r.flag()? { r.u32()?.max(most) } else { most }))
+            };
             r.u16().filter(|kind| *kind == 1000)?;
             let chain = r.array()?;
             (0..FEATURE_SETS).try_for_each(|_| r.short().map(drop))?;
             let (_capabilities, channel) = (r.list(Reader::u32)?, BoltId(r.array()?));
-            // The funding and heights, both sides' settings, and then the fee rates.
-            by_state(r.skip(36 + 8 + 3 * 4)?)?;
-            by_state(r.skip(4 + 2 * CONFIG_BYTES)?)?;
+            // The funding and heights, our settings and the peer's, and then the fee rates.
+            most_by_state(r.skip(36 + 8 + 3 * 4)?)?;
+            r.skip(4)?;
+            for _ in 0..2 {
+                dust_limit_sat = r.u64()?.max(dust_limit_sat);
+                most_offers_at = bytes.len() - r.skip(3 * 8 + 2)?.0.len();
+                most_offers = r.u16()?;
+                r.skip(8)?;
+            }
+            feerate_per_kw = most_by_state(r)?;
             r.skip(6 * 4 + 1)?;
             // A signature, the peer's keys, the funder, our balance, our keys, a timer and a flag.
             r.skip(65 + 7 * 33 + 1 + 8 + 5 * 33 + 4 + 1)?;
@@ -171,11 +188,23 @@ impl<'a> Init<'a> {
         let htlcs = (0..count).map(|_| Existing::parse(r)).collect::<Option<_>>()?;
         let after_htlcs = r.0;
         let short_id = Some(r.skip(2)?.u64()?).filter(|id| *id != 0);
-        Some(Self { chain, channel, short_id, htlcs, before_htlcs, after_htlcs })
+        Some(Self {
+            chain,
+            channel,
+            short_id,
+            htlcs,
+            feerate_per_kw,
+            dust_limit_sat,
+            most_offers,
+            most_offers_at,
+            before_htlcs,
+            after_htlcs,
+        })
     }
 
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = self.before_htlcs.to_vec();
+        bytes[self.most_offers_at..][..2].copy_from_slice(&self.most_offers.to_be_bytes());
         for htlc in &self.htlcs {
             let (has_failed, failure) = (htlc.failure.is_some().into(), htlc.failure.unwrap_or_default());
             bytes.extend(

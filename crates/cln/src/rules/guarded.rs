@@ -16,6 +16,7 @@ use policy::{Ledger, Limits, Node};
 use super::{
     amounts,
     entry::{Entry, Validated},
+    feerates,
     refunds::Outcomes,
 };
 use crate::protocol::hsm::{FALSE_SIGNATURE, Proposal, Request, reply};
@@ -230,6 +231,9 @@ impl Guarded {
         }
         let mut step = Step::default();
         if self.state.is_none() {
+            if let Some(limits) = params.limits.filter(|_| params.holder_is_funder) {
+                feerates::admit_opening(proposal.feerate_per_kw, limits)?;
+            }
             let first = self.entry.validated.as_ref().map(Validated::step).unwrap_or_default();
             step = Step { open: Some(params.clone()), ..first };
         }

@@ -2,6 +2,7 @@
 
 mod amounts;
 pub mod entry;
+pub mod feerates;
 pub mod guarded;
 pub mod receipts;
 pub mod refunds;

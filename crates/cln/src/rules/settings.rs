@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Address, Network};
 use channel::{Basepoints, ChannelLimits, ChannelParams, Party, Side};
-use policy::{Limits, Node};
+use policy::{FeeRoom, Limits, Node};
 use serde_json::Value;
 
 use crate::{folder, protocol::hsm::Setup, stock::Daemon};
@@ -11,10 +11,10 @@ use crate::{folder, protocol::hsm::Setup, stock::Daemon};
 pub const LEAST_DELTA: u16 = 36;
 /// The cluster closes a channel 18 blocks before a paid HTLC expires, so a payment must arrive with more to spare.
 const LEAST_FINAL: u64 = 24;
-/// Beyond the node's cap on dust, for rounding and a balance that is trimmed with its anchor.
-const SPARE_DUST_SAT: u64 = 2_000;
-/// Up to this, a trimmed HTLC costs no more than an output does at the channel's highest rate.
-const MOST_DUST_LIMIT_SAT: u64 = 43 * ChannelLimits::USUAL.feerate_sat_vb as u64;
+/// The node's default. A channel that we fund with fewer keeps this many's fee limit, as room for a higher rate.
+const USUAL_SLOTS: u16 = 30;
+/// With the usual cap on dust, they leave room for [`FeeRoom::SPIKE_SAT_VB`].
+const RECOMMENDED_SLOTS: u16 = 10;
 const UNSUPPORTED: [&str; 3] =
     ["experimental-dual-fund", "experimental-simple-close", "experimental-shutdown-wrong-funding"];
 
@@ -27,7 +27,9 @@ pub struct Settings {
 
 pub fn recommended(limits: &Limits) -> String {
     let delay = limits.min_counterparty_delay.max(144);
-    format!("cltv-delta=72\ncltv-final=42\nwatchtime-blocks={delay}\nmax-concurrent-htlcs=30\n")
+    format!(
+        "cltv-delta=72\ncltv-final=42\nwatchtime-blocks={delay}\nmax-concurrent-htlcs={RECOMMENDED_SLOTS}\n"
+    )
 }
 
 impl Settings {
@@ -81,7 +83,8 @@ impl Settings {
             slots <= most.into(),
             "max-concurrent-htlcs is {slots}, and must be at most {most} or a peer can make a close too dear"
         );
-        let dust_sat = number("max-dust-htlc-exposure-msat", "value_msat")?.div_ceil(1000) + SPARE_DUST_SAT;
+        let dust_sat =
+            number("max-dust-htlc-exposure-msat", "value_msat")?.div_ceil(1000) + FeeRoom::SPARE_DUST_SAT;
         let channel = ChannelLimits { htlcs_each_way: slots as u16, dust_sat, ..ChannelLimits::USUAL };
         fits(channel, limits.fee_limit_sat(u64::MAX, 0, Side::Holder, Node::AsksFirst), "any channel")?;
         Ok(Self { delta: delta.try_into().context("cltv-delta is too large")?, channel })
@@ -113,8 +116,17 @@ impl Terms {
     }
 
     pub fn admit_dust_limit(sat: u64) -> Result<()> {
-        ensure!(sat <= MOST_DUST_LIMIT_SAT, "dust_limit_satoshis must be at most {MOST_DUST_LIMIT_SAT}");
+        let most_sat = FeeRoom::MOST_DUST_LIMIT_SAT;
+        ensure!(sat <= most_sat, "dust_limit_satoshis must be at most {most_sat}");
         Ok(())
+    }
+
+    pub fn limits_as_funder(&self) -> ChannelLimits {
+        let usual_sat = ChannelLimits { htlcs_each_way: USUAL_SLOTS, ..self.channel }.fee_sat();
+        let limit_sat = usual_sat.min(self.cluster.fee_limit_sat(0, 0, Side::Holder, Node::AsksFirst));
+        let room = FeeRoom { sat: limit_sat.saturating_sub(self.channel.dust_sat) };
+        let sat_vb = room.most_per_kw(2 * self.channel.htlcs_each_way) / 250;
+        ChannelLimits { feerate_sat_vb: sat_vb.max(self.channel.feerate_sat_vb), ..self.channel }
     }
 
     pub fn params(&self, keys: Basepoints, setup: &Setup) -> Result<ChannelParams> {
@@ -125,7 +137,7 @@ impl Terms {
             holder_is_funder: setup.holder_is_funder,
             holder: Party { keys, to_self_delay: setup.holder_delay },
             counterparty: setup.counterparty,
-            limits: Some(self.channel),
+            limits: Some(if setup.holder_is_funder { self.limits_as_funder() } else { self.channel }),
         };
         self.cluster.admit_opening(&params, 0, Node::AsksFirst)?;
         Ok(params)

@@ -20,7 +20,7 @@ use crate::{
         hsm::Client,
         peer::{self, BoltId, FromPeer},
     },
-    rules::{guarded::Stage, refunds::Arrival},
+    rules::{feerates::Cap, guarded::Stage, refunds::Arrival},
     socket::{Frame, Sender, Socket},
 };
 
@@ -33,6 +33,7 @@ struct Relay {
     chain: [u8; 32],
     id: BoltId,
     guarded: Option<Arc<Channel>>,
+    cap: Option<Cap>,
     incoming: Mutex<HashMap<u64, Incoming>>,
 }
 
@@ -55,8 +56,11 @@ pub async fn relay(
     };
     _ = named.set(init.channel);
     let guarded = node.in_row(client.dbid);
+    let limits = guarded.as_ref().and_then(|it| it.params.limits.filter(|_| it.params.holder_is_funder));
+    let cap = limits.map(|limits| Cap::at(init.feerate_per_kw, limits, init.dust_limit_sat));
+    init.most_offers = init.most_offers.min(cap.map_or(u16::MAX, |cap| cap.offers));
     let relay =
-        Relay { node, client, chain: init.chain, id: init.channel, guarded, incoming: Mutex::default() };
+        Relay { node, client, chain: init.chain, id: init.channel, guarded, cap, incoming: Mutex::default() };
     let relay = Arc::new(relay);
 
     let refunds = master.outer.unless_closed(relay.begin(&mut init)).await?;
@@ -118,8 +122,8 @@ impl Relay {
                         }
                         Some(Order::Refund { id } | Order::Fulfil { id, .. }) => self.remove(id),
                         Some(Order::Confirmed(short_id)) => self.announce(short_id),
-                        Some(Order::Feerate(asked)) if let Some(most) = self.most_feerate_per_kw() => {
-                            frame = daemon::with_feerate(frame.bytes(), asked.min(most)).into();
+                        Some(Order::Feerate(asked)) if let Some(cap) = self.cap => {
+                            frame = daemon::with_feerate(frame.bytes(), asked.min(cap.per_kw)).into();
                         }
                         _ => {}
                     }
@@ -265,10 +269,6 @@ impl Relay {
         }
         self.remove(id);
         channeld.send(order).await;
-    }
-
-    fn most_feerate_per_kw(&self) -> Option<u32> {
-        Some(self.guarded.as_ref()?.params.limits?.feerate_sat_vb * 250)
     }
 
     /// Has the announcement signed before `lightningd`'s main loop asks for it.

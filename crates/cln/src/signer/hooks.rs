@@ -12,7 +12,7 @@ use crate::{
         listing::{Hex, Listed},
         peer::{self, BoltId},
     },
-    rules::settings::Terms,
+    rules::{feerates, settings::Terms},
 };
 
 const INVALID_PARAMS: i32 = -32602;
@@ -164,6 +164,12 @@ async fn judge_command(node: &Node, mut command: Value) -> Result<Value> {
         asked.is_null() || *asked == sweep,
         "a guarded channel closes only to the sweep address, {sweep}"
     );
+
+    // The signer would refuse it too, but cannot say why.
+    let rates = node.rpc().await.call("feerates", json!({ "style": "perkw" })).await?;
+    if let Ok(per_kw) = u32::deserialize(&rates["perkw"]["unilateral_anchor_close"]) {
+        feerates::admit_opening(per_kw, node.terms()?.limits_as_funder())?;
+    }
 
     // The node forgets `close_to` for a peer that takes no upfront script.
     let id = param(params, "id", 0).as_str().context("missing required parameter: id")?;

@@ -51,6 +51,8 @@ pub struct Channeld {
     pub signer: Wire,
     pub master: Tapped,
     pub peer: Tapped,
+    /// Its first message, as it has heard it.
+    pub init: Vec<u8>,
 }
 
 pub fn htlc(direction: Direction, preimage: Preimage) -> Htlc {
@@ -250,7 +252,7 @@ impl Node {
         master.daemon.send(b"its version".to_vec());
         master.outer.hear()?;
         let heard = master.tell(init.clone())?;
-        self.daemons.insert(dbid, Channeld { signer, master, peer });
+        self.daemons.insert(dbid, Channeld { signer, master, peer, init: heard.clone() });
         Ok(heard == init)
     }
 

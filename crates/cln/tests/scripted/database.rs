@@ -84,10 +84,16 @@ impl Row {
             .concat()
         };
         let htlcs: Vec<_> = self.htlcs.iter().flat_map(existing).collect();
-        message(
-            1000,
-            &[&[0; 52], &self.id().0, &[0; 730], &(self.htlcs.len() as u16).to_be_bytes(), &htlcs, &[0; 10]],
-        )
+        let terms = [
+            &[0; 158][..],
+            &483u16.to_be_bytes(),
+            &[0; 8],
+            &[1],
+            &self.feerate_per_kw.to_be_bytes(),
+            &[0; 561],
+        ];
+        let count = (self.htlcs.len() as u16).to_be_bytes();
+        message(1000, &[&[0; 52], &self.id().0, &terms.concat(), &count, &htlcs, &[0; 10]])
     }
 
     fn listed(&self, dbid: u64) -> Value {

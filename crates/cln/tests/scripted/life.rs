@@ -46,13 +46,11 @@ pub fn only_the_operators_close_is_an_order(node: &mut Node) -> Result<()> {
     Ok(())
 }
 
-pub fn a_splice_and_a_high_rate_never_reach_channeld(node: &mut Node) -> Result<()> {
+pub fn a_splice_never_reaches_channeld(node: &mut Node) -> Result<()> {
     let (old, [guarded]) = (node.add_unguarded()?, node.start_with()?);
     node.connect(old)?;
-    let rate = |per_kw: u32| message(1027, &[&per_kw.to_be_bytes(), b"other rates"]);
-    for (dbid, per_kw, heard) in [(old, 50_000, 80), (guarded, 6_250, 74)] {
+    for (dbid, heard) in [(old, 80), (guarded, 74)] {
         let channeld = node.channeld(dbid);
-        ensure!(channeld.master.tell(rate(50_000))? == rate(per_kw));
         ensure!(channeld.peer.tell(message(80, &[&[0; 32]]))?[..2] == [0, heard]);
     }
     Ok(())

@@ -1,8 +1,8 @@
 //! The fees of a channel that we fund, and cooperative closes.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use channel::{Closing, Direction, Htlc, tx};
-use quorumwatch_cln::protocol::{Reader, message};
+use quorumwatch_cln::protocol::{Reader, daemon::Init, message};
 
 use crate::{
     channels::{CHANNELD, htlc, with_psbt},
@@ -18,23 +18,61 @@ fn open_at(node: &mut Node, sat_vb: u32) -> Result<u64> {
     })
 }
 
-pub fn the_cap_lowers_no_rate_to_under_the_floor(node: &mut Node) -> Result<()> {
-    let (dbid, [asked, floor]) = (open_at(node, 45)?, [45 * 250u32, 30 * 250]);
+/// What `channeld` hears, if the node asks for this rate.
+fn capped_per_kw(node: &mut Node, dbid: u64, sat_vb: u32) -> Result<u32> {
     let heard =
-        node.channeld(dbid).master.tell(message(1027, &[&asked.to_be_bytes(), &floor.to_be_bytes()]))?;
-    let per_kw = Reader(&heard[2..]).u32();
-    open_bug::expect_failure!("cln-capped-fee-under-the-floor", per_kw, right: Some(7_500..), today: Some(6_250));
+        node.channeld(dbid).master.tell(message(1027, &[&(sat_vb * 250).to_be_bytes(), b"other rates"]))?;
+    ensure!(heard[6..] == *b"other rates");
+    Reader(&heard[2..]).u32().context("no rate")
+}
+
+/// Fills every slot that `channeld` knows of, at the highest rate that it can hear, and returns that in sat/vB.
+fn fill_in_a_spike(node: &mut Node, dbid: u64, slots: u16) -> Result<u32> {
+    let offers = Init::parse(&node.channeld(dbid).init).context("no first message")?.most_offers.min(slots);
+    ensure!(offers >= 5, "the node can offer only {offers} HTLCs");
+    let mut row = node.row(dbid);
+    for (direction, count) in [(Direction::Received, slots), (Direction::Offered, offers)] {
+        (0..count).for_each(|_| _ = row.add(Htlc { amount_msat: 1_000_000, ..htlc(direction, PREIMAGE) }));
+    }
+    row.feerate_per_kw = row.feerate_per_kw.max(capped_per_kw(node, dbid, 1_000)?);
+    row.advance();
+    row.pay_fee();
+    row.validate(&mut node.channeld(dbid).signer).context("a payer closes the channel")?;
+    Ok(row.feerate_per_kw / 250)
+}
+
+pub fn the_cap_lowers_no_rate_to_under_the_floor(node: &mut Node) -> Result<()> {
+    for (slots, line) in [(10, ""), (30, "max-concurrent-htlcs=30\n")] {
+        node.database.lock().later_lines = line;
+        let dbid = open_at(node, 45)?;
+        ensure!(capped_per_kw(node, dbid, 45)? == 45 * 250, "the peer may refuse the fall");
+        fill_in_a_spike(node, dbid, slots)?;
+    }
+    Ok(())
+}
+
+pub fn a_rate_follows_a_spike_as_far_as_the_fee_limit_allows(node: &mut Node) -> Result<()> {
+    let old = node.add_unguarded()?;
+    for (slots, line, sat_vb) in [(10, "", 105), (30, "max-concurrent-htlcs=30\n", 42)] {
+        node.database.lock().later_lines = line;
+        let dbid = open_at(node, 5)?;
+        ensure!(fill_in_a_spike(node, dbid, slots)? == sat_vb);
+        let limits = node.record(dbid)?.newest().and_then(|state| state.params.limits);
+        ensure!(limits.is_some_and(|limits| limits.fee_sat() <= 123_525), "a cheater can burn more");
+    }
+    node.connect(old)?;
+    ensure!(capped_per_kw(node, old, 1_000)? == 250_000, "an unguarded channel is capped");
     Ok(())
 }
 
 pub fn a_peer_can_fill_its_slots_at_the_opening_rate(node: &mut Node) -> Result<()> {
-    let dbid = open_at(node, 151)?;
-    let mut row = node.row(dbid);
-    (0..30).for_each(|_| _ = row.add(Htlc { amount_msat: 1_000_000, ..htlc(Direction::Received, PREIMAGE) }));
-    row.advance();
-    row.pay_fee();
-    let commitment = row.validate(&mut node.channeld(dbid).signer).map_or("refused", |_| "accepted");
-    open_bug::expect_failure!("cln-peer-moves-before-the-fee-cap", commitment, right: "accepted", today: "refused");
+    for (slots, line, sat_vb) in [(10, "", 125), (6, "max-concurrent-htlcs=6\n", 151)] {
+        node.database.lock().later_lines = line;
+        let dbid = open_at(node, sat_vb)?;
+        fill_in_a_spike(node, dbid, slots)?;
+    }
+    node.database.lock().later_lines = "max-concurrent-htlcs=30\n";
+    ensure!(open_at(node, 151).is_err(), "a channel opens that the peer's HTLCs would close");
     Ok(())
 }
 

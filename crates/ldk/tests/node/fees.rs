@@ -18,6 +18,9 @@ use lightning::{
 };
 
 const SLOTS: usize = 50;
+/// Of a channel that the guarded node funds.
+const FUNDED: ChannelLimits = ChannelLimits { feerate_sat_vb: 100, htlcs_each_way: 15, dust_sat: 7_425 };
+const FUNDED_SLOTS: usize = FUNDED.htlcs_each_way as usize;
 
 /// At 20 sat/vB. Every node would take 483 HTLCs.
 fn start(cluster: &Arc<Cluster>, caps_fees: bool) -> Result<Guarded> {
@@ -80,7 +83,23 @@ pub fn the_fee_of_a_payers_small_htlcs_closes_no_channel(cluster: &Arc<Cluster>)
     let mut world = start(cluster, true)?;
     world.offer_c_a_channel(1_000_000, 0)?;
     let arrived = forward_small_payments(&mut world, 300, 400)?;
-    ensure!(arrived == SLOTS, "{arrived} payments have arrived");
+    ensure!(arrived == FUNDED_SLOTS, "{arrived} payments have arrived");
+    Ok(())
+}
+
+/// The estimates are at 120 sat/vB, and the peer takes no less than 100.
+pub fn a_payer_who_fills_the_slots_in_a_spike_closes_no_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = start(cluster, true)?;
+    [&world.a.host, &world.b().host].iter().for_each(|host| *host.feerate.lock() = 30_000);
+    *world.c.host.feerate.lock() = 25_000;
+    world.offer_c_a_channel(1_000_000, 500_000)?;
+    let arrived = forward_small_payments(&mut world, SLOTS, 400)?;
+    let hop = Hop::of(&world.c.manager.list_channels()[0])?;
+    (0..SLOTS).for_each(|_| drop(world.pay_from_c(&hop, 400)));
+    let offered = |world: &Guarded| world.c.channel(hop.id).map(|end| end.pending_outbound_htlcs.len());
+    ensure!([arrived, offered(&world)?] == [FUNDED_SLOTS; 2], "the slots are not full");
+    world.run_until("C's payments", |world| world.refusal().is_some() || matches!(offered(world), Ok(0)))?;
+    ensure!(world.refusal().is_none(), "{:?}", world.refusal());
     Ok(())
 }
 
@@ -105,10 +124,11 @@ pub fn a_peer_is_told_of_the_slots_whoever_funds(cluster: &Arc<Cluster>) -> Resu
     await_channels(&mut world, 2)?;
     for channel in world.c.manager.list_channels() {
         let hop = Hop::of(&channel)?;
-        ensure!(limits_of(&world, &hop)? == Some(ChannelLimits::USUAL), "it has other limits");
+        let limits = if channel.is_outbound { ChannelLimits::USUAL } else { FUNDED };
+        ensure!(limits_of(&world, &hop)? == Some(limits), "it has other limits");
         (0..SLOTS + 10).for_each(|_| drop(world.pay_from_c(&hop, 400)));
         let offered = world.c.channel(hop.id)?.pending_outbound_htlcs.len();
-        ensure!(offered == SLOTS, "C offers {offered} HTLCs");
+        ensure!(offered == usize::from(limits.htlcs_each_way), "C offers {offered} HTLCs");
     }
     Ok(())
 }
@@ -188,7 +208,7 @@ pub fn a_fee_update_of_the_nodes_own_forces_no_close(cluster: &Arc<Cluster>) -> 
     world.b().manager.timer_tick_occurred();
     world.run_until("the new fee", |world| {
         world.refusal().is_some()
-            || world.c.channel(path.bc.id).is_ok_and(|end| end.feerate_sat_per_1000_weight == Some(6_250))
+            || world.c.channel(path.bc.id).is_ok_and(|end| end.feerate_sat_per_1000_weight == Some(25_000))
     })?;
     ensure!(world.refusal().is_none(), "{:?}", world.refusal());
     closes::pay(&mut world, &mut path)

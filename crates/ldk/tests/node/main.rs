@@ -203,6 +203,8 @@ fn main() -> Result<()> {
         outcomes::the_node_hears_of_an_htlc_that_is_left_unclaimed,
         outcomes::a_preimage_in_the_mempool_settles_upstream,
         spikes::an_adopted_channels_commitment_pays_its_way,
+        spikes::a_guarded_channel_beside_an_adopted_one_keeps_within_its_limit,
+        fees::a_payer_who_fills_the_slots_in_a_spike_closes_no_channel,
         spikes::a_guarded_channel_follows_its_peers_floor,
         mishaps::a_node_that_gets_no_blocks_forwards_nothing,
         mishaps::a_delta_under_ldks_minimum_comes_back_after_a_decline,

@@ -11,8 +11,8 @@ use crate::{
 };
 
 const LARGE_VALUE_BYTES: usize = 32 << 20;
-/// Of a channel's 50 slots. An HTLC keeps its own for up to two more exchanges after its payment has ended.
-const PAYMENTS_ON_A_CHANNEL: usize = 50 / 3;
+/// Of the 15 slots of a channel that the router funds. An HTLC keeps its own for up to two more exchanges after its payment has ended.
+const PAYMENTS_ON_A_CHANNEL: usize = 15 / 3;
 
 pub fn measure(network: &mut Network, time: Duration) -> Result<()> {
     let is_guarded = matches!(network.storage, Storage::Cluster(_));
