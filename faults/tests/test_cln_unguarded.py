@@ -1,11 +1,13 @@
 """Forwards between a guarded channel and one that the node had before."""
 
+import os
 from contextlib import ExitStack, suppress
 
 import pytest
 
-from faults.rig.cln.network import BareCluster, Network, needs_lightningd
+from faults.rig.cln.network import BareCluster, Held, Network, needs_lightningd
 from faults.rig.cln.node import CommandError
+from faults.rig.cln.plugin import HOLD
 from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 from faults.tests.test_cln_losses import (
@@ -110,3 +112,33 @@ def test_an_unguarded_channel_goes_on_without_a_majority_beside_a_guarded_forwar
     require(within(10, lambda: router.outcome(later) == "complete"), "the unguarded channel waits")
     cln.cluster.start(0, 1, 2)
     cln.payer.rpc("waitsendpay", held.hash)
+
+
+def test_a_close_for_an_htlc_that_the_node_has_failed_is_paid_for(cleanup: ExitStack) -> None:
+    cln = mixed(cleanup, is_up_guarded=False)
+    payer, router, payee = cln.path
+    # The simulated chain cannot spend the router's change.
+    change = [f"{coin['txid']}:{coin['output']}" for coin in router.rpc("listfunds")["outputs"]]
+    router.rpc("utxopsbt", satoshi=1000, feerate="slow", startweight=0, utxos=change, reserve=1000)
+    for node in (payee, payee, router, router):
+        cln.coin(node)
+    cln.mine()
+    # The backup has the payer's HTLC, and lacks its forward.
+    held = Held(payee, os.urandom(32))
+    router.kill()
+    router.lines.append("commit-time=5000")
+    # Or the commitment would follow the rise, and pay for itself.
+    payer.kill()
+    payer.lines.append("force-feerates=1250")
+    cln.start()
+    cln.resume(payer, payee)
+    cln.send(cln.path, SAT * 1000, {"payment_hash": held.hash, "payment_secret": HOLD})
+    until(lambda: [it["state"] for it in router.channel(payer)["htlcs"]] == ["RCVD_ADD_ACK_REVOCATION"], "it")
+    router.back_up()
+    held.await_arrival()
+    recover_from_the_backup(cln)
+    cln.resume(payer)
+    until(lambda: "holding the refund" in router.said(), "the node to fail the HTLC")
+    cln.chain.ask(30)
+    held.settle()
+    require_collected(cln, held)

@@ -9,4 +9,4 @@
 
 **Cause.** A channel whose record had no state passed every check.
 
-**Fix.** A database that has the channel open is old if the tombstone tells of a cooperative close, or of a later commitment of ours. [The peer's close](cln-peers-pruned-close-hides-old-backup.md) shows nothing.
+**Fix.** A database that has the channel open is old if the tombstone tells of a cooperative close, or of a later commitment of ours. [The peer's close](cln-peers-pruned-close-hides-old-backup.md) was mended later.

@@ -7,6 +7,6 @@
 
 **How it showed.** With the funder 2,000 sat ahead, `close` ended as forced, though [the cluster now signs it](cln-two-nodes-swap-closing-outputs.md).
 
-**Cause.** Both outputs pay the sweep address. By its log, the node takes the smaller one for its own, and so finds the fee too high.
+**Cause.** Both outputs pay the sweep address. `lightningd` takes the first output with its script for its own, which is the smaller one, and so finds the fee too high. That check reaches neither the signer nor a tap.
 
-**Not tried.** A sweep script for each node.
+**Not tried.** `setchannel` with `ignorefeelimits` skips the check. But any peer can name the sweep script, and would then face one check fewer on the fee that we pay. A sweep script for each node needs no such trade.

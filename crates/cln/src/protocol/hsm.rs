@@ -246,6 +246,19 @@ fn coins(r: &mut Reader) -> Option<Vec<u64>> {
     Some(r.list(channel_of_coin)?.into_iter().flatten().collect())
 }
 
+/// What the connector itself asks of the stock signer.
+pub mod request {
+    use super::*;
+
+    pub fn basepoints(peer: Point, dbid: u64) -> Vec<u8> {
+        message(10, &[&peer.0, &dbid.to_be_bytes()])
+    }
+
+    pub fn sign_anchor(peer: Point, dbid: u64, psbt: &[u8]) -> Vec<u8> {
+        message(147, &[&peer.0, &dbid.to_be_bytes(), &[0, 0], &(psbt.len() as u32).to_be_bytes(), psbt])
+    }
+}
+
 pub mod reply {
     use super::*;
 

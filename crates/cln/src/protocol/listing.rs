@@ -31,6 +31,8 @@ pub struct Listed {
     /// It rises in the transaction that stores the HTLC.
     #[serde(default)]
     pub out_payments_offered: u64,
+    #[serde(default)]
+    pub last_tx_fee_msat: u64,
     alias: Option<Alias>,
     scratch_txid: Option<Hex<32>>,
     #[serde(default)]
@@ -122,6 +124,15 @@ impl Listed {
         let is_undecided =
             |id| self.htlcs.iter().any(|one| one.id == id && one.state == "RCVD_ADD_ACK_REVOCATION");
         self.htlcs(Direction::Received).filter_map(move |(id, htlc)| is_undecided(id).then_some(htlc))
+    }
+
+    pub fn has_htlcs(&self) -> bool {
+        !self.htlcs.is_empty()
+    }
+
+    /// Whether an HTLC shows that the peer has two commitments.
+    pub fn awaits_revocation(&self) -> bool {
+        self.htlcs.iter().any(|htlc| htlc.state.starts_with("SENT_") && htlc.state.ends_with("_COMMIT"))
     }
 
     /// `emergencyrecover` makes these, only to have the peer close.

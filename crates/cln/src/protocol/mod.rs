@@ -1,5 +1,6 @@
 //! The few messages that the connector has to understand. It passes the rest on as they are.
 
+pub mod backup;
 pub mod daemon;
 pub mod hsm;
 pub mod listing;

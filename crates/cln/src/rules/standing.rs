@@ -7,7 +7,10 @@ use channel::{ChannelState, Direction, Htlc, Revocation, added};
 use quorum::Spender;
 
 use super::entry::Entry;
-use crate::protocol::listing::{Listed, Phase};
+use crate::protocol::{
+    backup::Backed,
+    listing::{Listed, Phase},
+};
 
 /// The number of the commitment at which the database would resume the channel, if it would.
 pub fn resumed_at(entry: &Entry, listed: Option<&Listed>) -> Result<Option<u64>> {
@@ -21,9 +24,14 @@ pub fn resumed_at(entry: &Entry, listed: Option<&Listed>) -> Result<Option<u64>>
 }
 
 /// Fails if the database lacks something of the channel that the cluster has.
-pub fn check(entry: &Entry, listed: Option<&Listed>, record: &client::Channel) -> Result<()> {
+pub fn check(
+    entry: &Entry,
+    listed: Option<&Listed>,
+    backed: Option<&Backed>,
+    record: &client::Channel,
+) -> Result<()> {
     let (id, Some(state)) = (entry.bolt_id(), record.current()) else {
-        return check_pruned(entry, listed, record);
+        return check_pruned(entry, listed, backed, record);
     };
     // A crash can end an opening that the cluster has saved.
     let is_used = state.holder_number().max(state.counterparty_number()) > Some(0);
@@ -59,12 +67,28 @@ fn has_ended_any(state: &ChannelState, received: &[Htlc]) -> bool {
     added(&newest.htlcs, received).iter().any(is_untrimmed)
 }
 
-fn check_pruned(entry: &Entry, listed: Option<&Listed>, record: &client::Channel) -> Result<()> {
-    let Some((number, story)) = resumed_at(entry, listed)?.zip(record.story.unpack()) else { return Ok(()) };
+fn check_pruned(
+    entry: &Entry,
+    listed: Option<&Listed>,
+    backed: Option<&Backed>,
+    record: &client::Channel,
+) -> Result<()> {
+    let (Some(number), Some(listed), Some(story)) =
+        (resumed_at(entry, listed)?, listed, record.story.unpack())
+    else {
+        return Ok(());
+    };
+    // A commitment for a new fee rate alone does not show, so one is allowed for where no payment is at stake.
+    let may_have_next =
+        listed.awaits_revocation() || !(listed.has_htlcs() || record.preimages().next().is_some());
+    let signed =
+        backed.and_then(|one| one.peers_number).map_or(u64::MAX, |oldest| oldest + u64::from(may_have_next));
     let is_later = match story.close.by {
         Spender::Cooperative => true,
         Spender::Holder => story.close.number > Some(number),
-        _ => false,
+        Spender::Counterparty => story.close.number > Some(signed),
+        Spender::Revoked => story.close.number >= Some(signed),
+        Spender::Unknown => false,
     };
     ensure!(!is_later, "the database lacks the last state of channel {}, which is closed", entry.bolt_id());
     Ok(())

@@ -28,8 +28,12 @@ impl Node {
                 owing.retain(|channel| channel.with(|rules| rules.has_pending_debt()));
                 refreshing = Some(tokio::spawn(self.refresh(owing)));
             }
-            let outcomes =
-                [self.reserve_coins().await, self.claim_unguarded().await, self.release_receipts().await];
+            let outcomes = [
+                self.reserve_coins().await,
+                self.claim_unguarded().await,
+                self.bump_closes().await,
+                self.release_receipts().await,
+            ];
             for error in outcomes.into_iter().filter_map(Result::err) {
                 tracing::warn!("{error:#}");
             }

@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use bitcoin::{Transaction, hashes::Hash};
 use channel::Signature;
 
-use super::{channel::Channel, daemons, log, node::Node};
+use super::{bumps::Close, channel::Channel, daemons, log, node::Node};
 use crate::{
     protocol::hsm::{FALSE_SIGNATURE, NodeRequest, Request, reply},
     rules::guarded::Stage,
@@ -17,12 +17,13 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Until either end is gone.
-pub async fn serve(node: &'static Node, mut lightningd: Socket, mut stock: Socket) -> Option<()> {
+pub async fn serve(node: &'static Node, mut lightningd: Socket) -> Option<()> {
     loop {
         let bytes = lightningd.message().await?;
         let Some(request) = NodeRequest::parse(&bytes) else {
             log::stop(anyhow!("cannot read lightningd's request {:?}", bytes.get(..2))).await
         };
+        let mut stock = node.stock.lock().await;
         for frame in lightningd.unless_closed(answer(node, request, bytes, &mut stock)).await?? {
             lightningd.sender.send(frame).await;
         }
@@ -87,6 +88,13 @@ async fn answer(
                 "the database has a revoked commitment of a channel with {peer}, who must close it"
             );
             reply::close_signature(FALSE_SIGNATURE)
+        }
+        NodeRequest::SignClose { peer, dbid, tx, .. } => {
+            node.published
+                .lock()
+                .insert(tx.compute_txid().to_byte_array(), Close { peer, dbid, tx, bumped_at: 0 });
+            node.chores.notify_one();
+            stock.ask(bytes).await?
         }
         NodeRequest::SignClaim { dbid } if is_guarded(&dbid) => reply::signature(FALSE_SIGNATURE),
         // The stock signer dies of a coin whose key it lacks.

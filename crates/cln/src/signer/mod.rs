@@ -1,6 +1,8 @@
 //! The process that stands in for `hsmd`, and is the cluster's writer.
 
 mod arrivals;
+mod bumps;
+mod bundle;
 mod channel;
 mod channeld;
 mod chores;
@@ -63,9 +65,9 @@ pub fn run() -> Result<()> {
         _ = std::fs::remove_file(&path);
         let listener =
             tokio::net::UnixListener::bind(&path).with_context(|| format!("cannot listen on {path:?}"))?;
-        let node = node::Node::load(journal)?;
+        let node = node::Node::load(journal, Socket::new(stock)?)?;
         tokio::spawn(hooks::serve(node, listener, log::start()));
-        lightningd::serve(node, Socket::new(lightningd)?, Socket::new(stock)?).await;
+        lightningd::serve(node, Socket::new(lightningd)?).await;
         // As after a crash, which loses nothing.
         std::process::exit(0)
     })

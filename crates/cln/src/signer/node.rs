@@ -8,7 +8,10 @@ use client::{ChannelKeys, ClientConfig, Connecting, Error, Invalid, NodeId, Refu
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
-use super::{channel::Channel, journal::Journal, log, openings::Openings, payments::Payments, rpc::Rpc};
+use super::{
+    bumps::Published, channel::Channel, journal::Journal, log, openings::Openings, payments::Payments,
+    rpc::Rpc,
+};
 use crate::{
     folder,
     protocol::peer::BoltId,
@@ -17,6 +20,7 @@ use crate::{
         guarded::{Guarded, Stage},
         settings::Settings,
     },
+    socket::Socket,
 };
 
 pub struct Node {
@@ -38,6 +42,8 @@ pub struct Node {
     pub openings: Openings,
     pub payments: Mutex<Payments>,
     pub chores: Notify,
+    pub stock: tokio::sync::Mutex<Socket>,
+    pub published: Mutex<Published>,
 }
 
 pub struct Lightningd {
@@ -55,7 +61,7 @@ pub enum Slot {
 
 impl Node {
     /// It lives as long as the process.
-    pub fn load(journal: Journal) -> Result<&'static Self> {
+    pub fn load(journal: Journal, stock: Socket) -> Result<&'static Self> {
         let config =
             ClientConfig::load(&folder::path(folder::BUNDLE)).context("cannot read the node's bundle")?;
         let (header, entries) = journal.read().context("cannot read the journal")?;
@@ -76,6 +82,8 @@ impl Node {
             openings,
             payments,
             chores,
+            stock: stock.into(),
+            published: Mutex::default(),
         };
         entries.into_iter().for_each(|entry| node.insert(&Channel::new(Guarded::from_journal(entry))));
         Ok(Box::leak(Box::new(node)))

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tokio::{io::BufReader, net::UnixStream};
 
 use super::json;
-use crate::protocol::{Reader, listing::Listed, peer::BoltId};
+use crate::protocol::{backup::Backed, listing::Listed, peer::BoltId};
 
 pub struct Rpc(pub PathBuf);
 
@@ -49,14 +49,8 @@ impl Rpc {
         found.pop().with_context(|| format!("the node has no channel {id}"))
     }
 
-    /// Only the node's own static backup shows them.
-    pub async fn dbids(&self) -> Result<HashMap<BoltId, u64>> {
-        let read = |row: &Value| {
-            let bytes = hex::decode(row.as_str()?).ok()?;
-            let r = &mut Reader(&bytes);
-            let dbid = r.u64()?;
-            Some((BoltId(r.array()?), dbid))
-        };
+    pub async fn backup(&self) -> Result<HashMap<BoltId, Backed>> {
+        let read = |row: &Value| Backed::parse(&hex::decode(row.as_str()?).ok()?).map(|one| (one.id, one));
         Ok(self.list("staticbackup", json!({}), "scb").await?.iter().filter_map(read).collect())
     }
 }

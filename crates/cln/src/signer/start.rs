@@ -71,6 +71,7 @@ impl Node {
         let listing: Listing =
             rpc.channels(json!({})).await?.into_iter().map(|one| (one.id(), one)).collect();
         _ = self.lightningd.set(Lightningd { rpc, id: Point(id), settings });
+        let is_tied = self.check_tie(&listing).await?;
         self.adopt_rows(&listing);
         incoming(&listing).for_each(|incoming| self.payments.lock().insert(incoming, Arrival::Earlier));
         self.payments.lock().stored_at_start.extend(incoming(&listing).map(|one| (one.channel, one.id)));
@@ -81,7 +82,7 @@ impl Node {
             self.compare_with_journal(&listing).map_err(old_state)?;
         }
         tokio::spawn(async move {
-            if let Err(cause) = self.get_level(listing).await {
+            if let Err(cause) = self.get_level(listing, is_tied).await {
                 log::stop(cause).await
             }
         });
@@ -120,12 +121,14 @@ impl Node {
         Ok(())
     }
 
-    async fn get_level(&'static self, listing: Listing) -> Result<()> {
+    async fn get_level(&'static self, listing: Listing, is_tied: bool) -> Result<()> {
         let writer = self.connect(&listing).await?;
         let events = writer.events();
         self.check_bundle(&listing).await?;
         let (mut survey, strangers) = self.survey().await?;
         self.read_receipts(&listing).await?;
+        let has_pruned = survey.iter().any(|(_, record)| record.pruned);
+        let backup = if has_pruned { self.rpc().await.backup().await? } else { HashMap::new() };
 
         let compare = || {
             self.compare_with_journal(&listing)?;
@@ -136,7 +139,8 @@ impl Node {
                 listing.values().try_for_each(|listed| self.payments.lock().receipts.check(listed))?;
             }
             survey.iter().try_for_each(|(channel, record)| {
-                channel.with(|rules| standing::check(rules.entry(), listing.get(&channel.bolt_id), record))
+                let (listed, backed) = (listing.get(&channel.bolt_id), backup.get(&channel.bolt_id));
+                channel.with(|rules| standing::check(rules.entry(), listed, backed, record))
             })
         };
         if let Err(cause) = compare() {
@@ -157,6 +161,9 @@ impl Node {
             header.is_recovery_ordered = false;
         })
         .await;
+        if !is_tied {
+            self.tie_to_bundle().await?;
+        }
 
         self.note_earned(&survey, &listing);
         self.drop_finished(&mut survey, &listing).await;
@@ -265,13 +272,13 @@ impl Node {
         let closes: Vec<_> = open.map(|(channel, _)| self.freeze(channel, true)).collect();
         stream::iter(closes).for_each_concurrent(AT_ONCE, |close| close).await;
         listing.values().for_each(warn_of_payments);
-        let dbids = self.rpc().await.dbids().await?;
+        let backup = self.rpc().await.backup().await?;
         for (channel, _) in survey {
             channel.reach(Stage::Closing);
             channel.with(|rules| {
                 let entry = rules.edit();
                 (entry.is_abandoned, entry.dbid) =
-                    (true, dbids.get(&channel.bolt_id).copied().or(entry.dbid));
+                    (true, backup.get(&channel.bolt_id).map(|one| one.dbid).or(entry.dbid));
             });
             self.channels.lock().insert(channel.bolt_id, channel.clone());
         }

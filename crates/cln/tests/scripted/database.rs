@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{Network, Transaction, consensus::encode::serialize_hex, constants::genesis_block};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bitcoin::{Network, Psbt, Transaction, consensus::encode::serialize_hex, constants::genesis_block};
 use channel::{ChannelParams, Commitment, Direction, Htlc, Preimage};
 use quorumwatch_cln::protocol::{message, peer::BoltId, short};
 use serde_json::{Value, json};
@@ -15,6 +16,9 @@ pub struct Database {
     pub forwards: Vec<Value>,
     pub coins: Vec<Value>,
     pub invoices: Vec<Value>,
+    pub datastore: Option<Value>,
+    /// What the wallet was last asked to sign.
+    pub to_sign: Option<Psbt>,
     pub closed: Vec<Value>,
     pub height: u32,
     /// The transactions of the block at that height, as the node's backend gives it.
@@ -96,6 +100,14 @@ impl Row {
         message(1000, &[&[0; 52], &self.id().0, &terms.concat(), &count, &htlcs, &[0; 10]])
     }
 
+    fn backed(&self, dbid: u64) -> Vec<u8> {
+        let revoked = self.commitment.number;
+        let secrets =
+            [&((1 << 48) - revoked).to_be_bytes()[..], &revoked.count_ones().to_be_bytes()].concat();
+        [&dbid.to_be_bytes()[..], &self.id().0, &PEER, &[1], &[0; 6 + 44 + 2 + 4], &[1, 12], &secrets]
+            .concat()
+    }
+
     fn listed(&self, dbid: u64) -> Value {
         let htlc = |(id, (htlc, fate)): (&u64, &(Htlc, Fate))| {
             let state = match (htlc.direction, fate) {
@@ -151,11 +163,19 @@ impl Database {
                 block.txdata.extend(self.tip.iter().filter(|_| params["height"] == self.height).cloned());
                 json!({ "block": serialize_hex(&block) })
             }
+            "listdatastore" => json!({ "datastore": self.datastore.as_slice() }),
+            "datastore" => self.datastore.insert(params.clone()).clone(),
+            "feerates" => json!({ "perkw": { "estimates": [{ "feerate": 7_500 }] } }),
+            "newaddr" => json!({ "bech32": self.coins[0]["address"] }),
             "listfunds" => json!({ "outputs": self.coins }),
             "staticbackup" => {
-                json!({ "scb": self.rows.iter().map(|(dbid, row)| format!("{dbid:016x}{}", row.id())).collect::<Vec<_>>() })
+                json!({ "scb": self.rows.iter().map(|(dbid, row)| hex::encode(row.backed(*dbid))).collect::<Vec<_>>() })
             }
             _ => {
+                if let ("signpsbt", Some(psbt)) = (method, params["psbt"].as_str()) {
+                    self.to_sign =
+                        BASE64_STANDARD.decode(psbt).ok().and_then(|bytes| Psbt::deserialize(&bytes).ok());
+                }
                 self.orders.push(method.to_owned());
                 json!({})
             }

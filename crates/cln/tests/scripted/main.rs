@@ -104,6 +104,7 @@ fn main() -> Result<()> {
         restores::a_payment_that_was_paid_is_not_failed_after_pruning,
         restores::our_pruned_close_shows_a_backup_to_be_old,
         restores::a_peers_pruned_close_shows_a_backup_to_be_old,
+        restores::a_peers_pruned_close_leaves_the_newest_database_level,
         revoked::a_recovery_that_is_cut_short_runs_again,
         revoked::another_old_database_after_a_recovery_is_doubted_too,
         revoked::a_commitment_that_the_journal_shows_revoked_is_not_signed,

@@ -1,6 +1,6 @@
 //! What a node does with the HTLCs of a database that the world has moved on from.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use channel::{Direction, Side};
 use quorumwatch_cln::protocol::{daemon, message};
 use serde_json::json;
@@ -85,10 +85,18 @@ pub fn a_close_to_claim_what_the_node_has_failed_is_paid_for(node: &mut Node) ->
     node.order_refund(up, incoming);
     node.await_order("close")?;
     node.edit(up, |row| row.closed_by = Some("user"));
-    node.hook("block_added", json!({}))?;
-    std::thread::sleep(2 * A_WHILE);
-    let other_orders = node.database.lock().orders.iter().filter(|order| *order != "close").count();
-    open_bug::expect_failure!("cln-failed-htlcs-close-pays-no-fee", other_orders, right: 1.., today: 0);
+    let address = node.cluster.layout().sweep_address.to_string();
+    let coin = json!({
+        "txid": "11".repeat(32), "output": 0, "amount_msat": 50_000_000, "status": "confirmed", "reserved": false,
+        "scriptpubkey": format!("0014{}", "22".repeat(20)), "address": address,
+    });
+    node.database.lock().coins.push(coin);
+    node.sign_our_commitment(up)?;
+    node.await_order("signpsbt")?;
+    let (close, child) = (node.row(up).tx, node.database.lock().to_sign.clone().context("no child")?);
+    ensure!(child.unsigned_tx.input.iter().any(|input| input.previous_output.txid == close.compute_txid()));
+    let vbytes = close.vsize() + child.unsigned_tx.vsize() + (224 + 226) / 4;
+    ensure!((30..33).contains(&(child.fee()?.to_sat() / vbytes as u64)), "it pays {}", child.fee()?);
     Ok(())
 }
 
@@ -127,7 +135,15 @@ pub fn our_pruned_close_shows_a_backup_to_be_old(node: &mut Node) -> Result<()> 
 }
 
 pub fn a_peers_pruned_close_shows_a_backup_to_be_old(node: &mut Node) -> Result<()> {
-    let verdict = if is_old_after_pruning(node, Side::Counterparty)? { "old" } else { "level" };
-    open_bug::expect_failure!("cln-peers-pruned-close-hides-old-backup", verdict, right: "old", today: "level");
+    ensure!(is_old_after_pruning(node, Side::Counterparty)?, "a paid payment will read as failed");
     Ok(())
+}
+
+pub fn a_peers_pruned_close_leaves_the_newest_database_level(node: &mut Node) -> Result<()> {
+    let [down] = node.start_with()?;
+    node.commit(down, |row| row.add(htlc(Direction::Offered, PREIMAGE)))?;
+    node.publish_peers_commitment(down)?;
+    node.kill();
+    mine_until_pruned(node, down)?;
+    node.start()
 }

@@ -39,8 +39,7 @@ pub fn a_new_journal_hides_no_wrong_bundle(node: &mut Node) -> Result<()> {
             Ok(moved.refuses_to_start("bundle").is_ok())
         },
     )?;
-    let start = if is_refused { "refused" } else { "allowed" };
-    open_bug::expect_failure!("cln-new-journal-hides-wrong-bundle", start, right: "refused", today: "allowed");
+    ensure!(is_refused, "the node takes its guarded channel for unguarded");
     Ok(())
 }
 

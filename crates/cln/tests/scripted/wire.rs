@@ -8,10 +8,12 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use quorumwatch_cln::{
-    protocol::hsm::NodeRequest,
+    protocol::hsm::{NodeRequest, reply},
     socket::{Frame, Socket},
 };
 use tokio::runtime::{Builder, Runtime};
+
+use crate::channels::peers_secrets;
 
 /// Only a hang reaches this.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -87,6 +89,9 @@ pub fn play_stock_hsmd() -> Result<()> {
                         daemon.sender.send(request).await;
                     }
                 });
+            }
+            Some(NodeRequest::Basepoints { .. }) => {
+                signer.send(reply::basepoints(&peers_secrets().basepoints()))
             }
             _ => signer.send(request),
         }
