@@ -25,7 +25,7 @@ The price is that one Bitcoin node is believed. The budgets bound what a claim c
 | --- | --- |
 | a claim, or a locked output of ours | it confirms, or is not worth its fee |
 | a received HTLC on a close, with no preimage | it is spent or expires, and for 2,016 blocks at most |
-| an HTLC on an open channel | 144 blocks after its expiry |
+| an HTLC on an open channel | 144 blocks after its expiry. A received one with no preimage and over 2,016 blocks to go does not count, since no node forwards it |
 | an output that no record explains | never, since nothing could claim it. It is listed, and watched for preimages |
 
 Keeping the recommended reserve, as `withdraw` does, was the other option. It would strand 25,000,000 sat behind one peer that never closes.

@@ -41,7 +41,7 @@ impl Engine {
     pub(crate) fn undecided(&self) -> impl Iterator<Item = channel::ChannelName> {
         let height = self.tracker.height();
         let open = self.forecast.exposure.channels().filter(move |(_, channel)| {
-            matches!(channel.close, Close::Unconfirmed { .. }) && !channel.have_lapsed(height)
+            matches!(channel.close, Close::Unconfirmed { .. }) && channel.may_become_ours(height)
         });
         let closed = self.channels.cases.iter().filter(move |(_, case)| height < case.undecided_until);
         open.map(|(id, _)| id).chain(closed.map(|(id, _)| *id))

@@ -173,6 +173,13 @@ impl Obligations {
         Self::new(Close::Confirmed, htlcs.collect())
     }
 
+    pub fn may_become_ours(&self, height: u32) -> bool {
+        let may_be_forwarded = |htlc: &Obligation| last_use_of_received(htlc.expiry, height) == htlc.expiry;
+        self.htlcs
+            .iter()
+            .any(|htlc| !has_lapsed(htlc.expiry, height) && (htlc.is_ours() || may_be_forwarded(htlc)))
+    }
+
     pub fn have_lapsed(&self, height: u32) -> bool {
         self.htlcs.iter().all(|htlc| has_lapsed(htlc.expiry, height))
     }

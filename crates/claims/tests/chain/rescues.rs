@@ -163,3 +163,17 @@ fn a_close_is_read_against_the_history_that_has_its_commitment() {
     recovery.mine(&mut world, 2);
     assert!(is_htlc_ours(&world, &close));
 }
+
+/// Or a peer that never closes could keep the fee wallet locked for years.
+#[test]
+fn a_received_htlc_that_no_node_would_forward_keeps_no_wallet() {
+    let mut world = World::new();
+    let stored = [2_000, 1_000_000].map(|blocks| {
+        let (id, htlc) = (world.open(), payment(&world, Received, blocks));
+        add(&mut world, id, htlc);
+        record(&mut world, id)
+    });
+    let mut recovery = Recovery::new(&mut world, &stored);
+    recovery.mine(&mut world, 1);
+    assert_eq!(recovery.rescue.progress().unwrap().undecided, 1);
+}
