@@ -25,8 +25,7 @@ fn gives_way(core: &Core, theirs: &Channel) -> bool {
     !reached.is_reached_by(theirs.saved.as_deref()) && {
         let mut merged = Channel::clone(mine);
         merged.merge(theirs);
-        let is_frozen_short = merged.frozen().is_some() && !merged.reaches(reached);
-        merged.tail_digest() != mine.tail_digest() || is_frozen_short
+        merged.tail_digest() != mine.tail_digest()
     }
 }
 
@@ -44,6 +43,16 @@ pub(super) fn meet_stand_in(core: &mut Core, its_life: Incarnation) {
         for id in Vec::from_iter(given.map(|record| record.id)) {
             keep_as(core, id, Shares::to_orphan);
         }
+    }
+}
+
+/// The tail stays in a frozen record, and a backup of that would take its share for forgotten.
+pub(super) fn keep_shares_if_frozen_short(core: &mut Core, id: ChannelName) {
+    let record = core.record(id);
+    if record.frozen().is_some()
+        && record.tail.as_ref().is_some_and(|tail| !record.reaches(Proven::by(&tail.state)))
+    {
+        keep_shares(core, id);
     }
 }
 

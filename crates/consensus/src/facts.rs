@@ -117,6 +117,10 @@ impl Incoming {
             if offered.reply.vector != vector || is_unfinished {
                 core.answer_now(ReplyTo { vector, ..offered.reply }, Answer::Behind);
             } else {
+                // A full disk does not catch up, so it could never agree with the others.
+                if let Some(digest) = offered.shared_with.filter(|_| offered.trusted && !core.disk.is_full) {
+                    core.answer(offered.reply, Answer::SharedWith(digest));
+                }
                 conclude(core, offered);
             }
         }
@@ -162,6 +166,9 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
     let record = core.record(set.channel);
     let trusted = core.trusted.channel(set.channel);
     let standing = set.has_preimage().then(|| Standing::of(&record));
+    let preimages = set.facts.iter().filter_map(Fact::preimage);
+    let shared_with =
+        set.has_preimage().then(|| core.hashes.digest_of_other_receivers(set.channel, preimages));
     let FactSet { channel, mut facts, voucher, .. } = set;
     facts.retain(|fact| is_new(&record, fact));
     let record = reserve::with_unstored(core, record);
@@ -185,6 +192,7 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
         facts,
         rescued: Vec::new(),
         standing,
+        shared_with,
     }
 }
 

@@ -25,6 +25,7 @@ pub(crate) struct Offered {
     pub rescued: Vec<Fact>,
     /// For a set with a preimage.
     pub standing: Option<Standing>,
+    pub shared_with: Option<u64>,
 }
 
 impl Offered {

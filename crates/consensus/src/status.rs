@@ -65,13 +65,9 @@ impl Replica {
             updates_saved: census.updates_saved,
             values: own_values.map_or(core.image.values.in_use(), |own| own.in_use),
             value_bytes: own_values.map_or(core.image.values.bytes(), |own| own.bytes),
-            nodes_with_values: core
-                .image
-                .values
-                .nodes()
-                .filter(is_named)
-                .map(|node| node.to_string())
-                .collect(),
+            nodes_with_values: Some(
+                core.image.values.nodes().filter(is_named).map(|node| node.to_string()).collect(),
+            ),
             value_quota_percent: super::values::highest_percent_of_quota(core),
             lag_ms: self.catch_up.level_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
             live_peers: self.live_peers(now),

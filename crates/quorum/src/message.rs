@@ -325,6 +325,8 @@ pub enum Answer {
     Signed(LockedSignatures) = 17,
     /// With a standing if they hold a preimage.
     FactsSaved(Option<Standing>) = 18,
+    /// Goes just before the answer to a preimage: a digest of the node's other channels that have received its hash.
+    SharedWith(u64) = 90,
 
     Vote(Vote) = 19,
     Changes(Listing) = 20,

@@ -29,7 +29,8 @@ impl ValueQuota {
     ///
     /// A node gets two thirds of what the others leave of the rest. So its hard limit fits too, and the largest nodes stop first.
     pub fn within(self, room: u64, disk_bytes: u64, others_bytes: u64) -> Self {
-        let kept_free = (room / 4).max(LEAST_KEPT_FREE.min(disk_bytes / 4));
+        // Never all of it, since a node that keeps its state in values cannot even close without a put.
+        let kept_free = (room / 4).max(LEAST_KEPT_FREE.min(disk_bytes / 4).min(room / 2));
         Self(self.0.min(room.saturating_sub(kept_free + others_bytes) / 3 * 2))
     }
 
@@ -46,6 +47,13 @@ impl ValueQuota {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_small_node_has_room_until_the_disk_is_full() {
+        for room in [64 << 20, 200 << 20, 257 << 20] {
+            assert!(ValueQuota::of_one(1, room, 0).within(room, 1 << 40, 0).0 >= 20 << 20);
+        }
+    }
 
     #[test]
     fn a_node_is_sure_of_an_equal_part_and_may_borrow_up_to_the_base() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use channel::Invalid;
-use quorum::{Answer, MAJORITY, Poll, Refusal, ReplicaSet, Request, Time, Vector, replicas};
+use quorum::{Answer, MAJORITY, Poll, REPLICAS, Refusal, ReplicaSet, Request, Time, Vector, replicas};
 
 use super::{GIVE_UP, link::Link};
 
@@ -14,6 +14,8 @@ pub(super) struct Call {
     sealed_at: ReplicaSet,
     /// Those whose last answer was that they cannot take this channel yet.
     not_ready: ReplicaSet,
+    /// By each replica's last [`Answer::SharedWith`]. One that sends none agrees with any.
+    shared_with: [Option<u64>; REPLICAS],
     started: Time,
 }
 
@@ -25,8 +27,16 @@ pub(super) enum Ending {
 
 impl Call {
     pub fn new(link: &Link, request: Request) -> Self {
-        let (refusals, sealed_at, not_ready) = Default::default();
-        Self { request, poll: Poll::new(link.vector), refusals, sealed_at, not_ready, started: link.now }
+        let (refusals, sealed_at, not_ready, shared_with) = Default::default();
+        Self {
+            request,
+            poll: Poll::new(link.vector),
+            refusals,
+            sealed_at,
+            not_ready,
+            shared_with,
+            started: link.now,
+        }
     }
 
     /// For a later part of an operation, which has only the time that is left.
@@ -49,6 +59,10 @@ impl Call {
         self.refusals.retain(|(by, _)| *by != from);
         self.not_ready.remove(from);
         match answer {
+            Answer::SharedWith(digest) => {
+                self.shared_with[usize::from(from)] = Some(digest);
+                return true;
+            }
             Answer::Sealed => self.sealed_at.insert(from),
             Answer::Behind | Answer::Doubted => self.not_ready.insert(from),
             Answer::Refused(Refusal::Overloaded) | Answer::Superseded { .. } => {}
@@ -75,9 +89,19 @@ impl Call {
     pub fn ending(&mut self, link: &Link) -> Option<Ending> {
         self.poll.follow(&link.vector);
         if self.poll.has_majority() {
-            return Some(Ending::Agreed);
+            let answered: ReplicaSet = self.poll.answers().map(|(replica, _)| replica).collect();
+            let agreed = self.most_that_agree(answered);
+            if agreed.len() >= MAJORITY {
+                return Some(Ending::Agreed);
+            }
+            // Either side may be the one that lags, so each is asked again in turn.
+            self.poll.ask_again_where(link.now, |_, _| true);
+            self.poll.ask_again_where(Time::MAX, |replica, _| !agreed.contains(replica));
+            answered.iter().for_each(|replica| self.poll.ask_later(replica, link.now));
         }
-        if self.refusals.len() >= MAJORITY {
+        if self.refusals.len() >= MAJORITY
+            && self.most_that_agree(self.refusals.iter().map(|(by, _)| *by).collect()).len() >= MAJORITY
+        {
             let causes = self.refusals.iter().map(|(_, refusal)| refusal);
             // One replica that lags says this until it has asked its peers.
             let is_lone = causes.clone().filter(|refusal| **refusal == Refusal::ClusterBehind).count() == 1;
@@ -85,6 +109,12 @@ impl Call {
             return causes.max_by_key(|refusal| knowledge(refusal)).cloned().map(Ending::Refused);
         }
         self.is_sealed(link).then_some(Ending::Sealed)
+    }
+
+    fn most_that_agree(&self, among: ReplicaSet) -> ReplicaSet {
+        let digest = |replica: u8| self.shared_with[usize::from(replica)];
+        let with = |one| among.iter().filter(|other| digest(*other).or(digest(one)) == digest(one)).collect();
+        among.iter().map(with).max_by_key(|set: &ReplicaSet| set.len()).unwrap_or_default()
     }
 
     pub fn is_sealed(&self, link: &Link) -> bool {

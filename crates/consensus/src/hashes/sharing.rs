@@ -9,7 +9,7 @@ use std::{
 };
 
 use channel::{ChannelName, Direction, Htlc, NodeId, PaymentHash, Preimage};
-use quorum::{Channel, Event, Fact, prefix};
+use quorum::{Channel, Event, Fact, MAX_FACTS, prefix};
 use rustc_hash::FxHashSet;
 
 use super::{Hashes, lacks, lists};
@@ -37,6 +37,20 @@ impl Hashes {
     /// Whether a channel of this node's may lack a preimage that has come. The node must then settle nothing more.
     pub fn is_sharing(&self, node: NodeId) -> bool {
         self.backlogs.contains_key(&node)
+    }
+
+    /// Of three replicas, one has every saved HTLC. So if they agree on this, all three keep the preimages where they count.
+    pub fn digest_of_other_receivers(
+        &self,
+        from: ChannelName,
+        preimages: impl Iterator<Item = Preimage>,
+    ) -> u64 {
+        let hashes = Vec::from_iter(preimages.map(|preimage| preimage.hash()));
+        let first = *from.node.channels().start();
+        let all = hashes.iter().flat_map(|hash| self.received.channels(hash, first).filter(|id| *id != from));
+        all.take(MAX_FACTS).fold(0, |digest, id| {
+            (digest ^ id.folded()).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
+        })
     }
 
     pub fn renew_allowances(&mut self) {

@@ -232,3 +232,29 @@ fn a_false_revocation_does_not_cost_the_preimage_beside_it() {
         (Error::Refused(channel::Invalid::SecretOffPoint.into()), 5)
     );
 }
+
+/// A payment has a part on `B`, which two replicas have missed. Its part on `A` may be trimmed, and so unknown.
+#[test]
+fn nor_do_two_that_lack_the_payment_s_part_on_another_channel() {
+    for is_trimmed in [false, true] {
+        let mut bench = Bench::new();
+        let part = bench.next_step(B, 2);
+        let mut htlcs = part.counterparty.as_ref().unwrap().commitment.htlcs.iter();
+        let hash = htlcs.find(|htlc| htlc.direction == channel::Direction::Received).unwrap().payment_hash;
+        let fact = Fact::Preimage(bench.peers[&B].state().preimages().find(|it| it.hash() == hash).unwrap());
+        if !is_trimmed {
+            let step = theirs(&mut bench, &part);
+            bench.save(0, A, step).unwrap();
+            bench.wait(100);
+        }
+        bench.connect_only(&[0, 1, 4]);
+        bench.save(0, B, part).unwrap();
+        bench.pass_only(|from, to, message| !is_copying(message) && avoids(from, to, &[0, 1]));
+        let ticket = bench.submit(0, Operation::Facts { channel: A, facts: vec![fact] });
+        bench.wait(300);
+        assert!(!bench.has_ended(ticket));
+        bench.connect_only(&[2, 3, 4]);
+        assert_eq!(bench.result(ticket).is_ok(), !is_trimmed);
+        assert!((2..5).all(|index| bench.record(index, B).facts.contains(&fact)));
+    }
+}

@@ -230,7 +230,7 @@ fn limits_are_refused_at_once_and_a_value_can_always_be_freed() {
         replica.set_disk(DiskStatus { is_full: true, ..DiskStatus::default() }, &Gaps::default());
     }
     bench.wait(100);
-    assert_eq!(put(&mut bench, 0, 0, b"x"), Err(Refusal::DisksFull.into()));
+    assert_eq!(put(&mut bench, 0, 0, b"over"), Err(Refusal::DisksFull.into()));
     put(&mut bench, 0, 0, b"").unwrap();
 }
 

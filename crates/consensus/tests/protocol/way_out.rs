@@ -119,3 +119,13 @@ fn nodes_that_go_to_their_hard_limits_leave_a_quarter_of_any_disk() {
         assert!((1..=1000).fold(0, |taken, nodes| taken + limit(nodes, taken)) <= room / 4 * 3);
     }
 }
+
+#[test]
+fn full_disks_take_a_put_that_shrinks_a_value() {
+    let mut bench = Bench::new();
+    bench.run(0, put_of(1, &vec![1; MAX_VALUE_BYTES])).unwrap();
+    fill(&mut bench, 0..3);
+    bench.wait(500);
+    bench.run(0, put_of(1, &[1; 100])).unwrap();
+    assert_eq!(bench.run(0, put_of(1, &[2; 100])).err(), Some(Refusal::DisksFull.into()));
+}

@@ -143,8 +143,12 @@ async fn remove(dir: &Path, name: NodeName, yes: bool) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn holds_values_of(status: &Status, name: NodeName) -> bool {
-    status.nodes_with_values.contains(&name.id().to_string())
+/// Values whose owner a replica does not name may be anyone's.
+pub(super) fn holds_values_of(status: &Status, name: NodeName) -> bool {
+    status
+        .nodes_with_values
+        .as_ref()
+        .map_or(status.values > 0, |nodes| nodes.contains(&name.id().to_string()))
 }
 
 async fn free_values(dir: &Path, name: NodeName, yes: bool) -> anyhow::Result<()> {

@@ -54,10 +54,11 @@ impl ValueCalls {
         if self.bytes_in_flight + bytes.len() > MAX_BYTES_IN_FLIGHT {
             return Err(Refusal::Overloaded.into());
         }
-        if !bytes.is_empty() && !link.has_majority_with_room() {
+        let held = self.lengths.get(&id).copied().unwrap_or(0);
+        if bytes.len() > held / 2 && !link.has_majority_with_room() {
             return Err(Refusal::DisksFull.into());
         }
-        if is_over_quota && bytes.len() > self.lengths.get(&id).copied().unwrap_or(0) {
+        if is_over_quota && bytes.len() > held {
             return Err(Refusal::ValuesFull.into());
         }
         self.lengths.insert(id, bytes.len());

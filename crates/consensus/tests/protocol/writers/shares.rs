@@ -329,3 +329,35 @@ fn a_needless_doubt_brings_no_step_back_and_ends_with_the_next_update() {
     bench.save(writer, A, step).unwrap();
     assert_eq!(signed(&mut bench), [Some(1); 5]);
 }
+
+#[test]
+fn a_backup_with_a_step_that_lost_to_a_close_stops_no_frozen_channel() {
+    for condition in [Condition::Blank, Condition::Unproven] {
+        let mut bench = Bench::new();
+        let step = bench.next_step(A, 1);
+        // Replica 0 votes for the freeze, but nobody hears of its tail.
+        bench.pass_only(|from, to, message| match is_update(message) {
+            true => to == Address::Replica(0),
+            false => from != Address::Replica(0) || from == to,
+        });
+        bench.submit(0, Operation::Update { channel: A, step });
+        bench.wait_until(|bench| bench.record(0, A).tail.is_some());
+        bench.silence_writers();
+        let now = bench.now;
+        bench.replicas[2].as_mut().unwrap().freeze(now, A, Intent::ordered(0));
+        bench.wait_until(|bench| bench.record(0, A).frozen().is_some());
+        bench.heal();
+        bench.wait(600);
+        let backup = bench.disks[0].clone();
+        for index in 0..3 {
+            bench.start(index, Condition::Unproven);
+            await_trust(&mut bench);
+        }
+        bench.wait(600);
+        bench.disks[0] = backup;
+        bench.start(0, condition);
+        await_trust(&mut bench);
+        bench.wait(600);
+        assert!(replicas().all(|index| !bench.record(index, A).is_outdated()), "{condition:?}");
+    }
+}

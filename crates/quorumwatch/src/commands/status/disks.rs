@@ -35,7 +35,7 @@ pub fn alarms(disk: &DiskStatus) -> impl Iterator<Item = String> {
         .chain(damage)
 }
 
-pub fn warnings(Status { replica, disk, .. }: &Status) -> impl Iterator<Item = String> {
+pub fn warnings(Status { replica, disk, value_quota_percent, .. }: &Status) -> impl Iterator<Item = String> {
     let is_low = !disk.is_full && disk.available_bytes < LOW_BYTES.min(disk.total_bytes / 10);
     let low = is_low.then(|| {
         format!("Replica {replica} has only {} MiB of disk left.", grouped(disk.available_bytes >> 20))
@@ -48,7 +48,10 @@ pub fn warnings(Status { replica, disk, .. }: &Status) -> impl Iterator<Item = S
         let cause = if disk.witness_folder_is_full { "is full" } else { "cannot be written" };
         format!("Replica {replica} has no witness, because its witness folder {cause}. A restart would take a rejoin.")
     });
-    low.into_iter().chain(mended).chain(no_witness)
+    let crowded = (*value_quota_percent >= 75).then(|| {
+        format!("On replica {replica} a node has used {value_quota_percent}% of its quota of values. At 100% none may grow. Add disk, or have the node free some.")
+    });
+    low.into_iter().chain(crowded).chain(mended).chain(no_witness)
 }
 
 /// The replicas whose disks keep the cluster from serving, and what to do.

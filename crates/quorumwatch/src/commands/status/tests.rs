@@ -44,7 +44,7 @@ pub fn statuses(states: &str) -> [Option<Status>; 5] {
             updates_saved: 5_000,
             values: 0,
             value_bytes: 0,
-            nodes_with_values: Vec::new(),
+            nodes_with_values: None,
             value_quota_percent: 0,
             lag_ms: Some(20),
             excluded: Vec::new(),
@@ -314,4 +314,14 @@ fn a_blackout_is_named_only_once_a_majority_serves_and_waits() {
         let warning = super::recovery::proof_wait_warning(&Vec::from_iter(statuses.iter().flatten()));
         assert_eq!(warning.is_some(), is_named, "{states}");
     }
+}
+
+#[test]
+fn values_of_no_named_owner_may_be_any_node_s() {
+    let [Some(old), ..] = statuses("ttttt") else { unreachable!() };
+    let holds = |values, nodes_with_values| {
+        let status = Status { values, nodes_with_values, ..old.clone() };
+        crate::commands::node::holds_values_of(&status, "shop".parse().unwrap())
+    };
+    assert_eq!([holds(10, None), holds(0, None), holds(10, Some(Vec::new()))], [true, false, false]);
 }

@@ -1,0 +1,16 @@
+# A saved preimage reached the payment's other channel on one replica only, and was lost with it
+
+- State: fixed
+- Harm: lost data
+- Found by: an independent tester of the core and the store
+- Test: `nor_do_two_that_lack_the_payment_s_part_on_another_channel` in `crates/consensus/tests/protocol/preimages.rs`
+
+**How it showed.** A payment had parts on two channels, and two of the three replicas that saved its preimage had missed one. The third was lost, and the payer took back 2,000,000 sat. A preimage that is refused for a trimmed part went the same way.
+
+**Cause.** A replica had to be level only in the channel that the call named.
+
+**Fix.** Each names a digest of the node's other channels that have received the hash, and the call ends only once three agree. One of any three has every saved HTLC.
+Waiting until a replica is current as of the call would have added 50 ms to every payment.
+
+**Cost.** One more small message in the answer's packet. The call waits while only such lagging replicas make the majority.
+A full disk and a replica of 0.5.0 name no digest, and count as before. Only the first 1,024 channels are compared.
