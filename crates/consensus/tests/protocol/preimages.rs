@@ -238,7 +238,7 @@ fn a_false_revocation_does_not_cost_the_preimage_beside_it() {
 fn nor_do_two_that_lack_the_payment_s_part_on_another_channel() {
     for is_trimmed in [false, true] {
         let mut bench = Bench::new();
-        let part = bench.next_step(B, 2);
+        let part = bench.next_step(B, 8);
         let mut htlcs = part.counterparty.as_ref().unwrap().commitment.htlcs.iter();
         let hash = htlcs.find(|htlc| htlc.direction == channel::Direction::Received).unwrap().payment_hash;
         let fact = Fact::Preimage(bench.peers[&B].state().preimages().find(|it| it.hash() == hash).unwrap());
