@@ -14,3 +14,5 @@ Waiting until a replica is current as of the call would have added 50 ms to ever
 
 **Cost.** One more small message in the answer's packet. The call waits while only such lagging replicas make the majority.
 A full disk and a replica of 0.5.0 name no digest, and count as before. Only the first 1,024 channels are compared.
+
+The tester's own script no longer gets past the save, which ends as unknown while the two cannot catch up.
