@@ -1,4 +1,4 @@
-# A slow block at the end of a catch-up looks like a pin, so a claim that is nearly due overpays
+# A slow block at the end of a catch-up looks like a pin, so a claim with no block to spare overpays
 
 - State: open
 - Harm: money
@@ -20,8 +20,8 @@
 **Cause.** The claim has been out for over a minute at a rate above the block's, and the block leaves it out. A pin that only miners hold shows in just the same way.
 
 **Tried.** Only the block's date could tell the two apart, and going by dates [helped a pin](set-aside-misses-help-a-pin.md).
-A trial let a claim with a block to spare ignore its first unexplained miss. With 4 to spare it paid 10,201 sat in place of 281,250. But replicas that took over after a blackout each waited again, and a real pin then was not beaten in time, in `a_climb_outlasts_a_blackout_and_passes_to_replicas_that_never_saw_it`. It was not measured in the sieges.
 
-**Left to try.** The same, with that miss stored beside the first bid's height. It cannot help a claim with no block to spare.
+**Mended.** A claim with a block to spare stakes the money at risk only after a second unexplained miss. The first is stored, since in a trial without that, replicas that took over each waited again. Every row above with a block to spare now pays under 25,000 sat.
+In 2,000 sieges, 8 then lost an HTLC with no chance, against 13 before, and 19 met [an unseen rival](unseen-rival-delays-claim.md), against 17.
 
-**Bound.** The claim pays four times the going rate, or the money at risk. That is 85% of the HTLC with no block to spare, about halves for each that it has, and is under 1% with 7.
+**What is left.** With no block to spare, the claim pays 85% of the HTLC. A hidden pin gives the replicas the same bytes at the same times, and a lower bid then loses all of it.

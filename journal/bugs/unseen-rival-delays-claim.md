@@ -14,6 +14,15 @@
 - Each announcement raises the fee, so a budget buys only so many. The peer can evict each one at the miners for little more than it pays.
 - A hidden pin looks like a miner that ignores us. A penalty could pay its whole allowance against pins after any two such blocks, but it would then pay that where there is no pin, and with no money at risk.
 
-A trial did that. In the test it bid 802,120 sat for the third block against a pin of 150,000, where today's bid stays under 50,000 and does not get in. What it costs where there is no pin has yet to be measured in the sieges.
+A trial did that. In the test it bid 802,120 sat for the third block against a pin of 150,000, where today's bid stays under 50,000 and does not get in. It was taken out for what it did in 2,000 sieges:
+
+| | today | the trial |
+| --- | --- | --- |
+| sieges that meet this bug | 19 | 11 |
+| HTLCs lost | 3,608,000 sat | the same |
+| sieges in which a bid breaks the rule that nothing is burnt | 0 | 44, by up to 740,000 sat |
+| sieges in which a cheater's pin raises the fee | 44 | 98 |
+
+The 44 end at that bid, so the 11 may be too low. The trial saves no money, since a revoked HTLC is never at risk.
 
 **Bound.** About 1% of the sieges meet it, and a run fails if clearly more do.

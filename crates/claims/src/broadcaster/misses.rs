@@ -1,11 +1,12 @@
 //! What a block says about the claims that it left out.
 //!
-//! Only the last block is judged, and nothing is counted. All that outlasts it is the height of a claim's first bid.
+//! Only the last block is judged, and nothing is counted. All that outlasts it are two heights: of a claim's first bid
+//! that was left out, and of the first for which nothing explains that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bitcoin::FeeRate;
+use bitcoin::{FeeRate, OutPoint};
 use quorum::Channel;
 
 use crate::Command;
@@ -51,7 +52,17 @@ pub(crate) enum Block {
     Old,
 }
 
+/// Under which an output's two heights are stored.
+fn keys(outpoint: OutPoint) -> [u64; 2] {
+    [fingerprint(outpoint), !fingerprint(outpoint)]
+}
+
 impl Entry {
+    /// One block that leaves it out for no reason may be an old one that was slow to arrive. A second shows a pin.
+    pub fn was_skipped_before(&self, height: u32) -> bool {
+        self.skipped_since.is_some_and(|since| since + 1 < height)
+    }
+
     /// The blocks since its first bid, once one of them has left it out.
     pub fn waited(&self, height: u32) -> u32 {
         self.since.map_or(0, |since| height.saturating_sub(since))
@@ -84,8 +95,11 @@ impl Pending {
     /// Takes what any replica has stored.
     pub fn recall_first_bids(&mut self, record: &Channel) {
         for entry in self.of_channel(record.id).filter(|_| !record.first_bids.is_empty()) {
-            let stored = entry.claim.outpoints.iter().filter_map(|at| record.first_bids.of(fingerprint(*at)));
-            entry.since = stored.chain(entry.since).min();
+            for (kind, known) in [&mut entry.since, &mut entry.skipped_since].into_iter().enumerate() {
+                let stored =
+                    entry.claim.outpoints.iter().filter_map(|at| record.first_bids.of(keys(*at)[kind]));
+                *known = stored.chain(*known).min();
+            }
         }
     }
 }
@@ -115,6 +129,10 @@ impl Engine {
             if miss.is_some_and(|miss| miss.cause != Cause::Untested) {
                 entry.since = Some(height.saturating_sub(1).min(entry.since.unwrap_or(height)));
             }
+            if miss.is_some_and(|miss| miss.cause == Cause::Unexplained) {
+                entry.skipped_since =
+                    Some(height.saturating_sub(1).min(entry.skipped_since.unwrap_or(height)));
+            }
             entry.block_passed(miss, was_just_sent);
         }
         self.store_first_bids();
@@ -128,8 +146,11 @@ impl Engine {
         let mut news: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for entry in self.pending.of_channels().filter(|entry| !entry.claim.stake.contested.is_empty()) {
             let record = entry.claim.key.channel.and_then(|id| self.channels.index.get(id));
-            let Some((record, since)) = record.zip(entry.since) else { continue };
-            for output in entry.claim.outpoints.iter().copied().map(fingerprint) {
+            let Some(record) = record.filter(|_| entry.since.is_some()) else { continue };
+            let heights = |at: &OutPoint| keys(*at).into_iter().zip([entry.since, entry.skipped_since]);
+            let known =
+                entry.claim.outpoints.iter().flat_map(heights).filter_map(|(key, since)| Some((key, since?)));
+            for (output, since) in known {
                 if record.first_bids.of(output).is_none_or(|stored| since < stored) {
                     news.entry(record.id).or_default().push((output, since));
                 }

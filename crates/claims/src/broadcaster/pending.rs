@@ -58,6 +58,8 @@ pub(crate) struct Entry {
     pub(super) coins_seen: usize,
     /// The height of its first bid that a block could have taken and did not. Nothing resets it.
     pub(super) since: Option<u32>,
+    /// The same, where nothing explained that.
+    pub(super) skipped_since: Option<u32>,
     /// Its own, or that of the batch that it was then a part of.
     pub(super) miss: Option<Miss>,
     /// Replacements that the node found underpaid, in a row.
@@ -139,6 +141,7 @@ impl Entry {
             coins: Vec::new(),
             coins_seen: 0,
             since: None,
+            skipped_since: None,
             miss: None,
             refusals: 0,
             refused_fee: Amount::ZERO,
@@ -327,7 +330,12 @@ impl Pending {
             .filter(|entry| entry.since.is_some() || entry.miss.is_some() || entry.rate_offered.is_some())
         {
             let reach = promised_reach(&entry.claim).max(entry.claim.inherited_reach);
-            let climb = (entry.since.map(Reverse), entry.miss, entry.rate_offered, reach);
+            let climb = (
+                [entry.since, entry.skipped_since].map(|height| height.map(Reverse)),
+                entry.miss,
+                entry.rate_offered,
+                reach,
+            );
             climbs.extend(entry.claim.outpoints.iter().map(|outpoint| (*outpoint, climb)));
         }
         let in_batches: BTreeSet<_> = old.values().flat_map(|entry| entry.claim.outpoints.clone()).collect();
@@ -335,8 +343,8 @@ impl Pending {
         for mut claim in claims {
             let climb = claim.outpoints.iter().filter_map(|outpoint| climbs.get(outpoint)).max();
             let (since, miss, rate_offered, reach) =
-                climb.copied().unwrap_or((None, None, None, FeeRate::ZERO));
-            let since = since.map(|Reverse(height)| height);
+                climb.copied().unwrap_or(([None; 2], None, None, FeeRate::ZERO));
+            let [since, skipped_since] = since.map(|since| since.map(|Reverse(height)| height));
             let earlier = old.remove(&claim.key);
             let same = earlier.as_ref().filter(|entry| entry.claim.outpoints == claim.outpoints);
             if claim.is_penalty {
@@ -352,8 +360,14 @@ impl Pending {
                 Some(entry) if entry.claim.outpoints == claim.outpoints => {
                     changed = true;
                     let Entry { coins, coins_seen, paid, fee_passed_over, was_on_its_way, .. } = entry;
-                    let new =
-                        Entry { since, miss, rate_offered, was_owed: entry.was_owed, ..Entry::new(claim) };
+                    let new = Entry {
+                        since,
+                        skipped_since,
+                        miss,
+                        rate_offered,
+                        was_owed: entry.was_owed,
+                        ..Entry::new(claim)
+                    };
                     Entry {
                         coins,
                         coins_seen,
@@ -367,7 +381,8 @@ impl Pending {
                 earlier => {
                     changed = true;
                     let coins = earlier.map_or(Vec::new(), |entry| entry.coins);
-                    let mut entry = Entry { coins, since, miss, rate_offered, ..Entry::new(claim) };
+                    let mut entry =
+                        Entry { coins, since, skipped_since, miss, rate_offered, ..Entry::new(claim) };
                     entry.rate_before_reorg =
                         self.ended.iter_mut().find_map(|ended| ended.remove(&entry.claim.key));
                     // The many parts of a batch may be more than their sender has coins for.
@@ -414,6 +429,14 @@ impl Pending {
             self.untried.pop_first();
         }
         !self.untried.is_empty()
+    }
+
+    /// Whether a reorg has put one back that is yet to be tried. Its next block may be its third, and come at once.
+    pub fn has_undone_penalties(&self) -> bool {
+        self.untried
+            .iter()
+            .filter_map(|key| self.entries.get(key))
+            .any(|entry| entry.rate_before_reorg.is_some())
     }
 
     /// Of the claims that miners could have taken since the last block.

@@ -424,6 +424,7 @@ impl Planner<'_> {
             rival_fee: entry.rival_fee.filter(|_| entry.paid.is_none()),
             waited: entry.waited(self.height),
             miss: entry.miss,
+            was_skipped_before: entry.was_skipped_before(self.height),
             holds_others_up: is_split_awaited && entry.claim.key.channel.is_none(),
         });
         let bids = bids(&bidders.collect::<Vec<_>>(), self.market, self.height, headroom);

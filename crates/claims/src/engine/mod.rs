@@ -227,7 +227,7 @@ impl Engine {
             self.start_reviews();
             self.advance_forecast(&market);
             self.follow_market(market);
-            if self.gauge.is_settled(now, &market) {
+            if self.gauge.is_settled(now, &market, self.pending.has_undone_penalties()) {
                 self.advance_attempts(&market);
             }
         }

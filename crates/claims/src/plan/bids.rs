@@ -67,6 +67,7 @@ pub(crate) struct Bidder<'a> {
     /// The blocks since its first bid.
     pub waited: u32,
     pub miss: Option<Miss>,
+    pub was_skipped_before: bool,
     /// It is a split that another claim is waiting for.
     pub holds_others_up: bool,
 }
@@ -247,6 +248,7 @@ fn urgencies(
             slack: (backlog > Weight::MAX_BLOCK && !claim.is_penalty).then_some(slack),
             waited,
             miss,
+            was_skipped_before: bidder.was_skipped_before,
             headroom,
             is_insured: claim.is_penalty
                 && is_last_block

@@ -191,8 +191,8 @@ pub(crate) struct Gauge {
     /// This replica's own view, which it tells the others.
     pub quote: Quote,
     planned_for: Option<Market>,
-    /// Since when this replica has seen a higher rate than most.
-    ahead_since: Option<Time>,
+    /// Set while this replica sees a higher rate than most.
+    settles_at: Option<Time>,
     /// The node's last market since the last block that our own bids do not explain.
     sound: Option<Market>,
     /// The highest floor that our own bids since the last block can have caused.
@@ -381,10 +381,11 @@ impl Gauge {
     }
 
     /// False just after this replica has seen a rise: what it sent now would have to be replaced at once.
-    pub fn is_settled(&mut self, now: Time, agreed: &Market) -> bool {
+    pub fn is_settled(&mut self, now: Time, agreed: &Market, cannot_wait: bool) -> bool {
         let own = self.quote.estimates.map(|rates| rates[0]).max(self.quote.last_block);
         let is_ahead = own > Some(agreed.going_rate(1).to_sat_per_kwu());
-        self.ahead_since = is_ahead.then(|| self.ahead_since.unwrap_or(now));
-        self.ahead_since.is_none_or(|since| now >= since + SETTLING)
+        let settles_at = if cannot_wait { now } else { self.settles_at.unwrap_or(now + SETTLING) };
+        self.settles_at = is_ahead.then_some(settles_at);
+        self.settles_at.is_none_or(|at| now >= at)
     }
 }

@@ -74,6 +74,8 @@ pub(crate) struct Urgency {
     /// The blocks since its first bid.
     pub waited: u32,
     pub miss: Option<Miss>,
+    /// A block before the last has left it out for no reason that shows.
+    pub was_skipped_before: bool,
     /// The premium that the fee wallet could pay on all claims at once, in thousandths.
     pub headroom: u64,
     /// A penalty whose bid no block can correct in time.
@@ -309,6 +311,10 @@ impl Price {
         let reach = reach(claim, market, self.next_block).min(HIGHEST_BELIEVED);
         let climb = |top, is_blind| urgency.climb(claim, opening, top, is_blind);
         let miss = urgency.miss.filter(|miss| miss.cause != Cause::Untested);
+        // The money at risk is not staked on one block's word, while there is time for another's.
+        let has_block_to_spare = claim.stake.contested.iter().all(|output| output.due > urgency.height + 1);
+        let can_wait = has_block_to_spare && !urgency.was_skipped_before && !market.is_blind();
+        let at_risk = if can_wait { FeeRate::ZERO } else { at_risk };
         let rate = miss.map_or(opening, |miss| {
             // Where a block's cheapest may be parents, what it asked lies anywhere up to the rate beyond them.
             let hidden = market.beyond_parents.filter(|rate| self.heeds_block && *rate > self.going_rate);

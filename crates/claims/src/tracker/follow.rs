@@ -14,7 +14,7 @@ use crate::tracker::siblings::Siblings;
 /// Bounds what one step holds in memory, unless a single block is larger.
 const MAX_STEP_TRANSACTIONS: usize = 20_000;
 /// Past this, looking up what is watched finds a cheat sooner than reading every block would.
-const MAX_BLOCKS_READ: u32 = 200;
+pub(super) const MAX_BLOCKS_READ: u32 = 200;
 
 /// A confirmed transaction.
 #[derive(Clone, Debug)]

@@ -94,6 +94,10 @@ impl LookUps {
         suspects.is_running || !suspects.questions.is_empty()
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.queues.iter().any(|queue| queue.questions.len() > FIRST_BATCH)
+    }
+
     fn next_batch(&mut self, now: Time, is_answering_cheats: bool) -> Option<Batch> {
         for (lane, queue) in LANES.into_iter().zip(&mut self.queues) {
             let gives_way =

@@ -1,5 +1,8 @@
-//! Finding cheats in the last blocks that went by unread, ahead of the look-up of every funding output.
+//! Finding cheats in the blocks that went by unread, ahead of the look-up of every funding output.
+//!
+//! A start cannot know how many those are. So it reads backwards for as long as that look-up lasts.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +14,7 @@ use crate::node::Node;
 use crate::task::Work;
 use crate::tracker::channels::is_suspect;
 use crate::tracker::deadlines::PENALTY;
-use crate::tracker::follow::Spend;
+use crate::tracker::follow::{MAX_BLOCKS_READ, Spend};
 
 /// Long enough for a sound node to give the blocks. Past it, the look-ups may find a cheat sooner.
 const HEAD_START: Duration = Duration::from_secs(3);
@@ -19,7 +22,11 @@ const HEAD_START: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Recent {
     pub is_unread: bool,
+    /// For the newest blocks, whose rates the first bids wait for.
     reading_since: Option<Time>,
+    is_reading_older: bool,
+    /// The heights that are left.
+    older: Range<u32>,
 }
 
 impl Recent {
@@ -33,7 +40,7 @@ impl Recent {
     }
 }
 
-/// What may close a channel, in the blocks whose cheats can still be punished in time. A block that the node will not
+/// What may close a channel, in as many blocks up to `tip` as a penalty has. A block that the node will not
 /// give costs only time, since every funding output is looked up anyway. The blocks come too, for their rates.
 pub(crate) fn read_closes(node: &dyn Node, tip: u32) -> (Vec<Spend>, Vec<Arc<Block>>) {
     let spends_multisig =
@@ -53,20 +60,33 @@ pub(crate) fn read_closes(node: &dyn Node, tip: u32) -> (Vec<Spend>, Vec<Arc<Blo
 
 impl Engine {
     pub(super) fn start_reading_recent_blocks(&mut self) {
-        let recent = &mut self.tracker.recent;
-        if recent.reading_since.is_none()
-            && std::mem::take(&mut recent.is_unread)
-            && self.channels.index.len() > 0
-        {
-            recent.reading_since = Some(self.now);
-            self.start(Work::ReadCloses { tip: self.tracker.height() });
+        let (height, recent) = (self.tracker.height(), &mut self.tracker.recent);
+        if recent.reading_since.is_some() || recent.is_reading_older {
+            return;
         }
+        if std::mem::take(&mut recent.is_unread) && self.channels.index.len() > 0 {
+            (recent.reading_since, recent.older) =
+                (Some(self.now), height.saturating_sub(MAX_BLOCKS_READ)..height + 1);
+        } else if !recent.older.is_empty() && self.tracker.look_ups.has_backlog() {
+            recent.is_reading_older = true;
+        } else {
+            return recent.older = 0..0;
+        }
+        let tip = recent.older.end - 1;
+        recent.older.end = recent.older.end.saturating_sub(PENALTY);
+        self.start(Work::ReadCloses { tip });
     }
 
     /// The look-up decides, since the chain may have changed meanwhile.
     pub(crate) fn closes_read(&mut self, closes: Vec<Spend>, blocks: Vec<Arc<Block>>) {
-        self.tracker.past_rates.to_read = blocks;
-        self.tracker.recent.reading_since = None;
+        let recent = &mut self.tracker.recent;
+        recent.is_reading_older = false;
+        if blocks.len() < PENALTY as usize {
+            recent.older = 0..0;
+        }
+        if recent.reading_since.take().is_some() {
+            self.tracker.past_rates.to_read = blocks;
+        }
         for close in closes {
             let funding = close.transaction.input[0].previous_output;
             for id in self.channels.index.funded_by(funding) {

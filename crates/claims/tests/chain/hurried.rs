@@ -47,14 +47,13 @@ fn after_a_reorg_a_penalty_waits_for_no_rate_to_settle() {
     let (mut world, cheat, turns) = cheaply_punished();
     turns[1..].iter().for_each(|replica| world.machine(*replica).node.block_delay = Duration::from_secs(1));
     world.chain.set_node(turns[0], NodeSettings { estimate_percent: 5000, ..NodeSettings::default() });
-    let is_punished = is_punished_just_after_a_reorg(world, &cheat, turns[0]);
-    expect_failure!("slow-to-bid-after-a-reorg", u8::from(!is_punished), right: 0, today: 1);
+    assert!(is_punished_just_after_a_reorg(world, &cheat, turns[0]));
 }
 
 /// The cheat's channel is the last of 3,000 to be looked up.
 #[test]
 fn slow_replicas_that_start_punish_an_older_cheat_as_soon_as_a_new_one() {
-    let [new, older] = [1, 5].map(|depth| {
+    let blocks = [1, 5, 9].map(|depth| {
         let mut world = world_with(60, 0);
         world.open_many(3_000);
         let id = revoked(&mut world, 0);
@@ -71,8 +70,7 @@ fn slow_replicas_that_start_punish_an_older_cheat_as_soon_as_a_new_one() {
             world.is_punished(&cheat)
         })
     });
-    assert!(matches!(new, Some(..=3)), "{new:?}");
-    expect_failure!("deep-backlog-makes-claims-late", older, right: Some(..=3), today: Some(4..=6));
+    assert!(blocks.iter().all(|blocks| matches!(blocks, Some(..=3))), "{blocks:?}");
 }
 
 /// Three batches of 32 at once, on each of five replicas, make 600 closes a second. The blocks take 437.
