@@ -47,6 +47,13 @@ Lending the rest would trade a late close for a lost HTLC. With that limit taken
 
 The loan's cost is the margin. If fees rise after a mass close and nobody answers the alarm for a day, the least valuable distant HTLCs are lost.
 
+## The last 505
+
+We first blamed the stale estimate of 120 sat/vB, and had closes bid by the last block. That mended the scene of 100 closes, and changed no satoshi at full size. There the blocks are full of our closes, and show no fall.
+The cause was the premium. Closes that cost about 6.6 BTC at that rate paid 8.84, since the sum that scales premiums took the wallet for twice what was needed. It now counts all that the ledger reserves.
+That left 109. In their last block they bid the last rate shown with no premium, and so fell under it by the fiftieth that a claim keeps for replacements.
+With that mended, none of 10,000 is late under any of the three courses of fees. The audit's leave 6.71 BTC, of which the distant HTLCs need 5.3.
+
 ## A trial of lending only coins
 
 The commit "Try letting unhurried closes hold distant reservations as change" lends those reservations to claims with nothing at risk, and has the full-size scene as a test. The other chain tests pass with it, but it mends too little, so it was set aside.

@@ -11,6 +11,15 @@
 
 **Why the cut stays.** Without it, all 50 are lost unless fees fall. With it, the loss is limited to the smallest HTLCs, and a top-up saves those too.
 
-**Tried.** [Keeping the dearest](cut-batch-drops-the-largest.md) lowered the loss from 7,160,000 to 2,430,000 sat. Waiting before the cut was not tried. It would use up the blocks that the claim needs against a rise or a pin.
+**Tried.** [Keeping the dearest](cut-batch-drops-the-largest.md) lowered the loss from 7,160,000 to 2,430,000 sat.
 
-**Left to try.** Delaying the cut while the expiry is far, and measuring what that loses on a rise. The test also asserts that [the ledger](../fee-wallet-ledger.md) claims at least 90% of what the wallet could pay for at the first rate.
+We also built the delay: a cut batch waited until 6 blocks before its expiry. In this scene, with fees moving from 50 sat/vB while it waited, it won so many of the 50 HTLCs:
+
+| new rate | 20 to 42 | 50 | 60 | 75 | 125 | 500 |
+| --- | --- | --- | --- | --- | --- | --- |
+| cut at once | 43 | 43 | 43 | 43 | 43 | 43 |
+| delayed | 50 | 43 | 35 | 28 | 16 | 3 |
+
+A fall gains at most 7. A rise by the same factor loses more at every factor tried, and up to 40. A delay until 11 blocks before gave the same figures for moves within it. So the delay was taken out again. It was not run in sieges.
+
+No rule wins both columns, since the blocks before the move are the same in each. The test also asserts that [the ledger](../fee-wallet-ledger.md) claims at least 90% of what the wallet could pay for at the first rate.

@@ -21,4 +21,10 @@ The test now rises to 200 sat/vB. Nothing else helps:
 
 **What holds.** With the same coins, a planner that knew the future would lose HTLCs too. What can be chosen is which: [the ledger](../fee-wallet-ledger.md) gives up the least valuable, also from a batch that has gone out. `faults/tests/test_admission_forwards.py` asserts that at least 90% as many are claimed as the wallet can pay for.
 
-**Left to try.** Stricter admission, up to the rule that loses nothing. It has not been built or measured.
+**Stricter admission, measured.** Admission goes by the higher of its floor and the going rate, so we measured a higher floor by raising the rate. The wallet was the 0.39 BTC that is recommended for 100 channels, and 200 forwards of 1,000,000 sat were offered.
+
+| safe up to, in sat/vB | 75, as today | 200 | 500 | 1,500 | 2,000 |
+| --- | --- | --- | --- | --- | --- |
+| forwards admitted | 200 | 200 | 67 | 8 | 4 |
+
+Such a forward is worth its close and claim up to about 1,150 sat/vB. So the rule that loses nothing declines most forwards at all times, or takes a far larger wallet. A floor between the two only moves the rate at which this shows. None was adopted.

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 use std::mem::discriminant;
 
-use bitcoin::Amount;
+use bitcoin::{Amount, FeeRate};
 use channel::NodeId;
 
+use crate::broadcaster::draws::Need;
 use crate::broadcaster::pending::Entry;
 use crate::broadcaster::shares::Shares;
 use crate::plan::charges::Charges;
 use crate::plan::ledger::Ledger;
+use crate::resolver::budget::less;
+use crate::resolver::reserve::close_cost;
+use crate::resolver::wallet::worth_of;
 
 fn node_of(entry: &Entry) -> Option<NodeId> {
     Some(entry.claim.key.channel?.node)
@@ -62,4 +66,30 @@ fn take_turns(entries: &mut [&mut Entry], charges: &Charges) {
         Some((entry.claim.key, *drawn_sat))
     }));
     entries.sort_by_cached_key(|entry| turns.get(&entry.claim.key));
+}
+
+/// The ledger goes by blocks, so it also reserves what a stuck claim has offered out of an earlier surplus. That comes out
+/// of the reservations of the same node's least urgent claims, or they would leave the other nodes only the stuck coins.
+pub(super) fn charge_overdrafts(ranked: &mut [&mut Entry], ledger: &Ledger, height: u32, rate: FeeRate) {
+    let parts_sat: u64 = ledger.parts_sat.values().sum();
+    let mut taken = BTreeMap::<NodeId, Amount>::new();
+    for (entry, node) in ranked.iter().filter_map(|entry| Some((entry, node_of(entry)?))) {
+        // Its change is out of reach too, unless any close could replace it.
+        let is_locked = entry.need(height) == Need::PricedOut && entry.fee_out(rate) > close_cost(rate);
+        let locked = if is_locked { worth_of(&entry.coins, rate) } else { Amount::ZERO };
+        *taken.entry(node).or_default() += entry.grant.most.max(locked);
+    }
+    for (node, taken) in taken {
+        let others_sat = parts_sat - ledger.parts_sat.get(&node).unwrap_or(&0);
+        if others_sat == 0 {
+            continue;
+        }
+        let mut overdraft =
+            less(taken, Amount::from_sat(ledger.reserved_sat + ledger.surplus_sat - others_sat));
+        for entry in ranked.iter_mut().rev().filter(|entry| node_of(entry) == Some(node)) {
+            let cut = less(entry.grant.most, entry.fee_out(rate)).min(overdraft);
+            (entry.grant.most, overdraft) = (entry.grant.most - cut, overdraft - cut);
+            entry.grant.reserved = entry.grant.reserved.min(entry.grant.most);
+        }
+    }
 }

@@ -13,7 +13,7 @@ use signer::onchain::FeeCoin;
 
 use crate::alarm::Tally;
 use crate::broadcaster::attempts::SKIPS_BEFORE_OUTBIDDING_SPLIT;
-use crate::broadcaster::fairness::share_among_nodes;
+use crate::broadcaster::fairness::{charge_overdrafts, share_among_nodes};
 use crate::broadcaster::peers::Peers;
 use crate::broadcaster::pending::{Entry, Pending};
 use crate::broadcaster::shares::{Funding, Shares};
@@ -30,7 +30,7 @@ use crate::plan::promise::EmptyBlocks;
 use crate::plan::thrift::Thrift;
 use crate::priority::Priority;
 use crate::resolver::budget::less;
-use crate::resolver::claim::{Key, Split};
+use crate::resolver::claim::{Claim, Key, Split};
 use crate::resolver::wallet::{ONE_MORE_COIN, Wallet, worth, worth_of};
 use crate::tracker::deadlines::PROMPT;
 
@@ -155,10 +155,18 @@ impl Planner<'_> {
         }
         ranked.sort_by_cached_key(|entry| (entry.rank(self.height), entry.last_in_time(self.height)));
         let (going_rate, spenders) = (self.market.planning_rate(), self.peers.spenders(self.now));
-        let (idle_cost_by_node, idle_doubled) = self.idle_costs(&ranked);
+        let (idle_cost_by_node, _) = self.costs_of_closes(&ranked, |claim| claim.stake.contested.is_empty());
         let idle_cost = idle_cost_by_node.values().copied().sum();
-        let for_htlcs = Amount::from_sat(self.exposure.sums().reserved_sat) * 100 / RESERVED_PERCENT;
-        let (cost, doubled) = (idle_cost + for_htlcs, idle_doubled + for_htlcs * 2);
+        let reserved_sat = self.exposure.sums().reserved_sat.max(grants.ledger.reserved_sat);
+        let for_htlcs = Amount::from_sat(reserved_sat) * 100 / RESERVED_PERCENT;
+        // An ordered close is paid for even if its HTLCs are not worth a reservation.
+        let (unreserved, unreserved_doubled) = self.costs_of_closes(&ranked, |claim| {
+            let reservation = claim.key.channel.and_then(|id| grants.ledger.reservations.get(&id));
+            claim.stake.contested.is_empty()
+                || claim.stake.is_ordered && reservation.is_none_or(|reservation| reservation.close_sat == 0)
+        });
+        let cost = unreserved.into_values().sum::<Amount>() + for_htlcs;
+        let doubled = unreserved_doubled + for_htlcs * 2;
         let mut plan = Plan { height: self.height, idle_cost, idle_cost_by_node, ..Plan::default() };
         let mut shares = Shares::default();
         if ranked.iter().any(|entry| entry.claim.takes_coins()) {
@@ -190,6 +198,7 @@ impl Planner<'_> {
             entry.grant =
                 grants.open(&entry.claim, entry.fee_out(going_rate), entry.may_be_pinned(self.height));
         }
+        charge_overdrafts(&mut ranked, grants.ledger, self.height, going_rate);
         let last_chances = ranked.iter_mut().filter(|entry| entry.is_last_chance(self.height));
         for (entry, thrift) in last_chances.zip(Thrift::deal(&shares.coins(), grants.ledger, going_rate)) {
             entry.grant.thrift = Some(thrift);
@@ -377,15 +386,18 @@ impl Planner<'_> {
     }
 
     /// Each node's at the going rate, and all at twice that. A close that is not worth the first takes nothing.
-    fn idle_costs(&self, entries: &[&mut Entry]) -> (BTreeMap<NodeId, Amount>, Amount) {
+    fn costs_of_closes(
+        &self,
+        entries: &[&mut Entry],
+        counts: impl Fn(&Claim) -> bool,
+    ) -> (BTreeMap<NodeId, Amount>, Amount) {
         let rate = self.market.planning_rate();
         let claims = entries.iter().filter(|entry| !entry.spends_nothing).map(|entry| &entry.claim);
-        let costs =
-            claims.filter(|claim| claim.has_anchor && claim.stake.contested.is_empty()).filter_map(|claim| {
-                let costs =
-                    [1, 2].map(|times| less(fee_at(rate, claim.weight_with(0)) * times, claim.parent.fee));
-                (costs[0] <= claim.limit(self.height, rate, rate)).then_some((claim.key.channel?.node, costs))
-            });
+        let costs = claims.filter(|claim| claim.has_anchor && counts(claim)).filter_map(|claim| {
+            let costs =
+                [1, 2].map(|times| less(fee_at(rate, claim.weight_with(0)) * times, claim.parent.fee));
+            (costs[0] <= claim.limit(self.height, rate, rate)).then_some((claim.key.channel?.node, costs))
+        });
         let (mut by_node, mut all_doubled) = (BTreeMap::new(), Amount::ZERO);
         for (node, [cost, doubled]) in costs {
             *by_node.entry(node).or_default() += cost;

@@ -173,6 +173,11 @@ impl Funds {
         };
         let [mut pressed_later, mut late_later] = [Kind::Pressed, Kind::Late]
             .map(|kind| holders.iter().take(MAX_PIECES).map(|holder| piece_if(kind, holder)).sum::<Amount>());
+        // A coin serves one claim a block, and a split costs one block.
+        let waiting =
+            holders.iter().filter(|holder| holder.class() == Class::Reserved && holder.held < holder.least);
+        let is_split_sooner =
+            !self.is_short && !self.is_split_stuck && waiting.count() > 2 * self.free.len().max(1);
         let (mut each, mut pieces, mut left_out) = (Vec::with_capacity(holders.len()), Vec::new(), None);
         for (
             place,
@@ -196,6 +201,8 @@ impl Funds {
             }
             let room =
                 if kind == Kind::Hopeless { whole.min(own.max(held + self.for_hopeless)) } else { whole };
+            let awaits_piece = is_split_sooner && kind == Kind::CanWait && !is_pinnable && held < least;
+            let room = if awaits_piece { room.min(own.max(wanted) * 2 + trifle) } else { room };
             let mut most = room;
             if is_pinnable && Some(holder.class()) <= sparing && held < wanted {
                 let smallest = self.free.range(below(wanted - held + input)..).next();

@@ -27,7 +27,9 @@ pub(crate) struct Ledger {
     pub surplus_sat: u64,
     /// What is left of each node's guaranteed part, as far as its timeouts may need it against pins.
     pub against_pins_sat: BTreeMap<NodeId, u64>,
-    /// What the HTLCs would need of that at the stress rate.
+    /// What each node has of all that is reserved for HTLCs and their closes.
+    pub parts_sat: BTreeMap<NodeId, u64>,
+    /// What the HTLCs would need of the surplus at the stress rate.
     pub cushion_sat: u64,
     /// Some HTLC has less than its whole reservation.
     pub is_short: bool,
@@ -58,10 +60,11 @@ impl Ledger {
         }
         let supply_sat = held_sat - against_pins_sat.values().sum::<u64>();
         let left_sat = supply_sat.checked_sub(for_htlcs_sat + incoming_sat);
+        let parts_sat = if left_sat.is_some() { wants } else { charges.divide(supply_sat, wants) };
         let (reservations, surplus_sat) = match left_sat {
             Some(left_sat) => (in_full(exposure), left_sat),
             None => {
-                let rations = ration(exposure, charges.divide(supply_sat, wants), supply_sat, height);
+                let rations = ration(exposure, parts_sat.clone(), supply_sat, height);
                 let unplaced_sat = incoming_sat.saturating_sub(rations.incoming_sat);
                 (rations.reservations, rations.left_sat.saturating_sub(unplaced_sat))
             }
@@ -73,6 +76,7 @@ impl Ledger {
             reserved_sat: held_sat - surplus_sat,
             surplus_sat,
             against_pins_sat,
+            parts_sat,
             cushion_sat: at_stress_sat.min(exposure.sums().stress_sat).saturating_sub(for_htlcs_sat),
             is_short: left_sat.is_none(),
             loan: Loan::default(),

@@ -59,6 +59,8 @@ pub(crate) struct Market {
     pub awaits_blocks: bool,
     /// The same as `last_block` whatever the estimate, which lags a fall in rates too.
     pub block_took: Option<FeeRate>,
+    /// The same if it had room, and no estimate has risen since. An estimate above it is then merely old.
+    pub latest_word: Option<FeeRate>,
     /// The most that it can have asked, were its cheapest transactions parents that their children paid for. Zero if
     /// it held too few parents for that, and `None` if blocks tell nothing or may show nothing else.
     pub beyond_parents: Option<FeeRate>,
@@ -112,6 +114,7 @@ impl Market {
             is_unguided: false,
             awaits_blocks: false,
             block_took: None,
+            latest_word: None,
             beyond_parents: None,
             lasting: FeeRate::ZERO,
             twice_asked: FeeRate::ZERO,
@@ -188,6 +191,8 @@ pub(crate) struct Gauge {
     was_wrong: bool,
     /// The highest agreed estimate since that block.
     highest_estimate: Option<FeeRate>,
+    /// The agreed estimate when the last block came.
+    estimate_at_block: Option<FeeRate>,
     /// This replica's own view, which it tells the others.
     pub quote: Quote,
     planned_for: Option<Market>,
@@ -238,6 +243,7 @@ impl Gauge {
     /// Takes what a new tip paid, if that is known. False if it leaves the rate of the block before standing.
     pub fn read_block(&mut self, reading: Option<Reading>) -> bool {
         (self.sound, self.own_floor) = (None, None);
+        self.estimate_at_block = self.planned_for.map(|market| market.estimate(1));
         let is_news = self.blocks.read(reading);
         if is_news {
             (self.was_wrong, self.highest_estimate) = (false, None);
@@ -326,6 +332,10 @@ impl Gauge {
         let has_wild_floor = is_wild(node.floor, estimates[0].max(shown));
         let floor = if has_wild_floor { estimates[TARGETS.len() - 1] } else { node.floor };
         let block_took = last_block.map(|rate| rounded_up(rate).max(floor));
+        // The others may not have read the block yet, and what goes out meanwhile is spent.
+        let latest_word = block_took
+            .min(self.last_block().map(|rate| rounded_up(rate).max(floor)))
+            .filter(|_| !self.blocks.is_old && Some(estimates[0]) <= self.estimate_at_block);
         let of_blocks = quotes.iter().filter(|quote| quote.last_block.is_some());
         let beyond_parents = median(of_blocks.map(|quote| quote.beyond_parents))
             .filter(|rate| *rate < FeeRate::MAX)
@@ -351,6 +361,7 @@ impl Gauge {
             fallen_from: fallen_to.and(block_took).unwrap_or(FeeRate::ZERO),
             is_unguided: !has_estimate && last_block.is_none() && !self.blocks.are_a_guide(),
             block_took,
+            latest_word,
             beyond_parents,
             lasting,
             twice_asked,

@@ -257,6 +257,12 @@ impl Price {
                 ..at(shown, shown.min(market.going_rate(1)).max(market.estimate(1)), false)
             };
         }
+        // What a tight wallet overpays for the first closes is missing for the last.
+        let must_save = claim.stake.is_ordered && urgency.share_of_premium(claim) < 1000 && !cannot_wait;
+        if let Some(took) = market.latest_word.filter(|took| must_save && *took < estimate && affords(*took))
+        {
+            return at(took, took, false);
+        }
         // An HTLC is not left open for as long as an estimate lags a rise, nor does it wait as long for each further rise.
         let lasting =
             if urgency.waited as usize >= RECENT_BLOCKS { market.twice_asked } else { market.lasting };
@@ -283,7 +289,7 @@ impl Price {
         }
         // Neither a claim's last block nor one that a backlog needs is staked on a fall that no block has shown.
         if urgency.is_last_chance && !claim.is_rushed || urgency.needs_every_block() {
-            rate = rate.max(market.fallen_from);
+            rate = rate.max(scaled(market.fallen_from, 1000 + BASE_PREMIUM));
         }
         let is_at_risk =
             || claim.stake.at_risk(urgency.height, self.going_rate) / claim.usual_weight() >= self.going_rate;

@@ -42,6 +42,8 @@ fn late_beside_far_htlcs(closes: usize, coins: usize, (estimate_lag, before, rat
         crowd.iter().filter(|id| !world.is_closed(**id)).count()
     });
     println!("{rates:?}: {open:?} open, and {} sat left", world.status(0).fee_reserve_sat);
+    // What the far HTLCs need at 50 sat/vB.
+    assert!(world.status(0).fee_reserve_sat >= 53_000 * closes as u64);
     open[5]
 }
 
@@ -62,15 +64,14 @@ fn far_htlcs_leave_ten_thousand_closes_their_fees() {
         let run = |fees| scope.spawn(move || late_beside_far_htlcs(10_000, idle_reserve(10_000), fees));
         [AUDIT, JUMP, RISE].map(run).map(|run| run.join().unwrap())
     });
-    open_bug::expect_failure!("far-htlcs-starve-a-mass-close", late, right: [0, 0, 0], today: [1..=600, 0, 0]);
+    assert_eq!(late, [0; 3]);
 }
 
 /// A hundred closes have no backlog to pay a premium for, so it takes a higher estimate to make them as dear.
 #[test]
 fn closes_that_go_by_a_stale_estimate_are_in_time_beside_far_htlcs() {
-    let late = late_beside_far_htlcs(100, idle_reserve(100), (AUDIT.0, 170, AUDIT.2));
-    println!("{late} are late");
-    open_bug::expect_failure!("far-htlcs-starve-a-mass-close", late, right: 0, today: 1..=20);
+    let late = |estimate| late_beside_far_htlcs(100, idle_reserve(100), (AUDIT.0, estimate, AUDIT.2));
+    assert_eq!([80, 145, 170, 200].map(late), [0; 4]);
 }
 
 #[test]

@@ -1,7 +1,5 @@
 //! Drawn fee wallets under drawn rises in fees, with several nodes. The judges know BOLT 3's sizes, and nothing of the ledger.
 
-use std::ops::Range;
-
 use bitcoin::{Amount, FeeRate, OutPoint};
 use channel::Direction::{Offered, Received};
 use channel::{ChannelName, NodeId};
@@ -13,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use simchain::NodeSettings;
 
 use crate::budgets::{holding, htlc, preimage};
-use crate::large_coins::world_at;
+use crate::large_coins::{Debts, world_at};
 use crate::mempool::is_taken;
 use crate::sharing::{PARIS, ROME};
 use crate::shortages::won;
@@ -202,9 +200,40 @@ fn lost_beside_a_neighbour(seed: u64) -> usize {
     1 - won(&mut world, incoming, 1_000_000, expiry)
 }
 
+/// Whether a large HTLC is lost after a rise has priced out the claims that hold a small wallet's coins.
+fn lost_behind_priced_out_claims(seed: u64) -> usize {
+    let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut coins = Vec::from_iter((0..dice.random_range(1..6)).map(|_| dice.random_range(250_000..700_000)));
+    coins.extend(dice.random_bool(0.5).then(|| dice.random_range(14_000..40_000)));
+    let mut world = world_at(10, &coins);
+    for replica in replicas() {
+        world.chain.set_node(
+            replica,
+            NodeSettings { relay_ms: dice.random_range(0..4_000), ..NodeSettings::default() },
+        );
+    }
+    for _ in 0..dice.random_range(1..5) {
+        let sats = vec![dice.random_range(8_000..25_000); dice.random_range(1..6)];
+        let (debt, expiry) =
+            (Debt { sats, padding: 0, ..Debt::draw(dice, &[NodeId::FIRST]) }, world.height() + 18);
+        Debt { is_ordered_closed: false, ..debt }.open(&mut world, expiry);
+    }
+    world.mine_slowly_to(world.height() + dice.random_range(0..2));
+    world.wait(8_000);
+    world.set_fees(150, 1);
+    world.mine_slowly_to(world.height() + dice.random_range(0..4));
+    let debts = Debts::new(&mut world, 1, 2_000_000, 14);
+    1 - debts.won(&mut world)
+}
+
+#[test]
+fn claims_that_are_priced_out_give_their_coins_up_to_a_large_htlc() {
+    assert_eq!(losses(0..10, lost_behind_priced_out_claims), []);
+}
+
 /// Each seed that loses HTLCs, with their number.
-fn losses(seeds: Range<u64>, lost: fn(u64) -> usize) -> Vec<(u64, usize)> {
-    seeds.map(|seed| (seed, lost(seed))).filter(|(_, lost)| *lost > 0).collect()
+fn losses(seeds: impl IntoIterator<Item = u64>, lost: fn(u64) -> usize) -> Vec<(u64, usize)> {
+    seeds.into_iter().map(|seed| (seed, lost(seed))).filter(|(_, lost)| *lost > 0).collect()
 }
 
 #[test]
@@ -215,6 +244,16 @@ fn no_worthwhile_htlc_expires_while_the_wallet_holds_twice_its_need() {
 #[test]
 fn an_admitted_forward_is_won_whatever_another_node_does() {
     assert_eq!(losses(0..30, lost_beside_a_neighbour), []);
+}
+
+#[test]
+fn what_a_neighbours_stuck_close_has_offered_is_not_spent_twice() {
+    assert_eq!(losses([1243, 2061, 2165, 3155], lost_beside_a_neighbour), []);
+}
+
+#[test]
+fn a_queue_of_claims_has_the_last_coins_split() {
+    assert_eq!(lost_with_twice_the_need(2089), 0);
 }
 
 /// From the seed in `FIRST_SEED`, so that several can run side by side.
