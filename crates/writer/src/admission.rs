@@ -207,9 +207,11 @@ impl Admission {
         self.forwards.end(now, in_flight.map_or(0, |(_, cost_sat)| cost_sat));
     }
 
-    /// The writer need not wait for a replica to tell of its own order.
-    pub fn close_ordered(&mut self, now: Time, channel: ChannelName) {
-        self.foresee_closed(channel);
+    /// The writer need not wait for a replica to tell of its own order. A cooperative one is refused if there is an HTLC.
+    pub fn close_ordered(&mut self, now: Time, channel: ChannelName, is_forced: bool) {
+        if is_forced {
+            self.foresee_closed(channel);
+        }
         self.forwards.outlooks.foreseen.ordered(now, channel);
     }
 

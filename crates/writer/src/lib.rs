@@ -550,8 +550,8 @@ impl Writer {
         if !request.allowed_for(self.role) {
             return Err(Refusal::Forbidden.into());
         }
-        if let Request::Close { channel, .. } = request {
-            self.lanes.admission.close_ordered(link.now, channel);
+        if let Request::Close { channel, kind, .. } = &request {
+            self.lanes.admission.close_ordered(link.now, *channel, kind.closing().is_none());
         }
         self.errands.submit(link, ticket, request);
         Ok(())

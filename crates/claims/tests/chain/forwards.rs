@@ -314,6 +314,17 @@ fn a_close_that_is_refused_stops_no_forward() {
 }
 
 #[test]
+fn nor_does_one_that_has_yet_to_be_refused() {
+    let mut world = World::new();
+    let channel = world.open();
+    world.receive(channel, 0..1);
+    let closing = Some(world.state(channel).closing(world.signer().sweep_script()).into());
+    let close = world.submit(Operation::Close { channel, within_blocks: 6, closing });
+    assert_eq!(world.ask(0..1), None);
+    assert!(world.result(close).is_err());
+}
+
+#[test]
 fn a_pruned_channel_stops_no_forward_even_if_a_replica_has_died_meanwhile() {
     let mut world = World::new();
     let [closed, incoming] = [world.open(), world.open()];

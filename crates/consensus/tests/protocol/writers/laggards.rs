@@ -43,6 +43,27 @@ fn a_final_close_is_told_beside_two_that_cannot_rejoin() {
     assert!(on_chain(&mut bench).is_close_final);
 }
 
+/// Only a reorg of over six blocks lets its own close show it.
+#[test]
+fn an_htlc_that_was_taken_back_yields_only_to_a_preimage_in_its_own_close() {
+    let mut bench = Bench::new();
+    let (preimage, failed) = offer(&mut bench);
+    let failed = vec![quorum::FailedHtlc { is_absent: false, ..failed }];
+    for replica in bench.replicas.iter_mut().flatten() {
+        replica.report_final_close(bench.now, B, Unpaid { failed: failed.clone(), ..Unpaid::default() });
+    }
+    let outcome = |bench: &mut Bench| {
+        bench.wait(500);
+        let found = on_chain(bench);
+        (found.failed_htlcs, found.preimages)
+    };
+    bench.wait(500);
+    bench.run(0, Operation::Facts { channel: B, facts: vec![Fact::Preimage(preimage)] }).unwrap();
+    assert_eq!(outcome(&mut bench), (failed, vec![]));
+    bench.replicas[0].as_mut().unwrap().learn_preimages(&[(B, preimage)]);
+    assert_eq!(outcome(&mut bench), (vec![], vec![preimage]));
+}
+
 /// With its own payment key, as release 0.4.0 opened it.
 fn open_old(bench: &mut Bench) -> Basepoints {
     let keys = bench.signer().original_basepoints(OLD);
