@@ -1,6 +1,6 @@
-# After whole machines are rolled back, an adopted peer's proof stops the LDK node but not the cluster, which can publish a revoked commitment until a guarded channel's peer connects
+# After whole machines were rolled back, an adopted peer's proof stopped the LDK node but not the cluster, which could publish a revoked commitment
 
-- State: open
+- State: fixed
 - Harm: revoked state
 - Found by: a developer, who played the scenes of restores on whole images
 - Test: `an_adopted_proof_alone_stops_the_images` in `crates/ldk/tests/node/restores.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** The replicas have no keys of an adopted channel, so they cannot check its secret.
 
-**Tried.** The node [listens for the other peers](ldk-adopted-proof-spares-the-cluster.md), and refuses a recovery. Left to try: a request by which a node holds the freezes of its own channels until the operator's word. It is a new rule of the protocol.
+**Fix.** The node saves a [doubt](../ldk-images.md#doubts) with each of its channels, and no close of ours is signed for those. The model is `testing/model/src/doubts.rs`.
+
+**Cost.** Until a recovery or the operator lifts it, HTLCs on those channels can expire undefended, also if only a moved-in backup was old. A commitment that was cleared before the doubt was saved still goes out.

@@ -1,6 +1,6 @@
-# If whole machines are rolled back under an LDK node and no proof exists, its store loses confirmed writes, and no node can start on it
+# If whole machines were rolled back under an LDK node and no proof existed, its store lost confirmed writes, and no node could start on it
 
-- State: open
+- State: fixed
 - Harm: lost data
 - Found by: an independent tester of the clients
 - Test: `a_rollback_under_a_node_takes_nothing_from_its_store` in `crates/ldk/tests/node/restores.rs`
@@ -9,8 +9,6 @@
 
 **Cause.** Each entry of the store's log names the last, and the guard was never told that the cluster had lost some.
 
-**Fix.** After an outage the guard writes nothing until a majority has told it their runs. If all of those have restarted, it reads the values and puts back each page that is missing, as it was (`ldk/src/store/mending.rs`).
+**Fix.** Once three replicas have begun new lives, the guard reads the values before it puts any, and [puts back](../ldk-images.md#a-rollback-under-the-node) each page that is missing. Release 0.4.0 had such a mending, and 0.5.0 dropped it.
 
-**Cost.** The node keeps its log and snapshot in memory too, and reads its store once after such restarts. If a snapshot was taken since the backup, a node that dies while it puts pages back can still leave a log that cannot be read.
-
-**Now.** Release 0.5.0 dropped that fix, since restored stores no longer serve. Whole images do, and if no guarded channel has moved since, nothing stops them. The node's next entry then names one that they lack. The mending has not been put back: it would also write on images whose real disks are still to return.
+**Cost.** The node keeps its log and snapshot in memory too, and its writes wait for one read of its store after every third reboot of a replica. If it dies before it has finished, the writes since the images are on the real disks alone.

@@ -1,7 +1,7 @@
 //! What the operator may decide.
 
 use channel::NodeId;
-use quorum::{Answer, Decision, Promises};
+use quorum::{Answer, Decision, Doubt, Fact, Promises};
 
 use super::Replica;
 use crate::job::ReplyTo;
@@ -18,6 +18,10 @@ impl Replica {
             Decision::RemoveNode(node) if node == NodeId::FIRST || self.unborn.is_some() => {}
             Decision::RemoveNode(node) => core.raise_promises(node, Promises::REMOVED),
             Decision::FreeValues(node) => crate::values::free_if_removed(core, node),
+            Decision::LiftDoubt(channel) if !core.record(channel).exists() => {}
+            Decision::LiftDoubt(channel) => {
+                crate::facts::keep(core, channel, vec![Fact::Doubt(Doubt::Lifted)])
+            }
         }
         let status = Box::new(self.status(self.core.now));
         self.core.answer(reply, Answer::Status(status));

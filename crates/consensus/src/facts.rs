@@ -234,6 +234,7 @@ fn is_new(record: &Channel, fact: &Fact) -> bool {
             saved.revocations.get(revocation.number) == Some(revocation.secret)
         }
         (Fact::HeldClose(intent), _) => record.close_ever_held().is_some_and(|held| held.covers(*intent)),
+        (Fact::Doubt(_), _) => record.facts.binary_search(&Fact::Doubt(quorum::Doubt::Lifted)).is_ok(),
         _ => false,
     };
     !record.pruned && !is_covered && record.facts.binary_search(fact).is_err()

@@ -341,6 +341,10 @@ impl Task {
             self.give_up(core, &view, Invalid::UnknownChannel.into());
             return None;
         }
+        // This replica may have missed the doubt. The watcher's freeze goes on, since a peer's close needs it.
+        if view.is_in_doubt() {
+            self.orders.drain(..).for_each(|order| order.refuse(core, Refusal::ClusterBehind));
+        }
         self.wanted.take_if(|_| core.now > self.wanted_at + REASON_KEEPS + patience);
         let seal = view.seal.as_deref();
         let mut asked = Vec::from_iter(self.wanted.into_iter().chain(seal.map(|seal| seal.intent)));

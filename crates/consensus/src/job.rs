@@ -422,7 +422,7 @@ pub(crate) fn tip(signer: &Signer, record: &Channel) -> Answer {
 }
 
 fn sign_closing(signer: &Signer, record: &Channel, closing: &Closing) -> Answer {
-    let Some((state, certificate)) = record.frozen().filter(|_| !record.is_outdated()) else {
+    let Some((state, certificate)) = record.frozen().filter(|_| !record.is_left_to_peer()) else {
         return Answer::Sealed;
     };
     match signer.sign_closing(state, certificate, closing) {

@@ -84,7 +84,7 @@ impl Offered {
                         .or(Err(invalid))
                 })
             }
-            // A request with a replica's own is refused as it comes.
+            // A doubt binds only the node's own channel, and a request with a replica's own is refused as it comes.
             _ => Ok(()),
         }
     }

@@ -67,7 +67,7 @@ impl Replica {
                 let events = self.events_after(reply.node, after);
                 self.core.answer(reply, events)
             }
-            Request::Close { channel, .. } if core.record(channel).is_outdated() => {
+            Request::Close { channel, .. } if core.record(channel).is_left_to_peer() => {
                 core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind))
             }
             Request::Close { channel, .. } if voter::stands_aside(core, channel, reply.to) => {

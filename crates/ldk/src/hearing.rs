@@ -1,12 +1,15 @@
 //! What follows an adopted peer's proof that the store is old.
 //!
 //! The store may be a backup that was moved in, or the whole cluster may have been rolled back. The replicas can check
-//! only a guarded channel's secret, and those come in greetings. So the node stays up, mute, until it has had them all.
+//! only a guarded channel's secret, and those come in greetings. So the node tells them its doubt, which holds every
+//! close of its own, and stays up, mute, until it has had them all.
 
 use std::{sync::atomic::Ordering, time::Duration};
 
+use client::Doubt;
+
 use crate::{
-    ClusterStore, Notice, convert::LdkChannelId, desk::Desk, ledger::Stage, proofs::PATIENCE,
+    ClusterStore, Notice, convert::LdkChannelId, desk::Desk, doubts, ledger::Stage, proofs::PATIENCE,
     standing::Standing, store::Ticket,
 };
 
@@ -17,19 +20,29 @@ pub(crate) fn begin(store: &ClusterStore, channel: LdkChannelId) {
     let (store, proven) = (store.clone(), Standing::ProvenOld(channel.0));
     let is_needed = store.desk.awaits_greeting();
     store.desk.is_hearing.store(is_needed, Ordering::SeqCst);
-    let ticket = if is_needed { Standing::Hearing(channel.0) } else { proven }.save_proof(&store);
-    store.desk.cluster.runtime.clone().spawn(async move {
+    // A start that finds this goes on from here.
+    let has_channels = store.desk.has_channels();
+    let ticket = if has_channels { Standing::Hearing(channel.0) } else { proven }.save_proof(&store);
+    let runtime = store.desk.cluster.runtime.clone();
+    let telling = runtime.spawn(doubts::tell(store.desk.cluster.clone(), Doubt::Raised));
+    runtime.spawn(async move {
         await_saving(&store, ticket, channel).await;
+        // A guarded peer's proof may stop the cluster first.
+        while !telling.is_finished() && !store.desk.tidings.lock().is_behind {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
         if is_needed {
             let text = format!(
                 "the peer of channel {channel} has proved the node's state old, and the cluster may be as old. The \
-                 node now only listens, until the peer of each guarded channel has connected. If the replicas' \
-                 machines were rolled back, stop their Bitcoin nodes at once"
+                 node now only listens, until the peer of each guarded channel has connected. The cluster \
+                 closes none of its channels meanwhile"
             );
             store.desk.news.tell(Notice::Alarm { text });
             while store.desk.awaits_greeting() {
                 tokio::time::sleep(LOOK_EVERY).await;
             }
+        }
+        if has_channels {
             await_saving(&store, proven.save_proof(&store), channel).await;
         }
         store.desk.news.tell(Notice::Behind { channel });

@@ -6,13 +6,13 @@
 use std::{collections::HashMap, sync::Arc};
 
 use channel::{Direction, PaymentHash, Preimage};
-use client::{Channel, Error, Fact};
+use client::{Channel, Doubt, Error, Fact};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::{
     StartError, claimed,
     cluster::Cluster,
-    htlcs, migration,
+    doubts, htlcs, migration,
     node_store::Store,
     old_manager,
     outbox::{Fate, Outbox},
@@ -30,8 +30,14 @@ pub(crate) fn recover(cluster: &Cluster, store: &Store, commits: Option<&Commits
     let preimages = claimed::known(store, channels.iter().map(|(_, outbox)| outbox))?;
     let open = channels.iter().map(|(record, _)| record).filter(|record| needs_close(record));
     let open: Vec<_> = open.map(|record| record.id.id).collect();
+    let was_told = channels.iter().any(|(record, _)| record.is_in_doubt());
     // A fork shows that the real disks are back, and that the doubt was about their images.
-    if !open.is_empty() && !commits.is_some_and(Commits::is_forked) && Standing::doubts_cluster(store)? {
+    let is_in_doubt = !commits.is_some_and(Commits::is_forked) && Standing::doubts_cluster(store, was_told)?;
+    if is_in_doubt || was_told {
+        let doubt = if is_in_doubt { Doubt::Raised } else { Doubt::Lifted };
+        cluster.block_on(|cluster| doubts::tell(cluster, doubt))?;
+    }
+    if is_in_doubt && !open.is_empty() {
         return Err(StartError::ClusterInDoubt(open));
     }
     Standing::Recovering.write(store);

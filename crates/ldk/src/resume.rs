@@ -20,6 +20,7 @@ use crate::{
     htlcs,
     ledger::{CloseWish, Ledger, Stage},
     outbox::{Asked, Fate, Outbox},
+    standing::Standing,
     survey::Survey,
     unknown_payments::UnknownPayments,
 };
@@ -37,7 +38,9 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>, place: Place)
         }
     }
     survey.channels.retain(|(record, ledger)| !is_abandoned_opening(record, &ledger.outbox, is_current));
-    let behind = survey.channels.iter().filter(|(record, ledger)| is_behind(record, &ledger.outbox));
+    let has_proof = matches!(Standing::read(&desk.store)?, Standing::Hearing(_));
+    let behind =
+        survey.channels.iter().filter(|(record, ledger)| is_behind(record, &ledger.outbox, has_proof));
     let name = |state: &Arc<ChannelState>| convert::ldk_name(&state.params).0;
     let behind: Vec<_> =
         behind.map(|(record, _)| record.current().map_or(LdkChannelId::new_zero(), name)).collect();
@@ -118,10 +121,11 @@ fn is_abandoned_opening(record: &Channel, outbox: &Outbox, is_current: bool) -> 
     })
 }
 
-fn is_behind(record: &Channel, outbox: &Outbox) -> bool {
+fn is_behind(record: &Channel, outbox: &Outbox, has_proof: bool) -> bool {
+    let has_lost_proof = record.is_in_doubt() && !has_proof;
     let is_proven = record.is_outdated() && outbox.holder_number() < Some(record.proven.revoked_count);
     let is_older = record.current().is_some_and(|state| behind::age_of(outbox, state) == Age::Behind);
-    !outbox.is_written_off() && (is_proven || is_older)
+    !outbox.is_written_off() && (is_proven || is_older || has_lost_proof)
 }
 
 /// Guards against what a backup can lack and still be level. Returns the prunes that such a backup has missed.

@@ -7,7 +7,7 @@ use std::{
 
 use client::Error;
 
-use crate::{Notice, convert::LdkChannelId, desk::Desk};
+use crate::{Notice, StartError, convert::LdkChannelId, desk::Desk};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// After a blackout, a start waits this long for its peers before it writes.
@@ -41,6 +41,12 @@ impl Desk {
     /// It stays up until they are back, since each has to answer for its proofs too.
     pub async fn end_after_a_rollback(self: Arc<Self>) -> Result<(), Error> {
         while !self.tidings.lock().is_behind {
+            if self.commits.as_ref().is_some_and(|commits| commits.is_forked()) {
+                self.stop_signing();
+                self.news.tell(Notice::Alarm { text: StartError::Forked.to_string() });
+                self.news.tell(Notice::Behind { channel: LdkChannelId::new_zero() });
+                return Ok(());
+            }
             tokio::time::sleep(LOOK_EVERY).await;
             self.hear_tidings().await?;
         }

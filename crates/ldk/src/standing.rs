@@ -4,10 +4,10 @@ use lightning::io::ErrorKind;
 
 use crate::{ClusterStore, StartError, convert::LdkChannelId, node_store::Store, store::Ticket};
 
-const NAMESPACE: &str = "quorumwatch_standing";
+pub(crate) const NAMESPACE: &str = "quorumwatch_standing";
 const KEY: &str = "standing";
 /// A key of its own, so that no commit which is under way can overwrite it.
-const PROOF_KEY: &str = "proven_old";
+pub(crate) const PROOF_KEY: &str = "proven_old";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub(crate) enum Standing {
@@ -31,12 +31,13 @@ impl Standing {
     }
 
     /// Whether an adopted peer's proof may mean that the machines were rolled back. Against a store that had been
-    /// current it can mean nothing else, whatever the other peers say.
-    pub fn doubts_cluster(store: &Store) -> Result<bool, StartError> {
+    /// current it can mean nothing else, whatever the other peers say. `was_told` if the cluster has the doubt, which
+    /// may have been saved without the proof.
+    pub fn doubts_cluster(store: &Store, was_told: bool) -> Result<bool, StartError> {
         Ok(match Self::read(store)? {
             Self::Hearing(_) => true,
             Self::ProvenOld(_) => Self::read_first(store, &[KEY])? == Self::Current,
-            Self::Unknown | Self::Current | Self::Recovering => false,
+            Self::Unknown | Self::Current | Self::Recovering => was_told,
         })
     }
 

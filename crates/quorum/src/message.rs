@@ -458,6 +458,8 @@ pub enum Decision {
     Drain { generation: u64 },
     /// Some more of this removed node's values are to be freed.
     FreeValues(NodeId),
+    /// The stores have not been rolled back, whatever this channel's node fears.
+    LiftDoubt(ChannelName),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

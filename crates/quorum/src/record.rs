@@ -65,6 +65,8 @@ pub enum Fact {
     KeepUntil(u64),
     /// A close that nobody ordered, asked for during the wait for a proof. It seals nothing.
     HeldClose(Intent),
+    /// The node's word on whether the stores may have been rolled back, for which it has a proof that they cannot check.
+    Doubt(Doubt),
     /// The node may have been told so.
     Failed(FailedHtlc),
     /// The channel's own close has shown this preimage after the failure, which takes a reorg of over six blocks.
@@ -79,6 +81,14 @@ pub enum Fact {
     },
     /// One of the saved state's [`EndedOffers`]. It stays last in the order.
     EndedOffer(u16),
+}
+
+/// Of two, the later one here wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Doubt {
+    Raised,
+    /// For good, so only for a channel that is about to be closed.
+    Lifted,
 }
 
 /// A sealed channel takes no update, ever again.
@@ -128,7 +138,7 @@ impl Fact {
 
     /// No client may send it.
     pub fn is_replicas_own(&self) -> bool {
-        *self >= Self::KeepUntil(0)
+        *self >= Self::KeepUntil(0) && !matches!(self, Self::Doubt(_))
     }
 
     pub fn fee(&self) -> Option<FeeMark> {
@@ -258,6 +268,15 @@ impl Channel {
         !self.reaches(least) && !tail.is_some_and(|tail| least.is_reached_by(Some(&tail.state)))
     }
 
+    pub fn is_in_doubt(&self) -> bool {
+        self.facts.binary_search(&Fact::Doubt(Doubt::Raised)).is_ok()
+    }
+
+    /// Whether no close of ours is signed.
+    pub fn is_left_to_peer(&self) -> bool {
+        self.is_outdated() || self.is_in_doubt()
+    }
+
     pub fn is_closing(&self) -> bool {
         self.seal.is_some() || self.pruned
     }
@@ -270,7 +289,7 @@ impl Channel {
     pub fn held_close(&self) -> Option<Intent> {
         let held = self.close_ever_held()?;
         let is_sealed = self.seal.as_ref().is_some_and(|seal| seal.intent.covers(held));
-        (!is_sealed && !self.is_outdated()).then_some(held)
+        (!is_sealed && !self.is_left_to_peer()).then_some(held)
     }
 
     /// Whether the channel is proven to have been opened, and not even its opening is left.
@@ -367,7 +386,9 @@ impl Channel {
         self.facts.sort();
         self.facts.dedup_by(|later, kept| match (*later, *kept) {
             // The highest mark of a kind covers them all.
-            (Fact::Fee(_), Fact::Fee(_)) | (Fact::KeepUntil(_), Fact::KeepUntil(_)) => {
+            (Fact::Fee(_), Fact::Fee(_))
+            | (Fact::KeepUntil(_), Fact::KeepUntil(_))
+            | (Fact::Doubt(_), Fact::Doubt(_)) => {
                 *kept = *later;
                 true
             }

@@ -1,6 +1,6 @@
 //! What the replicas' last pongs say of the whole cluster.
 
-use quorum::{MAJORITY, replicas};
+use quorum::{Lives, MAJORITY, replicas};
 
 use super::link::Link;
 
@@ -12,6 +12,8 @@ pub struct Tidings {
     pub awaits_proof: bool,
     /// No majority serves, and a store is proven to have lost updates.
     pub is_behind: bool,
+    /// Nothing that the cluster has confirmed can be lost before three of these have changed.
+    pub lives: Lives,
 }
 
 impl Tidings {
@@ -24,6 +26,7 @@ impl Tidings {
             height: heights[MAJORITY - 1],
             awaits_proof: !replicas().any(is_past_wait),
             is_behind: !link.has_majority() && link.peers.is_any_behind(link.now),
+            lives: Lives::from(&link.vector),
         }
     }
 }

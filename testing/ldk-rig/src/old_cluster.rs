@@ -24,6 +24,13 @@ pub fn back_up(world: &World<Guard>) -> Result<()> {
     on_all(world, |replica| Op::Snapshot { replica, store_only: false })
 }
 
+/// No disk loses anything.
+pub fn black_out(world: &mut World<Guard>) -> Result<()> {
+    on_all(world, |replica| Op::PowerOff { replica })?;
+    on_all(world, |replica| Op::Start { replica })?;
+    await_readiness(world)
+}
+
 /// The replicas are off afterwards.
 pub fn restore_images(world: &mut World<Guard>) -> Result<()> {
     world.books.expects_closes = true;
@@ -47,6 +54,7 @@ pub fn swap_in_images(world: &mut World<Guard>) -> Result<()> {
 
 /// One at a time, as the runbook says.
 pub fn bring_real_disks_back(world: &mut World<Guard>) -> Result<()> {
+    let is_serving = !is_proven_behind(world);
     for replica in 0..5 {
         [Op::PowerOff { replica }, Op::Restore { replica }, Op::Start { replica }]
             .iter()
@@ -57,6 +65,10 @@ pub fn bring_real_disks_back(world: &mut World<Guard>) -> Result<()> {
                 .iter()
                 .all(|status| status.as_ref().and_then(|it| it.lag_ms).is_some_and(|lag| lag <= 1000))
         })?;
+        // Beside images that serve it counts as lost, and has copied only once it has rejoined.
+        if is_serving {
+            await_readiness(world)?;
+        }
     }
     await_readiness(world)
 }

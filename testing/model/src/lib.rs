@@ -8,6 +8,7 @@ pub mod acceptor;
 mod bounds;
 mod damage;
 mod disks;
+mod doubts;
 mod exclusion;
 mod freezing;
 mod lone_tails;
@@ -36,6 +37,7 @@ mod writing;
 
 pub use bounds::{Bounds, Focus};
 pub use damage::{DamageRule, explore_damage};
+pub use doubts::{DoubtRule, explore_doubts};
 pub use lone_tails::{TailRule, explore_lone_tails};
 pub use lost_values::{LostValueRule, explore_lost_values};
 pub use moves::{MoveRule, MoveScene, explore_moves};

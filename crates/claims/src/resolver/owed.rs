@@ -70,7 +70,7 @@ impl Engine {
 
     fn commitment_claim(&self, record: &Channel) -> Option<Claim> {
         let (state, certificate) =
-            record.frozen().filter(|_| !self.is_cluster_behind && !record.is_outdated())?;
+            record.frozen().filter(|_| !self.is_cluster_behind && !record.is_left_to_peer())?;
         let intent = record.seal.as_ref()?.intent;
         let intent = self.tracker.shown_height(self.now).map_or(intent, |height| intent.dated(height));
         if intent.is_cooperative() || !self.channels.index.may_be_funded(record.id) {

@@ -11,6 +11,7 @@ mod checked_secrets;
 mod closing;
 mod company;
 mod disks;
+mod doubts;
 mod exclusion;
 mod extremes;
 mod fairness;

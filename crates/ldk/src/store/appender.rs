@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use client::{Error, Refusal, VALUE_RESERVE_BYTES, ValueId};
+use client::{Error, Refusal, VALUE_RESERVE_BYTES, ValueId, Writer};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot, watch};
@@ -15,20 +15,24 @@ use tokio::sync::{Notify, oneshot, watch};
 use super::{
     delta::Bytes,
     log::{Change, Key, Log},
-    pages::{Blob, Kind, Page},
+    pages::{Blob, Kind, Page, Sheet},
+    putting::Putting,
     room::{Room, Warned},
 };
 use crate::{Notice, cluster::Cluster, news::News};
 
 /// A value past this size is saved apart, and then named in an entry, so that no channel waits for its bytes.
 pub(crate) const LARGE_BYTES: usize = 32 << 10;
-const PAGES_AT_ONCE: usize = 4;
+pub(super) const PAGES_AT_ONCE: usize = 4;
 const ERASURES_AT_ONCE: usize = 64;
 /// Between tries of a write that the cluster refuses until its operator acts.
 const REFUSED_PAUSE: Duration = Duration::from_secs(5);
 
 /// While the cluster says that it is full, an empty entry asks this often whether it still is.
 const ROOM_PROBE: Duration = Duration::from_secs(1);
+
+/// A mark that nothing waits for covers this long's entries.
+const MARK_EVERY: Duration = Duration::from_millis(100);
 
 /// What becomes of a page for which the cluster has no room.
 #[derive(Clone, Copy, PartialEq)]
@@ -44,7 +48,10 @@ pub(crate) struct Ticket(u64);
 
 #[derive(Default)]
 struct Progress {
-    saved: Ticket,
+    written: Ticket,
+    /// For that entry.
+    mark: Option<Page>,
+    marked: Ticket,
     is_fenced: bool,
 }
 
@@ -63,6 +70,8 @@ struct State {
     /// For the entry after `last`. An empty one is written too.
     queue: Option<Vec<Change>>,
     last: Ticket,
+    /// The last that is confirmed only with its mark.
+    to_mark: Ticket,
     /// What the entry in flight has replaced or removed, or `None` for a key that it has added.
     replaced: HashMap<Key, Option<Bytes>>,
     uploads: u64,
@@ -114,9 +123,11 @@ impl State {
 pub(crate) struct Appender {
     pub cluster: Cluster,
     pub news: Arc<News>,
+    pub(super) putting: Putting,
     state: Mutex<State>,
     queued: Notify,
     has_uploads: Notify,
+    wants_mark: Notify,
     /// Held from the check of a write's room until the write counts.
     pub admitting: Mutex<()>,
     erasing: tokio::sync::Mutex<()>,
@@ -126,13 +137,14 @@ pub(crate) struct Appender {
 }
 
 impl Appender {
-    pub fn start(cluster: Cluster, news: Arc<News>, log: Log) -> Arc<Self> {
+    pub fn start(cluster: Cluster, news: Arc<News>, log: Log, putting: Putting) -> Arc<Self> {
         let (report, progress) = watch::channel(<_>::default());
         let (queue, last, waiting, wanted, erasable, warned) = Default::default();
         let state = Mutex::new(State {
             log,
             queue,
             last,
+            to_mark: Ticket::default(),
             replaced: HashMap::new(),
             uploads: 0,
             waiting,
@@ -144,13 +156,15 @@ impl Appender {
             room: Room::empty(),
             warned,
         });
-        let (queued, has_uploads, admitting, erasing, is_held) = Default::default();
+        let (queued, has_uploads, wants_mark, admitting, erasing, is_held) = Default::default();
         let appender = Arc::new(Self {
             cluster,
             news,
+            putting,
             state,
             queued,
             has_uploads,
+            wants_mark,
             admitting,
             erasing,
             is_held,
@@ -158,8 +172,14 @@ impl Appender {
         });
         let this = appender.clone();
         appender.cluster.runtime.spawn(async move {
-            let failure =
-                tokio::try_join!(this.write_entries(&report), this.upload(), this.tidy(), this.probe_room());
+            let failure = tokio::try_join!(
+                this.write_entries(&report),
+                this.write_marks(&report),
+                this.upload(),
+                this.tidy(),
+                this.probe_room(),
+                this.watch_values()
+            );
             if let Err(Error::Fenced) = failure {
                 report.send_modify(|progress| progress.is_fenced = true);
             }
@@ -173,6 +193,11 @@ impl Appender {
 
     /// The changes are saved all together or not at all, and no sooner than any that came before.
     pub fn append(&self, changes: Vec<Change>) -> Ticket {
+        self.append_commit(changes, true).0
+    }
+
+    /// Also returns the last ticket that needs its mark. No later one is confirmed before that is.
+    pub fn append_commit(&self, changes: Vec<Change>, needs_mark: bool) -> (Ticket, Ticket) {
         let mut state = self.state.lock();
         for change in &changes {
             if let Change::Put(key, _) | Change::Remove(key) = change {
@@ -180,7 +205,11 @@ impl Appender {
             }
         }
         self.queued.notify_one();
-        state.enqueue(changes)
+        let ticket = state.enqueue(changes);
+        if needs_mark {
+            state.to_mark = ticket;
+        }
+        (ticket, state.to_mark)
     }
 
     /// The values whose keys begin with `prefix`, as a majority has them if `is_saved`, and else with the entry in flight.
@@ -255,9 +284,23 @@ impl Appender {
         self.has_uploads.notify_one();
     }
 
+    /// Ends once a majority has the entry and its mark, so that no other history can take its place unnoticed.
     pub async fn saved(&self, ticket: Ticket) -> Result<(), Error> {
-        let is_saved = self.progress.clone().wait_for(|progress| progress.saved >= ticket).await.is_ok();
-        if is_saved { Ok(()) } else { Err(self.why_stopped()) }
+        self.written(ticket).await?;
+        if self.progress.borrow().marked < ticket {
+            self.wants_mark.notify_one();
+        }
+        self.reach(|progress| progress.marked >= ticket).await
+    }
+
+    /// Ends once a majority has the entry.
+    pub async fn written(&self, ticket: Ticket) -> Result<(), Error> {
+        self.reach(|progress| progress.written >= ticket).await
+    }
+
+    async fn reach(&self, goal: impl FnMut(&Progress) -> bool) -> Result<(), Error> {
+        let is_reached = self.progress.clone().wait_for(goal).await.is_ok();
+        if is_reached { Ok(()) } else { Err(self.why_stopped()) }
     }
 
     fn why_stopped(&self) -> Error {
@@ -276,17 +319,39 @@ impl Appender {
                 state.replaced = keys.map(|key| (key.clone(), state.log.get(key))).collect();
                 (state.log.append(changes), state.last)
             };
-            self.put_entry(&entry.blob, &Arc::new(entry.bytes)).await?;
+            let bytes = Arc::new(entry.bytes);
+            self.despite_refusals(|| {
+                self.put_all(entry.blob.sheets(&bytes), PAGES_AT_ONCE, IfFull::UseReserve)
+            })
+            .await?;
             self.state.lock().erasable.extend(entry.obsolete);
             self.state.lock().replaced.clear();
-            report.send_modify(|progress| progress.saved = ticket);
+            report.send_modify(|progress| (progress.written, progress.mark) = (ticket, entry.mark));
             self.warn_of_room();
         }
     }
 
-    /// Every later entry waits for this one, so it is tried until the operator has made room.
-    async fn put_entry(&self, blob: &Blob, bytes: &Bytes) -> Result<(), Error> {
-        while let Err(error) = self.put_all(blob.pages(bytes), PAGES_AT_ONCE, IfFull::UseReserve).await {
+    async fn write_marks(&self, report: &watch::Sender<Progress>) -> Result<(), Error> {
+        loop {
+            self.reach(|progress| progress.written > progress.marked).await?;
+            drop(tokio::time::timeout(MARK_EVERY, self.wants_mark.notified()).await);
+            let (ticket, mark) = {
+                let progress = self.progress.borrow();
+                (progress.written, progress.mark.clone().map(Sheet::from))
+            };
+            if let Some(mark) = mark {
+                self.despite_refusals(|| self.put_sheet(&mark, Writer::put_value_in_reserve)).await?;
+            }
+            report.send_modify(|progress| progress.marked = ticket);
+        }
+    }
+
+    /// For a put that every later write waits for. It is tried until the operator has made room.
+    async fn despite_refusals<F: Future<Output = Result<(), Error>>>(
+        &self,
+        put: impl Fn() -> F,
+    ) -> Result<(), Error> {
+        while let Err(error) = put().await {
             let Error::Refused(cause) = error else { return Err(error) };
             self.news.tell(Notice::Alarm { text: format!("the node's store cannot be written: {cause}") });
             tokio::time::sleep(REFUSED_PAUSE).await;
@@ -304,6 +369,7 @@ impl Appender {
         loop {
             tokio::time::sleep(ROOM_PROBE).await;
             if self.room().is_refused {
+                self.log().end_trial();
                 self.saved(self.append(Vec::new())).await?;
             }
         }
@@ -365,7 +431,7 @@ impl Appender {
     }
 
     async fn erase(&self, ids: Vec<ValueId>) -> Result<(), Error> {
-        self.put_all(ids.iter().map(|id| (*id, Arc::from([]))), ERASURES_AT_ONCE, IfFull::Fail).await?;
+        self.put_all(ids.iter().map(|id| Sheet::empty(*id)), ERASURES_AT_ONCE, IfFull::Fail).await?;
         self.log().space.free(ids);
         Ok(())
     }
@@ -374,7 +440,7 @@ impl Appender {
     async fn put_bulk(&self, bytes: &Bytes, if_full: IfFull) -> Result<Result<Blob, Refusal>, Error> {
         let if_full = if bytes.len() as u64 > VALUE_RESERVE_BYTES / 2 { IfFull::Fail } else { if_full };
         let blob = self.log().space.place(Kind::Bulk, bytes.len());
-        match self.put_all(blob.pages(bytes), PAGES_AT_ONCE, if_full).await {
+        match self.put_all(blob.sheets(bytes), PAGES_AT_ONCE, if_full).await {
             Err(Error::Refused(cause)) => self.erase(blob.ids).await.map(|()| Err(cause)),
             outcome => outcome.map(|()| Ok(blob)),
         }
@@ -382,7 +448,7 @@ impl Appender {
 
     async fn put_all(
         &self,
-        pages: impl Iterator<Item = Page> + Send,
+        pages: impl Iterator<Item = Sheet> + Send,
         at_once: usize,
         if_full: IfFull,
     ) -> Result<(), Error> {
@@ -393,15 +459,18 @@ impl Appender {
             .await
     }
 
-    async fn put_page(&self, (id, bytes): Page, if_full: IfFull) -> Result<(), Error> {
-        drop(self.is_held.subscribe().wait_for(|is_held| !is_held).await);
-        let outcome = self.cluster.insist(|writer| writer.put_value(id, bytes.clone())).await;
+    pub async fn put_beside_log(&self, page: Page) -> Result<(), Error> {
+        self.put_sheet(&page.into(), Writer::put_value).await
+    }
+
+    async fn put_page(&self, sheet: Sheet, if_full: IfFull) -> Result<(), Error> {
+        let outcome = self.put_sheet(&sheet, Writer::put_value).await;
         let is_refused = outcome == Err(Error::Refused(Refusal::ValuesFull));
-        if !bytes.is_empty() {
+        if !sheet.is_empty() {
             self.state.lock().room.is_refused = is_refused;
         }
         if is_refused && if_full == IfFull::UseReserve {
-            return self.cluster.insist(|writer| writer.put_value_in_reserve(id, bytes.clone())).await;
+            return self.put_sheet(&sheet, Writer::put_value_in_reserve).await;
         }
         outcome
     }

@@ -163,6 +163,7 @@ impl Commits {
 
     /// Saves the guard's writes in one entry, and blocks meanwhile. It is for when no manager is loaded.
     pub fn save_staged(&self) -> Result<(), client::Error> {
+        self.appender.log().end_trial();
         let changes = mem::take(&mut self.staged.lock().writes).into_iter().map(change_of).collect();
         super::wait(self.appender.saved(self.appender.append(changes)))
     }
@@ -258,19 +259,25 @@ impl Commits {
         if !self.has_run.swap(true, Ordering::Relaxed) {
             changes.push(Change::Put(keys::HAS_RUN.into(), Bytes::default()));
         }
-        let (ticket, began) = (self.appender.append(changes), Instant::now());
+        if !staged.updates.is_empty() || !staged.waiting.is_empty() {
+            self.appender.log().end_trial();
+        }
+        // The cluster's own records would show a guarded channel's commit to be lost.
+        let has_adopted = !desk.adopted.lock().is_empty();
+        let ((ticket, to_mark), began) = (self.appender.append_commit(changes, has_adopted), Instant::now());
         *self.unsaved_since.lock() = Some(began);
         for (key, (monitor, updates)) in staged.large {
             self.appender.append_monitor(key, monitor, updates.into_iter().map(Change::Remove).collect());
         }
 
         // No signature stands between a guarded channel's revocation and a forward on an adopted one.
-        let facts = (!desk.adopted.lock().is_empty()).then(|| desk.barrier.earlier_facts());
+        let facts = has_adopted.then(|| desk.barrier.earlier_facts());
         let commits = self.clone();
         desk.cluster.runtime.spawn(async move {
             let appender = &commits.appender;
             // A step that outlived its commit could close the channel at a commitment that the store lacks.
-            appender.saved(ticket).await?;
+            appender.written(ticket).await?;
+            appender.saved(to_mark).await?;
             *commits.unsaved_since.lock() = None;
             tracing::trace!(target: TIMINGS, commit_us = began.elapsed().as_micros());
             staged.steps.iter().for_each(Prepared::send);

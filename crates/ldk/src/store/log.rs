@@ -3,6 +3,8 @@
 //! Each entry names the one before it, and a snapshot that the log starts from. The store is whatever the newest
 //! whole entry leads to. A dead writer's last entry may turn up late, but by then a later writer's is newer.
 
+mod grafts;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
@@ -10,11 +12,13 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use client::ValueId;
+use client::{Lives, ValueId};
 
 use super::{
     delta::{Bytes, Patchwork, Piece},
-    pages::{Blob, Found, Kind, Name, Page, Space, pack},
+    eras::{Eras, MARKS, TRIAL_PAGES},
+    keys,
+    pages::{Blob, Found, Kind, Name, Page, Sheet, Space, pack},
 };
 
 /// Replaying an entry costs as much as reading this many bytes more.
@@ -91,16 +95,20 @@ pub(crate) struct Log {
     weight: usize,
     /// What no entry from the next on refers to.
     obsolete: Vec<ValueId>,
-    /// The values also hold acknowledged entries that the newest does not lead to. So a node has run on images of the
-    /// machines, and the real disks have returned since.
+    eras: Eras,
+    /// Changes that have been made, for the next entry.
+    unwritten: Vec<Op>,
+    /// The cluster has confirmed entries that this log lacks, as when a node has run on images of the machines and the
+    /// real disks have returned. The next entry gives those up.
     pub is_forked: bool,
 }
 
-/// An entry to write. The next must not be written, nor `obsolete` erased, until this one is saved.
+/// An entry to write. Neither the next nor `mark` may be written, nor `obsolete` erased, until this one is saved.
 pub(crate) struct NextEntry {
     pub blob: Blob,
     pub bytes: Vec<u8>,
     pub obsolete: Vec<ValueId>,
+    pub mark: Option<Page>,
 }
 
 pub(crate) struct Snapshot {
@@ -115,9 +123,63 @@ impl Snapshot {
 }
 
 impl Log {
-    pub fn load(pages: Vec<Page>, epoch: u64) -> Result<Self, String> {
-        let space = Space::around(&pages, epoch);
-        let (values, entries, obsolete) = Default::default();
+    pub fn load(all: Vec<Page>, epoch: u64) -> Result<Self, String> {
+        let pages = pages_among(&all);
+        let found = Found::sort(pages.clone())?;
+        let space = || Space::around(&pages, epoch);
+        let newest = Self::newest_whole(&found, space).and_then(|log| log.beside(&all));
+        if newest.as_ref().is_ok_and(|log| !log.is_forked) {
+            return newest;
+        }
+        all.iter().find_map(|mark| Self::with_graft(mark, &all, &found, space)).map_or(newest, Ok)
+    }
+
+    fn beside(mut self, all: &[Page]) -> Result<Self, String> {
+        self.compare_with(all).map(|()| self)
+    }
+
+    /// Sets `is_forked` if the cluster's values show another history.
+    pub fn compare_with(&mut self, all: &[Page]) -> Result<(), String> {
+        let (found, as_of) = (Found::sort(pages_among(all))?, self.base.as_ref().map(|(base, _)| base.as_of));
+        // Release 0.5.0 put no marks. But a writer leaves at most one entry that was never acknowledged.
+        let is_replayed =
+            |name: &Name| self.entries.binary_search_by_key(name, |(blob, _)| blob.name).is_ok();
+        let strays = Vec::from_iter(found.entries().filter(|name| {
+            as_of < Some(*name) && !is_replayed(name) && !self.eras.grafted.contains(&name.epoch)
+        }));
+        self.is_forked |= strays.windows(2).any(|pair| pair[0].epoch == pair[1].epoch);
+        self.is_forked |= self.eras.absorb(all, self.newest_entry());
+        Ok(())
+    }
+
+    pub fn follow_lives(&mut self, lives: Lives, is_start: bool) {
+        self.eras.follow(lives, self.newest_entry(), is_start);
+        self.space.floor = self.eras.first_id_of_trial();
+    }
+
+    /// For before any change that another history's channels could not go on without.
+    pub fn end_trial(&mut self) {
+        (self.eras.is_on_trial, self.space.floor) = (false, None);
+    }
+
+    /// Two histories take each other's pages. An older log is then still good for a recovery.
+    fn newest_whole(found: &Found, space: impl Fn() -> Space) -> Result<Self, String> {
+        let (mut last, mut first_flaw) = (found.entries().next(), None);
+        loop {
+            let mut rest = found.clone();
+            let flaw = match Self::ending_with(last, &mut rest, space()) {
+                Ok(log) => return Ok(Self { obsolete: rest.rest(), is_forked: first_flaw.is_some(), ..log }),
+                Err(flaw) => first_flaw.get_or_insert(flaw),
+            };
+            let older = last.zip(rest.missing).and_then(|(failed, missing)| {
+                found.entries().find(|name| *name < failed && (name.epoch != failed.epoch || *name < missing))
+            });
+            last = Some(older.ok_or_else(|| flaw.clone())?);
+        }
+    }
+
+    fn ending_with(last: Option<Name>, found: &mut Found, space: Space) -> Result<Self, String> {
+        let (values, entries, obsolete, eras, unwritten) = Default::default();
         let mut log = Self {
             space,
             values,
@@ -127,12 +189,11 @@ impl Log {
             entries,
             weight: 0,
             obsolete,
+            eras,
+            unwritten,
             is_forked: false,
         };
-        let mut found = Found::sort(pages)?;
-
-        let names: Vec<_> = found.entries().collect();
-        let (mut next, mut base, mut newest_first) = (found.entries().next(), None::<Base>, Vec::new());
+        let (mut next, mut base, mut newest_first) = (last, None::<Base>, Vec::new());
         while let Some(name) = next.filter(|name| base.is_none_or(|base| base.as_of != *name)) {
             let (blob, length, entry) = found.unpack::<Entry>(name)?;
             (next, base) = (entry.previous, base.or(entry.base));
@@ -140,11 +201,6 @@ impl Log {
             log.weight += length + ENTRY_WEIGHT;
             log.entries.push_front((blob, length + ENTRY_WEIGHT));
         }
-        // A writer leaves at most one entry that was never acknowledged.
-        let is_replayed = |name: &Name| log.entries.binary_search_by_key(name, |(blob, _)| blob.name).is_ok();
-        let strays =
-            names.iter().filter(|name| base.is_none_or(|base| base.as_of < **name) && !is_replayed(name));
-        log.is_forked = Vec::from_iter(strays).windows(2).any(|pair| pair[0].epoch == pair[1].epoch);
         if let Some(base) = base {
             let (blob, _, ops) = found.unpack(base.snapshot)?;
             newest_first.push(ops);
@@ -160,7 +216,9 @@ impl Log {
             };
             log.set(key, Some(value));
         }
-        log.obsolete = found.rest();
+        if let Some(eras) = log.get(keys::ERAS) {
+            log.eras = borsh::from_slice(&eras).map_err(|cause| format!("{}: {cause}", keys::ERAS))?;
+        }
         Ok(log)
     }
 
@@ -172,6 +230,11 @@ impl Log {
         self.values.range(Key::from(prefix)..).map_while(move |(key, _)| key.strip_prefix(prefix))
     }
 
+    /// The pages of the values that are saved apart.
+    pub fn large_sheets(&self) -> impl Iterator<Item = Sheet> {
+        self.values.values().filter_map(|value| Some(value.blob.as_ref()?.sheets(&value.bytes))).flatten()
+    }
+
     fn newest_entry(&self) -> Option<Name> {
         self.entries.back().map(|(blob, _)| blob.name)
     }
@@ -179,13 +242,22 @@ impl Log {
     /// Makes the changes, all in one entry.
     pub fn append(&mut self, changes: Vec<Change>) -> NextEntry {
         let previous = self.newest_entry();
-        let ops = changes.into_iter().filter_map(|change| self.make(change)).collect();
+        let mut ops = mem::take(&mut self.unwritten);
+        ops.extend(changes.into_iter().filter_map(|change| self.make(change)));
+        if self.space.floor > self.eras.first_id_of_trial().map(|first| first + TRIAL_PAGES) {
+            self.end_trial();
+        }
+        let eras = self.eras.encode();
+        if self.get(keys::ERAS).as_ref() != Some(&eras) {
+            ops.extend(self.make(Change::Put(keys::ERAS.into(), eras)));
+        }
         let entry = Entry { previous, base: self.base.as_ref().map(|(base, _)| *base), ops };
         let bytes = pack(&entry);
         let blob = self.space.place(Kind::Entry, bytes.len());
         self.weight += bytes.len() + ENTRY_WEIGHT;
         self.entries.push_back((blob.clone(), bytes.len() + ENTRY_WEIGHT));
-        NextEntry { blob, bytes, obsolete: mem::take(&mut self.obsolete) }
+        let obsolete = if self.eras.is_on_trial { Vec::new() } else { mem::take(&mut self.obsolete) };
+        NextEntry { mark: self.eras.mark(blob.name), blob, bytes, obsolete }
     }
 
     /// The store as of the last entry, if the log has grown too long, or the store has shrunk to half its snapshot.
@@ -193,7 +265,7 @@ impl Log {
         let snapshot_bytes = self.base.as_ref().map_or(0, |(_, blob)| blob.most_bytes());
         let is_due = self.weight > SHORT_LOG_BYTES.max(longest_log_bytes(self.small_bytes))
             || snapshot_bytes > 2 * (self.small_bytes + self.values.len() * KEY_BYTES + SHORT_LOG_BYTES);
-        let (last, _) = self.entries.back().filter(|_| is_due)?;
+        let (last, _) = self.entries.back().filter(|_| is_due && !self.eras.is_on_trial)?;
         let ops = self.values.iter().map(|(key, value)| match &value.blob {
             Some(blob) => Op::PutLarge(key.clone(), blob.name),
             None => Op::Put(key.clone(), value.bytes.clone()),
@@ -204,7 +276,9 @@ impl Log {
     /// The most that the store takes in the cluster, with so many more bytes of small values: a snapshot, the longest
     /// log, and a new snapshot.
     pub fn peak_bytes(&self, more_small_bytes: usize) -> usize {
-        let small_bytes = self.small_bytes + more_small_bytes;
+        // Like the pages' headers, the eras are not charged.
+        let small_bytes =
+            self.small_bytes + more_small_bytes - self.get(keys::ERAS).map_or(0, |eras| eras.len());
         self.large_bytes + 2 * small_bytes + longest_log_bytes(small_bytes)
     }
 
@@ -271,6 +345,10 @@ impl Log {
             self.discard(old);
         }
     }
+}
+
+fn pages_among(values: &[Page]) -> Vec<Page> {
+    values.iter().filter(|(id, _)| id.0 < MARKS.start).cloned().collect()
 }
 
 /// A longer log spreads a snapshot's bytes over more commits. A large store has no room for that.

@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
-use crate::store::delta::Chunked;
+use crate::store::{confirmed::Confirmed, delta::Chunked};
 
 type Contents = BTreeMap<Key, Bytes>;
 
@@ -12,9 +12,53 @@ struct Registers {
     saved: BTreeMap<ValueId, Arc<[u8]>>,
     /// Puts that reached only a minority. Any later reader may find one, until its id is written again.
     lingering: BTreeMap<ValueId, Arc<[u8]>>,
+    lives: Lives,
+    /// How many entries have been confirmed with their marks.
+    marked: u32,
+    /// Its writers move no channel.
+    is_idle: bool,
 }
 
 impl Registers {
+    fn new(seed: u64) -> Self {
+        let (saved, lingering, lives, marked, is_idle) = Default::default();
+        Self { rng: StdRng::seed_from_u64(seed), saved, lingering, lives, marked, is_idle }
+    }
+
+    fn reboot(&mut self) {
+        self.lives = borsh::from_slice(&self.bytes(size_of::<Lives>())).unwrap();
+    }
+
+    fn start(&mut self, epoch: u64) -> Log {
+        if self.rng.random_ratio(1, 4) {
+            self.reboot();
+        }
+        let mut log = Log::load(self.read(), epoch).unwrap();
+        assert!(!log.is_forked);
+        log.follow_lives(self.lives, true);
+        log
+    }
+
+    /// Writers follow each other until so many more entries are confirmed. Returns the last one's epoch.
+    fn run(&mut self, mut epoch: u64, entries: u32) -> u64 {
+        let goal = self.marked + entries;
+        while self.marked < goal {
+            epoch += 2;
+            let mut log = self.start(epoch);
+            if !self.is_idle {
+                log.end_trial();
+            }
+            self.live(&mut log, &mut Vec::new());
+        }
+        epoch
+    }
+
+    fn image(&mut self) -> Self {
+        let mut image = Self { saved: self.saved.clone(), ..Self::new(self.rng.random()) };
+        image.reboot();
+        image
+    }
+
     /// `None` if the writer dies with them in flight.
     fn put(&mut self, pages: impl Iterator<Item = Page>) -> Option<()> {
         let dies = self.rng.random_ratio(1, 12);
@@ -72,7 +116,7 @@ impl Registers {
         loop {
             let (mut contents, mut changes) = (contents(log), Vec::new());
             let first = self.rng.random_range(0..6);
-            for key in (first..first + 2).map(|number| Key::from(number.to_string())) {
+            for key in (first..first + 2).map(|number| Key::from(format!("app//{number}"))) {
                 let change = self.change(log, key.clone())?;
                 match &change {
                     Change::Put(_, bytes) | Change::PutLarge(_, bytes, _) | Change::Patch(_, bytes, _) => {
@@ -89,6 +133,8 @@ impl Registers {
             allowed.push(contents.clone());
             self.put(entry.blob.pages(&entry.bytes))?;
             *allowed = vec![contents];
+            self.put(entry.mark.into_iter())?;
+            self.marked += 1;
             self.put(entry.obsolete.iter().map(|id| (*id, Arc::from([]))))?;
             log.space.free(entry.obsolete);
             snapshot = snapshot.or_else(|| log.snapshot_if_due());
@@ -97,18 +143,21 @@ impl Registers {
 }
 
 fn contents(log: &Log) -> Contents {
-    log.values.iter().map(|(key, value)| (key.clone(), value.bytes.clone())).collect()
+    log.values
+        .iter()
+        .filter(|(key, _)| ***key != *keys::ERAS)
+        .map(|(key, value)| (key.clone(), value.bytes.clone()))
+        .collect()
 }
 
 #[test]
 fn a_writer_finds_every_acknowledged_entry_and_no_part_of_another() {
     for seed in 0..40 {
-        let (saved, lingering) = Default::default();
-        let mut registers = Registers { rng: StdRng::seed_from_u64(seed), saved, lingering };
+        let mut registers = Registers::new(seed);
         let mut allowed = vec![Contents::new()];
         for epoch in 0..60 {
-            let mut log =
-                Log::load(registers.read(), epoch).unwrap_or_else(|cause| panic!("seed {seed}: {cause}"));
+            let mut log = registers.start(epoch);
+            log.end_trial();
             assert!(allowed.contains(&contents(&log)), "seed {seed}, writer {epoch}");
             let live_bytes: usize = contents(&log).values().map(|bytes| bytes.len()).sum();
             let most = (live_bytes * 4).min(live_bytes * 5 / 2 + LONG_LOG_BYTES * 3 / 4);
@@ -116,6 +165,94 @@ fn a_writer_finds_every_acknowledged_entry_and_no_part_of_another() {
             registers.live(&mut log, &mut allowed);
         }
         assert!(registers.saved.len() < 150, "seed {seed} has used {} ids", registers.saved.len());
+    }
+}
+
+/// Where both have put since the backup, either may have the higher stamps.
+fn merged(
+    backup: &BTreeMap<ValueId, Arc<[u8]>>,
+    [one, other]: [Registers; 2],
+    other_wins: bool,
+) -> Registers {
+    let (mut merged, winner) = if other_wins { (one, other) } else { (other, one) };
+    let is_put = |(id, bytes): &Page| backup.get(id).is_none_or(|old| !Arc::ptr_eq(old, bytes));
+    merged.saved.extend(winner.saved.into_iter().filter(is_put));
+    merged.lingering.clear();
+    merged
+}
+
+#[test]
+fn a_run_on_images_that_moves_no_channel_loses_no_write_of_either_history() {
+    for seed in 0..32 {
+        let mut real = Registers::new(seed);
+        let epoch = real.run(0, 10);
+        let (backup, mut image) = (real.saved.clone(), real.image());
+        real.run(epoch, [1, 60][seed as usize % 2]);
+        real.lingering.clear();
+        let mut expected = contents(&Log::load(real.read(), 1000).unwrap());
+        for turn in 0..3 {
+            let mut log = Log::load(image.read(), epoch + 1 + 2 * turn).unwrap();
+            log.follow_lives(image.lives, true);
+            let ([large, gone], bytes) =
+                ([turn, turn + 3].map(|key| Key::from(format!("app//{key}"))), image.bytes(70_000));
+            let blob = log.space.place(Kind::Bulk, bytes.len());
+            image.saved.extend(blob.pages(&bytes));
+            expected.insert(large.clone(), bytes.clone());
+            expected.remove(&gone);
+            let manager = Change::Put(keys::manager(), image.bytes(10));
+            let entry = log.append(vec![Change::PutLarge(large, bytes, blob), Change::Remove(gone), manager]);
+            image.saved.extend(entry.blob.pages(&entry.bytes).chain(entry.mark));
+            assert!(entry.obsolete.is_empty());
+        }
+        let mut merged = merged(&backup, [real, image], seed & 2 == 0);
+        assert!(contents(&merged.start(1000)) == expected, "seed {seed}");
+        merged.is_idle = seed & 4 == 0;
+        merged.run(1000, 30);
+    }
+}
+
+#[test]
+fn two_histories_are_noticed_however_long_each_is_and_whichever_wins() {
+    for seed in 0..64 {
+        let [real_entries, image_entries] = [1, 2].map(|bit| if seed & bit == 0 { 1 } else { 60 });
+        let mut real = Registers::new(seed);
+        let epoch = real.run(0, 10);
+        let (backup, mut image) = (real.saved.clone(), real.image());
+        real.run(epoch, real_entries);
+        image.run(epoch + 1, image_entries);
+        let mut merged = merged(&backup, [real, image], seed & 4 == 0);
+        // Each may have erased what the other builds on.
+        let Ok(mut log) = Log::load(merged.read(), 1000) else { continue };
+        assert!(log.is_forked, "seed {seed}");
+
+        log.follow_lives(merged.lives, true);
+        log.end_trial();
+        let entry = log.append(Vec::new());
+        merged.saved.extend(entry.blob.pages(&entry.bytes).chain(entry.mark));
+        merged.saved.retain(|id, _| !entry.obsolete.contains(id));
+        merged.run(1000, 1);
+    }
+}
+
+#[test]
+fn a_mending_that_stops_at_any_put_leaves_the_newest_store_or_one_that_is_known_to_be_old() {
+    for seed in 0..20 {
+        let mut real = Registers::new(seed);
+        let epoch = real.run(0, 10);
+        let mut image = real.image();
+        real.run(epoch, [1, 60][seed as usize % 2]);
+        let entry = real.start(999).append(Vec::new());
+        real.lingering.clear();
+        real.saved.extend(entry.blob.pages(&entry.bytes).chain(entry.mark));
+        let values = real.read();
+        let newest = contents(&Log::load(values.clone(), 1000).unwrap());
+        let rounds = Confirmed::of(values.iter().cloned().map(Sheet::from)).mending(&image.read());
+        for sheet in rounds.into_iter().flatten() {
+            image.saved.insert(sheet.id, sheet.bytes());
+            let log = Log::load(image.read(), 1000).unwrap_or_else(|cause| panic!("seed {seed}: {cause}"));
+            assert!(log.is_forked || contents(&log) == newest, "seed {seed}");
+        }
+        assert!(image.read() == values, "seed {seed}");
     }
 }
 

@@ -4,13 +4,16 @@ mod appender;
 mod caches;
 mod commits;
 mod completions;
+mod confirmed;
 mod delta;
+mod eras;
 mod keys;
 mod log;
 mod monitors;
 mod moving;
 mod old_store;
 mod pages;
+mod putting;
 mod reading;
 mod repeated_claims;
 mod room;
@@ -36,7 +39,10 @@ use lightning::{
 pub use self::monitors::MonitorPersister;
 use self::{
     appender::Appender,
+    confirmed::Confirmed,
     log::{Change, Log},
+    pages::Sheet,
+    putting::Putting,
 };
 pub(crate) use self::{
     appender::Ticket,
@@ -226,10 +232,13 @@ impl KVStoreSync for Staging {
 
 /// Reads the whole store. It may be written for as long as the cluster's runtime lasts.
 pub(crate) fn load(cluster: &Cluster, news: &Arc<News>) -> Result<Arc<Commits>, StartError> {
-    let mut found = cluster.block_on(async |cluster| cluster.insist(client::Writer::read_values).await)?;
+    let (lives, found) = cluster.block_on(async |cluster| putting::read(&cluster).await)?;
     let old_proofs =
-        found.values.extract_if(.., |(id, _)| *id == migration::PROOFS).last().map(|(_, bytes)| bytes);
-    let tokens = tokens::Tokens::take_from(&mut found.values);
-    let log = Log::load(found.values, found.epoch).map_err(StartError::Store)?;
-    Ok(Arc::new(Commits::new(Appender::start(cluster.clone(), news.clone(), log), old_proofs, tokens)))
+        found.values.iter().find(|(id, _)| *id == migration::PROOFS).map(|(_, bytes)| bytes.clone());
+    let tokens = tokens::Tokens::among(&found.values);
+    let mut log = Log::load(found.values.clone(), found.epoch).map_err(StartError::Store)?;
+    log.follow_lives(lives, true);
+    let confirmed = Confirmed::of(found.values.into_iter().map(Sheet::from).chain(log.large_sheets()));
+    let appender = Appender::start(cluster.clone(), news.clone(), log, Putting::new(lives, confirmed));
+    Ok(Arc::new(Commits::new(appender, old_proofs, tokens)))
 }

@@ -53,6 +53,7 @@ impl<'a, S: MigratableKVStore + 'static> Move<'a, S> {
                 format!("it would take {} MiB in the cluster, which is more than fits", needed_bytes >> 20);
             return Err(StartError::Store(cause));
         }
+        commits.appender.log().end_trial();
         let save = |changes| wait(commits.appender.saved(commits.appender.append(changes)));
         let mark = || Change::Put(keys::MOVING.into(), Bytes::default());
         save(vec![mark()])?;

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt::Display,
+    ops::Range,
     sync::Arc,
 };
 
@@ -19,6 +20,39 @@ const HEADER_BYTES: usize = 26;
 const BULK_PAGE_BYTES: usize = 64 << 10;
 
 pub(crate) type Page = (ValueId, Arc<[u8]>);
+
+/// A value to put. It shares the bytes that it is a part of, so it is cheap to keep.
+#[derive(Clone)]
+pub(crate) struct Sheet {
+    pub id: ValueId,
+    head: Arc<[u8]>,
+    body: Option<(Bytes, Range<usize>)>,
+}
+
+impl From<Page> for Sheet {
+    fn from((id, head): Page) -> Self {
+        Self { id, head, body: None }
+    }
+}
+
+impl Sheet {
+    pub fn empty(id: ValueId) -> Self {
+        (id, Arc::from([])).into()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.head.is_empty()
+    }
+
+    pub fn under(&self, id: ValueId) -> Self {
+        Self { id, ..self.clone() }
+    }
+
+    pub fn bytes(&self) -> Arc<[u8]> {
+        let Some((whole, part)) = &self.body else { return self.head.clone() };
+        [&self.head, &whole[part.clone()]].concat().into()
+    }
+}
 
 /// Later ones are greater, also from writer to writer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -66,12 +100,20 @@ impl Blob {
         self.ids.len() * self.kind.page_bytes()
     }
 
-    pub fn pages<'a>(&'a self, bytes: &'a [u8]) -> impl Iterator<Item = Page> + 'a {
+    pub fn sheets<'a>(&'a self, bytes: &'a Bytes) -> impl Iterator<Item = Sheet> + 'a {
         let (name, kind, parts) = (self.name, self.kind, self.ids.len() as u32);
-        self.ids.iter().zip(bytes.chunks(kind.page_bytes())).zip(0..).map(move |((id, body), part)| {
+        self.ids.iter().zip(0..).map(move |(&id, part)| {
             let header = borsh::to_vec(&(self.version, Header { name, kind, part, parts }));
-            (*id, [&header.expect("encoding to memory cannot fail"), body].concat().into())
+            let start = part as usize * kind.page_bytes();
+            let body = Some((bytes.clone(), start..bytes.len().min(start + kind.page_bytes())));
+            Sheet { id, head: header.expect("encoding to memory cannot fail").into(), body }
         })
+    }
+
+    #[cfg(test)]
+    pub fn pages(&self, bytes: &[u8]) -> impl Iterator<Item = Page> {
+        Vec::from_iter(self.sheets(&Arc::new(bytes.to_vec())).map(|sheet| (sheet.id, sheet.bytes())))
+            .into_iter()
     }
 }
 
@@ -84,38 +126,62 @@ pub(crate) fn pack(value: &impl BorshSerialize) -> Vec<u8> {
 pub(crate) struct Space {
     next_name: Name,
     free: BTreeSet<ValueId>,
-    first_unused: u32,
+    /// It comes to each id from here on only once no lower one is free.
+    first_untried: u32,
+    /// Those of them that hold something.
+    taken: BTreeSet<u32>,
+    /// While it is set, no id below it is handed out.
+    pub floor: Option<u32>,
 }
 
 impl Space {
     pub fn around(pages: &[Page], epoch: u64) -> Self {
-        let taken: BTreeSet<_> = pages.iter().map(|(id, _)| *id).collect();
-        let first_unused = taken.last().map_or(0, |id| id.0 + 1);
-        let free = (0..first_unused).map(ValueId).filter(|id| !taken.contains(id)).collect();
-        Self { next_name: Name { epoch, serial: 0 }, free, first_unused }
+        let (taken, free) = (pages.iter().map(|(id, _)| id.0).collect(), BTreeSet::new());
+        Self { next_name: Name { epoch, serial: 0 }, free, first_untried: 0, taken, floor: None }
     }
 
     pub fn place(&mut self, kind: Kind, length: usize) -> Blob {
         self.next_name.serial += 1;
-        let ids = (0..length.div_ceil(kind.page_bytes())).map(|_| {
-            self.free.pop_first().unwrap_or_else(|| {
-                self.first_unused += 1;
-                ValueId(self.first_unused - 1)
-            })
-        });
-        Blob { ids: ids.collect(), name: self.next_name, kind, version: VERSION }
+        let ids = (0..length.div_ceil(kind.page_bytes())).map(|_| self.take_id()).collect();
+        Blob { ids, name: self.next_name, kind, version: VERSION }
+    }
+
+    fn take_id(&mut self) -> ValueId {
+        if self.floor.is_none()
+            && let Some(id) = self.free.pop_first()
+        {
+            return id;
+        }
+        let next = self.floor.as_mut().unwrap_or(&mut self.first_untried);
+        while !self.taken.insert(*next) {
+            *next += 1;
+        }
+        *next += 1;
+        ValueId(*next - 1)
     }
 
     pub fn free(&mut self, ids: impl IntoIterator<Item = ValueId>) {
-        self.free.extend(ids);
+        for id in ids {
+            if id.0 < self.first_untried {
+                self.free.insert(id)
+            } else {
+                self.taken.remove(&id.0)
+            };
+        }
     }
 }
 
 /// The pages that a writer found, by what they are part of.
+#[derive(Clone)]
 pub(crate) struct Found {
     parts: BTreeMap<Name, Parts>,
+    /// Second copies, from a mending that did not finish.
+    spare: Vec<ValueId>,
+    /// What was asked for in vain.
+    pub missing: Option<Name>,
 }
 
+#[derive(Clone)]
 struct Parts {
     kind: Kind,
     count: u32,
@@ -130,7 +196,7 @@ impl Parts {
 
 impl Found {
     pub fn sort(pages: Vec<Page>) -> Result<Self, String> {
-        let mut found = BTreeMap::new();
+        let (mut found, mut spare) = (BTreeMap::new(), Vec::new());
         for (id, bytes) in pages {
             let header = match bytes.split_first() {
                 Some((&(PLAIN_VERSION | VERSION), mut rest)) => {
@@ -141,9 +207,10 @@ impl Found {
             let Header { name, kind, part, parts } =
                 header.map_err(|cause| format!("value {}: {cause}", id.0))?;
             let parts = found.entry(name).or_insert(Parts { kind, count: parts, pages: BTreeMap::new() });
-            parts.pages.insert(part, (id, bytes));
+            let (kept, _) = parts.pages.entry(part).or_insert((id, bytes));
+            spare.extend((*kept != id).then_some(id));
         }
-        Ok(Self { parts: found })
+        Ok(Self { parts: found, spare, missing: None })
     }
 
     /// The newest first. One that lacks a page was never acknowledged.
@@ -154,6 +221,7 @@ impl Found {
 
     pub fn take(&mut self, name: Name) -> Result<(Blob, Bytes), String> {
         let parts = self.parts.remove(&name).filter(Parts::is_whole);
+        self.missing = parts.is_none().then_some(name);
         let parts = parts.ok_or_else(|| format!("a page of {}.{} is missing", name.epoch, name.serial))?;
         let (ids, bodies): (_, Vec<_>) =
             parts.pages.values().map(|(id, page)| (*id, &page[HEADER_BYTES..])).unzip();
@@ -174,7 +242,14 @@ impl Found {
         Ok((blob, length, borsh::from_slice(&plain).map_err(|cause| unreadable(&cause))?))
     }
 
+    /// Takes out all that those writers wrote.
+    pub fn split_off(&mut self, epochs: &BTreeSet<u64>) -> Self {
+        let parts = self.parts.extract_if(.., |name, _| epochs.contains(&name.epoch)).collect();
+        Self { parts, spare: Vec::new(), missing: None }
+    }
+
     pub fn rest(self) -> Vec<ValueId> {
-        self.parts.into_values().flat_map(|parts| parts.pages.into_values().map(|(id, _)| id)).collect()
+        let pages = self.parts.into_values().flat_map(|parts| parts.pages.into_values());
+        pages.map(|(id, _)| id).chain(self.spare).collect()
     }
 }

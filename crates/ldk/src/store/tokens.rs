@@ -40,8 +40,8 @@ fn id_of(place: usize) -> ValueId {
 }
 
 impl Tokens {
-    pub(super) fn take_from(values: &mut Vec<Page>) -> Self {
-        let found = values.extract_if(.., |(_, bytes)| **bytes == TOKEN).map(|(id, _)| id).collect();
+    pub(super) fn among(values: &[Page]) -> Self {
+        let found = values.iter().filter(|(_, bytes)| **bytes == TOKEN).map(|(id, _)| *id).collect();
         Self { found, ..Self::default() }
     }
 }
@@ -64,9 +64,9 @@ impl Commits {
             return Ok(());
         }
         let appender = &self.appender;
-        // They wait for as long as the log's own pages do.
+        appender.log().end_trial();
         appender.saved(appender.append(Vec::new())).await?;
-        let put = |place| appender.cluster.insist(move |writer| writer.put_value(id_of(place), TOKEN.into()));
+        let put = |place| appender.put_beside_log((id_of(place), TOKEN.into()));
         stream::iter(0..all.len()).map(Ok).try_for_each_concurrent(PUTS_AT_ONCE, put).await?;
         let list = borsh::to_vec(&all).expect("encoding to memory cannot fail");
         appender.put(keys::TOKENS.into(), Arc::new(list)).await?;
@@ -82,7 +82,7 @@ impl Commits {
         *self.tokens.spent.lock().entry(place).or_insert_with(|| {
             let commits = self.clone();
             self.appender.cluster.runtime.spawn(async move {
-                commits.appender.cluster.insist(|writer| writer.put_value(id_of(place), [].into())).await?;
+                commits.appender.put_beside_log((id_of(place), [].into())).await?;
                 Ok::<_, Error>(commits.tokens.spent.lock().insert(place, true))
             });
             false

@@ -3,17 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use client::{Error, Refusal};
 use lab::Cluster;
 use ldk_rig::{
     by_hand, closes,
     disk::Image,
     old_cluster::{self, is_proven_behind},
-    payments::Path,
+    payments::{self, Path},
     scene::{self, Guarded},
     signing::Store,
 };
 use lightning::{ln::channelmanager::PaymentId, util::persist::KVStoreSync};
-use open_bug::expect_failure;
 use quorumwatch_ldk::ClusterStore;
 
 use crate::{
@@ -89,14 +89,15 @@ pub fn a_node_that_has_run_on_images_signs_no_old_commitment_on_the_real_disks(
     store_of_b(&world)?.write("app", "", "started", vec![1])?;
     world.crash_b();
     old_cluster::bring_real_disks_back(&mut world)?;
-    let goes_on = world.try_start_b(Image::new())?;
-    ensure!(!goes_on || store_of_b(&world)?.read("app", "", "invoice").is_ok(), "B goes on from the image");
-    let outcome = if goes_on { "whole" } else { "forked" };
-    expect_failure!("ldk-start-on-backups-outranks-newer-store", outcome, right: "whole", today: "forked");
-    world.recover_b(Image::new())?;
-    ensure!(world.b().channel(path.bc.id).is_err(), "the recovery has resumed the image's manager");
-    world.save_b()?;
-    world.replace_b()
+    world.start_b(Image::new())?;
+    for _ in 0..2 {
+        expect_keys(&world, &["invoice", "started"])?;
+        world.connect_b()?;
+        world.pay_c(&path.bc, 5_000)?;
+        world.save_b()?;
+        world.replace_b()?;
+    }
+    Ok(())
 }
 
 pub fn an_adopted_channel_waits_for_its_peers_proof(cluster: &Arc<Cluster>) -> Result<()> {
@@ -137,23 +138,89 @@ pub fn a_rollback_under_a_node_takes_nothing_from_its_store(cluster: &Arc<Cluste
     store_of_b(&world)?.write("app", "", "invoice", vec![1])?;
     old_cluster::swap_in_images(&mut world)?;
     store_of_b(&world)?.write("app", "", "later", vec![2])?;
-    let is_whole = world.replace_b().is_ok() && store_of_b(&world)?.read("app", "", "invoice").is_ok();
-    let outcome = if is_whole { "whole" } else { "broken" };
-    expect_failure!("ldk-store-broken-by-restore", outcome, right: "whole", today: "broken");
-    Ok(())
+    world.replace_b()?;
+    expect_keys(&world, &["invoice", "later"])
+}
+
+fn expect_keys(world: &Guarded, keys: &[&str]) -> Result<()> {
+    let store = store_of_b(world)?;
+    keys.iter().try_for_each(|key| store.read("app", "", key).map(drop).context(format!("B has lost {key}")))
+}
+
+/// Enough for a snapshot, after which the ids of all earlier pages are used again.
+fn write_much(world: &Guarded) -> Result<()> {
+    let store = store_of_b(world)?;
+    for _ in 0..160 {
+        store.write("app", "", "noise", rand::random_iter().take(30_000).collect())?;
+    }
+    Ok(store.write("app", "", "large", rand::random_iter().take(200_000).collect())?)
+}
+
+pub fn an_idle_node_puts_its_store_back_and_the_real_disks_may_return(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = adopt(cluster)?;
+    world.save_b()?;
+    old_cluster::back_up(&world)?;
+    world.pay_c(&path.bc, 5_000)?;
+    write_much(&world)?;
+    old_cluster::swap_in_images(&mut world)?;
+    world.run_until("the alarm", |world| world.has_alarm("puts its store back"))?;
+    world.pay_c(&path.bc, 5_000)?;
+    store_of_b(&world)?.write("app", "", "later", vec![2])?;
+    old_cluster::bring_real_disks_back(&mut world)?;
+    world.save_b()?;
+    world.replace_b()?;
+    expect_keys(&world, &["large", "later"])?;
+    world.connect_b()?;
+    world.pay_c(&path.bc, 5_000)
+}
+
+/// A's channel is the same in both, so A proves nothing.
+fn run_long_on_images(cluster: &Arc<Cluster>) -> Result<Guarded> {
+    let (mut world, path) = start_on_images(adopt(cluster)?)?;
+    world.connect_a()?;
+    world.run_until("A's channel", |world| world.a.channel(path.ab.id).is_ok_and(|end| end.is_usable))?;
+    let payment = payments::send_to_b(&world, &path.ab, 50_000)?;
+    world.run_until("A's payment", |world| {
+        world.b().manager.process_pending_htlc_forwards();
+        world.has_ended(&payment)
+    })?;
+    write_much(&world)?;
+    Ok(world)
+}
+
+pub fn a_long_run_on_images_hides_no_fork(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = run_long_on_images(cluster)?;
+    world.crash_b();
+    old_cluster::bring_real_disks_back(&mut world)?;
+    ensure!(!world.try_start_b(Image::new())?, "B goes on from the image");
+    world.recover_b(Image::new())?;
+    let outcome = if expect_keys(&world, &["invoice", "large"]).is_ok() { "both" } else { "one" };
+    open_bug::expect_failure!("ldk-two-acting-histories-keep-one", outcome, right: "both", today: "one");
+    world.save_b()?;
+    world.replace_b()
+}
+
+pub fn a_node_on_images_stops_when_the_real_disks_return_under_it(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = run_long_on_images(cluster)?;
+    old_cluster::bring_real_disks_back(&mut world)?;
+    world.run_until("B to stop", is_told_to_stop)
 }
 
 /// The guarded channel's peer stays away.
 pub fn an_adopted_proof_alone_stops_the_images(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, _, id) = hear_an_adopted_proof(cluster, true)?;
-    let mut is_frozen = false;
-    world.run_until("a freeze, or a stop", |world| {
-        is_frozen = cluster.observer().close(id, 6).wait().is_ok();
-        is_frozen || is_proven_behind(world)
+    let (mut world, guarded, id) = hear_an_adopted_proof(cluster, true)?;
+    world.crash_b();
+    old_cluster::black_out(&mut world)?;
+    let mut close = Err(Error::Unknown);
+    world.run_until("a freeze, or a stop", |_| {
+        close = cluster.observer().close(id, 6).wait();
+        matches!(close, Ok(_) | Err(Error::Refused(Refusal::ClusterBehind)))
     })?;
-    let outcome = if is_frozen { "frozen" } else { "stopped" };
-    expect_failure!("ldk-adopted-proof-alone-stops-no-cluster", outcome, right: "stopped", today: "frozen");
-    Ok(())
+    ensure!(close.is_err() && !world.record(&guarded)?.is_closing(), "a revoked commitment is frozen");
+    // Nothing is locked for good.
+    scene::publish_the_close_of_c(&mut world, &guarded)?;
+    closes::mine_until(&mut world, "the freeze", |world| Ok(world.record(&guarded)?.frozen().is_some()))?;
+    world.recover_b(Image::new())
 }
 
 pub fn the_real_disks_end_the_doubt_of_an_adopted_proof(cluster: &Arc<Cluster>) -> Result<()> {

@@ -99,6 +99,8 @@ struct Details {
     max_past_htlcs: Option<u64>,
     /// Restored stores changed it before their loss was proven, so only its peer can close it.
     forked: bool,
+    /// Its node fears that the machines were rolled back, so it is not closed from our side.
+    in_doubt: bool,
     /// It is proven to be newer than the stores.
     lost: bool,
     /// What the cluster is working for. `None` once a close has confirmed.
@@ -264,6 +266,7 @@ impl Details {
             past_htlcs: record.past_htlcs,
             max_past_htlcs,
             forked: record.is_forked(),
+            in_doubt: record.is_in_doubt(),
             lost: record.is_wholly_lost(),
             close: intent.map(|intent| Close {
                 cooperative: intent.is_cooperative(),
@@ -280,6 +283,9 @@ impl Details {
         if line.undecided {
             lines
                 .push("Undecided The update below is not known to be saved, and may yet be lost.".to_owned());
+        }
+        if self.in_doubt {
+            lines.push("In doubt  Its node has signs that the machines were rolled back. Ask its peer to force-close.".to_owned());
         }
         if self.forked {
             lines.push(

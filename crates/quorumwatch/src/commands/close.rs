@@ -7,9 +7,9 @@ use std::{collections::BTreeSet, path::PathBuf, sync::Once, time::Duration};
 use anyhow::{Context, bail, ensure};
 use channel::ChannelId;
 use client::{ChannelBrief, Operator};
-use futures_util::{FutureExt, StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, future::join_all, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use quorum::{Refusal, Status};
+use quorum::{Decision, Refusal, Status, replicas};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::cost::Cost;
@@ -44,6 +44,10 @@ pub struct Args {
     /// Do not ask, even if the fee wallet cannot pay for the closes
     #[arg(long)]
     yes: bool,
+    /// Close even channels whose node fears that the replicas' machines were rolled back. If they were, that can lose
+    /// each channel
+    #[arg(long)]
+    not_rolled_back: bool,
     /// Stop retrying after this long
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u32,
@@ -71,6 +75,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
 
+    if args.not_rolled_back {
+        join_all(replicas().map(|replica| lift_doubts(&operator, replica, &ids))).await;
+    }
     let started = Instant::now();
     let failures = close_all(&operator, &ids, args.within, patience).await?;
     ensure!(
@@ -87,6 +94,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         count(args.within.into(), "block")
     )?;
     Ok(())
+}
+
+/// A replica that does not answer copies the decision later. If too few have it, the close says so.
+async fn lift_doubts(operator: &Operator, replica: u8, ids: &BTreeSet<ChannelId>) {
+    for id in ids {
+        if operator.decide(replica, Decision::LiftDoubt(operator.node().channel(*id))).await.is_err() {
+            return;
+        }
+    }
 }
 
 async fn weigh_cost(

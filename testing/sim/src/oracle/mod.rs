@@ -331,6 +331,7 @@ fn is_of_use(fact: &Fact, state: &ChannelState) -> bool {
         Fact::KeepUntil(count) => state.seq + 1 < *count,
         Fact::Fee(_)
         | Fact::HeldClose(_)
+        | Fact::Doubt(_)
         | Fact::Failed(_)
         | Fact::Claimed(_)
         | Fact::PartlyPaid(_)

@@ -93,6 +93,7 @@ impl Oracle {
                     Fact::Fee(_)
                     | Fact::KeepUntil(_)
                     | Fact::HeldClose(_)
+                    | Fact::Doubt(_)
                     | Fact::Failed(_)
                     | Fact::Claimed(_)
                     | Fact::PartlyPaid(_)

@@ -1,0 +1,66 @@
+//! A node's doubt keeps its own channel from being closed, until it is lifted.
+
+use quorum::{Decision, Doubt, Fact};
+
+use crate::bench::prelude::*;
+use crate::bench::*;
+
+const REFUSED: Result<u64, Error> = Err(Error::Refused(Refusal::ClusterBehind));
+
+fn tell(bench: &mut Bench, writer: usize, doubt: Doubt) -> Result<Reply, Error> {
+    bench.run(writer, Operation::Facts { channel: A, facts: vec![Fact::Doubt(doubt)] })
+}
+
+#[test]
+fn it_outlasts_its_node_a_blackout_and_an_empty_disk() {
+    let mut bench = Bench::new();
+    (3..5).for_each(|index| bench.kill(index));
+    tell(&mut bench, 0, Doubt::Raised).unwrap();
+    bench.silence_writers();
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    bench.restore(0, Disk::default());
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    let writer = bench.new_writer();
+    assert!(replicas().all(|index| bench.record(index, A).is_left_to_peer()));
+    assert!(
+        matches!(bench.run(writer, Operation::Read { channel: A }), Ok(Reply::Channel(view)) if view.is_in_doubt())
+    );
+    assert_eq!([A, B].map(|id| bench.close(writer, id)), [REFUSED, Ok(0)]);
+}
+
+#[test]
+fn a_replica_that_has_missed_it_takes_no_order() {
+    for first in replicas() {
+        let mut bench = Bench::new();
+        let deaf = [first, (first + 1) % 5].map(Address::Replica);
+        bench.pass_only(move |_, to, message| match message.body {
+            Body::Request(Request::Facts(_)) => !deaf.contains(&to),
+            _ => !matches!(message.body, Body::Request(Request::Changes(_))),
+        });
+        tell(&mut bench, 0, Doubt::Raised).unwrap();
+        assert_eq!(bench.close(0, A), REFUSED);
+    }
+}
+
+#[test]
+fn the_node_or_the_operator_lifts_it_for_good() {
+    for is_by_node in [false, true] {
+        let mut bench = Bench::new();
+        tell(&mut bench, 0, Doubt::Raised).unwrap();
+        match is_by_node {
+            true => drop(tell(&mut bench, 0, Doubt::Lifted).unwrap()),
+            false => replicas().for_each(|index| bench.decide(index, Decision::LiftDoubt(A))),
+        }
+        tell(&mut bench, 0, Doubt::Raised).unwrap();
+        assert_eq!(bench.close(0, A), Ok(0));
+    }
+}
+
+#[test]
+fn no_other_node_can_raise_it() {
+    let facts = vec![Fact::Doubt(Doubt::Raised)];
+    let request =
+        Request::Facts(quorum::FactSet { channel: A, receipt: None, facts, least_saved: 0, voucher: None });
+    assert!(!request.allowed_for(quorum::Role::Node(channel::NodeId(7))));
+}
