@@ -13,3 +13,6 @@
 The guard could raise one channel's `cltv_expiry_delta`, as it does for all when the wallet is short, but only after the burst that pads it. HTLCs that only the peer's commitment trims are not seen either, for any node, and are bounded by its cap on dust.
 
 **What holds.** A channel is [opened with slots](../fee-share.md), which the node keeps to and the cluster checks. A channel that was opened before that [keeps the risk](../../docs/channel-rules.md#channels-without-limits-of-their-own), since BOLT 2 cannot change its slots.
+
+**Mended for LDK.** At each start the guard lowers the peer's `max_accepted_htlcs` to 50 in the manager's bytes (`ldk/src/old_slots.rs`), so LDK offers no more on an old channel than on a new one. `a_start_gives_an_old_channel_its_slots` shows it.
+That leaves Core Lightning, other nodes that ask first, and an LDK node that keeps its manager under another key.

@@ -10,3 +10,5 @@
 **Cause.** The saved preimage sets the incoming HTLC's deadline, and LDK learns one only from a peer or a block.
 
 **Tried.** LDK takes it only as a monitor's event, from the `Watch` that the node gives its manager. The guard would have to wrap that, which changes every node's code. Setting no deadline for an HTLC that is not worth its close is left to try.
+
+By reading, `scan_chain` could show the monitors a made-up claim with no change to any node. But it could not take that back, since LDK then also forgets what else that block had.

@@ -77,6 +77,9 @@ impl Guard {
         let desk = Desk::new(connection.cluster.clone(), news, store, commits.clone());
         desk.cluster.block_on(async |cluster| cluster.insist(Writer::ask_before_forwarding).await)?;
         resume::resume(&desk, &given_up, home::place_of(config))?;
+        if commits.is_none() {
+            desk.lower_old_slots_in_own_store()?;
+        }
         let adopt = |(earlier, commits)| {
             Adoption::new(earlier, ClusterStore { desk: desk.clone(), commits }, standing, given_up)
         };
@@ -155,6 +158,7 @@ impl Guard {
             self.desk.compare_with(manager, &channels);
             self.adoption.iter().for_each(|adoption| adoption.expect_peers(&channels));
             self.desk.set_directory(Directory::of(&channels));
+            self.desk.declined.lock().take_up(&channels, manager);
             // No peer has connected, so no secret or signature is owed, but an opening may lack a point.
             cm.signer_unblocked(None);
             if let Some(commits) = &self.desk.commits {
@@ -174,6 +178,7 @@ impl Guard {
         let notices = self.pass_on(self.desk.news.take(), manager);
         self.desk.follow_claims(manager);
         self.desk.follow_forwarding(manager);
+        self.desk.fail_declined_forwards(manager);
         self.desk.keep_within_limits(manager);
         self.desk.prepare_announcements(manager);
         self.desk.backup_alarm.follow(&self.desk);

@@ -1,6 +1,9 @@
 //! The messages that would turn a cooperative close into a forced one if they went at once. It does no I/O.
 
-use std::collections::HashMap;
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
 
 use bitcoin::secp256k1::PublicKey;
 use lightning::ln::{
@@ -8,7 +11,10 @@ use lightning::ln::{
     msgs::{ChannelReestablish, ErrorAction, MessageSendEvent, Shutdown},
 };
 
-use crate::{convert::LdkChannelId, store::Saving};
+use crate::{bursts::Link, convert::LdkChannelId, store::Saving};
+
+/// No message tells that no HTLC will follow. The peer's own follow within one write to its disk.
+const TIME_FOR_LATE_HTLCS: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct HeldBack {
@@ -16,6 +22,8 @@ pub(super) struct HeldBack {
     /// the channel for disconnected and run no timer on it, while the peer's other channels go on.
     parked: HashMap<(PublicKey, LdkChannelId), (Option<MessageSendEvent>, Option<ChannelReestablish>)>,
     shutdowns: Vec<HeldShutdown>,
+    /// Peers' answers to our `shutdown`, which may have overtaken their HTLCs in the same way, and when each came.
+    answers: HashMap<Link, (Shutdown, Instant)>,
 }
 
 /// LDK answers `shutdown` at once, also ahead of an HTLC that is waiting for its signature, which BOLT 2 forbids. And
@@ -54,6 +62,22 @@ impl HeldBack {
     ) -> Vec<(PublicKey, Option<MessageSendEvent>, Option<ChannelReestablish>)> {
         let resumed = self.parked.extract_if(|(peer, id), _| !is_stalled(*peer, *id));
         resumed.map(|((peer, _), (ours, theirs))| (peer, ours, theirs)).collect()
+    }
+
+    pub fn keep_answer(&mut self, peer: PublicKey, shutdown: &Shutdown) {
+        self.answers.entry((peer, shutdown.channel_id)).or_insert((shutdown.clone(), Instant::now()));
+    }
+
+    pub fn take_answer(&mut self, link: Link) -> Option<Shutdown> {
+        self.answers.remove(&link).map(|(shutdown, _)| shutdown)
+    }
+
+    /// LDK takes none while the peer has yet to sign for an HTLC.
+    pub fn take_due_answers(&mut self, is_adding: impl Fn(Link) -> bool) -> Vec<(PublicKey, Shutdown)> {
+        let due = self
+            .answers
+            .extract_if(|link, (_, came)| came.elapsed() >= TIME_FOR_LATE_HTLCS && !is_adding(*link));
+        due.map(|((peer, _), (shutdown, _))| (peer, shutdown)).collect()
     }
 
     /// Takes out what has to wait, and adds the shutdowns that no longer do.
@@ -108,6 +132,7 @@ impl HeldBack {
     /// LDK sends it all again on the next connection.
     pub fn forget(&mut self, peer: PublicKey) {
         self.parked.retain(|(other, _), _| *other != peer);
+        self.answers.retain(|(other, _), _| *other != peer);
         self.shutdowns.retain(|held| held.peer != peer);
     }
 }

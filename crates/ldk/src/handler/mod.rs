@@ -18,7 +18,7 @@ use bitcoin::secp256k1::PublicKey;
 use channel::Side;
 use lightning::{
     ln::{
-        channel_state::ChannelDetails,
+        channel_state::{ChannelDetails, ChannelShutdownState},
         channelmanager::AChannelManager,
         msgs::{self, BaseMessageHandler, ChannelMessageHandler, MessageSendEvent},
     },
@@ -196,8 +196,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     }
 
     fn handle_update_add_htlc(&self, peer: PublicKey, htlc: &msgs::UpdateAddHTLC) {
-        self.desk.bursts.lock().added((peer, htlc.channel_id), htlc.amount_msat);
-        self.ldk().handle_update_add_htlc(peer, htlc);
+        self.ldk().handle_update_add_htlc(peer, &self.desk.screen_htlc(peer, htlc, self.manager.get_cm()));
     }
 
     fn handle_commitment_signed(&self, peer: PublicKey, commitment: &msgs::CommitmentSigned) {
@@ -213,6 +212,19 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
         batch: Vec<msgs::CommitmentSigned>,
     ) {
         self.take_commitment((peer, id), || self.ldk().handle_commitment_signed_batch(peer, id, batch));
+    }
+
+    fn handle_shutdown(&self, peer: PublicKey, shutdown: &msgs::Shutdown) {
+        match self.open_channel(peer, shutdown.channel_id).and_then(|ldk| ldk.channel_shutdown_state) {
+            Some(ChannelShutdownState::ShutdownInitiated) => self.closes.lock().keep_answer(peer, shutdown),
+            _ => self.ldk().handle_shutdown(peer, shutdown),
+        }
+    }
+
+    fn handle_closing_signed(&self, peer: PublicKey, closing: &msgs::ClosingSigned) {
+        let answer = self.closes.lock().take_answer((peer, closing.channel_id));
+        answer.iter().for_each(|shutdown| self.ldk().handle_shutdown(peer, shutdown));
+        self.ldk().handle_closing_signed(peer, closing);
     }
 
     fn handle_update_fee(&self, peer: PublicKey, fee: &msgs::UpdateFee) {
@@ -259,6 +271,9 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
             messages.extend(ours);
             theirs.iter().for_each(|greeting| self.take_greeting(peer, greeting));
         }
+        for (peer, shutdown) in closes.take_due_answers(|link| self.desk.bursts.lock().is_adding(link)) {
+            self.ldk().handle_shutdown(peer, &shutdown);
+        }
         messages.extend(self.take_messages());
         let channels_with = |peer: &_| self.manager.get_cm().list_channels_with_counterparty(peer);
         closes.sift(&mut messages, channels_with, || self.desk.commits.as_ref().map(|it| it.save_next()));
@@ -303,10 +318,20 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
     }
 
     fn provided_node_features(&self) -> NodeFeatures {
-        self.ldk().provided_node_features()
+        let declined = self.desk.declined.lock();
+        let mut features = self.ldk().provided_node_features();
+        if declined.has_enabled_holds() {
+            features.clear_htlc_hold();
+        }
+        features
     }
 
     fn provided_init_features(&self, peer: PublicKey) -> InitFeatures {
-        self.ldk().provided_init_features(peer)
+        let declined = self.desk.declined.lock();
+        let mut features = self.ldk().provided_init_features(peer);
+        if declined.has_enabled_holds() {
+            features.clear_htlc_hold();
+        }
+        features
     }
 }

@@ -19,7 +19,7 @@ macro_rules! pass_on {
     };
 }
 
-/// All that can neither open a channel, show a secret of ours, nor add, sign for or free an HTLC. Dual funding and
+/// All that can neither open or close a channel, show a secret of ours, nor add, sign for or free an HTLC. Dual funding and
 /// splices could, and LDK refuses both unless it is told otherwise.
 macro_rules! pass_on_all_but_updates {
     ($inner:ident) => {
@@ -31,8 +31,6 @@ macro_rules! pass_on_all_but_updates {
             handle_channel_ready(&msgs::ChannelReady),
             handle_peer_storage(msgs::PeerStorage),
             handle_peer_storage_retrieval(msgs::PeerStorageRetrieval),
-            handle_shutdown(&msgs::Shutdown),
-            handle_closing_signed(&msgs::ClosingSigned),
             handle_stfu(&msgs::Stfu),
             handle_splice_init(&msgs::SpliceInit),
             handle_splice_ack(&msgs::SpliceAck),

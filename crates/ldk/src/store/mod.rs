@@ -154,7 +154,11 @@ impl Commits {
 
 impl KVStoreSync for ClusterStore {
     fn read(&self, primary: &str, secondary: &str, key: &str) -> io::Result<Vec<u8>> {
-        self.commits.read(primary, secondary, key)
+        let mut bytes = self.commits.read(primary, secondary, key)?;
+        if keys::join(primary, secondary, key) == keys::manager() {
+            self.desk.lower_old_slots(&mut bytes);
+        }
+        Ok(bytes)
     }
 
     fn write(&self, primary: &str, secondary: &str, key: &str, value: Vec<u8>) -> io::Result<()> {
@@ -172,7 +176,7 @@ impl KVStoreSync for ClusterStore {
 
 impl KVStore for ClusterStore {
     fn read(&self, primary: &str, secondary: &str, key: &str) -> Eventually<Vec<u8>> {
-        Box::pin(std::future::ready(self.commits.read(primary, secondary, key)))
+        Box::pin(std::future::ready(KVStoreSync::read(self, primary, secondary, key)))
     }
 
     fn write(&self, primary: &str, secondary: &str, key: &str, value: Vec<u8>) -> Eventually<()> {

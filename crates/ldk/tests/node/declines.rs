@@ -100,6 +100,41 @@ fn send_a_burst(cluster: &Arc<Cluster>, before_each_turn: fn(&mut Guarded) -> Re
     world.run_until("a payment to B", |world| world.books.sent.contains(&own.hash))
 }
 
+pub fn one_payer_leaves_room_for_another_and_can_still_pay_the_node(cluster: &Arc<Cluster>) -> Result<()> {
+    const SAT: u64 = 250_000;
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut config = world.b().manager.get_current_config();
+    config.channel_handshake_config.max_inbound_htlc_value_in_flight_percent_of_channel = 100;
+    world.b().manager.set_current_config(config.clone());
+    world.c.manager.set_current_config(config);
+    let paths = (0..4).map(|_| world.open_path()).collect::<Result<Vec<_>>>()?;
+    cluster.chain().set_feerate(FeeRate::from_sat_per_vb_u32(800), FeeRate::from_sat_per_vb_u32(1))?;
+    world.mine(3)?;
+    let forward = |world: &mut Guarded, path: &Path, count| {
+        let burst = (0..count).map(|_| payments::send(world, path, SAT)).collect::<Result<Vec<_>>>()?;
+        world.books.held.extend(burst.iter().map(|payment| (payment.hash, false)));
+        world.run_until("the burst", |world| {
+            burst.iter().all(|it| world.books.held[&it.hash] || world.has_ended(it))
+        })?;
+        anyhow::Ok(burst.iter().filter(|it| world.books.held[&it.hash]).count())
+    };
+    forward(&mut world, &paths[0], 1)?;
+    world.run_until("the replicas to measure at the new rate", |world| {
+        let status = |replica| world.cluster.observer().status_of(replica).wait();
+        (0..5).all(|replica| status(replica).is_ok_and(|it| it.chain.fee_reserve_needed_sat > 400_000))
+    })?;
+    // A start takes the newest measure.
+    world.save_b()?;
+    world.replace_b()?;
+    world.connect_b()?;
+    let forwarded = forward(&mut world, &paths[0], 48)?;
+    ensure!(forward(&mut world, &paths[1], 1)? == 1, "after {forwarded}, B stopped: {:?}", world.b().notices);
+    ensure!((5..48).contains(&forwarded), "B forwarded {forwarded} payments");
+    let own = (0..10).map(|_| payments::send_to_b(&world, &paths[0].ab, SAT)).collect::<Result<Vec<_>>>()?;
+    ensure!(!world.b().handler.provided_node_features().supports_htlc_hold(), "B offers to hold HTLCs");
+    world.run_until("the payments to B", |world| own.iter().all(|it| world.books.sent.contains(&it.hash)))
+}
+
 /// The replicas count neither end of these, until the preimage comes.
 pub fn forwards_onto_an_adopted_channel_count_against_the_wallet(cluster: &Arc<Cluster>) -> Result<()> {
     let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;

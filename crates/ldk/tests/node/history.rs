@@ -45,7 +45,7 @@ pub fn the_history_limit_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
 }
 
 /// C is a stock LDK, and answers B's `shutdown` while its HTLC waits for its disk. BOLT 2 forbids that order.
-pub fn an_htlc_after_the_peers_shutdown_costs_only_a_forced_close(cluster: &Arc<Cluster>) -> Result<()> {
+pub fn an_htlc_after_the_peers_shutdown_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
     const SAT: u64 = 1_000_000;
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let path = world.open_path()?;
@@ -54,9 +54,16 @@ pub fn an_htlc_after_the_peers_shutdown_costs_only_a_forced_close(cluster: &Arc<
     world.b().manager.close_channel(&path.bc.id, &world.c.id()).map_err(refused)?;
     world.run_b_for(std::time::Duration::from_secs(1))?;
     world.run_b_until("B's shutdown", |world| world.c.has_mail())?;
-    world.pay_from_c(&path.bc, 200_000)?;
-    world.run_until("B to object", |world| world.books.objections_of_b.contains_key(&path.bc.id))?;
-    ensure!(world.books.objections_of_b[&path.bc.id].starts_with(LATE_HTLC), "B has another objection");
+    let late = world.pay_from_c(&path.bc, 200_000)?;
+    (0..4).try_for_each(|_| world.turn_of_a_and_c())?;
+    world.run_until("the close", |world| {
+        world.b().manager.process_pending_htlc_forwards();
+        world.b().channel(path.bc.id).is_err()
+    })?;
+    let is_cooperative =
+        world.record(&path.bc)?.seal.as_ref().is_some_and(|seal| seal.intent.is_cooperative());
+    ensure!(is_cooperative, "the close was forced: {:?}", world.books.objections_of_b);
+    ensure!(world.has_ended(&late), "C's payment is left pending");
     expect_swept(&mut world, CHANNEL_SAT - SAT)?;
     ensure!(world.b().channel(path.ab.id)?.is_usable, "B has lost another channel");
     Ok(())

@@ -14,6 +14,7 @@ mod keys;
 mod lost_forwards;
 mod mishaps;
 mod moves;
+mod old_slots;
 mod openings;
 mod outcomes;
 mod preimages;
@@ -138,9 +139,12 @@ fn main() -> Result<()> {
         waiting_closes::a_close_outlasts_an_outage_that_holds_its_shutdown,
         waiting_closes::an_adopted_channels_close_outlasts_an_outage,
         declines::a_burst_is_forwarded_only_as_far_as_the_wallet_covers_it,
+        declines::one_payer_leaves_room_for_another_and_can_still_pay_the_node,
+        old_slots::a_start_gives_an_old_channel_its_slots,
+        old_slots::a_start_on_the_nodes_own_store_does_too,
         declines::forwards_onto_an_adopted_channel_count_against_the_wallet,
         declines::a_burst_counts_though_its_commitment_comes_in_a_batch,
-        history::an_htlc_after_the_peers_shutdown_costs_only_a_forced_close,
+        history::an_htlc_after_the_peers_shutdown_forces_no_close,
         keys::a_greeting_from_long_ago_does_not_block_while_the_cluster_is_away,
         unordered_closes::a_close_that_a_peer_stalls_is_no_order,
         unordered_closes::an_order_outlives_a_crash,

@@ -219,7 +219,10 @@ pub fn an_adopted_proof_alone_stops_the_images(cluster: &Arc<Cluster>) -> Result
     ensure!(close.is_err() && !world.record(&guarded)?.is_closing(), "a revoked commitment is frozen");
     // Nothing is locked for good.
     scene::publish_the_close_of_c(&mut world, &guarded)?;
-    closes::mine_until(&mut world, "the freeze", |world| Ok(world.record(&guarded)?.frozen().is_some()))?;
+    world.mine(1)?;
+    world.run_until("the wait for a proof, and the freeze", |world| {
+        world.record(&guarded).is_ok_and(|record| record.frozen().is_some())
+    })?;
     world.recover_b(Image::new())
 }
 

@@ -117,6 +117,7 @@ impl ChannelMessageHandler for Unruly {
 
     pass_on! { stock: handle_open_channel(&msgs::OpenChannel), handle_accept_channel(&msgs::AcceptChannel) }
     pass_on! { stock: handle_commitment_signed_batch }
+    pass_on! { stock: handle_shutdown(&msgs::Shutdown), handle_closing_signed(&msgs::ClosingSigned) }
     pass_on_all_but_updates!(stock);
 }
 

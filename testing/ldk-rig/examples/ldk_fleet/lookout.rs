@@ -43,6 +43,7 @@ impl ChannelMessageHandler for Lookout {
 
     pass_on! { ldk: handle_open_channel(&msgs::OpenChannel), handle_accept_channel(&msgs::AcceptChannel) }
     pass_on! { ldk: handle_commitment_signed_batch }
+    pass_on! { ldk: handle_shutdown(&msgs::Shutdown), handle_closing_signed(&msgs::ClosingSigned) }
     pass_on_all_but_updates!(ldk);
 }
 
