@@ -174,7 +174,8 @@ def test_a_fee_spike_leaves_the_commitments_within_the_channels_rate(cln: Networ
     cln.mine()
     cln.pay([router, payee], 1_000_000)
     rate = router.channel(payee)["feerate"]["perkw"]
-    require(rate == 25 * 250, f"the commitments pay {rate} sat for 1,000 weight units")
+    # The fee limit less 2,000 sat, on a commitment with 60 HTLCs.
+    require(rate == 121_525 * 250 // 2_861, f"the commitments pay {rate} sat for 1,000 weight units")
 
 
 def test_a_channel_on_other_terms_is_declined(cleanup: ExitStack) -> None:

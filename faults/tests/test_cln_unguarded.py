@@ -134,7 +134,8 @@ def test_a_close_for_an_htlc_that_the_node_has_failed_is_paid_for(cleanup: ExitS
     cln.resume(payer, payee)
     cln.send(cln.path, SAT * 1000, {"payment_hash": held.hash, "payment_secret": HOLD})
     until(lambda: [it["state"] for it in router.channel(payer)["htlcs"]] == ["RCVD_ADD_ACK_REVOCATION"], "it")
-    router.back_up()
+    with router.paused():
+        router.back_up()
     held.await_arrival()
     recover_from_the_backup(cln)
     cln.resume(payer)

@@ -6,7 +6,8 @@ import shutil
 import signal
 import socket
 import subprocess
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from faults.rig.chain import Parsed
@@ -113,6 +114,16 @@ class Node:
                 os.killpg(self.process.pid, signal.SIGKILL)
             self.process.wait()
             self.process = None
+
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        assert self.process
+        os.killpg(self.process.pid, signal.SIGSTOP)
+        try:
+            os.waitpid(self.process.pid, os.WUNTRACED)
+            yield
+        finally:
+            os.killpg(self.process.pid, signal.SIGCONT)
 
     def back_up(self) -> None:
         shutil.copytree(

@@ -36,6 +36,8 @@ pub enum Onward {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arrival {
     ThisConnection,
+    ThisRun,
+    /// Before the start, so an old database may lack its forward.
     Earlier,
     /// It came earlier, and its onion ends at the node.
     EarlierForUs,

@@ -30,7 +30,7 @@ impl Node {
                 |one: &&Listed| one.phase() < Phase::Spent && !one.is_stub() && !earlier.contains(&one.id());
             if let Some(id) = listing.values().find(is_its).map(Listed::id) {
                 bail!(
-                    "channel {id} was opened with the bundle of {last}: run `quorumwatch-cln setup` with that one"
+                    "channel {id} was opened with another bundle, {last}: run `quorumwatch-cln setup` with that one"
                 );
             }
         }

@@ -96,14 +96,16 @@ async fn answer(node: &'static Node, method: &str, mut params: Value) -> Result<
         "htlc_accepted" => {
             arrivals::judge(node, &params).await.unwrap_or_else(|| json!({ "result": "continue" }))
         }
-        // The hook saves nothing, since another plugin can still decline. The notification of that name does.
-        "invoice_payment" if params["payment"].is_object() => {
-            node.await_majority_for(preimage(&params["payment"]["preimage"])?.hash()).await;
-            json!({ "result": "continue" })
-        }
-        "invoice_payment" => {
+        "invoice_payment" if params[method].is_object() => {
             node.save_preimages(vec![preimage(&params[method]["preimage"])?], None).await;
             Value::Null
+        }
+        // The hook of that name saves nothing, since another plugin can still decline. An error would end the node.
+        "invoice_payment" => {
+            if let Ok(preimage) = preimage(&params["payment"]["preimage"]) {
+                node.await_majority_for(preimage.hash()).await;
+            }
+            json!({ "result": "continue" })
         }
         "rpc_command" => {
             let verdict = judge_command(node, params["rpc_command"].take()).await;

@@ -11,6 +11,7 @@ use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefini
 
 use crate::{
     folder,
+    protocol::peer::BoltId,
     rules::entry::{Entry, Header},
 };
 
@@ -23,6 +24,8 @@ const CHANNELS_1: TableDefinition<u64, &[u8]> = TableDefinition::new("channels 1
 const PREIMAGES: TableDefinition<[u8; 32], ()> = TableDefinition::new("preimages 1");
 /// Our last revoked commitment on each unguarded channel, by the peer and row from which the stock signer derives it.
 const REVOKED: TableDefinition<([u8; 33], u64), u64> = TableDefinition::new("revoked 1");
+/// The count of each unguarded channel's offers that a majority is known to have.
+const SAVED_OFFERS: TableDefinition<[u8; 32], u64> = TableDefinition::new("saved offers 1");
 const CACHE_BYTES: usize = 16 << 20;
 /// The signer of a node that has just died may still have the file.
 const LAST_RUN_ENDS: Duration = Duration::from_secs(3);
@@ -82,6 +85,7 @@ impl Journal {
         change.open_table(CHANNELS)?;
         change.open_table(PREIMAGES)?;
         change.open_table(REVOKED)?;
+        change.open_table(SAVED_OFFERS)?;
         change.commit()?;
         Ok(Self(database))
     }
@@ -117,6 +121,16 @@ impl Journal {
             change.commit()?;
         }
         Ok(())
+    }
+
+    pub(super) fn saved_offers(&self, channel: BoltId) -> Result<Option<u64>> {
+        Ok(self.0.begin_read()?.open_table(SAVED_OFFERS)?.get(channel.0)?.map(|count| count.value()))
+    }
+
+    pub(super) fn note_saved_offers(&self, channel: BoltId, count: u64) -> Result<()> {
+        let change = self.0.begin_write()?;
+        change.open_table(SAVED_OFFERS)?.insert(channel.0, count)?;
+        Ok(change.commit()?)
     }
 
     /// `newest` is called once it is this write's turn, so an older entry never replaces a later one.
@@ -167,7 +181,6 @@ mod tests {
     use redb::backends::InMemoryBackend;
 
     use super::*;
-    use crate::protocol::peer::BoltId;
 
     #[test]
     fn a_journal_of_0_5_opens_whole() -> Result<()> {

@@ -12,8 +12,11 @@ pub async fn read(from: &mut (impl AsyncBufRead + Unpin)) -> Result<Value> {
         if text.ends_with(b"\n\n") {
             // A peer's words, which are quoted in places, need not be UTF-8.
             let text = String::from_utf8_lossy(&text);
-            // Nor need a label's escapes be whole characters.
-            let mended = |_| serde_json::from_str(&text.replace("\\ud", "\\u0").replace("\\uD", "\\u0"));
+            // Nor need a label's escapes be whole characters, or its control characters be escaped.
+            let mended = |_| {
+                let text = text.replace("\\ud", "\\u0").replace("\\uD", "\\u0");
+                serde_json::from_str(&text.replace(|c: char| c.is_ascii_control(), " "))
+            };
             match serde_json::from_str(&text).or_else(mended) {
                 Err(error) if error.is_eof() => {}
                 parsed => return Ok(parsed.ok().or_else(|| without_params(&text)).unwrap_or_default()),

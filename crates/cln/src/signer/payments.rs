@@ -54,9 +54,10 @@ impl Payments {
     /// A new connection begins with these.
     pub fn reconnect(&mut self, channel: BoltId, existing: &[Incoming]) {
         self.incoming.retain(|&(_, of, id), (htlc, arrival)| {
-            of != channel
-                || (*arrival == Arrival::EarlierForUs
-                    && existing.iter().any(|one| (one.id, one.htlc) == (id, *htlc)))
+            if (of, *arrival) == (channel, Arrival::ThisConnection) {
+                *arrival = Arrival::ThisRun;
+            }
+            of != channel || existing.iter().any(|one| (one.id, one.htlc) == (id, *htlc))
         });
         existing.iter().for_each(|incoming| self.insert(*incoming, Arrival::Earlier));
     }
@@ -91,14 +92,21 @@ impl Node {
 
     /// Returns once the cluster can tell any database that lacks an offer which this unguarded channel has by now.
     pub async fn save_offers(&'static self, channel: BoltId) {
-        self.level.wait().await;
         let save = || async {
             let listed = self.rpc().await.channel(channel).await?;
+            let count = listed.out_payments_offered;
+            // A reconnect sends an offer again, perhaps in an outage.
+            if self.journal(move |journal| journal.saved_offers(channel)).await >= Some(count) {
+                return Ok(());
+            }
+            self.level.wait().await;
             let put = self.insist(|writer| {
                 let (id, bytes) = self.payments.lock().receipts.write_offers(&listed);
                 writer.put_value(id, bytes.into())
             });
-            anyhow::Ok(put.await?)
+            put.await?;
+            self.journal(move |journal| journal.note_saved_offers(channel, count)).await;
+            anyhow::Ok(())
         };
         while let Err(error) = save().await {
             tracing::warn!("a forward over channel {channel} waits to be saved: {error:#}");

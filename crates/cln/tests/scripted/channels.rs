@@ -314,15 +314,21 @@ impl Node {
     pub fn pass_on(&mut self, up: u64, incoming: u64, down: u64, preimage: Preimage) -> Result<u64> {
         self.channeld(down).master.tell(offer(preimage)).context("the forward is declined")?;
         let onward = self.commit(down, |row| row.add(htlc(Direction::Offered, preimage)))?;
+        self.send_offer(down, preimage)?;
+        self.database.lock().forwards.push(json!({
+            "in_channel": up.to_string(), "in_htlc_id": incoming, "out_channel": down.to_string(), "out_htlc_id": onward,
+        }));
+        Ok(onward)
+    }
+
+    /// Returns once the peer has heard it, and the commitment that follows.
+    pub fn send_offer(&mut self, down: u64, preimage: Preimage) -> Result<()> {
         let peer = &mut self.channeld(down).peer;
         for sent in [message(128, &[&[0; 48], &preimage.hash().0, &[0; 4]]), message(132, &[&[0; 32]])] {
             peer.daemon.send(sent);
             peer.outer.hear()?;
         }
-        self.database.lock().forwards.push(json!({
-            "in_channel": up.to_string(), "in_htlc_id": incoming, "out_channel": down.to_string(), "out_htlc_id": onward,
-        }));
-        Ok(onward)
+        Ok(())
     }
 
     /// A start puts each HTLC that is undecided to the plugins again.

@@ -1,6 +1,7 @@
 //! The real signer and a real cluster, under a script that plays Core Lightning and its peers.
 
 mod channels;
+mod crashes;
 mod database;
 mod life;
 mod lightningd;
@@ -49,6 +50,7 @@ fn main() -> Result<()> {
     let mut arguments = Arguments::from_args();
     arguments.test_threads.get_or_insert(3);
     let trials = trials![
+        crashes::nothing_that_is_paid_onward_is_refunded_or_left_unclaimed,
         losses::a_paid_htlc_is_collected_after_the_node_has_died,
         losses::a_refund_waits_until_its_forward_has_failed_on_chain,
         losses::a_refund_waits_while_the_cluster_is_unheard,
@@ -114,6 +116,9 @@ fn main() -> Result<()> {
         starts::a_stub_from_an_emergency_recovery_makes_no_state_old,
         starts::an_announcement_is_signed_after_a_start_without_a_majority,
         starts::json_that_only_the_node_accepts_stops_no_hook,
+        starts::no_label_makes_a_hook_fail,
+        unguarded::a_reconnect_in_an_outage_holds_no_new_payments_refund,
+        unguarded::a_saved_forward_is_sent_again_in_an_outage,
         terms::the_cap_lowers_no_rate_to_under_the_floor,
         terms::a_rate_follows_a_spike_as_far_as_the_fee_limit_allows,
         terms::a_peer_can_fill_its_slots_at_the_opening_rate,

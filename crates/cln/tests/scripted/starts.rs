@@ -73,3 +73,19 @@ pub fn json_that_only_the_node_accepts_stops_no_hook(node: &mut Node) -> Result<
     ensure!(is_answered, "a call has no answer");
     Ok(())
 }
+
+pub fn no_label_makes_a_hook_fail(node: &mut Node) -> Result<()> {
+    let [up] = node.start_with()?;
+    node.receive(up, PREIMAGE)?;
+    let call =
+        |key, label| format!(r#"{{"{key}":{{"label":"{label}","preimage":"{}"}}}}"#, hex::encode(PREIMAGE.0));
+    for label in ["a\tb", "a\n\nb", "\x01", r"\q"] {
+        ensure!(
+            node.hook("invoice_payment", call("payment", label))?["result"] == "continue",
+            "the node aborts"
+        );
+    }
+    node.hook("invoice_payment", call("invoice_payment", "a\tb"))?;
+    ensure!(node.record(up)?.preimages().any(|saved| saved == PREIMAGE), "the preimage is dropped");
+    Ok(())
+}

@@ -227,3 +227,23 @@ pub fn declines(node: &mut Node, down: u64, preimage: channel::Preimage, cause: 
     ensure!(String::from_utf8_lossy(&master.outer.hear()?).contains(cause));
     Ok(())
 }
+
+pub fn a_reconnect_in_an_outage_holds_no_new_payments_refund(node: &mut Node) -> Result<()> {
+    let (up, [_]) = (node.add_unguarded()?, node.start_with()?);
+    node.stop_replicas(3)?;
+    node.start()?;
+    node.connect(up)?;
+    let incoming = node.receive(up, PREIMAGE)?;
+    node.connect(up)?;
+    node.order_refund(up, incoming).hear().map(drop)
+}
+
+pub fn a_saved_forward_is_sent_again_in_an_outage(node: &mut Node) -> Result<()> {
+    let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(down)?;
+    node.forward(up, down, PREIMAGE)?;
+    node.stop_replicas(3)?;
+    node.start()?;
+    node.connect(down)?;
+    node.send_offer(down, PREIMAGE)
+}
