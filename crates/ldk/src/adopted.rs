@@ -132,7 +132,12 @@ impl Adoption {
         let (desk, mut ids) = (&self.store.desk, Vec::new());
         for ldk in open {
             let Some(keys_id) = desk.adopted.lock().keys_of(ldk.channel_id) else { continue };
-            match convert::name_of(ldk).filter(|_| self.is_written_off(keys_id)) {
+            let key = keys_id.to_lower_hex_string();
+            let is_closing = self.store.commits.was_closed_without_token(&key);
+            if is_closing {
+                self.closing.lock().entry(key).or_default();
+            }
+            match convert::name_of(ldk).filter(|_| is_closing || self.is_written_off(keys_id)) {
                 Some(name) => desk.news.close_quietly(name),
                 None => ids.push(ldk.channel_id),
             }
@@ -190,6 +195,16 @@ impl Adoption {
             monitor.or_else(|| Some(MonitorName::V1Channel(params.funding_outpoint?).to_string()))?;
         let (commitment, mut patience) = (Some(tx.counterparty_sig), Duration::ZERO);
         let signature = channel::Signature(tx.counterparty_sig.serialize_compact());
+        if desk.is_store_full() && desk.is_store_stuck() && !self.store.has_holder(&monitor, &signature, true)
+        {
+            // The saved one is not revoked, but only a monitor that is read again would ask for it.
+            desk.ask_for_a_restart(format!(
+                "channel {} has to close, and the full store cannot take its newest commitment: start the node \
+                 again at once",
+                name.0
+            ));
+            return None;
+        }
         let mut closing = self.closing.lock();
         if closing.get(&key).is_none_or(|note| note.commitment != commitment) {
             if !self.store.has_holder(&monitor, &signature, false) {

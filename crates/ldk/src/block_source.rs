@@ -47,12 +47,17 @@ impl<S> GuardedSource<S> {
     fn keep(&self, hash: BlockHash, new: BlockHeaderData) {
         let mut headers = self.headers.lock();
         let top = headers.values().map(|kept| kept.height).fold(new.height, u32::max);
-        let is_old = |header: &BlockHeaderData| top - header.height >= KEPT_BLOCKS;
-        if !is_old(&new) && headers.insert(hash, new).is_none() {
-            let bytes = consensus::serialize(&(new.header, new.height, new.chainwork.to_le_bytes()));
-            self.desk.store.write(NAMESPACE, &hash.to_string(), bytes);
+        if top - new.height >= KEPT_BLOCKS || headers.insert(hash, new).is_some() {
+            return;
         }
-        for (hash, _) in headers.extract_if(|_, kept| is_old(kept)) {
+        let bytes = consensus::serialize(&(new.header, new.height, new.chainwork.to_le_bytes()));
+        self.desk.store.write(NAMESPACE, &hash.to_string(), bytes);
+        if new.height < top {
+            return;
+        }
+        // A start reads the tip's header first, however far behind that the store is.
+        let saved = self.desk.saved_height().map_or(top, |saved| saved.min(top));
+        for (hash, _) in headers.extract_if(|_, kept| kept.height + KEPT_BLOCKS <= saved) {
             self.desk.store.remove(NAMESPACE, &hash.to_string());
         }
     }
@@ -100,10 +105,16 @@ impl Desk {
 
     /// For a node that reads its blocks past [`GuardedSource`]. The cluster's store has yet to hear of those closes.
     pub fn stop_for_old_chain(&self) {
-        if self.commits.is_some() && self.stop_signing() {
+        if self.commits.is_some() {
             let text = "the node's block source has taken LDK back to before a channel's funding: start the node \
                         again once that has caught up";
-            self.news.tell(Notice::Alarm { text: text.to_owned() });
+            self.ask_for_a_restart(text.to_owned());
+        }
+    }
+
+    pub fn ask_for_a_restart(&self, text: String) {
+        if self.stop_signing() {
+            self.news.tell(Notice::Alarm { text });
             self.news.tell(Notice::Behind { channel: LdkChannelId::new_zero() });
         }
     }

@@ -1,14 +1,14 @@
 //! What the node's signers and the background tasks share.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{
         Arc, OnceLock, Weak,
         atomic::{AtomicBool, Ordering},
     },
 };
 
-use bitcoin::{ScriptBuf, secp256k1::PublicKey};
+use bitcoin::{ScriptBuf, Txid, secp256k1::PublicKey};
 use channel::{ChannelId, ChannelParams, tx};
 use client::{Error, Event, Tidings};
 use lightning::types::payment::{PaymentHash, PaymentPreimage};
@@ -60,6 +60,8 @@ pub(crate) struct Desk {
     pub tidings: Mutex<Tidings>,
     pub claims: Mutex<Claims>,
     pub findings: Mutex<Findings>,
+    /// Those that have a note in the cluster's store, or on its way there.
+    pub held_fundings: Mutex<HashSet<Txid>>,
     pub inbound: Mutex<Inbound>,
     pub barrier: Barrier,
     pub news: Arc<News>,
@@ -143,6 +145,7 @@ impl Desk {
             tidings: Mutex::default(),
             claims: Mutex::default(),
             findings: Mutex::default(),
+            held_fundings: Mutex::default(),
             inbound,
             barrier,
             news,
@@ -247,7 +250,7 @@ impl Desk {
     }
 
     /// `None` unless the channel is one of the node's.
-    fn with_ledger<T>(&self, id: ChannelId, change: impl FnOnce(&mut Ledger) -> Option<T>) -> Option<T> {
+    pub fn with_ledger<T>(&self, id: ChannelId, change: impl FnOnce(&mut Ledger) -> Option<T>) -> Option<T> {
         let channel = self.channels.lock().get(&id).map(|slot| slot.channel.clone())?;
         change(&mut channel.ledger.lock())
     }

@@ -1,25 +1,45 @@
 //! Funding transactions that the node holds until the cluster could close their channels.
 //!
-//! LDK takes one for sent. On the cluster's store it offers it again after a start, and on the node's own it never does.
+//! LDK takes one for sent. The cluster's store keeps it, for the next node's broadcaster. On a node's own store the
+//! guard meets no broadcaster, so a start ends the opening.
 
-use bitcoin::{Transaction, hashes::Hash};
-use lightning::ln::channel_state::ChannelDetails;
+use bitcoin::{Transaction, consensus, hashes::Hash};
+use lightning::{chain::chaininterface::BroadcasterInterface, ln::channel_state::ChannelDetails};
 
-use crate::{Notice, convert, desk::Desk, node_store::Store};
+use crate::{
+    Notice, convert,
+    desk::Desk,
+    ledger::{Ledger, Stage},
+    node_store::Store,
+};
 
-/// Its keys are the ids of the transactions that are being held.
+/// Its keys are the ids of the transactions that are being held. In the cluster's store each has the number of its
+/// guarded channels, and the transaction.
 const NAMESPACE: &str = "quorumwatch_held_fundings";
 
 impl Desk {
-    pub fn may_broadcast(&self, tx: &Transaction) -> bool {
-        let txid = tx.compute_txid();
+    /// The answer of each guarded channel that `tx` funds.
+    fn ask_funded(&self, tx: &Transaction, question: impl Fn(&Ledger) -> bool) -> Vec<bool> {
+        let txid = tx.compute_txid().to_byte_array();
         let channels = tx.output.iter().filter_map(|output| self.funded_by(&output.script_pubkey));
-        let are_closable = channels.filter_map(|channel| {
+        let answers = channels.filter_map(|channel| {
             let ledger = channel.ledger.lock();
-            (ledger.params.as_ref()?.funding.txid == txid.to_byte_array()).then_some(ledger.is_closable)
+            (ledger.params.as_ref()?.funding.txid == txid).then(|| question(&ledger))
         });
-        let Some(may_go) = are_closable.min() else { return true };
+        answers.collect()
+    }
+
+    pub fn may_broadcast(&self, tx: &Transaction) -> bool {
+        let (txid, are_closable) = (tx.compute_txid(), self.ask_funded(tx, |ledger| ledger.is_closable));
+        let Some(&may_go) = are_closable.iter().min() else { return true };
         if self.commits.is_some() {
+            let mut held = self.held_fundings.lock();
+            if !may_go && held.insert(txid) {
+                let note = consensus::serialize(&(are_closable.len() as u32, tx.clone()));
+                self.store.write(NAMESPACE, &txid.to_string(), note);
+            } else if may_go && held.remove(&txid) {
+                self.store.remove(NAMESPACE, &txid.to_string());
+            }
             return may_go;
         }
         let key = txid.to_string();
@@ -32,7 +52,22 @@ impl Desk {
         may_go
     }
 
-    /// For the first `process`. The transactions that the last node was holding have gone with it.
+    /// For a start. The last node may have sent any of them already.
+    pub fn offer_held_fundings(&self, broadcaster: &(impl BroadcasterInterface + ?Sized)) {
+        let keys = self.findings.lock().held_fundings.clone();
+        for key in keys {
+            let note = self.store.0.read(NAMESPACE, "", &key).unwrap_or_default();
+            let Ok((channels, tx)) = consensus::deserialize::<(u32, Transaction)>(&note) else { continue };
+            let are_open = self.ask_funded(&tx, |ledger| ledger.stage == Stage::Open);
+            if are_open.into_iter().filter(|is_open| *is_open).count() == channels as usize {
+                self.findings.lock().held_fundings.retain(|other| *other != key);
+                self.held_fundings.lock().insert(tx.compute_txid());
+                broadcaster.broadcast_transactions(&[&tx]);
+            }
+        }
+    }
+
+    /// For the first `process`. The other transactions that the last node was holding have gone with it.
     pub fn end_openings_without_funding(&self, held: Vec<String>, channels: &[ChannelDetails]) {
         for txid in held {
             let is_lost = |ldk: &&ChannelDetails| {

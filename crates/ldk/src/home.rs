@@ -6,11 +6,11 @@
 
 use bitcoin::secp256k1::PublicKey;
 use client::ClientConfig;
-use lightning::{io::ErrorKind, ln::channelmanager::AChannelManager};
+use lightning::{io::ErrorKind, ln::channelmanager::AChannelManager, util::persist::KVStoreSync};
 use parking_lot::Mutex;
 use wire::{ClusterId, Member};
 
-use crate::{StartError, node_store::Store, outbox::Outbox};
+use crate::{StartError, node_store::Store};
 
 const NAMESPACE: &str = "quorumwatch_home";
 const KEY: &str = "home";
@@ -61,8 +61,8 @@ pub(crate) fn name((cluster, member): Place) -> String {
 }
 
 /// Whose channels the store has records of.
-pub(crate) fn read(store: &Store) -> Result<Option<String>, StartError> {
-    match store.0.read(NAMESPACE, "", KEY) {
+pub(crate) fn read(store: &(impl KVStoreSync + ?Sized)) -> Result<Option<String>, StartError> {
+    match store.read(NAMESPACE, "", KEY) {
         Ok(bytes) => Ok(Some(String::from_utf8_lossy(&bytes).into_owned())),
         Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
         Err(cause) => Err(StartError::Store(format!("{NAMESPACE}/{KEY}: {cause}"))),
@@ -74,9 +74,10 @@ pub(crate) fn write(store: &Store, place: Place) {
 }
 
 /// For before the takeover, which would fence the bundle's own node.
-pub(crate) fn check(store: &Store, place: Place) -> Result<(), StartError> {
+pub(crate) fn check(store: &(impl KVStoreSync + ?Sized), place: Place) -> Result<(), StartError> {
+    let channels = || store.list(crate::NAMESPACE, "").map_err(|cause| StartError::Store(cause.to_string()));
     match read(store)?.filter(|home| *home != name(place)) {
-        Some(home) if !Outbox::read_all(store).map_err(StartError::Store)?.is_empty() => {
+        Some(home) if !channels()?.is_empty() => {
             Err(StartError::OtherBundle { store: home, bundle: name(place) })
         }
         _ => Ok(()),

@@ -37,7 +37,7 @@ impl fmt::Display for Notice {
             Self::Frozen { channel } => write!(f, "the cluster is closing channel {channel}"),
             Self::Refused { channel, cause } => write!(f, "the cluster refused channel {channel}: {cause}"),
             Self::Behind { channel } if channel.is_zero() => {
-                f.write_str("the cluster or the block source has gone back, so the node must start again")
+                f.write_str("the node is ahead of its cluster or its block source, so it must start again")
             }
             Self::Behind { channel } => write!(f, "the node's state of channel {channel} is an old backup"),
             Self::Preimage { channel, .. } => write!(f, "an HTLC of channel {channel} was claimed on chain"),

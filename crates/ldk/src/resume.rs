@@ -48,7 +48,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>, place: Place)
         return Err(StartError::Behind(behind));
     }
 
-    let is_at_home = is_current || home::read(&desk.store)? == Some(home::name(place));
+    let is_at_home = is_current || home::read(&*desk.store.0)? == Some(home::name(place));
     let missed_prunes = allow_for_a_backup(desk, &survey, is_current)?;
     let (mut ledgers, mut lost_openings) = (Vec::new(), Vec::new());
     for (record, mut ledger) in survey.channels {

@@ -15,7 +15,14 @@ const TIME_TO_GREET: Duration = Duration::from_secs(5);
 
 impl Desk {
     pub async fn hear_tidings(&self) -> Result<(), Error> {
-        *self.tidings.lock() = self.cluster.writer.tidings().await?;
+        let mut new = self.cluster.insist(client::Writer::tidings).await?;
+        self.commits.iter().for_each(|commits| commits.appender.hear_of_room(&new));
+        let mut tidings = self.tidings.lock();
+        // Every height is doubted for a moment after a burst of blocks.
+        if new.height == 0 {
+            new.height = tidings.height;
+        }
+        *tidings = new;
         Ok(())
     }
 

@@ -93,6 +93,12 @@ impl Desk {
         self.commits.as_ref().is_some_and(|commits| commits.unsaved_for() > CLOSING_PATIENCE)
     }
 
+    /// Only the operator can end that.
+    pub fn is_store_full(&self) -> bool {
+        let are_disks_full = self.tidings.lock().are_disks_full;
+        are_disks_full || self.is_store_stuck() && self.commits.iter().any(|it| it.appender.room().is_refused)
+    }
+
     /// The closes to hang up on now. The timers run also while LDK asks for no signature, as when a monitor update,
     /// our shutdown or the channel's last step is unsaved.
     pub fn stalled_closes(&self, manager: &impl AChannelManager) -> Vec<ChannelDetails> {

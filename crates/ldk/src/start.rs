@@ -95,7 +95,7 @@ impl Loaded {
 
     fn from_own(config: &ClientConfig, store: OwnStore) -> Result<Self, StartError> {
         let (store, news) = (Store(store), Arc::new(News::new()));
-        home::check(&store, home::place_of(config))?;
+        home::check(&*store.0, home::place_of(config))?;
         let connection = Connection::open_saving(config, early_facts::read(&store)?)?;
         if store::load(&connection.cluster, &news)?.is_in_use() {
             return Err(StartError::Moved);
@@ -161,6 +161,7 @@ impl Guard {
         config: &ClientConfig,
         source: &(impl MigratableKVStore + 'static),
     ) -> Result<usize, StartError> {
+        home::check(source, home::place_of(config))?;
         let stopped = Move::of(source)?;
         let connection = Connection::open(config)?;
         stopped.carry_out(&*store::load(&connection.cluster, &Arc::new(News::new()))?)

@@ -290,6 +290,10 @@ impl Admission {
         self.third_lowest(|one| one.value_bytes >= limit(one.value_quota)).unwrap_or(false)
     }
 
+    pub fn value_quota(&self) -> Option<u64> {
+        self.third_highest(|one| one.value_quota.0)
+    }
+
     fn agreed(&self) -> Option<Limits> {
         Some(Limits {
             min_counterparty_delay: self.third_lowest(|one| one.limits.min_counterparty_delay)?,

@@ -510,7 +510,7 @@ impl Writer {
                 return Ok(());
             }
             Operation::Tidings => {
-                let tidings = Tidings::of(link);
+                let tidings = Tidings::of(link, self.lanes.admission.value_quota());
                 link.finish(ticket, Ok(Reply::Tidings(tidings)));
                 return Ok(());
             }

@@ -1,12 +1,12 @@
 //! What the replicas' last pongs say of the whole cluster.
 
-use quorum::{Lives, MAJORITY, replicas};
+use quorum::{Lives, Time, replicas};
 
-use super::link::Link;
+use super::{link::Link, peers::Peers};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tidings {
-    /// The greatest that three replicas have reported, so that no two Bitcoin nodes can raise it.
+    /// The greatest that half of the live replicas with a fit Bitcoin node have reached, or 0 if there is none.
     pub height: u32,
     /// All five machines have rebooted within a minute, and may have been rolled back. Or no replica serves.
     pub awaits_proof: bool,
@@ -14,19 +14,52 @@ pub struct Tidings {
     pub is_behind: bool,
     /// Nothing that the cluster has confirmed can be lost before three of these have changed.
     pub lives: Lives,
+    /// A majority serves, but too few disks have room for an update or a value.
+    pub are_disks_full: bool,
+    /// What three replicas allow this node's values, in bytes.
+    pub value_quota: Option<u64>,
 }
 
 impl Tidings {
-    pub(super) fn of(link: &mut Link) -> Self {
-        let mut heights = Vec::from_iter(replicas().map(|replica| link.peers.of(replica).height));
-        heights.sort_by(|one, other| other.cmp(one));
+    pub(super) fn of(link: &mut Link, value_quota: Option<u64>) -> Self {
         let is_past_wait =
             |replica| link.peers.is_serving(replica, link.now) && !link.peers.of(replica).awaits_proof;
         Self {
-            height: heights[MAJORITY - 1],
             awaits_proof: !replicas().any(is_past_wait),
+            height: height(&mut link.peers, link.now),
+            are_disks_full: link.has_majority() && !link.has_majority_with_room(),
+            value_quota,
             is_behind: !link.has_majority() && link.peers.is_any_behind(link.now),
             lives: Lives::from(&link.vector),
         }
+    }
+}
+
+/// One replica with a fit node is enough to admit forwards, so one is enough here.
+fn height(peers: &mut Peers, now: Time) -> u32 {
+    let live = Vec::from_iter(replicas().filter(|replica| peers.is_live(*replica, now)));
+    let mut heights = Vec::from_iter(live.into_iter().map(|replica| peers.of(replica).height));
+    heights.retain(|height| *height > 0);
+    heights.sort_unstable();
+    heights.get(heights.len() / 2).copied().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dead_replicas_and_unfit_nodes_have_no_say_in_the_height() {
+        let with = |dead: u8, heights: [u32; 5]| {
+            let (mut peers, now) = (Peers::new(Time::ZERO), Time::from_secs(60));
+            replicas().zip(heights).for_each(|(replica, height)| peers.of(replica).height = height);
+            (dead..5).for_each(|replica| peers.heard(replica, now));
+            height(&mut peers, now)
+        };
+        assert_eq!(with(2, [100, 100, 300, 300, 0]), 300);
+        assert_eq!(with(2, [100, 100, 300, 0, 0]), 300);
+        assert_eq!(with(0, [0, 0, 0, 0, 300]), 300);
+        assert_eq!(with(0, [320, 320, 300, 300, 300]), 300);
+        assert_eq!(with(0, [0; 5]), 0);
     }
 }

@@ -3,6 +3,7 @@
 mod closes;
 #[macro_use]
 mod pass_on;
+mod unheard;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -26,7 +27,7 @@ use lightning::{
 };
 use parking_lot::{Mutex, RwLock};
 
-use self::closes::HeldBack;
+use self::{closes::HeldBack, unheard::Unheard};
 use crate::{adopted::Adoption, convert::LdkChannelId, desk::Desk, proofs, stalls};
 
 /// The `PeerManager`'s `chan_handler`, from [`Guard::channel_handler`](crate::Guard::channel_handler).
@@ -46,6 +47,7 @@ pub struct ChannelHandler<M> {
     holding_cells: RwLock<()>,
     has_cells_to_free: AtomicBool,
     early: Mutex<Early>,
+    unheard: Unheard,
 }
 
 /// LDK frees its holding cells only as it hands out messages, so those wait here for the `PeerManager`.
@@ -59,8 +61,18 @@ struct Early {
 impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
     pub(crate) fn new(manager: M, desk: Arc<Desk>, adoption: Option<Arc<Adoption>>) -> Self {
         desk.commits.iter().for_each(|commits| commits.completions.hand_out_only_when_asked(true));
-        let (adopted_numbers, closes, holding_cells, has_cells_to_free, early) = Default::default();
-        Self { manager, desk, adoption, adopted_numbers, closes, holding_cells, has_cells_to_free, early }
+        let (adopted_numbers, closes, holding_cells, has_cells_to_free, early, unheard) = Default::default();
+        Self {
+            manager,
+            desk,
+            adoption,
+            adopted_numbers,
+            closes,
+            holding_cells,
+            has_cells_to_free,
+            early,
+            unheard,
+        }
     }
 
     fn ldk(&self) -> &impl ChannelMessageHandler {
@@ -109,6 +121,9 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
     }
 
     fn take_commitment(&self, link: (PublicKey, LdkChannelId), take: impl FnOnce()) {
+        if self.unheard.drops_commitment(link, &self.desk) {
+            return;
+        }
         self.desk.take_commitment(link, self.manager.get_cm(), take);
         self.desk.bursts.lock().signed(link);
     }
@@ -196,6 +211,9 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     }
 
     fn handle_update_add_htlc(&self, peer: PublicKey, htlc: &msgs::UpdateAddHTLC) {
+        if self.unheard.contains((peer, htlc.channel_id)) {
+            return;
+        }
         self.ldk().handle_update_add_htlc(peer, &self.desk.screen_htlc(peer, htlc, self.manager.get_cm()));
     }
 
@@ -215,6 +233,9 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     }
 
     fn handle_shutdown(&self, peer: PublicKey, shutdown: &msgs::Shutdown) {
+        if self.unheard.contains((peer, shutdown.channel_id)) {
+            return;
+        }
         match self.open_channel(peer, shutdown.channel_id).and_then(|ldk| ldk.channel_shutdown_state) {
             Some(ChannelShutdownState::ShutdownInitiated) => self.closes.lock().keep_answer(peer, shutdown),
             _ => self.ldk().handle_shutdown(peer, shutdown),
@@ -222,12 +243,18 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     }
 
     fn handle_closing_signed(&self, peer: PublicKey, closing: &msgs::ClosingSigned) {
+        if self.unheard.contains((peer, closing.channel_id)) {
+            return;
+        }
         let answer = self.closes.lock().take_answer((peer, closing.channel_id));
         answer.iter().for_each(|shutdown| self.ldk().handle_shutdown(peer, shutdown));
         self.ldk().handle_closing_signed(peer, closing);
     }
 
     fn handle_update_fee(&self, peer: PublicKey, fee: &msgs::UpdateFee) {
+        if self.unheard.contains((peer, fee.channel_id)) {
+            return;
+        }
         self.desk.limiting.state.lock().note_new_fee((peer, fee.channel_id));
         self.ldk().handle_update_fee(peer, fee);
     }
@@ -246,6 +273,9 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     }
 
     fn handle_revoke_and_ack(&self, peer: PublicKey, revocation: &msgs::RevokeAndACK) {
+        if self.unheard.contains((peer, revocation.channel_id)) {
+            return;
+        }
         let link = (peer, revocation.channel_id);
         self.desk.prepare_for_revocation(link, self.manager.get_cm());
         self.ldk().handle_revoke_and_ack(peer, revocation);
@@ -277,6 +307,7 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         messages.extend(self.take_messages());
         let channels_with = |peer: &_| self.manager.get_cm().list_channels_with_counterparty(peer);
         closes.sift(&mut messages, channels_with, || self.desk.commits.as_ref().map(|it| it.save_next()));
+        messages.extend(self.unheard.hang_ups(&self.desk));
         // A peer would close on an old greeting or an error, and then never greet again.
         if self.desk.only_listens() {
             messages.clear();
@@ -309,6 +340,7 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
     fn peer_disconnected(&self, peer: PublicKey) {
         self.ldk().peer_disconnected(peer);
         self.closes.lock().forget(peer);
+        self.unheard.forget(peer);
         self.desk.connections.disconnected(peer);
         self.desk.bursts.lock().disconnected(peer);
         let mut early = self.early.lock();

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use client::{Error, Refusal, VALUE_RESERVE_BYTES, ValueId, Writer};
+use client::{Error, Refusal, Tidings, VALUE_RESERVE_BYTES, ValueId, Writer};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot, watch};
@@ -17,7 +17,7 @@ use super::{
     log::{Change, Key, Log},
     pages::{Blob, Kind, Page, Sheet},
     putting::Putting,
-    room::{Room, Warned},
+    room::{Granted, Room, Warned},
 };
 use crate::{Notice, cluster::Cluster, news::News};
 
@@ -359,6 +359,13 @@ impl Appender {
         Ok(())
     }
 
+    pub fn hear_of_room(&self, tidings: &Tidings) {
+        let granted = Granted { quota_bytes: tidings.value_quota, are_disks_full: tidings.are_disks_full };
+        if mem::replace(&mut self.state.lock().warned.granted, granted) != granted {
+            self.warn_of_room();
+        }
+    }
+
     fn warn_of_room(&self) {
         let mut state = self.state.lock();
         let room = state.room();
@@ -460,7 +467,8 @@ impl Appender {
     }
 
     pub async fn put_beside_log(&self, page: Page) -> Result<(), Error> {
-        self.put_sheet(&page.into(), Writer::put_value).await
+        let sheet = page.into();
+        self.despite_refusals(|| self.put_sheet(&sheet, Writer::put_value_in_reserve)).await
     }
 
     async fn put_page(&self, sheet: Sheet, if_full: IfFull) -> Result<(), Error> {

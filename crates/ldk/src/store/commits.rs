@@ -64,6 +64,8 @@ pub(crate) struct Staged {
     pub steps: Vec<Prepared>,
     /// Something here holds a channel up.
     pub is_urgent: bool,
+    /// LDK must not report a payment as claimed before the cluster has its preimage.
+    pub has_claim: bool,
     /// Whatever is here has waited long enough by then.
     due_at: Option<Instant>,
     waiting: Vec<oneshot::Sender<()>>,
@@ -271,7 +273,7 @@ impl Commits {
         }
 
         // No signature stands between a guarded channel's revocation and a forward on an adopted one.
-        let facts = has_adopted.then(|| desk.barrier.earlier_facts());
+        let facts = (has_adopted || staged.has_claim).then(|| desk.barrier.earlier_facts());
         let commits = self.clone();
         desk.cluster.runtime.spawn(async move {
             let appender = &commits.appender;

@@ -239,7 +239,7 @@ pub(crate) fn load(cluster: &Cluster, news: &Arc<News>) -> Result<Arc<Commits>, 
     let (lives, found) = cluster.block_on(async |cluster| putting::read(&cluster).await)?;
     let old_proofs =
         found.values.iter().find(|(id, _)| *id == migration::PROOFS).map(|(_, bytes)| bytes.clone());
-    let tokens = tokens::Tokens::among(&found.values);
+    let tokens = tokens::Tokens::among(&found);
     let mut log = Log::load(found.values.clone(), found.epoch).map_err(StartError::Store)?;
     log.follow_lives(lives, true);
     let confirmed = Confirmed::of(found.values.into_iter().map(Sheet::from).chain(log.large_sheets()));

@@ -33,7 +33,7 @@ impl Putting {
 /// All values, from within one era.
 pub(super) async fn read(cluster: &Cluster) -> Result<(Lives, Values), Error> {
     loop {
-        let lives = cluster.writer.tidings().await?.lives;
+        let lives = cluster.insist(Writer::tidings).await?.lives;
         let found = cluster.insist(Writer::read_values).await?;
         if still_holds(cluster, lives).await? {
             return Ok((lives, found));
@@ -42,7 +42,7 @@ pub(super) async fn read(cluster: &Cluster) -> Result<(Lives, Values), Error> {
 }
 
 async fn still_holds(cluster: &Cluster, lives: Lives) -> Result<bool, Error> {
-    Ok(eras::lasts(lives, cluster.writer.tidings().await?.lives))
+    Ok(eras::lasts(lives, cluster.insist(Writer::tidings).await?.lives))
 }
 
 impl Appender {

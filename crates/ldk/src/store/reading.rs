@@ -66,6 +66,7 @@ impl ClusterStore {
             }
             Ok((block, monitor))
         };
+        self.desk.offer_held_fundings(&*broadcaster);
         KVStoreSync::list(self, MONITORS, "")?.par_iter().map(read).collect()
     }
 

@@ -54,19 +54,44 @@ impl Room {
     }
 }
 
-/// The step that the node was last warned at.
+/// What the cluster has for the node. It follows the disks' free space, so it warns, but closes no channel.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Granted {
+    pub quota_bytes: Option<u64>,
+    pub are_disks_full: bool,
+}
+
 #[derive(Default)]
-pub(crate) struct Warned(u64);
+pub(crate) struct Warned {
+    /// The one that the node was last warned at.
+    step: u64,
+    of_full_disks: bool,
+    pub granted: Granted,
+}
 
 impl Warned {
     /// Takes note of the room, and returns a warning if it has passed another step.
     pub fn follow(&mut self, room: &Room) -> Option<String> {
-        let percent = if room.is_refused { 100 } else { room.percent_with(0).min(100) };
+        let were_full = std::mem::replace(&mut self.of_full_disks, self.granted.are_disks_full);
+        if self.of_full_disks {
+            return (!were_full)
+                .then(|| "the replicas' disks are full, so the node's store waits: make room".to_owned());
+        }
+        let granted = self.granted.quota_bytes.filter(|bytes| *bytes < room.quota_bytes && !room.is_refused);
+        let least = Room { quota_bytes: granted.unwrap_or(room.quota_bytes), ..*room };
+        let percent = if room.is_refused { 100 } else { least.percent_with(0).min(100) };
         let step = percent - percent % WARNING_STEP_PERCENT;
-        let is_news = step > self.0 && step >= WARNED_PERCENT;
+        let is_news = step > self.step && step >= WARNED_PERCENT;
         // A store that hovers about a step is not news each time.
-        self.0 = self.0.clamp(step, step + WARNING_STEP_PERCENT);
-        is_news.then(|| room.describe())
+        self.step = self.step.clamp(step, step + WARNING_STEP_PERCENT);
+        is_news.then(|| match granted {
+            Some(bytes) => format!(
+                "the node's store takes {percent}% of the {} MiB that the cluster has for it: make room on the \
+                 replicas' disks, or remove keys",
+                bytes >> 20
+            ),
+            None => room.describe(),
+        })
     }
 }
 
@@ -85,6 +110,14 @@ mod tests {
         let warnings: Vec<_> =
             sizes.into_iter().filter(|size| warned.follow(&room(*size)).is_some()).collect();
         assert_eq!(warnings, [50, 60, 85, 55]);
+    }
+
+    #[test]
+    fn a_smaller_quota_in_the_cluster_warns_too() {
+        let mut warned = Warned::default();
+        assert_eq!(warned.follow(&room(10)), None);
+        warned.granted.quota_bytes = Some(20);
+        assert!(warned.follow(&room(10)).is_some_and(|text| text.contains("50%")));
     }
 
     #[test]

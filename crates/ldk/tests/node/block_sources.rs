@@ -11,7 +11,7 @@ use ldk_rig::{
     scene::{self, Guarded},
     signing::Store,
 };
-use lightning::chain::BestBlock;
+use lightning::{chain::BestBlock, util::persist::KVStoreSync};
 use lightning_block_sync::{
     AsyncBlockSourceResult as Answer, BlockData, BlockHeaderData, BlockSource, BlockSourceError,
 };
@@ -70,4 +70,25 @@ pub fn a_node_that_is_taken_back_at_its_start_closes_nothing(cluster: &Arc<Clust
     world.b_identity.first_tip = None;
     world.restart_b(Image::new())?;
     world.pay_c(&bc, 5_000)
+}
+
+pub fn a_standby_that_starts_a_day_later_keeps_its_managers_header(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    world.open_path()?;
+    let (old, rpc) = (chain::tip(cluster.chain())?, chain::block_source(&cluster.layout().chain.url)?);
+    cluster.chain().mine(150)?;
+    let source = world.b().signing.block_source(&rpc)?;
+    for tip in [old, chain::tip(cluster.chain())?] {
+        world.save_b()?;
+        cluster
+            .chain()
+            .node(async |_| source.get_header(&tip.block_hash, None).await)
+            .map_err(scene::refused)?;
+    }
+    let store = world.b().store.clone().expect("B's store is in the cluster");
+    let newest = chain::tip(cluster.chain())?.block_hash.to_string();
+    world.run_until("the headers", |_| store.read("quorumwatch_headers", "", &newest).is_ok())?;
+    let ignorant = world.b().signing.block_source(Box::new(Ignorant(old)))?;
+    ensure!(pollster::block_on(ignorant.get_header(&old.block_hash, None)).is_ok(), "the header is lost");
+    Ok(())
 }

@@ -3,6 +3,7 @@
 
 mod adopted_backups;
 mod block_sources;
+mod claims;
 mod cooperation;
 mod declines;
 mod example;
@@ -221,6 +222,15 @@ fn main() -> Result<()> {
         mishaps::an_opening_that_fails_is_not_listed_as_open,
         block_sources::a_standby_gets_no_older_tip_and_the_header_that_its_source_lacks,
         block_sources::a_node_that_is_taken_back_at_its_start_closes_nothing,
+        block_sources::a_standby_that_starts_a_day_later_keeps_its_managers_header,
+        claims::one_that_ldk_has_reported_outlives_a_kill,
+        claims::one_that_follows_the_last_process_is_collected,
+        claims::on_a_closed_channel_only_one_before_ldks_deadline_is_collected,
+        full_disks::so_is_one_whose_node_has_never_had_room,
+        full_disks::one_more_payment_holds_no_close,
+        full_disks::that_payment_arrives_once_there_is_room,
+        full_disks::a_commitment_that_was_not_saved_in_time_has_the_node_start_again,
+        mishaps::a_standby_sends_the_funding_that_was_held,
         example::allows_for_a_peers_fee_with_no_estimate,
         example::logs_in_with_the_newest_cookie,
         mishaps::an_old_manager_beside_the_newest_records_is_refused,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use bitcoin::Transaction;
 use lab::Cluster;
 use ldk_rig::{
     closes,
@@ -12,6 +13,7 @@ use ldk_rig::{
     signing::Store,
     world::CHANNEL_SAT,
 };
+use lightning::util::persist::KVStoreSync;
 use quorumwatch_ldk::{Guard, StartError};
 use trace::Op;
 
@@ -81,6 +83,8 @@ pub fn another_clusters_bundle_changes_nothing(cluster: &Arc<Cluster>) -> Result
     local_cluster::run(
         |options| options.channels = 0,
         |other, _| {
+            let error = Guard::move_in(&other.node()?, &*marked).err();
+            ensure!(matches!(error, Some(StartError::OtherBundle { .. })), "the move ended with {error:?}");
             let error = Guard::connect(&other.node()?, marked).err();
             ensure!(matches!(error, Some(StartError::OtherBundle { .. })), "the start ended with {error:?}");
             Ok(Guard::connect(&other.node()?, unmarked.clone()).map(drop)?)
@@ -111,6 +115,32 @@ pub fn an_opening_whose_held_funding_is_lost_ends(cluster: &Arc<Cluster>) -> Res
     world.run_until("the opening to end", |world| world.b().manager.list_channels().is_empty())?;
     ensure!(world.has_alarm("free its coins"), "B was told only {:?}", world.b().notices);
     Ok(())
+}
+
+/// Takes the funding from B's broadcaster, unless the cluster was so quick that it was never held.
+fn take_held_funding(world: &mut Guarded) -> Result<Option<Transaction>> {
+    world.books.broadcast_by_b.clear();
+    world.offer_c_a_channel(CHANNEL_SAT, 0)?;
+    world.run_until("the funding", |world| {
+        !world.b().host.outgoing.lock().is_empty() || !world.books.broadcast_by_b.is_empty()
+    })?;
+    Ok(world.b().host.outgoing.lock().pop())
+}
+
+pub fn a_standby_sends_the_funding_that_was_held(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let held = (0..20).find_map(|_| take_held_funding(&mut world).transpose()).context("none was held")??;
+    let store = world.b().store.clone().context("B's store is its own")?;
+    let key = held.compute_txid().to_string();
+    world.run_until("the funding to be stored", |_| {
+        store.read("quorumwatch_held_fundings", "", &key).is_ok()
+    })?;
+    // It returns only once all before it is saved.
+    store.write("test", "", "last", vec![1])?;
+    world.replace_b()?;
+    world.run_until("the standby to send it", |world| world.books.broadcast_by_b.contains(&held))?;
+    world.mine(6)?;
+    world.connect_c()
 }
 
 pub fn an_opening_that_fails_is_not_listed_as_open(cluster: &Arc<Cluster>) -> Result<()> {

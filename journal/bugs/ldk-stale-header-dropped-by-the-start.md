@@ -1,0 +1,14 @@
+# A standby that started 144 blocks after a stale tip threw that header away
+
+- State: fixed
+- Harm: stops
+- Found by: an independent tester of the clients
+- Test: `a_standby_that_starts_a_day_later_keeps_its_managers_header` in `crates/ldk/tests/node/block_sources.rs`
+
+**How it showed.** Three starts in a row ended with "Block not found".
+
+**Cause.** LDK first reads the new tip's header, which pruned all that were 144 below it.
+
+**Fix.** Headers are pruned by the saved manager's height.
+
+**Cost.** One read of the manager for each block.
