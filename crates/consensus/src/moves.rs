@@ -146,6 +146,8 @@ impl Replica {
                 Trust::Doubted { channels_trusted, .. } => channels_trusted.min(channels),
             },
             channels,
+            is_full: self.core.disk.is_full,
+            start_obstacle: self.pulses.start_obstacle.clone(),
         }
     }
 

@@ -21,6 +21,8 @@ const SHARED_BYTES: usize = (8 << 20) + quorum::MAX_VALUE_BYTES;
 pub(super) struct Reserve {
     room_left: FxHashMap<ChannelName, usize>,
     shared_used: usize,
+    /// How many frees of values have taken more than their part.
+    pub small_frees: usize,
     /// The copies that facts were waiting for, and that did not fit.
     unstored: FxHashMap<ChannelName, Arc<Channel>>,
 }

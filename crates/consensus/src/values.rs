@@ -17,6 +17,12 @@ const IDS_OF_ALL_NODES: u64 = 1 << 24;
 const PAGE_BYTES: usize = 8 << 20;
 /// A read that fails is tried again after pauses, so an answer ends after four.
 const FAILED_READ_BYTES: usize = VALUE_BYTES_PER_ANSWER / 4;
+/// About the log that a put takes beside its bytes.
+const RECORD_BYTES: u32 = 64;
+/// A put may take one part in so many of what it frees from the reserve.
+const SLIVER: u32 = 256;
+/// The reserve takes this many frees whose own records are more than that, so that a node's few still work.
+const SMALL_FREES: usize = VALUES_PER_PAGE;
 
 /// What the node's values add up to, and what they may.
 pub(super) fn use_and_quota(core: &Core, node: NodeId) -> (u64, ValueQuota) {
@@ -69,6 +75,7 @@ fn hold(core: &mut Core, epoch: Epoch, value: Value) -> Result<(), Refusal> {
     {
         return Err(Refusal::Overloaded);
     }
+    count_if_small(core, value.summary());
     core.commit(Change::PutValue(value));
     Ok(())
 }
@@ -92,15 +99,32 @@ pub(super) fn free_if_removed(core: &mut Core, node: NodeId) {
     let own = core.image.values.starting_at(ValueName::default().within(node));
     let in_use = own.take_while(|put| put.id.node == node).filter(|put| put.len > 0);
     let stamp = Stamp { epoch: Epoch::LAST, attempt: u64::MAX };
-    for id in Vec::from_iter(in_use.map(|put| put.id).take(VALUES_PER_PAGE)) {
-        core.commit(Change::PutValue(Value { id, stamp, bytes: Default::default() }));
+    let frees = in_use.map(|put| ValueSummary { id: put.id, stamp, len: 0 });
+    let fits = |core: &Core, free| !core.disk.is_full || gives_room(core, free);
+    for free in Vec::from_iter(frees.filter(|free| fits(core, *free)).take(VALUES_PER_PAGE)) {
+        if fits(core, free) {
+            count_if_small(core, free);
+            core.commit(Change::PutValue(Value { id: free.id, stamp, bytes: Default::default() }));
+        }
     }
 }
 
 /// Whether a full disk is the better for this put. It may take from the reserve only a sliver of what it frees.
 pub(super) fn gives_room(core: &Core, put: ValueSummary) -> bool {
-    let least_ratio = if core.disk.is_near_reserve { 256 } else { 2 };
+    let least_ratio = if core.disk.is_near_reserve { SLIVER } else { 2 };
     core.image.values.get(put.id).is_some_and(|held| held.len > 0 && put.len <= held.len / least_ratio)
+        && (core.reserve.small_frees < SMALL_FREES || !is_small_for_reserve(core, put))
+}
+
+/// Whether its record would come out of the reserve, and be more than a sliver of the value that it replaces.
+fn is_small_for_reserve(core: &Core, put: ValueSummary) -> bool {
+    core.disk.is_full
+        && core.disk.is_near_reserve
+        && core.image.values.get(put.id).is_some_and(|held| held.len / SLIVER < RECORD_BYTES)
+}
+
+fn count_if_small(core: &mut Core, put: ValueSummary) {
+    core.reserve.small_frees += usize::from(is_small_for_reserve(core, put));
 }
 
 /// What copying it takes of the room that a full disk has for a rejoin.
@@ -181,6 +205,7 @@ pub(super) fn take_copy(core: &mut Core, value: Value) -> bool {
     let is_wanted = core.image.values.lacks(&put) || core.value_mender.lacks_bytes_of(put);
     if is_wanted {
         reserve::charge_shared(core, cost_to_reserve(core, put));
+        count_if_small(core, put);
         core.commit(Change::CopyValue(value));
     }
     is_wanted

@@ -10,7 +10,7 @@ pub(super) struct Pulses {
     watcher: Option<Time>,
 
     clock: Option<u64>,
-    start_obstacle: Option<String>,
+    pub start_obstacle: Option<String>,
 }
 
 impl super::Replica {

@@ -143,9 +143,12 @@ impl Overview {
         self.hosts.iter().any(|host| self.hears(&host.name))
     }
 
-    /// By cell, the outdated slot that may restart now.
+    /// By cell, the outdated slot that may restart now. One with a fault goes last, since it may never do so.
     pub fn next_upgrades(&self) -> BTreeMap<Name, usize> {
-        let next = |cell: &CellView| cell.slots.iter().position(|slot| slot.outdated && slot.spare);
+        let next = |cell: &CellView| {
+            let due = (0..REPLICAS).filter(|slot| cell.slots[*slot].outdated && cell.slots[*slot].spare);
+            due.min_by_key(|slot| cell.slots[*slot].fault.is_some())
+        };
         self.cells.iter().filter_map(|cell| Some((cell.name.clone(), next(cell)?))).collect()
     }
 }

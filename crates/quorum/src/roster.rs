@@ -107,6 +107,12 @@ pub struct SlotReport {
     /// How many of `channels` a rebuild has brought back.
     pub channels_trusted: u64,
     pub channels: u64,
+    /// Its disk, which stops a rebuild.
+    #[serde(default)]
+    pub is_full: bool,
+    /// Why it would not start again.
+    #[serde(default)]
+    pub start_obstacle: Option<String>,
 }
 
 impl Roster {

@@ -88,6 +88,11 @@ pub trait Disk: Send + Sync {
         false
     }
 
+    /// Deletes the file last added to the reserve, and says whether there was one.
+    fn free_reserve(&self) -> bool {
+        false
+    }
+
     /// Fails as a write of this many bytes would, and leaves nothing behind.
     fn check_room(&self, _bytes: u64) -> Result<()> {
         Ok(())

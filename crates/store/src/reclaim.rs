@@ -59,7 +59,7 @@ impl Upkeep {
         }
         let (is_full, had_any_in_records) = (self.is_full(), self.values.has_any_in_records());
         self.reclaim.lock().has_searched = false;
-        self.commit_freed_values()?;
+        self.commit_freed_values(is_full)?;
         // With room to spare, one step leaves the next checkpoint its turn.
         while self.move_values(is_full)? && is_full {}
 
@@ -86,20 +86,40 @@ impl Upkeep {
         (reclaim.has_searched, reclaim.is_untidy) = (false, is_untidy);
     }
 
-    fn commit_freed_values(&self) -> Result<()> {
+    fn commit_freed_values(&self, is_full: bool) -> Result<()> {
         let (values, bytes) = {
             let Freed { values, bytes } = &self.reclaim.lock().freed;
             (Vec::from_iter(values.values().cloned()), *bytes)
         };
         // The empty ones first, since they need no file.
         self.step(|| self.values.file(values.iter().filter(|value| value.bytes.is_empty())))?;
-        self.step(|| self.values.file(values.iter()))?;
+        match is_full {
+            true => self.file_within_headroom(&values)?,
+            false => self.step(|| self.values.file(values.iter()))?,
+        }
         let unwritten = &mut self.reclaim.lock().freed;
         unwritten.bytes -= bytes;
         for value in &values {
             if unwritten.values.get(&value.id).is_some_and(|newest| newest.stamp == value.stamp) {
                 unwritten.values.remove(&value.id);
             }
+        }
+        Ok(())
+    }
+
+    /// Shrunken values take room before they give any, so each few must give theirs back before the next.
+    fn file_within_headroom(&self, values: &[Value]) -> Result<()> {
+        let mut shrunken = Vec::from_iter(values.iter().filter(|value| !value.bytes.is_empty()));
+        shrunken.sort_by_cached_key(|value| self.values.file_of(value.id));
+        // The rest of the headroom is for what is current in the file that they leave.
+        let (most, mut taken) = (self.segments.len / 8, 0);
+        let ends_batch = |value: &&Value| {
+            taken = if taken < most { taken } else { 0 } + value.bytes.len() as u64;
+            taken >= most
+        };
+        for batch in shrunken.split_inclusive(ends_batch) {
+            while self.move_values(true)? {}
+            self.step(|| self.values.file(batch.iter().copied()))?;
         }
         Ok(())
     }
@@ -123,7 +143,7 @@ impl Upkeep {
         };
         let turn = self.writing_records.lock();
         let outcome = match attempt() {
-            Err(error) if error.is_no_room() && self.disk.free_headroom() => {
+            Err(error) if error.is_no_room() && self.free_headroom() => {
                 let again = attempt();
                 self.values.remove_unused_files()?;
                 _ = self.disk.keep_headroom(self.segments.len);
@@ -133,5 +153,10 @@ impl Upkeep {
         };
         drop(turn);
         outcome.and(self.values.remove_unused_files())
+    }
+
+    /// A disk that filled under release 0.5.0 has none, nor has one where another writer took it during a step.
+    fn free_headroom(&self) -> bool {
+        self.disk.free_headroom() || self.segments.lend_room(&*self.disk)
     }
 }

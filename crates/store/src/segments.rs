@@ -29,6 +29,13 @@ struct Lists {
     reserve_wanted: u32,
 }
 
+impl Lists {
+    /// Spares stand in for the files that the reserve lacks.
+    fn is_near_reserve(&self) -> bool {
+        self.spare.len() as u32 <= self.reserve_wanted.saturating_sub(self.reserve)
+    }
+}
+
 impl Segments {
     pub fn new(len: u64, mut spare: Vec<u32>, live: Vec<u32>) -> Self {
         let count = (spare.len() + live.len()) as u32;
@@ -75,6 +82,18 @@ impl Segments {
             *count += 1;
         }
         Ok(())
+    }
+
+    pub fn is_near_reserve(&self) -> bool {
+        self.lists.lock().is_near_reserve()
+    }
+
+    /// Deletes a file of the reserve if a spare can stand in for it, and says whether it did.
+    pub fn lend_room(&self, disk: &dyn Disk) -> bool {
+        let is_lent = !self.is_near_reserve() && disk.free_reserve();
+        let mut lists = self.lists.lock();
+        lists.reserve = lists.reserve.saturating_sub(is_lent.into());
+        is_lent
     }
 
     /// It only grows.

@@ -220,7 +220,7 @@ impl Upkeep {
             is_hung: health.is_out_of_room(Writer::Log) || durable_witness_failure.is_some(),
             durable_witness_failure,
             is_full: self.is_full(),
-            is_near_reserve: self.segments.spares().is_empty(),
+            is_near_reserve: self.segments.is_near_reserve(),
             damaged: parts.into_iter().filter(|(_, is)| *is).map(|(part, _)| part.to_owned()).collect(),
             damage_found: health.damage_found.load(Ordering::Relaxed)
                 + self.records.flaws_found()

@@ -10,6 +10,8 @@ use crate::{
 };
 
 pub const SIBLINGS_FILE: &str = "siblings";
+/// Comes before a sweep address. Release 0.5.0 takes it for a comment, and so starts on the same file.
+const SWEEP_MARK: &str = "#sweep=";
 
 /// Its fee script, and its sweep script, which a file of release 0.5.0 lacks.
 pub type Sibling = (ScriptBuf, Option<ScriptBuf>);
@@ -32,7 +34,7 @@ pub fn make_siblings(
         }
         let seed = SeedBytes::load(&bundle, Identity::load(&bundle)?.cluster)?;
         let fee_address = Address::from_script(&fee_script(&seed), network).in_file(cluster)?;
-        text += &format!("{fee_address} {sweep_address}\n");
+        text += &format!("{fee_address} {SWEEP_MARK}{sweep_address}\n");
         bundles.extend(Member::all().take(REPLICAS).map(|member| cluster.join(member.to_string())));
     }
     bundles.iter().try_for_each(|bundle| write_private(&bundle.join(SIBLINGS_FILE), &text))
@@ -42,16 +44,19 @@ pub fn make_siblings(
 pub(crate) fn load(bundle: &Path, network: Network) -> Result<Vec<Sibling>, ConfigError> {
     let path = bundle.join(SIBLINGS_FILE);
     let text = if path.try_exists().in_file(&path)? { read_text(&path)? } else { String::new() };
-    let lines = (1..).zip(text.lines().map(|line| line.split('#').next().unwrap_or_default().trim()));
+    let lines = (1..).zip(text.lines().map(addresses_in));
     let script = |word: &str| {
         Some(word.parse::<Address<NetworkUnchecked>>().ok()?.require_network(network).ok()?.script_pubkey())
     };
-    let sibling = |(number, line): (u32, &str)| {
+    let sibling = |(number, (fee, sweep)): (u32, (&str, Option<&str>))| {
         let wrong = |what| ConfigError::new(&path, format!("line {number} {what} address on {network}"));
-        let (fee, sweep) =
-            line.split_once([' ', '\t']).map_or((line, None), |(fee, rest)| (fee, Some(rest.trim())));
         let fee = script(fee).filter(|script| script.is_p2wpkh()).ok_or_else(|| wrong("is not a fee"))?;
         Ok((fee, sweep.map(|word| script(word).ok_or_else(|| wrong("does not end in a sweep"))).transpose()?))
     };
-    lines.filter(|(_, line)| !line.is_empty()).map(sibling).collect()
+    lines.filter(|(_, (fee, _))| !fee.is_empty()).map(sibling).collect()
+}
+
+fn addresses_in(line: &str) -> (&str, Option<&str>) {
+    let (fee, rest) = line.split_at(line.find('#').unwrap_or(line.len()));
+    (fee.trim(), rest.strip_prefix(SWEEP_MARK).and_then(|sweep| sweep.split('#').next()).map(str::trim))
 }

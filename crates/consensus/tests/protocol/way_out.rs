@@ -129,3 +129,27 @@ fn full_disks_take_a_put_that_shrinks_a_value() {
     bench.run(0, put_of(1, &[1; 100])).unwrap();
     assert_eq!(bench.run(0, put_of(1, &[2; 100])).err(), Some(Refusal::DisksFull.into()));
 }
+
+#[test]
+fn the_reserve_takes_one_page_of_small_frees_and_every_large_one() {
+    const PAGE: u32 = quorum::VALUES_PER_PAGE as u32;
+    for by_operator in [true, false] {
+        let mut bench = Bench::new();
+        let paris = writer_of(&mut bench, PARIS);
+        (0..PAGE + 2).for_each(|id| put(&mut bench, paris, id, b"x").unwrap());
+        put(&mut bench, paris, PAGE + 2, &vec![1; MAX_VALUE_BYTES]).unwrap();
+        fill(&mut bench, 0..3);
+        if by_operator {
+            for decision in
+                [Decision::RemoveNode(PARIS), Decision::FreeValues(PARIS), Decision::FreeValues(PARIS)]
+            {
+                replicas().for_each(|index| bench.decide(index, decision));
+                bench.wait(1000);
+            }
+        } else {
+            (0..PAGE + 3).for_each(|id| _ = put(&mut bench, paris, id, b""));
+        }
+        bench.wait(2000);
+        assert_eq!([0, 1, 2].map(|index| bench.status(index).value_bytes), [2; 3]);
+    }
+}

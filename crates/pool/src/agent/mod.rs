@@ -5,6 +5,8 @@
 mod cgroup;
 mod process;
 mod replica;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::BTreeMap,
@@ -116,17 +118,18 @@ impl Agent {
         report: &watch::Sender<Option<Report>>,
     ) -> Infallible {
         loop {
-            match Site::load(&self.site.bundle) {
-                Ok(newer) => self.site = newer.with_folders_of(&self.site),
-                Err(cause) => warn!("going on with the pool file as it was: {cause:#}"),
-            }
             let map = map.borrow().clone();
-            self.add_replicas(&map);
-            self.tend_all(&map).await;
-            report.send_replace(self.report().await);
+            report.send_replace(self.turn(&map).await);
             self.drop_old_stores(&map).await;
             sleep(TURN_EVERY).await;
         }
+    }
+
+    async fn turn(&mut self, map: &Map) -> Option<Report> {
+        self.site.reload();
+        self.add_replicas(map);
+        self.tend_all(map).await;
+        self.report().await
     }
 
     fn add_replicas(&self, map: &Map) {
@@ -148,9 +151,8 @@ impl Agent {
                 && moving.reason != Reason::Repair
                 && moving.to.generation > replica.id.generation);
             complain(&replica, replica.set_draining(is_leaving));
-            if needs_restart(&self.http, &replica, map).await {
-                complain(&replica, process.restart(&replica).await);
-            }
+            let is_due = async || needs_restart(&self.http, &replica, map).await;
+            complain(&replica, process.restart_if(&replica, is_due).await);
         }
     }
 
@@ -162,6 +164,7 @@ impl Agent {
             let ((freshness, siblings), pid) = (process::freshness(&replica), process::pid(&replica));
             let says = ask_own(&self.http, &replica).await;
             let fault = self.processes.get(&replica.id).and_then(|process| process.fault(&replica));
+            let fault = self.site.fault.clone().or(fault).or_else(|| says.as_ref()?.start_obstacle.clone());
             let Id { cell, slot, generation } = replica.id;
             (cell, Running { slot, generation, pid, freshness, fault, siblings, says })
         });
@@ -194,10 +197,6 @@ impl Agent {
 }
 
 fn keep_running(replica: &Replica, process: &mut Process, cgroup: Option<&Path>) -> Result<()> {
-    if replica.is_astray() {
-        info!(replica = %replica.id, "its disks are from another host, so it is retired");
-        return replica.retire();
-    }
     if let Some(status) = process.reap() {
         cgroup.inspect(|parent| cgroup::remove(parent, &replica.id));
         match status.code().and_then(|code| u8::try_from(code).ok()) {

@@ -41,7 +41,7 @@ impl Process {
     /// Returns the new process's id, unless it runs already.
     pub fn start(&mut self, replica: &Replica) -> Result<Option<u32>> {
         let run = replica.run_folder();
-        if self.child.is_some() {
+        if self.child.is_some() || without_lock(replica).is_some() {
             return Ok(None);
         }
         wire::create_private_folder(&run)?;
@@ -64,8 +64,8 @@ impl Process {
     }
 
     /// Stops it, if what is installed now would start.
-    pub async fn restart(&mut self, replica: &Replica<'_>) -> Result<()> {
-        if self.last_restart.is_some_and(|at| at.elapsed() < RESTART_EVERY) {
+    pub async fn restart_if(&mut self, replica: &Replica<'_>, is_due: impl AsyncFn() -> bool) -> Result<()> {
+        if !is_due().await || self.last_restart.is_some_and(|at| at.elapsed() < RESTART_EVERY) {
             return Ok(());
         }
         wire::create_private_folder(&replica.run_folder())?;
@@ -76,6 +76,10 @@ impl Process {
         self.last_restart = Some(Instant::now());
         self.fails_check = !matches!(checked, Ok(Ok(status)) if status.success());
         ensure!(!self.fails_check, "it is not restarted, since --check fails");
+        // A peer may have stopped during the check.
+        if !is_due().await {
+            return Ok(());
+        }
         let pid = self.child.as_ref().map(Child::id).or_else(|| pid(replica));
         let pid = pid.and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
         info!(replica = %replica.id, "restarting");
@@ -93,6 +97,25 @@ impl Process {
 }
 
 pub(super) fn pid(replica: &Replica) -> Option<u32> {
+    with_lock(replica).or_else(|| without_lock(replica))
+}
+
+/// One whose folder in memory has been emptied is known only by its arguments.
+fn without_lock(replica: &Replica) -> Option<u32> {
+    let run = replica.run_folder();
+    if run.join(LOCK).exists() {
+        return None;
+    }
+    let last_arguments =
+        [b"\0--cluster-file\0", run.join(CLUSTER_FILE).as_os_str().as_encoded_bytes(), b"\0"].concat();
+    let mut pids =
+        fs::read_dir("/proc").ok()?.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    pids.find(|pid| {
+        fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(&last_arguments))
+    })
+}
+
+fn with_lock(replica: &Replica) -> Option<u32> {
     File::open(replica.run_folder().join(LOCK)).ok()?.try_lock().err()?;
     fs::read_to_string(replica.run_folder().join(PID)).ok()?.parse().ok()
 }

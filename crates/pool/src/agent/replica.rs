@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use tracing::warn;
 use wire::{CLUSTER_FILE, ClusterFile, DRAIN_FILE, Member, REPLICAS};
 
 use crate::{CELLS, Cell, Host, Layout, Map, Name, Place, folder::REPLICA_FILES, layout::to_bind, put};
@@ -53,19 +54,47 @@ pub(super) struct Site {
     pub bundle: PathBuf,
     pub layout: Layout,
     pub host: Host,
+    /// Why the agent's next start would not go on as this describes.
+    pub fault: Option<String>,
 }
 
 impl Site {
     pub fn load(bundle: &Path) -> Result<Self> {
         let (layout, name) = Layout::of_machine(bundle)?;
-        Ok(Self { bundle: std::path::absolute(bundle)?, host: layout.host(&name)?.clone(), layout })
+        Ok(Self {
+            bundle: std::path::absolute(bundle)?,
+            host: layout.host(&name)?.clone(),
+            layout,
+            fault: None,
+        })
     }
 
-    /// A running agent must not lose sight of its replicas.
-    pub fn with_folders_of(mut self, older: &Self) -> Self {
-        let Host { data, witness, durable_witness, .. } = older.host.clone();
-        self.host = Host { data, witness, durable_witness, ..self.host };
-        self
+    /// Reads the bundle again. A running agent must not lose sight of its replicas, so it keeps its name and folders.
+    pub fn reload(&mut self) {
+        match self.newer() {
+            Ok(newer) => *self = newer,
+            Err(cause) => {
+                warn!("going on with the pool file as it was: {cause:#}");
+                self.fault = Some(format!("{cause:#}"));
+            }
+        }
+    }
+
+    fn newer(&self) -> Result<Self> {
+        let mut newer = Self::load(&self.bundle)?;
+        let (own, new) = (&self.host, &mut newer.host);
+        // Then the wrong bundle was the one that the agent started with.
+        let owns_disks = |name: &Name| {
+            self.known().any(|at| at.id.generation == 0 && at.is_kept() && at.cell.first[at.id.slot] == *name)
+        };
+        ensure!(new.name == own.name || owns_disks(&new.name), "its host has the bundle of {}", new.name);
+        let folders = |of: &Host| [&of.data, &of.witness, &of.durable_witness].map(PathBuf::clone);
+        if folders(new) != folders(own) {
+            newer.fault =
+                Some("its bundle names other folders than those in use, so restart its agent".to_owned());
+            [new.data, new.witness, new.durable_witness] = folders(own);
+        }
+        Ok(newer)
     }
 
     /// A full disk is no failure, since a successor would bring the same data to another.
@@ -129,7 +158,7 @@ impl Site {
 pub(super) enum Stage {
     Absent,
     Live,
-    /// Superseded, with its old store.
+    /// Superseded or astray, with its old store.
     Retired,
     /// Only its name is left, so that it is never started again.
     Gone,
@@ -203,7 +232,7 @@ impl Replica<'_> {
 
     pub fn stage(&self) -> Stage {
         let has = |name| self.home().join(name).exists();
-        match (has(""), has(RETIRED), has(STORE)) {
+        match (has(""), has(RETIRED) || self.is_astray(), has(STORE)) {
             (false, ..) => Stage::Absent,
             (_, false, _) => Stage::Live,
             (_, true, true) => Stage::Retired,
@@ -232,8 +261,8 @@ impl Replica<'_> {
         marks.iter().filter(|mark| mark.exists()).try_for_each(remove)
     }
 
-    /// Generation 0 runs only where the cell began.
-    pub fn is_astray(&self) -> bool {
+    /// Generation 0 runs only where the cell began. This leaves no mark, since it may be the bundle that is on the wrong host.
+    fn is_astray(&self) -> bool {
         self.id.generation == 0 && self.cell.first[self.id.slot] != self.site.host.name
     }
 
@@ -276,6 +305,7 @@ impl Replica<'_> {
     /// Takes over a retired replica's store, with the witnesses that vouch for it.
     pub fn inherit(&self, old: &Self) -> Result<()> {
         ensure!(old.stage() == Stage::Retired, "this host has no old store of {}", old.id);
+        old.retire()?;
         let folders = |of: &Self| of.witnesses().into_iter().chain([of.home()]);
         for (from, to) in folders(old).zip(folders(self)).filter(|(from, _)| from.exists()) {
             fs::rename(&from, &to).with_context(|| format!("cannot move {}", from.display()))?;

@@ -91,9 +91,11 @@ impl<'a> Plan<'a> {
         let need = self.need(cell, moving.slot);
         let needs_repair = (0..REPLICAS).any(|slot| self.need(cell, slot) == Some(Reason::Repair));
         if holder.place() == moving.to {
-            // It may never be ready, as without its Bitcoin node, so a repair waits only for its copying.
-            let is_copying = !holder.is_trusted && holder.answers();
-            let is_unfinished = if needs_repair { is_copying } else { !holder.is_ready };
+            // It may never be ready, or only after a restart with new settings, so those wait only for its copying.
+            let says = holder.running.and_then(|running| running.says.as_ref());
+            let is_copying = !holder.is_trusted && says.is_some_and(|says| !says.is_full);
+            let needs_restart = self.halt().is_none() && self.next_restart(cell).is_some();
+            let is_unfinished = if needs_repair || needs_restart { is_copying } else { !holder.is_ready };
             return (is_unfinished && need.is_none()).then_some(holder.host);
         }
         let blocks_repair = moving.reason != Reason::Repair && needs_repair;
@@ -197,18 +199,25 @@ impl<'a> Plan<'a> {
 
     /// Comes last in each turn, so a restart that cannot go ahead holds up no move.
     fn restart(&mut self) {
-        for (&cell, standing) in &self.view.cells {
-            let is_due = |slot: &usize| self.wants_restart(cell, *slot);
-            let slot = match self.last_work(cell) {
-                // It may be stopping already, so no other takes its turn.
-                Some(Work::Restart { slot }) if is_due(slot) => {
-                    Some(*slot).filter(|slot| standing.is_spare(*slot))
-                }
-                _ => (0..REPLICAS).filter(is_due).find(|slot| standing.is_spare(*slot)),
-            };
+        for &cell in self.view.cells.keys() {
             if self.is_idle(cell) {
-                self.cell(cell).work = slot.map(|slot| Work::Restart { slot });
+                self.cell(cell).work = self.next_restart(cell).map(|slot| Work::Restart { slot });
             }
+        }
+    }
+
+    /// One with a fault goes last, since it may never restart.
+    fn next_restart(&self, cell: &Name) -> Option<usize> {
+        let standing = &self.view.cells[cell];
+        let is_due = |slot: &usize| self.wants_restart(cell, *slot);
+        let has_fault =
+            |slot: &usize| standing.slots[*slot].running.is_some_and(|running| running.fault.is_some());
+        match self.last_work(cell) {
+            // It may be stopping already, so no other takes its turn.
+            Some(Work::Restart { slot }) if is_due(slot) && !has_fault(slot) => {
+                Some(*slot).filter(|slot| standing.is_spare(*slot))
+            }
+            _ => (0..REPLICAS).filter(|slot| is_due(slot) && standing.is_spare(*slot)).min_by_key(has_fault),
         }
     }
 

@@ -1,6 +1,8 @@
 //! What is unknown passes for nothing, and work that cannot go on holds up no other.
 
-use quorumwatch_pool::{Freshness, HostState, Wait, standbys};
+use std::time::Duration;
+
+use quorumwatch_pool::{Freshness, HostState, Wait, Work, placer::Placer, standbys};
 
 use crate::world::{Ailment, REPAIR_AFTER, World, host, name};
 
@@ -126,4 +128,54 @@ fn at_most_one_restart_follows_the_end_of_an_upgrade() {
         world.run(LONG);
         assert!(current(&world) <= before + 1);
     }
+}
+
+#[test]
+fn a_restart_that_cannot_happen_holds_up_no_other() {
+    for freshness in [Freshness::Outdated, Freshness::LacksSibling] {
+        let mut world = World::new(5, 1);
+        world.broken.entry(host(0)).or_default();
+        outdate(&mut world, freshness);
+        world.is_upgrading = true;
+        world.run(LONG);
+        assert_eq!(current(&world), 4);
+    }
+}
+
+fn outdated_with_a_full_successor() -> World {
+    let mut world = World::new(6, 1);
+    world.etcd.orders.draining.insert(host(0));
+    world.run(3);
+    assert_eq!(world.load(&host(5)), 1);
+    world.replica("cell0", 0).ailment = Some(Ailment::Full);
+    world.run(LONG);
+    assert!(world.overview().cells[0].moving.is_some());
+    outdate(&mut world, Freshness::Outdated);
+    world
+}
+
+#[test]
+fn an_upgrade_interrupts_a_successors_copying_only_if_its_disk_is_full() {
+    for is_full in [false, true] {
+        let (mut world, mut placer, cell) =
+            (outdated_with_a_full_successor(), Placer::default(), name("cell0"));
+        world.replica("cell0", 0).ready_at = u64::MAX;
+        world.run(1);
+        let successor = world.etcd.reports.get_mut(&host(5)).unwrap().replicas.get_mut(&cell).unwrap();
+        successor.says.as_mut().unwrap().is_full = is_full;
+        world.etcd.upgrades = world.overview().next_upgrades();
+        for now in 0..3 {
+            world.etcd.reports.values_mut().for_each(|report| report.beat += 1);
+            let map = placer.decide(Duration::from_secs(now), &world.layout, &world.etcd);
+            assert!(now < 2 || (map.cells[&cell].work == Some(Work::Restart { slot: 0 })) == is_full);
+        }
+    }
+}
+
+#[test]
+fn an_upgrade_mends_a_successor_that_is_never_ready() {
+    let mut world = outdated_with_a_full_successor();
+    world.is_upgrading = true;
+    world.run(LONG);
+    assert!(current(&world) == 5 && world.overview().settled);
 }

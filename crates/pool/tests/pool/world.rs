@@ -225,7 +225,8 @@ impl World {
             generation,
             pid: None,
             freshness,
-            fault: None,
+            fault: (self.broken.contains_key(&host.name) && freshness != Freshness::Current)
+                .then(|| "--check fails".to_owned()),
             siblings: self.cells.len(),
             says: None,
         };
@@ -251,6 +252,8 @@ impl World {
             placements,
             channels_trusted: 0,
             channels: 0,
+            is_full: ailment == Some(Ailment::Full),
+            start_obstacle: None,
         };
         Some(Running {
             says: (ailment != Some(Ailment::Failed)).then_some(says),

@@ -159,19 +159,30 @@ async fn free_values(dir: &Path, name: NodeName, yes: bool) -> anyhow::Result<()
     );
     ensure!(yes, "nothing was changed: the values of {name} would be gone for good. {MAY_BE_MONITORS}");
     let operator = connect(dir).await?;
-    let free_on = async |replica| {
-        // Each decision frees a page of them.
-        for _ in 0..=quorum::MAX_VALUES / quorum::VALUES_PER_PAGE as u32 {
-            match operator.decide(replica, Decision::FreeValues(name.id())).await {
-                Ok(status) if holds_values_of(&status, name) => {}
-                answer => return answer.is_ok_and(|status| status.trust == Trust::Trusted),
+    // By replica that still holds some, its bytes of values.
+    let mut holders = Vec::from_iter(quorum::replicas().map(|replica| (replica, u64::MAX)));
+    let mut freed = 0;
+    // Each decision frees a page. They go in step, since a full disk's rejoin must copy what its peers are ahead by.
+    for _ in 0..=quorum::MAX_VALUES / quorum::VALUES_PER_PAGE as u32 {
+        let decision = Decision::FreeValues(name.id());
+        let answers = join_all(holders.iter().map(|(replica, _)| operator.decide(*replica, decision))).await;
+        let mut stuck = 0;
+        for ((replica, before), answer) in std::mem::take(&mut holders).into_iter().zip(answers) {
+            match answer {
+                Ok(status) if holds_values_of(&status, name) => {
+                    stuck += usize::from(status.disk.is_full && status.value_bytes >= before);
+                    holders.push((replica, status.value_bytes));
+                }
+                answer => freed += usize::from(answer.is_ok_and(|status| status.trust == Trust::Trusted)),
             }
         }
-        false
-    };
-    let freed = join_all(quorum::replicas().map(free_on)).await;
+        ensure!(
+            stuck == 0 || freed + holders.len() - stuck >= MAJORITY,
+            "the values that are left are too small to free on full disks. Make room there, and run this again"
+        );
+    }
     ensure!(
-        freed.into_iter().filter(|is_freed| *is_freed).count() >= MAJORITY,
+        freed >= MAJORITY,
         "fewer than {MAJORITY} trusted replicas confirmed. Look at `quorumwatch status`, and run this again"
     );
     say!("Freed the values of {name}.")?;

@@ -140,6 +140,9 @@ fn a_fleets_clusters_are_siblings_and_a_later_one_can_join_them() {
 
     let (file, bundle) = (at("cluster/replica2/siblings"), "cluster/replica2");
     let text = fs::read_to_string(&file).unwrap();
+    // Release 0.5.0 starts only if all that comes before a line's comment is one address.
+    let before_comments = text.lines().skip(1).map(|line| line.split('#').next().unwrap().trim());
+    assert_eq!(before_comments.flat_map(str::parse::<bitcoin::Address<_>>).count(), 3);
     fs::write(&file, format!("\u{feff}{}\r\n", text.replace('\n', "  \r\n"))).unwrap();
     assert_eq!(siblings(bundle).unwrap(), all);
     fs::write(&file, text.replace('\n', "\r")).unwrap();
@@ -150,6 +153,6 @@ fn a_fleets_clusters_are_siblings_and_a_later_one_can_join_them() {
     let only_fee = bitcoin::Address::from_script(&all[0].0, bitcoin::Network::Bitcoin).unwrap();
     fs::write(&file, only_fee.to_string()).unwrap();
     assert_eq!(siblings(bundle).unwrap(), [(all[0].0.clone(), None)]);
-    fs::write(&file, format!("{only_fee} bc1qtypo")).unwrap();
+    fs::write(&file, format!("{only_fee} #sweep=bc1qtypo")).unwrap();
     assert_eq!(siblings(bundle).unwrap_err().cause, "line 1 does not end in a sweep address on bitcoin");
 }

@@ -134,6 +134,11 @@ impl Folder {
         Ok(())
     }
 
+    fn free_in_log(&self, file: &Path) -> bool {
+        // Some file systems give the blocks out again only after a flush.
+        fs::remove_file(file).is_ok() && sync_folder(&self.path.join(LOG)).is_ok()
+    }
+
     fn reserve_path(&self, number: u32) -> PathBuf {
         self.path.join(LOG).join(format!("reserve-{number}"))
     }
@@ -292,8 +297,12 @@ impl Disk for Folder {
     }
 
     fn free_headroom(&self) -> bool {
-        // Some file systems give the blocks out again only after a flush.
-        fs::remove_file(self.path.join(HEADROOM)).is_ok() && sync_folder(&self.path.join(LOG)).is_ok()
+        self.free_in_log(&self.path.join(HEADROOM))
+    }
+
+    fn free_reserve(&self) -> bool {
+        let _turn = self.reserve.lock();
+        self.reserves().checked_sub(1).is_some_and(|last| self.free_in_log(&self.reserve_path(last)))
     }
 
     fn check_room(&self, bytes: u64) -> Result<()> {

@@ -52,6 +52,10 @@ impl Values {
         !self.index.read().in_records.is_empty()
     }
 
+    pub fn file_of(&self, id: quorum::ValueName) -> Option<u64> {
+        Some(self.index.read().get(id)?.location()?.file)
+    }
+
     pub fn is_untidy(&self, is_full: bool, least_waste: u64) -> bool {
         let index = self.index.read();
         !index.in_records.is_empty()

@@ -37,23 +37,42 @@ fn an_earlier_releases_store_is_upgraded_with_no_free_block() {
     });
 }
 
+/// Replaces every `nth` value by one of `len` bytes, and takes the last free block after `prepare`.
+fn gives_room_back(nth: usize, len: usize, prepare: impl Fn(&Folders)) {
+    let (mut folders, mut model) = (Folders::new(), Model::default());
+    folders.config.sizes = Sizes { segment_bytes: 1 << 20, checkpoint_bytes: 1 << 20 };
+    let mut store = open(&folders.config).unwrap().store;
+    for batch in 0..4 {
+        put(&mut store, &mut model, (0..60).map(|n| value(batch * 60 + n, 1, &[7; 20_000])));
+        store.upkeep().run(Chore::Checkpoint).unwrap();
+    }
+    put(&mut store, &mut model, (0..240).step_by(nth).map(|id| value(id, 2, &vec![8; len])));
+    store.upkeep().run(Chore::Segments).unwrap();
+    prepare(&folders);
+    fill_disk(&folders);
+    store.upkeep().set_budget(1 << 30, 1 << 30);
+    store.tend().unwrap();
+    store.upkeep().run(Chore::Reclaim).unwrap();
+    assert_eq!(bytes_in(&folders, "values"), model.image.values.bytes());
+}
+
 #[test]
 fn scattered_frees_give_room_back_with_no_free_block() {
     on_a_troubled_disk(|| {
-        let (mut folders, mut model) = (Folders::new(), Model::default());
-        folders.config.sizes = Sizes { segment_bytes: 1 << 20, checkpoint_bytes: 1 << 20 };
-        let mut store = open(&folders.config).unwrap().store;
-        for batch in 0..4 {
-            put(&mut store, &mut model, (0..60).map(|n| value(batch * 60 + n, 1, &[7; 20_000])));
-            store.upkeep().run(Chore::Checkpoint).unwrap();
-        }
-        put(&mut store, &mut model, (0..240).step_by(3).map(|id| value(id, 2, b"")));
-        fill_disk(&folders);
-        store.upkeep().set_budget(1 << 30, 1 << 30);
-        store.tend().unwrap();
-        store.upkeep().run(Chore::Reclaim).unwrap();
-        assert_eq!(bytes_in(&folders, "values"), model.image.values.bytes());
+        gives_room_back(3, 0, |folders| assert!(folders.config.data.join("log/headroom").exists()))
     });
+}
+
+#[test]
+fn frees_give_room_back_on_a_disk_that_filled_with_no_headroom() {
+    on_a_troubled_disk(|| {
+        gives_room_back(3, 0, |folders| fs::remove_file(folders.config.data.join("log/headroom")).unwrap())
+    });
+}
+
+#[test]
+fn halved_values_that_outweigh_the_headroom_give_room_back() {
+    on_a_troubled_disk(|| gives_room_back(1, 10_000, |_| {}));
 }
 
 #[test]

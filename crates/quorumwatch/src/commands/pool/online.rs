@@ -279,7 +279,7 @@ impl Pool {
                 slots().filter(|slot| slot.outdated || slot.pid.is_some() && slot.siblings < cells).count();
             let all_report =
                 overview.hosts.iter().all(|host| overview.hears(&host.name) || host.replicas == 0);
-            if outdated == 0 && all_report && slots().all(|slot| slot.ready) {
+            if outdated == 0 && all_report && slots().all(|slot| slot.ready && slot.fault.is_none()) {
                 return Ok(say!("Every replica runs what is installed on its host.").map(drop)?);
             }
             if std::mem::replace(&mut left, outdated) != outdated {

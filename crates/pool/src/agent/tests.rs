@@ -1,0 +1,139 @@
+//! An agent's turns on real folders, with no etcd and no server.
+
+use std::fs;
+
+use serde_json::json;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    net::TcpListener,
+};
+
+use super::*;
+use crate::{Folder, LAYOUT_FILE};
+
+/// The agent of host0, which runs slot 0 of the only cell.
+struct Scene {
+    agent: Agent,
+    folder: Folder,
+    _dir: tempfile::TempDir,
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+        let (zones, [b, c]) = (["a", "a", "b", "b", "c"], rand::random::<[u8; 2]>());
+        let host = |index: usize| {
+            json!({
+                "name": format!("host{index}"),
+                "zone": zones[index],
+                "address": format!("127.{b}.{c}.{}", index + 201),
+                "max_replicas": 1,
+                "data": dir.path().join("data"),
+                "witness": dir.path().join("memory"),
+                "durable_witness": dir.path().join("slow-disk"),
+                // It ends with the test.
+                "command": ["/bin/sh", "-c", "while [ -d $0 ]; do sleep 0.05; done", dir.path()],
+            })
+        };
+        let layout = json!({
+            "version": 1,
+            "settings": {"network": "regtest", "sweep_address": "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"},
+            "slot": zones.map(|zone| json!({"zone": zone, "chain": {"url": "http://127.0.0.1:18443"}})),
+            "control": [{"address": "127.0.0.1"}],
+            "host": Vec::from_iter((0..REPLICAS).map(host)),
+        });
+        let mut folder =
+            Folder::create(&dir.path().join("pool"), serde_json::from_value(layout).unwrap()).unwrap();
+        folder.add_cell(None).unwrap();
+        folder.save(None).unwrap();
+        let site = Site::load(&folder.host(&"host0".parse().unwrap())).unwrap();
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let agent = Agent { site, cgroup: None, http, processes: BTreeMap::new() };
+        let mut scene = Self { agent, folder, _dir: dir };
+        assert_eq!(scene.turn().await.fault, None);
+        scene.replica().keep().unwrap();
+        scene
+    }
+
+    fn replica(&self) -> Replica<'_> {
+        self.agent.site.live().next().unwrap()
+    }
+
+    fn bundle(&self, host: &str) -> PathBuf {
+        self.folder.host(&host.parse().unwrap())
+    }
+
+    async fn turn(&mut self) -> Running {
+        self.agent.turn(&Map::default()).await.unwrap().replicas.into_values().next().expect("a replica")
+    }
+}
+
+#[tokio::test]
+async fn a_running_agent_keeps_its_replica_under_another_hosts_bundle() {
+    let mut scene = Scene::new().await;
+    let before = scene.turn().await;
+    scene.agent.site.bundle = scene.bundle("host1");
+    let fault = Some("its host has the bundle of host1".to_owned());
+    assert_eq!(scene.turn().await, Running { fault, ..before.clone() });
+    scene.agent.site.bundle = scene.bundle("host0");
+    assert_eq!(scene.turn().await, before);
+}
+
+#[tokio::test]
+async fn an_agent_that_started_with_another_hosts_bundle_finds_its_replica_with_the_right_one() {
+    let mut scene = Scene::new().await;
+    let before = scene.turn().await;
+    scene.agent.site = Site::load(&scene.bundle("host1")).unwrap();
+    scene.turn().await;
+    scene.agent.site.bundle = scene.bundle("host0");
+    assert_eq!(scene.turn().await, before);
+}
+
+#[tokio::test]
+async fn folders_that_are_not_yet_in_use_are_a_fault_until_the_agent_restarts() {
+    let mut scene = Scene::new().await;
+    let file = scene.bundle("host0").join(LAYOUT_FILE);
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("slow-disk", "fast-disk")).unwrap();
+    assert!(scene.turn().await.fault.unwrap().contains("restart its agent"));
+    scene.agent.site = Site::load(&scene.bundle("host0")).unwrap();
+    let Running { fault, freshness, .. } = scene.turn().await;
+    assert_eq!((fault, freshness), (None, Freshness::Outdated));
+}
+
+#[tokio::test]
+async fn a_process_whose_folder_in_memory_is_gone_gets_no_twin_and_does_not_pass_for_current() {
+    let mut scene = Scene::new().await;
+    scene.agent.processes.clear();
+    let arguments = format!("/proc/{}/cmdline", scene.turn().await.pid.unwrap());
+    while !fs::read_to_string(&arguments).unwrap().contains("--cluster-file") {
+        sleep(Duration::from_millis(10)).await;
+    }
+    fs::remove_dir_all(scene.replica().run_folder()).unwrap();
+    let Running { pid, freshness, .. } = scene.turn().await;
+    assert!(pid.is_some() && freshness != Freshness::Current);
+}
+
+#[tokio::test]
+async fn what_a_replica_says_against_its_next_start_is_a_fault() {
+    let mut scene = Scene::new().await;
+    let listener = TcpListener::bind(scene.replica().metrics()).await.unwrap();
+    let says = json!(SlotReport {
+        replica: 0,
+        generation: 0,
+        tenancy: Tenancy::Holding,
+        is_trusted: true,
+        is_draining: false,
+        ready: Vec::new(),
+        placements: Default::default(),
+        channels_trusted: 0,
+        channels: 0,
+        is_full: false,
+        start_obstacle: Some("anyone can read the seed".to_owned()),
+    });
+    tokio::spawn(async move {
+        let mut request = BufReader::new(listener.accept().await.unwrap().0).lines();
+        while request.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+        request.get_mut().write_all(format!("HTTP/1.0 200 OK\r\n\r\n{says}").as_bytes()).await.unwrap();
+    });
+    assert_eq!(scene.turn().await.fault.unwrap(), "anyone can read the seed");
+}
