@@ -197,25 +197,25 @@ pub fn a_recovery_holds_back_only_the_preimages_of_its_own_htlcs(node: &mut Node
 
 pub fn a_forward_with_no_room_for_its_value_is_declined(node: &mut Node) -> Result<()> {
     let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
+    node.receive(up, PREIMAGE)?;
     node.kill();
     node.stop_replicas(5)?;
-    // Each link counts against the budget, so at most 240 MiB are left: enough for updates, and not for values.
+    // Each link counts against the budget, so at most 60 MiB are left, and a disk that full takes no values.
     let ballast = node.home.join("ballast");
     fs::write(&ballast, vec![1; 10 << 20])?;
     for replica in 0..5 {
         let bundle = node.cluster.bundle(::wire::Member::Replica(replica));
-        let (file, budget) = (bundle.join(::wire::CLUSTER_FILE), "[[replica]]\ndisk_budget_mib = 1240\n");
+        let (file, budget) = (bundle.join(::wire::CLUSTER_FILE), "[[replica]]\ndisk_budget_mib = 1060\n");
         fs::write(&file, fs::read_to_string(&file)?.replace("[[replica]]\n", budget))?;
         (0..100).try_for_each(|n| fs::hard_link(&ballast, bundle.join(format!("data/ballast{n}"))))?;
     }
     node.start_replicas(5)?;
     let status = |replica| node.cluster.observer().status_of(replica).wait();
     until("the disks", || {
-        (0..5).all(|replica| status(replica).is_ok_and(|it| it.disk.available_bytes < 256 << 20))
+        (0..5).all(|replica| status(replica).is_ok_and(|it| it.disk.available_bytes < 64 << 20))
     })?;
     node.start()?;
     ensure!(node.connect(up)? && node.connect(down)?);
-    node.receive(up, PREIMAGE)?;
     declines(node, down, PREIMAGE, "cannot be saved")?;
     node.channeld(down).master.tell(offer(channel::Preimage([8; 32]))).map(drop)
 }
