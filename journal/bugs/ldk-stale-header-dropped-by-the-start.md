@@ -12,3 +12,5 @@
 **Fix.** Headers are pruned by the saved manager's height.
 
 **Cost.** One read of the manager for each block.
+
+The tester's scene kills the router as soon as the payer has `PaymentSent`. In 2 of 6 plays the standby then started but forwarded nothing. In the one with logs the cluster had closed the incoming channel, presumably for that unfinished HTLC. With 2 s before the kill, 18 of 18 passed.

@@ -86,3 +86,22 @@ pub fn on_a_closed_channel_only_one_before_ldks_deadline_is_collected(cluster: &
     ensure!(saved == [timely.preimage.0], "the cluster has {} preimages", saved.len());
     Ok(())
 }
+
+pub fn on_a_closed_channel_one_that_the_node_has_cancelled_is_not_collected(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let ab = world.open_path()?.ab;
+    let payment = hold_one(&mut world, &ab)?;
+    world.books.expects_closes = true;
+    closes::force_close(world.b(), &ab)?;
+    world.run_until("the close", |world| world.record(&ab).is_ok_and(|record| record.is_closing()))?;
+    world.b().manager.fail_htlc_backwards(&payment.hash);
+    world.b().claim(payment.preimage);
+    world.run_until("the guard to decide", |world| {
+        world.b().disk.list(PREIMAGE_NAMESPACE, "").is_ok_and(|keys| keys.is_empty())
+    })?;
+    let saved = world.record(&ab)?.preimages().count();
+    open_bug::expect_failure!("ldk-refused-claim-on-closed-channel", saved, right: 0, today: 1);
+    Ok(())
+}

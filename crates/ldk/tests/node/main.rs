@@ -226,6 +226,7 @@ fn main() -> Result<()> {
         claims::one_that_ldk_has_reported_outlives_a_kill,
         claims::one_that_follows_the_last_process_is_collected,
         claims::on_a_closed_channel_only_one_before_ldks_deadline_is_collected,
+        claims::on_a_closed_channel_one_that_the_node_has_cancelled_is_not_collected,
         full_disks::so_is_one_whose_node_has_never_had_room,
         full_disks::one_more_payment_holds_no_close,
         full_disks::that_payment_arrives_once_there_is_room,
