@@ -166,7 +166,11 @@ impl Recovery {
             machine.open().expect("a sound store opens")
         }));
         let signer: Signer = Arc::into_inner(new_signer(0)).expect("it is new");
-        stores[0].image.meta.birth.iter().for_each(|birth| signer.bind_to_birth(birth.0));
+        stores
+            .iter()
+            .filter_map(|store| store.image.meta.birth)
+            .take(1)
+            .for_each(|birth| signer.bind_to_birth(birth.0));
         let mut records = Records::default();
         let stored = stores.iter().flat_map(|store| store.image.channels.values());
         stored.for_each(|record| records.add_stored(&signer, record));
