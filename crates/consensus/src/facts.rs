@@ -117,8 +117,9 @@ impl Incoming {
             if offered.reply.vector != vector || is_unfinished {
                 core.answer_now(ReplyTo { vector, ..offered.reply }, Answer::Behind);
             } else {
-                // A full disk does not catch up, so it could never agree with the others.
-                if let Some(digest) = offered.shared_with.filter(|_| offered.trusted && !core.disk.is_full) {
+                // A full disk could never agree with the others, but it drops no preimage that it has taken either.
+                let keeps_it = core.disk.is_full && offered.facts.is_ok();
+                if let Some(digest) = offered.shared_with.filter(|_| offered.trusted && !keeps_it) {
                     core.answer(offered.reply, Answer::SharedWith(digest));
                 }
                 conclude(core, offered);

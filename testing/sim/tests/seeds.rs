@@ -182,3 +182,9 @@ fn a_seed_replays_exactly() {
     assert_eq!(first, second);
     assert!(first.windows(2).all(|pair| pair[0].fingerprint != pair[1].fingerprint));
 }
+
+#[test]
+fn three_givers_that_return_in_quick_succession_bring_their_update_back() {
+    let broken = restore(4694, false).violation.map_or("none", |violation| violation.rule);
+    open_bug::expect_race!("quick-return-strands-a-saved-update", broken, right: "none", today: "a channel with one history closes");
+}

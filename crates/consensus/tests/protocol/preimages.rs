@@ -233,15 +233,49 @@ fn a_false_revocation_does_not_cost_the_preimage_beside_it() {
     );
 }
 
+fn received_part(bench: &mut Bench, id: channel::ChannelName) -> (Step, Fact) {
+    let part = bench.next_step(id, 8);
+    let mut htlcs = part.counterparty.as_ref().unwrap().commitment.htlcs.iter();
+    let hash = htlcs.find(|htlc| htlc.direction == channel::Direction::Received).unwrap().payment_hash;
+    (part, Fact::Preimage(bench.peers[&id].state().preimages().find(|it| it.hash() == hash).unwrap()))
+}
+
+#[test]
+fn nor_do_two_full_disks_that_lack_a_trimmed_payment_s_other_part() {
+    let mut bench = Bench::new();
+    let full = DiskStatus { is_full: true, ..DiskStatus::default() };
+    [2, 3].into_iter().for_each(|index| crate::disks::set_disk(&mut bench, index, &full));
+    let (part, fact) = received_part(&mut bench, B);
+    bench.save(0, B, part).unwrap();
+    bench.connect_only(&[2, 3, 4]);
+    assert_eq!(bench.run(0, Operation::Facts { channel: A, facts: vec![fact] }).err(), Some(Error::Unknown));
+}
+
+#[test]
+fn nor_do_two_that_lack_its_part_at_another_node() {
+    let mut bench = Bench::new();
+    let other = channel::NodeId(7).channel(B.id);
+    let (writer, opening) = (bench.writer_of(other.node).unwrap(), bench.opening(other));
+    bench.save(writer, other, opening).unwrap();
+    let (part, fact) = received_part(&mut bench, other);
+    let step = theirs(&mut bench, &part);
+    bench.save(0, A, step).unwrap();
+    bench.wait(100);
+    bench.connect_only(&[0, 1, 4]);
+    bench.save(writer, other, part).unwrap();
+    bench.pass_only(|from, to, message| !is_copying(message) && avoids(from, to, &[0, 1]));
+    let is_saved = bench.run(0, Operation::Facts { channel: A, facts: vec![fact] }).is_ok();
+    let lacking =
+        (2..5).filter(|index| is_saved && !bench.record(*index, other).facts.contains(&fact)).count();
+    open_bug::expect_failure!("neighbours-preimage-on-one-disk", lacking, right: 0, today: 2);
+}
+
 /// A payment has a part on `B`, which two replicas have missed. Its part on `A` may be trimmed, and so unknown.
 #[test]
 fn nor_do_two_that_lack_the_payment_s_part_on_another_channel() {
     for is_trimmed in [false, true] {
         let mut bench = Bench::new();
-        let part = bench.next_step(B, 8);
-        let mut htlcs = part.counterparty.as_ref().unwrap().commitment.htlcs.iter();
-        let hash = htlcs.find(|htlc| htlc.direction == channel::Direction::Received).unwrap().payment_hash;
-        let fact = Fact::Preimage(bench.peers[&B].state().preimages().find(|it| it.hash() == hash).unwrap());
+        let (part, fact) = received_part(&mut bench, B);
         if !is_trimmed {
             let step = theirs(&mut bench, &part);
             bench.save(0, A, step).unwrap();

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail, ensure};
@@ -20,6 +21,7 @@ use crate::{
     text::{count, grouped},
 };
 
+const READING_WAIT: Duration = Duration::from_secs(10);
 const NOTHING_SENT: &str = "nothing was sent";
 
 #[derive(clap::Args)]
@@ -66,10 +68,20 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
     let reserve_and_rate = || {
         let tip = || node.tip().context("cannot ask the Bitcoin node").map(|tip| tip.height);
         // A block that comes meanwhile must not make the node seem behind.
+        let began = Instant::now();
         let (height, statuses) = loop {
             let height = tip()?;
             let statuses: Vec<_> = runtime.block_on(operator.status()).into_iter().flatten().collect();
-            if tip()? == height {
+            // Each opening has the replicas read the chain for a moment.
+            let is_reading = |status: &Status| {
+                status.chain.reachable && status.chain.prospect == quorum::Prospect::Reading
+            };
+            if statuses.iter().any(is_reading)
+                && Withdrawal::reserve(&statuses, height).is_err()
+                && began.elapsed() < READING_WAIT
+            {
+                std::thread::sleep(READING_WAIT / 100);
+            } else if tip()? == height {
                 break (height, statuses);
             }
         };
