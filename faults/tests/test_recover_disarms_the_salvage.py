@@ -82,3 +82,15 @@ def test_a_stores_htlc_keeps_the_wallet_until_it_has_long_expired(cluster: Clust
     ruin.chain.mine(300 + 145 - ruin.chain.height)
     ruin.recover("--store", cluster.data(3), "--leave-open")
     ruin.finish(channel)
+
+
+def test_a_silent_replica_keeps_the_wallet_while_others_salvage(cluster: Cluster) -> None:
+    Channel(cluster).update(4_000_000, [Htlc(IN, 1_000_000, 300)])
+    until(lambda: "channel " in backup_of(cluster).read_text(), "the backup")
+    ruin = Ruin(cluster, survivors=[4])
+    cluster.start(*ALL)
+    until(lambda: "stores are empty" in cluster.command("status").stdout, "the salvage")
+    cluster.kill(4)
+    ruin.recover("--backup", backup_of(cluster), "--leave-open")
+    require(ruin.process.wait(PATIENCE) != 0, "it gave the wallet up")
+    assert "replica 4 gave no status" in cluster.log("recover")

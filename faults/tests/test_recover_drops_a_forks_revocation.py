@@ -14,10 +14,10 @@ from faults.rig.cluster import ALL, Cluster
 from faults.rig.restores import as_it_is_now, back_up_all, restore_unnoticed
 from faults.rig.scenes import cheat, owed
 from faults.rig.verdict import require
-from faults.rig.waiting import until
+from faults.rig.waiting import PATIENCE, until
 
 
-def recover_after_images(as_backed_up: Channel, stores: list[str]) -> None:
+def recover_after_images(as_backed_up: Channel, stores: list[str], *options: str) -> Ruin:
     cluster = as_backed_up.cluster
     restore_unnoticed(cluster)
     for _ in range(4):
@@ -27,8 +27,10 @@ def recover_after_images(as_backed_up: Channel, stores: list[str]) -> None:
     remains: list[str | Path] = []
     for name in stores:
         remains += ["--store", cluster.data(0).with_name(name)]
-    Ruin(cluster, survivors=ALL).recover(*remains)
+    ruin = Ruin(cluster, survivors=ALL)
+    ruin.recover(*remains, *options)
     until(lambda: "1 open" in cluster.log("recover"), "its report")
+    return ruin
 
 
 def play(cluster: Cluster, stores: list[str]) -> None:
@@ -63,3 +65,14 @@ def test_one_more_store_takes_no_penalty_away(cluster: Cluster) -> None:
 
 def test_nor_an_htlc(cluster: Cluster) -> None:
     play_htlc(cluster, ["real", "data"])
+
+
+def test_an_htlc_that_only_one_store_has_is_listed_and_keeps_the_wallet(cluster: Cluster) -> None:
+    channel = Channel(cluster, to_us=1_000_000)
+    back_up_all(cluster)
+    as_backed_up = as_it_is_now(channel)
+    owed(channel, 2_000_000, 600, to_us=1_000_000)
+    channel.read()
+    ruin = recover_after_images(as_backed_up, ["real", "data"], "--leave-open")
+    code, said = ruin.process.wait(PATIENCE), cluster.log("recover")
+    require(code == 1 and "could still become ours" in said and " 600 " in said, "it overlooks the HTLC")

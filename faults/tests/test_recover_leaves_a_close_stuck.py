@@ -11,6 +11,7 @@ import time
 import pytest
 
 from faults.rig.backups import Ruin
+from faults.rig.bolt3 import OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.scenes import owed
@@ -69,3 +70,29 @@ def test_so_do_salvaging_replicas(cluster: Cluster, was_frozen: bool) -> None:
     require(within(40, lambda: any(map(chain.waiting, outputs))), "the close gets no child")
     chain.mine()
     require(cluster.offers_claim(theirs.outpoint(htlc), 40), "the HTLC is not claimed")
+
+
+@pytest.mark.parametrize("is_ours", [False, True])
+def test_also_for_our_own_close_or_a_heavier_one(cluster: Cluster, is_ours: bool) -> None:
+    channel, chain = Channel(cluster, we_fund=True), cluster.chain
+    htlc = owed(channel, 1_000_000, 230)
+    cluster.kill(0, 1)
+    channel.move_theirs(3_000_000, [htlc, Htlc(OUT, 2_000, 900)])
+    close = channel.ours[-1] if is_ours else channel.theirs[-1]
+    cluster.writer.close(channel.id, 6)
+    until(lambda: chain.waiting(channel.funding), "our close")
+    # A later write puts the freeze's certificate on their disks.
+    Channel(cluster)
+    Ruin(cluster, survivors=[3, 4])
+    if not is_ours:
+        chain.ask(100_000, floor=100_000)
+        chain.ask(20)
+        chain.relay(close.tx)
+    chain.ask(20)
+    chain.mine(htlc.expiry - 12 - chain.height)
+    outputs = [(close.tx.id, index) for index in range(len(close.tx.outputs))]
+    before = list(map(chain.waiting, outputs))
+    cluster.start(*ALL)
+    require(within(40, lambda: list(map(chain.waiting, outputs)) != before), "the close gets no new child")
+    chain.mine()
+    require(cluster.offers_claim(close.outpoint(htlc), 40), "the HTLC is not claimed")

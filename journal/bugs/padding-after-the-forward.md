@@ -14,4 +14,23 @@ The cluster has only two other moves, and each is worse. Paying anyway loses mor
 
 **What holds.** The cluster now holds a channel to [the slots that it was opened with](../fee-share.md). What they leave is [a bound](../../docs/channel-rules.md#padding), which another test asserts.
 
-**Left to try.** Admitting a forward only if it would pay for the worst padding that the slots allow. Where we have no balance, that declines every forward under the bound. It has not been built or measured.
+**Built, measured and removed.** The writer admitted a forward of 20,000 sat or more only if 90% of it and half our balance paid for a commitment with every slot full.
+It priced that at 50 sat/vB or the going rate if that is more, which is the only rate that it knows. The least forward that it then admitted, in thousands of sat, by our balance on the incoming channel:
+
+| slots | sat/vB | 10,000 | 100,000 | 500,000 | 2,000,000 | 10,000,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 15 | 2 or 50 | 92 (18%) | 42 (9%) | any | any | any |
+| 15 | 200 | 384 (35%) | 334 (33%) | 112 (20%) | any | any |
+| 50 | 2 or 50 | 260 (30%) | 210 (28%) | any | any | any |
+| 50 | 200 | 1,053 (47%) | 1,003 (46%) | 781 (43%) | any | any |
+| 483 | 2 or 50 | 2,333 (56%) | 2,283 (56%) | 2,061 (54%) | 1,227 (48%) | any |
+| 483 | 200 | 9,333 (65%) | 9,283 (65%) | 9,060 (65%) | 8,227 (65%) | 3,783 (62%) |
+
+The bounds are measured. The shares declined are computed from them, for sizes spread evenly on a log scale from 1,000 to 5,000,000 sat, which is an assumption.
+
+It declines the first forward of the test, but it does not stop a peer that means it. With a balance of 500,000 sat a forward of 100,000 was admitted. The payer then routed that balance to itself, padded, and won the HTLC.
+The same lost 200,000 sat beside a balance of 200,000, and a rise from 50 to 60 sat/vB lost an admitted 275,000.
+So it costs every channel that a peer has just opened three forwards in ten, even at 2 sat/vB, and costs the attacker one payment. It also indexes every received HTLC on each update's path.
+`a_forward_is_won_though_its_payer_routes_our_balance_away_and_then_pads` holds any later fix to that attack.
+
+**Left to try.** Ignoring the balance would stop that attack, and put the first column's shares on every channel. Holding the balance back while a forward counts on it needs `may_forward` to know the onward channel.

@@ -11,4 +11,4 @@
 
 **Fix.** While nothing can be saved and a received HTLC on a close lacks its preimage, whole blocks are searched, from the tip back to 2,016 before that close. What they show only defends received HTLCs.
 
-**Cost.** Up to 2,016 old blocks are read once in a run, also by a sound cluster that has such an HTLC during an outage. A payer's close that waits in the mempool starts no search.
+**Cost.** Up to 2,016 old blocks are read once in a run, also by a sound cluster that has such an HTLC during an outage.

@@ -309,7 +309,10 @@ impl Engine {
                 self.saw_preimages(id, &sighting.shown);
                 self.cede_htlcs(id, sighting);
             }
-            let draft = if let Some((sighting, market)) = sighting.zip(market) {
+            let draft = if let Some((mut sighting, market)) = sighting.zip(market) {
+                if self.may_lack_updates() {
+                    sighting.forgo_publishing();
+                }
                 self.judge(&claim, &sighting, &market)
             } else {
                 self.fail(&claim, refusal.clone());

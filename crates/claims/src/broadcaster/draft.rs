@@ -63,6 +63,7 @@ impl Draft {
         match replacing.offer(market, (1, Amount::MAX_MONEY), entry.refusals) {
             _ if entry.full_cluster == Some(theirs.anchor) => replacing,
             _ if entry.claim.is_only_a_child() => anchored,
+            _ if sighting.prefers_child && anchored.full_price() <= bid.limit => anchored,
             Offer::Pay(fee) if fee.max(replacing.full_price()) < anchored.full_price() => replacing,
             _ => anchored,
         }

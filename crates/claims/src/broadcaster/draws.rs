@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::{Amount, FeeRate, OutPoint};
 use channel::NodeId;
-use quorum::NodeNeed;
+use quorum::{Cover, NodeNeed};
 use rustc_hash::{FxHashMap, FxHashSet};
 use signer::onchain::FeeCoin;
 
@@ -43,6 +43,14 @@ pub(super) enum Need {
 /// What the coins after the first pay for their own inputs. The ledger counts each coin without that.
 pub(super) fn for_further_coins(coins: usize, rate: FeeRate) -> Amount {
     fee_at(rate, FeeCoin::INPUT_WEIGHT * coins.saturating_sub(1) as u64)
+}
+
+/// What a close pays at this rate, and less for a bulky claim: fees can fall far without getting that mined, and its fee
+/// does not fall with them. So replacing it never adds more to a close than one costs at the wallet's least rate.
+fn replaceable_fee(claim: &Claim, rate: FeeRate) -> Amount {
+    let least_rate = FeeRate::from_sat_per_vb_u32(Cover::LEAST_SAT_VB);
+    let (plain, own) = (close_cost(least_rate), fee_at(least_rate, claim.usual_weight()));
+    close_cost(rate).min(plain * own.to_sat() / less(own, plain).to_sat().max(1))
 }
 
 impl Pending {
@@ -204,6 +212,7 @@ impl Entry {
             is_pinnable,
             may_borrow,
             awaits_cheap_block,
+            replaceable_fee: replaceable_fee(&self.claim, rate),
             kind,
         }
     }

@@ -82,6 +82,9 @@ pub(crate) struct Sighting {
     pub standing: Standing,
     pub spends: Vec<MempoolSpend>,
     pub theirs: Option<TheirCommitment>,
+    /// Our own commitment, seen in the same way.
+    ours: Option<TheirCommitment>,
+    pub prefers_child: bool,
     /// The rate of their commitment with a child that this cluster or a sibling has paid for.
     pub paid_by_other_end: Option<FeeRate>,
     /// The outputs that a sibling seems to be claiming with a preimage.
@@ -167,6 +170,11 @@ impl Sighting {
         self.spends.iter().any(|spend| !spend.is_ours)
     }
 
+    /// Either commitment in the mempool then gets only a child. That takes no trusted look.
+    pub fn forgo_publishing(&mut self) {
+        (self.theirs, self.prefers_child) = (self.theirs.or(self.ours), true);
+    }
+
     fn add_inputs(&mut self, ours: &Transaction) {
         self.inputs.extend(ours.input.iter().map(|input| input.previous_output));
     }
@@ -189,13 +197,14 @@ impl Sighting {
             // A child leaves with its parent.
             sighting.probes = vec![Probe { outpoint, spender: Some(txid) }];
         }
+        let parent = Parent { weight: Weight::from_wu(entry.weight), fee: entry.fees.base };
+        let waiting = anchor.map(|anchor| TheirCommitment { anchor, parent, standing: on_anchor });
         if is_ours {
-            sighting.standing = on_anchor;
+            (sighting.standing, sighting.ours) = (on_anchor, waiting);
         } else {
             sighting.standing.add(entry, false);
             sighting.standing.has_rival = anchor.is_none();
-            let parent = Parent { weight: Weight::from_wu(entry.weight), fee: entry.fees.base };
-            sighting.theirs = anchor.map(|anchor| TheirCommitment { anchor, parent, standing: on_anchor });
+            sighting.theirs = waiting;
         }
         sighting
     }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid};
 use bitcoind::Error;
-use channel::{ChannelName, ChannelState};
-use quorum::{Channel, Time};
+use channel::{ChannelName, Direction, Htlc};
+use quorum::{Channel, Fact, Time};
 
 use crate::broadcaster::mempool_watch::{Laps, ROUND_EVERY};
 use crate::engine::Engine;
@@ -16,7 +16,7 @@ use crate::node::Node;
 use crate::resolver::budget::Stake;
 use crate::resolver::claim::Claim;
 use crate::task::Work;
-use crate::tracker::deadlines::{PROMPT, htlcs_due};
+use crate::tracker::deadlines::{NEAR, PROMPT, RECEIVED_LEAD, htlcs_due};
 use crate::tracker::index::funding;
 
 const FUNDINGS_PER_ROUND: usize = 1_000;
@@ -45,8 +45,12 @@ impl Engine {
         self.attempts.waiting_closes.other_records.insert(id, records);
     }
 
-    /// The records with an HTLC that calls for a close which we cannot make, each with the height since which it has.
-    fn awaiting_close(&self, id: ChannelName) -> impl Iterator<Item = (&Channel, &Arc<ChannelState>, u32)> {
+    pub(crate) fn other_records(&self) -> impl Iterator<Item = &Arc<Channel>> {
+        self.attempts.waiting_closes.other_records.values().flatten()
+    }
+
+    /// The records of an open channel whose commitment we may not publish.
+    fn unclosable(&self, id: ChannelName) -> impl Iterator<Item = &Arc<Channel>> {
         let cannot_close = |record: &&Arc<Channel>| {
             self.is_cluster_behind || record.is_outdated() || record.frozen().is_none() && !self.is_saving()
         };
@@ -57,16 +61,50 @@ impl Engine {
             .filter(cannot_close)
             .filter(|_| !self.channels.cases.contains_key(&id));
         let others = held.and_then(|_| self.attempts.waiting_closes.other_records.get(&id));
-        held.into_iter().chain(others.into_iter().flatten()).filter_map(|record| {
-            let state = record.current()?;
-            Some((&**record, state, htlcs_due(record, state).filter(|due| *due <= self.tracker.height())?))
+        held.into_iter().chain(others.into_iter().flatten())
+    }
+
+    /// Those channels, if a preimage that no record can take would soon call for their close.
+    pub(crate) fn unclosable_near_expiry(&self) -> impl Iterator<Item = ChannelName> {
+        let height = self.tracker.height();
+        let is_near = move |htlc: &Htlc| {
+            htlc.direction == Direction::Received
+                && (height + 1..=height + RECEIVED_LEAD + NEAR).contains(&htlc.cltv_expiry)
+        };
+        let with_htlcs = self.forecast.exposure.channels().map(|(id, _)| id);
+        let ids = with_htlcs.chain(self.attempts.waiting_closes.other_records.keys().copied());
+        ids.take_while(|_| self.may_lack_updates()).filter(move |id| {
+            self.unclosable(*id)
+                .filter_map(|record| record.current())
+                .any(|state| state.live_htlcs().any(is_near))
         })
+    }
+
+    /// The records with an HTLC that calls for a close which we cannot make, each with the height since which it has.
+    fn awaiting_close(&self, id: ChannelName) -> impl Iterator<Item = (Arc<Channel>, u32)> {
+        self.unclosable(id).map(|record| self.with_shown_preimages(record)).filter_map(|record| {
+            let due = htlcs_due(&record, record.current()?).filter(|due| *due <= self.tracker.height())?;
+            Some((record, due))
+        })
+    }
+
+    fn with_shown_preimages(&self, saved: &Arc<Channel>) -> Arc<Channel> {
+        let (mut record, htlcs) =
+            (saved.clone(), saved.current().into_iter().flat_map(|state| state.live_htlcs()));
+        for preimage in htlcs.filter_map(|htlc| self.channels.preimages.for_htlc(saved.id.node, htlc)) {
+            let fact = Fact::Preimage(*preimage);
+            if let Err(place) = record.facts.binary_search(&fact) {
+                Arc::make_mut(&mut record).facts.insert(place, fact);
+            }
+        }
+        record
     }
 
     pub(crate) fn child_for_waiting_close(&self, id: ChannelName) -> Option<Claim> {
         self.attempts.waiting_closes.seen.get(&id)?;
-        let claims = self.awaiting_close(id).filter_map(|(record, state, due)| {
-            Claim::commitment(state, None, Stake::of_channel(record, state), due.saturating_add(PROMPT))
+        let claims = self.awaiting_close(id).filter_map(|(record, due)| {
+            let state = record.current()?;
+            Claim::commitment(state, None, Stake::of_channel(&record, state), due.saturating_add(PROMPT))
         });
         claims.max_by_key(|claim| claim.stake.contested_value())
     }
@@ -81,7 +119,9 @@ impl Engine {
             let (index, watch) = (&self.channels.index, &self.attempts.waiting_closes);
             let closing = self.forecast.exposure.closing().map(|(id, _)| id);
             let ids = self.channels_near_expiry().chain(closing).chain(watch.other_records.keys().copied());
-            let due = ids.filter(|id| self.awaiting_close(*id).next().is_some());
+            let due = ids
+                .chain(self.unclosable_near_expiry())
+                .filter(|id| self.awaiting_close(*id).next().is_some());
             let all = BTreeSet::from_iter(due.chain(watch.seen.keys().copied()));
             all.into_iter().filter_map(|id| Some((id, funding(index.get(id)?)?))).collect()
         });

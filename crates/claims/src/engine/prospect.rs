@@ -2,10 +2,12 @@
 //!
 //! A rescue, the emptying of the fee wallet under replicas that salvage, and a withdrawal all go by this.
 
+use std::collections::BTreeSet;
+
 use quorum::Prospect;
 
 use super::Engine;
-use crate::plan::obligations::Close;
+use crate::plan::obligations::{Close, Obligations};
 
 impl Engine {
     pub(crate) fn prospect(&self) -> Prospect {
@@ -44,6 +46,11 @@ impl Engine {
             matches!(channel.close, Close::Unconfirmed { .. }) && channel.may_become_ours(height)
         });
         let closed = self.channels.cases.iter().filter(move |(_, case)| height < case.undecided_until);
-        open.map(|(id, _)| id).chain(closed.map(|(id, _)| *id))
+        let in_other_history = self.other_records().filter(|record| {
+            !self.channels.cases.contains_key(&record.id)
+                && Obligations::of_unspent(record, &[]).may_become_ours(height)
+        });
+        let ids = open.map(|(id, _)| id).chain(closed.map(|(id, _)| *id));
+        BTreeSet::from_iter(ids.chain(in_other_history.map(|record| record.id))).into_iter()
     }
 }

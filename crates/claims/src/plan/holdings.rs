@@ -14,7 +14,6 @@ use crate::plan::exposure::RESERVED_PERCENT;
 use crate::plan::market::{REACH, fee_at};
 use crate::resolver::budget::less;
 use crate::resolver::claim::Split;
-use crate::resolver::reserve::close_cost;
 use crate::resolver::wallet::{MAX_PIECES, MIN_CHANGE, MIN_COIN, worth};
 
 /// With the most pieces, a split then stays under the largest standard transaction.
@@ -36,6 +35,8 @@ pub(crate) struct Holder {
     pub may_borrow: bool,
     /// It is priced out, and only a bid that waits in the mempool can win its HTLCs.
     pub awaits_cheap_block: bool,
+    /// The most that it may pay if another close is to be able to take its coins.
+    pub replaceable_fee: Amount,
     pub kind: Kind,
 }
 
@@ -251,7 +252,7 @@ impl Funds {
             }
             self.count(holder, held, got);
             let is_overdrawn = holder.awaits_cheap_block && self.for_hopeless == Amount::ZERO;
-            let most_fee = is_overdrawn.then(|| close_cost(self.rate).max(reserved));
+            let most_fee = is_overdrawn.then(|| holder.replaceable_fee.max(reserved));
             each.push(Holding {
                 most,
                 more: less(most, held),

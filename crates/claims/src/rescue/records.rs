@@ -55,6 +55,14 @@ impl Records {
         self.0.values().map(|versions| &versions[0])
     }
 
+    /// Of the HTLCs that any store lists on that channel.
+    pub fn first_expiry(&self, id: ChannelName) -> Option<u32> {
+        let merged = self.0.get(&id)?.first()?;
+        let rivals = self.rivals_of(merged);
+        let states = rivals.iter().chain([merged]).filter_map(|record| record.current());
+        states.flat_map(|state| state.live_htlcs()).map(|htlc| htlc.cltv_expiry).min()
+    }
+
     pub(super) fn all(&self) -> impl Iterator<Item = &Arc<Channel>> {
         self.0.values().flatten()
     }

@@ -127,7 +127,7 @@ impl Wallet {
 
     /// Whether all of it is known.
     pub fn is_ready(&self) -> bool {
-        self.is_scanned() && self.unverified == 0
+        !self.wants_scan() && self.unverified == 0
     }
 
     /// Returns the coins that have to be looked up.

@@ -55,19 +55,22 @@ impl PreimageSearch {
 }
 
 impl Engine {
+    pub(crate) fn may_lack_updates(&self) -> bool {
+        self.is_cluster_behind || !self.is_saving()
+    }
+
     pub(super) fn start_preimage_search(&mut self) {
-        let (may_lack_channels, height) =
-            (self.is_cluster_behind || !self.is_saving(), self.tracker.height());
-        let search = &mut self.tracker.preimage_search;
-        if !may_lack_channels || search.is_out || self.now < search.not_before {
+        let (search, height) = (&self.tracker.preimage_search, self.tracker.height());
+        if !self.may_lack_updates() || search.is_out || self.now < search.not_before {
             return;
         }
-        search.not_before = self.now + PAUSE;
+        self.tracker.preimage_search.not_before = self.now + PAUSE;
         let undecided = self.channels.cases.values().filter(|case| height < case.undecided_until);
+        // A close that waits in the mempool is paid for only once the preimage is known.
+        let unconfirmed = self.unclosable_near_expiry().next().map(|_| height);
+        let Some(closed) = undecided.map(|case| case.spend.height).chain(unconfirmed).min() else { return };
         // Nodes forward no HTLC that lasts longer.
-        let Some(first) = undecided.map(|case| case.spend.height.saturating_sub(ABANDONED)).min() else {
-            return;
-        };
+        let (search, first) = (&mut self.tracker.preimage_search, closed.saturating_sub(ABANDONED));
         search.cover(first..height + 1);
         let heights = Vec::from_iter(search.queue.drain(..BLOCKS_AT_ONCE.min(search.queue.len())));
         search.is_out = !heights.is_empty();

@@ -9,7 +9,7 @@ use simchain::Chain;
 
 use crate::budgets::{holding, htlc, preimage};
 use crate::cheats::revoked;
-use crate::shortages::won;
+use crate::shortages::{owing, won};
 use crate::world::World;
 
 fn with_one_coin() -> World {
@@ -96,4 +96,29 @@ fn broadcasts_that_keep_failing_are_named_before_any_deadline() {
     world.machines.iter_mut().for_each(|machine| machine.node.fault = None);
     world.wait(16_000);
     assert!(replicas().all(|replica| world.status(replica).alarms.is_empty()));
+}
+
+#[test]
+fn a_wallet_is_not_called_short_while_its_top_up_may_be_in_a_skipped_block() {
+    let mut world = with_one_coin();
+    let expiry = world.height() + 500;
+    owing(&mut world, 90, 100_000, expiry);
+    world.wait(3_000);
+    let is_called_short = |world: &World| {
+        world.status(0).alarms.iter().any(|alarm| alarm.contains("the fee wallet cannot pay"))
+    };
+    assert!(is_called_short(&world));
+    for machine in &mut world.machines {
+        (machine.node.fault, machine.is_scanning) =
+            (Some(CallFault("block_at", Failing::MeetsBadGateway)), true);
+    }
+    world.top_up(10_000);
+    world.mine(1);
+    world.wait(30_000);
+    assert_eq!((world.status(0).height, world.status(0).fee_reserve_sat), (Some(world.height()), 400_000));
+    assert!(!is_called_short(&world) && world.has_alarm("cannot scan"), "{:?}", world.status(0).alarms);
+
+    world.machines.iter_mut().for_each(|machine| machine.is_scanning = false);
+    world.wait(30_000);
+    assert_eq!((world.status(0).fee_reserve_sat, is_called_short(&world)), (410_000, true));
 }

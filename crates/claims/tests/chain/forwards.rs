@@ -36,12 +36,16 @@ impl World {
 
     /// We have 10,000 sat beside these HTLCs.
     fn hold_on_no_balance(&mut self, id: ChannelName, htlcs: &[Htlc]) -> Result<(), Error> {
+        self.hold_on(10_000, id, htlcs)
+    }
+
+    fn hold_on(&mut self, balance_sat: u64, id: ChannelName, htlcs: &[Htlc]) -> Result<(), Error> {
         let state = self.state(id).next(0, 0);
         let first = self.remotes[&id].peer.state_at(0).unwrap().commitment();
-        let ours_sat = 10_000 + htlcs.iter().map(Htlc::amount_sat).sum::<u64>();
+        let ours_sat = balance_sat + htlcs.iter().map(Htlc::amount_sat).sum::<u64>();
         let commitment = Commitment {
             number: state.number(),
-            to_holder_sat: 10_000,
+            to_holder_sat: balance_sat,
             to_counterparty_sat: first.to_counterparty_sat + first.to_holder_sat - ours_sat,
             htlcs: htlcs.into(),
             ..first
@@ -408,6 +412,28 @@ fn a_forward_is_declined_or_won_though_its_commitment_is_padded_afterwards() {
         };
         open_bug::expect_failure!("padding-after-the-forward", u8::from(is_safe), right: 1, today: 0);
     }
+}
+
+#[test]
+fn a_forward_is_won_though_its_payer_routes_our_balance_away_and_then_pads() {
+    let mut world = World::new();
+    world.set_fees(50, 1);
+    world.mine(1);
+    let [incoming, onward] = [world.open_with_slots(), world.open()];
+    let mut htlcs = vec![world.htlc(Received, 0, SAT, 60)];
+    world.hold_on(500_000, incoming, &htlcs).unwrap();
+    world.carry(onward, &[world.htlc(Offered, 0, SAT, 20)]).unwrap();
+    world.save_preimages(incoming, [0]);
+    world.carry(onward, &[world.htlc(Received, 900, 490_000, 100)]).unwrap();
+    world.hold_on_no_balance(incoming, &[htlcs[0], world.htlc(Offered, 900, 490_000, 60)]).unwrap();
+    world.save_preimages(incoming, [900]);
+    world.hold_on_no_balance(incoming, &htlcs).unwrap();
+    world.carry(onward, &[]).unwrap();
+    htlcs.extend((1..50).map(|payment| world.htlc(Received, payment, 354, 500)));
+    world.hold_on_no_balance(incoming, &htlcs).unwrap();
+    world.leap(40);
+    let won = crate::shortages::won(&mut world, incoming, SAT, htlcs[0].cltv_expiry);
+    open_bug::expect_failure!("padding-after-the-forward", won, right: 1, today: 0);
 }
 
 #[test]

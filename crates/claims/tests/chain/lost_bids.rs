@@ -41,6 +41,24 @@ fn closes_in_their_last_chance_keep_no_change_that_a_spare_coin_makes_needless()
 }
 
 #[test]
+fn closes_in_their_last_chance_keep_nine_tenths_of_what_a_short_wallet_could() {
+    // A close and its claim take two such coins, so 19 can be won.
+    let won = won_in_the_last_chance(&[155_000; 38], [314; 2]);
+    open_bug::expect_failure!("short-wallet-misses-a-last-rise", won, right: 18.., today: 0..18);
+    assert!(won_in_the_last_chance(&[155_000; 38], [280; 2]) >= 18, "under flat fees");
+}
+
+#[test]
+fn claims_in_their_last_chance_share_spare_coins_and_change() {
+    let mut world = world_at(100, &[75_000; 9]);
+    let debts = Debts::new(&mut world, 6, 600_000, 40);
+    world.wait(6_000);
+    world.leap(38);
+    let won = debts.won(&mut world);
+    open_bug::expect_failure!("last-claims-share-coins-badly", won, right: 6, today: 4..6);
+}
+
+#[test]
 fn healthy_forwards_leave_a_due_htlc_its_reservation() {
     let scenes = [(10, 2_000_000), (8, 2_000_000), (7, 4_000_000), (10, 4_000_000), (11, 4_000_000)];
     let won = scenes.map(|(forwards, sat)| {
@@ -96,6 +114,60 @@ fn a_priced_out_close_gives_the_only_coin_up_to_closes_that_are_worth_their_fee(
         world.mine_slowly_to(expiry - 14);
         assert_eq!(Debts::new(&mut world, 3, 180_000, 12).won(&mut world), 3, "beside {count} HTLCs");
     }
+}
+
+/// Of three channels that each owe 180,000 sat, and of 30 HTLCs of 50,000 sat that came so many blocks before.
+fn won_of_dear_and_small(blocks_later: u32) -> (usize, usize) {
+    let mut world = world_at(150, &[700_000]);
+    let ([id, _], expiry) = ([world.open(), world.open()], world.height() + 19);
+    let htlcs = Vec::from_iter((9_000..9_030).map(|n| htlc(Received, n, 50_000, expiry)));
+    world.update_with(id, 0, 0, holding(1_000, &htlcs));
+    world.save_facts(id, (9_000..9_030).map(|n| Fact::Preimage(preimage(n))).collect());
+    world.mine_slowly_to(world.height() + blocks_later);
+    (Debts::new(&mut world, 3, 180_000, 12).won(&mut world), won(&mut world, id, 50_000, expiry))
+}
+
+#[test]
+fn the_only_coin_wins_all_the_small_htlcs_that_it_can_before_dearer_ones_exist() {
+    // The close and 16 claims cost 671,000 sat, which leaves too little for a seventeenth or for another close.
+    assert_eq!(won_of_dear_and_small(5), (0, 16));
+}
+
+#[test]
+fn many_small_htlcs_leave_the_only_coin_enough_for_three_dearer_ones() {
+    let (dear, _) = won_of_dear_and_small(0);
+    open_bug::expect_failure!("small-htlcs-take-the-only-coin", dear, right: 3, today: 0);
+}
+
+/// Whether an HTLC is won that comes once fees have fallen, though not so far that a bulky close is worth its fee.
+fn won_after_a_fall(spike: u32, sat_vb: u32, sat: u64) -> usize {
+    let mut world = world_at(spike, &[700_000]);
+    let ([id, _], expiry) = ([world.open(), world.open()], world.height() + 20);
+    let padding = (1..=200).map(|n| htlc(Received, 9_000 + n, 1_000, expiry + 900));
+    let htlcs = Vec::from_iter(padding.chain([htlc(Received, 9_000, 8_000 * u64::from(sat_vb), expiry)]));
+    world.update_with(id, 0, 0, holding(1_000, &htlcs));
+    world.save_facts(id, vec![Fact::Preimage(preimage(9_000))]);
+    world.mine_slowly_to(expiry - 17);
+    world.set_fees(sat_vb, 1);
+    world.mine_slowly_to(expiry - 13);
+    let (other, expiry) = (world.open(), world.height() + 19);
+    world.update_with(other, 0, 0, holding(1_000, &[htlc(Received, 0, sat, expiry)]));
+    world.save_facts(other, vec![Fact::Preimage(preimage(0))]);
+    world.mine_slowly_to(expiry);
+    won(&mut world, other, sat, expiry)
+}
+
+#[test]
+fn a_close_that_was_priced_out_in_a_spike_gives_the_only_coin_up_after_a_fall() {
+    let scenes = [(300, 50, 100_000), (150, 40, 70_000), (1_000, 100, 130_000), (300, 10, 20_000)];
+    assert_eq!(scenes.map(|(spike, sat_vb, sat)| won_after_a_fall(spike, sat_vb, sat)), [1; 4]);
+}
+
+#[test]
+fn a_small_htlc_gets_the_only_coin_after_a_fall() {
+    assert_eq!(won_after_a_fall(20, 20, 50_000), 1);
+    let won = won_after_a_fall(300, 20, 50_000);
+    open_bug::expect_failure!("lone-coin-is-too-dear-for-a-small-htlc", won, right: 1, today: 0);
 }
 
 #[test]

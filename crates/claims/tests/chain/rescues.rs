@@ -104,6 +104,31 @@ fn a_preimage_is_found_on_a_channel_that_no_record_has() {
 }
 
 #[test]
+fn a_waiting_close_is_paid_for_if_a_channel_that_no_record_has_shows_the_preimage() {
+    // The blocks that are left when the payee claims, and whether the recovery has run until then.
+    let won = [(60, false), (60, true), (10, false), (10, true)].map(|(left, is_running)| {
+        let mut world = World::new();
+        let (incoming, onward) = (world.open(), world.open());
+        world.mine(2);
+        let [received, offered] = [payment(&world, Received, 70), payment(&world, Offered, 65)];
+        let (payers, payees) = (add(&mut world, incoming, received), add(&mut world, onward, offered));
+        let stored = [record(&mut world, incoming)];
+        let mut recovery = Recovery::new(&mut world, &stored);
+        world.set_fees(10, 1);
+        world.chain.broadcast(std::slice::from_ref(&payers.tx)).unwrap();
+        world.give_to_miner([payees.tx.clone()]);
+        world.leap(68 - left);
+        recovery.mine(&mut world, if is_running { 2 } else { 0 });
+        assert!(!world.is_closed(incoming));
+        world.give_to_miner(payees.second_stage(0, true));
+        world.leap(left - 8);
+        recovery.mine(&mut world, 8);
+        is_htlc_ours(&world, &payers.tx)
+    });
+    assert_eq!(won, [true; 4]);
+}
+
+#[test]
 fn a_preimage_is_read_from_the_mempool_on_a_close_that_is_newer_than_its_record() {
     let mut world = World::on(simchain::Chain::without_script_checks(), &[250_000; 60]);
     let (incoming, onward) = (world.open(), world.open());

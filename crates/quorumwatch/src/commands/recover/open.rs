@@ -23,7 +23,7 @@ pub fn list(remains: &Remains, node: &dyn Node) -> anyhow::Result<()> {
         let fundings = Vec::from_iter(some.iter().map(|state| funding_outpoint(&state.params)));
         let closed = spent_in_blocks(node, &fundings).context("cannot ask the Bitcoin node")?;
         for (state, _) in some.iter().zip(fundings).filter(|(_, funding)| !closed.contains(funding)) {
-            open.push((state.live_htlcs().map(|htlc| htlc.cltv_expiry).min(), *state));
+            open.push((remains.records.first_expiry(state.id), *state));
         }
     }
     if open.is_empty() {

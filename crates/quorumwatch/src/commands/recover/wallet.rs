@@ -57,13 +57,23 @@ async fn ensure_unneeded(bundle: &Bundle) -> anyhow::Result<()> {
     };
     let give_up = Instant::now() + DIAL_PATIENCE;
     loop {
-        let statuses = ensure_no_cluster(bundle).await?.into_iter();
-        let needy = Vec::from_iter(statuses.filter(needs_coins).map(|status| status.replica));
-        if needy.is_empty() {
+        let statuses = ensure_no_cluster(bundle).await?;
+        let silent = Vec::from_iter((0..statuses.len()).filter(|replica| statuses[*replica].is_none()));
+        // While some salvage, one that is paused or down may have the only record of a channel.
+        let are_all_known = silent.is_empty() || silent.len() == statuses.len();
+        let needy =
+            Vec::from_iter(statuses.into_iter().flatten().filter(needs_coins).map(|status| status.replica));
+        if needy.is_empty() && are_all_known {
             return Ok(());
         }
+        let has_time = Instant::now() < give_up;
         ensure!(
-            Instant::now() < give_up,
+            has_time || !needy.is_empty(),
+            "{} gave no status, and may still need it. Run this again once every replica answers, or all are stopped for good",
+            named("replica", &silent)
+        );
+        ensure!(
+            has_time,
             "{} may still need it for claims or HTLCs. Run this again once those are resolved or have expired",
             named("replica", &needy)
         );
@@ -80,7 +90,7 @@ async fn may_be_listening(address: String, ours: ClusterId) -> bool {
 
 /// Returns the statuses of the replicas that still salvage. Every birth of a seed has the same wallet, so a cluster of
 /// any birth counts.
-pub async fn ensure_no_cluster(bundle: &Bundle) -> anyhow::Result<Vec<Status>> {
+pub async fn ensure_no_cluster(bundle: &Bundle) -> anyhow::Result<Vec<Option<Status>>> {
     let (config, operator) = bundle.connect().await.context("cannot ask whether a cluster serves")?;
     let statuses = operator.status().await;
     let dial =
@@ -99,7 +109,7 @@ pub async fn ensure_no_cluster(bundle: &Bundle) -> anyhow::Result<Vec<Status>> {
             named("replica", &running)
         );
     }
-    Ok(statuses.into_iter().flatten().collect())
+    Ok(Vec::from_iter(statuses))
 }
 
 fn is_lost(status: &Status) -> bool {
