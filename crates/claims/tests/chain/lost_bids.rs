@@ -50,12 +50,17 @@ fn closes_in_their_last_chance_keep_nine_tenths_of_what_a_short_wallet_could() {
 
 #[test]
 fn claims_in_their_last_chance_share_spare_coins_and_change() {
-    let mut world = world_at(100, &[75_000; 9]);
-    let debts = Debts::new(&mut world, 6, 600_000, 40);
-    world.wait(6_000);
-    world.leap(38);
-    let won = debts.won(&mut world);
-    open_bug::expect_failure!("last-claims-share-coins-badly", won, right: 6, today: 4..6);
+    let won = [7, 8, 9, 10, 11].map(|coins| {
+        let mut world = world_at(100, &vec![675_000 / coins as u64; coins]);
+        let debts = Debts::new(&mut world, 6, 600_000, 40);
+        world.wait(1_000);
+        (0..38).for_each(|_| _ = world.chain.mine());
+        world.restart_all();
+        world.wait(15_000);
+        debts.won(&mut world)
+    });
+    let all: usize = won.iter().sum();
+    open_bug::expect_failure!("last-claims-share-coins-badly", all, right: 30, today: 22..30);
 }
 
 #[test]
