@@ -79,16 +79,17 @@ def test_also_for_our_own_close_or_a_heavier_one(cluster: Cluster, is_ours: bool
     cluster.kill(0, 1)
     channel.move_theirs(3_000_000, [htlc, Htlc(OUT, 2_000, 900)])
     close = channel.ours[-1] if is_ours else channel.theirs[-1]
+    if not is_ours:
+        chain.ask(100_000, floor=100_000)
     cluster.writer.close(channel.id, 6)
-    until(lambda: chain.waiting(channel.funding), "our close")
+    until(lambda: all("frozen" in cluster.log(f"replica{replica}") for replica in (3, 4)), "the freeze")
+    until(lambda: not is_ours or chain.waiting(channel.funding), "our close")
     # A later write puts the freeze's certificate on their disks.
     Channel(cluster)
     Ruin(cluster, survivors=[3, 4])
-    if not is_ours:
-        chain.ask(100_000, floor=100_000)
-        chain.ask(20)
-        chain.relay(close.tx)
     chain.ask(20)
+    if not is_ours:
+        chain.relay(close.tx)
     chain.mine(htlc.expiry - 12 - chain.height)
     outputs = [(close.tx.id, index) for index in range(len(close.tx.outputs))]
     before = list(map(chain.waiting, outputs))
