@@ -52,7 +52,9 @@ impl Engine {
     /// The records of an open channel whose commitment we may not publish.
     fn unclosable(&self, id: ChannelName) -> impl Iterator<Item = &Arc<Channel>> {
         let cannot_close = |record: &&Arc<Channel>| {
-            self.is_cluster_behind || record.is_outdated() || record.frozen().is_none() && !self.is_saving()
+            self.is_cluster_behind
+                || record.is_left_to_peer()
+                || record.frozen().is_none() && !self.is_saving()
         };
         let held = self
             .channels

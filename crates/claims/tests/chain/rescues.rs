@@ -202,3 +202,15 @@ fn a_received_htlc_that_no_node_would_forward_keeps_no_wallet() {
     recovery.mine(&mut world, 1);
     assert_eq!(recovery.rescue.progress().unwrap().undecided, 1);
 }
+
+#[test]
+fn a_serving_cluster_pays_for_the_waiting_close_of_a_channel_in_doubt() {
+    let mut world = World::new();
+    let (id, htlc) = (world.open(), payment(&world, Received, 25));
+    let close = add(&mut world, id, htlc).tx;
+    world.save_facts(id, vec![Fact::Preimage(htlc.preimage()), Fact::Doubt(quorum::Doubt::Raised)]);
+    world.set_fees(10, 1);
+    world.chain.broadcast(std::slice::from_ref(&close)).unwrap();
+    world.mine_slowly_to(htlc.expiry - 5);
+    assert!(is_htlc_ours(&world, &close));
+}
