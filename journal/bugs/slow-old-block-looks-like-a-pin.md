@@ -5,7 +5,7 @@
 - Found by: a developer, on reading the fix for a slow block in a catch-up
 - Test: `a_slow_block_in_a_catch_up_costs_at_most_the_money_at_risk` in `crates/claims/tests/chain/climbs.rs`
 
-**How it showed.** A timeout on 5,000,000 sat missed a block as fees rose. The nodes then caught up on old blocks with no headers ahead, and the last took 65 s. There was no pin.
+**How it showed.** A timeout on 5,000,000 sat missed a block as fees rose. The nodes then caught up on old blocks with no headers ahead, and the last took 65 s. There was no pin. It then paid this:
 
 | `cltv_expiry_delta` | old blocks | blocks to spare | fee in sat |
 | --- | --- | --- | --- |

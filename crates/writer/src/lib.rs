@@ -218,6 +218,7 @@ impl Writer {
             _ if self.takeover.is_fenced() => {}
             Answer::Pong {
                 endorsement,
+                reads_held_closes,
                 serving,
                 has_room,
                 events,
@@ -233,6 +234,7 @@ impl Writer {
                 link.peers.of(from).load = load;
                 link.peers.of(from).is_full = !has_room;
                 link.peers.of(from).is_behind = loss.is_some();
+                link.peers.of(from).runs_0_5 = !reads_held_closes;
                 link.peers.of(from).awaits_proof = proof_wait_ms > 0;
                 link.peers.of(from).height = height;
                 advice

@@ -48,6 +48,7 @@ pub(super) struct Peer {
     /// Its store is proven to have lost updates.
     pub is_behind: bool,
     pub awaits_proof: bool,
+    pub runs_0_5: bool,
     pub height: u32,
 }
 
