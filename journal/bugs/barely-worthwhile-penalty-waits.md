@@ -14,3 +14,5 @@
 **Bound.** An output waits only if passing the closes would cost more than it holds, and the first block with room takes it.
 
 **Left to try.** Paying the difference from a balance or the fee wallet. In this scene it would turn a gain of about 1,600 sat for each output into a loss, and let the cheater void the balance's penalty.
+
+**A second reader** names another fix to try: pacing the unsent closes that have time to spare.

@@ -23,3 +23,5 @@ We also built the delay: a cut batch waited until 6 blocks before its expiry. In
 A fall gains at most 7. A rise by the same factor loses more at every factor tried, and up to 40. A delay until 11 blocks before gave the same figures for moves within it. So the delay was taken out again. It was not run in sieges.
 
 No rule wins both columns, since the blocks before the move are the same in each. The test also asserts that [the ledger](../fee-wallet-ledger.md) claims at least 90% of what the wallet could pay for at the first rate.
+
+**A second reader** accepts that no rule wins both, and notes that the choice takes rises to be as likely as falls.

@@ -28,3 +28,5 @@ The test now rises to 200 sat/vB. Nothing else helps:
 | forwards admitted | 200 | 200 | 67 | 8 | 4 |
 
 Such a forward is worth its close and claim up to about 1,150 sat/vB. So the rule that loses nothing declines most forwards at all times, or takes a far larger wallet. A floor between the two only moves the rate at which this shows. None was adopted.
+
+**A second reader** accepts that some rate will always lose, but a floor that is safe to 200 sat/vB declines nothing in that table, and is left to try.

@@ -13,3 +13,5 @@
 No wait covers every peer: one with a slow disk and one with no HTLC send the same bytes, and the second waits for our `closing_signed`. Once LDK has had the `shutdown`, it refuses any HTLC.
 
 **The bound.** That one channel closes by force, as the peer could have made it do anyway. Our balance is swept less the fees of the close, and the other channels go on.
+
+**A second reader** names a fix to try where the peer funds: holding its `shutdown` until its `closing_signed`.

@@ -13,3 +13,5 @@ If each history has erased pages that the other builds on, no log is whole, and 
 **Tried.** A [trial](../ldk-images.md#two-histories-of-the-store) keeps both whole until the node acts, or for 2,048 pages. No node can do so for ever. Take a blackout that lost nothing, and a rollback to images of that same moment.
 Node and replicas get the same bytes in both. In the first the node must reuse the old pages' room some time, and in the second that erases the real history. Nor can two managers that have both moved be made one.
 Left to try: a trial that lasts for a bounded time past the first act, so that the operator can choose which history to recover from.
+
+**A second reader** accepts that two managers cannot be merged. For the recovery that fails, the pages from before the trial could be kept until their room is needed.

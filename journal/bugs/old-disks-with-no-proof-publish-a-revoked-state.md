@@ -10,3 +10,5 @@
 **Cause.** Every byte that the cluster can read is the same as after a blackout on current disks, when that close is owed.
 
 **Mended for restored stores.** A [durable witness](../durable-witness.md) exposes each restored store, and three lost stores never serve. We had thought that this took a counter in hardware, but any memory outside the restore will do. Three machines that are rolled back with both of their devices still pass, which [no design can prevent](../../docs/promises.md#what-no-design-can-fix).
+
+**A second reader** accepts that for the five machines alone. A counter in hardware, or a witness on another machine, would expose the images at a cost in availability. Neither is built.

@@ -25,3 +25,5 @@
 In 2,000 sieges, 8 then lost an HTLC with no chance, against 13 before, and 19 met [an unseen rival](unseen-rival-delays-claim.md), against 17.
 
 **What is left.** With no block to spare, the claim pays 85% of the HTLC. A hidden pin gives the replicas the same bytes at the same times, and a lower bid then loses all of it.
+
+**A second reader** accepts that.

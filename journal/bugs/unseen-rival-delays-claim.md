@@ -26,3 +26,5 @@ A trial did that. In the test it bid 802,120 sat for the third block against a p
 The 44 end at that bid, so the 11 may be too low. The trial saves no money, since a revoked HTLC is never at risk.
 
 **Bound.** About 1% of the sieges meet it, and a run fails if clearly more do.
+
+**A second reader** finds that this shows only one trial to lose. Left to try: a bid that doubles, or sending straight to miners.

@@ -21,3 +21,5 @@
 A narrower rule could drop it only from a store whose replica has since rejoined on another. By argument that is safe within the faults covered, but not beside whole images.
 Let a step be saved as power is cut. Four images and an empty disk run, a node reads them, and one real disk returns in a blackout. The stores differ from this bug's in nothing that bears on the step, and here its secret is out.
 `a_real_disk_that_returns_in_a_blackout_keeps_the_update_that_images_have_denied`, beside the other tests, holds that run.
+
+**A second reader** accepts the argument.

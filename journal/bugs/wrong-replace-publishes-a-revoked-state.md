@@ -10,3 +10,5 @@
 **Cause.** That looks exactly like two dead disks beside three sound ones, which the cluster has to survive.
 
 **Mended for restored stores.** A [durable witness](../durable-witness.md) exposes the backup. That makes three lost stores, beside which `replace` changes nothing. A wrong `replace` beside a machine that was rolled back with both of its devices [still passes](../../docs/promises.md#what-no-design-can-fix).
+
+**A second reader** accepts that for the five machines alone, as for [whole images](old-disks-with-no-proof-publish-a-revoked-state.md).
