@@ -24,6 +24,7 @@ pub(super) struct Counts {
     pub updates_saved: u64,
     pub outdated: u64,
     pub wholly_lost: u64,
+    pub in_doubt: u64,
 }
 
 impl Census {
@@ -61,6 +62,7 @@ impl Counts {
         self.updates_saved = change(self.updates_saved, record.saved_count());
         self.outdated = change(self.outdated, record.is_outdated().into());
         self.wholly_lost = change(self.wholly_lost, record.is_wholly_lost().into());
+        self.in_doubt = change(self.in_doubt, (!record.pruned && record.is_in_doubt()).into());
         let kind = match record {
             Channel { pruned: true, .. } => &mut self.pruned,
             _ if record.frozen().is_some() => &mut self.frozen,

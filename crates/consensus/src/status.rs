@@ -13,6 +13,14 @@ struct Sight {
     counts: Counts,
 }
 
+fn doubt_alarm(channels: u64) -> String {
+    format!(
+        "A node fears that the machines were rolled back, so none of its channels is closed, even for an HTLC that falls \
+         due ({channels} in doubt). Recover the node, or bring the real disks back. If there was surely no rollback, \
+         run `quorumwatch close --not-rolled-back`."
+    )
+}
+
 impl Replica {
     pub(super) fn trust(&self) -> Trust {
         match (&self.unborn, &self.rejoin) {
@@ -47,6 +55,7 @@ impl Replica {
                 [None, among_others].iter().filter_map(|node| by_node.remove(node)).flatten().collect();
         }
         chain.alarms.extend(self.settings.differences.iter().cloned().chain(lasting));
+        chain.alarms.extend((census.in_doubt > 0).then(|| doubt_alarm(census.in_doubt)));
         let own_values = asker.map(|node| core.image.values.use_of(node));
         let is_named = |node: &NodeId| {
             asker.is_none() && *node != NodeId::FIRST && core.image.values.use_of(*node).in_use > 0

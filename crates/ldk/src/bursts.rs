@@ -21,9 +21,6 @@ use crate::convert::LdkChannelId;
 /// About as often as the replicas measure.
 const LOOK_EVERY: Duration = Duration::from_millis(400);
 
-/// A quarter of fewer forwards is no room for another.
-const MANY: usize = 4;
-
 pub(crate) type Link = (PublicKey, LdkChannelId);
 /// The amounts of one channel's HTLCs, in satoshis.
 type Amounts = Vec<u64>;
@@ -45,58 +42,22 @@ pub(crate) struct Bursts {
     /// LDK is about to take a revocation on each.
     revoking: HashSet<Link>,
     free: Vec<Amounts>,
-    /// All that each peer has signed for, whoever counts them.
-    pending: HashMap<Link, Amounts>,
-    /// The ids of those that are [not forwarded](crate::payers), and so count nowhere.
-    declined: HashMap<Link, HashSet<u64>>,
     /// When each outgoing HTLC was first seen to be saved, unless it is from before the start.
     saved_at: HashMap<(LdkChannelId, u64), Option<Instant>>,
     looked_at: Option<Instant>,
 }
 
 impl Bursts {
-    /// One that is declined has no amount.
-    pub fn added(&mut self, link: Link, id: u64, amount_msat: Option<u64>) {
-        self.unsigned.entry(link).or_default().extend(amount_msat.map(|msat| msat / 1000));
-        let declined = self.declined.entry(link).or_default();
-        if amount_msat.is_none() {
-            declined.insert(id)
-        } else {
-            declined.remove(&id)
-        };
+    pub fn added(&mut self, link: Link, amount_msat: u64) {
+        self.unsigned.entry(link).or_default().push(amount_msat / 1000);
     }
 
     pub fn is_adding(&self, link: Link) -> bool {
         self.unsigned.contains_key(&link)
     }
 
-    pub fn has_declined(&self, link: Link, id: u64) -> bool {
-        self.declined.get(&link).is_some_and(|ids| ids.contains(&id))
-    }
-
-    pub fn declined_on(&self, link: Link) -> usize {
-        self.declined.get(&link).map_or(0, HashSet::len)
-    }
-
-    /// With one more HTLC, a channel has to leave a quarter as much free as its own take.
-    pub fn leaves_no_room(&self, link: Link, amount_msat: u64, cover: &Cover) -> bool {
-        let [unsigned, signed, pending] = [&self.unsigned, &self.signed, &self.pending]
-            .map(|all| all.get(&link).map_or(&[][..], Vec::as_slice));
-        let cost_with = |older: &[u64]| {
-            cover.cost_of_forwards(older.iter().chain(unsigned).copied().chain([amount_msat / 1000]))
-        };
-        pending.len() + unsigned.len() >= MANY
-            && cover.wanted_sat(self.cost_of_free(cover) + cost_with(signed) + cost_with(pending) / 4)
-                > cover.held_sat
-    }
-
-    fn cost_of_free(&self, cover: &Cover) -> u64 {
-        self.free.iter().map(|amounts| cover.cost_of_forwards(amounts.iter().copied())).sum()
-    }
-
     pub fn signed(&mut self, link: Link) {
-        if let Some(amounts) = self.unsigned.remove(&link).filter(|amounts| !amounts.is_empty()) {
-            self.pending.entry(link).or_default().extend(&amounts);
+        if let Some(amounts) = self.unsigned.remove(&link) {
             self.signed.entry(link).or_default().extend(amounts);
         }
     }
@@ -118,7 +79,7 @@ impl Bursts {
 
     /// What the wallet would have to hold, if it holds less.
     pub fn uncovered_need_sat(&self, cover: &Cover) -> Option<u64> {
-        let cost_sat = self.cost_of_free(cover);
+        let cost_sat = self.free.iter().map(|amounts| cover.cost_of_forwards(amounts.iter().copied())).sum();
         Some(cover.wanted_sat(cost_sat)).filter(|wanted_sat| cost_sat > 0 && *wanted_sat > cover.held_sat)
     }
 
@@ -153,22 +114,11 @@ impl Bursts {
         let links: HashSet<_> = channels.iter().map(link_of).collect();
         self.unsigned.retain(|link, _| links.contains(link));
         (self.saved_at, self.signed, self.free) = (saved_at, HashMap::new(), Vec::new());
-        self.declined.retain(|link, ids| links.contains(link) && !ids.is_empty());
-        self.pending.clear();
         for channel in channels {
             let (link, mut signed, mut free) = (link_of(channel), Vec::new(), Vec::new());
-            if let Some(ids) = self.declined.get_mut(&link).filter(|_| !self.unsigned.contains_key(&link)) {
-                ids.retain(|id| channel.pending_inbound_htlcs.iter().any(|htlc| htlc.htlc_id == *id));
-            }
             // The replicas never see an offer on an adopted channel, so it stands only for an HTLC that is not theirs.
             let onward: &[bool] = if is_adopted(channel.channel_id) { &[true, false] } else { &[false] };
             for htlc in &channel.pending_inbound_htlcs {
-                if self.has_declined(link, htlc.htlc_id) {
-                    continue;
-                }
-                if matches!(htlc.state, Some(Committed | AwaitingRemoteRevokeToAdd)) {
-                    self.pending.entry(link).or_default().push(htlc.amount_msat / 1000);
-                }
                 let mut keys = onward.iter().map(|is_adopted| (htlc.payment_hash, *is_adopted));
                 let twins =
                     keys.find(|key| counted.get(key) > Some(&0)).and_then(|key| counted.get_mut(&key));
@@ -188,6 +138,6 @@ impl Bursts {
     }
 }
 
-pub(crate) fn link_of(channel: &ChannelDetails) -> Link {
+fn link_of(channel: &ChannelDetails) -> Link {
     (channel.counterparty.node_id, channel.channel_id)
 }

@@ -41,7 +41,6 @@ use crate::{
     news::News,
     node_store::Store,
     outbox::Outbox,
-    payers::Declined,
     proofs,
     stalls::Stalls,
     store::Commits,
@@ -82,7 +81,6 @@ pub(crate) struct Desk {
     pub forwarding: Mutex<Forwarding>,
     /// Held across calls to LDK, so the guard's own thread must not take it.
     pub bursts: Mutex<Bursts>,
-    pub declined: Mutex<Declined>,
     pub limiting: Limiting,
     pub directory: Mutex<Directory>,
     pub backup_alarm: BackupAlarm,
@@ -159,7 +157,6 @@ impl Desk {
             announcing,
             forwarding,
             bursts: Mutex::default(),
-            declined: Mutex::default(),
             limiting: Limiting::default(),
             directory,
             channels,

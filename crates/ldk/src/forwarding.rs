@@ -6,17 +6,14 @@
 //! put that back.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::HashMap,
     sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
 use client::{Error, Refusal, Undefended};
 use lightning::{
-    ln::{
-        channelmanager::{AChannelManager, MIN_CLTV_EXPIRY_DELTA},
-        msgs::UpdateAddHTLC,
-    },
+    ln::channelmanager::{AChannelManager, MIN_CLTV_EXPIRY_DELTA},
     util::config::ChannelConfigUpdate,
 };
 use parking_lot::Mutex;
@@ -39,9 +36,6 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 const MOST_BLOCKS_BEHIND: u32 = 2;
 const TIME_TO_CATCH_UP: Duration = Duration::from_secs(5);
 
-/// Time for a burst to be forwarded, and for the replicas to measure it.
-const MEASURES_LAST: Duration = Duration::from_secs(5);
-
 /// LDK forwards no HTLC that expires later than this.
 const LONGEST_DELTA: u16 = 2016;
 const DECLINED: u16 = 0x8000;
@@ -57,8 +51,6 @@ pub(crate) struct Forwarding {
     refused_at: Option<Instant>,
     pause: Duration,
     measure: Option<Measure>,
-    /// The oldest first.
-    recent_measures: VecDeque<Measure>,
     /// The greatest height of the cluster's that LDK has had its time for, and the next with when it was heard.
     due_height: u32,
     next_height: Option<(u32, Instant)>,
@@ -81,17 +73,6 @@ impl Forwarding {
         let has_changed = std::mem::replace(&mut self.is_open, is_open) != is_open;
         self.is_applied &= !has_changed;
         has_changed
-    }
-
-    fn take_measure(&mut self, measure: Option<Measure>) {
-        let is_alike = |old: &Measure, new: Measure| {
-            (old.cover.held_sat, old.cover.prices.output_sat())
-                == (new.cover.held_sat, new.cover.prices.output_sat())
-                && new.as_of < old.as_of + MEASURES_LAST
-        };
-        self.recent_measures.retain(|old| measure.is_some_and(|new| is_alike(old, new)));
-        self.recent_measures.extend(measure);
-        self.measure = measure;
     }
 
     /// By how many blocks LDK lags, if that is too many.
@@ -196,42 +177,16 @@ impl Desk {
         apply(&self.forwarding, manager);
     }
 
-    /// Whether that HTLC's channel would leave the others too little of the fee wallet.
-    pub fn takes_others_room(
-        &self,
-        bursts: &mut Bursts,
-        link: Link,
-        htlc: &UpdateAddHTLC,
-        manager: &impl AChannelManager,
-    ) -> bool {
-        let measure = self.forwarding.lock().measure;
-        let does = |bursts: &Bursts| {
-            measure.is_some_and(|it| bursts.leaves_no_room(link, htlc.amount_msat, &it.cover))
-        };
-        // The count may be too high, and one look serves for all that the peer signs for together.
-        if does(bursts) && !bursts.has_declined(link, htlc.htlc_id.wrapping_sub(1)) {
-            self.weigh(bursts, manager);
-        }
-        does(bursts)
-    }
-
     fn weigh(&self, bursts: &mut Bursts, manager: &impl AChannelManager) {
-        let (newest, earlier) = {
-            let forwarding = self.forwarding.lock();
-            (forwarding.measure, forwarding.recent_measures.front().copied())
-        };
+        let measure = self.forwarding.lock().measure;
         let channels = manager.get_cm().list_channels();
-        let mut shortfall_by = |measure: Option<Measure>| {
-            bursts.look(&channels, |id| self.adopted.lock().contains(id), measure, Instant::now());
-            let Measure { cover, .. } = measure?;
-            Some(Undefended::FeeWallet {
-                needed_sat: bursts.uncovered_need_sat(&cover)?,
-                held_sat: cover.held_sat,
-            })
-        };
-        // The newest may include forwards that the guard still counts itself.
-        if let Some(cause) = shortfall_by(newest).filter(|_| shortfall_by(earlier).is_some()) {
-            self.hear_objection(Some(cause.to_string()));
+        bursts.look(&channels, |id| self.adopted.lock().contains(id), measure, Instant::now());
+        if let Some(Measure { cover, .. }) = measure
+            && let Some(needed_sat) = bursts.uncovered_need_sat(&cover)
+        {
+            self.hear_objection(Some(
+                Undefended::FeeWallet { needed_sat, held_sat: cover.held_sat }.to_string(),
+            ));
         }
     }
 
@@ -261,7 +216,7 @@ impl Desk {
                 let measure = |cover: client::Cover| {
                     Some(Measure { cover, as_of: asked_at.checked_sub(Duration::from_millis(cover.age_ms))? })
                 };
-                self.forwarding.lock().take_measure(cover.and_then(measure));
+                self.forwarding.lock().measure = cover.and_then(measure);
                 objection
             }
         };

@@ -158,7 +158,6 @@ impl Guard {
             self.desk.compare_with(manager, &channels);
             self.adoption.iter().for_each(|adoption| adoption.expect_peers(&channels));
             self.desk.set_directory(Directory::of(&channels));
-            self.desk.declined.lock().take_up(&channels, manager);
             // No peer has connected, so no secret or signature is owed, but an opening may lack a point.
             cm.signer_unblocked(None);
             if let Some(commits) = &self.desk.commits {
@@ -178,7 +177,6 @@ impl Guard {
         let notices = self.pass_on(self.desk.news.take(), manager);
         self.desk.follow_claims(manager);
         self.desk.follow_forwarding(manager);
-        self.desk.fail_declined_forwards(manager);
         self.desk.keep_within_limits(manager);
         self.desk.prepare_announcements(manager);
         self.desk.backup_alarm.follow(&self.desk);

@@ -10,8 +10,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bitcoin::{OutPoint, Transaction, hashes::Hash};
 use lab::Cluster;
 use lightning::{
-    events::{ClosureReason, Event},
+    events::{ClosureReason, Event, PathFailure},
     ln::{channel_state::ChannelDetails, types::ChannelId},
+    routing::gossip::NetworkUpdate,
     sign::{KeysManager, SpendableOutputDescriptor},
     types::payment::PaymentHash,
 };
@@ -35,6 +36,8 @@ const NAP: Duration = Duration::from_millis(1);
 pub struct Books {
     pub sent: HashSet<PaymentHash>,
     pub failed: HashSet<PaymentHash>,
+    /// A failure has had a payer delete these channels from its graph.
+    pub erased_channels: HashSet<u64>,
     /// LDK has failed these, and the guard says that they may have been paid.
     pub in_doubt: HashSet<PaymentHash>,
     pub intercepted: HashSet<PaymentHash>,
@@ -371,6 +374,14 @@ fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &C
             None => node.claim(purpose.preimage().context("the payment has no preimage")?),
         },
         Event::HTLCIntercepted { payment_hash, .. } => drop(books.intercepted.insert(payment_hash)),
+        Event::PaymentPathFailed {
+            failure:
+                PathFailure::OnPath {
+                    network_update:
+                        Some(NetworkUpdate::ChannelFailure { short_channel_id, is_permanent: true }),
+                },
+            ..
+        } => drop(books.erased_channels.insert(short_channel_id)),
         Event::PaymentSent { payment_hash, .. } => drop(books.sent.insert(payment_hash)),
         Event::PaymentFailed { payment_id, payment_hash, .. }
             if node.signing.may_have_been_paid(payment_id, payment_hash) =>

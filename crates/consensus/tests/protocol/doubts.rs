@@ -64,3 +64,16 @@ fn no_other_node_can_raise_it() {
         Request::Facts(quorum::FactSet { channel: A, receipt: None, facts, least_saved: 0, voucher: None });
     assert!(!request.allowed_for(quorum::Role::Node(channel::NodeId(7))));
 }
+
+#[test]
+fn it_is_an_alarm_until_it_is_lifted() {
+    let mut bench = Bench::new();
+    for doubt in [Doubt::Raised, Doubt::Lifted] {
+        tell(&mut bench, 0, doubt).unwrap();
+        bench.wait_until(|bench| {
+            let has_alarm =
+                |index| bench.status(index).chain.alarms.iter().any(|it| it.contains("1 in doubt"));
+            replicas().all(|index| has_alarm(index) == (doubt == Doubt::Raised))
+        });
+    }
+}

@@ -214,7 +214,8 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
         if self.unheard.contains((peer, htlc.channel_id)) {
             return;
         }
-        self.ldk().handle_update_add_htlc(peer, &self.desk.screen_htlc(peer, htlc, self.manager.get_cm()));
+        self.desk.bursts.lock().added((peer, htlc.channel_id), htlc.amount_msat);
+        self.ldk().handle_update_add_htlc(peer, htlc);
     }
 
     fn handle_commitment_signed(&self, peer: PublicKey, commitment: &msgs::CommitmentSigned) {
@@ -350,20 +351,10 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
     }
 
     fn provided_node_features(&self) -> NodeFeatures {
-        let declined = self.desk.declined.lock();
-        let mut features = self.ldk().provided_node_features();
-        if declined.has_enabled_holds() {
-            features.clear_htlc_hold();
-        }
-        features
+        self.ldk().provided_node_features()
     }
 
     fn provided_init_features(&self, peer: PublicKey) -> InitFeatures {
-        let declined = self.desk.declined.lock();
-        let mut features = self.ldk().provided_init_features(peer);
-        if declined.has_enabled_holds() {
-            features.clear_htlc_hold();
-        }
-        features
+        self.ldk().provided_init_features(peer)
     }
 }

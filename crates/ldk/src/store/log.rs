@@ -16,7 +16,7 @@ use client::{Lives, ValueId};
 
 use super::{
     delta::{Bytes, Patchwork, Piece},
-    eras::{Eras, MARKS, TRIAL_PAGES},
+    eras::{Eras, MARKS, TRIAL_PAGES, marked},
     keys,
     pages::{Blob, Found, Kind, Name, Page, Sheet, Space, pack},
 };
@@ -131,7 +131,14 @@ impl Log {
         if newest.as_ref().is_ok_and(|log| !log.is_forked) {
             return newest;
         }
-        all.iter().find_map(|mark| Self::with_graft(mark, &all, &found, space)).map_or(newest, Ok)
+        // If both histories are trials, the later one's writes must come last.
+        let mut marks = Vec::from_iter(all.iter().filter(|(id, _)| MARKS.contains(&id.0)));
+        marks.sort_by_key(|(_, bytes)| marked(bytes));
+        marks
+            .into_iter()
+            .rev()
+            .find_map(|mark| Self::with_graft(mark, &all, &found, space))
+            .map_or(newest, Ok)
     }
 
     fn beside(mut self, all: &[Page]) -> Result<Self, String> {
@@ -155,6 +162,10 @@ impl Log {
     pub fn follow_lives(&mut self, lives: Lives, is_start: bool) {
         self.eras.follow(lives, self.newest_entry(), is_start);
         self.space.floor = self.eras.first_id_of_trial();
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        self.eras.is_on_trial
     }
 
     /// For before any change that another history's channels could not go on without.

@@ -212,6 +212,30 @@ fn a_run_on_images_that_moves_no_channel_loses_no_write_of_either_history() {
 }
 
 #[test]
+fn of_two_trials_the_later_one_has_the_last_word() {
+    for seed in 0..32 {
+        let mut real = Registers::new(seed);
+        let epoch = real.run(0, 10);
+        real.lingering.clear();
+        let (backup, mut image) = (real.saved.clone(), real.image());
+        real.reboot();
+        let mut expected = contents(&Log::load(real.read(), 1000).unwrap());
+        for (epoch, registers) in [(epoch + 1, &mut real), (epoch + 2, &mut image)] {
+            let mut log = Log::load(registers.read(), epoch).unwrap();
+            log.follow_lives(registers.lives, true);
+            let puts = ["app//both".into(), format!("app//only{epoch}")]
+                .map(|key| (Key::from(key), registers.bytes(10)));
+            expected.extend(puts.clone());
+            let entry = log.append(puts.map(|(key, bytes)| Change::Put(key, bytes)).into());
+            registers.saved.extend(entry.blob.pages(&entry.bytes).chain(entry.mark));
+        }
+        let log = Log::load(merged(&backup, [real, image], true).read(), 1000).unwrap();
+        // The two may have drawn the same ids.
+        assert!(log.is_forked || contents(&log) == expected, "seed {seed}");
+    }
+}
+
+#[test]
 fn two_histories_are_noticed_however_long_each_is_and_whichever_wins() {
     for seed in 0..64 {
         let [real_entries, image_entries] = [1, 2].map(|bit| if seed & bit == 0 { 1 } else { 60 });

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::RwLock;
 
 use super::{
+    ClusterStore,
     appender::{Appender, PAGES_AT_ONCE},
     confirmed::Confirmed,
     eras,
@@ -22,11 +23,20 @@ pub(crate) struct Putting {
     /// The replicas' lives when the values were last read. Each try of a put shares the lock.
     checked_under: RwLock<Lives>,
     confirmed: Mutex<Confirmed>,
+    reread_bytes: Mutex<usize>,
 }
 
 impl Putting {
     pub fn new(lives: Lives, confirmed: Confirmed) -> Self {
-        Self { checked_under: lives.into(), confirmed: confirmed.into() }
+        Self { checked_under: lives.into(), confirmed: confirmed.into(), reread_bytes: 0.into() }
+    }
+}
+
+impl ClusterStore {
+    /// For tests: how much has been fetched again since the start, while every write waited.
+    #[doc(hidden)]
+    pub fn reread_bytes(&self) -> usize {
+        *self.commits.appender.putting.reread_bytes.lock()
     }
 }
 
@@ -84,6 +94,8 @@ impl Appender {
         let mut checked_under = self.putting.checked_under.write().await;
         while !still_holds(&self.cluster, *checked_under).await? {
             let (lives, found) = read(&self.cluster).await?;
+            *self.putting.reread_bytes.lock() +=
+                found.values.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
             let is_readable = self.log().compare_with(&found.values).is_ok();
             self.log().is_forked |= !is_readable;
             if self.log().is_forked {

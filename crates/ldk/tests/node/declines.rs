@@ -100,7 +100,7 @@ fn send_a_burst(cluster: &Arc<Cluster>, before_each_turn: fn(&mut Guarded) -> Re
     world.run_until("a payment to B", |world| world.books.sent.contains(&own.hash))
 }
 
-pub fn one_payer_leaves_room_for_another_and_can_still_pay_the_node(cluster: &Arc<Cluster>) -> Result<()> {
+pub fn a_declined_payer_forgets_no_channel_and_can_still_pay_the_node(cluster: &Arc<Cluster>) -> Result<()> {
     const SAT: u64 = 250_000;
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let mut config = world.b().manager.get_current_config();
@@ -128,10 +128,9 @@ pub fn one_payer_leaves_room_for_another_and_can_still_pay_the_node(cluster: &Ar
     world.replace_b()?;
     world.connect_b()?;
     let forwarded = forward(&mut world, &paths[0], 48)?;
-    ensure!(forward(&mut world, &paths[1], 1)? == 1, "after {forwarded}, B stopped: {:?}", world.b().notices);
-    ensure!((5..48).contains(&forwarded), "B forwarded {forwarded} payments");
+    ensure!(forwarded < 48, "B has declined nothing");
+    ensure!(world.books.erased_channels.is_empty(), "a decline was a permanent failure");
     let own = (0..10).map(|_| payments::send_to_b(&world, &paths[0].ab, SAT)).collect::<Result<Vec<_>>>()?;
-    ensure!(!world.b().handler.provided_node_features().supports_htlc_hold(), "B offers to hold HTLCs");
     world.run_until("the payments to B", |world| own.iter().all(|it| world.books.sent.contains(&it.hash)))
 }
 

@@ -13,8 +13,8 @@ use ldk_rig::{
     signing::Store,
     world::PATIENCE,
 };
-use lightning::sign::KeysManager;
-use quorumwatch_ldk::Notice;
+use lightning::{sign::KeysManager, util::persist::KVStoreSync};
+use quorumwatch_ldk::{ClusterStore, Notice};
 use rustix::fs::{FallocateFlags, fallocate};
 use trace::Op;
 use wire::Member;
@@ -142,4 +142,23 @@ pub fn a_commitment_that_was_not_saved_in_time_has_the_node_start_again(
     closes::force_close(world.b(), &path.bc)?;
     ensure!(signs_the_close_within(&mut world, &path.bc, PATIENCE)?, "B withholds its commitment");
     Ok(())
+}
+
+pub fn a_removal_frees_room_after_a_blackout(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
+    let store = |world: &Guarded| world.b().store.clone().context("B has its own store");
+    let put = |store: &ClusterStore, key: u64| store.write("app", "", &key.to_string(), vec![1; 1 << 20]);
+    let before = store(&world)?;
+    let fits = (0..BUDGET_MIB).find(|key| put(&before, *key).is_err()).context("the store has no quota")?;
+    ensure!(fits >= 8, "only {fits} values fit");
+    (fits - 2..fits).try_for_each(|key| before.remove("app", "", &key.to_string(), false))?;
+    world.run_until("room", |_| before.write("app", "", "probe", vec![1; 1 << 20]).is_ok())?;
+    drop(before);
+    world.save_b()?;
+    world.crash_b();
+    old_cluster::black_out(&mut world)?;
+    world.start_b(Image::new())?;
+    let after = store(&world)?;
+    (0..fits - 2).try_for_each(|key| after.remove("app", "", &key.to_string(), false))?;
+    Ok((0..4).try_for_each(|key| put(&after, key))?)
 }

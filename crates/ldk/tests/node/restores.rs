@@ -15,6 +15,7 @@ use ldk_rig::{
 };
 use lightning::{ln::channelmanager::PaymentId, util::persist::KVStoreSync};
 use quorumwatch_ldk::ClusterStore;
+use trace::Op;
 
 use crate::{
     adopted_backups::{adopt, signs_the_close_within},
@@ -140,6 +141,20 @@ pub fn a_rollback_under_a_node_takes_nothing_from_its_store(cluster: &Arc<Cluste
     store_of_b(&world)?.write("app", "", "later", vec![2])?;
     world.replace_b()?;
     expect_keys(&world, &["invoice", "later"])
+}
+
+pub fn rolling_reboots_have_the_node_fetch_no_large_value(cluster: &Arc<Cluster>) -> Result<()> {
+    const BYTES: usize = 1 << 20;
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let store = store_of_b(&world)?;
+    store.write("app", "", "large", rand::random_iter().take(BYTES).collect())?;
+    for replica in 0..3 {
+        [Op::PowerOff { replica }, Op::Start { replica }].iter().try_for_each(|op| cluster.apply(op))?;
+        old_cluster::await_readiness(&mut world)?;
+    }
+    store.write("app", "", "later", vec![1])?;
+    open_bug::expect_failure!("ldk-third-reboot-stalls-node", store.reread_bytes(), right: 0..BYTES, today: BYTES..);
+    Ok(())
 }
 
 fn expect_keys(world: &Guarded, keys: &[&str]) -> Result<()> {
