@@ -498,7 +498,9 @@ impl Appender {
                     return self.put_sheet(&sheet, Writer::put_value_in_reserve).await;
                 }
                 IfFull::Fail if is_refused && can_free_room => {
-                    drop(self.owes_erasures.subscribe().wait_for(|owes| !owes).await)
+                    drop(self.owes_erasures.subscribe().wait_for(|owes| !owes).await);
+                    // The writer learns of room only from the next pongs.
+                    tokio::time::sleep(ROOM_PROBE).await;
                 }
                 _ => return outcome,
             }

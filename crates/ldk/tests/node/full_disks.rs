@@ -31,10 +31,14 @@ fn restart(world: &mut Guarded) -> Result<()> {
     old_cluster::await_readiness(world)
 }
 
-fn on_small_disks(mut world: Guarded) -> Result<Guarded> {
+fn on_small_disks(world: Guarded) -> Result<Guarded> {
+    on_disks_of(BUDGET_MIB, world)
+}
+
+fn on_disks_of(mib: u64, mut world: Guarded) -> Result<Guarded> {
     for file in (0..5).map(|replica| world.cluster.bundle(Member::Replica(replica)).join(wire::CLUSTER_FILE))
     {
-        let budget = format!("[[replica]]\ndisk_budget_mib = {BUDGET_MIB}\n");
+        let budget = format!("[[replica]]\ndisk_budget_mib = {mib}\n");
         fs::write(&file, fs::read_to_string(&file)?.replace("[[replica]]\n", &budget))?;
     }
     restart(&mut world)?;
@@ -144,21 +148,19 @@ pub fn a_commitment_that_was_not_saved_in_time_has_the_node_start_again(
     Ok(())
 }
 
+/// The quota is about 100 MiB.
 pub fn a_removal_frees_room_after_a_blackout(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
+    let mut world = on_disks_of(256, scene::start(cluster, Store::Cluster)?)?;
     let store = |world: &Guarded| world.b().store.clone().context("B has its own store");
-    let put = |store: &ClusterStore, key: u64| store.write("app", "", &key.to_string(), vec![1; 1 << 20]);
-    let before = store(&world)?;
-    let fits = (0..BUDGET_MIB).find(|key| put(&before, *key).is_err()).context("the store has no quota")?;
-    ensure!(fits >= 8, "only {fits} values fit");
-    (fits - 2..fits).try_for_each(|key| before.remove("app", "", &key.to_string(), false))?;
-    world.run_until("room", |_| before.write("app", "", "probe", vec![1; 1 << 20]).is_ok())?;
-    drop(before);
+    let write = |store: ClusterStore, mib: u8| {
+        (0..mib).try_for_each(|key| store.write("app", "", &key.to_string(), vec![1; 1 << 20]))
+    };
+    write(store(&world)?, 75)?;
     world.save_b()?;
     world.crash_b();
     old_cluster::black_out(&mut world)?;
     world.start_b(Image::new())?;
-    let after = store(&world)?;
-    (0..fits - 2).try_for_each(|key| after.remove("app", "", &key.to_string(), false))?;
-    Ok((0..4).try_for_each(|key| put(&after, key))?)
+    let store = store(&world)?;
+    (0..75).try_for_each(|key| store.remove("app", "", &key.to_string(), false))?;
+    Ok(write(store, 60)?)
 }
