@@ -148,19 +148,19 @@ pub fn a_commitment_that_was_not_saved_in_time_has_the_node_start_again(
     Ok(())
 }
 
-/// The quota is about 100 MiB.
+/// The quota is about 70 MiB.
 pub fn a_removal_frees_room_after_a_blackout(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world = on_disks_of(256, scene::start(cluster, Store::Cluster)?)?;
     let store = |world: &Guarded| world.b().store.clone().context("B has its own store");
     let write = |store: ClusterStore, mib: u8| {
         (0..mib).try_for_each(|key| store.write("app", "", &key.to_string(), vec![1; 1 << 20]))
     };
-    write(store(&world)?, 75)?;
+    write(store(&world)?, 50)?;
     world.save_b()?;
     world.crash_b();
     old_cluster::black_out(&mut world)?;
     world.start_b(Image::new())?;
     let store = store(&world)?;
-    (0..75).try_for_each(|key| store.remove("app", "", &key.to_string(), false))?;
-    Ok(write(store, 60)?)
+    (0..50).try_for_each(|key| store.remove("app", "", &key.to_string(), false))?;
+    Ok(write(store, 40)?)
 }
