@@ -52,8 +52,6 @@ struct Progress {
     /// For that entry.
     mark: Option<Page>,
     marked: Ticket,
-    /// That entry has left nothing for a later one to erase.
-    is_past_trial: bool,
     is_fenced: bool,
 }
 
@@ -133,8 +131,6 @@ pub(crate) struct Appender {
     /// Held from the check of a write's room until the write counts.
     pub admitting: Mutex<()>,
     erasing: tokio::sync::Mutex<()>,
-    /// The cluster may hold pages that a [trial](super::eras) has kept from being erased.
-    owes_erasures: watch::Sender<bool>,
     /// While it is true, no page sets out.
     pub is_held: watch::Sender<bool>,
     progress: watch::Receiver<Progress>,
@@ -144,7 +140,6 @@ impl Appender {
     pub fn start(cluster: Cluster, news: Arc<News>, log: Log, putting: Putting) -> Arc<Self> {
         let (report, progress) = watch::channel(<_>::default());
         let (queue, last, waiting, wanted, erasable, warned) = Default::default();
-        let owes_erasures = watch::Sender::new(log.is_on_trial());
         let state = Mutex::new(State {
             log,
             queue,
@@ -172,7 +167,6 @@ impl Appender {
             wants_mark,
             admitting,
             erasing,
-            owes_erasures,
             is_held,
             progress,
         });
@@ -316,14 +310,14 @@ impl Appender {
     async fn write_entries(&self, report: &watch::Sender<Progress>) -> Result<(), Error> {
         loop {
             self.queued.notified().await;
-            let (entry, ticket, is_past_trial) = {
+            let (entry, ticket) = {
                 let mut state = self.state.lock();
                 let Some(changes) = state.queue.take() else { continue };
                 state.last.0 += 1;
                 (state.queued_small_bytes, state.queued_large_bytes) = (0, 0);
                 let keys = changes.iter().filter_map(Change::key);
                 state.replaced = keys.map(|key| (key.clone(), state.log.get(key))).collect();
-                (state.log.append(changes), state.last, !state.log.is_on_trial())
+                (state.log.append(changes), state.last)
             };
             let bytes = Arc::new(entry.bytes);
             self.despite_refusals(|| {
@@ -332,10 +326,7 @@ impl Appender {
             .await?;
             self.state.lock().erasable.extend(entry.obsolete);
             self.state.lock().replaced.clear();
-            report.send_modify(|progress| {
-                (progress.written, progress.mark, progress.is_past_trial) =
-                    (ticket, entry.mark, is_past_trial);
-            });
+            report.send_modify(|progress| (progress.written, progress.mark) = (ticket, entry.mark));
             self.warn_of_room();
         }
     }
@@ -385,6 +376,7 @@ impl Appender {
         loop {
             tokio::time::sleep(ROOM_PROBE).await;
             if self.room().is_refused {
+                self.log().end_trial();
                 self.saved(self.append(Vec::new())).await?;
             }
         }
@@ -424,11 +416,7 @@ impl Appender {
     async fn tidy(&self) -> Result<(), Error> {
         let mut progress = self.progress.clone();
         while progress.changed().await.is_ok() {
-            if !progress.borrow().is_past_trial {
-                continue;
-            }
             self.erase_obsolete().await?;
-            self.owes_erasures.send_if_modified(mem::take);
 
             let Some(snapshot) = self.log().snapshot_if_due() else { continue };
             let as_of = snapshot.as_of;
@@ -484,34 +472,14 @@ impl Appender {
     }
 
     async fn put_page(&self, sheet: Sheet, if_full: IfFull) -> Result<(), Error> {
-        loop {
-            let can_free_room = *self.owes_erasures.borrow();
-            let outcome = self.put_sheet(&sheet, Writer::put_value).await;
-            let is_refused = outcome == Err(Error::Refused(Refusal::ValuesFull));
-            if is_refused && can_free_room {
-                self.end_trial();
-            } else if !sheet.is_empty() {
-                self.state.lock().room.is_refused = is_refused;
-            }
-            match if_full {
-                IfFull::UseReserve if is_refused => {
-                    return self.put_sheet(&sheet, Writer::put_value_in_reserve).await;
-                }
-                IfFull::Fail if is_refused && can_free_room => {
-                    drop(self.owes_erasures.subscribe().wait_for(|owes| !owes).await);
-                    // The writer learns of room only from the next pongs.
-                    tokio::time::sleep(ROOM_PROBE).await;
-                }
-                _ => return outcome,
-            }
+        let outcome = self.put_sheet(&sheet, Writer::put_value).await;
+        let is_refused = outcome == Err(Error::Refused(Refusal::ValuesFull));
+        if !sheet.is_empty() {
+            self.state.lock().room.is_refused = is_refused;
         }
-    }
-
-    /// It takes an entry to release the erasures.
-    fn end_trial(&self) {
-        self.log().end_trial();
-        if !self.progress.borrow().is_past_trial {
-            self.append(Vec::new());
+        if is_refused && if_full == IfFull::UseReserve {
+            return self.put_sheet(&sheet, Writer::put_value_in_reserve).await;
         }
+        outcome
     }
 }

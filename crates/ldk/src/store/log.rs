@@ -164,10 +164,6 @@ impl Log {
         self.space.floor = self.eras.first_id_of_trial();
     }
 
-    pub fn is_on_trial(&self) -> bool {
-        self.eras.is_on_trial
-    }
-
     /// For before any change that another history's channels could not go on without.
     pub fn end_trial(&mut self) {
         (self.eras.is_on_trial, self.space.floor) = (false, None);

@@ -13,8 +13,8 @@ use ldk_rig::{
     signing::Store,
     world::PATIENCE,
 };
-use lightning::{sign::KeysManager, util::persist::KVStoreSync};
-use quorumwatch_ldk::{ClusterStore, Notice};
+use lightning::sign::KeysManager;
+use quorumwatch_ldk::Notice;
 use rustix::fs::{FallocateFlags, fallocate};
 use trace::Op;
 use wire::Member;
@@ -31,14 +31,10 @@ fn restart(world: &mut Guarded) -> Result<()> {
     old_cluster::await_readiness(world)
 }
 
-fn on_small_disks(world: Guarded) -> Result<Guarded> {
-    on_disks_of(BUDGET_MIB, world)
-}
-
-fn on_disks_of(mib: u64, mut world: Guarded) -> Result<Guarded> {
+fn on_small_disks(mut world: Guarded) -> Result<Guarded> {
     for file in (0..5).map(|replica| world.cluster.bundle(Member::Replica(replica)).join(wire::CLUSTER_FILE))
     {
-        let budget = format!("[[replica]]\ndisk_budget_mib = {mib}\n");
+        let budget = format!("[[replica]]\ndisk_budget_mib = {BUDGET_MIB}\n");
         fs::write(&file, fs::read_to_string(&file)?.replace("[[replica]]\n", &budget))?;
     }
     restart(&mut world)?;
@@ -146,21 +142,4 @@ pub fn a_commitment_that_was_not_saved_in_time_has_the_node_start_again(
     closes::force_close(world.b(), &path.bc)?;
     ensure!(signs_the_close_within(&mut world, &path.bc, PATIENCE)?, "B withholds its commitment");
     Ok(())
-}
-
-/// The quota is about 70 MiB.
-pub fn a_removal_frees_room_after_a_blackout(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = on_disks_of(256, scene::start(cluster, Store::Cluster)?)?;
-    let store = |world: &Guarded| world.b().store.clone().context("B has its own store");
-    let write = |store: ClusterStore, mib: u8| {
-        (0..mib).try_for_each(|key| store.write("app", "", &key.to_string(), vec![1; 1 << 20]))
-    };
-    write(store(&world)?, 50)?;
-    world.save_b()?;
-    world.crash_b();
-    old_cluster::black_out(&mut world)?;
-    world.start_b(Image::new())?;
-    let store = store(&world)?;
-    (0..50).try_for_each(|key| store.remove("app", "", &key.to_string(), false))?;
-    Ok(write(store, 40)?)
 }
