@@ -12,8 +12,8 @@
 
 Only the first and the last were built.
 
-A replica stores a failure once it has caught up and knows no preimage. It tells of a preimage from another channel once it has caught up and knows no failure.
-So both can be told only if they come within one catch-up, about 0.1 s, or while the only replicas that have the failure are away. The failure then stands. We have taken that HTLC back, so neither answer loses money.
+A replica stores a failure once it has caught up and knows no preimage. It tells of a preimage from another channel once it has caught up with any two peers and knows no failure.
+So [both can be told](bugs/failure-and-preimage-both-told.md) only if they come within one catch-up, about 0.1 s, or while the only replicas that have the failure are away. The failure then stands. We have taken that HTLC back, so neither answer loses money.
 
 An HTLC that the close lacks [still yields](bugs/paid-htlc-told-failed.md) to a preimage. So does one whose preimage its own close shows after a deep reorg, and one that full disks had no reserve to store.
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::Context;
-use quorum::{Epoch, MAJORITY, NodeContact, Status};
+use quorum::{Epoch, MAJORITY, NodeContact, Status, Trust};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClientConfig, Operator, Succession};
@@ -165,11 +165,19 @@ fn boot() -> Option<String> {
 }
 
 async fn has_lasting_writer(cluster: &Operator) -> bool {
-    let hears_it = |status: &&Status| status.vitals.node != NodeContact::Absent;
+    let contact = |status: &Status| (status.trust.clone(), status.vitals.node);
+    is_heard_for_long(|| async { cluster.status().await.iter().flatten().map(contact).collect() }).await
+}
+
+async fn is_heard_for_long<F: Future<Output = Vec<(Trust, NodeContact)>>>(
+    mut ask: impl FnMut() -> F,
+) -> bool {
+    // A standby pings like a writer until three trusted replicas have fenced it.
+    let hears_it = |(trust, node): &&(_, _)| *trust == Trust::Trusted && *node != NodeContact::Absent;
     let began = Instant::now();
     loop {
         let has_lasted = began.elapsed() >= WRITER_LINGERS;
-        let is_heard = cluster.status().await.iter().flatten().filter(hears_it).count() >= MAJORITY;
+        let is_heard = ask().await.iter().filter(hears_it).count() >= MAJORITY;
         if has_lasted || !is_heard {
             return is_heard;
         }
@@ -196,6 +204,8 @@ fn identity(metadata: &fs::Metadata) -> (u64, Option<SystemTime>) {
 
 #[cfg(test)]
 mod tests {
+    use std::future::ready;
+
     use super::*;
 
     fn at(folder: &Path, port: u16) -> Tenure {
@@ -230,6 +240,25 @@ mod tests {
         }
         assert_eq!(serve(&first).or_after, Some(named));
         assert_eq!(serve(&first).or_after, None);
+    }
+
+    #[tokio::test]
+    async fn a_standby_that_waits_out_a_blackout_is_not_taken_for_a_living_original() {
+        let doubted =
+            Trust::Doubted { blank: false, awaiting: vec![4], channels_trusted: 0, too_many_lost: false };
+        for trusted in 0..MAJORITY {
+            let mut answers = vec![(Trust::Trusted, NodeContact::Steady); trusted];
+            answers.resize(4, (doubted.clone(), NodeContact::Steady));
+            assert!(!is_heard_for_long(|| ready(answers.clone())).await);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_image_whose_network_comes_late_learns_of_its_living_original() {
+        let mut rounds = [vec![]].into_iter();
+        let ask = || ready(rounds.next().unwrap_or(vec![(Trust::Trusted, NodeContact::Steady); 5]));
+        let is_heard = is_heard_for_long(ask).await;
+        open_bug::expect_failure!("image-boots-before-its-network", u8::from(is_heard), right: 1, today: 0);
     }
 
     #[test]

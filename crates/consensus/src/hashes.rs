@@ -17,6 +17,7 @@ use std::{
 
 use channel::{ChannelName, Direction, HistoryRow, Htlc, NodeId, PaymentHash, Preimage};
 use quorum::{Change, Channel, Fact, HashPrefix, Time, prefix};
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 pub(super) use self::sharing::share_preimages;
@@ -61,6 +62,8 @@ pub(super) struct Hashes {
     late_by_hash: HashIndex,
     /// The preimages that a node holds only because another has shown them. An HTLC that it fails is then late too.
     borrowed: BTreeSet<(PaymentHash, NodeId)>,
+    /// The HTLCs that are late for that reason alone.
+    late_as_failed: BTreeMap<ChannelName, FxHashSet<Htlc>>,
     /// The channels whose late HTLCs the watcher has yet to be told.
     retold: BTreeSet<ChannelName>,
     /// Preimages that a channel with their hash may lack.

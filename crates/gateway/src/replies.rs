@@ -70,8 +70,9 @@ pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Cha
     let paid: HashSet<_> = preimages.iter().map(|preimage| preimage.hash()).collect();
     let stored = record.failed_htlcs();
     let outranks_it = |htlc: &FailedHtlc| !htlc.is_absent && stored.binary_search(htlc).is_ok();
-    let unpaid =
-        on_chain.failed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash) || outranks_it(htlc));
+    // The chain is not asked about a pruned channel.
+    let failures = BTreeSet::from_iter(stored.iter().filter(|_| record.pruned).chain(&on_chain.failed_htlcs));
+    let unpaid = failures.into_iter().filter(|htlc| !paid.contains(&htlc.payment_hash) || outranks_it(htlc));
     let unspent = on_chain.unclaimed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash));
     pb::Channel {
         channel: record.id.id.0,
@@ -173,5 +174,24 @@ fn spender(by: Spender) -> funding_spent::Spender {
         Spender::Revoked => funding_spent::Spender::Revoked,
         Spender::Cooperative => funding_spent::Spender::Cooperative,
         Spender::Unknown => funding_spent::Spender::Unknown,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorum::{Channel, Fact};
+
+    use super::*;
+
+    #[test]
+    fn a_pruned_channel_shows_the_part_that_was_taken_back_beside_the_preimage_of_another() {
+        let preimage = channel::Preimage([7; 32]);
+        let part = FailedHtlc { payment_hash: preimage.hash(), cltv_expiry: 100, is_absent: false };
+        let facts = [Fact::Preimage(preimage), Fact::Failed(part)].into_iter().collect();
+        let record =
+            Channel { pruned: true, facts, ..Channel::empty(channel::ChannelName::of_first_node(1)) };
+        let view = View { record: record.into(), is_undecided: false, awaits_replica: false };
+        let read = channel(&view, &OnChain::default(), 0);
+        assert_eq!((read.failed_htlcs, read.preimages.len()), (vec![failed(&part)], 1));
     }
 }

@@ -171,10 +171,7 @@ fn a_neighbours_preimage_closes_no_channel_for_an_htlc_that_its_node_has_failed(
     let neighbour: Act = |world, _| settle(world, PARIS);
     let save: Act = |world, id| world.save_preimages(id, [0]);
     let forward: Act = |world, _| _ = carrying(world, ROME, Offered, 300);
-    let remove: Act = |world, id| {
-        let step = world.step_to(&world.state(id).next(0, 0));
-        world.save(id, channel::Step { holder: None, ..step }).unwrap();
-    };
+    let remove: Act = remove_from_theirs;
     let cases: [(&[Act], bool); 6] = [
         (&[remove, neighbour], false),
         (&[neighbour, remove], false),
@@ -193,4 +190,38 @@ fn a_neighbours_preimage_closes_no_channel_for_an_htlc_that_its_node_has_failed(
         world.mine(14);
         assert_eq!(world.is_sealed_anywhere(id), is_owed, "{case}");
     }
+}
+
+fn remove_from_theirs(world: &mut World, id: ChannelName) {
+    let step = world.step_to(&world.state(id).next(0, 0));
+    world.save(id, channel::Step { holder: None, ..step }).unwrap();
+}
+
+#[test]
+fn a_neighbours_preimage_closes_no_channel_for_a_failed_htlc_after_a_restart() {
+    let mut world = World::new();
+    let id = carrying(&mut world, ROME, Received, 30);
+    remove_from_theirs(&mut world, id);
+    settle(&mut world, PARIS);
+    world.wait(1000);
+    world.restart_all();
+    world.wait(3000);
+    world.mine(14);
+    let closes = u8::from(world.is_sealed_anywhere(id));
+    open_bug::expect_failure!("restart-forgets-whose-preimage", closes, right: 0, today: 1);
+}
+
+#[test]
+fn a_neighbours_preimage_defends_an_htlc_that_was_half_added_when_it_came() {
+    let mut world = World::new();
+    world.act_as(ROME);
+    let id = world.open();
+    let step = world.step_carrying(id, &[world.htlc(Received, 0, 1_000_000, 30)]);
+    world.save(id, channel::Step { counterparty: None, ..step.clone() }).unwrap();
+    settle(&mut world, PARIS);
+    world.wait(1000);
+    world.act_as(ROME);
+    world.save(id, channel::Step { holder: None, ..step }).unwrap();
+    world.mine(14);
+    assert!(world.is_sealed_anywhere(id));
 }

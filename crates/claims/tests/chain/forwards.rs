@@ -1011,3 +1011,21 @@ fn an_offer_that_our_commitment_has_yet_to_list_is_not_judged_again() {
         world.new_writer();
     }
 }
+
+#[test]
+fn a_forward_is_judged_whose_twin_failed_in_the_commitment_that_took_in_another() {
+    let mut world = World::new();
+    let [incoming, onward] = [world.open(), world.open()];
+    world.carry(incoming, &[world.htlc(Received, 0, SAT / 4, 400); 3]).unwrap();
+    let parts = [world.htlc(Offered, 0, SAT / 4, 300); 2];
+    world.carry(onward, &parts[..1]).unwrap();
+    // Ours lists the first part, and then the second in its place. Theirs is one part ahead.
+    let offer_another = |world: &mut World| {
+        let ours = world.step_carrying(onward, &parts[..1]).holder;
+        world.carry_with(onward, &parts, |step| step.holder = ours)
+    };
+    offer_another(&mut world).unwrap();
+    world.close(&[incoming], 6);
+    let third = cause(offer_another(&mut world));
+    open_bug::expect_failure!("third-twin-is-not-judged", [third], right: [Some(Undefended::IncomingClosed)], today: [None]);
+}

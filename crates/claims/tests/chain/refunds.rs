@@ -516,3 +516,44 @@ fn a_part_that_has_failed_does_not_hide_that_a_later_one_on_its_channel_is_paid(
     assert!(world.machines[0].disk.image.channels[&id].pruned);
     assert_eq!(told(&world), failed);
 }
+
+#[test]
+fn a_closing_channel_tells_another_channels_preimage_while_no_majority_is_trusted() {
+    for back in [3, 4] {
+        let mut world = World::new();
+        let parts = [world.open(), world.open()];
+        for id in parts {
+            world.carry(id, &[world.htlc(Offered, 0, SAT, 100)]).unwrap();
+        }
+        world.close(&parts, 6);
+        world.mine(1);
+        replicas().for_each(|replica| world.kill(replica));
+        (0..back).for_each(|replica| world.start(replica, Condition::Unproven));
+        world.wait(4000);
+        let facts = vec![quorum::Fact::Preimage(preimage(0))];
+        // Doubted replicas keep it, but cannot vouch for that.
+        let saved = world.run(Operation::Facts { channel: parts[0], facts });
+        assert!(matches!(saved, Err(writer::Error::Unknown)));
+        world.wait(1000);
+        assert_eq!(parts.map(|id| is_told_paid(&world, id)), [true; 2], "{back}");
+    }
+}
+
+#[test]
+fn a_failure_is_not_followed_by_a_preimage_while_the_replicas_that_told_it_are_away() {
+    let mut world = World::new();
+    let [onward, incoming] = [world.open(), world.open()];
+    world.carry(onward, &[world.htlc(Offered, 0, SAT, 5)]).unwrap();
+    world.mine(10);
+    (2..5).for_each(|replica| world.machine(replica).reaches_chain = false);
+    world.drops = |message| matches!(message.body, Body::Answer(Answer::Copies { .. }));
+    world.mine(10);
+    assert_eq!(told(&world).len(), 1);
+    (0..2).for_each(|replica| world.kill(replica));
+    world.drops = |_| false;
+    world.carry(incoming, &[world.htlc(Received, 0, SAT, 900)]).unwrap();
+    world.save_preimages(incoming, [0]);
+    world.wait(10_000);
+    let both = u8::from(is_told_paid(&world, onward));
+    open_bug::expect_failure!("failure-and-preimage-both-told", both, right: 0, today: 1);
+}

@@ -92,8 +92,10 @@ impl Hashes {
     }
 
     /// An HTLC that the peer's commitment has dropped without the node saving its preimage has been failed.
+    /// One that is still being added looks the same, so each is judged anew at every change.
     pub(super) fn make_failed_htlcs_late(&mut self, record: &Channel) {
-        if self.borrowed.is_empty() || record.preimages().next().is_none() {
+        let marked = self.late_as_failed.remove(&record.id).unwrap_or_default();
+        if marked.is_empty() && (self.borrowed.is_empty() || record.preimages().next().is_none()) {
             return;
         }
         let is_borrowed = |htlc: &&Htlc| {
@@ -102,16 +104,18 @@ impl Hashes {
         };
         let mut failed = FxHashSet::from_iter(lists(record).into_iter().flatten().filter(is_borrowed));
         let theirs = record.states().filter_map(|state| state.counterparty.last());
-        let pending = theirs.flat_map(|newest| newest.commitment.htlcs.iter());
-        pending
-            .chain(self.late.get(&record.id).into_iter().flatten())
-            .for_each(|htlc| _ = failed.remove(htlc));
-        if !failed.is_empty() {
-            let late = self.late.entry(record.id).or_default();
-            late.extend(failed);
-            self.late_by_hash.replace(record.id, Direction::Received, &[], &[late]);
+        theirs.flat_map(|newest| newest.commitment.htlcs.iter()).for_each(|htlc| _ = failed.remove(htlc));
+        let before = self.late.remove(&record.id).unwrap_or_default();
+        let mut late = Vec::from_iter(before.iter().filter(|htlc| !marked.contains(htlc)).copied());
+        late.iter().for_each(|htlc| _ = failed.remove(htlc));
+        let failed = FxHashSet::from_iter(failed.into_iter().copied());
+        late.extend(&failed);
+        if late != before {
+            self.late_by_hash.replace(record.id, Direction::Received, &[&before], &[&late]);
             self.retold.insert(record.id);
         }
+        self.late.extend((!late.is_empty()).then_some((record.id, late)));
+        self.late_as_failed.extend((!failed.is_empty()).then_some((record.id, failed)));
     }
 
     pub(super) fn count_in_everywhere(&mut self, hash: &PaymentHash) {
@@ -265,9 +269,10 @@ impl Replica {
         share_preimages(&mut self.core);
         let core = &mut self.core;
         (core.hashes.now, core.hashes.order.current_as_of) = (core.now, self.catch_up.current_as_of());
-        let current = core.hashes.order.current_as_of;
+        // Doubted peers count too: a preimage cannot wait for the end of a blackout.
+        let level = self.catch_up.level_as_of();
         while let Some((_, channel, preimage)) =
-            core.hashes.to_tell.pop_front_if(|(at, ..)| Some(*at) <= current)
+            core.hashes.to_tell.pop_front_if(|(at, ..)| Some(*at) <= level)
         {
             self.events.push(Event::Preimage { channel, preimage });
         }

@@ -31,6 +31,16 @@ impl World {
         htlcs: &[Htlc],
         edit: impl FnOnce(&mut Step),
     ) -> Result<Commitment, Error> {
+        let mut step = self.step_carrying(id, htlcs);
+        let commitment = step.counterparty.as_ref().unwrap().commitment.clone();
+        edit(&mut step);
+        self.save(id, step)?;
+        self.remotes.get_mut(&id).unwrap().peer.advance(0, 0);
+        self.revoke_previous(id);
+        Ok(commitment)
+    }
+
+    pub fn step_carrying(&self, id: ChannelName, htlcs: &[Htlc]) -> Step {
         let state = self.state(id).next(0, 0);
         let opening = self.remotes[&id].peer.state_at(0).unwrap().commitment();
         let mut commitment = Commitment { number: state.number(), htlcs: htlcs.into(), ..opening };
@@ -44,12 +54,8 @@ impl World {
         step.holder =
             Some(state.sign(self.signer().commitment_point(id, state.number()), commitment.clone()));
         let point = step.counterparty.unwrap().point;
-        step.counterparty = Some(Arc::new(CounterpartyCommitment { commitment: commitment.clone(), point }));
-        edit(&mut step);
-        self.save(id, step)?;
-        self.remotes.get_mut(&id).unwrap().peer.advance(0, 0);
-        self.revoke_previous(id);
-        Ok(commitment)
+        step.counterparty = Some(Arc::new(CounterpartyCommitment { commitment, point }));
+        step
     }
 
     pub fn save_preimages(&mut self, id: ChannelName, payments: impl IntoIterator<Item = u32>) {
