@@ -4,27 +4,33 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 
 ## Next, worst first
 
-1. **Whole images.** Four bugs can still publish a revoked state there, and two lose values. Most were called fixed after their tests got an easier fault, and have had no new attempt.
-2. **`recover` and the salvage:** six losses and two wrong answers, none tried. They need one rule for when nothing is left.
-3. **Fees.** First three regressions that lose HTLCs which 0.5.0 wins: [a lone coin](bugs/lone-coin-misses-cheap-blocks.md), [frugal closes](bugs/frugal-closes-miss-a-small-rise.md) and [healthy forwards](bugs/healthy-forwards-displace-a-due-htlc.md). No mend was tried. The fixes behind them stay, since those end the loss of most HTLCs in plain use.
-   The cap of 25 sat/vB in both connectors. Seven reopened limits, of which two had a trial and none was measured in the sieges. A mass close beside distant HTLCs has 505 of 10,000 late, down from 3,530.
-4. **Answers.** An HTLC's outcome must be stored, twins must be judged, and the step that a read denied needs the model. The pages still disagree on another node's preimage.
-5. **Moves.** The voters must follow the placer's rule, and a successor must copy before it asks for votes.
-6. Three limits have yet to be reopened and tried: `peers-dear-fee-bounds-its-payments`, `gateway-image-takes-over` and `ldk-peers-shutdown-overtakes-htlc`, whose test still requires the forced close.
+1. **Regressions that are still open.** REGRESSIONS
+2. **Losses with a fix left to try.** Each file names it.
+   - The fee wallet's last blocks: `last-claims-share-coins-badly`, `short-wallet-misses-a-last-rise`, `small-htlcs-take-the-only-coin` and `short-wallet-keeps-under-nine-tenths`. Each mend there has added a case to the dealing of coins, which wants one rule.
+   - `fees-outgrow-wallet`, `unseen-rival-delays-claim` and `barely-worthwhile-penalty-waits`.
+   - `neighbours-preimage-on-one-disk`, `cln-cut-off-disk-takes-preimage` and `ldk-refused-claim-on-closed-channel`.
+   - Whole images: `distant-fork-goes-unmarked`, `ldk-images-repeat-a-forward`, `ldk-two-acting-histories-keep-one` and `restored-values-merge-by-stamp`.
+3. **Open, though a second reader accepts that no fix can work:** `unvetoed-step-comes-back`, `slow-old-block-looks-like-a-pin` and `cut-batch-spends-the-wallet-early`. So are the two that publish a revoked state, short of memory outside the five machines. The figures for `padding-after-the-forward` have had no second reader.
+4. **Moves.** The voters must follow the placer's rule, and a successor must copy before it asks for votes. The model has no hung replica yet. Nobody has traced the successor that "replaced a replica whose host was not yet given up".
+5. **The pages' disagreements with each other** have not been gone through, and the figures of `ldk_failover` predate its 15 slots.
 
 ## Gaps in fixes, known from reading, with no test
 
-- A returning disk misses an image whose incarnation ranks lower, or one that was emptied first. A revoked close is then possible: see [kept-shares](kept-shares.md).
-- Core Lightning: a crash inside `recover`, between its header and its entries, can skip the hold on preimages. So can another old database under a newer journal, with no `recover`. Either can publish an unguarded channel's revoked commitment. A disk that is lost in an outage can take an unguarded payee's preimage.
+Those that could lose money come first.
+
+- A standby on the library of 0.5.0 does not see the mark of a close that had no token, and could revoke the published commitment. That rule has no model, and nor has Core Lightning's refusal to sign a revoked commitment.
+- Replicas of 0.5.0 never get a node's doubt, so they may close such a channel. A gateway of 0.5.0 still reads a timed-out HTLC as paid after a retry.
+- LDK: a commitment that arrives just as the disks fill needs a restart, or its forward is lost. On a node's own store, an exit within milliseconds of a claim leaves the preimage to the next start.
+- `recover` still empties the fee wallet if all five salvaging replicas are down. A doubted store forgets an added node at a restart, until that node connects.
 - A Bitcoin node that falsely names a rival or a missing input is believed. One claim that every node rejects may mark all five as unable to send.
+- A dropped withdrawal's coins back no forwards while it can still confirm. One random scene with a short wallet won under half of what 0.5.0 won, and closes in their last chance that were ordered one by one once lost 4 of 6 where the earlier build lost 2.
 - A node that speaks the wire can make any number of records.
-- A full ZFS disk blocks an upgrade. Copies can fill a smaller disk whatever the quota. Several nodes' puts can exceed a full rejoin's 8 MiB, and a long backlog of puts can use the freezes' reserve.
-- `lag_ms` and the cover for forwards still count doubted peers. A replica of 0.5.0 polls a doubted new one without a pause. The wire has new messages under its old number, and only one rolling upgrade was played, on an earlier commit.
-- A dropped withdrawal's coins back no forwards for 2,016 blocks. One random scene with a short wallet won under half of what 0.5.0 won, for no known cause.
-- Taking in a pool's copied operator's bundle may overwrite a newer roster.
-- Shown, and minor: `channel show` refuses the form that alarms print, bare carriage returns hide lines of `siblings`, and `recover --dry-run` moves the history of a store of 0.1.0 or 0.2.0.
-- Untried leads: updates that wait on full disks may block reads, `check_secret` may never end beside a full and lagging replica, and `spares_reserve` counts a hung peer as having room.
-- docs/protocol.md lacks the veto that follows a writer's invalid step. The fees of a mass close were not measured again.
+- A full ZFS disk blocks an upgrade. Copies can fill a smaller disk whatever the quota. Several nodes' puts can exceed a full rejoin's 8 MiB, and a long backlog of puts can use the freezes' reserve. Neighbours can shrink a node's quota below its use.
+- A funded Core Lightning channel with under 30 slots now gets the fee limit of 30, which raises it for operators who had chosen fewer. LDK's cap on the rate is 25 sat/vB until the guard first looks at the channels.
+- An agent that is started with another host's bundle acts as that host. Taking in a pool's copied operator's bundle may overwrite a newer roster.
+- `lag_ms` and the cover for forwards still count doubted peers. A replica of 0.5.0 polls a doubted new one without a pause. The wire has new messages under its old number.
+- Untried leads: `HtlcFailed` came 10 blocks late once, inside the wait for a proof. A read lacked a told failure once, 4 s after four Bitcoin nodes had gone. Updates that wait on full disks may block reads, and `check_secret` may never end beside a full and lagging replica.
+- The changes to the systemd units have not run under systemd. The fees of a mass close were not measured again.
 
 ## Checks that had become weaker
 
@@ -35,7 +41,7 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 | A fenced node was restarted before it was judged | Removed, and the bug is fixed |
 | Watches that ended inside the wait for a proof | 150 s again |
 | Tests that required a loss | Expected failures, or bounds. A second reader calls six of them weaker, since they drop the losing case or bound a fee: `expiries`, `pins`, `mempool`, `estimates`, `relay` and `far_htlcs` |
-| `ldk_failover` on 64 channels | Eight again, with at most 16 payments on each |
+| `ldk_failover` on 64 channels | Eight again, with at most 5 payments on each |
 | Small forwards only with slots | An expected failure |
 | Four closes outside the storm of `ldk_routing` | Back |
 | A halved guarantee | Back, and the code follows |
@@ -48,12 +54,17 @@ Newly looser, by second readers, and to be put right:
 - The simulator's test of coverage may take 2,000 seeds, where it took 205, and the scene of a last holder replaces two of 28 focuses.
 - Two scenes of forwards have wallets a tenth larger, one of fees runs at 5,000 sat/vB and not 900, and one of withdrawals builds its conflict by hand.
 - The gateway's flood may come 20 times. No test shows that `move` repeats its order.
+- The simulator's `came_late` excuses a late HTLC that was forwarded again, and `is_of_use` cannot catch a stale `EndedOffer`.
+- The LDK rig's payers wait for a free slot, so at most 15 payments are in flight, and 5 on each channel of `ldk_failover`. Core Lightning's scene at 151 sat/vB now passes by a declined opening.
 
 ## Not yet run
 
-- 20,000 seeds of any kind, the mutants as a whole, the audit's storms, and power cuts during a shipment or a migration. The simulator draws failing witnesses, but found neither of their mutants.
-- The steps on the clock five times in a row. LDK's new scenes have had one to six runs each, and were not seen to fail without their fixes. Nor were about 20 other new tests.
-- No tester has tried LDK's later fixes, those of answers, those of full disks, or the mends of regressions. The pool's were only read.
+- 20,000 seeds or sieges of any kind, any siege on 0.5.0, the mutants as a whole, and the audit's storms. The simulator draws failing witnesses, but found neither of their mutants.
+- The steps on the clock five times in a row. About 45 new tests, and LDK's older scenes on images, were not seen to fail without their fixes.
+- No tester has tried the latest fixes of pools and full disks, LDK's claims, heights and fundings, the wallet's last two changes, or the mends of regressions.
+- What LDK's marks and Core Lightning's further flushes cost an update. The cluster's own wait went from 1.63 to 2.48 ms at p50 and from 3.62 to 4.27 at p99, in medians of three runs of 0.5.0 and of 4492d4e5. That is about what [the witness](durable-witness.md) alone had cost.
+
+An independent tester cut the power 320 times in compactions of values, 120 times in shipments and 315 times in migrations from 0.5.0, with unflushed writes dropped, and nothing was lost. Some cuts of shipments came after the rejoin had ended.
 
 ## Failed runs
 
@@ -68,6 +79,13 @@ Newly looser, by second readers, and to be put right:
 | LDK's `a_close_that_waits_for_the_chain…`, once | Not proven. It now waits for the heights to be withdrawn |
 | Core Lightning's `the_journal_proves_a_cluster_old`, once | Its set-up read a status once |
 | The quick mass cheat took four blocks, and a takeover of `ldk_failover` 4.2 s, once each | Both ran beside builds, at a load of 200 to 300. Both passed at about 70 |
+| Later testers showed 28 faults, and the testers of those fixes 22 more | Each has its file |
+| Restores 31, 2472, 4694 and 5193 | The first two [fenced the only writer](dated-lives.md), and are mended. The third is [open](bugs/quick-return-strands-a-saved-update.md). In the last, the simulator took the birth from an empty store |
+| Two of CI's tests on the clock, at ff7c95a6 | [A race in `withdraw`](bugs/withdraw-refused-while-reading.md), and a scene whose trigger a fix had removed |
+| A debug `ldk_fleet`, 6 of 7 times at a load of about 300 | Not proven: a payment failed. It passed 6 of 6 at a lower load |
+| `test_a_channel_on_other_terms_is_declined`, once at a load of 450 | It sleeps after a disconnect, which is not mended. It needs a real `lightningd` |
+| LDK's `the_real_disks_end…` and `an_adopted_proof_alone…`, once each | Not proven. Their set-ups now wait longer |
+| The reproduction of a standby's stale header, 2 of 6 after its fix | The standby starts. The cluster seems to have closed a channel whose settlement the kill had cut short |
 | Eight of 225 reproductions of older bugs, beside builds. Four more were not played | See below |
 
 Of those eight, `full_in_mass_close` and `read_error_once history` passed at a lower load. `paid_on_closed_channel` allows 2 s for forwards to resume: under load 0.5.0 fails it too, and with 8 s it passes.
