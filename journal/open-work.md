@@ -82,6 +82,7 @@ An independent tester cut the power 320 times in compactions of values, 120 time
 | Later testers showed 28 faults, and the testers of those fixes 22 more | Each has its file |
 | Restores 31, 2472, 4694 and 5193 | The first two [fenced the only writer](dated-lives.md), and are mended. The third is [open](bugs/quick-return-strands-a-saved-update.md). In the last, the simulator took the birth from an empty store |
 | Two of CI's tests on the clock, at ff7c95a6 | [A race in `withdraw`](bugs/withdraw-refused-while-reading.md), and a scene whose trigger a fix had removed |
+| 39 of Core Lightning's tests in CI, with a `lightningd` on the path | `.ci/run` did not build the connector for them, and now does |
 | A debug `ldk_fleet`, 6 of 7 times at a load of about 300 | Not proven: a payment failed. It passed 6 of 6 at a lower load |
 | `test_a_channel_on_other_terms_is_declined`, once at a load of 450 | It sleeps after a disconnect, which is not mended. It needs a real `lightningd` |
 | LDK's `the_real_disks_end…` and `an_adopted_proof_alone…`, once each | Not proven. Their set-ups now wait longer |
