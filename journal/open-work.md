@@ -4,7 +4,7 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 
 ## Next, worst first
 
-1. **Regressions that are still open.** REGRESSIONS
+1. **Regressions that are still open.** `doubt-leaves-an-htlc-undefended` loses an HTLC that 0.5.0 wins. `ldk-third-reboot-stalls-node` and `ldk-trial-frees-no-room` come from the same fixes, which stay since they end revoked states. `lone-coin-is-too-dear-for-a-small-htlc` is the rest of one in the fee wallet.
 2. **Losses with a fix left to try.** Each file names it.
    - The fee wallet's last blocks: `last-claims-share-coins-badly`, `short-wallet-misses-a-last-rise`, `small-htlcs-take-the-only-coin` and `short-wallet-keeps-under-nine-tenths`. Each mend there has added a case to the dealing of coins, which wants one rule.
    - `fees-outgrow-wallet`, `unseen-rival-delays-claim` and `barely-worthwhile-penalty-waits`.
@@ -25,7 +25,7 @@ Those that could lose money come first.
 - A Bitcoin node that falsely names a rival or a missing input is believed. One claim that every node rejects may mark all five as unable to send.
 - A dropped withdrawal's coins back no forwards while it can still confirm. One random scene with a short wallet won under half of what 0.5.0 won, and closes in their last chance that were ordered one by one once lost 4 of 6 where the earlier build lost 2.
 - A node that speaks the wire can make any number of records.
-- A full ZFS disk blocks an upgrade. Copies can fill a smaller disk whatever the quota. Several nodes' puts can exceed a full rejoin's 8 MiB, and a long backlog of puts can use the freezes' reserve. Neighbours can shrink a node's quota below its use.
+- A full ZFS disk blocks an upgrade. Copies can fill a smaller disk whatever the quota. Several nodes' puts can exceed a full rejoin's 8 MiB, and a long backlog of puts can use the freezes' reserve. A fast writer once reached 150% of its quota and filled three disks of 128 MiB. Neighbours can shrink a node's quota below its use.
 - A funded Core Lightning channel with under 30 slots now gets the fee limit of 30, which raises it for operators who had chosen fewer. LDK's cap on the rate is 25 sat/vB until the guard first looks at the channels.
 - An agent that is started with another host's bundle acts as that host. Taking in a pool's copied operator's bundle may overwrite a newer roster.
 - `lag_ms` and the cover for forwards still count doubted peers. A replica of 0.5.0 polls a doubted new one without a pause. The wire has new messages under its old number.
@@ -60,7 +60,7 @@ Newly looser, by second readers, and to be put right:
 ## Not yet run
 
 - 20,000 seeds or sieges of any kind, any siege on 0.5.0, the mutants as a whole, and the audit's storms. The simulator draws failing witnesses, but found neither of their mutants.
-- The steps on the clock five times in a row. About 45 new tests, and LDK's older scenes on images, were not seen to fail without their fixes.
+- The steps on the clock five times in a row. About 55 new tests, and LDK's older scenes on images, were not seen to fail without their fixes.
 - No tester has tried the latest fixes of pools and full disks, LDK's claims, heights and fundings, the wallet's last two changes, or the mends of regressions.
 - What LDK's marks and Core Lightning's further flushes cost an update. The cluster's own wait went from 1.63 to 2.48 ms at p50 and from 3.62 to 4.27 at p99, in medians of three runs of 0.5.0 and of 4492d4e5. That is about what [the witness](durable-witness.md) alone had cost.
 

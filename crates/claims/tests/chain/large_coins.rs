@@ -38,7 +38,7 @@ impl World {
 
 /// Channels whose silent peers each owe us one HTLC.
 pub struct Debts {
-    ids: Vec<ChannelName>,
+    pub ids: Vec<ChannelName>,
     sat: u64,
     pub expiry: u32,
 }

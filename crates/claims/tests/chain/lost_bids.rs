@@ -185,3 +185,11 @@ fn a_top_up_leaves_small_coins_to_closes_in_their_last_chance() {
     assert_eq!(world.height(), debts.expiry - 2);
     assert_eq!(debts.won(&mut world), 6);
 }
+
+#[test]
+fn a_sound_cluster_claims_an_htlc_although_its_node_has_doubted_it() {
+    let mut world = world_at(10, &[250_000; 9]);
+    let debts = Debts::new(&mut world, 1, 1_000_000, 30);
+    world.save_facts(debts.ids[0], vec![Fact::Doubt(quorum::Doubt::Raised)]);
+    open_bug::expect_failure!("doubt-leaves-an-htlc-undefended", debts.won(&mut world), right: 1, today: 0);
+}
