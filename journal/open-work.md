@@ -6,7 +6,7 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 
 1. **Regressions that are still open.** `doubt-leaves-an-htlc-undefended` loses an HTLC that 0.5.0 wins. `ldk-third-reboot-stalls-node` and `ldk-trial-frees-no-room` come from the same fixes, which stay since they end revoked states. `lone-coin-is-too-dear-for-a-small-htlc` is the rest of one in the fee wallet.
 2. **Losses with a fix left to try.** Each file names it.
-   - The fee wallet's last blocks: `last-claims-share-coins-badly`, `short-wallet-misses-a-last-rise`, `small-htlcs-take-the-only-coin` and `short-wallet-keeps-under-nine-tenths`. Each mend there has added a case to the dealing of coins, which wants one rule.
+   - The fee wallet's last blocks: `first-split-still-loses-a-race`, which has no test yet, `last-claims-share-coins-badly`, `short-wallet-misses-a-last-rise`, `small-htlcs-take-the-only-coin` and `short-wallet-keeps-under-nine-tenths`. Each mend there has added a case to the dealing of coins, which wants one rule.
    - `fees-outgrow-wallet`, `unseen-rival-delays-claim` and `barely-worthwhile-penalty-waits`.
    - `neighbours-preimage-on-one-disk`, `cln-cut-off-disk-takes-preimage` and `ldk-refused-claim-on-closed-channel`.
    - Whole images: `distant-fork-goes-unmarked`, `ldk-images-repeat-a-forward`, `ldk-two-acting-histories-keep-one` and `restored-values-merge-by-stamp`.
@@ -83,6 +83,7 @@ An independent tester cut the power 320 times in compactions of values, 120 time
 | Restores 31, 2472, 4694 and 5193 | The first two [fenced the only writer](dated-lives.md), and are mended. The third is [open](bugs/quick-return-strands-a-saved-update.md). In the last, the simulator took the birth from an empty store |
 | Two of CI's tests on the clock, at ff7c95a6 | [A race in `withdraw`](bugs/withdraw-refused-while-reading.md), and a scene whose trigger a fix had removed |
 | 39 of Core Lightning's tests in CI, with a `lightningd` on the path | `.ci/run` did not build the connector for them, and now does |
+| LDK's `an_adopted_channel_waits_for_its_peers_proof`, once in CI | [A bug](bugs/ldk-start-skips-the-proof-wait.md) |
 | A debug `ldk_fleet`, 6 of 7 times at a load of about 300 | Not proven: a payment failed. It passed 6 of 6 at a lower load |
 | `test_a_channel_on_other_terms_is_declined`, once at a load of 450 | It sleeps after a disconnect, which is not mended. It needs a real `lightningd` |
 | LDK's `the_real_disks_end…` and `an_adopted_proof_alone…`, once each | Not proven. Their set-ups now wait longer |

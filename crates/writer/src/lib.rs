@@ -235,7 +235,7 @@ impl Writer {
                 link.peers.of(from).is_full = !has_room;
                 link.peers.of(from).is_behind = loss.is_some();
                 link.peers.of(from).runs_0_5 = !reads_held_closes;
-                link.peers.of(from).awaits_proof = proof_wait_ms > 0;
+                link.peers.of(from).is_past_proof_wait = proof_wait_ms == 0;
                 link.peers.of(from).height = height;
                 advice
                     .into_iter()

@@ -47,7 +47,8 @@ pub(super) struct Peer {
     pub is_full: bool,
     /// Its store is proven to have lost updates.
     pub is_behind: bool,
-    pub awaits_proof: bool,
+    /// Only a pong can say so, and any answer can show that it serves.
+    pub is_past_proof_wait: bool,
     pub runs_0_5: bool,
     pub height: u32,
 }

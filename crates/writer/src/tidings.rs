@@ -22,10 +22,8 @@ pub struct Tidings {
 
 impl Tidings {
     pub(super) fn of(link: &mut Link, value_quota: Option<u64>) -> Self {
-        let is_past_wait =
-            |replica| link.peers.is_serving(replica, link.now) && !link.peers.of(replica).awaits_proof;
         Self {
-            awaits_proof: !replicas().any(is_past_wait),
+            awaits_proof: awaits_proof(&mut link.peers, link.now),
             height: height(&mut link.peers, link.now),
             are_disks_full: link.has_majority() && !link.has_majority_with_room(),
             value_quota,
@@ -33,6 +31,10 @@ impl Tidings {
             lives: Lives::from(&link.vector),
         }
     }
+}
+
+fn awaits_proof(peers: &mut Peers, now: Time) -> bool {
+    !replicas().any(|replica| peers.is_serving(replica, now) && peers.of(replica).is_past_proof_wait)
 }
 
 /// One replica with a fit node is enough to admit forwards, so one is enough here.
@@ -47,6 +49,16 @@ fn height(peers: &mut Peers, now: Time) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_replica_that_serves_before_its_first_pong_ends_no_wait() {
+        let (mut peers, now) = (Peers::new(Time::ZERO), Time::from_secs(60));
+        peers.heard(0, now);
+        peers.set_serving(0, true);
+        assert!(awaits_proof(&mut peers, now));
+        peers.of(0).is_past_proof_wait = true;
+        assert!(!awaits_proof(&mut peers, now));
+    }
 
     #[test]
     fn dead_replicas_and_unfit_nodes_have_no_say_in_the_height() {
