@@ -91,4 +91,5 @@ An independent tester cut the power 320 times in compactions of values, 120 time
 | Eight of 225 reproductions of older bugs, beside builds. Four more were not played | See below |
 
 Of those eight, `full_in_mass_close` and `read_error_once history` passed at a lower load. `paid_on_closed_channel` allows 2 s for forwards to resume: under load 0.5.0 fails it too, and with 8 s it passes.
-`pruned_room_on_full_disks` fills the disks with values, which the quota now prevents, so it needs a replacement. `power_cuts ext4` stalled for 6 s, `twin_replica` was slow in both forms, and `latent_damage three 2` was not set up in time. Those four have yet to run on a calm machine.
+All 229 were played again at 4492d4e5, beside builds, and 226 were right. `pruned_room_on_full_disks` fills the disks with values, which the quota now prevents, so it needs a replacement. `mended_without_rows` missed its moment for the power cut.
+`full_in_mass_close` had 586 of 600 channels frozen in time, at a load of about 160, and has not been rerun.
