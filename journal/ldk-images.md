@@ -18,6 +18,8 @@ So orders are refused, and the commitment is held back at the trusted look that 
 
 A doubt does not end with our next commitment, as that of an orphaned share does: the real history may have revoked the next one too. It is lifted only on the way to a close, so it never has to be raised again.
 
+At first every proof raised one, which [cost a sound cluster an HTLC](bugs/ldk-backups-proof-doubts-a-sound-cluster.md). Sparing every store that was never current would be unsafe, since images of it look the same. Lives are the only evidence that images cannot repeat.
+
 ## Two histories of the store
 
 A long run on images overwrites or erases every stray entry, so the evidence has to be somewhere that it never writes.

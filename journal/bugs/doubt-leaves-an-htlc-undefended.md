@@ -1,12 +1,16 @@
-# Once an adopted peer has proved an LDK node's store old, even a sound cluster closes none of its channels for an HTLC until the operator acts
+# If three replicas have rebooted since an old backup was moved in, an adopted peer's proof stops a sound cluster from closing that LDK node's channels for an HTLC until the operator acts
 
 - State: open
 - Harm: money
 - Found by: a tester of the fixes
 - Test: `a_sound_cluster_claims_an_htlc_although_its_node_has_doubted_it` in `crates/claims/tests/chain/lost_bids.rs`
 
-**How it showed.** A node started on a backup that had been moved in. An HTLC of 1,000,000 sat on a guarded channel expired although its preimage was saved. Release 0.5.0 claims it. There is now [an alarm](ldk-doubt-raises-no-alarm.md).
+**How it showed.** An HTLC of 1,000,000 sat on a guarded channel expired although its preimage was saved. Release 0.5.0 claims it. There is [an alarm](ldk-doubt-raises-no-alarm.md), and [the case without reboots](ldk-backups-proof-doubts-a-sound-cluster.md) is fixed. A move that 0.5.0 made counts as one with reboots.
 
 **Cause.** The node's [doubt](../ldk-images.md#doubts) holds every close, since on whole images that would publish a revoked commitment. That is the worse loss, so the doubt stays.
 
-**Left to try.** The node lifts the doubt on each channel whose own peer then shows it to be current, and raises none for a store that it has itself moved in.
+**No fix covers a blackout.** In one run an old backup is moved in, and the machines later lose power. In the other that same store is current, both channels move on, and the machines go back to images of the same moment.
+The adopted peer shows the same secret in both. The guarded peer stays away, or greets as of the images. Node and cluster get the same bytes. The first run needs the close, and in the second it loses the channel.
+So lifting the doubt on a peer's greeting would serve only a peer that lies. One that wants the HTLC stays away.
+
+**Left to try.** Reboots one at a time lose nothing, but nothing records yet that they were not at once.

@@ -9,6 +9,6 @@
 
 **Cause.** A store of 0.5.0 has no [tokens](ldk-full-disks-hold-adopted-close.md), and full disks take none. One refused put also ended the laying of them.
 
-**Fix.** With no token the node frees an id that never had a value, chosen by a hash of the channel's keys. Replicas keep that stamp, and a read now lists the freed ids. Tokens use the reserve, and are tried until they are laid.
+**Fix.** With no token the node puts [a flag](ldk-old-standby-misses-a-close.md) under an id that is chosen by a hash of the channel's keys. Tokens use the reserve, and are tried until they are laid.
 
-**Cost.** Such a free needs the log's spare segments. Each other adopted channel has a chance of 1 in 65,536 to be closed with it. A node of 0.5.0 does not see it, so none may run afterwards.
+**Cost.** A flag needs the log's spare segments. Each other adopted channel has a chance of 1 in 65,536 to be closed with it.

@@ -2,8 +2,8 @@
 
 use channel::ChannelName;
 use quorum::{
-    Answer, ChainStatus, Cursor, GivenShares, Have, Listing, MAX_POINTS, RecordCopy, RecordId, RecordSummary,
-    Refusal,
+    Address, Answer, ChainStatus, Cursor, GivenShares, Have, Listing, MAX_POINTS, RecordCopy, RecordId,
+    RecordSummary, Refusal,
 };
 
 use super::{acceptor, change_log::EXAMINED_PER_LISTING, core::Core, on_chain::Findings};
@@ -30,6 +30,11 @@ pub(super) fn keys(core: &mut Core, reply: ReplyTo, channel: ChannelName, first:
 }
 
 pub(super) fn look(core: &mut Core, reply: ReplyTo, have: Have, trusted_only: bool) {
+    // Release 0.5.0 cannot read a doubt, but it freezes and sends a commitment only after such a look.
+    let would_miss_a_doubt = matches!(reply.to, Address::Replica(_)) && !reply.reads_held_closes;
+    if trusted_only && would_miss_a_doubt && core.record(have.summary.id).is_in_doubt() {
+        return core.answer_now(reply, Answer::Doubted);
+    }
     if !trusted_only || core.vouches_for(reply, have.summary.id) {
         record(core, reply, have);
     }

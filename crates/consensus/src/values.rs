@@ -4,8 +4,9 @@
 
 use channel::NodeId;
 use quorum::{
-    Address, Answer, Change, Credit, Epoch, History, Inspection, Put, RecordId, Refusal, Stamp, Unreadable,
-    VALUE_BYTES_PER_ANSWER, VALUES_PER_PAGE, Value, ValueName, ValueQuota, ValueSummary, check_value_size,
+    Address, Answer, Change, Credit, Epoch, FLAG_BYTES, History, Inspection, Put, RecordId, Refusal, Stamp,
+    Unreadable, VALUE_BYTES_PER_ANSWER, VALUES_PER_PAGE, Value, ValueName, ValueQuota, ValueSummary,
+    check_value_size,
 };
 
 use super::{acceptor, core::Core, reserve};
@@ -70,7 +71,7 @@ fn hold(core: &mut Core, epoch: Epoch, value: Value) -> Result<(), Refusal> {
     let lacks_ids = held.use_of(value.id.node).ids >= IDS_OF_ALL_NODES / core.live_nodes;
     // Not a refusal that ends the put: replicas with room may hold it.
     if !has_room_for(core, epoch, &value)
-        || (value.bytes.len() > held_len && bytes >= quota.hard_limit())
+        || (value.bytes.len() > held_len.max(FLAG_BYTES) && bytes >= quota.hard_limit())
         || (lacks_ids && held.get(value.id).is_none())
     {
         return Err(Refusal::Overloaded);
@@ -83,12 +84,12 @@ fn hold(core: &mut Core, epoch: Epoch, value: Value) -> Result<(), Refusal> {
 /// A full disk keeps its reserve for freezes, and for the frees that give it room. A node that cannot read cannot
 /// learn what to free, so its write-backs may use what log is left before that.
 fn has_room_for(core: &Core, epoch: Epoch, value: &Value) -> bool {
-    let is_free = value.bytes.is_empty();
+    let is_slight = value.bytes.len() <= FLAG_BYTES;
     if !core.disk.is_full {
-        return is_free || !core.disk.is_behind;
+        return is_slight || !core.disk.is_behind;
     }
     let may_use_spare_log = !core.spares_reserve() && !core.disk.is_near_reserve;
-    gives_room(core, value.summary()) || ((is_free || value.stamp.epoch < epoch) && may_use_spare_log)
+    gives_room(core, value.summary()) || ((is_slight || value.stamp.epoch < epoch) && may_use_spare_log)
 }
 
 /// A page at a time, since nothing else runs meanwhile. Peers copy these like any other frees.

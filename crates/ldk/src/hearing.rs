@@ -1,12 +1,12 @@
 //! What follows an adopted peer's proof that the store is old.
 //!
 //! The store may be a backup that was moved in, or the whole cluster may have been rolled back. The replicas can check
-//! only a guarded channel's secret, and those come in greetings. So the node tells them its doubt, which holds every
-//! close of its own, and stays up, mute, until it has had them all.
+//! only a guarded channel's secret, and those come in greetings. So unless their lives rule a rollback out, the node tells
+//! them its doubt, which holds every close of its own, and stays up, mute, until it has had all greetings.
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use client::Doubt;
+use client::{Doubt, Error};
 
 use crate::{
     ClusterStore, Notice, convert::LdkChannelId, desk::Desk, doubts, ledger::Stage, proofs::PATIENCE,
@@ -24,14 +24,15 @@ pub(crate) fn begin(store: &ClusterStore, channel: LdkChannelId) {
     let has_channels = store.desk.has_channels();
     let ticket = if has_channels { Standing::Hearing(channel.0) } else { proven }.save_proof(&store);
     let runtime = store.desk.cluster.runtime.clone();
-    let telling = runtime.spawn(doubts::tell(store.desk.cluster.clone(), Doubt::Raised));
+    let telling = runtime.spawn(raise_doubt(store.clone()));
     runtime.spawn(async move {
         await_saving(&store, ticket, channel).await;
         // A guarded peer's proof may stop the cluster first.
         while !telling.is_finished() && !store.desk.tidings.lock().is_behind {
             tokio::time::sleep(LOOK_EVERY).await;
         }
-        if is_needed {
+        let is_sound = telling.is_finished() && matches!(telling.await, Ok(Ok(false)));
+        if is_needed && !is_sound {
             let text = format!(
                 "the peer of channel {channel} has proved the node's state old, and the cluster may be as old. The \
                  node now only listens, until the peer of each guarded channel has connected. The cluster \
@@ -47,6 +48,15 @@ pub(crate) fn begin(store: &ClusterStore, channel: LdkChannelId) {
         }
         store.desk.news.tell(Notice::Behind { channel });
     });
+}
+
+/// Returns whether there is any.
+async fn raise_doubt(store: ClusterStore) -> Result<bool, Error> {
+    let is_due = store.commits.may_be_rolled_back().await?;
+    if is_due {
+        doubts::tell(store.desk.cluster.clone(), Doubt::Raised).await?;
+    }
+    Ok(is_due)
 }
 
 /// A peer that has closed shows its proof to no later start.

@@ -24,15 +24,23 @@ use crate::{
 };
 
 /// It can be run again after an interruption at any point.
-pub(crate) fn recover(cluster: &Cluster, store: &Store, commits: Option<&Commits>) -> Result<(), StartError> {
-    let Survey { channels, .. } = Survey::take(cluster, store, commits.is_some_and(Commits::has_run))?;
+pub(crate) fn recover(
+    cluster: &Cluster,
+    store: &Store,
+    commits: Option<&Arc<Commits>>,
+) -> Result<(), StartError> {
+    let Survey { channels, .. } = Survey::take(cluster, store, commits.is_some_and(|it| it.has_run()))?;
     let channels: Vec<_> = channels.into_iter().map(|(record, ledger)| (record, ledger.outbox)).collect();
     let preimages = claimed::known(store, channels.iter().map(|(_, outbox)| outbox))?;
     let open = channels.iter().map(|(record, _)| record).filter(|record| needs_close(record));
     let open: Vec<_> = open.map(|record| record.id.id).collect();
     let was_told = channels.iter().any(|(record, _)| record.is_in_doubt());
     // A fork shows that the real disks are back, and that the doubt was about their images.
-    let is_in_doubt = !commits.is_some_and(Commits::is_forked) && Standing::doubts_cluster(store, was_told)?;
+    let mut is_in_doubt =
+        !commits.is_some_and(|it| it.is_forked()) && Standing::doubts_cluster(store, was_told)?;
+    if let Some(commits) = commits.filter(|_| is_in_doubt).cloned() {
+        is_in_doubt = cluster.block_on(async move |_| commits.may_be_rolled_back().await)?;
+    }
     if is_in_doubt || was_told {
         let doubt = if is_in_doubt { Doubt::Raised } else { Doubt::Lifted };
         cluster.block_on(|cluster| doubts::tell(cluster, doubt))?;
@@ -61,7 +69,7 @@ pub(crate) fn recover(cluster: &Cluster, store: &Store, commits: Option<&Commits
             Outbox::remove(store, record.id.id);
         }
     }
-    migration::forget(cluster, store, commits)?;
+    migration::forget(cluster, store, commits.map(Arc::as_ref))?;
     old_manager::put_aside(store, commits.is_some()).map_err(|cause| StartError::Store(cause.to_string()))?;
     Standing::remove_proof(store);
     Standing::Current.write(store);

@@ -183,7 +183,7 @@ impl Guard {
                 }
             }
         }
-        recovery::recover(&loaded.connection.cluster, &loaded.store, loaded.commits.as_deref())?;
+        recovery::recover(&loaded.connection.cluster, &loaded.store, loaded.commits.as_ref())?;
         drop(loaded);
         Ok(Self::start(config, load()?, earlier)?.with_alarm(
             "the recovery has closed every channel. Each payment that was pending at the backup, or began after it, \

@@ -11,6 +11,8 @@ use crate::{Refusal, Stamp};
 pub const MAX_VALUE_BYTES: usize = 256 << 10;
 /// An answer ends with the value that reaches this, so that it does not block its stream for long.
 pub const VALUE_BYTES_PER_ANSWER: usize = 512 << 10;
+/// A value of this length takes about as much room as the stamp that a free leaves, so it fits wherever that does.
+pub const FLAG_BYTES: usize = 1;
 pub const VALUES_PER_PAGE: usize = 4096;
 /// A node's ids are below this. A freed value keeps its stamp for ever, so their number needs a bound.
 pub const MAX_VALUES: u32 = 1 << 20;

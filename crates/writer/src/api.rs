@@ -206,8 +206,6 @@ pub struct Values {
     pub epoch: u64,
     /// In the order of their ids.
     pub values: Vec<(ValueId, Arc<[u8]>)>,
-    /// The ids whose last put was empty, in order.
-    pub freed: Vec<ValueId>,
 }
 
 /// The bytes may hold the node's secrets.

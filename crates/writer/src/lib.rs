@@ -482,7 +482,8 @@ impl Writer {
                 return self.queries.save_facts(&mut self.link, ticket, set, hold);
             }
             Operation::PutValueInReserve { id, bytes } => {
-                let is_full = self.lanes.admission.values_reach(quorum::ValueQuota::with_reserve);
+                let is_full = bytes.len() > quorum::FLAG_BYTES
+                    && self.lanes.admission.values_reach(quorum::ValueQuota::with_reserve);
                 return self.values.put(link, ticket, id, bytes, is_full);
             }
             Operation::PutValue { id, bytes } => {

@@ -20,6 +20,10 @@ pub enum DoubtRule {
     /// Also if the channel was frozen before the doubt came.
     HoldFrozen,
     OwnChannelsOnly,
+    /// A replica of 0.5.0, which cannot read the doubt, gets no answer to its look from one that has it.
+    RefuseLastRelease,
+    /// The node tells no doubt only while three lives are left from a time when it had no channel.
+    ThreeLivesLast,
 }
 
 pub fn explore_doubts(without: Option<DoubtRule>) -> Outcome {
@@ -40,6 +44,9 @@ struct State {
     is_frozen: bool,
     is_sent_since: bool,
     holds_another_node: bool,
+    /// Those that have begun a new life since then, and those of them that went back to an image for it.
+    reborn: u8,
+    images: u8,
 }
 
 fn majorities(without: u8) -> impl Iterator<Item = u8> {
@@ -58,6 +65,19 @@ impl Model for Doubts {
         let State { holders, confirmed, emptied, .. } = state;
         if confirmed.count_ones() >= if has(DoubtRule::TellThree) { 3 } else { 2 } {
             visit(State { is_saved: true, ..state }, format_args!("the node takes its doubt for saved"));
+        }
+        let lives_left = 5 - state.reborn.count_ones();
+        if lives_left >= if has(DoubtRule::ThreeLivesLast) { 3 } else { 2 } && state.images.count_ones() >= 3
+        {
+            visit(State { is_saved: true, ..state }, format_args!("the node takes old stores for sound"));
+        }
+        if holders | confirmed | emptied == 0 && state.reborn < 0b11111 {
+            let (bit, reborn) = (state.reborn + 1, state.reborn << 1 | 1);
+            visit(State { reborn, ..state }, format_args!("another machine reboots"));
+            visit(
+                State { reborn, images: state.images | bit, ..state },
+                format_args!("another boots an image"),
+            );
         }
         let holds_another_node = !has(DoubtRule::OwnChannelsOnly);
         visit(State { holds_another_node, ..state }, format_args!("the node names another's channel"));
@@ -83,6 +103,10 @@ impl Model for Doubts {
             visit(State { emptied: emptied | bit, ..forgotten }, format_args!("{replica} loses its disk"));
             for look in majorities(emptied) {
                 let is_clear = holders & if has(DoubtRule::HeedLook) { look | bit } else { bit } == 0;
+                if state.is_frozen && (holders & look == 0 || !has(DoubtRule::RefuseLastRelease)) {
+                    let sent = State { is_sent_since: state.is_saved, ..state };
+                    visit(sent, format_args!("a replica of 0.5.0 looks at {look:05b}, and sends"));
+                }
                 if is_clear {
                     visit(
                         State { is_frozen: true, ..state },

@@ -13,7 +13,16 @@ fn a_saved_doubt_keeps_the_commitment_back() {
 
 #[test]
 fn every_rule_of_a_doubt_is_needed() {
-    for rule in [TellThree, StoreDoubt, CopyInRejoin, HeedLook, HoldFrozen, OwnChannelsOnly] {
+    for rule in [
+        TellThree,
+        StoreDoubt,
+        CopyInRejoin,
+        HeedLook,
+        HoldFrozen,
+        OwnChannelsOnly,
+        RefuseLastRelease,
+        ThreeLivesLast,
+    ] {
         assert!(explore_doubts(Some(rule)).violation.is_some(), "nothing goes wrong without {rule:?}");
     }
 }

@@ -458,16 +458,22 @@ impl Bench {
                     assert!(self.held.len() < 1 << 20, "messages go round without end");
                     self.held.push((from, to, message))
                 }
-                Some((from, Address::Replica(to), message)) => {
-                    if let Some(replica) = &mut self.replicas[usize::from(to)] {
-                        replica.receive(self.now, from, message);
-                    }
-                }
-                Some((Address::Replica(from), Address::Client(to), message)) => {
-                    self.writers[to as usize].receive(self.now, from, message);
-                }
-                Some(_) => unreachable!("writers do not talk to each other"),
+                Some((from, to, message)) => self.hand_over(from, to, message),
             }
+        }
+    }
+
+    pub fn hand_over(&mut self, from: Address, to: Address, message: Message) {
+        match (from, to) {
+            (_, Address::Replica(to)) => {
+                if let Some(replica) = &mut self.replicas[usize::from(to)] {
+                    replica.receive(self.now, from, message);
+                }
+            }
+            (Address::Replica(from), Address::Client(to)) => {
+                self.writers[to as usize].receive(self.now, from, message);
+            }
+            _ => unreachable!("writers do not talk to each other"),
         }
     }
 

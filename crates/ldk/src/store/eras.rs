@@ -96,6 +96,6 @@ impl Eras {
     }
 }
 
-fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+pub(super) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("encoding to memory cannot fail")
 }

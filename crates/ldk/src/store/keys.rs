@@ -20,6 +20,9 @@ pub(crate) const HAS_RUN: &str = "has run";
 /// Present from the start of a move until the old store is retired.
 pub(crate) const MOVING: &str = "moving";
 
+/// The replicas' lives at the move, if the node had no channel in the cluster then.
+pub(crate) const MOVED_UNDER: &str = "moved under";
+
 /// The channels that have [tokens](super::tokens). It is in no copy of the store, as those are not.
 pub(crate) const TOKENS: &str = "tokens";
 

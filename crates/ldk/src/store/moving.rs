@@ -6,6 +6,7 @@
 
 use std::{thread, time::Duration};
 
+use client::{Error, Lives, Writer};
 use futures_util::future::try_join_all;
 use lightning::util::persist::MigratableKVStore;
 
@@ -13,13 +14,14 @@ use super::{
     Commits,
     appender::LARGE_BYTES,
     delta::Bytes,
-    keys,
+    eras, keys,
     log::Change,
     old_store::{Contents, OldStore},
+    putting::still_holds,
     room::Room,
     wait,
 };
-use crate::StartError;
+use crate::{StartError, cluster::Cluster};
 
 /// Catches a busy node before the move connects, which would fence it if it is guarded.
 const FIRST_LOOK: Duration = Duration::from_millis(300);
@@ -53,6 +55,7 @@ impl<'a, S: MigratableKVStore + 'static> Move<'a, S> {
                 format!("it would take {} MiB in the cluster, which is more than fits", needed_bytes >> 20);
             return Err(StartError::Store(cause));
         }
+        let lives = commits.appender.cluster.block_on(lives_if_no_channel)?;
         commits.appender.log().end_trial();
         let save = |changes| wait(commits.appender.saved(commits.appender.append(changes)));
         let mark = || Change::Put(keys::MOVING.into(), Bytes::default());
@@ -74,12 +77,33 @@ impl<'a, S: MigratableKVStore + 'static> Move<'a, S> {
             self.source.reinstate()?;
             return Err(cause);
         }
-        save(vec![Change::Remove(keys::MOVING.into())])?;
+        let moved_under =
+            lives.map(|lives| Change::Put(keys::MOVED_UNDER.into(), eras::encode(&lives).into()));
+        save(moved_under.into_iter().chain([Change::Remove(keys::MOVING.into())]).collect())?;
         Ok(self.contents.len())
     }
 
     fn expect_no_change_within(&self, time: Duration) -> Result<(), StartError> {
         thread::sleep(time);
         if self.source.read()? == self.contents { Ok(()) } else { Err(StartError::StillRunning) }
+    }
+}
+
+async fn lives_if_no_channel(cluster: Cluster) -> Result<Option<Lives>, Error> {
+    let lives = cluster.insist(Writer::tidings).await?.lives;
+    let channels = cluster.insist(|_| cluster.writer.list_all()).await?;
+    Ok(channels.iter().all(|brief| brief.pruned).then_some(lives))
+}
+
+impl Commits {
+    /// False if the guarded channels are all newer than the move, and no rollback can have come since.
+    pub async fn may_be_rolled_back(&self) -> Result<bool, Error> {
+        let moved_under = self.appender.log().get(keys::MOVED_UNDER);
+        let Some(lives) = moved_under.and_then(|bytes| borsh::from_slice(&bytes).ok()) else {
+            return Ok(true);
+        };
+        // The writer may not have heard from the replicas since a pause.
+        self.appender.cluster.insist(Writer::confirm).await?;
+        Ok(!still_holds(&self.appender.cluster, lives).await?)
     }
 }

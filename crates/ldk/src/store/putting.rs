@@ -51,7 +51,7 @@ pub(super) async fn read(cluster: &Cluster) -> Result<(Lives, Values), Error> {
     }
 }
 
-async fn still_holds(cluster: &Cluster, lives: Lives) -> Result<bool, Error> {
+pub(super) async fn still_holds(cluster: &Cluster, lives: Lives) -> Result<bool, Error> {
     Ok(eras::lasts(lives, cluster.insist(Writer::tidings).await?.lives))
 }
 

@@ -1,8 +1,8 @@
 //! Noting an adopted channel's close on full disks, which take no value but still free one.
 //!
 //! Each such channel has a value of one byte beside the log. Once that is freed, the channel counts as closing.
-//! Disks that were full from the start have no such token. They still take a few frees of ids that never had a value,
-//! and a read shows those too.
+//! Disks that were full from the start have no such token. They still take a few *flags* of one byte. Release 0.5.0
+//! starts on no store that has a flag, or the mark that comes before any token.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -18,8 +18,9 @@ use parking_lot::Mutex;
 use super::{Commits, eras::MARKS, keys};
 use crate::migration;
 
-/// No page begins so.
+/// No page begins like either.
 const TOKEN: [u8; 1] = [129];
+const FLAG: [u8; 1] = [131];
 const PUTS_AT_ONCE: usize = 16;
 
 /// What the store would have for the channel, had it taken the note.
@@ -31,11 +32,11 @@ pub(crate) struct StandIn {
 
 #[derive(Default)]
 pub(crate) struct Tokens {
+    /// With the flags.
     found: HashSet<ValueId>,
-    freed_blanks: HashSet<ValueId>,
     /// The keys of the notes, in the order of their tokens, once a successor would look for those.
     laid: OnceLock<Vec<String>>,
-    /// Those that this node has begun to free, and whether a majority has.
+    /// Those that this node has begun to free or flag, and whether a majority has.
     spent: Mutex<HashMap<ValueId, bool>>,
 }
 
@@ -44,7 +45,7 @@ fn id_of(place: usize) -> ValueId {
 }
 
 /// For a channel with no token. Another that shares the id is closed with it by the next start.
-fn blank_of(key: &str) -> ValueId {
+fn flag_of(key: &str) -> ValueId {
     const { assert!(MARKS.end + (2 << 16) <= MAX_VALUES) };
     let [high, low, ..] = sha256::Hash::hash(key.as_bytes()).to_byte_array();
     ValueId(MARKS.end + u32::from(u16::from_be_bytes([high, low])))
@@ -52,9 +53,8 @@ fn blank_of(key: &str) -> ValueId {
 
 impl Tokens {
     pub(super) fn among(read: &Values) -> Self {
-        let found = read.values.iter().filter(|(_, bytes)| **bytes == TOKEN).map(|(id, _)| *id).collect();
-        let freed_blanks = read.freed.iter().copied().filter(|id| id.0 >= MARKS.end).collect();
-        Self { found, freed_blanks, ..Self::default() }
+        let found = read.values.iter().filter(|(_, bytes)| **bytes == TOKEN || **bytes == FLAG);
+        Self { found: found.map(|(id, _)| *id).collect(), ..Self::default() }
     }
 }
 
@@ -71,7 +71,7 @@ impl Commits {
     }
 
     pub fn was_closed_without_token(&self, key: &str) -> bool {
-        self.tokens.freed_blanks.contains(&blank_of(key))
+        self.tokens.found.contains(&flag_of(key))
     }
 
     /// Once for each move, since no channel is adopted later.
@@ -90,14 +90,14 @@ impl Commits {
         Ok(())
     }
 
-    /// Begins to free the token of that note, and returns whether that is done.
+    /// Begins to free the token of that note or to put its flag, and returns whether that is done.
     pub fn spend_token(self: &Arc<Self>, key: &str) -> bool {
         let place = self.tokens.laid.get().and_then(|all| all.iter().position(|it| it == key));
-        let id = place.map_or_else(|| blank_of(key), id_of);
+        let (id, bytes) = place.map_or_else(|| (flag_of(key), &FLAG[..]), |place| (id_of(place), &[]));
         *self.tokens.spent.lock().entry(id).or_insert_with(|| {
             let commits = self.clone();
             self.appender.cluster.runtime.spawn(async move {
-                commits.appender.put_beside_log((id, [].into())).await?;
+                commits.appender.put_beside_log((id, bytes.into())).await?;
                 Ok::<_, Error>(commits.tokens.spent.lock().insert(id, true))
             });
             false

@@ -28,7 +28,7 @@ use lightning::{
 };
 use quorumwatch_ldk::{Notice, StartError};
 
-use crate::refunds;
+use crate::{images::is_told_to_stop, refunds};
 
 const SAT: u64 = 1_000_000;
 const SAVE: Duration = Duration::from_secs(1);
@@ -265,6 +265,46 @@ pub fn a_forward_is_collected_across_a_reorg(cluster: &Arc<Cluster>) -> Result<(
     expect_a_to_pay(&mut world, &payment)
 }
 
+fn start_and_take_a_channel_from_a(world: &mut Guarded) -> Result<Hop> {
+    world.start_b(Image::new())?;
+    world.connect_a()?;
+    world.run_until("A to reconnect", |world| world.a.manager.list_usable_channels().len() == 1)?;
+    world.a.manager.create_channel(world.b().id(), CHANNEL_SAT, 0, 0, None, None).map_err(scene::refused)?;
+    closes::mine_until(world, "the channel", |world| Ok(world.a.manager.list_usable_channels().len() == 2))?;
+    let mut channels = world.a.manager.list_channels().into_iter();
+    let new = channels.find(|channel| !world.b().signing.is_adopted(channel.channel_id));
+    Hop::of(&new.context("A has no new channel")?)
+}
+
+/// The payer stays away, and so does the operator.
+pub fn a_backups_proof_leaves_a_guarded_htlc_defended(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, bc, _) = move_a_backup_in(cluster)?;
+    let guarded = start_and_take_a_channel_from_a(&mut world)?;
+    let payment = payments::send_to_b(&world, &guarded, SAT)?;
+    world.books.held.insert(payment.hash, false);
+    world.run_until("the payment to arrive", |world| {
+        world.b().manager.process_pending_htlc_forwards();
+        world.books.held[&payment.hash]
+    })?;
+    let expiry = world.b().channel(guarded.id)?.pending_inbound_htlcs[0].cltv_expiry;
+    world.a.hang_up();
+    world.turn()?;
+    world.b().claim(payment.preimage);
+    world.run_until("the preimage", |world| {
+        world.record(&guarded).is_ok_and(|it| it.preimages().count() == 1)
+    })?;
+    world.replace_b()?;
+    world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
+    world.run_until("C's proof", |world| world.has_alarm("only listens") || is_told_to_stop(world))?;
+    ensure!(!world.record(&guarded)?.is_in_doubt(), "the cluster will not close for the HTLC");
+    expect_no_later_start(&mut world, &bc)?;
+    let swept_sat = || chain::confirmed_sat(cluster.chain(), cluster.layout().sweep_script());
+    let least_sat = swept_sat()? + SAT - closes::FEES_SAT;
+    world.mine(expiry - 12 - cluster.chain().tip()?.height)?;
+    world.run_until("the close", |world| world.record(&guarded).is_ok_and(|record| record.is_closing()))?;
+    closes::mine_until(&mut world, "the cluster to collect", |_| Ok(swept_sat()? > least_sat))
+}
+
 /// B has run on the backup without C, and A has sent the same hash over a new channel, and no other.
 pub fn a_guarded_channel_gets_the_preimage_from_an_adopted_one_that_has_moved(
     cluster: &Arc<Cluster>,
@@ -273,15 +313,7 @@ pub fn a_guarded_channel_gets_the_preimage_from_an_adopted_one_that_has_moved(
         payments::send_over(stock.b(), &[(stock.c.id(), &path.bc, sat * 1000)], &stock.c, sat)
     };
     let (mut world, path, payment) = move_an_htlc_in(cluster, pay_c, true)?;
-    world.start_b(Image::new())?;
-    world.connect_a()?;
-    world.run_until("A to reconnect", |world| world.a.manager.list_usable_channels().len() == 1)?;
-    world.a.manager.create_channel(world.b().id(), CHANNEL_SAT, 0, 0, None, None).map_err(scene::refused)?;
-    closes::mine_until(&mut world, "the channel", |world| {
-        Ok(world.a.manager.list_usable_channels().len() == 2)
-    })?;
-    let new = world.a.manager.list_channels().into_iter().find(|channel| channel.channel_id != path.ab.id);
-    let guarded = Hop::of(&new.context("A has no new channel")?)?;
+    let guarded = start_and_take_a_channel_from_a(&mut world)?;
     let hops = [(world.b().id(), &guarded, 1_000), (world.c.id(), &path.bc, SAT * 1000)];
     payments::send_again(&world.a, &hops, &world.c, &payment, payments::EXPIRY_BLOCKS)?;
     world.run_until("the HTLC", |world| world.b().manager.needs_pending_htlc_processing())?;

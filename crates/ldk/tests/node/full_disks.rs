@@ -77,9 +77,18 @@ pub fn so_is_one_whose_node_has_never_had_room(cluster: &Arc<Cluster>) -> Result
     let path = stock.open_path()?;
     let image = stock.crash_b();
     let mut world = on_small_disks(stock.move_image_in(image)?)?;
+    let (writer, values) = scene::read_values(cluster)?;
+    for (id, _) in values.iter().filter(|(_, bytes)| !is_page(bytes)) {
+        pollster::block_on(client::insist(|| writer.put_value(*id, [].into())))?;
+    }
     let fillers = fill(&mut world)?;
     world.start_b(Image::new())?;
     close_for_good(world, &path, &fillers)
+}
+
+/// Release 0.5.0 starts on no store that has another value.
+fn is_page(bytes: &[u8]) -> bool {
+    matches!(bytes, [1 | 2, ..])
 }
 
 fn close_for_good(mut world: Guarded, path: &Path, fillers: &[PathBuf]) -> Result<()> {
@@ -89,6 +98,8 @@ fn close_for_good(mut world: Guarded, path: &Path, fillers: &[PathBuf]) -> Resul
     world.crash_b();
     fillers.iter().try_for_each(fs::remove_file)?;
     restart(&mut world)?;
+    let (_, values) = scene::read_values(&world.cluster)?;
+    ensure!(!values.values().all(|bytes| is_page(bytes)), "a standby of 0.5.0 could revoke the commitment");
     world.start_b(Image::new())?;
     ensure!(world.b().channel(path.bc.id).is_err(), "a successor could revoke the commitment");
     ensure!(world.b().channel(path.ab.id).is_ok(), "B has closed another channel");

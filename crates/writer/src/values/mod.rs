@@ -4,7 +4,9 @@ mod read;
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use quorum::{Answer, Epoch, Refusal, Request, Stamp, Time, Value, ValueId, Vector, check_value_size};
+use quorum::{
+    Answer, Epoch, FLAG_BYTES, Refusal, Request, Stamp, Time, Value, ValueId, Vector, check_value_size,
+};
 use rustc_hash::FxHashMap;
 
 use self::read::Read;
@@ -55,7 +57,7 @@ impl ValueCalls {
             return Err(Refusal::Overloaded.into());
         }
         let held = self.lengths.get(&id).copied().unwrap_or(0);
-        if bytes.len() > held / 2 && !link.has_majority_with_room() {
+        if bytes.len() > FLAG_BYTES.max(held / 2) && !link.has_majority_with_room() {
             return Err(Refusal::DisksFull.into());
         }
         if is_over_quota && bytes.len() > held {

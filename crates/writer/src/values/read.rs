@@ -179,7 +179,6 @@ impl Read {
         Values {
             epoch: u64::from(epoch.counter) << 32 | epoch.random >> 32,
             values: in_use.map(|value| (value.id.id, value.bytes.clone())).collect(),
-            freed: self.held.iter().filter(|value| value.bytes.is_empty()).map(|value| value.id.id).collect(),
         }
     }
 }

@@ -1,0 +1,13 @@
+# On whole images of three or more replicas of 0.5.0, an adopted peer's proof does not stop the cluster from publishing a revoked commitment
+
+- State: open
+- Harm: revoked state
+- Found by: a developer, by reading
+- Test: `nor_do_three_of_them` in `crates/consensus/tests/protocol/doubts.rs`
+
+**How it showed.** Three stand-ins for 0.5.0 dropped the node's [doubt](../ldk-images.md#doubts), and froze the channel on an order. Images from before an upgrade bring that release back.
+
+**Cause.** Release 0.5.0 has [this bug](ldk-adopted-proof-alone-stops-no-cluster.md) on its own, so no mix is less safe than it is.
+
+**No fix in a later release can work.** The three are a majority and need no other program to close. They hold a close only for a secret of a channel whose keys they have, and the node has none. Any other state that it could save is signed by the peer, who may have its secret.
+A guarded peer's proof does stop them. Take new images after the upgrade, or upgrade an image before it serves.
