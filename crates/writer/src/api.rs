@@ -130,6 +130,7 @@ pub enum Operation {
         bytes: Arc<[u8]>,
     },
     ReadValues,
+    CheckValues,
 }
 
 impl Operation {
@@ -197,6 +198,7 @@ pub enum Reply {
     Nodes(Vec<NodeReport>),
     ValueSaved,
     Values(Values),
+    ValuesChecked(bool),
 }
 
 /// Every value that is not empty. Each is on a majority.

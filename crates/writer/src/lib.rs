@@ -432,6 +432,7 @@ impl Writer {
             | Operation::PutValue { .. }
             | Operation::PutValueInReserve { .. }
             | Operation::ReadValues
+            | Operation::CheckValues
                 if !self.role.is_node() =>
             {
                 return Err(Refusal::Forbidden.into());
@@ -498,7 +499,8 @@ impl Writer {
             Operation::CheckSecret { channel, revocation } => {
                 return self.queries.check_secret(link, ticket, channel, revocation);
             }
-            Operation::ReadValues => return self.values.read(link, ticket),
+            Operation::ReadValues => return self.values.read(link, ticket, false),
+            Operation::CheckValues => return self.values.read(link, ticket, true),
             Operation::Read { channel } if self.role.is_node() => {
                 return self.lanes.submit_read(link, ticket, channel);
             }

@@ -505,3 +505,47 @@ fn a_value_is_mended_from_peers_of_the_last_release() {
     let bytes = held(&bench, 0, 1).map_or(0, <[u8]>::len);
     open_bug::expect_failure!("rolling-upgrade-mends-no-value", bytes, right: 5, today: 0);
 }
+
+#[test]
+fn a_check_fetches_nothing_after_reboots_and_notices_any_put_that_images_lack() {
+    for lost in [None, Some((1, &b"newer"[..])), Some((1, b"")), Some((3, b"added"))] {
+        let mut bench = Bench::new();
+        put(&mut bench, 0, 1, b"read").unwrap();
+        let writer = bench.new_writer();
+        read(&mut bench, writer);
+        put(&mut bench, writer, 2, b"put").unwrap();
+        let images = bench.disks.clone();
+        lost.iter().for_each(|(id, bytes)| put(&mut bench, writer, *id, bytes).unwrap());
+        replicas().for_each(|index| bench.kill(index));
+        replicas().zip(images).for_each(|(index, image)| bench.restore(index, image));
+        bench.wait_until(|bench| bench.trusted().len() == 5);
+        bench.wait(1000);
+        if lost.is_none() {
+            bench.pass_only(|_, _, message| !is_value_fetch(message));
+        }
+        let checked = bench.run(writer, Operation::CheckValues);
+        assert!(
+            matches!(checked, Ok(Reply::ValuesChecked(it)) if it == lost.is_none()),
+            "{lost:?}: {checked:?}"
+        );
+    }
+}
+
+#[test]
+fn a_check_allows_for_a_put_under_way_but_not_for_a_dead_writers() {
+    for is_own in [true, false] {
+        let mut bench = Bench::new();
+        put_on_one(&mut bench, 1, b"late");
+        let mut writer = 0;
+        if !is_own {
+            bench.silence_writers();
+            bench.connect_only(&[1, 2, 3, 4]);
+            writer = bench.new_writer();
+            assert_eq!(read(&mut bench, writer), []);
+        }
+        bench.heal();
+        bench.wait(1000);
+        let checked = bench.run(writer, Operation::CheckValues);
+        assert!(matches!(checked, Ok(Reply::ValuesChecked(it)) if it == is_own), "{checked:?}");
+    }
+}

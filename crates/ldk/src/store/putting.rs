@@ -1,6 +1,12 @@
 //! Every put of the store's. None goes on top of values that may have been rolled back since the node last saw them.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use client::{Error, Lives, Pending, ValueId, Values, Writer};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -23,12 +29,19 @@ pub(crate) struct Putting {
     /// The replicas' lives when the values were last read. Each try of a put shares the lock.
     checked_under: RwLock<Lives>,
     confirmed: Mutex<Confirmed>,
+    /// From a read until all is put back, the writer knows other values than these.
+    is_mending: AtomicBool,
     reread_bytes: Mutex<usize>,
 }
 
 impl Putting {
     pub fn new(lives: Lives, confirmed: Confirmed) -> Self {
-        Self { checked_under: lives.into(), confirmed: confirmed.into(), reread_bytes: 0.into() }
+        Self {
+            checked_under: lives.into(),
+            confirmed: confirmed.into(),
+            is_mending: false.into(),
+            reread_bytes: 0.into(),
+        }
     }
 }
 
@@ -93,30 +106,40 @@ impl Appender {
         }
         let mut checked_under = self.putting.checked_under.write().await;
         while !still_holds(&self.cluster, *checked_under).await? {
-            let (lives, found) = read(&self.cluster).await?;
-            *self.putting.reread_bytes.lock() +=
-                found.values.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
-            let is_readable = self.log().compare_with(&found.values).is_ok();
-            self.log().is_forked |= !is_readable;
-            if self.log().is_forked {
-                return Err(Error::Stopped);
-            }
-            let rounds = self.putting.confirmed.lock().mending(&found.values);
-            if rounds.iter().flatten().any(|sheet| !sheet.is_empty()) {
-                let text = "the cluster has lost confirmed writes, so its machines were rolled back. The node puts \
-                            its store back";
-                self.news.tell(Notice::Alarm { text: text.to_owned() });
-            }
-            for round in rounds {
-                stream::iter(round)
-                    .map(Ok)
-                    .try_for_each_concurrent(PAGES_AT_ONCE, |it| self.put_back(it))
-                    .await?;
-            }
+            let lives = self.cluster.insist(Writer::tidings).await?.lives;
+            let is_intact = !self.putting.is_mending.load(Ordering::SeqCst)
+                && self.cluster.insist(Writer::check_values).await?;
+            let lives = if is_intact { lives } else { self.mend().await? };
             self.log().follow_lives(lives, false);
             *checked_under = lives;
         }
         Ok(())
+    }
+
+    /// Returns the lives that it has read under.
+    async fn mend(&self) -> Result<Lives, Error> {
+        self.putting.is_mending.store(true, Ordering::SeqCst);
+        let (lives, found) = read(&self.cluster).await?;
+        *self.putting.reread_bytes.lock() += found.values.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        let is_readable = self.log().compare_with(&found.values).is_ok();
+        self.log().is_forked |= !is_readable;
+        if self.log().is_forked {
+            return Err(Error::Stopped);
+        }
+        let rounds = self.putting.confirmed.lock().mending(&found.values);
+        if rounds.iter().flatten().any(|sheet| !sheet.is_empty()) {
+            let text = "the cluster has lost confirmed writes, so its machines were rolled back. The node puts \
+                            its store back";
+            self.news.tell(Notice::Alarm { text: text.to_owned() });
+        }
+        for round in rounds {
+            stream::iter(round)
+                .map(Ok)
+                .try_for_each_concurrent(PAGES_AT_ONCE, |it| self.put_back(it))
+                .await?;
+        }
+        self.putting.is_mending.store(false, Ordering::SeqCst);
+        Ok(lives)
     }
 
     async fn put_back(&self, sheet: Sheet) -> Result<(), Error> {

@@ -5,11 +5,12 @@ mod read;
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use quorum::{
-    Answer, Epoch, FLAG_BYTES, Refusal, Request, Stamp, Time, Value, ValueId, Vector, check_value_size,
+    Answer, Epoch, FLAG_BYTES, Refusal, Request, Stamp, Time, Value, ValueId, ValueSummary, Vector,
+    check_value_size,
 };
 use rustc_hash::FxHashMap;
 
-use self::read::Read;
+use self::read::{Known, Read};
 use super::{
     Error, GIVE_UP, Reply, Ticket,
     call::{Call, Ending},
@@ -39,6 +40,7 @@ pub(super) struct ValueCalls {
     bytes_in_flight: usize,
     /// The lengths that this writer has read or put.
     lengths: FxHashMap<ValueId, usize>,
+    known: Known,
     reads: Vec<(Ticket, Read)>,
 }
 
@@ -68,9 +70,9 @@ impl ValueCalls {
         Ok(())
     }
 
-    pub fn read(&mut self, link: &mut Link, ticket: Ticket) -> Result<(), Error> {
+    pub fn read(&mut self, link: &mut Link, ticket: Ticket, is_check: bool) -> Result<(), Error> {
         admit(link.has_majority(), self.reads.len(), MAX_READS)?;
-        self.reads.push((ticket, Read::new(link)));
+        self.reads.push((ticket, Read::new(link, is_check.then(|| self.known.clone()))));
         self.drive_reads(link);
         Ok(())
     }
@@ -123,7 +125,7 @@ impl ValueCalls {
                 self.puts.insert(request, Put { call: None, ..put });
             }
         }
-        self.reads.iter_mut().for_each(|(_, read)| *read = Read::new(link));
+        self.reads.iter_mut().for_each(|(_, read)| *read = Read::new(link, read.known.take()));
     }
 
     pub fn fence(&mut self, link: &mut Link) {
@@ -159,6 +161,10 @@ impl ValueCalls {
         };
         // The id's earlier puts end with it, or a new epoch could stamp one of them above it.
         let id = put.id;
+        if let Some(epoch) = self.epoch.filter(|_| result.is_ok()) {
+            let stamp = Stamp { epoch, attempt: request };
+            self.known.merge(ValueSummary { id: id.into(), stamp, len: put.bytes.len() as u32 });
+        }
         for (_, put) in self.puts.extract_if(..=request, |_, put| put.id == id) {
             self.bytes_in_flight -= put.bytes.len();
             link.finish(put.ticket, result.clone());
@@ -168,10 +174,17 @@ impl ValueCalls {
     fn drive_reads(&mut self, link: &mut Link) {
         self.reads.retain_mut(|(ticket, read)| {
             let Some(result) = read.drive(link, self.epoch) else { return true };
-            for (id, bytes) in result.iter().flat_map(|read| &read.values) {
-                self.lengths.entry(*id).or_insert(bytes.len());
+            if let Ok(Reply::Values(found)) = &result {
+                for (id, bytes) in &found.values {
+                    self.lengths.entry(*id).or_insert(bytes.len());
+                }
+                // The read may have missed a put of this writer's that was confirmed meanwhile.
+                let earlier = mem::replace(&mut self.known, read.summaries().collect());
+                for own in earlier.iter().filter(|put| Some(put.stamp.epoch) == self.epoch) {
+                    self.known.merge(*own);
+                }
             }
-            link.finish(*ticket, result.map(Reply::Values));
+            link.finish(*ticket, result);
             false
         });
     }

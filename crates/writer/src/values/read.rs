@@ -1,8 +1,13 @@
 //! Reading every value, a page at a time: stamps from a majority, and each value's bytes from one replica.
 //!
 //! Whatever goes wrong with a page, it is listed again. The bytes that have come are kept.
+//! A *check* is a read that passes over each value which a majority lists as the writer knows it.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
 use quorum::{
     Answer, Epoch, MAJORITY, REPLICAS, Refusal, Registers, ReplicaSet, Request, Time, VALUE_BYTES_PER_ANSWER,
@@ -10,7 +15,7 @@ use quorum::{
 };
 
 use crate::{
-    Error, GIVE_UP, Values,
+    Error, GIVE_UP, Reply, Values,
     call::{Call, Ending},
     link::Link,
 };
@@ -35,7 +40,13 @@ pub(super) struct Read {
     tries: u8,
     /// Those that have left a fetch unanswered, as one with damaged values does. Others are asked first.
     silent: ReplicaSet,
+    /// For a check.
+    pub known: Option<Known>,
+    passed: BTreeSet<ValueName>,
 }
+
+/// The newest put to each id that the writer has read last, or had confirmed.
+pub(super) type Known = Registers<ValueSummary>;
 
 enum Stage {
     Idle,
@@ -51,7 +62,7 @@ struct Page {
 }
 
 impl Read {
-    pub fn new(link: &mut Link) -> Self {
+    pub fn new(link: &mut Link, known: Option<Known>) -> Self {
         let (from, held, silent) = Default::default();
         Self {
             from,
@@ -61,6 +72,8 @@ impl Read {
             progress_at: link.now,
             tries: 0,
             silent,
+            known,
+            passed: BTreeSet::new(),
         }
     }
 
@@ -102,7 +115,7 @@ impl Read {
     }
 
     /// Takes the read as far as it can go now, and gives its result if that is the end.
-    pub fn drive(&mut self, link: &mut Link, epoch: Option<Epoch>) -> Option<Result<Values, Error>> {
+    pub fn drive(&mut self, link: &mut Link, epoch: Option<Epoch>) -> Option<Result<Reply, Error>> {
         if !link.has_majority() || link.now >= self.progress_at + GIVE_UP {
             return Some(Err(Refusal::NoMajority.into()));
         }
@@ -114,7 +127,13 @@ impl Read {
                     Stage::Listing { id: link.next_id(), call, agreed_at: None }
                 }
                 Stage::Listing { id, call, agreed_at } => {
-                    let page = listed(link, *id, call, agreed_at)?;
+                    let mut page = listed(link, *id, call, agreed_at)?;
+                    if let Some(known) = &self.known {
+                        let same = page.newest.extract_if(.., |id, (summary, holders)| {
+                            known.get(*id) == Some(summary) && holders.len() >= MAJORITY
+                        });
+                        self.passed.extend(same.map(|(id, _)| id));
+                    }
                     self.fetch(link, &page);
                     Stage::Fetching { page, since: link.now }
                 }
@@ -174,7 +193,25 @@ impl Read {
         }
     }
 
-    fn result(&self, epoch: Epoch) -> Values {
+    pub fn summaries(&self) -> impl Iterator<Item = ValueSummary> {
+        self.held.iter().map(Value::summary)
+    }
+
+    fn result(&self, epoch: Epoch) -> Reply {
+        match &self.known {
+            Some(known) => Reply::ValuesChecked(self.is_as_known(known, epoch)),
+            None => Reply::Values(self.values(epoch)),
+        }
+    }
+
+    fn is_as_known(&self, known: &Known, epoch: Epoch) -> bool {
+        let is_there = |put: &ValueSummary| self.passed.contains(&put.id) || self.held.get(put.id).is_some();
+        let is_under_way = |put: &ValueSummary| put.stamp.epoch == epoch && known.lacks(put);
+        known.iter().all(|put| put.len == 0 || is_there(put))
+            && self.summaries().all(|put| known.get(put.id) == Some(&put) || is_under_way(&put))
+    }
+
+    fn values(&self, epoch: Epoch) -> Values {
         let in_use = self.held.iter().filter(|value| !value.bytes.is_empty());
         Values {
             epoch: u64::from(epoch.counter) << 32 | epoch.random >> 32,
