@@ -1,12 +1,14 @@
-# After a blackout, an LDK node's removals free no room
+# After a blackout, an LDK node's removals freed no room
 
-- State: open
+- State: fixed
 - Harm: minor
 - Found by: a tester of the fixes
-- Test: `a_removal_frees_room_after_a_blackout` in `crates/ldk/src/store/log_tests.rs`
+- Test: `removals_free_room_after_a_blackout` in `crates/ldk/tests/node/restores.rs`
 
 **How it showed.** A nearly full store was emptied after the start. Three of the next four writes failed as full, and the node declined forwards. 0.5.0 did not have this.
 
 **Cause.** A [trial](../ldk-images.md#two-histories-of-the-store) erases nothing, and lack of room ended it only after the write had failed.
 
-**Tried.** A refused page ended the trial, waited for its erasures and a new pong, and was put again. It was left out, since its scene on disks of 256 MiB never passed. Such a fix needs a test of the failed write in place of this one.
+**Fix.** The node counts what the cluster holds for a trial. It ends the trial before the write that would take that to nine tenths of its quota, or of the one that the cluster grants. A large write first waits for the erasures.
+
+**Cost.** A store that full [keeps only one history](ldk-two-acting-histories-keep-one.md) after a run on images. The test sets the node's own quota and counts the cluster's bytes, so it sees no refusal. It replaces one that required a removal to end any trial.

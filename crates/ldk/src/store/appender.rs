@@ -110,6 +110,16 @@ impl State {
         Room { used_bytes: (in_log + self.queued_large_bytes + self.upload_bytes) as u64, ..self.room }
     }
 
+    /// Ends a trial that has no room for so many more bytes, and returns whether it has.
+    fn end_trial_for(&mut self, more_bytes: usize) -> bool {
+        let is_tight = |held| self.room.is_tight_at((held + more_bytes) as u64, self.warned.granted);
+        let is_due = self.log.bytes_on_trial().is_some_and(is_tight);
+        if is_due {
+            self.log.end_trial();
+        }
+        is_due
+    }
+
     /// Takes back the key's last upload if it has not begun, and returns the changes that were to go with it.
     fn withdraw(&mut self, key: &Key) -> Option<Vec<Change>> {
         let wanted = self.wanted.get_mut(key)?;
@@ -314,6 +324,8 @@ impl Appender {
                 let mut state = self.state.lock();
                 let Some(changes) = state.queue.take() else { continue };
                 state.last.0 += 1;
+                let more_bytes = state.queued_small_bytes;
+                state.end_trial_for(more_bytes);
                 (state.queued_small_bytes, state.queued_large_bytes) = (0, 0);
                 let keys = changes.iter().filter_map(Change::key);
                 state.replaced = keys.map(|key| (key.clone(), state.log.get(key))).collect();
@@ -390,6 +402,10 @@ impl Appender {
                 self.has_uploads.notified().await;
                 continue;
             };
+            if self.state.lock().end_trial_for(bytes.len()) {
+                self.saved(self.append(Vec::new())).await?;
+                self.erase_obsolete().await?;
+            }
             let blob = self.put_bulk(&bytes, if_full).await?;
             let mut state = self.state.lock();
             state.upload_bytes -= counted_bytes;

@@ -169,6 +169,11 @@ impl Log {
         (self.eras.is_on_trial, self.space.floor) = (false, None);
     }
 
+    /// What the cluster holds for a trial, which erases nothing.
+    pub fn bytes_on_trial(&self) -> Option<usize> {
+        self.eras.is_on_trial.then_some(self.space.placed_bytes)
+    }
+
     /// Two histories take each other's pages. An older log is then still good for a recovery.
     fn newest_whole(found: &Found, space: impl Fn() -> Space) -> Result<Self, String> {
         let (mut last, mut first_flaw) = (found.entries().next(), None);

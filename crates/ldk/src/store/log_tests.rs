@@ -345,15 +345,3 @@ fn a_log_goes_on_in_format_2_from_a_snapshot_and_entries_in_format_1() {
     pages.extend(entry.blob.pages(&entry.bytes));
     assert_eq!(contents(&Log::load(pages, 3).unwrap()), contents(&new));
 }
-
-#[test]
-fn a_removal_frees_room_after_a_blackout() {
-    let mut registers = Registers::new(0);
-    let epoch = registers.run(0, 10);
-    registers.reboot();
-    let (mut log, bytes) = (registers.start(epoch + 1), registers.bytes(70_000));
-    let blob = log.space.place(Kind::Bulk, bytes.len());
-    log.append(vec![Change::PutLarge("app//large".into(), bytes, blob)]);
-    let freed = log.append(vec![Change::Remove("app//large".into())]).obsolete.len();
-    open_bug::expect_failure!("ldk-trial-frees-no-room", freed, right: 1.., today: 0);
-}

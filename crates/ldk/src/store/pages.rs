@@ -132,16 +132,27 @@ pub(crate) struct Space {
     taken: BTreeSet<u32>,
     /// While it is set, no id below it is handed out.
     pub floor: Option<u32>,
+    /// Of all that it has found or placed, which is what the cluster holds while nothing is erased.
+    pub placed_bytes: usize,
 }
 
 impl Space {
     pub fn around(pages: &[Page], epoch: u64) -> Self {
         let (taken, free) = (pages.iter().map(|(id, _)| id.0).collect(), BTreeSet::new());
-        Self { next_name: Name { epoch, serial: 0 }, free, first_untried: 0, taken, floor: None }
+        let placed_bytes = pages.iter().map(|(_, bytes)| bytes.len()).sum();
+        Self {
+            next_name: Name { epoch, serial: 0 },
+            free,
+            first_untried: 0,
+            taken,
+            floor: None,
+            placed_bytes,
+        }
     }
 
     pub fn place(&mut self, kind: Kind, length: usize) -> Blob {
         self.next_name.serial += 1;
+        self.placed_bytes += length;
         let ids = (0..length.div_ceil(kind.page_bytes())).map(|_| self.take_id()).collect();
         Blob { ids, name: self.next_name, kind, version: VERSION }
     }

@@ -153,7 +153,7 @@ pub fn rolling_reboots_have_the_node_fetch_no_large_value(cluster: &Arc<Cluster>
         old_cluster::await_readiness(&mut world)?;
     }
     store.write("app", "", "later", vec![1])?;
-    open_bug::expect_failure!("ldk-third-reboot-stalls-node", store.reread_bytes(), right: 0..BYTES, today: BYTES..);
+    ensure!(store.reread_bytes() < BYTES, "B has read its whole store again");
     Ok(())
 }
 
@@ -247,5 +247,28 @@ pub fn the_real_disks_end_the_doubt_of_an_adopted_proof(cluster: &Arc<Cluster>) 
     old_cluster::bring_real_disks_back(&mut world)?;
     world.recover_b(Image::new())?;
     ensure!(world.record(&guarded)?.is_closing(), "the recovery has left a channel open");
+    Ok(())
+}
+
+/// No channel moves, so nothing else ends the trial.
+pub fn removals_free_room_after_a_blackout(cluster: &Arc<Cluster>) -> Result<()> {
+    const QUOTA: usize = 16 << 20;
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let noise = || rand::random_iter().take(QUOTA / 5).collect::<Vec<u8>>();
+    (0..4).try_for_each(|key| {
+        store_of_b(&world)?.write("app", "", &format!("old{key}"), noise()).context("a write")
+    })?;
+    world.crash_b();
+    old_cluster::black_out(&mut world)?;
+    world.start_b(Image::new())?;
+    let store = store_of_b(&world)?;
+    store.set_quota(QUOTA as u64);
+    (0..4).try_for_each(|key| store.remove("app", "", &format!("old{key}"), false))?;
+    for key in 0..4 {
+        store.write("app", "", &format!("new{key}"), noise())?;
+    }
+    world.crash_b();
+    let held_bytes: usize = scene::read_values(cluster)?.1.values().map(|bytes| bytes.len()).sum();
+    ensure!(held_bytes < QUOTA, "the cluster holds {held_bytes} bytes, which that quota would have refused");
     Ok(())
 }
