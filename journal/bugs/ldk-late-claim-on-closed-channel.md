@@ -11,4 +11,4 @@
 
 **Fix.** It compares the expiry with LDK's height at the last `process` before the claim. A later height could drop a claim that LDK has taken.
 
-**Cost.** Doubt is still settled by collecting. That is so for a claim within half a second after the deadline's block, for one that a restart finds undecided, and for one that LDK refuses on a closed channel for another reason than its deadline.
+**Cost.** None. For a claim that passes this, [the monitor decides](ldk-refused-claim-on-closed-channel.md).

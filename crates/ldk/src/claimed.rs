@@ -1,13 +1,12 @@
 //! The preimages of payments that the node itself has claimed, kept in its store until the cluster has them.
 //!
 //! LDK shows one to its signer only when the payer is connected, and reports the payment as claimed either way. But a
-//! saved preimage has the cluster collect the payment, so it goes there as soon as LDK has taken the claim. Where LDK
-//! cannot be asked, a claim that came before LDK's deadline counts as taken.
+//! saved preimage has the cluster collect the payment, so it goes there as soon as LDK has taken the claim. Where the
+//! manager cannot be asked, the monitors in the store tell.
 
 use std::{
     collections::{HashMap, HashSet},
     sync::Arc,
-    thread::{self, ThreadId},
     time::{Duration, Instant},
 };
 
@@ -23,7 +22,7 @@ use lightning::{
     },
 };
 
-use crate::{StartError, desk::Desk, node_store::Store, outbox::Outbox};
+use crate::{StartError, desk::Desk, ledger::Ledger, node_store::Store, outbox::Outbox, stored_monitors};
 
 /// The primary namespace of the node's store for preimages that are on their way to the cluster.
 pub const PREIMAGE_NAMESPACE: &str = "quorumwatch_preimages";
@@ -58,21 +57,24 @@ const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// A loop that does not wake within this may have ended, and the node may be about to.
 const TIME_TO_WAKE: Duration = Duration::from_millis(10);
+/// A monitor may be large, and one that lacks the preimage is read until its channel is pruned.
+const LONGEST_PAUSE_OF_READS: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 struct Claim {
     preimage: Preimage,
     /// LDK was at least there when the node announced it.
     height: u32,
+    /// The manager does not say what it makes of a part on a closed channel.
+    has_closed_part: bool,
 }
 
 /// Those that the node has announced, and LDK has yet to take.
 #[derive(Default)]
 pub(crate) struct Claims {
     expected: HashMap<PaymentHash, Claim>,
-    /// LDK's height at the last `process`, and the thread of that.
+    /// LDK's height at the last `process`.
     height: u32,
-    looker: Option<ThreadId>,
     /// The first wake-up since then.
     woken_at: Option<Instant>,
     next_look: Option<Instant>,
@@ -90,25 +92,51 @@ impl Desk {
     /// For a preimage that is in the store.
     pub fn expect_claim(self: &Arc<Self>, preimage: Preimage) {
         let mut claims = self.claims.lock();
-        let claim = Claim { preimage, height: claims.height };
+        let claim = Claim { preimage, height: claims.height, has_closed_part: false };
         claims.expected.entry(preimage.hash()).or_insert(claim);
-        // On the cluster's store LDK reports no claim without the loop.
-        let may_outlive_loop =
-            self.commits.is_none() && claims.looker.is_some_and(|it| it != thread::current().id());
         drop(claims);
-        self.cluster.runtime.spawn(self.clone().ask_for_looks(claim, may_outlive_loop));
+        self.cluster.runtime.spawn(self.clone().ask_for_looks(preimage.hash()));
     }
 
-    async fn ask_for_looks(self: Arc<Self>, claim: Claim, may_outlive_loop: bool) {
-        let mut pause = FIRST_PAUSE;
-        while self.claims.lock().expected.contains_key(&claim.preimage.hash()) {
+    async fn ask_for_looks(self: Arc<Self>, hash: PaymentHash) {
+        let (mut pause, began) = (FIRST_PAUSE, Instant::now());
+        let (mut next_read, expected) = (began, || self.claims.lock().expected.get(&hash).copied());
+        while let Some(claim) = expected() {
             let unanswered = self.claims.lock().woken_at.get_or_insert_with(Instant::now).elapsed();
-            if may_outlive_loop && unanswered > TIME_TO_WAKE && self.was_in_time(claim, &HashSet::new()) {
-                return self.send_claimed(claim.preimage);
+            // On the cluster's store LDK reports no claim without the loop.
+            let may_outlive_loop = self.commits.is_none() && unanswered > TIME_TO_WAKE;
+            if (claim.has_closed_part || may_outlive_loop) && Instant::now() >= next_read {
+                let desk = self.clone();
+                drop(tokio::task::spawn_blocking(move || desk.ask_monitors(claim)).await);
+                next_read = Instant::now() + LONGEST_PAUSE_OF_READS.min(began.elapsed() / 8);
             }
             self.news.notifier.notify();
             tokio::time::sleep(pause).await;
             pause = LONGEST_PAUSE.min(pause * 5 / 4);
+        }
+    }
+
+    /// A doubt is settled by collecting.
+    fn ask_monitors(self: &Arc<Self>, claim: Claim) {
+        let parts = self.timely_parts(claim);
+        let may_be_taken = |id: &ChannelId| {
+            // After a recovery LDK knows nothing of the payment, and so refuses nothing.
+            let known =
+                |ledger: &mut Ledger| ledger.params.clone().filter(|_| !ledger.outbox.is_written_off());
+            let params = self.with_ledger(*id, known);
+            params.and_then(|it| stored_monitors::has_preimage(&self.store, &it.funding, claim.preimage))
+                != Some(false)
+        };
+        if parts.iter().any(may_be_taken) {
+            self.send_claimed(claim.preimage);
+        } else if parts.is_empty() && claim.has_closed_part {
+            self.forget_claim(claim.preimage);
+        }
+    }
+
+    fn forget_claim(&self, preimage: Preimage) {
+        if self.claims.lock().expected.remove(&preimage.hash()).is_some() {
+            self.store.remove(PREIMAGE_NAMESPACE, &key(preimage));
         }
     }
 
@@ -123,38 +151,43 @@ impl Desk {
         let (height, began) = (manager.get_cm().current_best_block().height, Instant::now());
         let expected = {
             let mut claims = self.claims.lock();
-            (claims.height, claims.looker, claims.woken_at) = (height, Some(thread::current().id()), None);
-            if claims.expected.is_empty() || Some(began) < claims.next_look {
+            (claims.height, claims.woken_at) = (height, None);
+            let open = Vec::from_iter(claims.expected.values().copied().filter(|it| !it.has_closed_part));
+            if open.is_empty() || Some(began) < claims.next_look {
                 return;
             }
-            claims.expected.clone()
+            open
         };
         let (payments, none) = (self.incoming_payments(manager), Parts::default());
         // Only a list of all channels tells, so a large node spends at most half of its time on that.
         self.claims.lock().next_look = Some(Instant::now() + began.elapsed());
-        for (hash, claim) in expected {
+        for claim in expected {
+            let hash = claim.preimage.hash();
             let parts = payments.get(&hash).unwrap_or(&none);
-            // LDK does not say what it makes of a part on a closed channel, and only the cluster can collect that.
-            if parts.is_claimed || self.was_in_time(claim, &parts.guarded) {
+            if parts.is_claimed {
                 self.send_claimed(claim.preimage);
-            } else if !parts.is_undecided && self.claims.lock().expected.remove(&hash).is_some() {
-                self.store.remove(PREIMAGE_NAMESPACE, &key(claim.preimage));
+            } else if !self.timely_parts(claim).is_subset(&parts.guarded) {
+                self.claims.lock().expected.entry(hash).and_modify(|claim| claim.has_closed_part = true);
+            } else if !parts.is_undecided {
+                self.forget_claim(claim.preimage);
             }
         }
     }
 
-    /// Whether a guarded channel other than these has a part that LDK had not failed for its expiry.
-    fn was_in_time(&self, claim: Claim, but: &HashSet<ChannelId>) -> bool {
+    /// The guarded channels that have a part which LDK had not failed for its expiry.
+    fn timely_parts(&self, claim: Claim) -> HashSet<ChannelId> {
         let hash = claim.preimage.hash();
-        let channels = Vec::from_iter(self.inbound.lock().channels_with(&hash).copied());
-        let has_part = |outbox: &Outbox| {
+        let mut channels = HashSet::from_iter(self.inbound.lock().channels_with(&hash).copied());
+        let has_part = |Ledger { outbox, .. }: &mut Ledger| {
             let mut parts =
                 outbox.htlcs().filter(|it| (it.direction, it.payment_hash) == (Direction::Received, hash));
-            // After a recovery LDK knows nothing of the payment, and so fails nothing.
-            outbox.is_written_off() || parts.any(|it| claim.height + HTLC_FAIL_BACK_BUFFER < it.cltv_expiry)
+            Some(
+                outbox.is_written_off()
+                    || parts.any(|it| claim.height + HTLC_FAIL_BACK_BUFFER < it.cltv_expiry),
+            )
         };
-        let mut others = channels.into_iter().filter(|id| !but.contains(id));
-        others.any(|id| self.with_ledger(id, |ledger| Some(has_part(&ledger.outbox))) != Some(false))
+        channels.retain(|id| self.with_ledger(*id, has_part) != Some(false));
+        channels
     }
 
     fn incoming_payments(&self, manager: &impl AChannelManager) -> HashMap<PaymentHash, Parts> {

@@ -61,10 +61,32 @@ pub fn one_that_ldk_has_reported_outlives_a_kill(cluster: &Arc<Cluster>) -> Resu
 /// As in a shutdown that handles LDK's last events.
 pub fn one_that_follows_the_last_process_is_collected(cluster: &Arc<Cluster>) -> Result<()> {
     let (world, ab, payment) = hold_for_an_absent_payer(cluster, Store::Own)?;
-    let guard = &world.b().signing;
-    thread::scope(|scope| drop(scope.spawn(|| guard.save_preimage(payment.preimage))));
-    world.b().manager.claim_funds(payment.preimage);
+    world.b().claim(payment.preimage);
+    // LDK reports no claim before this.
+    world.b().commit()?;
     expect_preimage(&world, &ab)
+}
+
+/// The cluster cannot be reached in the moment that B has left.
+pub fn one_that_is_reported_just_before_a_kill_is_collected(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, payment) = hold_for_an_absent_payer(cluster, Store::Own)?;
+    world.begin_outage()?;
+    world.b().claim(payment.preimage);
+    let (b, started) = (world.b.as_mut().context("B is off")?, Instant::now());
+    while !b.handle()?.iter().any(|event| matches!(event, Event::PaymentClaimed { .. })) {
+        ensure!(started.elapsed() < PATIENCE, "LDK reports no claim");
+        b.send()?;
+    }
+    let image = world.crash_b();
+    world.end_outage()?;
+    let mut saved = None;
+    world.run_until("a read", |world| {
+        saved = world.record(&ab).ok().map(|record| record.preimages().count());
+        saved.is_some()
+    })?;
+    open_bug::expect_race!("ldk-exit-at-a-claim", saved, right: Some(1), today: Some(0));
+    world.start_b(image)?;
+    world.run_until("the preimage", |world| world.record(&ab).is_ok_and(|it| it.preimages().count() == 1))
 }
 
 pub fn on_a_closed_channel_only_one_before_ldks_deadline_is_collected(cluster: &Arc<Cluster>) -> Result<()> {
@@ -87,21 +109,33 @@ pub fn on_a_closed_channel_only_one_before_ldks_deadline_is_collected(cluster: &
     Ok(())
 }
 
-pub fn on_a_closed_channel_one_that_the_node_has_cancelled_is_not_collected(
-    cluster: &Arc<Cluster>,
-) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+/// A later one, which LDK takes, shows that the guard has had its time.
+fn claim_a_cancelled_one(cluster: &Arc<Cluster>, store: Store) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, store)?;
     let ab = world.open_path()?.ab;
-    let payment = hold_one(&mut world, &ab)?;
+    let (cancelled, taken) = (hold_one(&mut world, &ab)?, hold_one(&mut world, &ab)?);
     world.books.expects_closes = true;
     closes::force_close(world.b(), &ab)?;
     world.run_until("the close", |world| world.record(&ab).is_ok_and(|record| record.is_closing()))?;
-    world.b().manager.fail_htlc_backwards(&payment.hash);
-    world.b().claim(payment.preimage);
-    world.run_until("the guard to decide", |world| {
-        world.b().disk.list(PREIMAGE_NAMESPACE, "").is_ok_and(|keys| keys.is_empty())
-    })?;
-    let saved = world.record(&ab)?.preimages().count();
-    open_bug::expect_failure!("ldk-refused-claim-on-closed-channel", saved, right: 0, today: 1);
+    world.b().manager.fail_htlc_backwards(&cancelled.hash);
+    world.b().claim(cancelled.preimage);
+    world.save_b()?;
+    world.replace_b()?;
+    world.b().claim(taken.preimage);
+    let saved = |world: &Guarded| {
+        Ok::<_, anyhow::Error>(Vec::from_iter(world.record(&ab)?.preimages().map(|it| it.0)))
+    };
+    world.run_until("the preimage", |world| saved(world).is_ok_and(|all| all.contains(&taken.preimage.0)))?;
+    ensure!(saved(&world)? == [taken.preimage.0], "the cluster collects a payment that LDK has refused");
     Ok(())
+}
+
+pub fn on_a_closed_channel_one_that_the_node_has_cancelled_is_not_collected(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    claim_a_cancelled_one(cluster, Store::Own)
+}
+
+pub fn nor_is_it_on_the_clusters_store(cluster: &Arc<Cluster>) -> Result<()> {
+    claim_a_cancelled_one(cluster, Store::Cluster)
 }

@@ -1,6 +1,6 @@
 //! All five replicas are up, and their disks take no update and no value.
 
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
@@ -148,6 +148,8 @@ pub fn a_commitment_that_was_not_saved_in_time_has_the_node_start_again(
         world.b().monitors.rebroadcast_pending_claims();
         world.b().notices.iter().any(|it| matches!(it, Notice::Behind { channel } if channel.is_zero()))
     })?;
+    let is_signed = signs_the_close_within(&mut world, &path.bc, Duration::from_secs(1))?;
+    open_bug::expect_failure!("ldk-filling-disks-need-a-restart", is_signed, right: true, today: false);
     world.crash_b();
     world.start_b(Image::new())?;
     closes::force_close(world.b(), &path.bc)?;
