@@ -58,14 +58,17 @@ fn next_work(desk: &Desk, channel: &Guarded) -> Option<Work> {
 }
 
 async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result<(), Error> {
-    match work {
+    let outcome = match work {
         None => return Ok(()),
-        Some(Work::Save(step)) => match unless_holding_up_a_close(channel, save(desk, channel, step)).await {
-            Some(outcome) => outcome?,
-            None => force_close(desk, channel).await?,
-        },
-        Some(Work::SignClosing(closing)) => sign_closing(desk, channel, closing).await?,
-        Some(Work::ForceClose) => force_close(desk, channel).await?,
+        Some(Work::Save(step)) => unless_holding_up_a_close(channel, save(desk, channel, step)).await,
+        Some(Work::SignClosing(closing)) => {
+            unless_holding_up_a_close(channel, sign_closing(desk, channel, closing)).await
+        }
+        Some(Work::ForceClose) => None,
+    };
+    match outcome {
+        Some(outcome) => outcome?,
+        None => force_close(desk, channel).await?,
     }
     wake_ldk(desk, channel);
     Ok(())
@@ -78,7 +81,7 @@ fn wake_ldk(desk: &Desk, channel: &Guarded) {
     name.into_iter().for_each(|name| desk.news.answered(name));
 }
 
-/// Gives a step up for a force close. LDK has had no secret for it, so the close is safe with it or without.
+/// Gives any other work up for a force close. LDK has had no secret or signature from it, so the close is safe with it or without.
 async fn unless_holding_up_a_close<T>(channel: &Guarded, step: impl Future<Output = T>) -> Option<T> {
     let close_is_late = async {
         while !channel.ledger.lock().is_force_close_due() {

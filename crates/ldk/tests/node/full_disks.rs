@@ -13,7 +13,7 @@ use ldk_rig::{
     signing::Store,
     world::PATIENCE,
 };
-use lightning::sign::KeysManager;
+use lightning::{ln::channel_state::ChannelShutdownState::NotShuttingDown, sign::KeysManager};
 use quorumwatch_ldk::Notice;
 use rustix::fs::{FallocateFlags, fallocate};
 use trace::Op;
@@ -155,4 +155,20 @@ pub fn a_commitment_that_was_not_saved_in_time_has_the_node_start_again(
     closes::force_close(world.b(), &path.bc)?;
     ensure!(signs_the_close_within(&mut world, &path.bc, PATIENCE)?, "B withholds its commitment");
     Ok(())
+}
+
+pub fn a_cooperative_close_that_waits_for_room_can_be_forced(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
+    let bc = world.open_path()?.bc;
+    world.books.expects_closes = true;
+    world.b().manager.close_channel(&bc.id, &world.c.id()).map_err(scene::refused)?;
+    world.run_peers_to("B's shutdown", |world| {
+        world.c.channel(bc.id).is_ok_and(|end| end.channel_shutdown_state != Some(NotShuttingDown))
+    })?;
+    fill(&mut world)?;
+    // B holds the answer back for a second, and then asks for its signature.
+    world.run_for(Duration::from_secs(2))?;
+    closes::force_close(world.b(), &bc)?;
+    world.run_until("the freeze", |world| world.record(&bc).is_ok_and(|record| record.frozen().is_some()))?;
+    closes::mine_until(&mut world, "the commitment", |world| world.is_spent(&bc))
 }
