@@ -35,6 +35,12 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 /// a burst takes to read.
 const MOST_BLOCKS_BEHIND: u32 = 2;
 const TIME_TO_CATCH_UP: Duration = Duration::from_secs(5);
+/// An HTLC that comes while it lacks more gets no such time, since it may be about to expire.
+const MOST_BLOCKS_IN_A_BURST: u32 = 18;
+/// The cluster's height is asked for again before it decides on an HTLC, if it is older than this.
+const FRESH: Duration = Duration::from_secs(1);
+/// After this long without that height, the first HTLCs could overtake the news of many blocks.
+const LONGEST_BLINDNESS: Duration = Duration::from_secs(600);
 
 /// LDK forwards no HTLC that expires later than this.
 const LONGEST_DELTA: u16 = 2016;
@@ -54,6 +60,8 @@ pub(crate) struct Forwarding {
     /// The greatest height of the cluster's that LDK has had its time for, and the next with when it was heard.
     due_height: u32,
     next_height: Option<(u32, Instant)>,
+    /// When a live replica last gave a height.
+    height_heard_at: Option<Instant>,
     /// The node takes HTLCs to intercept while forwards are open.
     pub intercepts: bool,
 }
@@ -85,6 +93,15 @@ impl Forwarding {
             }
         }
         self.due_height.min(cluster_height).checked_sub(ldk_height).filter(|lag| *lag > MOST_BLOCKS_BEHIND)
+    }
+
+    /// Returns whether the height had been unknown for too long.
+    fn hear_of_height(&mut self, is_known: bool, now: Instant) -> bool {
+        let was_blind = self.height_heard_at.is_some_and(|then| now > then + LONGEST_BLINDNESS);
+        if is_known {
+            self.height_heard_at = Some(now);
+        }
+        was_blind
     }
 
     pub fn note_new_channels(&mut self) {
@@ -152,11 +169,7 @@ impl Desk {
         // Until its first peer comes, a node may still be catching up.
         let has_had_peer = self.has_handler.load(Ordering::Relaxed);
         let lag = has_had_peer.then(|| self.forwarding.lock().lag(ours, theirs, Instant::now()));
-        if let Some(lag) = lag.flatten() {
-            self.hear_objection(Some(format!(
-                "LDK is {lag} blocks behind the cluster: check the node's block source"
-            )));
-        }
+        lag.flatten().into_iter().for_each(|lag| self.object_to_lag(lag));
         let mut bursts = self.bursts.lock();
         if bursts.is_look_due(Instant::now()) {
             self.weigh(&mut bursts, manager);
@@ -164,11 +177,33 @@ impl Desk {
         apply(&self.forwarding, manager);
     }
 
-    /// When this returns, LDK either declines the HTLCs that the revocation frees, or the fee wallet covers them all.
-    pub fn prepare_for_revocation(&self, link: Link, manager: &impl AChannelManager) {
+    fn object_to_lag(&self, lag: u32) {
+        self.hear_objection(Some(format!(
+            "LDK is {lag} blocks behind the cluster: check the node's block source"
+        )));
+    }
+
+    pub fn hear_of_height(&self, is_known: bool) {
+        if self.forwarding.lock().hear_of_height(is_known, Instant::now()) {
+            self.hear_objection(Some("no replica has told the chain's height for ten minutes".to_owned()));
+        }
+    }
+
+    /// When this returns, LDK either declines the HTLCs that the revocation frees, or it knows the chain and the fee
+    /// wallet covers them all.
+    pub fn prepare_for_revocation(self: &Arc<Self>, link: Link, manager: &impl AChannelManager) {
         let mut bursts = self.bursts.lock();
         if !bursts.begin_revocation(link) {
             return;
+        }
+        if self.forwarding.lock().height_heard_at.is_some_and(|then| then.elapsed() > FRESH) {
+            let desk = self.clone();
+            drop(self.cluster.block_on_within(FRESH, async move { desk.hear_tidings().await }));
+        }
+        let ours = manager.get_cm().current_best_block().height;
+        let lag = self.tidings.lock().height.saturating_sub(ours);
+        if lag > MOST_BLOCKS_IN_A_BURST {
+            self.object_to_lag(lag);
         }
         let measure = self.forwarding.lock().measure;
         if measure.is_some_and(|measure| bursts.uncovered_need_sat(&measure.cover).is_some()) {
@@ -250,6 +285,17 @@ mod tests {
         for own_block in [u16::MAX, 0x4000 + 72, 3000] {
             assert!(changes(own_block, true).is_empty() && changes(own_block, false).is_empty());
         }
+    }
+
+    #[test]
+    fn the_first_height_after_a_long_pause_or_outage_is_an_objection() {
+        let (mut forwarding, start) = (Forwarding::default(), Instant::now());
+        let times =
+            [(true, 0), (false, 599), (true, 600), (false, 1201), (true, 1202), (true, 1203), (true, 9000)];
+        let objections = times.map(|(is_known, seconds)| {
+            forwarding.hear_of_height(is_known, start + Duration::from_secs(seconds))
+        });
+        assert_eq!(objections, [false, false, false, true, true, false, true]);
     }
 
     #[test]

@@ -296,6 +296,12 @@ impl Guard {
         self.desk.announcing.is_fetching()
     }
 
+    /// For tests.
+    #[doc(hidden)]
+    pub fn cluster_height(&self) -> u32 {
+        self.desk.tidings.lock().height
+    }
+
     /// False while `tx` funds a channel whose first commitment the cluster has not saved. LDK does not wait
     /// for that, so the broadcaster must hold `tx` and ask again after [`process`](Self::process).
     pub fn may_broadcast(&self, tx: &Transaction) -> bool {

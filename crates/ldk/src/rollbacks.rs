@@ -17,12 +17,14 @@ impl Desk {
     pub async fn hear_tidings(&self) -> Result<(), Error> {
         let mut new = self.cluster.insist(client::Writer::tidings).await?;
         self.commits.iter().for_each(|commits| commits.appender.hear_of_room(&new));
-        let mut tidings = self.tidings.lock();
+        let (mut tidings, has_height) = (self.tidings.lock(), new.height != 0);
         // Every height is doubted for a moment after a burst of blocks.
-        if new.height == 0 {
+        if !has_height {
             new.height = tidings.height;
         }
         *tidings = new;
+        drop(tidings);
+        self.hear_of_height(has_height);
         Ok(())
     }
 

@@ -233,6 +233,8 @@ fn main() -> Result<()> {
         claims::on_a_closed_channel_only_one_before_ldks_deadline_is_collected,
         claims::on_a_closed_channel_one_that_the_node_has_cancelled_is_not_collected,
         full_disks::so_is_one_whose_node_has_never_had_room,
+        full_disks::a_cooperative_close_that_waits_for_room_can_be_forced,
+        mishaps::nor_does_one_that_has_just_heard_of_them,
         full_disks::one_more_payment_holds_no_close,
         full_disks::that_payment_arrives_once_there_is_room,
         full_disks::a_commitment_that_was_not_saved_in_time_has_the_node_start_again,

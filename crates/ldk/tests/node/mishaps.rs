@@ -26,10 +26,19 @@ fn await_forwarding(world: &mut Guarded) -> Result<()> {
 
 /// Its peers get no blocks either, and so choose an expiry that has passed.
 pub fn a_node_that_gets_no_blocks_forwards_nothing(cluster: &Arc<Cluster>) -> Result<()> {
+    forward_while_blind(cluster, |world, _| world.has_alarm("blocks behind the cluster"))
+}
+
+/// As when it returns from a cut or a pause.
+pub fn nor_does_one_that_has_just_heard_of_them(cluster: &Arc<Cluster>) -> Result<()> {
+    forward_while_blind(cluster, |world, height| world.b().signing.cluster_height() == height)
+}
+
+fn forward_while_blind(cluster: &Arc<Cluster>, is_time: fn(&Guarded, u32) -> bool) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let mut path = world.open_path()?;
-    cluster.chain().mine(200)?;
-    world.run_until("the alarm", |world| world.has_alarm("blocks behind the cluster"))?;
+    let height = cluster.chain().mine(200)?.height;
+    world.run_until("B to hear of the blocks", |world| is_time(world, height))?;
     let payment = payments::send(&world, &path, 900_000)?;
     world.run_until("the payment", |world| world.has_ended(&payment))?;
     ensure!(world.books.failed.contains(&payment.hash), "B has forwarded an expired HTLC");
