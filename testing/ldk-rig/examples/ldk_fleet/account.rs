@@ -44,8 +44,7 @@ impl Account {
         self.under_way.len()
     }
 
-    pub fn set_out(&mut self, hash: PaymentHash, payment: Payment) {
-        let started = Instant::now();
+    pub fn set_out(&mut self, hash: PaymentHash, payment: Payment, started: Instant) {
         self.under_way.insert(hash, UnderWay { payment, started, is_forwarded: false, is_claimed: false });
     }
 

@@ -37,6 +37,7 @@ const BUSY_FRACTION: usize = 100;
 /// Only a stuck run waits this long for one stage.
 const PATIENCE: Duration = Duration::from_secs(300);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LOOK_FOR_SLOT_EVERY: Duration = Duration::from_millis(2);
 /// For the router and its cluster to take in the block with all the fundings.
 const SETTLING_PER_CHANNEL: Duration = Duration::from_millis(5);
 const BLOCK_EVERY: Duration = Duration::from_secs(600);
@@ -189,7 +190,7 @@ impl Neighbours {
         Ok(())
     }
 
-    /// Payments set out at random times, whether or not earlier ones have ended.
+    /// Payments set out at random times, whether or not earlier ones have ended, unless a channel has no free slot.
     async fn pay(&self, load: Load, rate: f64) -> Result<()> {
         let rng = &mut StdRng::seed_from_u64(load.seed << 16 | self.router as u64);
         let count = self.channels.len();
@@ -198,6 +199,7 @@ impl Neighbours {
         // The report leaves out the first seconds, and the last one, which is not whole.
         let end = next + Duration::from_secs(WARM_UP_S + u64::from(load.seconds) + 1);
         let mut next_block = next + BLOCK_EVERY;
+        let mut held_until = next;
         while next < end {
             sleep_until(next).await;
             let first =
@@ -208,7 +210,16 @@ impl Neighbours {
                 .context("there is only one peer")?;
             let from = (&*self.peers[*payer], incoming.get_outbound_payment_scid().context("no short id")?);
             let to = (&*self.peers[*payee], outgoing.inbound_scid_alias.context("no alias")?);
-            peer::pay(from, to, rng.random_range(PAYMENT_SAT))?;
+            let began = Instant::now();
+            while from.0.is_full(incoming.channel_id) {
+                self.check()?;
+                ensure!(began.elapsed() < PATIENCE, "waited {} s for a slot", PATIENCE.as_secs());
+                sleep(LOOK_FOR_SLOT_EVERY).await;
+                held_until = tokio::time::Instant::now();
+            }
+            // A wait counts in the time of every payment that it has held up.
+            let started = if next < held_until { next.into_std() } else { began };
+            peer::pay(from, to, rng.random_range(PAYMENT_SAT), started)?;
             self.check()?;
             if self.keeps_chain && next > next_block {
                 next_block += BLOCK_EVERY;

@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicU16, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -22,7 +22,10 @@ use ldk_rig::{
 };
 use lightning::{
     events::Event,
-    ln::channelmanager::{PaymentId, RecipientOnionFields},
+    ln::{
+        channelmanager::{PaymentId, RecipientOnionFields},
+        types::ChannelId,
+    },
     routing::router::{Path, Route, RouteHop},
     sign::KeysManager,
     types::payment::PaymentHash,
@@ -146,6 +149,14 @@ impl Peer {
         self.node.peers.peer_by_node_id(&self.router).is_some()
     }
 
+    /// The payer's own LDK would then fail the payment, and the router would never see it.
+    pub fn is_full(&self, channel: ChannelId) -> bool {
+        let channels = self.node.manager.list_channels_with_counterparty(&self.router);
+        channels
+            .iter()
+            .any(|it| it.channel_id == channel && it.is_usable && it.next_outbound_htlc_limit_msat == 0)
+    }
+
     pub fn open(&self, channels: u16) -> Result<()> {
         self.to_open.store(channels, Ordering::Relaxed);
         (0..OFFERS_AT_ONCE).try_for_each(|_| self.offer_next())?;
@@ -178,7 +189,7 @@ impl Peer {
     }
 }
 
-pub fn pay((payer, first): End, (payee, second): End, sat: u64) -> Result<()> {
+pub fn pay((payer, first): End, (payee, second): End, sat: u64, started: Instant) -> Result<()> {
     let manager = &payer.node.manager;
     let (hash, secret) = payee.node.manager.create_inbound_payment(None, 86_400, None).map_err(refused)?;
     let hop = |pubkey, short_channel_id, fee_msat| RouteHop {
@@ -193,7 +204,7 @@ pub fn pay((payer, first): End, (payee, second): End, sat: u64) -> Result<()> {
     let payee_id = payee.node.manager.get_our_node_id();
     let hops = vec![hop(payer.router, first, ROUTING_FEE_MSAT), hop(payee_id, second, sat * 1000)];
     let route = Route { paths: vec![Path { hops, blinded_tail: None }], route_params: None };
-    payer.account.lock().set_out(hash, Payment { payer: payer.name, payee: payee.name, sat });
+    payer.account.lock().set_out(hash, Payment { payer: payer.name, payee: payee.name, sat }, started);
     let onion = RecipientOnionFields::secret_only(secret);
     if manager.send_payment_with_route(route, hash, onion, PaymentId(hash.0)).is_err() {
         return payer.account.lock().failed(hash);
