@@ -149,7 +149,8 @@ pub fn a_commitment_that_was_not_saved_in_time_has_the_node_start_again(
         world.b().notices.iter().any(|it| matches!(it, Notice::Behind { channel } if channel.is_zero()))
     })?;
     let is_signed = signs_the_close_within(&mut world, &path.bc, Duration::from_secs(1))?;
-    open_bug::expect_failure!("ldk-filling-disks-need-a-restart", is_signed, right: true, today: false);
+    let outcome = if is_signed { "signed" } else { "withheld" };
+    open_bug::expect_failure!("ldk-filling-disks-need-a-restart", outcome, right: "signed", today: "withheld");
     world.crash_b();
     world.start_b(Image::new())?;
     closes::force_close(world.b(), &path.bc)?;
