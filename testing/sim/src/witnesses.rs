@@ -1,7 +1,7 @@
 //! Faults that the durable witness must meet, in any number: stores that are put back to backups, original disks on
 //! new machines, and a witness's device that fails or stalls.
 
-use quorum::{Decision, Time, replicas};
+use quorum::{Condition, Decision, Time, replicas};
 use store::{AfterReboot, sim::Snapshot};
 
 use crate::{
@@ -16,6 +16,8 @@ const KEPT: usize = 4;
 #[derive(Default)]
 pub struct Backups {
     old: Vec<Snapshot>,
+    /// One has been put in place, and has yet to be opened.
+    pub is_mounted: bool,
 }
 
 impl Backups {
@@ -36,9 +38,38 @@ impl World {
     pub fn restore_store(&mut self, index: u8, until: Time) {
         let count = self.host(index).backups.old.len();
         if count > 0 && self.swap_disk(index, None, until) {
-            let host = &self.hosts[usize::from(index)];
-            host.machine.restore(&host.backups.old[self.dice.below(count)]);
+            let place = self.dice.below(count);
+            self.mount_backup(index, place);
         }
+    }
+
+    pub fn cut_and_restore(&mut self, index: u8, until: Time) {
+        self.cut_power(index, until);
+        let Some(newest) = self.host(index).backups.old.len().checked_sub(1) else { return };
+        if self.swap_disk(index, None, until) {
+            self.record.path(true, "a restore just after a witness has stalled");
+            self.mount_backup(index, newest);
+        }
+    }
+
+    fn mount_backup(&mut self, index: u8, place: usize) {
+        let host = self.host(index);
+        host.machine.restore(&host.backups.old[place]);
+        host.backups.is_mounted = true;
+    }
+
+    /// Past the fault model, the power goes before the witness's device has caught up.
+    pub fn stall_witness(&mut self, index: u8, until: Time) {
+        self.host(index).witness_stalls_until = until;
+        if self.plan.past_fault_model {
+            self.after((until - self.now) / 2, Event::Fault(Fault::CutAndRestore, index));
+        }
+    }
+
+    pub fn judge_start(&mut self, index: u8, condition: Condition) {
+        let is_backup = std::mem::take(&mut self.host(index).backups.is_mounted);
+        let is_whole = matches!(condition, Condition::Witnessed | Condition::Unproven);
+        require!(self.record, !(is_backup && is_whole), "a restored store is exposed", "replica {index}");
     }
 
     /// Three to five stores are restored, with a blackout or without. The real disks then return in any order.

@@ -21,6 +21,7 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("fault", "MistakenRestore"),
         ("fault", "WitnessDeviceFails"),
         ("fault", "WitnessStalls"),
+        ("path", "a restore just after a witness has stalled"),
         ("fault", "UnreadableValues"),
         ("fault", "LastHolderFails"),
         ("path", "an original disk is attested"),
