@@ -10,7 +10,8 @@ pub(crate) fn of(refusal: &Refusal) -> Cause {
         Refusal::OverLimit(limit) => of_limit(limit),
         Refusal::BadClosing(terms) => of_closing(terms),
         Refusal::Forward(Undefended::FeeWallet { .. }) => Cause::ForwardFeeWallet,
-        Refusal::Forward(Undefended::ChainUnknown) => Cause::ForwardChainUnknown,
+        // A node knows only the causes of its own release, and must see this one as a forward's.
+        Refusal::Forward(Undefended::ChainUnknown | Undefended::Expired) => Cause::ForwardChainUnknown,
         Refusal::Forward(Undefended::IncomingClosed) => Cause::ForwardIncomingClosed,
         Refusal::Forward(Undefended::IncomingPadded) => Cause::ForwardIncomingPadded,
         Refusal::Forward(Undefended::OnwardPadded) => Cause::ForwardOnwardPadded,

@@ -7,7 +7,7 @@ use channel::{Basepoints, ChannelId, Point, Revocation};
 use client::{Saved, View};
 use policy::Limits;
 use quorum::{
-    ChannelBrief, CloseStatus, ConfirmedClose, Event, FailedHtlc, MAJORITY, OnChain, Spender, Status, Trust,
+    ChannelBrief, CloseStatus, ConfirmedClose, Event, FailedHtlc, OnChain, Spender, Status, Trust,
     UnclaimedHtlc,
 };
 
@@ -40,8 +40,7 @@ pub(crate) fn settings(
     limits: Limits,
     funding_sat: Option<u64>,
 ) -> Option<pb::Settings> {
-    let named = || statuses.iter().flatten().filter_map(|status| status.settings.sweep_address.as_ref());
-    let sweep_address = named().find(|one| named().filter(|other| other == one).count() >= MAJORITY)?.clone();
+    let sweep_address = Status::agreed_sweep_address(statuses)?.to_owned();
     let sweep_script =
         sweep_address.parse::<Address<_>>().ok()?.assume_checked().script_pubkey().into_bytes();
     // For a node that can take a step back, it makes no difference who funds.

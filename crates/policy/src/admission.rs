@@ -83,6 +83,8 @@ pub enum Undefended {
         "the holder would offer more small HTLCs on the onward channel than its balance there can confirm"
     )]
     OnwardPadded,
+    #[error("it has expired at the cluster's height, so the node's view of the chain is behind")]
+    Expired,
 }
 
 impl Default for Limits {

@@ -342,6 +342,15 @@ pub struct SettingsReport {
     pub zones: Vec<String>,
 }
 
+impl Status {
+    /// The one that three of these replicas name. One that is cut off from its peers may name an older one.
+    pub fn agreed_sweep_address(statuses: &[Option<Self>]) -> Option<&str> {
+        let named =
+            || statuses.iter().flatten().filter_map(|status| status.settings.sweep_address.as_deref());
+        named().find(|one| named().filter(|other| other == one).count() >= crate::MAJORITY)
+    }
+}
+
 /// The store's part of [`Status`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct DiskStatus {

@@ -56,6 +56,8 @@ pub(super) struct Forwards {
     promised: Bookings,
     grants: Grants,
     pub node: Node,
+    /// The cluster's. The node judges expiries by its own, which may be stuck.
+    pub height: u32,
     refusing_until: Time,
     /// When this writer's epoch began. What an earlier one admitted shows only in a later measure.
     pub took_over_at: Time,
@@ -97,6 +99,9 @@ impl Forwards {
     fn judge(&self, now: Time, since: Time, htlcs: &[Htlc], onward: Option<&Commitment>) -> Verdict {
         if htlcs.iter().any(|htlc| self.outlooks.is_closed(prefix(&htlc.payment_hash))) {
             return Verdict::Refused(Undefended::IncomingClosed);
+        }
+        if htlcs.iter().any(|htlc| htlc.cltv_expiry <= self.height) {
+            return Verdict::Refused(Undefended::Expired);
         }
         let may_wait = now < since + LONGEST_WAIT;
         let (cover, as_of) = match self.outlooks.view(now) {

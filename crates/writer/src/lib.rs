@@ -237,6 +237,7 @@ impl Writer {
                 link.peers.of(from).runs_0_5 = !reads_held_closes;
                 link.peers.of(from).is_past_proof_wait = proof_wait_ms == 0;
                 link.peers.of(from).height = height;
+                self.lanes.admission.forwards.height = tidings::height(&mut link.peers, now);
                 advice
                     .into_iter()
                     .for_each(|advice| self.lanes.admission.hear(now, from, events.run, height, *advice));

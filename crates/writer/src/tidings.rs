@@ -38,7 +38,7 @@ fn awaits_proof(peers: &mut Peers, now: Time) -> bool {
 }
 
 /// One replica with a fit node is enough to admit forwards, so one is enough here.
-fn height(peers: &mut Peers, now: Time) -> u32 {
+pub(super) fn height(peers: &mut Peers, now: Time) -> u32 {
     let live = Vec::from_iter(replicas().filter(|replica| peers.is_live(*replica, now)));
     let mut heights = Vec::from_iter(live.into_iter().map(|replica| peers.of(replica).height));
     heights.retain(|height| *height > 0);

@@ -231,6 +231,19 @@ fn forwards_wait_for_the_look_ups_of_a_start_but_one_current_replica_is_enough()
 }
 
 #[test]
+fn a_node_that_gets_no_blocks_forwards_nothing_that_has_expired() {
+    let mut world = World::new();
+    let [incoming, onward] = [world.open(), world.open()];
+    world.receive(incoming, 0..2);
+    let [late, last] = [(0, 30), (1, 31)].map(|(payment, blocks)| world.htlc(Offered, payment, SAT, blocks));
+    world.mine(30);
+    world.wait(2000);
+    assert_eq!(cause(world.run(Operation::MayForward(vec![late]))), Some(Undefended::Expired));
+    assert_eq!(cause(world.carry(onward, &[late])), Some(Undefended::Expired));
+    assert_eq!(cause(world.run(Operation::MayForward(vec![last]))), None);
+}
+
+#[test]
 fn nothing_is_paid_onward_from_a_channel_that_is_closing_even_by_a_new_writer() {
     let mut world = World::new();
     let [ordered, spent, onward] = [world.open(), world.open(), world.open()];

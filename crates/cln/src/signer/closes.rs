@@ -21,10 +21,12 @@ const RESUBSCRIBE_AFTER: Duration = Duration::from_millis(100);
 
 impl Node {
     pub async fn close_cooperatively(&'static self, channel: &Arc<Channel>, closing: Closing) -> Result<()> {
+        // It has the channel's turn, which a force close needs.
         let signature = self
-            .insist(|writer| {
-                writer.close_cooperatively(channel.id, closing.clone(), COOPERATIVE_WITHIN_BLOCKS)
-            })
+            .insist_but_for(
+                |_| channel.stage() >= Stage::Closing,
+                |writer| writer.close_cooperatively(channel.id, closing.clone(), COOPERATIVE_WITHIN_BLOCKS),
+            )
             .await?;
         channel.with(|rules| rules.close_signed(&closing, signature));
         self.write(channel).await;

@@ -150,16 +150,33 @@ impl Node {
     where
         F: Future<Output = Result<T, Error>>,
     {
+        self.insist_but_for(|_| false, request).await
+    }
+
+    pub async fn insist_but_for<T, F>(
+        &'static self,
+        is_final: impl Fn(&Error) -> bool,
+        request: impl Fn(&'static Writer) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
         let writer = self.writer.wait().await;
-        match client::insist(|| request(writer)).await {
+        match client::insist_but_for(is_final, || request(writer)).await {
             Err(Error::Fenced | Error::Stopped) => std::future::pending().await,
             outcome => outcome,
         }
     }
 
     /// The caller has the channel's turn. If the channel is frozen, that shows in its stage.
+    ///
+    /// Full disks still take a close, so no step waits for room while a close or the start waits for it.
     pub async fn save(&'static self, channel: &Channel, step: Step) -> Result<()> {
-        match self.insist(|writer| writer.update(channel.id, step.clone())).await {
+        let is_in_the_way = |error: &Error| {
+            *error == Error::Refused(Refusal::DisksFull)
+                && (channel.stage() >= Stage::Closing || !self.level.initialized())
+        };
+        match self.insist_but_for(is_in_the_way, |writer| writer.update(channel.id, step.clone())).await {
             Ok(saved) => return channel.with(|rules| rules.saved(&step, saved)),
             Err(Error::Closing) => channel.reach(Stage::Closing),
             Err(error) => return Err(anyhow!(error)),
@@ -168,7 +185,15 @@ impl Node {
     }
 
     pub async fn read(&'static self, id: channel::ChannelId) -> Result<Arc<client::Channel>, Error> {
-        match self.insist(|writer| writer.read(id)).await {
+        self.read_but_for(|_| false, id).await
+    }
+
+    pub async fn read_but_for(
+        &'static self,
+        is_final: impl Fn(&Error) -> bool,
+        id: channel::ChannelId,
+    ) -> Result<Arc<client::Channel>, Error> {
+        match self.insist_but_for(is_final, |writer| writer.read(id)).await {
             Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => {
                 Ok(Arc::new(client::Channel::empty(NodeId::FIRST.channel(id))))
             }

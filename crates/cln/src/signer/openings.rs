@@ -38,8 +38,8 @@ impl Node {
         self.openings.keys.lock().extend(keys.into_iter().flatten());
 
         let (statuses, limits) = tokio::join!(writer.status(), writer.limits());
-        let sweep = statuses.into_iter().flatten().find_map(|status| status.settings.sweep_address);
-        let sweep = sweep.and_then(|text| text.parse::<Address<_>>().ok());
+        let sweep =
+            client::Status::agreed_sweep_address(&statuses).and_then(|text| text.parse::<Address<_>>().ok());
         if let (Some(sweep), Ok(cluster)) = (sweep, limits) {
             *self.openings.terms.lock() = Some(Terms { sweep: sweep.assume_checked(), cluster, channel });
         }

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use channel::{Direction, Point};
-use client::{ClientConfig, ConnectError, Connecting, Error, Succession, Writer};
+use client::{ClientConfig, ConnectError, Connecting, Error, Refusal, Succession, Writer};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
@@ -125,7 +125,7 @@ impl Node {
         let writer = self.connect(&listing).await?;
         let events = writer.events();
         self.check_bundle(&listing).await?;
-        let (mut survey, strangers) = self.survey().await?;
+        let (mut survey, strangers) = self.survey(&listing).await?;
         self.read_receipts(&listing).await?;
         let has_pruned = survey.iter().any(|(_, record)| record.pruned);
         let backup = if has_pruned { self.rpc().await.backup().await? } else { HashMap::new() };
@@ -236,21 +236,32 @@ impl Node {
     }
 
     /// The journal's channels with their records, and those that only the cluster has.
-    async fn survey(&'static self) -> Result<(Survey, Survey)> {
+    async fn survey(&'static self, listing: &Listing) -> Result<(Survey, Survey)> {
+        let briefs = self.insist(|writer| writer.list_all()).await?;
+        let saved: &HashSet<_> = &briefs.iter().map(|brief| brief.id).collect();
         let look_up = |channel: Arc<Channel>| async move {
-            let record = self.read(channel.id).await?;
+            // Full disks cannot rule out an opening that a crash cut short, so its entry is left to a later start.
+            let is_unused = !saved.contains(&channel.id)
+                && !listing.contains_key(&channel.bolt_id)
+                && channel.with(|rules| rules.entry().secrets.is_empty());
+            let is_left = |error: &Error| is_unused && *error == Error::Refused(Refusal::DisksFull);
+            let record = match self.read_but_for(is_left, channel.id).await {
+                Err(error) if is_left(&error) => return Ok(None),
+                record => record?,
+            };
             channel.with(|rules| rules.load(&record));
             if let Some(released) = channel.with(|rules| standing::last_released(rules.entry(), &record)) {
                 self.check_secret(&channel, released).await;
             }
-            anyhow::Ok((channel, record))
+            anyhow::Ok(Some((channel, record)))
         };
         let looks: Vec<_> = self.all().into_iter().map(look_up).collect();
-        let survey: Survey = stream::iter(looks).buffer_unordered(AT_ONCE).try_collect().await?;
+        let looks: Vec<_> = stream::iter(looks).buffer_unordered(AT_ONCE).try_collect().await?;
+        let survey: Survey = looks.into_iter().flatten().collect();
 
-        let known: HashSet<_> = survey.iter().map(|(channel, _)| channel.id).collect();
+        let known: HashSet<_> = self.all().iter().map(|channel| channel.id).collect();
         let mut strangers = Vec::new();
-        for brief in self.insist(|writer| writer.list_all()).await? {
+        for brief in &briefs {
             if !brief.pruned && !known.contains(&brief.id) {
                 let record = self.read(brief.id).await?;
                 let Some(state) = record.current() else { continue };

@@ -207,7 +207,12 @@ impl Node {
         self.open_with(txid, |_| {})
     }
 
-    pub fn open_with(&mut self, txid: [u8; 32], adjust: impl FnOnce(&mut Row)) -> Result<u64> {
+    /// As far as the first commitment.
+    pub fn begin_opening(
+        &mut self,
+        txid: [u8; 32],
+        adjust: impl FnOnce(&mut Row),
+    ) -> Result<(u64, Row, Wire)> {
         let dbid = self.next_dbid();
         self.signer().ask(message(30, &[&PEER, &dbid.to_be_bytes()]))?;
         let keys = self.signer().ask(message(10, &[&PEER, &dbid.to_be_bytes()]))?;
@@ -231,6 +236,12 @@ impl Node {
                 &short(&[0x40, 0x10, 0]),
             ],
         ))?;
+        Ok((dbid, row, signer))
+    }
+
+    pub fn open_with(&mut self, txid: [u8; 32], adjust: impl FnOnce(&mut Row)) -> Result<u64> {
+        let (dbid, mut row, mut signer) = self.begin_opening(txid, adjust)?;
+        let (is_funder, value_sat) = (row.params.holder_is_funder, row.params.funding.value_sat);
         is_funder.then(|| row.sign(&mut signer)).transpose()?;
         row.tx = row.validate(&mut signer)?;
         (!is_funder).then(|| row.sign(&mut signer)).transpose()?;

@@ -3,6 +3,7 @@
 mod channels;
 mod crashes;
 mod database;
+mod full_disks;
 mod life;
 mod lightningd;
 mod losses;
@@ -51,6 +52,9 @@ fn main() -> Result<()> {
     arguments.test_threads.get_or_insert(3);
     let trials = trials![
         crashes::nothing_that_is_paid_onward_is_refunded_or_left_unclaimed,
+        full_disks::a_waiting_step_holds_no_close,
+        full_disks::nor_another_channels_after_a_restart,
+        full_disks::nor_does_an_opening_that_a_crash_has_cut_short,
         losses::a_paid_htlc_is_collected_after_the_node_has_died,
         losses::a_refund_waits_until_its_forward_has_failed_on_chain,
         losses::a_refund_waits_while_the_cluster_is_unheard,
