@@ -160,7 +160,7 @@ impl Replica {
         let serving = self.core.trusted.anything() && !holds_back && !self.core.disk.is_hung;
         let (has_room, height) = (!self.core.disk.is_full, self.core.height.own);
         let advice = matches!(reply.to, Address::Client(_))
-            .then(|| values::use_and_quota(&self.core, reply.node))
+            .then(|| values::grant_quota(&mut self.core, reply.node))
             .map(|values| self.core.adviser.next_advice(reply.node, &self.core.census, values).into());
         let (events, promised) = (self.events.end(reply.node), self.core.promises(reply.node).promised);
         // A client needs only to know that there is one, and the channel may be another node's.

@@ -26,12 +26,24 @@ const SLIVER: u32 = 256;
 const SMALL_FREES: usize = VALUES_PER_PAGE;
 
 /// What the node's values add up to, and what they may.
-pub(super) fn use_and_quota(core: &Core, node: NodeId) -> (u64, ValueQuota) {
+fn use_and_quota(core: &Core, node: NodeId) -> (u64, ValueQuota) {
     let (own, all) = (core.image.values.use_of(node).bytes, core.image.values.bytes());
     let (room, total) = (all.saturating_add(core.disk.available_bytes), core.disk.total_bytes);
     let quota = ValueQuota::of_one(core.live_nodes, room, all - own);
     // A full disk has a rule of its own, which lets a read's write-backs through.
-    (own, if total > 0 && !core.disk.is_full { quota.within(room, total, all - own) } else { quota })
+    let quota = if total > 0 && !core.disk.is_full { quota.within(room, total, all - own) } else { quota };
+    let last = core.value_quotas.get(&node).copied();
+    (own, quota.after(last, own, core.disk.available_bytes, core.live_nodes))
+}
+
+/// The same, for a writer. What it puts beyond this quota raises no later one.
+pub(super) fn grant_quota(core: &mut Core, node: NodeId) -> (u64, ValueQuota) {
+    let (own, quota) = use_and_quota(core, node);
+    // A store that is being rebuilt has yet to learn what the node holds.
+    if core.trusted.everything() {
+        core.value_quotas.insert(node, quota);
+    }
+    (own, quota)
 }
 
 pub(super) fn highest_percent_of_quota(core: &Core) -> u64 {
@@ -61,13 +73,13 @@ fn hold(core: &mut Core, epoch: Epoch, value: Value) -> Result<(), Refusal> {
             "a value is stamped with a later epoch than its writer's".to_owned(),
         ));
     }
+    let (bytes, quota) = grant_quota(core, value.id.node);
     let held = &core.image.values;
     let lacks_bytes = core.value_mender.lacks_bytes_of(value.summary());
     if !held.lacks(&value.summary()) && !lacks_bytes {
         return if core.value_mender.is_leaving(value.id) { Err(Refusal::Overloaded) } else { Ok(()) };
     }
     let held_len = held.get(value.id).map_or(0, |old| old.len as usize);
-    let (bytes, quota) = use_and_quota(core, value.id.node);
     let lacks_ids = held.use_of(value.id.node).ids >= IDS_OF_ALL_NODES / core.live_nodes;
     // Not a refusal that ends the put: replicas with room may hold it.
     if !has_room_for(core, epoch, &value)

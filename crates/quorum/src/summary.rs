@@ -86,6 +86,11 @@ impl Summary {
         self.saved_count
     }
 
+    /// As if the record had no facts but revocations.
+    pub fn without_other_facts(&self) -> Self {
+        Self { other_facts: 0, ..self.clone() }
+    }
+
     /// Whether the record summarised may hold something that `mine` lacks. It errs only towards yes.
     pub fn adds_to(&self, mine: &Self) -> bool {
         let seal_adds = match (&self.seal, &mine.seal) {

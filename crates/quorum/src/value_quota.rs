@@ -8,6 +8,9 @@ pub const VALUE_RESERVE_BYTES: u64 = BASE_VALUE_QUOTA / 8;
 /// Values are counted before the log and the checkpoint have taken their room, and a disk is full at 64 MiB.
 const LEAST_KEPT_FREE: u64 = 256 << 20;
 
+/// What a node has beside neighbours that hold all the rest, since an eighth of next to nothing is no reserve.
+const SMALL_QUOTA: u64 = 1 << 20;
+
 /// Once a node's values add up to this, its writer lets none grow.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize, borsh::BorshDeserialize,
@@ -32,6 +35,16 @@ impl ValueQuota {
         // Never all of it, since a node that keeps its state in values cannot even close without a put.
         let kept_free = (room / 4).max(LEAST_KEPT_FREE.min(disk_bytes / 4).min(room / 2));
         Self(self.0.min(room.saturating_sub(kept_free + others_bytes) / 3 * 2))
+    }
+
+    /// A quota that shrinks leaves a node its reserve, without which it could neither remove nor close. So it stops at
+    /// what the node holds within its `last` quota, as far as that reserve fits in a quarter of the free space.
+    pub fn after(self, last: Option<Self>, own_bytes: u64, free_bytes: u64, nodes: u64) -> Self {
+        let spare = free_bytes / 4;
+        let end = own_bytes.saturating_add(spare);
+        let fitting = (end / 9 * 8).max(end.saturating_sub(VALUE_RESERVE_BYTES));
+        let held = own_bytes.min(fitting).min(last.map_or(u64::MAX, |last| last.0));
+        Self(self.0.max(held).max(SMALL_QUOTA.min(spare / nodes.max(1))))
     }
 
     pub fn with_reserve(self) -> u64 {

@@ -87,6 +87,27 @@ fn five_full_replicas_tell_of_a_failed_htlc_unless_they_have_missed_something() 
 }
 
 #[test]
+fn three_full_replicas_stay_current_once_one_of_them_has_stored_a_failure() {
+    let mut bench = Bench::new();
+    let (_, failed) = offer(&mut bench);
+    (0..2).for_each(|index| bench.kill(index));
+    fill(&mut bench, 2..5);
+    let report = |bench: &mut Bench, index: usize| {
+        let (now, unpaid) = (bench.now, Unpaid { failed: vec![failed], ..Unpaid::default() });
+        bench.replicas[index].as_mut().unwrap().report_final_close(now, B, unpaid);
+        bench.wait(2000);
+    };
+    report(&mut bench, 2);
+    assert!((2..5).all(|index| bench.record(index, B).failed_htlcs() == [failed]));
+    // The others' Bitcoin nodes are then the only ones that work.
+    bench.start(2, Condition::Witnessed);
+    fill(&mut bench, 2..5);
+    report(&mut bench, 3);
+    let found = on_chain(&mut bench);
+    assert!(found.is_close_final && found.failed_htlcs == [failed]);
+}
+
+#[test]
 fn a_final_close_comes_with_a_preimage_that_no_peer_has_copied_yet() {
     let mut bench = Bench::new();
     let (preimage, _) = offer(&mut bench);

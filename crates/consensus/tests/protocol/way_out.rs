@@ -110,6 +110,32 @@ fn nodes_within_their_quotas_cannot_fill_a_disk() {
     assert!(taken[0] >= 800 && !taken.contains(&0), "{taken:?}");
 }
 
+/// How many of the largest values a node can still put in its reserve, once other data has left it so much room.
+fn reserve_beside(held: u32, neighbours: u32, free: u64) -> usize {
+    let (mut bench, bytes) = (Bench::new(), Arc::<[u8]>::from(vec![1; MAX_VALUE_BYTES]));
+    let paris = writer_of(&mut bench, PARIS);
+    for (writer, count) in [(0, held), (paris, neighbours)] {
+        (0..count).for_each(|id| put(&mut bench, writer, id, &bytes).unwrap());
+    }
+    let room = bench.status(0).value_bytes + free * MAX_VALUE_BYTES as u64;
+    let fits = |id: &u32| {
+        let available_bytes = room - bench.status(0).value_bytes;
+        let disk = DiskStatus { available_bytes, total_bytes: 1 << 40, ..DiskStatus::default() };
+        (0..5).for_each(|index| set_disk(&mut bench, index, &disk));
+        bench.wait(100);
+        let put = Operation::PutValueInReserve { id: ValueId(*id), bytes: bytes.clone() };
+        available_bytes > 0 && bench.run(0, put).is_ok()
+    };
+    (held..).take_while(fits).count()
+}
+
+#[test]
+fn a_quota_that_shrinks_leaves_the_node_its_reserve_and_no_more() {
+    assert_eq!(reserve_beside(400, 0, 480), 50, "an eighth of what it holds");
+    assert!((20..=25).contains(&reserve_beside(400, 0, 100)), "a quarter of what is free");
+    assert_eq!(reserve_beside(0, 400, 300), 5, "a small node beside a large one");
+}
+
 #[test]
 fn nodes_that_go_to_their_hard_limits_leave_a_quarter_of_any_disk() {
     for room in [400 << 20, 4 << 30, 400 << 30] {
