@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use channel::{ChannelName, ChannelState};
+use channel::{ChannelName, ChannelState, NodeId};
 use quorum::{Change, Channel, Gap, RecordCopy, RecordSummary, Summary};
 use rustc_hash::FxHashMap;
 
@@ -21,8 +21,8 @@ const SHARED_BYTES: usize = (8 << 20) + quorum::MAX_VALUE_BYTES;
 pub(super) struct Reserve {
     room_left: FxHashMap<ChannelName, usize>,
     shared_used: usize,
-    /// How many frees of values have taken more than their part.
-    pub small_frees: usize,
+    /// How many frees of each node's values have taken more than their part.
+    pub small_frees: FxHashMap<NodeId, usize>,
     /// The copies that facts were waiting for, and that did not fit.
     unstored: FxHashMap<ChannelName, Arc<Channel>>,
 }

@@ -23,6 +23,7 @@ const RECORD_BYTES: u32 = 64;
 /// A put may take one part in so many of what it frees from the reserve.
 const SLIVER: u32 = 256;
 /// The reserve takes this many frees whose own records are more than that, so that a node's few still work.
+/// The nodes have equal parts, since an LDK node notes a close by such a free.
 const SMALL_FREES: usize = VALUES_PER_PAGE;
 
 /// What the node's values add up to, and what they may.
@@ -126,7 +127,12 @@ pub(super) fn free_if_removed(core: &mut Core, node: NodeId) {
 pub(super) fn gives_room(core: &Core, put: ValueSummary) -> bool {
     let least_ratio = if core.disk.is_near_reserve { SLIVER } else { 2 };
     core.image.values.get(put.id).is_some_and(|held| held.len > 0 && put.len <= held.len / least_ratio)
-        && (core.reserve.small_frees < SMALL_FREES || !is_small_for_reserve(core, put))
+        && (!is_small_for_reserve(core, put) || has_small_free_left(core, put.id.node))
+}
+
+fn has_small_free_left(core: &Core, node: NodeId) -> bool {
+    let used = core.reserve.small_frees.get(&node).copied().unwrap_or(0);
+    used * core.image.values.nodes().count() < SMALL_FREES
 }
 
 /// Whether its record would come out of the reserve, and be more than a sliver of the value that it replaces.
@@ -137,7 +143,9 @@ fn is_small_for_reserve(core: &Core, put: ValueSummary) -> bool {
 }
 
 fn count_if_small(core: &mut Core, put: ValueSummary) {
-    core.reserve.small_frees += usize::from(is_small_for_reserve(core, put));
+    if is_small_for_reserve(core, put) {
+        *core.reserve.small_frees.entry(put.id.node).or_default() += 1;
+    }
 }
 
 /// What copying it takes of the room that a full disk has for a rejoin.

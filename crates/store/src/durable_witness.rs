@@ -9,9 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorum::Incarnation;
 
 use crate::{
-    Result,
+    Error, Result,
     frame::Link,
-    medium::{Fingerprint, WitnessFile, WitnessFolder},
+    medium::{Fingerprint, FoundWitness, WitnessFile, WitnessFolder},
     sealed::{encode, seal, unseal},
     witness::StoreName,
 };
@@ -71,6 +71,8 @@ pub(crate) struct DurableWitness {
     held: Option<Held>,
     /// The last file that spoke for it, wherever that has gone since.
     last_file: Option<Arc<dyn WitnessFile>>,
+    /// What to judge it by, if the start of a proven store could not read it.
+    awaited: Option<(Vec<Link>, Anchor, Incarnation)>,
 }
 
 struct Held {
@@ -115,7 +117,7 @@ impl Testimony {
 
 impl DurableWitness {
     pub fn new(folder: Arc<dyn WitnessFolder>, store: StoreName) -> Self {
-        Self { folder, store, held: None, last_file: None }
+        Self { folder, store, held: None, last_file: None, awaited: None }
     }
 
     /// It only reads, so that a device whose writes hang holds up no start.
@@ -123,6 +125,16 @@ impl DurableWitness {
         let Ok(found) = self.folder.open(self.store).inspect_err(|error| tracing::error!("{error}")) else {
             return Verdict::Unreachable;
         };
+        self.judge_found(found, chain, known, admitted)
+    }
+
+    fn judge_found(
+        &mut self,
+        found: Option<FoundWitness>,
+        chain: &[Link],
+        known: Anchor,
+        admitted: Incarnation,
+    ) -> Verdict {
         let Some((file, bytes)) = found else { return Verdict::Unwitnessed };
         let Some((slot, testimony)) = newest_in(&bytes) else { return Verdict::Unwitnessed };
         match testimony.judge(chain, known, admitted) {
@@ -137,6 +149,26 @@ impl DurableWitness {
             }
             verdict => verdict,
         }
+    }
+
+    /// Nothing is recorded until the witness has been judged as [`Self::judge`] would.
+    pub fn judge_later(&mut self, chain: &[Link], known: Anchor, admitted: Incarnation) {
+        self.awaited = Some((chain.to_vec(), known, admitted));
+    }
+
+    fn judge_if_awaited(&mut self) -> Result<()> {
+        let Some((chain, known, admitted)) = self.awaited.take() else { return Ok(()) };
+        let found = self.folder.open(self.store);
+        let is_usable = found.map(|found| match self.judge_found(found, &chain, known, admitted) {
+            Verdict::Whole => true,
+            verdict => verdict != Verdict::Exposed && self.may_begin_anew(known),
+        });
+        if !matches!(is_usable, Ok(true)) {
+            self.awaited = Some((chain, known, admitted));
+        }
+        let needs_start =
+            || Error::WitnessFailed("it is not the one that this store had: restart the replica".to_owned());
+        is_usable?.then_some(()).ok_or_else(needs_start)
     }
 
     pub fn unreached(&self) -> UnreachedWitness {
@@ -170,6 +202,7 @@ impl DurableWitness {
 
     /// Durable on return. A file that fails is given up, since the kernel then counts its pages as clean.
     pub fn record(&mut self, link: Link, admitted: Incarnation) -> Result<()> {
+        self.judge_if_awaited()?;
         let held = match self.held.take() {
             Some(mut held) => {
                 held.flush_as_found()?;

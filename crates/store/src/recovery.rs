@@ -111,6 +111,11 @@ pub(crate) fn open(
         {
             Condition::Witnessed
         }
+        // A rejoin would cost it its proof, and need that device just the same.
+        Verdict::Unreachable if passes_witness && meta.trusted => {
+            durable.judge_later(&trail.chain, anchor, meta.admitted);
+            Condition::Witnessed
+        }
         _ if (damage.is_some() && image.damage.is_none()) || is_empty => Condition::Blank,
         Verdict::Whole if may_outlast_reboot && durable.is_exact() => Condition::Witnessed,
         Verdict::Whole => Condition::Unproven,

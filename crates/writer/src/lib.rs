@@ -578,10 +578,11 @@ impl Writer {
     /// Sends for the points that updates need, and passes on what errands have brought.
     fn follow_errands(&mut self) {
         for (ticket, channel, step, since) in self.lanes.shut_out.drain(..) {
+            let is_withheld = self.lanes.admission.withholds(channel, &step);
             if self.takeover.is_fenced() {
                 self.link.finish(ticket, Err(Error::Fenced));
             } else {
-                self.queries.recall(&mut self.link, ticket, channel, step, since);
+                self.queries.recall(&mut self.link, ticket, channel, step, since, is_withheld);
             }
         }
         for (ticket, channel, horizon, since) in self.lanes.cleared.drain(..) {

@@ -35,6 +35,14 @@ struct Query {
     horizon: Horizon,
     /// For a set of facts: they have gone out one by one too, so some may be kept whatever the answers say.
     is_split: bool,
+    /// For a recall: its signatures must not leave.
+    is_withheld: bool,
+}
+
+impl Query {
+    fn new(ticket: Ticket, channel: ChannelName, call: Call) -> Self {
+        Self { ticket, channel, call, horizon: Horizon::None, is_split: false, is_withheld: false }
+    }
 }
 
 #[derive(Default)]
@@ -59,7 +67,7 @@ impl Queries {
     ) {
         let call = Call::new(link, views::look(channel)).since(since);
         match self.admit(link, channel, &call.request) {
-            Ok(()) => self.start(link, Query { ticket, channel, call, horizon, is_split: false }),
+            Ok(()) => self.start(link, Query { horizon, ..Query::new(ticket, channel, call) }),
             Err(error) => link.finish(ticket, Err(error)),
         }
     }
@@ -79,12 +87,18 @@ impl Queries {
     }
 
     /// One replica could answer, but only a majority knows whether this is still the writer.
-    pub fn recall(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelName, step: Step, since: Time) {
+    pub fn recall(
+        &mut self,
+        link: &mut Link,
+        ticket: Ticket,
+        channel: ChannelName,
+        step: Step,
+        since: Time,
+        is_withheld: bool,
+    ) {
         let call = Call::new(link, Request::Recall { channel, step: step.into() }).since(since);
         match self.admit(link, channel, &call.request) {
-            Ok(()) => {
-                self.start(link, Query { ticket, channel, call, horizon: Horizon::None, is_split: false })
-            }
+            Ok(()) => self.start(link, Query { is_withheld, ..Query::new(ticket, channel, call) }),
             Err(_) => link.finish(ticket, Err(Error::Unknown)),
         }
     }
@@ -189,7 +203,8 @@ impl Queries {
 
     fn advance(&mut self, link: &mut Link, id: u64) {
         let Entry::Occupied(mut entry) = self.queries.entry(id) else { return };
-        let Query { ticket, channel, ref mut call, horizon, ref mut is_split } = **entry.get_mut();
+        let Query { ticket, channel, ref mut call, horizon, ref mut is_split, is_withheld } =
+            **entry.get_mut();
         let ending = call.ending(link).filter(|_| !findings::lacks_a_reader(call, link));
         match (&ending, &call.request) {
             (Some(Ending::Agreed), Request::Look { .. }) => self.last_read = link.now,
@@ -219,7 +234,7 @@ impl Queries {
             }
             (Some(Ending::Agreed), Request::OnChain(_)) => Ok(Reply::OnChain(findings::merge(call))),
             (Some(Ending::Agreed), Request::Recall { .. }) => {
-                recalled(call).map(Reply::Saved).ok_or(Error::Unknown)
+                recalled(call).filter(|_| !is_withheld).map(Reply::Saved).ok_or(Error::Unknown)
             }
             (Some(Ending::Agreed), Request::Facts(set)) => match least_saved(call) {
                 Some(least_saved) if set.least_saved == 0 => {
@@ -301,7 +316,7 @@ impl Queries {
 
     fn begin(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelName, request: Request) {
         let call = Call::new(link, request);
-        self.start(link, Query { ticket, channel, call, horizon: Horizon::None, is_split: false });
+        self.start(link, Query::new(ticket, channel, call));
     }
 
     fn start(&mut self, link: &mut Link, query: Query) {

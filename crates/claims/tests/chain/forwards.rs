@@ -244,6 +244,27 @@ fn a_node_that_gets_no_blocks_forwards_nothing_that_has_expired() {
 }
 
 #[test]
+fn a_forward_that_expires_while_its_step_waits_gets_no_signature() {
+    for (has_gone_out, blocks) in [(false, 30), (true, 30), (true, 29)] {
+        let mut world = World::new();
+        let [incoming, onward] = [world.open(), world.open()];
+        world.receive(incoming, 0..1);
+        world.run(Operation::AskBeforeForwarding).unwrap();
+        assert_eq!(world.ask(0..1), None);
+        let step = channel::Step { holder: None, ..world.step_carrying(onward, &world.onward(0..1)) };
+        (0..3).for_each(|index| world.kill(index));
+        world.wait(if has_gone_out { 0 } else { 1000 });
+        assert!(world.save(onward, step.clone()).is_err());
+        world.mine(blocks);
+        (0..3).for_each(|index| world.start(index, Condition::Witnessed));
+        world.wait(2000);
+        assert_eq!(world.save(onward, step.clone()).is_ok(), blocks < 30);
+        world.close(&[onward], 6);
+        assert_eq!(world.save(onward, step).is_ok(), blocks < 30, "nor once the channel is frozen");
+    }
+}
+
+#[test]
 fn nothing_is_paid_onward_from_a_channel_that_is_closing_even_by_a_new_writer() {
     let mut world = World::new();
     let [ordered, spent, onward] = [world.open(), world.open(), world.open()];

@@ -170,10 +170,11 @@ impl Node {
 
     /// The caller has the channel's turn. If the channel is frozen, that shows in its stage.
     ///
-    /// Full disks still take a close, so no step waits for room while a close or the start waits for it.
+    /// Full disks still take a close, so no step waits for room while a close or the start waits for it. Nor does a close
+    /// wait for signatures, which are withheld once an offer has expired.
     pub async fn save(&'static self, channel: &Channel, step: Step) -> Result<()> {
         let is_in_the_way = |error: &Error| {
-            *error == Error::Refused(Refusal::DisksFull)
+            (*error == Error::Refused(Refusal::DisksFull) || step.counterparty.is_some())
                 && (channel.stage() >= Stage::Closing || !self.level.initialized())
         };
         match self.insist_but_for(is_in_the_way, |writer| writer.update(channel.id, step.clone())).await {

@@ -179,3 +179,18 @@ fn the_reserve_takes_one_page_of_small_frees_and_every_large_one() {
         assert_eq!([0, 1, 2].map(|index| bench.status(index).value_bytes), [2; 3]);
     }
 }
+
+#[test]
+fn one_nodes_small_frees_leave_another_its_own() {
+    const PAGE: u32 = quorum::VALUES_PER_PAGE as u32;
+    let mut bench = Bench::new();
+    let paris = writer_of(&mut bench, PARIS);
+    put(&mut bench, 0, 1, b"x").unwrap();
+    (0..PAGE).for_each(|id| put(&mut bench, paris, id, b"x").unwrap());
+    fill(&mut bench, 0..5);
+    for decision in [Decision::RemoveNode(PARIS), Decision::FreeValues(PARIS)] {
+        replicas().for_each(|index| bench.decide(index, decision));
+        bench.wait(1000);
+    }
+    put(&mut bench, 0, 1, b"").unwrap();
+}

@@ -188,6 +188,24 @@ fn a_store_is_whole_again_once_its_witnesss_device_is_back() {
 }
 
 #[test]
+fn a_restart_keeps_its_proof_and_answers_nothing_until_its_witnesss_device_is_back() {
+    let (machine, backup, _) = backed_up(1);
+    machine.set_witness_device_fails(true);
+    let mut opened = machine.open().unwrap();
+    assert_eq!(opened.condition, Condition::Witnessed);
+    assert!(opened.store.flush().unwrap_err().is_passing() && opened.store.needs_flush());
+    drop(opened);
+    let (mut store, mut model) = start(&machine);
+    machine.set_witness_device_fails(false);
+    save(&mut store, &mut model);
+    drop(store);
+    assert_eq!(machine.open().unwrap().condition, Condition::Witnessed);
+    assert_eq!(after_reboot(&machine), Condition::Unproven);
+    machine.restore(&backup);
+    assert_eq!(after_reboot(&machine), Condition::Blank);
+}
+
+#[test]
 fn a_proven_store_takes_a_new_witness_and_the_one_left_behind_vouches_for_no_later_backup() {
     let (machine, _, before_the_move) = backed_up(1);
     machine.lose_durable_witness();

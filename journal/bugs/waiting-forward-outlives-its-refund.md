@@ -1,0 +1,16 @@
+# After a long cut, a waiting forward was signed although the payer had taken its HTLC back
+
+- State: fixed
+- Harm: money
+- Found by: an independent tester of the connectors
+- Test: `a_forward_that_expires_while_its_step_waits_gets_no_signature` in `crates/claims/tests/chain/forwards.rs`
+
+**How it showed.** An LDK router's site was cut off just as it had made a forward of 900,000 sat. The payer was refunded on chain. When the cut ended, the step was saved and signed, and the payee claimed.
+
+**Cause.** A forward was judged once, however long its step then waited.
+
+**Fix.** The writer hands out no signatures for an offer that has expired and that the holder's commitment lacks. Judging the step again would not do: one that has gone out has to be seen through, and may be saved already. So the answer is `Unknown`, which stays true.
+
+**Cost.** That channel takes no more steps, and closes.
+
+**Not covered.** A node that is paused with the signatures in hand, and a step that a new writer sends to a frozen channel.
