@@ -2,8 +2,9 @@
 
 use std::{mem, time::Duration};
 
+use channel::ChannelName;
 use quorum::{Cursor, EVENTS_KEPT, Event, REPLICAS, ReplicaSet, Request, Time, Tombstones};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::link::Link;
 
@@ -19,6 +20,8 @@ pub(super) struct Subscription {
     pruned_and_told: Option<u64>,
     has_gap: bool,
     seen: [FxHashSet<Event>; 2],
+    /// Each channel's last spend that was passed on. After a reorg, one that was seen before can be news.
+    spends: FxHashMap<ChannelName, [u8; 32]>,
     fresh: Vec<Event>,
 }
 
@@ -43,7 +46,7 @@ struct Reader {
 impl Subscription {
     /// Also collects the old events again, since they may have reached nobody.
     pub fn start(&mut self) {
-        (self.started, self.seen) = (true, Default::default());
+        (self.started, self.seen, self.spends) = (true, Default::default(), FxHashMap::default());
         self.sources.iter_mut().for_each(|source| source.owes_replay = true);
     }
 
@@ -113,13 +116,18 @@ impl Subscription {
             return;
         }
         let [recent, older] = &mut self.seen;
-        // An alarm that begins again looks just like another replica's copy of the last.
-        let is_new = |event: &Event| {
-            matches!(event, Event::Alarm { .. }) || (!older.contains(event) && recent.insert(event.clone()))
+        let is_new = |event: &Event| match event {
+            // One that begins again looks just like another replica's copy of the last.
+            Event::Alarm { .. } => true,
+            Event::FundingSpent { channel, txid, .. } => self.spends.insert(*channel, *txid) != Some(*txid),
+            _ => !older.contains(event) && recent.insert(event.clone()),
         };
         self.fresh.extend(events.into_iter().filter(is_new));
         if recent.len() >= REMEMBERED {
             *older = mem::take(recent);
+        }
+        if self.spends.len() >= REMEMBERED {
+            self.spends.clear();
         }
     }
 }

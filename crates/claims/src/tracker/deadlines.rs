@@ -1,6 +1,8 @@
 //! When a channel has to close, and how long each kind of claim may take. All in blocks.
 
-use channel::{ChannelState, Commitment, Direction, Htlc, PaymentHash, added};
+use std::collections::BTreeSet;
+
+use channel::{ANCHOR_SAT, ChannelState, Commitment, Direction, Htlc, PaymentHash, added};
 use quorum::Channel;
 use rustc_hash::FxHashSet;
 
@@ -65,28 +67,36 @@ pub(super) fn closing_htlcs<'a>(
     // A tail may be junk, or give way to a rival on a replica that is away, so it never lifts a deadline.
     let open = record.states().filter(move |_| frozen.is_none());
     let htlcs = open.chain(frozen.filter(|_| !is_forced(record))).flat_map(move |state| {
-        let settling = if late.is_empty() { Vec::new() } else { being_settled(record, state) };
+        let settling = if late.is_empty() { Vec::new() } else { being_settled(record, state, late) };
         with_due_heights(record, state)
             .filter(move |(_, htlc)| !late.contains(htlc) || settling.contains(htlc))
     });
     htlcs.map(move |(due, htlc)| (rush.map_or(due, |rush| rush.hasten(due, htlc)), htlc))
 }
 
-/// The HTLCs that we may have fulfilled: their newest commitment drops them, and pays us more.
-fn being_settled(record: &Channel, state: &ChannelState) -> Vec<Htlc> {
+/// The `late` HTLCs that we may have fulfilled: their newest commitment drops them, and pays us more than the other
+/// settlements account for.
+fn being_settled(record: &Channel, state: &ChannelState, late: &[Htlc]) -> Vec<Htlc> {
     let Some(newest) = state.counterparty.last().map(|version| &version.commitment) else {
         return Vec::new();
     };
-    let pays_less = |other: &&Commitment| {
-        let new = added(&other.htlcs, &newest.htlcs);
+    let paid = BTreeSet::from_iter(record.preimages().map(|preimage| preimage.hash()));
+    let settled_since = |other: &Commitment| {
+        let (new, dropped) = (added(&other.htlcs, &newest.htlcs), added(&newest.htlcs, &other.htlcs));
         let offered = new.iter().filter(|htlc| htlc.direction == Direction::Offered);
-        newest.to_holder_sat + offered.map(Htlc::amount_sat).sum::<u64>() > other.to_holder_sat
+        let ours_sat = newest.to_holder_sat + offered.map(Htlc::amount_sat).sum::<u64>();
+        let (mut suspects, others): (Vec<_>, Vec<_>) =
+            dropped.into_iter().partition(|htlc| late.contains(htlc));
+        let is_settled =
+            |htlc: &&Htlc| htlc.direction == Direction::Received && paid.contains(&htlc.payment_hash);
+        let explained_sat =
+            other.to_holder_sat + others.iter().filter(is_settled).map(Htlc::amount_sat).sum::<u64>();
+        // The whole fee and both anchors may have come out of our gain.
+        let most_sat = (ours_sat + newest.fee_sat + 2 * ANCHOR_SAT).saturating_sub(explained_sat);
+        suspects.retain(|htlc| ours_sat > other.to_holder_sat && htlc.amount_sat() <= most_sat);
+        suspects
     };
-    record
-        .unrevoked_commitments(state)
-        .filter(pays_less)
-        .flat_map(|other| added(&newest.htlcs, &other.htlcs))
-        .collect()
+    record.unrevoked_commitments(state).flat_map(settled_since).collect()
 }
 
 /// Whether waiting any longer for the node could lose this HTLC, or the one that it pays onward.

@@ -162,6 +162,25 @@ fn a_late_htlc_is_claimed_when_its_forward_takes_the_place_of_a_twin() {
 }
 
 #[test]
+fn a_late_htlc_that_is_failed_beside_a_settled_one_closes_nothing() {
+    for (other_sat, late_sat) in [(2_000, 0), (2 * SAT, 0), (2 * SAT, SAT)] {
+        let mut world = World::new();
+        let (id, first, late) = with_known_preimage(&mut world);
+        world.carry(id, &[first, late, world.htlc(Received, 1, other_sat, 500)]).unwrap();
+        world.save_preimages(id, [1]);
+        let settle = |step: &mut channel::Step| {
+            let theirs = &mut Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment;
+            theirs.to_counterparty_sat -= other_sat + late_sat;
+            theirs.to_holder_sat += other_sat + late_sat;
+            step.holder = None;
+        };
+        world.carry_with(id, &[first], settle).unwrap();
+        world.mine(8);
+        assert_eq!(world.is_sealed_anywhere(id), late_sat > 0, "{other_sat}");
+    }
+}
+
+#[test]
 fn the_preimage_of_a_trimmed_part_claims_the_other_parts() {
     let mut world = World::new();
     let [trimmed, other] = [world.open(), world.open()];

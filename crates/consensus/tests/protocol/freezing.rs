@@ -90,6 +90,22 @@ fn the_node_hears_of_a_freeze_once() {
 }
 
 #[test]
+fn a_streams_last_spend_is_the_one_that_stands_after_a_reorg() {
+    let spend = |byte| Event::FundingSpent { channel: B, txid: [byte; 32], by: quorum::Spender::Holder };
+    for (seen_by_all, restarted) in [(&[1, 2, 1][..], 0..0), (&[1, 2], 0..2)] {
+        let mut bench = Bench::new();
+        let last = spend(*seen_by_all.last().unwrap());
+        for (index, replica) in bench.replicas.iter_mut().flatten().enumerate() {
+            let forgotten = if restarted.contains(&index) { seen_by_all.len() - 1 } else { 0 };
+            seen_by_all[forgotten..].iter().for_each(|byte| replica.publish(spend(*byte)));
+        }
+        bench.writers[0].subscribe();
+        bench.wait(200);
+        assert_eq!(bench.writers[0].take_events().last(), Some(&last));
+    }
+}
+
+#[test]
 fn a_later_subscription_starts_with_the_events_that_came_before_it() {
     let mut bench = Bench::new();
     bench.writers[0].subscribe();
