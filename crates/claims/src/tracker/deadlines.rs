@@ -1,7 +1,5 @@
 //! When a channel has to close, and how long each kind of claim may take. All in blocks.
 
-use std::collections::BTreeSet;
-
 use channel::{ANCHOR_SAT, ChannelState, Commitment, Direction, Htlc, PaymentHash, added};
 use quorum::Channel;
 use rustc_hash::FxHashSet;
@@ -80,7 +78,7 @@ fn being_settled(record: &Channel, state: &ChannelState, late: &[Htlc]) -> Vec<H
     let Some(newest) = state.counterparty.last().map(|version| &version.commitment) else {
         return Vec::new();
     };
-    let paid = BTreeSet::from_iter(record.preimages().map(|preimage| preimage.hash()));
+    let paid = FxHashSet::from_iter(record.preimages().map(|preimage| preimage.hash()));
     let settled_since = |other: &Commitment| {
         let (new, dropped) = (added(&other.htlcs, &newest.htlcs), added(&newest.htlcs, &other.htlcs));
         let offered = new.iter().filter(|htlc| htlc.direction == Direction::Offered);
