@@ -5,7 +5,7 @@
 - Found by: an independent tester of the connectors
 - Test: `a_forward_that_expires_while_its_step_waits_gets_no_signature` in `crates/claims/tests/chain/forwards.rs`
 
-**How it showed.** An LDK router's site was cut off just as it had made a forward of 900,000 sat. The payer was refunded on chain. When the cut ended, the step was saved and signed, and the payee claimed.
+**How it showed.** An LDK router's site was cut off just as it had made a forward of 900,000 sat. The payer was refunded on chain. When the cut ended, the step was saved and signed, and the payee claimed. A standby on a late Bitcoin node sent one from LDK's holding cell in the same way.
 
 **Cause.** A forward was judged once, however long its step then waited.
 
