@@ -74,6 +74,9 @@ impl Oracle {
                 "replica {index}, {id}, {}",
                 saved.seq
             );
+            let ended = record.ended_offers();
+            let are_its_own = !is_saved || truth.ended_offers[saved.seq as usize] == ended;
+            require!(self.record, are_its_own, "no false fact is kept", "replica {index}, {id}, {ended:?}");
         }
         if let Some(seal) = &record.seal {
             truth.sealed = true;

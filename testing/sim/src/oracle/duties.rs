@@ -26,6 +26,22 @@ impl Oracle {
         }
     }
 
+    /// For the channel's newest saved state.
+    pub(super) fn note_forwards(&mut self, id: ChannelName) {
+        let [before, now] = [1, 0].map(|age| {
+            let htlcs =
+                self.channels[&id].saved.iter().rev().nth(age).into_iter().flat_map(|it| it.live_htlcs());
+            Vec::from_iter(htlcs.filter(|htlc| htlc.direction == Direction::Offered).copied())
+        });
+        let new =
+            FxHashSet::from_iter(now.iter().filter(|it| !before.contains(it)).map(|it| it.payment_hash));
+        for (_, truth) in self.channels.iter_mut().filter(|(other, _)| other.node == id.node) {
+            let htlcs = truth.saved.last().into_iter().flat_map(|state| state.live_htlcs());
+            let received = htlcs.filter(|htlc| htlc.direction == Direction::Received);
+            truth.forwarded.extend(received.filter(|htlc| new.contains(&htlc.payment_hash)));
+        }
+    }
+
     pub fn was_shown(&self, preimage: Preimage) -> bool {
         self.shown_preimages.contains(&preimage.hash())
     }
@@ -102,11 +118,13 @@ impl Oracle {
             others.flat_map(|state| state.live_htlcs()).any(|htlc| htlc.payment_hash == hash)
         };
         // A node that has forgotten a step signs its payments again with other expiries, and a retry comes on any
-        // channel. Such an HTLC sets no deadline if it came after its preimage, or any payer could close the channel.
+        // channel. Such an HTLC sets no deadline if it came after its preimage, or any payer could close the channel,
+        // unless the node has forwarded it all the same.
         let came_late = |htlc: &Htlc| {
             let mut earlier = truth.saved.iter().flat_map(|state| state.live_htlcs());
             htlc.direction == Direction::Received
                 && !truth.before_preimage.contains(htlc)
+                && !truth.forwarded.contains(htlc)
                 && (is_elsewhere(htlc.payment_hash)
                     || earlier
                         .find(|first| first.payment_hash == htlc.payment_hash)

@@ -91,6 +91,10 @@ struct Truth {
     facts: Vec<Fact>,
     /// The HTLCs that were saved before anybody had their preimage.
     before_preimage: Vec<channel::Htlc>,
+    /// The received HTLCs whose hash the node has offered since, so that it may have paid for them.
+    forwarded: Vec<channel::Htlc>,
+    /// By `seq`.
+    ended_offers: Vec<policy::EndedOffers>,
     /// Orders and reasons to close, less the orders that were refused.
     reasons_to_close: u32,
     was_asked_to_cooperate: bool,
@@ -234,6 +238,8 @@ impl Oracle {
         truth.history.extend(state.history_row(previous));
         truth.revoked = truth.revoked.max(revoked);
         truth.facts.retain(|fact| is_of_use(fact, &state));
+        let ended = truth.ended_offers.last().cloned().unwrap_or_default();
+        truth.ended_offers.push(ended.after_in(previous, &update.step));
         truth.saved.push(state.clone());
         truth.stamp = stamp;
         let (revoked, ours) = (truth.revoked, state.holder_number().unwrap_or(0));
@@ -249,6 +255,7 @@ impl Oracle {
         );
         self.record.path(self.has_rival_tail(&state), "an update is saved beside a rival tail");
         self.took(&state);
+        self.note_forwards(id);
         self.check_frozen(id);
         self.check_held(id);
     }
@@ -335,8 +342,9 @@ fn is_of_use(fact: &Fact, state: &ChannelState) -> bool {
         | Fact::Failed(_)
         | Fact::Claimed(_)
         | Fact::PartlyPaid(_)
-        | Fact::Ending { .. }
-        | Fact::EndedOffer(_) => true,
+        | Fact::Ending { .. } => true,
+        // No client saves one. Each record's are checked as it is written.
+        Fact::EndedOffer(_) => false,
         Fact::Preimage(preimage) => {
             let hash = preimage.hash();
             state.live_htlcs().any(|htlc| htlc.payment_hash == hash)
