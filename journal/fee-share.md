@@ -65,13 +65,15 @@ They now declare what an honest node would, and are judged as before.
 
 The fixed cap of 25 sat/vB was a mistake: peers refuse or close a channel whose rate is under their mempools' floor. The fee limit is what a cheater can burn, so it stays, and slots pay for a higher rate.
 
-| slots each way | highest rate within 164,525 sat | within Core Lightning's 123,525 |
+| slots each way | highest rate within 164,525 sat | on Core Lightning, whose limit falls with its slots |
 | --- | --- | --- |
-| 50 | 35 | |
+| 50 | 35 | 35 |
 | 30 | 56 | 42 |
-| **15** for LDK | 103 | 77 |
-| **10** for Core Lightning | 142 | 105 |
-| 5, the least that lnd takes | 228 | 170 |
+| **15** for LDK | 103 | 56 |
+| **10** for Core Lightning | 142 | 68 |
+| 5, the least that lnd takes | 228 | 95 |
+
+Core Lightning's channels first kept the limit of 30 slots, which gave 105 with ten. That [raised it](bugs/cln-few-slots-raise-the-fee-limit.md) for operators who had chosen fewer, so it misses the aim.
 
 The aim is 100 sat/vB. That is over the traces' spike of 80, and half of a planned mass close's 200, which is what Core Lightning asks of an opening. A floor beyond it still makes peers refuse.
 

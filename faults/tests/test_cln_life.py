@@ -1,7 +1,6 @@
 """The life of a guarded channel, on stock Core Lightning."""
 
 import subprocess
-import time
 from contextlib import ExitStack, suppress
 
 import pytest
@@ -178,6 +177,23 @@ def test_a_fee_spike_leaves_the_commitments_within_the_channels_rate(cln: Networ
     require(rate == 121_525 * 250 // 2_861, f"the commitments pay {rate} sat for 1,000 weight units")
 
 
+def test_a_peer_fills_its_slots_on_a_channel_funded_at_150_sat_vb(cleanup: ExitStack) -> None:
+    cln = Network(BareCluster(cleanup))
+    router, peer = cln.nodes = [cln.router, cln.payee]
+    router.settings |= {"max-concurrent-htlcs": 15, "max-dust-htlc-exposure-msat": 135_000_000}
+    # Gathers the payments into one commitment.
+    peer.lines.append("commit-time=3000")
+    cln.chain.ask(150)
+    cln.start()
+    cln.open((router, peer))
+    assert router.channel(peer)["feerate"]["perkw"] >= 150 * 250
+    invoices = [router.invoice(1_000_000) for _ in range(15)]
+    payments = [cln.send([peer, router], 1_000_000, invoice) for invoice in invoices]
+    is_paid = within(PATIENCE, lambda: all(peer.outcome(payment) == "complete" for payment in payments))
+    state = router.channel(peer)["state"]
+    require(is_paid and state == "CHANNELD_NORMAL", f"the channel is {state}")
+
+
 def test_a_channel_on_other_terms_is_declined(cleanup: ExitStack) -> None:
     cln = Network(BareCluster(cleanup))
     cln.start()
@@ -194,7 +210,12 @@ def test_a_channel_on_other_terms_is_declined(cleanup: ExitStack) -> None:
             funder.rpc("fundchannel_start", id=other.id, **terms)
         with suppress(CommandError):
             funder.rpc("disconnect", other.id, True)
-        time.sleep(0.5)
+        until(
+            lambda: (
+                not any(peer["connected"] for it in (payer, router) for peer in it.rpc("listpeers")["peers"])
+            ),
+            "both ends to hang up",
+        )
     payer.connect(router)
     require("close_to" in router.rpc("fundchannel_start", payer.id, FUNDING_SAT), "close_to is not set")
 

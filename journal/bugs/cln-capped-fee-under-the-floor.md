@@ -9,4 +9,4 @@
 
 **Cause.** The channel opens at the node's rate, which the connector then lowers to a fixed cap.
 
-**Fix.** The cap is [what the fee limit allows](../fee-share.md#a-rate-that-follows-a-spike) with every slot taken: 105 sat/vB with the ten that `setup` now prints, and 42 with 30. It never lowers a channel's rate. One that opens higher offers fewer HTLCs of its own instead.
+**Fix.** The cap is [what the fee limit allows](../fee-share.md#a-rate-that-follows-a-spike) with every slot taken: 68 sat/vB with the ten that `setup` now prints, and 42 with 30. It never lowers a channel's rate. One that opens higher offers fewer HTLCs of its own instead.

@@ -1,6 +1,6 @@
 # A Core Lightning node that loses its disk while it reaches no replica can lose what it has just paid an unguarded payee
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: a review
 - Test: `a_preimage_outlives_its_disk_with_no_replica` in `crates/cln/tests/scripted/preimages.rs`
@@ -9,6 +9,9 @@
 
 **Cause.** Once the HTLC has left both commitments, the payee never needs to show the preimage again, and our only copy is on that disk.
 
-**Tried.** [One replica is now enough](cln-lost-disk-in-an-outage-takes-preimage.md). With none there is no second place, so the HTLC would have to stay in a commitment. The payee's `commitment_signed` covers its fulfil, so that stalls the whole unguarded channel, which was [a bug of its own](cln-preimage-stalls-unguarded-channel.md).
+**Fix.** An unguarded `channeld` hears a fulfil only once one trusted replica has flushed its preimage, if a guarded channel's commitment lists an HTLC with that hash. Until then the HTLC stays in the commitments, so the payee must show the preimage again or on chain.
+That also ends the moment in which, with replicas up, only the journal had it. There is no threshold by amount.
 
-**A second reader** names a fix to try: stalling the unguarded channel only while no replica is reachable and the amount is large.
+**Cost.** One round trip and flush for each such fulfil. While no trusted replica with that HTLC can be reached, that peer's later messages on the channel wait too. [With one they go on](cln-preimage-stalls-unguarded-channel.md).
+
+**The tests changed.** The payee now claims on chain if its fulfil is held. `a_preimage_outlives_a_restart_in_an_outage` gets its preimage from `onchaind`, since a fulfil no longer passes there. The two scenes with one replica lose the disk at once, and not after 5 s.

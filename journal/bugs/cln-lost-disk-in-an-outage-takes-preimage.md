@@ -9,4 +9,4 @@
 
 **Cause.** A writer sends no fact to under three replicas, so the journal had the only copy of the preimage.
 
-**Fix.** Until it is saved, the connector hands it to whichever replicas it reaches, once a second. That is a call of its own, since a refused `save_facts` must change nothing. The unguarded channel still does not wait, so a node that [reaches no replica](cln-cut-off-disk-takes-preimage.md) can still lose it.
+**Fix.** Until it is saved, the connector hands it to whichever replicas it reaches, once a second. That is a call of its own, since a refused `save_facts` must change nothing. The unguarded channel [waits for one of them](cln-cut-off-disk-takes-preimage.md).

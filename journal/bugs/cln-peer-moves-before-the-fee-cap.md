@@ -11,6 +11,7 @@
 
 **Fix.** A channel is funded only at a rate that has room for the peer's slots and five of ours. `fundchannel` says why not, and the signer checks it again.
 
-**Cost.** No channel is funded over 68 sat/vB with 30 slots, or over 130 with ten.
+**Cost.** No channel is funded over 68 sat/vB with 30 slots, or over 84 with ten.
 
-**The test changed.** It asked for 30 HTLCs to be accepted at 151 sat/vB, which is nearly twice the fee limit. It now requires that opening to be declined, as the tester's scene allowed, and fills every slot of those that are not.
+**The test changed.** It asked for 30 HTLCs to be accepted at 151 sat/vB, which is nearly twice the fee limit. It now opens at the highest rate that each of four settings allows, one of them at 151 sat/vB, and fills every slot. Another test requires the next higher rate to be declined.
+`test_a_peer_fills_its_slots_on_a_channel_funded_at_150_sat_vb` plays the tester's scene on a real node, with settings that have room for it.

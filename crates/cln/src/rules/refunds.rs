@@ -127,10 +127,19 @@ impl Guarded {
         self.received().any(|htlc| htlc.payment_hash == hash)
     }
 
+    /// Also before the cluster has answered.
+    pub fn lists_received(&self, hash: PaymentHash) -> bool {
+        self.has_received(hash) || self.journal_lists(Direction::Received, hash)
+    }
+
     /// By the journal, which needs no cluster.
     pub fn has_offered(&self, hash: PaymentHash) -> bool {
+        self.journal_lists(Direction::Offered, hash)
+    }
+
+    fn journal_lists(&self, direction: Direction, hash: PaymentHash) -> bool {
         let mut htlcs = self.entry().validated.iter().flat_map(|ours| ours.holder.commitment.htlcs.iter());
-        htlcs.any(|htlc| (htlc.direction, htlc.payment_hash) == (Direction::Offered, hash))
+        htlcs.any(|htlc| (htlc.direction, htlc.payment_hash) == (direction, hash))
     }
 
     /// A close that is not worth its fee never confirms, so its HTLCs never fail.

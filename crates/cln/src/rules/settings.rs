@@ -11,9 +11,7 @@ use crate::{folder, protocol::hsm::Setup, stock::Daemon};
 pub const LEAST_DELTA: u16 = 36;
 /// The cluster closes a channel 18 blocks before a paid HTLC expires, so a payment must arrive with more to spare.
 const LEAST_FINAL: u64 = 24;
-/// The node's default. A channel that we fund with fewer keeps this many's fee limit, as room for a higher rate.
-const USUAL_SLOTS: u16 = 30;
-/// With the usual cap on dust, they leave room for [`FeeRoom::SPIKE_SAT_VB`].
+/// Fewer slots leave more of the fee limit for a higher rate.
 const RECOMMENDED_SLOTS: u16 = 10;
 const UNSUPPORTED: [&str; 3] =
     ["experimental-dual-fund", "experimental-simple-close", "experimental-shutdown-wrong-funding"];
@@ -121,14 +119,6 @@ impl Terms {
         Ok(())
     }
 
-    pub fn limits_as_funder(&self) -> ChannelLimits {
-        let usual_sat = ChannelLimits { htlcs_each_way: USUAL_SLOTS, ..self.channel }.fee_sat();
-        let limit_sat = usual_sat.min(self.cluster.fee_limit_sat(0, 0, Side::Holder, Node::AsksFirst));
-        let room = FeeRoom { sat: limit_sat.saturating_sub(self.channel.dust_sat) };
-        let sat_vb = room.most_per_kw(2 * self.channel.htlcs_each_way) / 250;
-        ChannelLimits { feerate_sat_vb: sat_vb.max(self.channel.feerate_sat_vb), ..self.channel }
-    }
-
     pub fn params(&self, keys: Basepoints, setup: &Setup) -> Result<ChannelParams> {
         ensure!(setup.has_anchors, "a guarded channel needs option_anchors");
         ensure!(setup.close_to == self.sweep.script_pubkey().as_bytes(), "close_to is not the sweep address");
@@ -137,7 +127,7 @@ impl Terms {
             holder_is_funder: setup.holder_is_funder,
             holder: Party { keys, to_self_delay: setup.holder_delay },
             counterparty: setup.counterparty,
-            limits: Some(if setup.holder_is_funder { self.limits_as_funder() } else { self.channel }),
+            limits: Some(self.channel),
         };
         self.cluster.admit_opening(&params, 0, Node::AsksFirst)?;
         Ok(params)

@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::anyhow;
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::{task::JoinSet, time::timeout};
 
@@ -146,7 +147,7 @@ impl Relay {
         tokio::select! { () = down => {}, () = up => {} }
     }
 
-    /// An unguarded channel does not wait. Its peer could claim on chain meanwhile, unseen by the cluster.
+    /// An unguarded channel does not wait for a majority. Its peer could claim on chain meanwhile, unseen by the cluster.
     async fn save(&self, preimages: Vec<channel::Preimage>) {
         match &self.guarded {
             _ if preimages.is_empty() => {}
@@ -172,8 +173,12 @@ impl Relay {
                     FromPeer::Fulfil(preimage) => Some(preimage),
                     _ => None,
                 };
-                let shown = frames.iter().filter_map(fulfil).collect();
-                self.save(shown).await;
+                let shown = Vec::from_iter(frames.iter().filter_map(fulfil));
+                self.save(shown.clone()).await;
+                // Once its HTLC has left the commitments, the payee never shows a preimage again.
+                if self.guarded.is_none() {
+                    join_all(shown.into_iter().map(|preimage| self.node.await_second_copy(preimage))).await;
+                }
                 for frame in frames {
                     if let Some(frame) = self.judge(frame).await {
                         channeld.send(frame).await;

@@ -66,7 +66,7 @@ async fn answer_all(
                 continue;
             }
             (Request::Revoke(number), None) => {
-                node.note_revoked(client, named.get().copied(), *number).await;
+                node.admit_revocation(client, named.get().copied(), *number).await?;
                 stock.ask(bytes).await
             }
             (Request::Stock, _) | (_, None) => stock.ask(bytes).await,

@@ -170,7 +170,7 @@ async fn judge_command(node: &Node, mut command: Value) -> Result<Value> {
     // The signer would refuse it too, but cannot say why.
     let rates = node.rpc().await.call("feerates", json!({ "style": "perkw" })).await?;
     if let Ok(per_kw) = u32::deserialize(&rates["perkw"]["unilateral_anchor_close"]) {
-        feerates::admit_opening(per_kw, node.terms()?.limits_as_funder())?;
+        feerates::admit_opening(per_kw, node.terms()?.channel)?;
     }
 
     // The node forgets `close_to` for a peer that takes no upfront script.

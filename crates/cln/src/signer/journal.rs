@@ -24,6 +24,8 @@ const CHANNELS_1: TableDefinition<u64, &[u8]> = TableDefinition::new("channels 1
 const PREIMAGES: TableDefinition<[u8; 32], ()> = TableDefinition::new("preimages 1");
 /// Our last revoked commitment on each unguarded channel, by the peer and row from which the stock signer derives it.
 const REVOKED: TableDefinition<([u8; 33], u64), u64> = TableDefinition::new("revoked 1");
+/// The first of ours that the node has had signed there, which it may have published.
+const SIGNED: TableDefinition<([u8; 33], u64), u64> = TableDefinition::new("signed 1");
 /// The count of each unguarded channel's offers that a majority is known to have.
 const SAVED_OFFERS: TableDefinition<[u8; 32], u64> = TableDefinition::new("saved offers 1");
 const CACHE_BYTES: usize = 16 << 20;
@@ -85,6 +87,7 @@ impl Journal {
         change.open_table(CHANNELS)?;
         change.open_table(PREIMAGES)?;
         change.open_table(REVOKED)?;
+        change.open_table(SIGNED)?;
         change.open_table(SAVED_OFFERS)?;
         change.commit()?;
         Ok(Self(database))
@@ -110,17 +113,28 @@ impl Journal {
         commit_with_header(change, |header| header.has_recovered = true)
     }
 
-    pub(super) fn last_revoked(&self, peer: Point, dbid: u64) -> Result<Option<u64>> {
-        Ok(self.0.begin_read()?.open_table(REVOKED)?.get((peer.0, dbid))?.map(|number| number.value()))
-    }
-
-    pub(super) fn note_revoked(&self, peer: Point, dbid: u64, number: u64) -> Result<()> {
+    /// Notes that our commitment is to be revoked, unless it may have been published. Returns whether it may be.
+    pub(super) fn revoke(&self, peer: Point, dbid: u64, number: u64) -> Result<bool> {
         let change = self.0.begin_write()?;
-        if self.last_revoked(peer, dbid)? < Some(number) {
+        let [revoked, signed] = marks(&change, peer, dbid)?;
+        let is_allowed = signed.is_none_or(|signed| number < signed);
+        if is_allowed && revoked < Some(number) {
             change.open_table(REVOKED)?.insert((peer.0, dbid), number)?;
             change.commit()?;
         }
-        Ok(())
+        Ok(is_allowed)
+    }
+
+    /// Notes that it is to be signed, unless it is revoked. Returns whether it may be.
+    pub(super) fn sign(&self, peer: Point, dbid: u64, number: u64) -> Result<bool> {
+        let change = self.0.begin_write()?;
+        let [revoked, signed] = marks(&change, peer, dbid)?;
+        let is_allowed = revoked < Some(number);
+        if is_allowed && signed.is_none_or(|signed| number < signed) {
+            change.open_table(SIGNED)?.insert((peer.0, dbid), number)?;
+            change.commit()?;
+        }
+        Ok(is_allowed)
     }
 
     pub(super) fn saved_offers(&self, channel: BoltId) -> Result<Option<u64>> {
@@ -162,6 +176,12 @@ impl Journal {
         }
         Ok(change.commit()?)
     }
+}
+
+fn marks(change: &WriteTransaction, peer: Point, dbid: u64) -> Result<[Option<u64>; 2]> {
+    let read =
+        |table| anyhow::Ok(change.open_table(table)?.get((peer.0, dbid))?.map(|number| number.value()));
+    Ok([read(REVOKED)?, read(SIGNED)?])
 }
 
 fn commit_with_header(change: WriteTransaction, edit: impl FnOnce(&mut Header)) -> Result<()> {

@@ -82,7 +82,7 @@ async fn answer(
         NodeRequest::SignClose { dbid, tx, .. } if let Some(channel) = node.in_row(dbid) => {
             reply::close_signature(sign_close(node, channel, &tx).await)
         }
-        NodeRequest::SignClose { peer, dbid, number, .. } if node.is_revoked(peer, dbid, number).await => {
+        NodeRequest::SignClose { peer, dbid, number, .. } if !node.admits_close(peer, dbid, number).await => {
             let peer = hex::encode(peer.0);
             tracing::error!(
                 "the database has a revoked commitment of a channel with {peer}, who must close it"

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{channel::Channel, journal::Journal, node::Node};
+use super::{channel::Channel, journal::Journal, node::Node, payments::LOOK_AGAIN_AFTER};
 use crate::{protocol::listing::Hex, rules::receipts::Key};
 
 const SCATTER_EVERY: Duration = Duration::from_secs(1);
@@ -47,7 +47,7 @@ impl Node {
         }
     }
 
-    /// For a caller that must not wait for the cluster. The journal has them until they are saved.
+    /// For a caller that must not wait for a majority. The journal has them until they are saved.
     pub async fn keep_preimages(&'static self, mut preimages: Vec<Preimage>) {
         preimages.retain(|preimage| !self.level.initialized() || !self.receivers(preimage.hash()).is_empty());
         if preimages.is_empty() {
@@ -59,6 +59,20 @@ impl Node {
             tokio::spawn(self.save_kept(preimages));
         };
         _ = tokio::spawn(keep).await;
+    }
+
+    /// Returns once a replica has it for each guarded channel that it can claim an HTLC of. The journal's disk may be lost.
+    pub async fn await_second_copy(&'static self, preimage: Preimage) {
+        let hash = preimage.hash();
+        for id in self.receivers(hash) {
+            let is_listed = |it: Arc<Channel>| it.id == id && it.with(|rules| rules.lists_received(hash));
+            while self.receiving_channels(hash).any(is_listed) {
+                match self.connecting.wait().await.scatter_preimage(id, preimage).await {
+                    Ok(()) => break,
+                    Err(_) => tokio::time::sleep(LOOK_AGAIN_AFTER).await,
+                }
+            }
+        }
     }
 
     /// Saves what the last run may not have: the journal's preimages, and those of the node's paid invoices.
@@ -93,9 +107,8 @@ impl Node {
             let cluster = self.connecting.wait().await;
             loop {
                 for preimage in &preimages {
-                    for id in self.receivers(preimage.hash()) {
-                        _ = cluster.scatter_preimage(id, *preimage).await;
-                    }
+                    let ids = self.receivers(preimage.hash()).into_iter();
+                    join_all(ids.map(|id| cluster.scatter_preimage(id, *preimage))).await;
                 }
                 tokio::time::sleep(SCATTER_EVERY).await;
             }
@@ -104,12 +117,16 @@ impl Node {
         self.journal(move |journal| journal.set_preimages(&preimages, false)).await;
     }
 
-    /// The node may lack the HTLC of a channel that is closing, or have forgotten the whole channel.
     fn receivers(&self, hash: PaymentHash) -> HashSet<ChannelId> {
+        self.receiving_channels(hash).map(|channel| channel.id).collect()
+    }
+
+    /// The node may lack the HTLC of a channel that is closing, or have forgotten the whole channel.
+    fn receiving_channels(&self, hash: PaymentHash) -> impl Iterator<Item = Arc<Channel>> + use<> {
         let (sources, mut channels) = (self.payments.lock().with_hash(hash), self.closing());
         channels.retain(|channel| channel.with(|rules| rules.has_received(hash)));
         channels.extend(sources.iter().filter_map(|source| self.guarded(source.channel)));
-        channels.iter().map(|channel| channel.id).collect()
+        channels.into_iter()
     }
 
     async fn save_preimage(&'static self, id: ChannelId, preimage: Preimage) -> Result<(), client::Error> {

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use channel::{Direction, Point};
-use client::{ClientConfig, ConnectError, Connecting, Error, Refusal, Succession, Writer};
+use client::{ClientConfig, ConnectError, Error, Refusal, Succession, Writer};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
@@ -190,13 +190,11 @@ impl Node {
         self.edit_header(move |header| header.delta = Some(delta)).await;
 
         let tenure = folder::tenure(Path::new(folder::NAME));
-        let (mut succession, config) = (
-            tenure.begin_beside(&self.config).await?,
-            ClientConfig { cltv_expiry_delta: Some(delta), ..self.config.clone() },
-        );
+        let (mut succession, config) =
+            (tenure.begin()?, ClientConfig { cltv_expiry_delta: Some(delta), ..self.config.clone() });
         // A gateway's first run may replace a writer with no mark, which here would be another node.
         succession.only_after.iter_mut().for_each(|marks| marks.retain(|mark| *mark != Succession::UNMARKED));
-        let (mark, connecting) = (succession.mark, Connecting::start(&config, Some(succession))?);
+        let (mark, connecting) = (succession.mark, tenure.connect(&config, succession)?);
         _ = self.connecting.set(connecting.clone());
         let mut reported = String::new();
         let writer = loop {

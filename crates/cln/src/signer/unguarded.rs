@@ -1,5 +1,6 @@
-//! Keeps an old database from publishing an unguarded channel's commitment that the journal knows to be revoked.
+//! No commitment of an unguarded channel is both revoked and signed, in either order, however old the database is.
 
+use anyhow::{Result, ensure};
 use channel::Point;
 
 use super::node::Node;
@@ -7,14 +8,22 @@ use crate::protocol::{hsm::Client, peer::BoltId};
 
 impl Node {
     /// Before the secret leaves the stock signer.
-    pub async fn note_revoked(&'static self, client: Client, channel: Option<BoltId>, number: u64) {
-        self.journal(move |journal| journal.note_revoked(client.peer, client.dbid, number)).await;
+    pub async fn admit_revocation(
+        &'static self,
+        client: Client,
+        channel: Option<BoltId>,
+        number: u64,
+    ) -> Result<()> {
+        let is_allowed = self.journal(move |journal| journal.revoke(client.peer, client.dbid, number)).await;
+        ensure!(is_allowed, "the node may have published commitment {number}, so close this channel again");
         if let Some(channel) = channel.filter(|id| self.header.lock().doubts(*id)) {
             self.edit_header(move |header| _ = header.agreed.insert(channel)).await;
         }
+        Ok(())
     }
 
-    pub async fn is_revoked(&'static self, peer: Point, dbid: u64, number: u64) -> bool {
-        Some(number) <= self.journal(move |journal| journal.last_revoked(peer, dbid)).await
+    /// Before the signature leaves it.
+    pub async fn admits_close(&'static self, peer: Point, dbid: u64, number: u64) -> bool {
+        self.journal(move |journal| journal.sign(peer, dbid, number)).await
     }
 }

@@ -60,6 +60,13 @@ pub fn htlc(direction: Direction, preimage: Preimage) -> Htlc {
     Htlc { direction, amount_msat: PAYMENT_SAT * 1000, payment_hash: preimage.hash(), cltv_expiry }
 }
 
+/// The peer's offer of its next HTLC.
+pub fn add(row: &Row, preimage: Preimage) -> Vec<u8> {
+    let Htlc { amount_msat, payment_hash, .. } = htlc(Direction::Received, preimage);
+    let (id, amount) = (row.next_id.to_be_bytes(), amount_msat.to_be_bytes());
+    message(128, &[&row.id().0, &id, &amount, &payment_hash.0, &EXPIRY.to_be_bytes()])
+}
+
 pub fn offer(preimage: Preimage) -> Vec<u8> {
     let Htlc { amount_msat, cltv_expiry, payment_hash, .. } = htlc(Direction::Offered, preimage);
     message(1004, &[&amount_msat.to_be_bytes(), &cltv_expiry.to_be_bytes(), &payment_hash.0])
@@ -309,11 +316,9 @@ impl Node {
 
     /// Returns the HTLC's id.
     pub fn receive(&mut self, dbid: u64, preimage: Preimage) -> Result<u64> {
-        let (row, htlc) = (self.row(dbid), htlc(Direction::Received, preimage));
-        let (id, amount) = (row.next_id.to_be_bytes(), htlc.amount_msat.to_be_bytes());
-        let add = message(128, &[&row.id().0, &id, &amount, &htlc.payment_hash.0, &EXPIRY.to_be_bytes()]);
+        let add = add(&self.row(dbid), preimage);
         self.channeld(dbid).peer.tell(add)?;
-        self.commit(dbid, |row| row.add(htlc))
+        self.commit(dbid, |row| row.add(htlc(Direction::Received, preimage)))
     }
 
     /// Returns the ids of the incoming HTLC and of the onward one.

@@ -188,7 +188,8 @@ fn configs(config: &str) -> Value {
     let lines = || config.lines().filter_map(|line| line.split_once('='));
     for (name, value) in lines() {
         let values: Vec<_> = lines().filter(|(other, _)| *other == name).map(|(_, value)| value).collect();
-        configs[name] = json!({ "value_int": value.parse::<u64>().ok(), "values_str": values });
+        let number = value.parse::<u64>().ok();
+        configs[name] = json!({ "value_int": number, "value_msat": number, "values_str": values });
     }
     configs
 }

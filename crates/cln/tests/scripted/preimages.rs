@@ -7,7 +7,7 @@ use quorumwatch_cln::protocol::{daemon, message};
 use serde_json::json;
 
 use crate::{
-    channels::{EXPIRY, ONCHAIND},
+    channels::{EXPIRY, ONCHAIND, Tapped},
     database::Fate,
     lightningd::Node,
     losses::PREIMAGE,
@@ -39,14 +39,20 @@ fn lose_a_forward(node: &mut Node) -> Result<(u64, u64)> {
     recover(node, &backup).map(|()| (up, down))
 }
 
-pub fn a_close_is_searched_whatever_onchaind_calls_it(node: &mut Node) -> Result<()> {
-    let (up, down) = lose_a_forward(node)?;
+/// The payee closes and claims. The search lasts while the `onchaind` that this returns does.
+fn claim_on_chain(node: &mut Node, down: u64) -> Result<Tapped> {
     let previous_output = OutPoint::new(Txid::from_byte_array(CLOSE), 2);
     let claim = TxIn { previous_output, witness: Witness::from_slice(&[PREIMAGE.0]), ..TxIn::default() };
     let claim = Transaction { input: vec![claim], ..node.row(down).tx };
     node.database.lock().tip.push(claim);
     let onchaind = node.onchaind(down)?;
     onchaind.daemon.send(spend());
+    Ok(onchaind)
+}
+
+pub fn a_close_is_searched_whatever_onchaind_calls_it(node: &mut Node) -> Result<()> {
+    let (up, down) = lose_a_forward(node)?;
+    let _onchaind = claim_on_chain(node, down)?;
     ensure!(gets_saved(node, up, PREIMAGE), "the payee's claim is missed");
     Ok(())
 }
@@ -80,10 +86,12 @@ pub fn a_channel_that_the_node_has_forgotten_gets_its_preimage(node: &mut Node) 
 pub fn a_preimage_outlives_a_restart_in_an_outage(node: &mut Node) -> Result<()> {
     let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
     node.connect(down)?;
-    let (_, onward) = node.forward(up, down, PREIMAGE)?;
+    node.forward(up, down, PREIMAGE)?;
     // A replica that ran could pass the preimage on to the others.
     node.stop_replicas(5)?;
-    node.pay_onward(down, onward, PREIMAGE)?;
+    let mut onchaind = node.onchaind(down)?;
+    onchaind.daemon.send(daemon::found_preimage(PREIMAGE));
+    onchaind.outer.hear()?;
     node.kill();
     node.start_replicas(5)?;
     node.start()?;
@@ -91,43 +99,66 @@ pub fn a_preimage_outlives_a_restart_in_an_outage(node: &mut Node) -> Result<()>
     Ok(())
 }
 
-/// An unguarded payee settles while so many replicas are down, and the node then loses its disk.
-fn lose_the_disk_in_an_outage(node: &mut Node, stopped: u8, restarts: bool) -> Result<&'static str> {
+/// An unguarded payee settles while one replica is up, and the node loses its disk at once.
+fn lose_the_disk_in_an_outage(node: &mut Node, restarts: bool) -> Result<()> {
     let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
     node.connect(down)?;
     let (backup, (_, onward)) = (node.backup()?, node.forward(up, down, PREIMAGE)?);
-    node.stop_replicas(stopped)?;
+    node.stop_replicas(4)?;
     if restarts {
         node.start()?;
         node.connect(down)?;
     }
-    // The node has noticed the outage, and outlives the payment by a moment.
-    std::thread::sleep(3 * A_WHILE);
     node.pay_onward(down, onward, PREIMAGE)?;
-    std::thread::sleep(5 * A_WHILE);
     node.kill();
-    node.start_replicas(stopped)?;
+    node.start_replicas(4)?;
     recover(node, &backup)?;
-    match node.collects(&[PREIMAGE], EXPIRY) {
-        Err(error) if error.to_string().contains("is lost") => Ok("lost"),
-        outcome => outcome.map(|()| "collected"),
-    }
+    node.collects(&[PREIMAGE], EXPIRY)
 }
 
 pub fn one_replica_keeps_a_preimage_whose_disk_is_lost(node: &mut Node) -> Result<()> {
-    ensure!(lose_the_disk_in_an_outage(node, 4, false)? == "collected");
-    Ok(())
+    lose_the_disk_in_an_outage(node, false)
 }
 
 pub fn one_replica_keeps_a_preimage_after_a_start_in_the_outage(node: &mut Node) -> Result<()> {
-    ensure!(lose_the_disk_in_an_outage(node, 4, true)? == "collected");
-    Ok(())
+    lose_the_disk_in_an_outage(node, true)
+}
+
+/// Returns whether `channeld` hears the payee's fulfil, and so would let the HTLC leave the commitments.
+fn is_fulfilled(node: &mut Node, down: u64) -> bool {
+    let peer = &mut node.channeld(down).peer;
+    peer.outer.send(message(130, &[&[0; 40], &PREIMAGE.0]));
+    peer.daemon.hear_within(3 * A_WHILE).is_some()
 }
 
 pub fn a_preimage_outlives_its_disk_with_no_replica(node: &mut Node) -> Result<()> {
-    let forward = lose_the_disk_in_an_outage(node, 5, false)?;
-    open_bug::expect_failure!("cln-cut-off-disk-takes-preimage", forward, right: "collected", today: "lost");
-    Ok(())
+    let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(down)?;
+    let backup = node.backup()?;
+    node.forward(up, down, PREIMAGE)?;
+    node.stop_replicas(5)?;
+    let mut is_paid = is_fulfilled(node, down);
+    node.start()?;
+    node.connect(down)?;
+    is_paid |= is_fulfilled(node, down);
+    node.kill();
+    node.start_replicas(5)?;
+    recover(node, &backup)?;
+    let _onchaind = if is_paid { None } else { Some(claim_on_chain(node, down)?) };
+    ensure!(gets_saved(node, up, PREIMAGE), "the payee is paid, and nobody has the preimage");
+    node.collects(&[PREIMAGE], EXPIRY)
+}
+
+pub fn a_fulfil_goes_on_once_one_replica_is_back(node: &mut Node) -> Result<()> {
+    let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(down)?;
+    node.forward(up, down, PREIMAGE)?;
+    node.stop_replicas(5)?;
+    // One that no guarded channel has received does not wait.
+    node.channeld(down).peer.tell(message(130, &[&[0; 40], &[8; 32]]))?;
+    ensure!(!is_fulfilled(node, down));
+    node.cluster.apply(&trace::Op::Start { replica: 0 })?;
+    node.channeld(down).peer.daemon.hear().map(drop)
 }
 
 pub fn onchaind_gets_its_point_without_the_cluster(node: &mut Node) -> Result<()> {

@@ -2,9 +2,11 @@
 
 use anyhow::{Result, ensure};
 use channel::{Preimage, Side};
-use quorumwatch_cln::protocol::{daemon, hsm};
+use quorumwatch_cln::protocol::{daemon, hsm, message};
 
 use crate::{
+    channels::CHANNELD,
+    database::PEER,
     lightningd::{Backup, Node},
     losses::PREIMAGE,
     unguarded::recover,
@@ -69,5 +71,47 @@ pub fn a_commitment_that_the_journal_shows_revoked_is_not_signed(node: &mut Node
     start_on(node, &old)?;
     ensure!(!is_signed(node, up)?, "the whole channel is lost: a revoked commitment is signed");
     ensure!(is_signed(node, idle)?, "a channel that has not changed cannot close");
+    Ok(())
+}
+
+/// Old databases can ask for anything, in any order. Each history has a channel of its own, and all go in step, so that
+/// a crash of the node is one more choice before each request.
+pub fn no_history_has_a_commitment_both_signed_and_revoked(node: &mut Node) -> Result<()> {
+    const NUMBERS: u64 = 3;
+    const LENGTH: u32 = 3;
+    let (histories, template) = ((2 * NUMBERS).pow(LENGTH), node.add_unguarded()?);
+    node.start()?;
+    let tx = crate::channels::with_psbt(&node.row(template).tx);
+    for crashes in 0..1u64 << (LENGTH - 1) {
+        // The highest that was revoked, whose secret gives all earlier ones, and the lowest that was signed.
+        let mut given = vec![(None::<u64>, None::<u64>); histories as usize];
+        for place in 0..LENGTH {
+            if (crashes << 1) >> place & 1 == 1 {
+                node.start()?;
+            }
+            for (history, (revoked, signed)) in (0..).zip(&mut given) {
+                let dbid: u64 = 1_000 + crashes * histories + history;
+                let choice = history / (2 * NUMBERS).pow(place) % (2 * NUMBERS);
+                let (number, what) =
+                    (choice / 2, format!("request {place} of history {history}, crashes {crashes:b}"));
+                if choice % 2 == 0 {
+                    let is_given =
+                        node.client(dbid, CHANNELD)?.ask(message(40, &[&number.to_be_bytes()])).is_ok();
+                    ensure!(
+                        is_given == signed.is_none_or(|signed| number < signed),
+                        "{what}: revoked {is_given}"
+                    );
+                    *revoked = (*revoked).max(is_given.then_some(number));
+                } else {
+                    let request =
+                        message(5, &[&PEER, &dbid.to_be_bytes(), &tx, &PEER, &number.to_be_bytes()]);
+                    let is_given =
+                        node.signer().ask(request)? != hsm::reply::close_signature(hsm::FALSE_SIGNATURE);
+                    ensure!(is_given == (*revoked < Some(number)), "{what}: signed {is_given}");
+                    *signed = signed.iter().copied().chain(is_given.then_some(number)).min();
+                }
+            }
+        }
+    }
     Ok(())
 }

@@ -53,26 +53,48 @@ pub fn the_cap_lowers_no_rate_to_under_the_floor(node: &mut Node) -> Result<()> 
 
 pub fn a_rate_follows_a_spike_as_far_as_the_fee_limit_allows(node: &mut Node) -> Result<()> {
     let old = node.add_unguarded()?;
-    for (slots, line, sat_vb) in [(10, "", 105), (30, "max-concurrent-htlcs=30\n", 42)] {
+    // The limits are those that release 0.5.0 gives these settings.
+    for (slots, line, sat_vb, limit_sat) in [
+        (5, "max-concurrent-htlcs=5\n", 95, 69_775),
+        (10, "", 68, 80_525),
+        (30, "max-concurrent-htlcs=30\n", 42, 123_525),
+    ] {
         node.database.lock().later_lines = line;
         let dbid = open_at(node, 5)?;
         ensure!(fill_in_a_spike(node, dbid, slots)? == sat_vb);
         let limits = node.record(dbid)?.newest().and_then(|state| state.params.limits);
-        ensure!(limits.is_some_and(|limits| limits.fee_sat() <= 123_525), "a cheater can burn more");
+        ensure!(limits.is_some_and(|limits| limits.fee_sat() <= limit_sat), "a cheater can burn more");
     }
     node.connect(old)?;
     ensure!(capped_per_kw(node, old, 1_000)? == 250_000, "an unguarded channel is capped");
     Ok(())
 }
 
+/// Each is the highest rate at which those settings open a channel.
+const OPENINGS: [(u16, &str, u32); 4] = [
+    (5, "max-concurrent-htlcs=5\n", 95),
+    (10, "", 84),
+    (30, "max-concurrent-htlcs=30\n", 68),
+    (15, "max-concurrent-htlcs=15\nmax-dust-htlc-exposure-msat=133100000\n", 151),
+];
+
 pub fn a_peer_can_fill_its_slots_at_the_opening_rate(node: &mut Node) -> Result<()> {
-    for (slots, line, sat_vb) in [(10, "", 125), (6, "max-concurrent-htlcs=6\n", 151)] {
+    for (slots, line, sat_vb) in OPENINGS {
         node.database.lock().later_lines = line;
-        let dbid = open_at(node, sat_vb)?;
-        fill_in_a_spike(node, dbid, slots)?;
+        let dbid = open_at(node, sat_vb).with_context(|| format!("{slots} slots at {sat_vb} sat/vB"))?;
+        ensure!(fill_in_a_spike(node, dbid, slots)? == sat_vb);
     }
-    node.database.lock().later_lines = "max-concurrent-htlcs=30\n";
-    ensure!(open_at(node, 151).is_err(), "a channel opens that the peer's HTLCs would close");
+    Ok(())
+}
+
+pub fn an_opening_with_no_room_for_the_peers_htlcs_is_declined(node: &mut Node) -> Result<()> {
+    for (slots, line, sat_vb) in OPENINGS {
+        node.database.lock().later_lines = line;
+        ensure!(
+            open_at(node, sat_vb + 1).is_err(),
+            "a channel opens that {slots} HTLCs of the peer's would close"
+        );
+    }
     Ok(())
 }
 
