@@ -135,13 +135,34 @@ def test_an_image_of_a_gateways_disk_is_stale_once_that_gateway_has_restarted(cl
     channel.update(4_000_000)
 
 
-def test_an_image_on_another_machine_replaces_its_original_only_once_that_has_stopped(
-    cluster: Cluster,
-) -> None:
-    channel, image = Channel(cluster), cluster.folder / "image"
+def image_on_another_machine(cluster: Cluster) -> Path:
+    image = cluster.folder / "image"
     shutil.copytree(cluster.bundle(NODE), image, copy_function=os.link)
     tenure, boot = image / "gateway-tenure.json", Path("/proc/sys/kernel/random/boot_id").read_text().strip()
     tenure.write_text(tenure.read_text().replace(boot, "another"))
+    return image
+
+
+def test_an_image_whose_network_comes_late_leaves_its_original_serving(cluster: Cluster) -> None:
+    channel, image = Channel(cluster), image_on_another_machine(cluster)
+    settings = image / "cluster.toml"
+    text, links = settings.read_text(), [Link(cluster.cleanup, address) for address in cluster.addresses]
+    for address, link in zip(cluster.addresses, links, strict=True):
+        link.is_cut, text = True, text.replace(address, link.address)
+    settings.unlink()
+    settings.write_text(text)
+    copy = start_from(cluster, image)
+    until(lambda: "waiting for the cluster" in cluster.log("copy"), "the image to find no cluster")
+    for link in links:
+        link.is_cut = False
+    require(standing(copy, channel) == "fenced", "the image has taken over")
+    require(standing(cluster.writer, channel) == "serves", "the image has fenced its original")
+
+
+def test_an_image_on_another_machine_replaces_its_original_only_once_that_has_stopped(
+    cluster: Cluster,
+) -> None:
+    channel, image = Channel(cluster), image_on_another_machine(cluster)
     require(standing(start_from(cluster, image), channel) == "fenced", "the image has taken over")
     require(standing(cluster.writer, channel) == "serves", "the image has fenced its original")
     cluster.end("gateway")

@@ -10,3 +10,6 @@
 **Cause.** A replica tells a failure once it has stored it, and does not wait until a majority has.
 
 **What a fix needs.** No code was tried. A majority must order the two, and [ballots would delay the preimage](../outcomes.md).
+
+- Telling a failure only once three replicas hold it ends the first scene and not the second. Facts merge by union, so a failure that one replica has stored still spreads after three others have told the preimage.
+- **Left to try:** each replica stores a vote of its own for whichever it meets first, and either outcome is told on three votes. A split vote can wait for the absent replicas, since the node has the preimage then. Rebuilt stores, full disks and replicas of 0.5.0 each need a rule, so it needs a model first.

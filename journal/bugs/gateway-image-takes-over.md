@@ -7,7 +7,7 @@
 
 **Cause.** An image keeps the tenure file's inode and creation time. A gateway that starts on it has the same bytes, and meets the same cluster, as the original after a crash. That one must take over by itself.
 
-**Fix.** Each run notes the kernel's boot id. A start under another one stays fenced if three trusted replicas go on hearing a writer for 5 s. It costs one round of statuses after a reboot.
+**Fix.** Each run notes the kernel's boot id. A start under another one stays fenced if three replicas go on hearing a writer for 5 s. It costs one round of statuses after a reboot.
 
 **The limit.** An original that is paused or cut off looks like one that has crashed. Under the same boot id nothing is asked, since a standby of the same folder must replace a live run.
 

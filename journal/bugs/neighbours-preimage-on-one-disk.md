@@ -1,6 +1,6 @@
 # A saved preimage can reach another node's channel on one replica only, and be lost with it
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: a tester of the fixes
 - Test: `nor_do_two_that_lack_its_part_at_another_node` in `crates/consensus/tests/protocol/preimages.rs`
@@ -9,6 +9,9 @@
 
 **Cause.** [The three that save a preimage](shared-preimage-on-one-disk.md) must agree only on the saving node's channels.
 
-**Not tried.** If they had to agree on every node's, a neighbour that knows the hash could hold the save up for ever, by adding and failing HTLCs.
+**Fix.** Each replica also names a digest of other nodes' channels with the hash (`writer/src/receivers.rs`). A neighbour could keep those from ever agreeing, by adding and failing HTLCs.
+So three also count if each has caught up with two trusted peers since the preimage first reached it. Its answers give both times by its own clock.
 
-**Left to try.** A replica drops no preimage until it is current as of its arrival.
+Keeping each preimage until the replica has caught up was rejected: it would have to outlast a restart, which takes a stored mark for every payment.
+
+**Cost.** 33 more bytes in the answer to a preimage. A save waits for one catch-up, about 0.1 s, while a neighbour's HTLC with that hash is on its way, or is on over 1,024 channels.

@@ -11,4 +11,4 @@
 
 **Fix.** A forward is declined as `OnwardPadded` if it would leave an HTLC of the onward commitment beside more than 50 small ones that it cannot pay for at 50 sat/vB (`writer/src/forwards/padding.rs`).
 
-**Cost.** A channel with a larger HTLC and little balance of ours takes only 50 small forwards at once. A node that asks beforehand is [not covered](asking-node-pads-onward.md).
+**Cost.** A channel with a larger HTLC and little balance of ours takes only 50 small forwards at once. A node that asks beforehand [has its own rule](asking-node-pads-onward.md).

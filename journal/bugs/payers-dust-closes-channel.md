@@ -11,6 +11,8 @@
 
 The refusal is right. The peer can mine its revoked commitment, whose fee is 250,512 sat. A penalty then takes under 750,000 sat of the 950,000 that are ours, so the loss is over the limit of 164,525.
 
+So the tester's scene asks for two things that exclude each other. It requires that step to be signed, on a channel whose limit promises that no cheat costs over 164,525 sat. Once the node has the HTLC's preimage, the cheat costs it 200,512 sat before any fee of the penalty.
+
 **Weighed, and not built.**
 
 | option | why not |

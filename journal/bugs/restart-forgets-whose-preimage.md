@@ -10,3 +10,4 @@
 **Cause.** Only [memory](neighbours-preimage-closes-channel.md) says that the preimage was another node's. A replica that does not know defends the HTLC.
 
 **What a fix needs.** No code was tried. The record must say whose preimage it is, and the node's own save must outrank that in every merge.
+A mark beside the preimage is unsafe: three replicas that took the node's own save as the first word would copy the mark from a fourth, and give up an HTLC that is paid. So a neighbour's preimage has to be a fact of another kind, which the node's save or forward replaces on all of its channels.

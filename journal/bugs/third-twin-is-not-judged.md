@@ -10,3 +10,14 @@
 **Cause.** `EndedOffers` (crates/policy/src/ended_offers.rs) compares our commitment's old list with its new one, and those are equal here.
 
 **What a fix needs.** No code was tried. Once the peer has revoked, an offer in its commitment that our next one lacks has ended. But a revocation is a fact, which each replica may get before or after that step. So the step would have to say what the peer has acknowledged.
+
+**No rule on today's steps can work.** Ours lists one part, theirs lists two, and the peer also adds an HTLC of its own. Two legal histories then send the same revocation and the same steps:
+
+| the peer | our next commitment | their next | it must be |
+| --- | --- | --- | --- |
+| revokes, fails the first part, and signs | the second part | the second and a new third | refused |
+| signs before it has seen the second part, and then revokes | the first part | the first and the second | signed, since the node cannot take either back |
+
+The order in which the node saves the revocation and the step proves nothing, since it may gather both messages into one step. A refusal in the second history would stall the channel until it closes.
+
+**The bound.** The third part takes the place of an equal one, so no more is at stake than when the second was judged. `may_forward` judges it rightly. Nobody else has checked this argument.

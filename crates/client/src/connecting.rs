@@ -26,11 +26,33 @@ pub struct Connecting {
 impl Connecting {
     /// Begins to take over, as [`Writer::connect`] or [`Writer::connect_in_succession`] does, and returns at once.
     pub fn start(config: &ClientConfig, succession: Option<Succession>) -> Result<Self, ConnectError> {
+        Self::start_with(config, succession, false)
+    }
+
+    /// It begins to take over once `decide` has said whom it may replace.
+    pub(crate) fn start_after<F: Future<Output = Succession> + Send + 'static>(
+        config: &ClientConfig,
+        decide: impl FnOnce(Writer) -> F,
+    ) -> Result<Self, ConnectError> {
+        let connecting = Self::start_with(config, None, true)?;
+        let (writer, decision) = (connecting.writer.clone(), decide(connecting.writer.clone()));
+        tokio::spawn(async move {
+            let begin = writer::Operation::TakeOver(decision.await);
+            _ = writer.thread.submit(begin, |_| Some(Ok(()))).await;
+        });
+        Ok(connecting)
+    }
+
+    fn start_with(
+        config: &ClientConfig,
+        succession: Option<Succession>,
+        holds_takeover: bool,
+    ) -> Result<Self, ConnectError> {
         let member = config.identity.member;
         let node = member.node().ok_or(ConnectError::NotNode(member))?;
         let memory = birth::path(&config.bundle);
         let known = birth::recall(&memory)?;
-        let thread = Arc::new(Handle::start(config, Role::Node(node), known, succession)?);
+        let thread = Arc::new(Handle::start(config, Role::Node(node), known, succession, holds_takeover)?);
         Ok(Self {
             writer: Writer(Operator::on(thread)),
             memory: known.is_none().then_some(memory),
@@ -68,8 +90,8 @@ impl Connecting {
         self.writer.sign_announcement(channel, announcement)
     }
 
-    /// While under three replicas are connected, hands them a preimage that `save_facts` would refuse. Nothing
-    /// says whether one has kept it, so go on trying to save it.
+    /// Succeeds once one trusted replica has flushed the preimage. While under three are connected, so that `save_facts`
+    /// would refuse it, it goes to them all. It is not saved by that.
     pub fn scatter_preimage(&self, channel: ChannelId, preimage: Preimage) -> Pending<()> {
         let (channel, fact) = (self.writer.node.channel(channel), Fact::Preimage(preimage));
         self.writer.thread.submit(writer::Operation::Scatter { channel, fact }, |_| Some(Ok(())))

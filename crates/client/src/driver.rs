@@ -181,6 +181,10 @@ impl Driver {
         self.state.lock().machine.set_cltv_expiry_delta(blocks);
     }
 
+    pub fn hold_takeover(&self) {
+        self.state.lock().machine.hold_takeover();
+    }
+
     pub fn stage_waits(&self) -> StageWaits {
         self.state.lock().machine.stage_waits().clone()
     }

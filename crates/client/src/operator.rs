@@ -33,7 +33,7 @@ pub struct Frozen {
 impl Operator {
     /// Starts connecting, with the operator's bundle or the node's, and returns at once.
     pub fn start(config: &ClientConfig) -> Result<Self, ConnectError> {
-        Ok(Self::on(Arc::new(Handle::start(config, Role::Operator, None, None)?)))
+        Ok(Self::on(Arc::new(Handle::start(config, Role::Operator, None, None, false)?)))
     }
 
     pub(crate) fn on(thread: Arc<Handle>) -> Self {

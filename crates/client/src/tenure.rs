@@ -9,10 +9,10 @@ use std::{
 };
 
 use anyhow::Context;
-use quorum::{Epoch, MAJORITY, NodeContact, Status, Trust};
+use quorum::{Epoch, MAJORITY};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientConfig, Operator, Succession};
+use crate::{ClientConfig, Connecting, Succession};
 
 const FILE: &str = "gateway-tenure.json";
 /// Replicas that have gone back in time may know only an earlier run than the last.
@@ -114,16 +114,23 @@ impl Tenure {
         })
     }
 
-    /// As [`begin`](Self::begin), but an image of the whole disk does not replace an original that is still running.
-    pub async fn begin_beside(&self, cluster: &ClientConfig) -> anyhow::Result<Succession> {
-        let mut succession = self.begin()?;
+    /// Starts the client for what [`begin`](Self::begin) has given. An image of the whole disk does not replace an
+    /// original that is still running.
+    pub fn connect(&self, cluster: &ClientConfig, mut succession: Succession) -> anyhow::Result<Connecting> {
         let last = recall(&self.folder.join(FILE))?.runs.into_iter().rfind(|run| run.has_served);
         // A reboot has ended that run, unless it was on another machine.
-        let may_be_image = last.and_then(|run| run.boot).is_some_and(|its| Some(its) != boot());
-        if may_be_image && has_lasting_writer(&Operator::start(cluster)?).await {
-            succession.only_after = Some(vec![succession.mark]);
+        if last.and_then(|run| run.boot).is_none_or(|its| Some(its) == boot()) {
+            return Ok(Connecting::start(cluster, Some(succession))?);
         }
-        Ok(succession)
+        Ok(Connecting::start_after(cluster, |client| async move {
+            let ask = || async {
+                client.status().await.iter().flatten().map(|it| it.vitals.hears_writer).collect()
+            };
+            if is_heard_for_long(ask).await {
+                succession.only_after = Some(vec![succession.mark]);
+            }
+            succession
+        })?)
     }
 
     /// Must succeed before the first call is served.
@@ -164,22 +171,18 @@ fn boot() -> Option<String> {
     Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
 }
 
-async fn has_lasting_writer(cluster: &Operator) -> bool {
-    let contact = |status: &Status| (status.trust.clone(), status.vitals.node);
-    is_heard_for_long(|| async { cluster.status().await.iter().flatten().map(contact).collect() }).await
-}
-
-async fn is_heard_for_long<F: Future<Output = Vec<(Trust, NodeContact)>>>(
-    mut ask: impl FnMut() -> F,
-) -> bool {
-    // A standby pings like a writer until three trusted replicas have fenced it.
-    let hears_it = |(trust, node): &&(_, _)| *trust == Trust::Trusted && *node != NodeContact::Absent;
-    let began = Instant::now();
+/// `ask` gives, for each replica that answers, whether it hears a writer. Under three say nothing, and allow no takeover either.
+async fn is_heard_for_long<F: Future<Output = Vec<bool>>>(mut ask: impl FnMut() -> F) -> bool {
+    let mut first_heard = None::<Instant>;
     loop {
-        let has_lasted = began.elapsed() >= WRITER_LINGERS;
-        let is_heard = ask().await.iter().filter(hears_it).count() >= MAJORITY;
-        if has_lasted || !is_heard {
-            return is_heard;
+        let has_lasted = first_heard.is_some_and(|at| at.elapsed() >= WRITER_LINGERS);
+        let answers = ask().await;
+        if answers.len() >= MAJORITY {
+            let is_heard = answers.iter().filter(|hears| **hears).count() >= MAJORITY;
+            if has_lasted || !is_heard {
+                return is_heard;
+            }
+            first_heard.get_or_insert_with(Instant::now);
         }
         tokio::time::sleep(WRITER_LINGERS / 20).await;
     }
@@ -243,22 +246,12 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_standby_that_waits_out_a_blackout_is_not_taken_for_a_living_original() {
-        let doubted =
-            Trust::Doubted { blank: false, awaiting: vec![4], channels_trusted: 0, too_many_lost: false };
-        for trusted in 0..MAJORITY {
-            let mut answers = vec![(Trust::Trusted, NodeContact::Steady); trusted];
-            answers.resize(4, (doubted.clone(), NodeContact::Steady));
-            assert!(!is_heard_for_long(|| ready(answers.clone())).await);
-        }
-    }
-
-    #[tokio::test]
     async fn an_image_whose_network_comes_late_learns_of_its_living_original() {
-        let mut rounds = [vec![]].into_iter();
-        let ask = || ready(rounds.next().unwrap_or(vec![(Trust::Trusted, NodeContact::Steady); 5]));
-        let is_heard = is_heard_for_long(ask).await;
-        open_bug::expect_failure!("image-boots-before-its-network", u8::from(is_heard), right: 1, today: 0);
+        for is_alive in [false, true] {
+            let mut rounds = [vec![], vec![false; 2], vec![true; 3]].into_iter();
+            let ask = || ready(rounds.next().unwrap_or(vec![is_alive; 5]));
+            assert_eq!(is_heard_for_long(ask).await, is_alive);
+        }
     }
 
     #[test]

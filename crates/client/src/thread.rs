@@ -66,6 +66,7 @@ impl Handle {
         role: Role,
         birth: Option<Birth>,
         succession: Option<Succession>,
+        holds_takeover: bool,
     ) -> Result<Self, ConnectError> {
         let credentials = Credentials::load(&config.bundle)?;
         let directory = wire::Directory::of_client(&config.bundle);
@@ -80,6 +81,9 @@ impl Handle {
             fence,
             Inbox::new(crew.new_bell()),
         ));
+        if holds_takeover {
+            driver.hold_takeover();
+        }
         config.cltv_expiry_delta.into_iter().for_each(|blocks| driver.set_cltv_expiry_delta(blocks));
         let mut tasks = JoinSet::new();
         for (replica, entry) in (0..).zip(&config.cluster.replicas) {

@@ -15,7 +15,7 @@ use crate::job::ReplyTo;
 const CLOSED_PER_PAGE: usize = 256;
 const HASHES_PER_PAGE: usize = 4096;
 /// The watcher reports several times a second, so after this long it is stuck, and may have missed a close.
-const COVER_LASTS: Duration = Duration::from_secs(3);
+pub(super) const COVER_LASTS: Duration = Duration::from_secs(3);
 /// How long ago a replica that has missed nothing last made sure of that. The writer allows for as much.
 const USUALLY_BEHIND_BY: Duration = Duration::from_millis(100);
 
@@ -88,7 +88,7 @@ impl Adviser {
 
     /// The watcher counts the HTLCs in this replica's records, so its report is no newer than those.
     pub fn set_covers(&mut self, now: Time, covers: Option<Covers>, behind_by: Option<Duration>) {
-        let lag = behind_by.filter(|lag| *lag < COVER_LASTS).map(|lag| lag.saturating_sub(USUALLY_BEHIND_BY));
+        let lag = behind_by.map(|lag| lag.saturating_sub(USUALLY_BEHIND_BY));
         self.covers = covers.zip(lag).map(|(covers, lag)| (now, lag, covers));
     }
 

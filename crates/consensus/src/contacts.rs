@@ -28,6 +28,8 @@ struct Contact {
     /// The first and the last of its latest unbroken run of pings.
     pings: Option<(Time, Time)>,
     settled_after: Duration,
+    /// The last ping under an epoch that is not fenced.
+    writer_heard_at: Option<Time>,
     /// When the window began, and its count of saved updates then.
     window: Option<(Time, u64)>,
     updates_a_second: u64,
@@ -58,6 +60,15 @@ impl Contact {
 }
 
 impl Contacts {
+    pub fn hear_writer(&mut self, node: NodeId, now: Time) {
+        self.by_node.entry(node).or_default().writer_heard_at = Some(now);
+    }
+
+    pub fn hears_writer(&self, node: NodeId, now: Time) -> bool {
+        let heard_at = self.by_node.get(&node).and_then(|contact| contact.writer_heard_at);
+        heard_at.is_some_and(|at| now < at + ADDED_NODE_SETTLED_AFTER)
+    }
+
     /// With no node, whether any reaches this replica.
     pub fn standing(&self, node: Option<NodeId>, now: Time) -> NodeContact {
         let contact = node.map_or(Some(&self.any), |node| self.by_node.get(&node));

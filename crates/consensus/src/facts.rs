@@ -119,8 +119,8 @@ impl Incoming {
             } else {
                 // A full disk could never agree with the others, but it drops no preimage that it has taken either.
                 let keeps_it = core.disk.is_full && offered.facts.is_ok();
-                if let Some(digest) = offered.shared_with.filter(|_| offered.trusted && !keeps_it) {
-                    core.answer(offered.reply, Answer::SharedWith(digest));
+                if let Some(receivers) = offered.shared_with.filter(|_| offered.trusted && !keeps_it) {
+                    core.answer(offered.reply, Answer::SharedWith(receivers));
                 }
                 conclude(core, offered);
             }
@@ -168,8 +168,7 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
     let trusted = core.trusted.channel(set.channel);
     let standing = set.has_preimage().then(|| Standing::of(&record));
     let preimages = set.facts.iter().filter_map(Fact::preimage);
-    let shared_with =
-        set.has_preimage().then(|| core.hashes.digest_of_other_receivers(set.channel, preimages));
+    let shared_with = set.has_preimage().then(|| hashes::other_receivers(core, set.channel, preimages));
     let FactSet { channel, mut facts, voucher, .. } = set;
     facts.retain(|fact| is_new(&record, fact));
     let record = reserve::with_unstored(core, record);

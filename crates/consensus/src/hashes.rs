@@ -11,6 +11,7 @@ mod order;
 mod sharing;
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
@@ -20,7 +21,7 @@ use quorum::{Change, Channel, Fact, HashPrefix, Time, prefix};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-pub(super) use self::sharing::share_preimages;
+pub(super) use self::sharing::{other_receivers, share_preimages};
 use self::{index::HashIndex, order::Order, sharing::Backlog};
 
 struct Known {
@@ -112,7 +113,7 @@ impl Hashes {
             self.received.replace(after.id, Direction::Received, &old, &new);
             self.offered.replace(after.id, Direction::Offered, &old, &new);
             if !self.known.is_empty() {
-                self.note_known_hashes(after.id, &old, &new, may_be_late);
+                self.note_known_hashes(after, &old, &new, may_be_late);
             }
         }
         if before.pruned != after.pruned || before.preimages().ne(after.preimages()) {
@@ -148,7 +149,8 @@ impl Hashes {
         }
     }
 
-    fn note_known_hashes(&mut self, id: ChannelName, old: &[&[Htlc]], new: &[&[Htlc]], may_be_late: bool) {
+    fn note_known_hashes(&mut self, record: &Channel, old: &[&[Htlc]], new: &[&[Htlc]], may_be_late: bool) {
+        let (id, pending) = (record.id, OnceCell::new());
         let [old, new] = [old, new].map(|lists| {
             let htlcs = lists.iter().copied().flatten();
             count_each(lists, htlcs.filter(|htlc| self.known.contains_key(&htlc.payment_hash)))
@@ -171,7 +173,8 @@ impl Hashes {
                         known.learned_at = self.now;
                         self.order.break_at(self.now);
                     }
-                    forwarded.push(htlc.payment_hash);
+                    let pending = pending.get_or_init(|| FxHashSet::from_iter(record.pending_offers()));
+                    forwarded.extend((*count > had || pending.contains(htlc)).then_some(htlc.payment_hash));
                 }
                 // A twin of an HTLC that came in time cannot be told from it.
                 Direction::Received if had == 0 => {

@@ -362,6 +362,9 @@ impl Job {
             }
             Work::SignClosing { record, closing } => sign_closing(signer, &record, &closing),
         };
+        if matches!(self.reply.to, Address::Client(_)) {
+            answer.hide_outranked_preimages();
+        }
         if !self.reply.reads_held_closes {
             answer.make_readable_for_0_5();
         }

@@ -25,7 +25,7 @@ pub(crate) struct Offered {
     pub rescued: Vec<Fact>,
     /// For a set with a preimage.
     pub standing: Option<Standing>,
-    pub shared_with: Option<u64>,
+    pub shared_with: Option<quorum::Receivers>,
 }
 
 impl Offered {

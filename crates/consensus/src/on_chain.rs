@@ -41,9 +41,8 @@ pub(super) struct Findings {
 impl Findings {
     pub fn of(&self, core: &Core, chain: &ChainStatus, id: ChannelName) -> OnChain {
         let mut found = self.told.get(&id).cloned().unwrap_or_default();
-        if found.is_close_final || core.record(id).pruned {
-            found.failed_htlcs = failures(core, id, &found.failed_htlcs);
-        }
+        // Another replica may have told a stored one, whatever this one's watcher has seen.
+        found.failed_htlcs = failures(core, id, &found.failed_htlcs);
         found.unclaimed_htlcs.retain(|htlc| !core.hashes.has_preimage(id.node, &htlc.payment_hash));
         if found.is_close_final {
             found.preimages.extend(core.record(id).shown_preimages());

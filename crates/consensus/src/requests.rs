@@ -43,7 +43,12 @@ impl Replica {
                 core.answer_now(reply, Answer::Refused(Refusal::Overloaded))
             }
             Request::Look { have, .. } if core.disk.is_hung => hung::look(core, reply, have),
-            Request::Ping => self.pong(reply),
+            Request::Ping => {
+                if let Some((node, _)) = asker.node.zip(asker.writer) {
+                    self.contacts.hear_writer(node, core.now);
+                }
+                self.pong(reply)
+            }
             Request::Stance => self.moves.tell_stance(core, reply),
             Request::Decide(decision) => self.decide(reply, decision),
             Request::Prove(_) => core.answer_now(reply, Answer::Behind),

@@ -78,16 +78,28 @@ impl Replica {
                 core.image.values.nodes().filter(is_named).map(|node| node.to_string()).collect(),
             ),
             value_quota_percent: super::values::highest_percent_of_quota(core),
-            lag_ms: self.catch_up.level_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
+            lag_ms: self.lag(now).map(|lag| lag.as_millis() as u64),
             live_peers: self.live_peers(now),
             excluded: core.image.meta.excluded.iter().collect(),
             chain,
             settings: self.settings.clone(),
             disk: core.disk.clone(),
             history: core.adviser.history_report(sight.names),
-            vitals: self.pulses.report(now, self.contacts.standing(asker, now), self.freezer.stalled_since()),
+            vitals: quorum::Vitals {
+                hears_writer: asker.is_some_and(|node| self.contacts.hears_writer(node, now)),
+                ..self.pulses.report(now, self.contacts.standing(asker, now), self.freezer.stalled_since())
+            },
             recovery,
         }
+    }
+
+    /// Only trusted peers vouch for all that was saved. A doubted replica says how far it has copied from any.
+    pub(super) fn lag(&self, now: Time) -> Option<std::time::Duration> {
+        let as_of = match self.core.trusted.every_channel() {
+            true => self.catch_up.current_as_of(),
+            false => self.catch_up.level_as_of(),
+        };
+        as_of.map(|at| now.saturating_sub(at))
     }
 
     fn recovery_status(&self, sight: &Sight, now: Time) -> RecoveryStatus {

@@ -81,7 +81,9 @@ impl Replica {
 
     /// To be called every second, and with `None` as soon as a closed channel might be taken for open.
     pub fn set_cover(&mut self, now: Time, measure: Option<quorum::WalletMeasure>) {
-        let behind_by = self.catch_up.level_as_of().map(|current| now.saturating_sub(current));
+        // Beside peers that are still rejoining the cover goes on, and ages: the writer adds what it has admitted since.
+        let is_level = self.catch_up.level_as_of().is_some_and(|at| now < at + crate::advice::COVER_LASTS);
+        let behind_by = self.lag(now).filter(|_| is_level);
         let (census, live_nodes) = (&self.core.census, self.core.image.live_nodes().count());
         let covers = measure.map(|measure| crate::covers::Covers::divide(measure, census, live_nodes));
         self.core.adviser.set_covers(now, covers, behind_by);

@@ -36,6 +36,7 @@ impl Pulses {
             watcher_silent_ms: ms_since(self.watcher),
             freezer_stalled_ms: ms_since(freezer_stalled_since),
             node,
+            hears_writer: false,
             clock: self.clock,
             start_obstacle: self.start_obstacle.clone(),
         }

@@ -60,13 +60,11 @@ pub async fn serve(
     tenure: &Tenure,
 ) -> anyhow::Result<()> {
     let credentials = Credentials::load(&config.bundle)?;
-    let succession = tenure
-        .begin_beside(config)
-        .await
-        .context("the gateway needs a folder to write in (--state names another folder)")?;
+    let succession =
+        tenure.begin().context("the gateway needs a folder to write in (--state names another folder)")?;
     let writer = service::Seat::default();
     let _flush = FlushBackupOnDrop(writer.clone());
-    let (mark, connecting) = (succession.mark, Connecting::start(config, Some(succession))?);
+    let (mark, connecting) = (succession.mark, tenure.connect(config, succession)?);
     let _metrics = metrics.map(|listener| metrics::serve(listener, writer.clone())).transpose()?;
     let (reporter, health) = tonic_health::server::health_reporter();
     health::report(&reporter, false).await;

@@ -151,6 +151,10 @@ impl Ledger {
         self.commitments().map(|(_, one)| one.htlcs.iter().filter(counts).count()).max().unwrap_or(0)
     }
 
+    pub fn has_slots(&self) -> bool {
+        self.fixed.is_some()
+    }
+
     pub fn is_full(&self, limits: &Limits) -> bool {
         self.past_htlcs >= limits.max_past_htlcs
     }

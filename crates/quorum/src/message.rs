@@ -325,8 +325,8 @@ pub enum Answer {
     Signed(LockedSignatures) = 17,
     /// With a standing if they hold a preimage.
     FactsSaved(Option<Standing>) = 18,
-    /// Goes just before the answer to a preimage: a digest of the node's other channels that have received its hash.
-    SharedWith(u64) = 90,
+    /// Goes just before the answer to a preimage.
+    SharedWith(Receivers) = 90,
 
     Vote(Vote) = 19,
     Changes(Listing) = 20,
@@ -387,6 +387,15 @@ impl Answer {
             Self::Record { copy, .. } => copy.as_slice(),
             Self::Copies { copies, .. } => copies,
             _ => &[],
+        }
+    }
+
+    /// For a client. One of release 0.5.0 skips the failures that outrank them.
+    pub fn hide_outranked_preimages(&mut self) {
+        for RecordCopy { record, .. } in self.copies_mut() {
+            if !record.taken_back().is_empty() {
+                Arc::make_mut(record).keep_only_shown_preimages();
+            }
         }
     }
 
@@ -522,6 +531,20 @@ pub struct Standing {
     pub saved_count: u64,
     /// The `seq` of the newest update that it held: saved, a tail or a freeze's choice.
     pub newest: u64,
+}
+
+/// Which other channels had received a preimage's hash when a replica took it, and so got it too.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Receivers {
+    /// A digest of the node's own.
+    pub own: u64,
+    /// A digest of other nodes'.
+    pub neighbours: u64,
+    /// The run of the replica, by whose clock the times below are, in microseconds.
+    pub run: u64,
+    pub taken_at: u64,
+    /// It then held all that had been saved by this time.
+    pub current_as_of: Option<u64>,
 }
 
 /// The costly work that a writer gives to this replica, beside flushing the update.

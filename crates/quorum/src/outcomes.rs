@@ -31,9 +31,10 @@ impl Channel {
         let failed = self.failed_htlcs().into_iter().filter(|htlc| !htlc.is_absent);
         let failed = BTreeSet::from_iter(failed.map(|htlc| (htlc.payment_hash, htlc.cltv_expiry)));
         let mut hashes = BTreeSet::from_iter(failed.iter().map(|(hash, _)| *hash));
-        for htlc in
-            self.current().filter(|_| !failed.is_empty()).into_iter().flat_map(|state| state.live_htlcs())
-        {
+        // One that only a revoked commitment lists has ended, and had it been paid, no failure would be stored.
+        let state = self.current().filter(|_| !failed.is_empty());
+        let commitments = state.into_iter().flat_map(|state| self.unrevoked_commitments(state));
+        for htlc in commitments.flat_map(|commitment| commitment.htlcs.iter()) {
             if htlc.direction == Direction::Received
                 || !failed.contains(&(htlc.payment_hash, htlc.cltv_expiry))
             {

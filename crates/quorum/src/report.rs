@@ -250,6 +250,8 @@ pub struct Vitals {
     pub freezer_stalled_ms: u64,
     /// The asker's own node, or for an operator any.
     pub node: NodeContact,
+    /// The asker's node has a running writer, which is more than a client that waits to become it.
+    pub hears_writer: bool,
     /// Its machine's clock, in Unix seconds.
     pub clock: Option<u64>,
     /// Why its bundle, as it is now, would stop its next start.

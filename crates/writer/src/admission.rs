@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use channel::{ChannelName, Commitment, Direction, Htlc, Invalid, Side, Step, Update};
+use channel::{ChannelLimits, ChannelName, Commitment, Direction, Htlc, Invalid, Side, Step, Update};
 use policy::{EndedOffers, Ledger, Limits, Node, OverLimit, Undefended};
 use quorum::{
     Advice, Answer, Fact, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time, ValueQuota, prefix,
@@ -125,22 +125,31 @@ impl Admission {
         if is_misfunded {
             return Err(OverLimit::Misfunded.into());
         }
-        let offered =
-            if self.forwards.node == Node::AsksFirst { Vec::new() } else { ledger.offered_by(step) };
+        let onward = step.counterparty.as_ref().map(|theirs| &theirs.commitment);
+        let mut offered = Vec::new();
+        if self.forwards.node == Node::TakesBack {
+            offered = ledger.offered_by(step);
+        } else if !ledger.has_slots() && onward.is_some_and(|it| self.forwards.risks_an_htlc_of(now, it)) {
+            // `may_forward` cannot see this coming. The refusal closes the channel, while that is still worth its fee.
+            let offered = ledger.offered_by(step);
+            match &case.forwards {
+                None if !offered.is_empty() => return Ok(ask_which_are_forwards(&offered)),
+                Some(forwards) if !forwards.is_empty() => {
+                    return Err(OverLimit::Slots { most: ChannelLimits::USUAL.htlcs_each_way }.into());
+                }
+                _ => {}
+            }
+        }
         if !offered.is_empty() && ledger.is_full(&limits) {
             return Err(Refusal::Forward(Undefended::ChannelFull));
         }
         let next = ledger.admit(step, &limits, self.forwards.node)?;
 
         let (htlcs, since) = (case.forwards.as_ref().unwrap_or(&offered), *case.since.get_or_insert(now));
-        let onward = step.counterparty.as_ref().map(|theirs| &theirs.commitment);
         let cost_sat = match self.forwards.judge_step(now, since, htlcs, onward) {
             Verdict::Defended(cost_sat) => cost_sat,
             // The node's own payments go on. Telling them apart takes a round, so it is done only now.
-            _ if case.forwards.is_none() => {
-                let hashes = offered.iter().map(|htlc| prefix(&htlc.payment_hash)).collect();
-                return Ok(Next::Ask(Request::Inquire(Inquiry::Incoming(hashes))));
-            }
+            _ if case.forwards.is_none() => return Ok(ask_which_are_forwards(&offered)),
             Verdict::Wait => return Ok(Next::Wait),
             Verdict::Refused(cause) => return Err(self.forwards.refuse(now, cause)),
         };
@@ -340,4 +349,9 @@ impl Admission {
     fn third_highest<T: Copy + Ord>(&self, value: impl Fn(&Heard) -> T) -> Option<T> {
         Some(self.third_lowest(|one| Reverse(value(one)))?.0)
     }
+}
+
+fn ask_which_are_forwards(offered: &[Htlc]) -> Next {
+    let hashes = offered.iter().map(|htlc| prefix(&htlc.payment_hash)).collect();
+    Next::Ask(Request::Inquire(Inquiry::Incoming(hashes)))
 }

@@ -56,7 +56,9 @@ pub enum Operation {
     MayForward(Vec<Htlc>),
     /// From now on no step is refused for its forwards, since the node asks beforehand.
     AskBeforeForwarding,
-    /// While too few replicas are live to take facts, sends this one to those that are. It awaits no answer.
+    /// Begins a takeover that was held.
+    TakeOver(crate::Succession),
+    /// Succeeds once one replica has this fact. While too few are live to save it, it goes to all that are.
     Scatter {
         channel: ChannelName,
         fact: Fact,

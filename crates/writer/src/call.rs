@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use channel::Invalid;
-use quorum::{Answer, MAJORITY, Poll, REPLICAS, Refusal, ReplicaSet, Request, Time, Vector, replicas};
+use quorum::{Answer, MAJORITY, Poll, Refusal, ReplicaSet, Request, Time, Vector, replicas};
 
-use super::{GIVE_UP, link::Link};
+use super::{GIVE_UP, link::Link, receivers::Named};
 
 pub(super) struct Call {
     pub request: Request,
@@ -14,8 +14,8 @@ pub(super) struct Call {
     sealed_at: ReplicaSet,
     /// Those whose last answer was that they cannot take this channel yet.
     not_ready: ReplicaSet,
-    /// By each replica's last [`Answer::SharedWith`]. One that sends none agrees with any.
-    shared_with: [Option<u64>; REPLICAS],
+    /// Only a preimage's call has any.
+    receivers: Option<Box<Named>>,
     started: Time,
 }
 
@@ -27,14 +27,14 @@ pub(super) enum Ending {
 
 impl Call {
     pub fn new(link: &Link, request: Request) -> Self {
-        let (refusals, sealed_at, not_ready, shared_with) = Default::default();
+        let (refusals, sealed_at, not_ready, receivers) = Default::default();
         Self {
             request,
             poll: Poll::new(link.vector),
             refusals,
             sealed_at,
             not_ready,
-            shared_with,
+            receivers,
             started: link.now,
         }
     }
@@ -59,8 +59,8 @@ impl Call {
         self.refusals.retain(|(by, _)| *by != from);
         self.not_ready.remove(from);
         match answer {
-            Answer::SharedWith(digest) => {
-                self.shared_with[usize::from(from)] = Some(digest);
+            Answer::SharedWith(named) => {
+                self.receivers.get_or_insert_default().hear(from, named);
                 return true;
             }
             Answer::Sealed => self.sealed_at.insert(from),
@@ -112,9 +112,7 @@ impl Call {
     }
 
     fn most_that_agree(&self, among: ReplicaSet) -> ReplicaSet {
-        let digest = |replica: u8| self.shared_with[usize::from(replica)];
-        let with = |one| among.iter().filter(|other| digest(*other).or(digest(one)) == digest(one)).collect();
-        among.iter().map(with).max_by_key(|set: &ReplicaSet| set.len()).unwrap_or_default()
+        self.receivers.as_ref().map_or(among, |named| named.most_that_agree(among))
     }
 
     pub fn is_sealed(&self, link: &Link) -> bool {

@@ -129,6 +129,8 @@ impl Errands {
             Answer::Status(status) => Ok(Reply::Status(status)),
             Answer::Nodes(nodes) => Ok(Reply::Nodes(nodes)),
             Answer::Lineage(lineage) => Ok(Reply::Lineage(lineage)),
+            Answer::FactsSaved(_) => Ok(Reply::Confirmed),
+            Answer::SharedWith(_) => return,
             Answer::Sealed => Err(Error::Closing),
             Answer::Refused(refusal) if !matches!(refusal, Refusal::NoMajority | Refusal::Overloaded) => {
                 errand.declined(from);

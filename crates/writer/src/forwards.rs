@@ -9,7 +9,7 @@ mod padding;
 use std::{collections::VecDeque, time::Duration};
 
 use channel::{Commitment, Direction, Htlc};
-use policy::{Node, Undefended};
+use policy::{Node, Prices, Undefended};
 use quorum::{Cover, Refusal, Time, prefix};
 
 use self::{grants::Grants, padding::Padding};
@@ -137,6 +137,17 @@ impl Forwards {
             Verdict::Refused(Undefended::FeeWallet { needed_sat, held_sat: cover.held_sat })
         } else {
             Verdict::Wait
+        }
+    }
+
+    /// Whether our small offers make this commitment too dear to confirm for a larger HTLC of it.
+    pub fn risks_an_htlc_of(&self, now: Time, onward: &Commitment) -> bool {
+        padding::crowds_a_larger_htlc(onward) && {
+            let prices = match self.outlooks.view(now) {
+                View::Known { cover, .. } => cover.prices,
+                View::Unknown { .. } => Prices::at_sat_vb(Cover::LEAST_SAT_VB.into()),
+            };
+            padding::offers_too_many_small(onward, prices.output_sat())
         }
     }
 

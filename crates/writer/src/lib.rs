@@ -20,6 +20,7 @@ mod proofs;
 mod queries;
 mod quota;
 mod reads;
+mod receivers;
 mod save;
 mod stages;
 mod subscription;
@@ -141,6 +142,11 @@ impl Writer {
     /// For the HTLCs that the node offers from now on.
     pub fn set_cltv_expiry_delta(&mut self, blocks: u16) {
         self.link.expiry_delta = blocks;
+    }
+
+    /// Before anything is sent. It then passes facts on, and takes over only after [`Operation::TakeOver`].
+    pub fn hold_takeover(&mut self) {
+        self.takeover = Takeover::new(&mut self.link, false, None);
     }
 
     /// Known once a majority has answered, and never changed after that.
@@ -424,6 +430,7 @@ impl Writer {
             Operation::Update { .. }
             | Operation::UpdateAfter { .. }
             | Operation::UpdateUnordered { .. }
+            | Operation::TakeOver(_)
             | Operation::Scatter { .. }
             | Operation::Facts { .. }
             | Operation::MayForward(_)
@@ -466,14 +473,21 @@ impl Writer {
                 link.finish(ticket, Ok(Reply::Confirmed));
                 return Ok(());
             }
+            Operation::TakeOver(succession) => {
+                if self.takeover.is_held() {
+                    self.takeover = Takeover::new(link, true, Some(succession));
+                }
+                link.finish(ticket, Ok(Reply::Confirmed));
+                return Ok(());
+            }
             Operation::Scatter { channel, fact } => {
                 let set =
                     FactSet { channel, receipt: None, facts: vec![fact], least_saved: 0, voucher: None };
                 let request = Request::Facts(set);
                 if !link.has_majority_for(&request) {
-                    link.tell_the_live(request);
+                    link.tell_the_live(request.clone());
                 }
-                link.finish(ticket, Ok(Reply::Confirmed));
+                self.errands.submit(link, ticket, request);
                 return Ok(());
             }
             Operation::Facts { channel, facts } => {

@@ -74,6 +74,11 @@ impl Takeover {
         Self { stage, epoch, highest_seen: epoch, outbid: (0, 0), succession, turn: None }
     }
 
+    /// Whether it has yet to be told to begin.
+    pub fn is_held(&self) -> bool {
+        matches!(self.stage, Stage::Idle) && self.epoch.counter == 0
+    }
+
     pub fn is_fenced(&self) -> bool {
         matches!(self.stage, Stage::Fenced(_))
     }

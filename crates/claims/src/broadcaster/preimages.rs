@@ -160,7 +160,13 @@ impl Engine {
         let Some(case) = self.channels.cases.get(&channel).filter(|_| !shown.is_empty()) else {
             return Vec::new();
         };
-        let mut wanted: BTreeSet<_> = unrevealed(case).map(|(_, hash)| hash).collect();
+        // They may be from another channel's input. Only an HTLC's own spend can show that it was paid after all.
+        let taken_back =
+            self.channels.index.get(channel).map(|record| record.taken_back()).unwrap_or_default();
+        let is_open = |(at, hash): &(OutPoint, PaymentHash)| {
+            !matches!(case.fates.get(at), Some(Fate::Spent(_))) && !taken_back.contains(hash)
+        };
+        let mut wanted: BTreeSet<_> = unrevealed(case).filter(is_open).map(|(_, hash)| hash).collect();
         let new: Vec<_> = shown.iter().copied().filter(|preimage| wanted.remove(&preimage.hash())).collect();
         new.iter().for_each(|preimage| _ = self.reveal(channel, *preimage));
         new

@@ -192,6 +192,29 @@ fn a_neighbours_preimage_closes_no_channel_for_an_htlc_that_its_node_has_failed(
     }
 }
 
+/// A state goes on listing a failed forward, in the commitment whose revocation came as a fact.
+#[test]
+fn nor_for_one_whose_forward_has_failed() {
+    for (has_failed, steps_on) in [(true, false), (true, true), (false, false)] {
+        let mut world = World::new();
+        let id = carrying(&mut world, ROME, Received, 30);
+        let onward = carrying(&mut world, ROME, Offered, 300);
+        if has_failed {
+            world.carry(onward, &[]).unwrap();
+        }
+        remove_from_theirs(&mut world, id);
+        world.wait(1000);
+        settle(&mut world, PARIS);
+        world.act_as(ROME);
+        if steps_on {
+            let step = world.step_carrying(onward, &[]);
+            world.save(onward, channel::Step { holder: step.holder, ..Default::default() }).unwrap();
+        }
+        world.mine(14);
+        assert_eq!(world.is_sealed_anywhere(id), !has_failed, "{steps_on}");
+    }
+}
+
 fn remove_from_theirs(world: &mut World, id: ChannelName) {
     let step = world.step_to(&world.state(id).next(0, 0));
     world.save(id, channel::Step { holder: None, ..step }).unwrap();

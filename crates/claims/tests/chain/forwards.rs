@@ -517,6 +517,7 @@ fn our_own_small_forwards_price_no_commitment_out() {
         (Offered, false, false, false),
         (Received, true, true, true),
         (Received, true, true, false),
+        (Offered, true, true, false),
     ] {
         let mut world = World::new();
         if asks {
@@ -554,11 +555,29 @@ fn our_own_small_forwards_price_no_commitment_out() {
         world.leap(if direction == Offered { 60 } else { 40 });
         world.mine(12);
         assert!(world.is_sealed_anywhere(padded));
-        if asks && !has_slots {
-            open_bug::expect_failure!("asking-node-pads-onward", u8::from(world.is_closed(padded)), right: 1, today: 0);
-        } else {
-            assert!(world.is_closed(padded), "{direction:?}, beside {} HTLCs", held.len() - 1);
+        assert!(world.is_closed(padded), "{direction:?}, beside {} HTLCs", held.len() - 1);
+    }
+}
+
+/// A refusal closes the channel of such a node, so it must be the only way to keep a larger HTLC.
+#[test]
+fn a_node_that_asks_first_is_refused_only_a_forward_that_leaves_a_larger_htlc_priced_out() {
+    for are_forwards in [false, true] {
+        let mut world = World::new();
+        world.run(Operation::AskBeforeForwarding).unwrap();
+        let [padded, payers] = [world.open(), world.open()];
+        let htlcs = |world: &World, direction| {
+            let sat = |payment| if payment == 0 { 500_000 } else { 354 };
+            Vec::from_iter((0..100).map(|payment| world.htlc(direction, payment, sat(payment), 500)))
+        };
+        if are_forwards {
+            world.carry(payers, &htlcs(&world, Received)).unwrap();
         }
+        let (offers, received) = (htlcs(&world, Offered), world.htlc(Received, 100, 500_000, 500));
+        world.hold_on_no_balance(padded, &offers[1..]).unwrap();
+        let too_many = Error::Refused(policy::OverLimit::Slots { most: 50 }.into());
+        assert_eq!(world.hold_on_no_balance(padded, &offers).err(), are_forwards.then_some(too_many));
+        world.hold_on_no_balance(padded, &[&offers[1..], &[received]].concat()).unwrap();
     }
 }
 

@@ -557,3 +557,67 @@ fn a_failure_is_not_followed_by_a_preimage_while_the_replicas_that_told_it_are_a
     let both = u8::from(is_told_paid(&world, onward));
     open_bug::expect_failure!("failure-and-preimage-both-told", both, right: 0, today: 1);
 }
+
+#[test]
+fn a_read_keeps_a_told_failure_when_the_replicas_that_saw_it_are_away() {
+    let mut world = World::new();
+    let onward = world.open();
+    world.carry(onward, &[world.htlc(Offered, 0, SAT, 5)]).unwrap();
+    world.mine(10);
+    (2..5).for_each(|replica| world.machine(replica).reaches_chain = false);
+    world.mine(10);
+    assert_eq!(told(&world).len(), 1);
+    (0..2).for_each(|replica| world.kill(replica));
+    assert_eq!(on_chain(&mut world, onward).failed_htlcs, told(&world));
+}
+
+/// Such a client skips the stored failures, which come at the end of the answer.
+#[test]
+fn a_client_of_0_5_is_not_shown_the_preimage_of_a_retry() {
+    let mut world = World::new();
+    let [onward, incoming] = [world.open(), world.open()];
+    world.carry(onward, &[world.htlc(Offered, 0, SAT, 5)]).unwrap();
+    world.mine(20);
+    assert_eq!(told(&world).len(), 1);
+    world.carry(incoming, &[world.htlc(Received, 0, SAT, 900)]).unwrap();
+    world.save_preimages(incoming, [0]);
+    world.drops = |message| {
+        let Body::Answer(Answer::Record { copy: Some(copy), newer_facts, .. }) = &message.body else {
+            return false;
+        };
+        assert!(newer_facts.is_empty() || copy.record.preimages().next().is_none(), "it reads as paid");
+        false
+    };
+    assert!(world.run(Operation::Read { channel: onward }).is_ok());
+    assert_eq!(on_chain(&mut world, onward).preimages, []);
+}
+
+/// A failure needs the frozen state, and a peer's close is frozen only once that wait is over.
+#[test]
+fn a_failure_is_told_as_soon_as_the_wait_for_a_proof_is_over() {
+    let mut world = World::new();
+    let (id, offered) = forwarding(&mut world);
+    replicas().for_each(|replica| world.kill(replica));
+    replicas().for_each(|replica| world.start(replica, Condition::Unproven));
+    world.wait(2000);
+    world.publish(id, 0);
+    world.mine(6);
+    world.wait(quorum::PROOF_WAIT.as_millis() as u64 - 6000);
+    assert_eq!(told(&world).len(), offered.len());
+}
+
+#[test]
+fn a_try_that_failed_off_chain_does_not_make_the_next_one_paid() {
+    let mut world = World::new();
+    let [onward, incoming] = [world.open(), world.open()];
+    for blocks in [4, 5] {
+        world.carry(onward, &[world.htlc(Offered, 0, SAT, blocks)]).unwrap();
+    }
+    world.mine(20);
+    let failed = told(&world);
+    world.carry(incoming, &[world.htlc(Received, 0, SAT, 900)]).unwrap();
+    world.save_preimages(incoming, [0]);
+    world.wait(1000);
+    assert_eq!((failed.len(), on_chain(&mut world, onward).failed_htlcs), (1, failed));
+    assert_eq!((is_told_paid(&world, onward), preimages_read(&mut world, onward)), (false, vec![]));
+}

@@ -9,7 +9,7 @@ use std::{
 };
 
 use channel::{ChannelName, Direction, Htlc, NodeId, PaymentHash, Preimage};
-use quorum::{Channel, Event, Fact, MAX_FACTS, prefix};
+use quorum::{Channel, Event, Fact, MAX_FACTS, Receivers, prefix};
 use rustc_hash::FxHashSet;
 
 use super::{Hashes, lacks, lists};
@@ -21,6 +21,9 @@ const ALLOWANCE: usize = 16_384;
 const SEARCH_WORK: usize = 8;
 const PREIMAGE_WORK: usize = 16;
 const RECORD_WORK: usize = 64;
+
+/// Of one payment's onward channels only so many are read. With more, it is taken to be pending.
+const MOST_TRIES: usize = 16;
 
 /// What is left to do for one node's channels.
 #[derive(Default)]
@@ -37,20 +40,6 @@ impl Hashes {
     /// Whether a channel of this node's may lack a preimage that has come. The node must then settle nothing more.
     pub fn is_sharing(&self, node: NodeId) -> bool {
         self.backlogs.contains_key(&node)
-    }
-
-    /// Of three replicas, one has every saved HTLC. So if they agree on this, all three keep the preimages where they count.
-    pub fn digest_of_other_receivers(
-        &self,
-        from: ChannelName,
-        preimages: impl Iterator<Item = Preimage>,
-    ) -> u64 {
-        let hashes = Vec::from_iter(preimages.map(|preimage| preimage.hash()));
-        let first = *from.node.channels().start();
-        let all = hashes.iter().flat_map(|hash| self.received.channels(hash, first).filter(|id| *id != from));
-        all.take(MAX_FACTS).fold(0, |digest, id| {
-            (digest ^ id.folded()).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
-        })
     }
 
     pub fn renew_allowances(&mut self) {
@@ -80,11 +69,10 @@ impl Hashes {
         }
     }
 
-    /// For another node's preimage, unless this one may have saved it too, or has offered its hash.
+    /// For another node's preimage, unless this one may have saved it too.
     fn borrow(&mut self, node: NodeId, hash: &PaymentHash) {
         if self.known.contains_key(hash)
             && !self.has_preimage(node, hash)
-            && self.offered.channels(hash, *node.channels().start()).next().is_none()
             && self.order.is_whole_until(self.now)
         {
             self.borrowed.insert((*hash, node));
@@ -152,7 +140,7 @@ impl Backlog {
         for htlc in unrefunded(&record) {
             if let Some((preimage, _)) = self.to_offer.remove(&htlc.payment_hash) {
                 let own = self.to_spread.insert(htlc.payment_hash, (preimage, *next.node.channels().start()));
-                if own.is_none() && core.trusted.every_channel() {
+                if own.is_none() && core.trusted.every_channel() && !may_pay_onward(core, next.node, htlc) {
                     core.hashes.borrow(next.node, &htlc.payment_hash);
                 }
             }
@@ -185,6 +173,43 @@ impl Backlog {
         }
         Some(work)
     }
+}
+
+/// Of three replicas, one has every saved HTLC. So if they agree on this, all three keep the preimages where they count.
+pub(crate) fn other_receivers(
+    core: &Core,
+    from: ChannelName,
+    preimages: impl Iterator<Item = Preimage>,
+) -> Receivers {
+    let (index, hashes) = (&core.hashes.received, Vec::from_iter(preimages.map(|preimage| preimage.hash())));
+    let of_node = |hash, node: NodeId| index.channels(hash, *node.channels().start());
+    let mut own = hashes.iter().flat_map(|hash| of_node(hash, from.node)).filter(|id| *id != from);
+    let mut neighbours = hashes.iter().flat_map(|hash| {
+        index.nodes(prefix(hash)).filter(|node| *node != from.node).flat_map(move |node| of_node(hash, node))
+    });
+    let digest = digest_of_first(&mut neighbours);
+    // One neighbour's many channels must not hide another's, so then no two replicas agree.
+    let neighbours = if neighbours.next().is_some() { core.run } else { digest };
+    Receivers {
+        own: digest_of_first(&mut own),
+        neighbours,
+        run: core.run,
+        taken_at: core.now.as_micros() as u64,
+        current_as_of: core.hashes.order.current_as_of.map(|time| time.as_micros() as u64),
+    }
+}
+
+fn digest_of_first(channels: &mut impl Iterator<Item = ChannelName>) -> u64 {
+    channels.take(MAX_FACTS).fold(0, |digest, id| {
+        (digest ^ id.folded()).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
+    })
+}
+
+/// The index also has forwards that have ended, until a step revokes their commitment.
+fn may_pay_onward(core: &Core, node: NodeId, Htlc { payment_hash, .. }: &Htlc) -> bool {
+    let is_pending = |id| core.record(id).pending_offers().any(|offer| offer.payment_hash == *payment_hash);
+    let mut onward = core.hashes.offered.channels(payment_hash, *node.channels().start());
+    onward.by_ref().take(MOST_TRIES).any(is_pending) || onward.next().is_some()
 }
 
 /// The received HTLCs that a preimage can still claim. One that only a revoked commitment lists is over, and its preimage

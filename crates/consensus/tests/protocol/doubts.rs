@@ -120,3 +120,36 @@ fn a_replica_of_0_5_0_gets_no_majority_for_a_channel_in_doubt() {
 fn nor_do_three_of_them() {
     open_bug::expect_failure!("old-majority-takes-no-doubt", frozen_by_0_5(2), right: [false, true], today: [true, true]);
 }
+
+#[test]
+fn a_trusted_replica_is_not_current_by_the_word_of_doubted_peers() {
+    let mut bench = Bench::new();
+    let old = [1, 2].map(|index| bench.disks[index].clone());
+    bench.wait(200);
+    bench.connect_only(&[1, 2, 3, 4]);
+    bench.advance(0, A, 0);
+    bench.wait(20);
+    bench.silence_writers();
+    (1..).zip(old).for_each(|(index, disk)| bench.restore(index, disk));
+    bench.held.clear();
+    bench.connect_only(&[0, 1, 2]);
+    bench.wait(6000);
+    assert!(bench.record(0, A).saved_count() < bench.record(4, A).saved_count());
+    let lag_ms = bench.status(0).lag_ms;
+    assert!(lag_ms.is_none_or(|lag| lag >= 6000), "it has missed an update, and lags by {lag_ms:?} ms");
+
+    bench.pass_only(|_, to, _| to != Address::Client(9));
+    let body = Body::Request(Request::Inquire(quorum::Inquiry::Outlook { run: 0, read: 0 }));
+    bench.replicas[0].as_mut().unwrap().receive(
+        bench.now,
+        Address::Client(9),
+        Message { id: 0, head: HEAD, body },
+    );
+    bench.deliver();
+    let Some((.., Message { body: Body::Answer(Answer::Insight(quorum::Insight::Outlook(outlook))), .. })) =
+        bench.held.pop()
+    else {
+        panic!("no outlook")
+    };
+    assert!(outlook.cover.is_none_or(|cover| cover.age_ms >= 5000), "{:?}", outlook.cover);
+}

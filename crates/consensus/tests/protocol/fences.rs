@@ -183,3 +183,27 @@ fn a_step_that_names_its_place_is_saved_there_or_nowhere() {
     assert_eq!(save(&mut bench, cold, 0, &anew), Ok(1));
     assert_eq!(save(&mut bench, cold, 1, &late), Ok(2));
 }
+
+#[test]
+fn only_a_client_that_has_taken_over_is_heard_as_the_writer() {
+    let mut bench = Bench::new();
+    let is_heard = |bench: &mut Bench, asker| {
+        let Ok(Reply::Status(status)) = bench.run(asker, Operation::Status { replica: 0 }) else {
+            panic!("no status")
+        };
+        status.vitals.hears_writer
+    };
+    let mut held = writer::Writer::new(quorum::Role::Node(channel::NodeId::FIRST), 7, bench.now);
+    held.hold_takeover();
+    bench.writers.push(held);
+    bench.wait(5000);
+    assert!(is_heard(&mut bench, 1));
+    bench.advance(0, A, 0);
+    bench.pass_only(|from, _, _| from != Address::Client(0));
+    bench.wait(3100);
+    assert!(!is_heard(&mut bench, 1));
+    let succession = writer::Succession { mark: 1, only_after: None, or_after: None };
+    bench.run(1, Operation::TakeOver(succession)).unwrap();
+    bench.run(1, Operation::Connect).unwrap();
+    bench.advance(1, A, 0);
+}

@@ -251,23 +251,70 @@ fn nor_do_two_full_disks_that_lack_a_trimmed_payment_s_other_part() {
     assert_eq!(bench.run(0, Operation::Facts { channel: A, facts: vec![fact] }).err(), Some(Error::Unknown));
 }
 
-#[test]
-fn nor_do_two_that_lack_its_part_at_another_node() {
-    let mut bench = Bench::new();
+/// Returns another node's writer and channel, the step that gives that channel a part of a payment, and its preimage.
+fn neighbours_part(bench: &mut Bench, is_trimmed_on_a: bool) -> (usize, channel::ChannelName, Step, Fact) {
     let other = channel::NodeId(7).channel(B.id);
     let (writer, opening) = (bench.writer_of(other.node).unwrap(), bench.opening(other));
     bench.save(writer, other, opening).unwrap();
-    let (part, fact) = received_part(&mut bench, other);
-    let step = theirs(&mut bench, &part);
-    bench.save(0, A, step).unwrap();
+    let (part, fact) = received_part(bench, other);
+    if !is_trimmed_on_a {
+        let step = theirs(bench, &part);
+        bench.save(0, A, step).unwrap();
+    }
     bench.wait(100);
-    bench.connect_only(&[0, 1, 4]);
-    bench.save(writer, other, part).unwrap();
-    bench.pass_only(|from, to, message| !is_copying(message) && avoids(from, to, &[0, 1]));
-    let is_saved = bench.run(0, Operation::Facts { channel: A, facts: vec![fact] }).is_ok();
-    let lacking =
-        (2..5).filter(|index| is_saved && !bench.record(*index, other).facts.contains(&fact)).count();
-    open_bug::expect_failure!("neighbours-preimage-on-one-disk", lacking, right: 0, today: 2);
+    (writer, other, part, fact)
+}
+
+#[test]
+fn nor_do_two_that_lack_its_part_at_another_node() {
+    for is_trimmed in [false, true] {
+        let mut bench = Bench::new();
+        let (writer, other, part, fact) = neighbours_part(&mut bench, is_trimmed);
+        bench.connect_only(&[0, 1, 4]);
+        bench.save(writer, other, part).unwrap();
+        bench.pass_only(|from, to, message| !is_copying(message) && avoids(from, to, &[0, 1]));
+        let ticket = bench.submit(0, Operation::Facts { channel: A, facts: vec![fact] });
+        bench.wait(200);
+        assert!(!bench.has_ended(ticket));
+        for _ in 0..300 {
+            bench.wait(10);
+            let has_it = |index| bench.record(index, other).facts.contains(&fact);
+            assert!(!bench.has_ended(ticket) || (2..5).all(has_it));
+        }
+        bench.connect_only(&[2, 3, 4]);
+        assert_eq!(bench.result(ticket).is_ok(), !is_trimmed);
+        assert!((2..5).all(|index| bench.record(index, other).facts.contains(&fact)));
+    }
+}
+
+/// A neighbour that adds and fails HTLCs without a pause can have each replica name other channels.
+#[test]
+fn a_neighbour_holds_a_preimage_up_only_until_the_replicas_have_caught_up() {
+    for is_trimmed in [false, true] {
+        let mut bench = Bench::new();
+        let (.., fact) = neighbours_part(&mut bench, is_trimmed);
+        bench.pass_only(|_, _, message| {
+            !matches!(
+                message.body,
+                Body::Answer(Answer::SharedWith(_) | Answer::FactsSaved(_) | Answer::Refused(_))
+            )
+        });
+        let (ticket, mut waited_ms) =
+            (bench.submit(0, Operation::Facts { channel: A, facts: vec![fact] }), 0);
+        while !bench.has_ended(ticket) {
+            for (from, _, mut message) in std::mem::take(&mut bench.held) {
+                let Address::Replica(from) = from else { unreachable!("only replicas answer") };
+                if let Body::Answer(Answer::SharedWith(named)) = &mut message.body {
+                    named.neighbours = from.into();
+                }
+                bench.writers[0].receive(bench.now, from, message);
+            }
+            bench.wait(1);
+            waited_ms += 1;
+        }
+        assert!((10..400).contains(&waited_ms), "{waited_ms} ms");
+        assert_eq!(bench.result(ticket).is_ok(), !is_trimmed);
+    }
 }
 
 /// A payment has a part on `B`, which two replicas have missed. Its part on `A` may be trimmed, and so unknown.

@@ -65,6 +65,10 @@ pub(super) fn offers_too_many_small(onward: &Commitment, output_sat: u64) -> boo
     is_too_dear(onward.htlcs.iter().filter(is_small).count(), output_sat, onward.to_holder_sat / 2)
 }
 
+pub(super) fn crowds_a_larger_htlc(onward: &Commitment) -> bool {
+    onward.htlcs.len() > SLOTS && onward.htlcs.iter().any(|htlc| htlc.amount_sat() >= SMALL_SAT)
+}
+
 /// With a margin for fees to rise by half.
 fn is_too_dear(padding: usize, output_sat: u64, budget_sat: u64) -> bool {
     padding > SLOTS && padding as u64 * output_sat * 3 / 2 > budget_sat
