@@ -5,7 +5,7 @@ retry goes over the second, which closes too. The peer claims the retry, and an 
 It does so in one transaction, as sweepers do.
 """
 
-from faults.rig.bolt3 import IN, OUT, Htlc
+from faults.rig.bolt3 import OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.events import Listener
