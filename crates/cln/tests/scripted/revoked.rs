@@ -94,7 +94,7 @@ pub fn no_history_has_a_commitment_both_signed_and_revoked(node: &mut Node) -> R
                 let choice = history / (2 * NUMBERS).pow(place) % (2 * NUMBERS);
                 let (number, what) =
                     (choice / 2, format!("request {place} of history {history}, crashes {crashes:b}"));
-                if choice % 2 == 0 {
+                if choice.is_multiple_of(2) {
                     let is_given =
                         node.client(dbid, CHANNELD)?.ask(message(40, &[&number.to_be_bytes()])).is_ok();
                     ensure!(
