@@ -9,8 +9,8 @@
 
 **Cause.** LDK first reads the new tip's header, which pruned all that were 144 below it.
 
-**Fix.** Headers are pruned by the saved manager's height.
+**Fix.** Headers were pruned by the saved manager's height, and now [only if they are not stale](ldk-second-standby-loses-header.md).
 
-**Cost.** One read of the manager for each block.
+**Cost.** None.
 
 The tester's scene kills the router as soon as the payer has `PaymentSent`. In 2 of 6 plays the standby then started but forwarded nothing. In the one with logs the cluster had closed the incoming channel, presumably for that unfinished HTLC. With 2 s before the kill, 18 of 18 passed.

@@ -14,7 +14,7 @@ use crate::{Guard, Notice, StartError, convert::LdkChannelId, desk::Desk, old_ma
 
 /// Its keys are the hashes of blocks.
 const NAMESPACE: &str = "quorumwatch_headers";
-/// Far more than a monitor is saved behind the manager.
+/// Every Bitcoin node has the header of a block that is buried so deep.
 const KEPT_BLOCKS: u32 = 144;
 
 /// The node's `BlockSource`, from [`Guard::block_source`].
@@ -55,10 +55,14 @@ impl<S> GuardedSource<S> {
         if new.height < top {
             return;
         }
-        // A start reads the tip's header first, however far behind that the store is.
-        let saved = self.desk.saved_height().map_or(top, |saved| saved.min(top));
-        for (hash, _) in headers.extract_if(|_, kept| kept.height + KEPT_BLOCKS <= saved) {
-            self.desk.store.remove(NAMESPACE, &hash.to_string());
+        // Any other may be stale, and a saved monitor can name one for as long as the node likes.
+        let mut ancestor = hash;
+        while let Some(kept) = headers.get(&ancestor).copied() {
+            if kept.height + KEPT_BLOCKS <= top {
+                headers.remove(&ancestor);
+                self.desk.store.remove(NAMESPACE, &ancestor.to_string());
+            }
+            ancestor = kept.header.prev_blockhash;
         }
     }
 }

@@ -92,3 +92,25 @@ pub fn a_standby_that_starts_a_day_later_keeps_its_managers_header(cluster: &Arc
     ensure!(pollster::block_on(ignorant.get_header(&old.block_hash, None)).is_ok(), "the header is lost");
     Ok(())
 }
+
+/// The manager is far past it, but a monitor need not have been saved since.
+pub fn a_stale_header_outlives_the_buried_ones(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let rpc = chain::block_source(&cluster.layout().chain.url)?;
+    let source = world.b().signing.block_source(&rpc)?;
+    let read =
+        |hash| cluster.chain().node(async |_| source.get_header(&hash, None).await).map_err(scene::refused);
+    cluster.chain().mine(1)?;
+    let stale = chain::tip(cluster.chain())?;
+    read(stale.block_hash)?;
+    cluster.chain().reorg(1)?;
+    world.mine(200)?;
+    world.save_b()?;
+    for height in stale.height..=chain::tip(cluster.chain())?.height {
+        read(chain::block(cluster.chain(), height)?.block_hash())?;
+    }
+    let kept = world.b().disk.list("quorumwatch_headers", "")?;
+    ensure!(kept.contains(&stale.block_hash.to_string()), "the header is lost");
+    ensure!(kept.len() == 145, "{} headers are kept", kept.len());
+    Ok(())
+}
