@@ -12,6 +12,6 @@
 **Tried.** Using `!link.has_majority_with_room()` there. That brings back [a wrong answer](read-shows-step-beside-full-disk.md), since `read` drops the mark of an undecided view.
 
 **Fix.** Whenever fewer than three serving replicas have room, a read is marked as undecided and brings the preimages. Unless three disks are full it shows no step in flight.
-Rust's `read` has no mark, so it still refuses such a view as `NoMajority`, and both connectors wait as before.
+Rust's `read` has no mark, so it still refuses such a view as `NoMajority`, and both connectors wait as before, but for [an LDK node on the cluster's store](ldk-no-start-on-full-disks.md).
 
 **Cost.** None.

@@ -30,7 +30,8 @@ impl Desk {
     }
 
     pub fn may_broadcast(&self, tx: &Transaction) -> bool {
-        let (txid, are_closable) = (tx.compute_txid(), self.ask_funded(tx, |ledger| ledger.is_closable));
+        let (txid, are_closable) =
+            (tx.compute_txid(), self.ask_funded(tx, |ledger| ledger.is_closable && !ledger.is_undecided));
         let Some(&may_go) = are_closable.iter().min() else { return true };
         if self.commits.is_some() {
             let mut held = self.held_fundings.lock();

@@ -70,6 +70,7 @@ pub(crate) enum CloseWish {
 }
 
 pub(crate) enum Work {
+    Decide,
     Save(Step),
     SignClosing(Closing),
     ForceClose,
@@ -84,6 +85,8 @@ pub(crate) struct Ledger {
     /// What the cluster held at the start, unless the store is known to be current.
     pub found: Option<Arc<ChannelState>>,
     pub age: Age,
+    /// Full disks have yet to confirm the step that `signed` and `is_closable` go by, so nothing may rely on those.
+    pub is_undecided: bool,
     pub points: Points,
     pub withholds_next_point: bool,
     /// LDK has asked in vain for the point without which it sends no `channel_ready`.
@@ -176,6 +179,9 @@ impl Ledger {
     }
 
     pub fn next_work(&self) -> Option<Work> {
+        if self.is_undecided && self.stage <= Stage::Cooperating {
+            return Some(Work::Decide);
+        }
         // A close comes after the steps, so that it freezes the newest state that the node has persisted. A frozen
         // channel still answers its last step, whose secret a standby may owe the peer.
         let step = self.next_step().filter(|_| self.stage <= Stage::Cooperating).map(Work::Save);

@@ -10,6 +10,7 @@ use crate::{StartError, cluster::Cluster, keys, ledger::Ledger, node_store::Stor
 
 /// Channels read at once. Well under what one writer admits.
 pub(crate) const AT_ONCE: usize = 256;
+const DISKS_FULL: Error = Error::Refused(Refusal::DisksFull);
 
 pub(crate) struct Survey {
     pub channels: Vec<(Arc<Channel>, Ledger)>,
@@ -32,7 +33,7 @@ impl Survey {
                     false => outboxes.push((brief.id, Outbox::default())),
                 }
             }
-            let looks = stream::iter(outboxes).map(|(id, outbox)| look_up(&cluster, id, outbox));
+            let looks = stream::iter(outboxes).map(|(id, outbox)| look_up(&cluster, id, outbox, is_current));
             Ok(Self { channels: looks.buffer_unordered(AT_ONCE).try_collect().await?, unknown_tombstones })
         })?;
         let is_foreign = |(record, ledger): &&(Arc<Channel>, Ledger)| {
@@ -46,12 +47,24 @@ impl Survey {
     }
 }
 
-async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Arc<Channel>, Ledger), Error> {
+/// A store that `is_current` has every step that ever set out, so it need not wait for full disks to decide on one.
+async fn look_up(
+    cluster: &Cluster,
+    id: ChannelId,
+    outbox: Outbox,
+    is_current: bool,
+) -> Result<(Arc<Channel>, Ledger), Error> {
     let points = keys::points_at_start(cluster, id, outbox.holder_number().unwrap_or(0));
-    let (record, points) = tokio::join!(cluster.insist(|writer| writer.read(id)), points);
-    let mut record = match record {
-        Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => {
-            Arc::new(Channel::empty(cluster.writer.node().channel(id)))
+    let gives_up = |error: &Error| is_current && *error == DISKS_FULL;
+    let read = async || match is_current {
+        true => cluster.writer.view(id).await.map(|view| (view.record, view.awaits_replica)),
+        false => cluster.writer.read(id).await.map(|record| (record, false)),
+    };
+    let (record, points) = tokio::join!(client::insist_but_for(gives_up, read), points);
+    // Such a view leaves out a step that may have been confirmed.
+    let (record, awaits_replica) = match record {
+        Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel)) | DISKS_FULL) => {
+            (Arc::new(Channel::empty(cluster.writer.node().channel(id))), false)
         }
         record => record?,
     };
@@ -63,17 +76,37 @@ async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Ar
         // The cluster keeps the proof, and from then on publishes no commitment.
         return Err(Error::Refused(Refusal::ClusterBehind));
     }
-    // A tail may be on one replica alone, and the node is about to rely on it.
-    if let Some(tail) = record.tail.as_ref().filter(|_| !record.is_closing()) {
-        match cluster.insist(|writer| writer.update(id, tail.update.step.clone())).await {
-            Ok(_) => {}
-            Err(Error::Closing | Error::Refused(_)) => {
-                record = cluster.insist(|writer| writer.read(id)).await?
-            }
-            Err(error) => return Err(error),
-        }
-    }
+    let (record, is_undecided) = match save_tail(cluster, record.clone(), gives_up).await {
+        Err(DISKS_FULL) => (record, true),
+        record => (record?, awaits_replica),
+    };
     // The broadcaster may be holding the funding transaction.
     let is_awaited = outbox.holder_number() == Some(0);
-    Ok((record, Ledger { is_awaited, outbox, points: points?, holder_is_unsaved: true, ..Ledger::default() }))
+    Ok((
+        record,
+        Ledger {
+            is_awaited,
+            is_undecided,
+            outbox,
+            points: points?,
+            holder_is_unsaved: true,
+            ..Ledger::default()
+        },
+    ))
+}
+
+/// A tail may be on one replica alone, and the node is about to rely on it.
+pub(crate) async fn save_tail(
+    cluster: &Cluster,
+    record: Arc<Channel>,
+    gives_up: impl Fn(&Error) -> bool,
+) -> Result<Arc<Channel>, Error> {
+    let Some(tail) = record.tail.as_ref().filter(|_| !record.is_closing()) else { return Ok(record) };
+    let id = record.id.id;
+    match client::insist_but_for(gives_up, || cluster.writer.update(id, tail.update.step.clone())).await {
+        Ok(_) => Ok(record),
+        Err(DISKS_FULL) => Err(DISKS_FULL),
+        Err(Error::Closing | Error::Refused(_)) => cluster.insist(|writer| writer.read(id)).await,
+        Err(error) => Err(error),
+    }
 }

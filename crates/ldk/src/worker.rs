@@ -10,12 +10,12 @@ use channel::{Closing, Step};
 use client::Error;
 
 use crate::{
-    TIMINGS,
+    TIMINGS, behind,
     desk::{Desk, Guarded},
     keys,
     ledger::{CloseWish, Stage, Work},
     outbox::Fate,
-    proofs,
+    proofs, survey,
 };
 
 /// LDK force-closes when an HTLC is getting late, and leaves 18 blocks for the commitment to confirm.
@@ -60,6 +60,7 @@ fn next_work(desk: &Desk, channel: &Guarded) -> Option<Work> {
 async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result<(), Error> {
     let outcome = match work {
         None => return Ok(()),
+        Some(Work::Decide) => unless_holding_up_a_close(channel, decide(desk, channel)).await,
         Some(Work::Save(step)) => unless_holding_up_a_close(channel, save(desk, channel, step)).await,
         Some(Work::SignClosing(closing)) => {
             unless_holding_up_a_close(channel, sign_closing(desk, channel, closing)).await
@@ -113,6 +114,18 @@ async fn force_close(desk: &Desk, channel: &Guarded) -> Result<(), Error> {
     if is_ordered {
         ledger.close_wish = CloseWish::Nobodys;
     }
+    Ok(())
+}
+
+/// Finishes what the start has left for when there is room.
+async fn decide(desk: &Desk, channel: &Guarded) -> Result<(), Error> {
+    let record = desk.cluster.insist(|writer| writer.read(channel.id)).await?;
+    let record = survey::save_tail(&desk.cluster, record, |_| false).await?;
+    let (mut ledger, state) = (channel.ledger.lock(), record.current());
+    ledger.signed = state.and_then(|state| behind::last_signed(&ledger.outbox, state));
+    ledger.is_closable = state.is_some_and(|state| state.holder.is_some());
+    ledger.is_undecided = false;
+    desk.news.notifier.notify();
     Ok(())
 }
 

@@ -5,6 +5,7 @@ use std::{
     env,
     fmt::Debug,
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -43,8 +44,15 @@ pub type Values = BTreeMap<ValueId, Arc<[u8]>>;
 /// Fences B.
 pub fn read_values(cluster: &Cluster) -> Result<(Writer, Values)> {
     let writer = Writer::connect_blocking(&cluster.node()?)?;
-    let values = writer.read_values().wait()?.values.into_iter().collect();
-    Ok((writer, values))
+    let started = Instant::now();
+    loop {
+        match writer.read_values().wait() {
+            Err(error) if error.is_transient() && started.elapsed() < PATIENCE => {
+                thread::sleep(Duration::from_millis(50))
+            }
+            read => return Ok((writer, read?.values.into_iter().collect())),
+        }
+    }
 }
 
 pub fn commitment_of(event: Event) -> Option<Transaction> {

@@ -274,10 +274,10 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     }
 
     fn handle_revoke_and_ack(&self, peer: PublicKey, revocation: &msgs::RevokeAndACK) {
-        if self.unheard.contains((peer, revocation.channel_id)) {
+        let link = (peer, revocation.channel_id);
+        if self.unheard.drops_revocation(link, &self.desk) {
             return;
         }
-        let link = (peer, revocation.channel_id);
         self.desk.prepare_for_revocation(link, self.manager.get_cm());
         self.ldk().handle_revoke_and_ack(peer, revocation);
         self.desk.bursts.lock().end_revocation(link);

@@ -2,6 +2,7 @@
 //!
 //! LDK would ask to sign only that one, and none is signed before it is saved. So the channel hears no more on that
 //! connection, as if it had broken. Once there is room the node hangs up, and the peer sends it all again.
+//! The same holds a guarded channel whose last step full disks have yet to decide.
 
 use std::collections::HashSet;
 
@@ -20,6 +21,13 @@ impl Unheard {
         if is_adopted && desk.is_store_full() {
             self.0.lock().insert(link);
         }
+        self.drops_revocation(link, desk)
+    }
+
+    pub fn drops_revocation(&self, link: Link, desk: &Desk) -> bool {
+        if is_undecided(link, desk) {
+            self.0.lock().insert(link);
+        }
         self.contains(link)
     }
 
@@ -28,7 +36,9 @@ impl Unheard {
     }
 
     pub fn hang_ups(&self, desk: &Desk) -> Vec<MessageSendEvent> {
-        let peers: HashSet<_> = self.0.lock().iter().map(|(peer, _)| *peer).collect();
+        let links = self.0.lock().clone().into_iter();
+        let peers: HashSet<_> =
+            links.filter(|link| !is_undecided(*link, desk)).map(|(peer, _)| peer).collect();
         let hang_up = |node_id| MessageSendEvent::HandleError {
             node_id,
             action: ErrorAction::DisconnectPeer { msg: None },
@@ -39,4 +49,8 @@ impl Unheard {
     pub fn forget(&self, peer: PublicKey) {
         self.0.lock().retain(|(other, _)| *other != peer);
     }
+}
+
+fn is_undecided((peer, id): Link, desk: &Desk) -> bool {
+    desk.named(peer, id).is_some_and(|channel| channel.ledger.lock().is_undecided)
 }

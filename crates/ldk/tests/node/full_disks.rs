@@ -1,13 +1,14 @@
 //! All five replicas are up, and their disks take no update and no value.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{fs, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use channel::Step;
 use lab::Cluster;
 use ldk_rig::{
     closes,
     disk::Image,
-    old_cluster,
+    faults, old_cluster,
     payments::{Hop, Path, Payment},
     scene::{self, Guarded},
     signing::Store,
@@ -16,10 +17,13 @@ use ldk_rig::{
 use lightning::{ln::channel_state::ChannelShutdownState::NotShuttingDown, sign::KeysManager};
 use quorumwatch_ldk::Notice;
 use rustix::fs::{FallocateFlags, fallocate};
-use trace::Op;
+use trace::{Op, Party};
 use wire::Member;
 
-use crate::adopted_backups::{adopt, signs_the_close_within};
+use crate::{
+    adopted_backups::{adopt, signs_the_close_within},
+    images::open_a_guarded_channel,
+};
 
 const BUDGET_MIB: u64 = 128;
 const FILLER_MIB: u64 = 85;
@@ -49,17 +53,22 @@ fn adopt_on_small_disks(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
     Ok((world, path))
 }
 
-/// Returns the files that fill them. B gets no turn meanwhile.
 fn fill(world: &mut Guarded) -> Result<Vec<PathBuf>> {
+    fill_only(world, 0..5)
+}
+
+/// Returns the files that fill them. B gets no turn meanwhile.
+fn fill_only(world: &mut Guarded, replicas: Range<u8>) -> Result<Vec<PathBuf>> {
     let (cluster, b) = (world.cluster.clone(), world.b.take());
-    let fillers =
-        Vec::from_iter((0..5).map(|replica| cluster.bundle(Member::Replica(replica)).join("data/filler")));
+    let fillers = Vec::from_iter(
+        replicas.clone().map(|replica| cluster.bundle(Member::Replica(replica)).join("data/filler")),
+    );
     for filler in &fillers {
         fallocate(fs::File::create(filler)?, FallocateFlags::empty(), 0, FILLER_MIB << 20)?;
     }
     world.run_until("full disks", |_| {
         let status = |replica| cluster.observer().status_of(replica).wait();
-        (0..5).all(|replica| status(replica).is_ok_and(|status| !status.disk.takes_updates()))
+        replicas.clone().all(|replica| status(replica).is_ok_and(|status| !status.disk.takes_updates()))
     })?;
     world.b = b;
     Ok(fillers)
@@ -79,7 +88,7 @@ pub fn so_is_one_whose_node_has_never_had_room(cluster: &Arc<Cluster>) -> Result
     let mut world = on_small_disks(stock.move_image_in(image)?)?;
     let (writer, values) = scene::read_values(cluster)?;
     for (id, _) in values.iter().filter(|(_, bytes)| !is_page(bytes)) {
-        pollster::block_on(client::insist(|| writer.put_value(*id, [].into())))?;
+        world.run_until("a free", |_| writer.put_value(*id, [].into()).wait().is_ok())?;
     }
     let fillers = fill(&mut world)?;
     world.start_b(Image::new())?;
@@ -172,4 +181,82 @@ pub fn a_cooperative_close_that_waits_for_room_can_be_forced(cluster: &Arc<Clust
     closes::force_close(world.b(), &bc)?;
     world.run_until("the freeze", |world| world.record(&bc).is_ok_and(|record| record.frozen().is_some()))?;
     closes::mine_until(&mut world, "the commitment", |world| world.is_spent(&bc))
+}
+
+fn go_on_once_there_is_room(world: &mut Guarded, bc: &Hop, fillers: &[PathBuf]) -> Result<()> {
+    fillers.iter().try_for_each(fs::remove_file)?;
+    world.keep_c_connected_until("the channel", |world| {
+        world.b().channel(bc.id).is_ok_and(|it| it.is_usable)
+    })?;
+    let payment = world.pay_from_b(bc, 5_000)?;
+    world.keep_c_connected_until("a payment", |world| world.books.sent.contains(&payment.hash))
+}
+
+pub fn a_node_starts_and_closes_beside_two_full_disks_and_an_absent_replica(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, adopted) = adopt_on_small_disks(cluster)?;
+    let guarded = open_a_guarded_channel(&mut world, &adopted)?;
+    world.save_b()?;
+    world.crash_b();
+    let fillers = fill_only(&mut world, 0..2)?;
+    cluster.apply(&Op::Kill { replica: 4 })?;
+    world.books.expects_closes = true;
+    world.start_b(Image::new())?;
+    closes::force_close(world.b(), &adopted.ab)?;
+    ensure!(signs_the_close_within(&mut world, &adopted.ab, PATIENCE)?, "B withholds its commitment");
+    go_on_once_there_is_room(&mut world, &guarded, &fillers)
+}
+
+/// B's commit is saved, and its step is only on the two replicas that have room. Images set that up, so C has the
+/// signature and its revocation comes early.
+fn leave_a_step_on_two(world: &mut Guarded, bc: &Hop) -> Result<Vec<PathBuf>> {
+    let (cluster, id) = (world.cluster.clone(), world.cluster_id(bc)?);
+    world.save_b()?;
+    old_cluster::back_up(world)?;
+    world.pay_from_b(bc, 5_000)?;
+    world.run_peers_to("B's signature", |world| {
+        world.c.channel(bc.id).is_ok_and(|it| !it.pending_inbound_htlcs.is_empty())
+    })?;
+    world.crash_b();
+    let counterparty = world.record(bc)?.newest().and_then(|state| state.counterparty.last().cloned());
+    let (_, store) = scene::read_values(&cluster)?;
+    old_cluster::restore_images(world)?;
+    world.on(0..5, |replica| Op::Start { replica })?;
+    old_cluster::await_readiness(world)?;
+    let (writer, _) = scene::read_values(&cluster)?;
+    for (id, bytes) in store {
+        world.run_until("a put", |_| writer.put_value(id, bytes.clone()).wait().is_ok())?;
+    }
+    let step = Step { counterparty, ..Step::default() };
+    loop {
+        world.run_until("a read", |_| writer.read(id).wait().is_ok())?;
+        cluster.apply(&faults::partition(&[2, 3, 4].map(Party::Replica)))?;
+        if writer.update(id, step.clone()).wait().err() == Some(client::Error::Unknown) {
+            break;
+        }
+        cluster.apply(&Op::Heal)?;
+    }
+    drop(writer);
+    // With them goes whatever is still on its way there.
+    world.on(2..5, |replica| Op::Kill { replica })?;
+    cluster.apply(&faults::partition(&[0, 1].map(Party::Replica)))?;
+    world.on(2..5, |replica| Op::Start { replica })?;
+    let fillers = fill_only(world, 2..5)?;
+    cluster.apply(&Op::Kill { replica: 4 })?;
+    cluster.apply(&Op::Heal)?;
+    Ok(fillers)
+}
+
+pub fn a_node_starts_though_its_last_step_is_undecided(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
+    let bc = world.open_path()?.bc;
+    let fillers = leave_a_step_on_two(&mut world, &bc)?;
+    world.start_b(Image::new())?;
+    let offers = |world: &Guarded| Ok::<_, anyhow::Error>(world.b().channel(bc.id)?.pending_outbound_htlcs);
+    let before = offers(&world)?;
+    world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
+    world.run_for(Duration::from_secs(1))?;
+    ensure!(offers(&world)? == before, "B has taken a revocation for a step that may yet be lost");
+    go_on_once_there_is_room(&mut world, &bc, &fillers)
 }
