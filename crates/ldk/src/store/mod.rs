@@ -57,7 +57,8 @@ type Eventually<T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send>>;
 /// LDK's `KVStore` and `KVStoreSync` in the cluster, from [`Guard::open`]. It reads from the node's memory. A write
 /// returns once a majority has flushed it, and fails once another node has taken over, or if the store has no room for it.
 ///
-/// A write of the network graph or the scorer returns at once, and is saved behind the rest. The manager is saved only together with the monitors, by [`Guard::process`], so a write of it
+/// A write of the network graph or the scorer returns at once, and is saved behind the rest. One of the `OutputSweeper` returns at once too, and is saved before any later one.
+/// The manager is saved only together with the monitors, by [`Guard::process`], so a write of it
 /// just asks for that. Monitors are written through the [`persister`](Self::persister) alone.
 #[derive(Clone)]
 pub struct ClusterStore {
@@ -121,6 +122,11 @@ impl ClusterStore {
         appender.check_room(&key, &bytes).map_err(|cause| io::Error::new(io::ErrorKind::Other, cause))?;
         if is_cache {
             self.commits.caches.write(&appender, key, bytes);
+            return Ok(Box::pin(std::future::ready(Ok(()))));
+        }
+        if key == keys::sweeper() {
+            // It would hold up the event that closes a channel. No commit that lacks its own event can overtake it.
+            appender.append(vec![Change::Put(key, bytes)]);
             return Ok(Box::pin(std::future::ready(Ok(()))));
         }
         Ok(appender.put(key, bytes).map_err(failed).boxed())

@@ -4,17 +4,22 @@ use std::{fs, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use channel::Step;
+use futures_util::FutureExt;
 use lab::Cluster;
 use ldk_rig::{
     closes,
     disk::Image,
     faults, old_cluster,
-    payments::{Hop, Path, Payment},
+    payments::{self, Hop, Path, Payment},
     scene::{self, Guarded},
     signing::Store,
     world::PATIENCE,
 };
-use lightning::{ln::channel_state::ChannelShutdownState::NotShuttingDown, sign::KeysManager};
+use lightning::{
+    ln::channel_state::ChannelShutdownState::NotShuttingDown,
+    sign::KeysManager,
+    util::persist::{KVStore, KVStoreSync, OUTPUT_SWEEPER_PERSISTENCE_KEY as SWEEPER},
+};
 use quorumwatch_ldk::Notice;
 use rustix::fs::{FallocateFlags, fallocate};
 use trace::{Op, Party};
@@ -26,6 +31,8 @@ use crate::{
 };
 
 const BUDGET_MIB: u64 = 128;
+/// LDK closes this many blocks before an HTLC that it has claimed expires.
+const CLAIM_BUFFER: u32 = 36;
 const FILLER_MIB: u64 = 85;
 const OVER_THE_RESERVE_SAT: u64 = 500_000;
 
@@ -259,4 +266,54 @@ pub fn a_node_starts_though_its_last_step_is_undecided(cluster: &Arc<Cluster>) -
     world.run_for(Duration::from_secs(1))?;
     ensure!(offers(&world)? == before, "B has taken a revocation for a step that may yet be lost");
     go_on_once_there_is_room(&mut world, &bc, &fillers)
+}
+
+/// LDK's sweeper writes on the thread that handles the event for a close.
+pub fn the_sweepers_write_does_not_wait_and_no_commit_overtakes_it(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
+    let (store, outputs) = (world.b().store.clone().context("B has its own store")?, vec![7; 100_000]);
+    let fillers = fill(&mut world)?;
+    KVStore::write(&store, "", "", SWEEPER, outputs.clone()).now_or_never().context("the write waits")??;
+    fillers.iter().try_for_each(fs::remove_file)?;
+    KVStoreSync::write(&store, "app", "", "later", vec![1])?;
+    world.replace_b()?;
+    let store = world.b().store.clone().context("B has its own store")?;
+    ensure!(KVStoreSync::read(&store, "", "", SWEEPER)? == outputs, "the write is lost");
+    Ok(())
+}
+
+/// B claims a payment whose payer is away.
+fn claim_on_full_disks(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Vec<PathBuf>)> {
+    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
+    let ab = world.open_path()?.ab;
+    let payment = payments::send_to_b(&world, &ab, 500_000)?;
+    closes::hold(&mut world, &payment)?;
+    world.a.hang_up();
+    world.turn()?;
+    world.save_b()?;
+    let fillers = fill(&mut world)?;
+    world.b().claim(payment.preimage);
+    world.run_for(Duration::from_secs(1))?;
+    Ok((world, ab, fillers))
+}
+
+pub fn a_claim_that_no_standby_would_know_is_not_collected(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, _) = claim_on_full_disks(cluster)?;
+    world.crash_b();
+    ensure!(world.record(&ab)?.preimages().count() == 0, "the cluster collects what a standby will fail");
+    Ok(())
+}
+
+/// LDK will report it as soon as there is room.
+pub fn but_it_is_if_the_node_lives(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, _) = claim_on_full_disks(cluster)?;
+    let expiry = world.b().channel(ab.id)?.pending_inbound_htlcs[0].cltv_expiry;
+    world.books.expects_closes = true;
+    world.mine(expiry - CLAIM_BUFFER - cluster.chain().tip()?.height)?;
+    world.run_until("the close", |world| world.record(&ab).is_ok_and(|record| record.is_closing()))?;
+    world.run_until("the commitment", |_| {
+        cluster.chain().node(async |node| node.mempool_info().await).is_ok_and(|it| it.transactions > 0)
+    })?;
+    world.mine(1)?;
+    world.run_until("the preimage", |world| world.record(&ab).is_ok_and(|it| it.preimages().count() == 1))
 }
