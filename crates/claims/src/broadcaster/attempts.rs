@@ -221,6 +221,7 @@ impl Engine {
         let (wallet, peers, height) = (&self.wallet, &self.peers, self.tracker.height());
         let (exposure, charges) = (&self.forecast.exposure, &self.forecast.charges);
         let (empty_blocks, has_several_channels) = (&self.tracker.empty_blocks, self.funded_channels() > 1);
+        let split = self.pending.split().map(|split| split.recipe.clone());
         let planner = Planner {
             wallet,
             peers,
@@ -228,6 +229,7 @@ impl Engine {
             market,
             exposure,
             charges,
+            split: split.as_ref(),
             has_several_channels,
             height,
             now: self.now,

@@ -131,7 +131,7 @@ impl Entry {
     }
 
     /// For each HTLC, the blocks that can be lost before a payer could time it out.
-    fn blocks_to_spare(&self, height: u32) -> impl Iterator<Item = i64> {
+    pub(super) fn blocks_to_spare(&self, height: u32) -> impl Iterator<Item = i64> {
         let (lead, blocks) =
             if self.claim.is_commitment() { (PREIMAGE_MARGIN + PROMPT, 2) } else { (PREIMAGE_MARGIN, 1) };
         self.claim

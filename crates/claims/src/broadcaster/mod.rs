@@ -11,6 +11,7 @@ mod draws;
 mod echoes;
 mod fairness;
 mod health;
+mod last_blocks;
 pub(crate) mod mempool_watch;
 pub(crate) mod misses;
 mod orders;

@@ -9,7 +9,7 @@ use signer::onchain::{FeeCoin, Payment};
 
 use super::attempts::{BATCH_CLAIMS, BATCH_WEIGHT, Cleared};
 use crate::broadcaster::draft::Draft;
-use crate::broadcaster::draws::for_further_coins;
+use crate::broadcaster::draws::{Need, for_further_coins};
 use crate::broadcaster::mempool_watch::Probe;
 use crate::broadcaster::pending::{Entry, Trouble};
 use crate::broadcaster::send::Order;
@@ -18,15 +18,13 @@ use crate::engine::Engine;
 use crate::plan::bidding::Offer;
 use crate::plan::grants::Grant;
 use crate::plan::market::{Market, fee_at};
-use crate::resolver::budget::{just_above, less};
+use crate::resolver::budget::less;
 use crate::resolver::claim::Claim;
-use crate::resolver::wallet::{MIN_CHANGE, worth, worth_of};
+use crate::resolver::wallet::{MAX_COINS, MIN_CHANGE, worth, worth_of};
 use crate::task::{MAX_SENDS, Work};
 
 /// A claim that has waited this long since its majority round needs a new one.
 const CLEARANCE: Duration = Duration::from_secs(1);
-/// A commitment with 966 HTLCs then reaches 590 sat/vB.
-const MAX_COINS: usize = 100;
 
 /// The most that a claim can pay with these coins.
 pub(crate) fn means(claim: &Claim, coins: &[FeeCoin]) -> Amount {
@@ -127,10 +125,7 @@ impl Engine {
         };
         let fair_price =
             if claim.deadline <= height + 2 { Amount::MAX_MONEY } else { draft.bid.fee(claim, 1) * 2 };
-        // With no block left for a split, a premium must not take the coin that another claim needs for the going rate.
-        let thrift = grant.thrift.filter(|_| !entry.seems_pinned && entry.rival_fee.is_none());
-        let bare =
-            |coins: usize| less(just_above(draft.bid.to_beat, claim.weight_with(coins)), claim.parent.fee);
+        let mut dealt = Vec::from_iter(entry.dealt.iter().flatten().rev().copied());
         let may_grow = coins.is_empty() || !entry.cannot_grow;
         let (mut new_coins, mut replaced) = (Vec::new(), Vec::new());
         let (needs_coins, mut is_short) = (may_grow && draft.needs_coins(market, refusals), false);
@@ -140,10 +135,7 @@ impl Engine {
                 || fee.min(allowed(grant, coins.len())) > means(claim, &coins)
                 || funded && self.wants_spare_coin(&draft, fee, &coins, market, refusals))
         {
-            let has_enough = thrift.is_some_and(|thrift| {
-                means(claim, &coins) > bare(coins.len()).max(thrift.assured(grant, coins.len()))
-            });
-            if has_enough || draft.would_overshoot(market, (coins.len(), means(claim, &coins)), refusals) {
+            if draft.would_overshoot(market, (coins.len(), means(claim, &coins)), refusals) {
                 break;
             }
             let plan = &mut self.attempts.plan;
@@ -157,13 +149,13 @@ impl Engine {
                 (is_as_good || grant.holding.may_take_from(other.grant.reserved))
                     && other.gives_way_to(need, fair_price, height)
             };
-            if is_climb && fitting.is_none() && !plan.free_coins.is_empty() {
+            if is_climb && dealt.is_empty() && fitting.is_none() && !plan.free_coins.is_empty() {
                 break;
             }
             is_short = true;
             if !funded || coins.len() >= MAX_COINS {
                 break;
-            } else if let Some(coin) = fitting.map(|place| plan.free_coins.remove(place)) {
+            } else if let Some(coin) = dealt.pop().or_else(|| Some(plan.free_coins.remove(fitting?))) {
                 // The claim may have been told of it since the plan was made.
                 if coins.contains(&coin) {
                     continue;
@@ -176,18 +168,16 @@ impl Engine {
                     draft.standing.conflicts += idle.fee;
                     draft.standing.add_other(Some(idle.rate));
                 }
-                // Small coins that this one makes needless may complete another claim's fee.
-                if thrift.is_some() && means(claim, &[coin]) > bare(1).max(grant.reserved) {
-                    coins.clear();
-                    new_coins.clear();
-                }
                 new_coins.push(Probe { outpoint: coin.outpoint, spender });
-                grant.holding.more -= worth(coin.value, rate);
+                grant.holding.more = less(grant.holding.more, worth(coin.value, rate));
                 coins.push(coin);
             } else if let Some(other) = self.attempts.plan.take_yielding(&mut self.pending, gives_way) {
                 // Taking a less urgent claim's coins replaces its transaction.
                 replaced.push((other.claim.clone(), other.coins.clone(), other.paid));
                 grant.most += other.frees_for(claim, height, rate);
+                if need == Need::AtRisk && other.need(height).is_stuck() && !draft.standing.has_rival {
+                    draft.bid.limit = draft.bid.limit.max(claim.stake.for_coins(draft.bid.going_rate));
+                }
                 draft.standing.coins = None;
                 draft.standing.add_other(other.rate_paid());
                 other.coins.retain(|coin| !coins.contains(coin));
@@ -208,11 +198,7 @@ impl Engine {
         }
 
         self.attempts.ran_short |= is_short && funded && self.wallet.spent_in_mempool().next().is_some();
-        let mut allowed = allowed(grant, coins.len());
-        if let Some(thrift) = thrift {
-            let most = thrift.most_of(means(claim, &coins), grant, coins.len(), rate);
-            allowed = allowed.min(most.max(bare(coins.len())));
-        }
+        let allowed = allowed(grant, coins.len());
         let within =
             |most: Amount| draft.offer(market, (coins.len(), means(claim, &coins).min(most)), refusals);
         // A little is kept for replacements, which announce the claim again or drop HTLCs from it after a rise.

@@ -41,6 +41,8 @@ pub(crate) struct Entry {
     /// Set by each plan: its grant can get it mined, and there are coins for it once the more urgent ones have theirs.
     pub(super) funded: bool,
     pub(super) grant: Grant,
+    /// Set by each plan, in its last chance: the further coins that it is to take.
+    pub(super) dealt: Option<Vec<FeeCoin>>,
     /// Blocks have kept leaving it out although it paid enough.
     pub(super) seems_pinned: bool,
     /// What any replica last had it pay, which this one's mempool may not show yet.
@@ -132,6 +134,7 @@ impl Entry {
             respite: 0,
             funded: false,
             grant: Grant::default(),
+            dealt: None,
             seems_pinned: false,
             offered: Amount::ZERO,
             progress: Progress::default(),

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use bitcoin::{Amount, FeeRate, SignedAmount, Weight};
+use bitcoin::{Amount, FeeRate, OutPoint, SignedAmount, Weight};
 use channel::{ChannelName, NodeId};
 use quorum::{REPLICAS, Time};
 use signer::onchain::FeeCoin;
@@ -14,6 +14,7 @@ use signer::onchain::FeeCoin;
 use crate::alarm::Tally;
 use crate::broadcaster::attempts::SKIPS_BEFORE_OUTBIDDING_SPLIT;
 use crate::broadcaster::fairness::{charge_overdrafts, share_among_nodes};
+use crate::broadcaster::last_blocks::Due;
 use crate::broadcaster::peers::Peers;
 use crate::broadcaster::pending::{Entry, Pending};
 use crate::broadcaster::shares::{Funding, Shares};
@@ -22,15 +23,14 @@ use crate::plan::bids::{Bidder, bids};
 use crate::plan::charges::Charges;
 use crate::plan::exposure::{Exposure, RESERVED_PERCENT};
 use crate::plan::grants::Grants;
-use crate::plan::holdings::{Funds, Holder, Holdings, holdings};
+use crate::plan::holdings::{Funds, Holder, Holdings, Kind, holdings};
 use crate::plan::ledger::Ledger;
 use crate::plan::market::{Market, fee_at};
 use crate::plan::price::Cause;
 use crate::plan::promise::EmptyBlocks;
-use crate::plan::thrift::Thrift;
 use crate::priority::Priority;
 use crate::resolver::budget::less;
-use crate::resolver::claim::{Claim, Key, Split};
+use crate::resolver::claim::{Claim, Key, Recipe, Split};
 use crate::resolver::wallet::{ONE_MORE_COIN, Wallet, worth, worth_of};
 use crate::tracker::deadlines::PROMPT;
 
@@ -48,6 +48,8 @@ pub(crate) struct Plan {
     pub prompt: BTreeSet<Key>,
     /// The coins that we may take, from the end.
     pub free_coins: Vec<FeeCoin>,
+    /// Those that only claims in their last chance may take.
+    pub dealt: BTreeSet<OutPoint>,
     /// Claims that hold coins which more urgent ones may need, to be taken from the end.
     yielding: Vec<Key>,
     /// What no HTLC has reserved, and no claim has been granted.
@@ -77,6 +79,7 @@ pub(crate) struct Planner<'a> {
     pub market: &'a Market,
     pub exposure: &'a Exposure,
     pub charges: &'a Charges,
+    pub split: Option<&'a Recipe>,
     pub has_several_channels: bool,
     pub height: u32,
     pub now: Time,
@@ -168,19 +171,16 @@ impl Planner<'_> {
         let cost = unreserved.into_values().sum::<Amount>() + for_htlcs;
         let doubled = unreserved_doubled + for_htlcs * 2;
         let mut plan = Plan { height: self.height, idle_cost, idle_cost_by_node, ..Plan::default() };
-        let mut shares = Shares::default();
-        if ranked.iter().any(|entry| entry.claim.takes_coins()) {
+        let is_split_stuck = self.is_split_stuck(&ranked);
+        let share_out = |ranked: &[&mut Entry], dealt: &BTreeSet<OutPoint>| {
+            if !ranked.iter().any(|entry| entry.claim.takes_coins()) {
+                return Shares::default();
+            }
             let held = ranked.iter().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect();
             let can_wait = !ranked.iter().any(|entry| entry.is_last_chance(self.height));
-            shares = Shares::deal(
-                self.wallet,
-                self.is_split_stuck(&ranked),
-                can_wait,
-                &held,
-                spenders,
-                going_rate,
-            );
-        }
+            Shares::deal(self.wallet, is_split_stuck, can_wait, &held, dealt, spenders, going_rate)
+        };
+        let mut shares = share_out(&ranked, &BTreeSet::new());
         // Before its scan a replica pays nothing, and must not take the others' full premiums for a climb.
         let is_unscanned = !self.wallet.is_ready() && shares.worth() == Amount::ZERO;
         self.set_bids(&mut ranked, if is_unscanned { 1000 } else { headroom(shares.worth(), cost, doubled) });
@@ -199,15 +199,16 @@ impl Planner<'_> {
                 grants.open(&entry.claim, entry.fee_out(going_rate), entry.may_be_pinned(self.height));
         }
         charge_overdrafts(&mut ranked, grants.ledger, self.height, going_rate);
-        let last_chances = ranked.iter_mut().filter(|entry| entry.is_last_chance(self.height));
-        for (entry, thrift) in last_chances.zip(Thrift::deal(&shares.coins(), grants.ledger, going_rate)) {
-            entry.grant.thrift = Some(thrift);
-        }
         share_among_nodes(&mut ranked, &shares, grants.ledger, self.charges, self.height);
+        let dues = self.dues(&ranked, grants.ledger);
+        plan.dealt = self.deal_last_coins(&mut ranked, &dues, &mut grants);
+        if !plan.dealt.is_empty() {
+            shares = share_out(&ranked, &plan.dealt);
+        }
 
         let least_rate = FeeRate::from_sat_per_kwu(self.exposure.rates().least.sat_per_kwu);
         if ranked.iter().any(|entry| entry.claim.takes_coins()) {
-            self.limit_holdings(&mut plan, &mut ranked, &shares, grants.clone(), least_rate);
+            self.limit_holdings(&mut plan, &mut ranked, &dues, &shares, grants.clone(), least_rate);
         }
 
         // Each replica takes back its own share first, or they would all reach for the same coins.
@@ -228,6 +229,9 @@ impl Planner<'_> {
                 let least = entry.least_fee(bid, fee, least_rate);
                 let turns = || spenders.in_turn(claim.key.channel.unwrap_or(ChannelName::MIN));
                 let funding = grants.within(claim, entry.grant, fee, least).and_then(|fee| {
+                    if entry.dealt.is_some() {
+                        return turns().next().map(|payer| Funding { payer, is_enough: true });
+                    }
                     // The fee includes one coin's input, which a coin's worth has already paid for.
                     let mut funding = shares.take(turns(), worth(fee, going_rate), entry.grant);
                     let holding = entry.grant.holding;
@@ -243,7 +247,7 @@ impl Planner<'_> {
                 let enough = worth(fee, going_rate)..=entry.grant.holding.most;
                 let serves = |coin: &FeeCoin| enough.contains(&worth(coin.value, going_rate));
                 payer = funding.map(|funding| {
-                    if entry.coins.is_empty() {
+                    if entry.coins.is_empty() && entry.dealt.is_none() {
                         shares.with_free_coin(funding.payer, turns(), serves)
                     } else {
                         funding.payer
@@ -306,12 +310,9 @@ impl Planner<'_> {
         plan
     }
 
-    /// Whether a close has only just confirmed, and a claim that has one block left is yet to ask for its coins.
-    fn awaits_last_chance(&self, ranked: &[&mut Entry]) -> bool {
-        let on_htlcs = ranked.iter().filter(|entry| entry.claim.is_for_htlcs());
-        let asking = BTreeSet::from_iter(on_htlcs.filter_map(|entry| entry.claim.key.channel));
-        let mut others = self.exposure.closing().filter(|(id, _)| !asking.contains(id));
-        others.any(|(_, channel)| channel.has_last_claim_at(self.height, self.exposure.rates().least))
+    /// Otherwise a block has spent its coin, and has most likely ended it too.
+    pub(super) fn is_live(&self, entry: &Entry) -> bool {
+        entry.coins.iter().all(|coin| self.wallet.coin(coin.outpoint).is_some())
     }
 
     /// A split that blocks pass over although it pays enough, or that cannot get in, is of no use to the claims that wait for its coins.
@@ -330,14 +331,12 @@ impl Planner<'_> {
         &self,
         plan: &mut Plan,
         ranked: &mut [&mut Entry],
+        dues: &[Due],
         shares: &Shares,
         mut grants: Grants,
         least_rate: FeeRate,
     ) {
         let (rate, is_split_stuck) = (self.market.planning_rate(), self.is_split_stuck(ranked));
-        let awaits_last_chance = self.awaits_last_chance(ranked);
-        let is_live =
-            |entry: &Entry| entry.coins.iter().all(|coin| self.wallet.coin(coin.outpoint).is_some());
         let split = ranked.iter().find(|entry| entry.claim.key.channel.is_none());
         let split_fee = split.map_or(Amount::ZERO, |split| split.fee_out(rate));
         let entries = Vec::from_iter(ranked.iter_mut().filter(|entry| entry.claim.takes_coins()));
@@ -345,7 +344,7 @@ impl Planner<'_> {
         let for_hopeless = self.wallet.can_pay(rate) / 2;
         let half =
             if is_split_stuck || !self.has_several_channels { change } else { change.min(for_hopeless) };
-        let holders = Vec::from_iter(entries.iter().map(|entry| {
+        let mut holders = Vec::from_iter(entries.iter().map(|entry| {
             // One that a small rise would price out must leave the other channels some of a small wallet.
             let is_sturdy = half == change || entry.can_follow(self.exposure.rates().risen(), self.height);
             let holder = entry.as_holder(
@@ -354,17 +353,26 @@ impl Planner<'_> {
                 [rate, least_rate],
                 [if is_sturdy { change } else { half }, change],
             );
-            // A block has spent its coin, and has most likely ended it too.
             let none = Amount::ZERO;
-            if is_live(entry) { holder } else { Holder { held: none, wanted: none, least: none, ..holder } }
+            if self.is_live(entry) {
+                holder
+            } else {
+                Holder { held: none, wanted: none, least: none, ..holder }
+            }
         }));
+        let first_expected =
+            holders.iter().rposition(|holder| holder.kind == Kind::Pressed).map_or(0, |last| last + 1);
+        holders.splice(first_expected..first_expected, dues.iter().filter_map(|due| due.as_holder(rate)));
         let &Ledger { reserved_sat, surplus_sat, is_short, .. } = grants.ledger;
         let (reserved, surplus) =
             (Amount::from_sat(reserved_sat), SignedAmount::from_sat(surplus_sat as i64));
         let free = BTreeSet::from_iter(shares.free());
         let is_held = |coin: &FeeCoin| entries.iter().any(|entry| entry.coins.contains(coin));
         let splitting = self.wallet.splitting.iter().filter_map(|coin| self.wallet.coin(*coin));
-        let splitting = BTreeSet::from_iter(splitting.filter(|coin| !free.contains(coin) && !is_held(coin)));
+        let splitting =
+            BTreeSet::from_iter(splitting.filter(|coin| {
+                !free.contains(coin) && !is_held(coin) && !plan.dealt.contains(&coin.outpoint)
+            }));
         let splittable = free.union(&splitting).map(|coin| worth(coin.value, rate)).sum();
         let funds = Funds {
             free,
@@ -375,12 +383,13 @@ impl Planner<'_> {
             surplus,
             loan: Amount::from_sat(grants.ledger.loan.coins_sat),
             for_hopeless,
-            awaits_last_chance,
+            is_spoken_for: !plan.dealt.is_empty(),
             is_short,
             is_split_stuck,
             rate,
         };
-        let Holdings { each, left_out, needs, split } = holdings(&holders, funds);
+        let Holdings { mut each, left_out, needs, split } = holdings(&holders, funds);
+        each.drain(first_expected..first_expected + holders.len() - entries.len());
         entries.into_iter().zip(each).for_each(|(entry, holding)| entry.grant.holding = holding);
         (plan.is_any_left_out, plan.split, plan.pieces_needed) = (left_out.is_some(), split, needs);
     }

@@ -1,5 +1,7 @@
 //! Sharing the fee coins among the replicas, by what each is worth at the going rate.
 
+use std::collections::BTreeSet;
+
 use bitcoin::{Amount, FeeRate, OutPoint};
 use quorum::REPLICAS;
 use rustc_hash::FxHashSet;
@@ -53,18 +55,20 @@ impl Share {
 }
 
 impl Shares {
-    /// `held` are the coins of the claims that this replica knows about.
+    /// `held` are the coins of the claims that this replica knows about, and those that are `dealt` are in no share.
     pub fn deal(
         wallet: &Wallet,
         is_split_stuck: bool,
         can_wait: bool,
         held: &FxHashSet<OutPoint>,
+        dealt: &BTreeSet<OutPoint>,
         spenders: Rotation,
         rate: FeeRate,
     ) -> Self {
         let mut shares = Self::default();
         for coin in wallet.usable(rate, is_split_stuck, can_wait, |coin| held.contains(&coin)) {
-            let Some(user) = spenders.user_of(coin.outpoint) else {
+            let Some(user) = spenders.user_of(coin.outpoint).filter(|_| !dealt.contains(&coin.outpoint))
+            else {
                 continue;
             };
             let share = &mut shares.0[usize::from(user)];

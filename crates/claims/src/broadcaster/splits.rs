@@ -51,7 +51,8 @@ impl Engine {
             !old.provides(&plan.pieces_needed)
                 && (!old.claim.is_rushed || is_larger || new.budget > old.claim.own_means * 2)
         });
-        if self.wallet.splitting.is_empty() || is_needless || is_outdone {
+        let is_overtaken = !self.wallet.splitting.is_disjoint(&plan.dealt);
+        if self.wallet.splitting.is_empty() || is_overtaken || is_needless || is_outdone {
             let split = plan.split.take().map(|split| Claim::split(split, plan.height + 1));
             self.set_split(split.map(|split| Claim { is_rushed: true, ..split }));
         }

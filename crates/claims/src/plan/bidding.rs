@@ -164,6 +164,11 @@ impl Bid {
         (self.rate, self.echo_rate) = (self.rate.max(rate), self.echo_rate.max(promised_reach(claim)));
     }
 
+    /// In place of its premium and its climb.
+    pub fn set_rate(&mut self, rate: FeeRate) {
+        (self.rate, self.opening_rate) = (rate, self.opening_rate.min(rate));
+    }
+
     /// The rate once the claim's limit has capped it.
     pub fn capped_rate(&self, claim: &Claim) -> FeeRate {
         let weight = claim.usual_weight();

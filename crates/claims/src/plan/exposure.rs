@@ -63,6 +63,8 @@ pub(crate) struct Exposure {
     channels: BTreeMap<ChannelName, Obligations>,
     /// Those of them that may have claims.
     closing: BTreeSet<ChannelName>,
+    /// Those that have earned HTLCs, by each expiry of one.
+    earned: BTreeSet<(u32, ChannelName)>,
     rates: Rates,
     sums: Sums,
     /// Only those that have HTLCs.
@@ -138,6 +140,19 @@ impl Exposure {
         self.closing.iter().map(|id| (*id, &self.channels[id]))
     }
 
+    /// Each channel with each expiry of an earned HTLC that leaves time for no more than a split, a close and a claim.
+    pub fn nearly_expired(&self, height: u32) -> BTreeSet<(ChannelName, u32)> {
+        let earned = self.earned.range((height + 1, ChannelName::MIN)..(height + 4, ChannelName::MIN));
+        earned.map(|(expiry, id)| (*id, *expiry)).collect()
+    }
+
+    /// Those that may have claims, or are about to.
+    pub fn claiming(&self, height: u32) -> impl Iterator<Item = (ChannelName, &Obligations)> {
+        let due = BTreeSet::from_iter(self.nearly_expired(height).into_iter().map(|(id, _)| id));
+        let open = due.into_iter().filter(|id| !self.closing.contains(id));
+        self.closing().chain(open.map(|id| (id, &self.channels[&id])))
+    }
+
     pub fn of(&self, id: ChannelName) -> Option<&Obligations> {
         self.channels.get(&id)
     }
@@ -157,9 +172,11 @@ impl Exposure {
         }
         if let Some(old) = self.channels.remove(&id) {
             self.count(id.node, &old, |sum, part| sum - part);
+            old.earned_expiries().for_each(|expiry| _ = self.earned.remove(&(expiry, id)));
         }
         if let Some(new) = new {
             self.count(id.node, &new, |sum, part| sum + part);
+            self.earned.extend(new.earned_expiries().map(|expiry| (expiry, id)));
             self.channels.insert(id, new);
         }
         true

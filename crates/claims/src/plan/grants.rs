@@ -8,7 +8,6 @@ use policy::Prices;
 
 use crate::plan::holdings::Holding;
 use crate::plan::ledger::Ledger;
-use crate::plan::thrift::Thrift;
 use crate::resolver::budget::less;
 use crate::resolver::claim::{Claim, Slot};
 
@@ -21,7 +20,6 @@ pub(crate) struct Grant {
     /// The most that it may pay: its reservation, and its part of the surplus.
     pub most: Amount,
     pub holding: Holding,
-    pub thrift: Option<Thrift>,
 }
 
 /// What a ledger has left, as the claims are gone through.
@@ -70,7 +68,7 @@ impl<'a> Grants<'a> {
         let closed = claim.key.channel.filter(|_| claim.is_commitment());
         let later = closed.and_then(|id| self.ledger.reservations.get(&id));
         let for_later = Amount::from_sat(later.map_or(0, |reservation| reservation.claims_sat));
-        Grant { reserved, for_later, most: reserved.max(out), holding: Holding::ANY, thrift: None }
+        Grant { reserved, for_later, most: reserved.max(out), holding: Holding::ANY }
     }
 
     fn take_reservation(&mut self, claim: &Claim) -> Amount {

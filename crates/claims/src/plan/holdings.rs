@@ -131,7 +131,8 @@ pub(crate) struct Funds {
     pub loan: Amount,
     /// What claims that no coin would get mined may still take, in the hope of a cheap block.
     pub for_hopeless: Amount,
-    pub awaits_last_chance: bool,
+    /// The claims in their last chance have been dealt some of few coins, and may need the rest in the next block.
+    pub is_spoken_for: bool,
     pub is_short: bool,
     pub is_split_stuck: bool,
     pub rate: FeeRate,
@@ -188,6 +189,10 @@ impl Funds {
             wanted_later = less(wanted_later, from_surplus(holder));
             pressed_later = less(pressed_later, piece_if(Kind::Pressed, holder));
             late_later = less(late_later, piece_if(Kind::Late, holder));
+            if self.is_spoken_for && matches!(kind, Kind::LastChance | Kind::Late) {
+                each.push(Holding { more: Amount::ZERO, ..Holding::ANY });
+                continue;
+            }
             let provision = |got: Amount| match got {
                 _ if got < least => Provision::TooLittle,
                 _ if got + trifle < wanted => Provision::GoingRate,
@@ -269,12 +274,6 @@ impl Funds {
                     (holding.most, holding.more) = (holding.most + part, holding.more + part)
                 },
             );
-        }
-        // Claims that are late go out first, and must not reach for a coin that another needs for its last block.
-        let is_needy = |holder: &Holder| holder.kind == Kind::LastChance && holder.held < holder.least;
-        if self.awaits_last_chance || holders.iter().any(is_needy) {
-            let late = each.iter_mut().zip(holders).filter(|(_, holder)| holder.kind == Kind::Late);
-            late.for_each(|(holding, _)| holding.more = Amount::ZERO);
         }
         // A close without HTLCs has no pin to outbid, and would only leave small change.
         let all_may_climb = holders.iter().all(|holder| holder.class() == Class::Reserved);
@@ -372,6 +371,6 @@ fn positive(amount: SignedAmount) -> Amount {
 }
 
 /// What sorts just before every coin of this value.
-fn below(value: Amount) -> FeeCoin {
+pub(crate) fn below(value: Amount) -> FeeCoin {
     FeeCoin { value, outpoint: OutPoint::new(Txid::all_zeros(), 0) }
 }

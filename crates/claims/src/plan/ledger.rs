@@ -62,7 +62,7 @@ impl Ledger {
         let left_sat = supply_sat.checked_sub(for_htlcs_sat + incoming_sat);
         let parts_sat = if left_sat.is_some() { wants } else { charges.divide(supply_sat, wants) };
         let (reservations, surplus_sat) = match left_sat {
-            Some(left_sat) => (in_full(exposure), left_sat),
+            Some(left_sat) => (in_full(exposure, height), left_sat),
             None => {
                 let rations = ration(exposure, parts_sat.clone(), supply_sat, height);
                 let unplaced_sat = incoming_sat.saturating_sub(rations.incoming_sat);

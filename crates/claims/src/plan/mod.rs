@@ -12,4 +12,4 @@ pub(crate) mod market;
 pub(crate) mod obligations;
 pub(crate) mod price;
 pub(crate) mod promise;
-pub(crate) mod thrift;
+pub(crate) mod rehearsal;

@@ -202,14 +202,12 @@ impl Obligations {
         self.close_sat(prices) + prices.claims_sat(htlcs)
     }
 
-    /// Whether only the next block can still take a claim by preimage.
-    pub fn has_last_claim_at(&self, height: u32, prices: Prices) -> bool {
-        self.close == Close::Confirmed
-            && self.worthwhile(prices).any(|htlc| htlc.title == Title::Earned && htlc.expiry == height + 1)
+    pub fn earned_expiries(&self) -> impl Iterator<Item = u32> {
+        self.htlcs.iter().filter(|htlc| htlc.title == Title::Earned).map(|htlc| htlc.expiry)
     }
 
     pub fn has_earned(&self) -> bool {
-        self.htlcs.iter().any(|htlc| htlc.title == Title::Earned)
+        self.earned_expiries().next().is_some()
     }
 
     /// What is worth claiming at one rate, priced at another. With none of ours, the close that a preimage would call for.

@@ -195,6 +195,11 @@ impl Stake {
         self.balance_share + self.at_risk(height, going_rate)
     }
 
+    /// The most that it pays to replace another claim of ours, without whose coins it would lose its HTLCs.
+    pub fn for_coins(&self, going_rate: FeeRate) -> Amount {
+        self.spendable(self.percent_left, going_rate)
+    }
+
     /// An output's part is whole for the last block before it is due, and halves for each block earlier. That needs
     /// no knowledge of why blocks pass a claim over, and is under 1% with seven blocks to spare.
     pub fn at_risk(&self, height: u32, going_rate: FeeRate) -> Amount {

@@ -21,6 +21,8 @@ use crate::tracker::deadlines::{BURIED, PROMPT};
 pub(crate) const MIN_COIN: Amount = Amount::from_sat(1_000);
 /// Change stays large enough to relay.
 pub(crate) const MIN_CHANGE: Amount = Amount::from_sat(330);
+/// A commitment with 966 HTLCs then reaches 590 sat/vB.
+pub(crate) const MAX_COINS: usize = 100;
 /// Keeps a split under two thirds of the largest standard transaction.
 pub(crate) const MAX_PIECES: usize = 2_000;
 /// A split may spend a tenth of what it splits off on its fee, or [`REACH`] times the going rate.

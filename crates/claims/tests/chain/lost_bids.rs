@@ -43,9 +43,10 @@ fn closes_in_their_last_chance_keep_no_change_that_a_spare_coin_makes_needless()
 #[test]
 fn closes_in_their_last_chance_keep_nine_tenths_of_what_a_short_wallet_could() {
     // A close and its claim take two such coins, so 19 can be won.
-    let won = won_in_the_last_chance(&[155_000; 38], [314; 2]);
-    open_bug::expect_failure!("short-wallet-misses-a-last-rise", won, right: 18.., today: 0..18);
-    assert!(won_in_the_last_chance(&[155_000; 38], [280; 2]) >= 18, "under flat fees");
+    for (sat, sat_vb) in [(155_000, 314), (155_000, 280), (140_000, 314), (150_000, 305), (160_000, 314)] {
+        let won = won_in_the_last_chance(&[sat; 38], [sat_vb; 2]);
+        assert!(won >= 18, "{won} with coins of {sat} sat at {sat_vb} sat/vB");
+    }
 }
 
 #[test]
@@ -59,8 +60,7 @@ fn claims_in_their_last_chance_share_spare_coins_and_change() {
         world.wait(15_000);
         debts.won(&mut world)
     });
-    let all: usize = won.iter().sum();
-    open_bug::expect_failure!("last-claims-share-coins-badly", all, right: 30, today: 22..30);
+    assert_eq!(won, [6; 5]);
 }
 
 #[test]
@@ -140,8 +140,7 @@ fn the_only_coin_wins_all_the_small_htlcs_that_it_can_before_dearer_ones_exist()
 
 #[test]
 fn many_small_htlcs_leave_the_only_coin_enough_for_three_dearer_ones() {
-    let (dear, _) = won_of_dear_and_small(0);
-    open_bug::expect_failure!("small-htlcs-take-the-only-coin", dear, right: 3, today: 0);
+    assert_eq!(won_of_dear_and_small(0).0, 3);
 }
 
 /// Whether an HTLC is won that comes once fees have fallen, though not so far that a bulky close is worth its fee.
@@ -170,8 +169,15 @@ fn a_close_that_was_priced_out_in_a_spike_gives_the_only_coin_up_after_a_fall() 
 
 #[test]
 fn a_small_htlc_gets_the_only_coin_after_a_fall() {
-    assert_eq!(won_after_a_fall(20, 20, 50_000), 1);
-    let won = won_after_a_fall(300, 20, 50_000);
+    let scenes =
+        [(300, 20, 50_000), (300, 20, 35_000), (1_000, 20, 40_000), (150, 30, 45_000), (300, 40, 55_000)];
+    assert_eq!(scenes.map(|(spike, sat_vb, sat)| won_after_a_fall(spike, sat_vb, sat)), [1; 5]);
+}
+
+#[test]
+fn an_htlc_that_is_worth_less_than_a_stuck_close_offers_is_won_after_a_fall() {
+    assert_eq!(won_after_a_fall(20, 20, 25_000), 1);
+    let won = won_after_a_fall(300, 20, 25_000);
     open_bug::expect_failure!("lone-coin-is-too-dear-for-a-small-htlc", won, right: 1, today: 0);
 }
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use channel::{ChannelName, NodeId};
-use policy::{HtlcBatch, Prices};
+use policy::{HtlcBatch, Prices, in_proportion};
 use rustc_hash::FxHashSet;
 
 use super::Reservation;
@@ -143,11 +143,20 @@ impl<'a> Account<'a> {
             .collect()
     }
 
-    /// The wallet may have run out before the channel had enough HTLCs to repay its close.
-    fn gains(&self, prices: Prices) -> bool {
+    /// Nothing, if the wallet ran out before the channel had enough HTLCs to repay its close.
+    fn gain_sat(&self, prices: Prices) -> u64 {
         let mut chosen = Vec::from_iter(self.chosen());
         chosen.sort_by_key(|htlc| htlc.batch());
-        value_sat(chosen.iter().copied()) > self.channel.cost_sat(prices, chosen.iter().copied())
+        value_sat(chosen.iter().copied())
+            .saturating_sub(self.channel.cost_sat(prices, chosen.iter().copied()))
+    }
+
+    fn weighed_gain(&self, prices: Prices, height: u32) -> u64 {
+        in_proportion(
+            weighed_sum(self.chosen(), height),
+            self.gain_sat(prices),
+            value_sat(self.chosen()).max(1),
+        )
     }
 
     fn into_reservation(self) -> Reservation {
@@ -169,14 +178,14 @@ fn steps_up(Rates { going, least }: Rates, merit: u64) -> [(Prices, u64); 4] {
 }
 
 /// With enough for all, the open channels need not be looked at.
-pub(super) fn in_full(exposure: &Exposure) -> BTreeMap<ChannelName, Reservation> {
+pub(super) fn in_full(exposure: &Exposure, height: u32) -> BTreeMap<ChannelName, Reservation> {
     let (rates, mut left_sat) = (exposure.rates(), exposure.sums().reserved_sat);
     let reserve = |(id, channel)| {
         let mut account = Account::new(channel, rates);
         (0..account.htlcs.len()).for_each(|place| account.raise(place, rates.reserved(), &mut left_sat));
         (id, account.into_reservation())
     };
-    exposure.closing().map(reserve).collect()
+    exposure.claiming(height).map(reserve).collect()
 }
 
 /// Greedily, by value over cost: first within each node's part, and then with what they all leave. That alone could give
@@ -215,7 +224,8 @@ pub(super) fn ration(
     let incoming_sat = only_incoming.map(|(_, account)| account.close_sat).sum();
     let mut kept =
         BTreeMap::from_iter(best.accounts.into_iter().filter(|(_, account)| account.total_sat() > 0));
-    let closing = exposure.closing().filter_map(|(id, _)| Some((id, kept.remove(&id)?.into_reservation())));
+    let closing =
+        exposure.claiming(height).filter_map(|(id, _)| Some((id, kept.remove(&id)?.into_reservation())));
     Rations { reservations: closing.collect(), incoming_sat, left_sat: best.left_sat }
 }
 
@@ -303,10 +313,10 @@ impl<'a> Outcome<'a> {
         steps.for_each(|step| accounts[step.account].1.take(step, &mut left_sat));
         let mut saved = 0_u64;
         for (_, account) in &mut accounts {
-            if !account.gains(rates.least) {
+            if account.gain_sat(rates.least) == 0 {
                 left_sat += account.give_up_htlcs();
             }
-            saved = saved.saturating_add(weighed_sum(account.chosen(), height));
+            saved = saved.saturating_add(account.weighed_gain(rates.least, height));
         }
         Self { accounts, left_sat, saved }
     }

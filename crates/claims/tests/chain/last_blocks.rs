@@ -1,0 +1,132 @@
+//! Drawn wallets of few coins, when an outage has left HTLCs only their last blocks.
+
+use std::time::Duration;
+
+use channel::ChannelName;
+use quorum::replicas;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::large_coins::{Debts, world_at};
+use crate::shortages::{owing, won};
+
+/// By BOLT 3: a close with its child, and what each HTLC and their transaction add.
+const CLOSE_VB: u64 = 461 + 112;
+const HTLC_VB: u64 = 43 + 166;
+
+#[derive(Debug)]
+struct Scene {
+    sat_vb: u64,
+    /// What the blocks after the outage ask, in percent of that.
+    rise: u64,
+    /// Each channel's number of HTLCs, their value, and the blocks that they have left.
+    debts: Vec<(u64, u64, u32)>,
+    coins: Vec<u64>,
+    restarts: bool,
+}
+
+impl Scene {
+    fn draw(seed: u64) -> Self {
+        let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+        let sat_vb = *[20, 100, 280].choose(dice).unwrap();
+        let blocks: &[u32] =
+            [&[2][..], &[2], &[2], &[3], &[2, 3], &[2, 3, 4, 10], &[12]].choose(dice).unwrap();
+        let counts: &[u64] = [&[1][..], &[1], &[1, 1, 2, 8]].choose(dice).unwrap();
+        let debts = Vec::from_iter((0..dice.random_range(1..=12)).map(|_| {
+            let sat = (1_500.0 * 20_f64.powf(dice.random())) as u64 * sat_vb;
+            (*counts.choose(dice).unwrap(), sat, *blocks.choose(dice).unwrap())
+        }));
+        let need_sat = sat_vb * debts.iter().map(|(count, ..)| CLOSE_VB + count * HTLC_VB).sum::<u64>();
+        let (sat, count) =
+            (need_sat * dice.random_range(60..260) / 100, dice.random_range(1..=3 * debts.len()));
+        let spread = *[0, 0, 80].choose(dice).unwrap();
+        let coins =
+            (0..count).map(|_| sat / count as u64 * dice.random_range(100 - spread..=100 + spread) / 100);
+        let coins = coins.collect();
+        let rise = *[100, 100, 100, 105, 112, 125].choose(dice).unwrap();
+        Self { sat_vb, rise, debts, coins, restarts: dice.random() }
+    }
+
+    /// What expires, and the fees.
+    fn play(&self) -> (u64, u64) {
+        let mut world = world_at(self.sat_vb as u32, &self.coins);
+        let end = world.height() + 30;
+        let open = |&(count, sat, blocks): &(u64, u64, u32)| -> (u32, ChannelName, u64, u64) {
+            (end + blocks, owing(&mut world, count as usize, sat, end + blocks), count, sat)
+        };
+        let mut debts = Vec::from_iter(self.debts.iter().map(open));
+        debts.sort();
+        world.wait(1_000);
+        (0..30).for_each(|_| _ = world.chain.mine());
+        if self.restarts {
+            world.restart_all();
+        }
+        world.wait(15_000);
+        world.set_fees((self.sat_vb * self.rise / 100) as u32, 1);
+        world.mine(1);
+        let mut lost_sat = 0;
+        for (expiry, id, count, sat) in debts {
+            world.mine_slowly_to(expiry);
+            lost_sat += (count - won(&mut world, id, sat, expiry) as u64) * sat;
+        }
+        (lost_sat, world.fees_and_anchors().0)
+    }
+}
+
+/// One channel froze before the outage, so its close is ready while slow disks hold up the others' freezes.
+fn won_when_one_claim_is_first(coins: &[u64], count: usize, blocks_left: u32) -> usize {
+    let mut world = world_at(20, coins);
+    let debts = Debts::new(&mut world, count, 1_000_000, 30);
+    replicas().for_each(|replica| world.machine(replica).reaches_chain = false);
+    world.close(&debts.ids[..1], 6);
+    world.wait(1_000);
+    (blocks_left..30).for_each(|_| _ = world.chain.mine());
+    world.restart_all();
+    for machine in &mut world.machines {
+        (machine.reaches_chain, machine.flush_time) = (true, Duration::from_millis(400));
+    }
+    world.wait(20_000);
+    debts.won(&mut world)
+}
+
+#[test]
+fn the_first_close_leaves_the_only_coin_to_be_split_for_those_that_have_yet_to_freeze() {
+    assert_eq!(won_when_one_claim_is_first(&[700_000], 16, 3), 16);
+}
+
+#[test]
+fn the_first_close_in_its_last_chance_leaves_enough_for_those_that_have_yet_to_freeze() {
+    assert_eq!(won_when_one_claim_is_first(&[16_000; 7], 6, 2), 6);
+}
+
+#[test]
+fn with_two_blocks_left_no_split_takes_the_only_coin() {
+    let debts = vec![(2, 49_800, 2), (1, 167_160, 2), (8, 159_560, 2), (1, 402_500, 2)];
+    for restarts in [false, true] {
+        let scene = Scene { sat_vb: 20, rise: 100, debts: debts.clone(), coins: vec![300_000], restarts };
+        assert_eq!(scene.play().0, 2 * 49_800 + 167_160 + 402_500, "{scene:?}");
+    }
+}
+
+#[test]
+fn a_top_up_with_two_blocks_left_is_not_split_for_the_reserve() {
+    let mut world = world_at(20, &[]);
+    let debts = Debts::new(&mut world, 2, 1_000_000, 30);
+    world.mine(27);
+    world.top_up(5_000_000);
+    assert_eq!((debts.expiry - world.height(), debts.won(&mut world)), (2, 1));
+}
+
+/// From the seed in `FIRST_SEED`, so that several can run side by side.
+#[test]
+#[ignore = "a measurement that takes minutes"]
+fn what_is_lost_over_many_scenes() {
+    let number = |name, default| std::env::var(name).map_or(default, |number| number.parse().unwrap());
+    for seed in (number("FIRST_SEED", 0)..).take(number("SEEDS", 200) as usize) {
+        let scene = Scene::draw(seed);
+        let (lost_sat, fees_sat) = scene.play();
+        let owed_sat: u64 = scene.debts.iter().map(|(count, sat, _)| count * sat).sum();
+        println!("seed {seed} lost {lost_sat} of {owed_sat} for {fees_sat} {scene:?}");
+    }
+}
