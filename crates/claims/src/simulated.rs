@@ -61,8 +61,18 @@ impl CallFault {
         let ways = [TimesOut, IsCutOff, IsForbidden, IsUnauthorized, MeetsBadGateway, IsGarbled, IsRefused];
         let of_broadcasts =
             ["dust", "min relay fee not met", "non-final"].map(IsRejected).into_iter().chain([IsSwallowed]);
+        // A sound node says these of a rival, or of a block that we are about to read.
+        let excuses = [
+            "insufficient fee",
+            "too many potential replacements",
+            "too-large-cluster",
+            "mempool min fee not met",
+            "bad-txns-inputs-missingorspent",
+            "txn-already-known",
+        ];
+        let of_broadcasts = of_broadcasts.chain(excuses.map(IsRejected));
         let of_any = calls.into_iter().flat_map(|call| ways.map(|way| Self(call, way)));
-        of_any.chain(of_broadcasts.map(|way| Self("broadcast", way))).collect()
+        of_any.chain(of_broadcasts.map(|way| Self("broadcast", way))).chain(ways.map(|way| Self("header_height", way))).collect()
     }
 }
 
@@ -139,6 +149,7 @@ impl Node for SimulatedNode<'_> {
     }
 
     fn header_height(&self) -> Result<u32, Error> {
+        self.with("header_height", |_| ())?;
         Ok(self.tip()?.height)
     }
 

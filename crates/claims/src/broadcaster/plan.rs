@@ -253,6 +253,11 @@ impl Planner<'_> {
                         funding.payer
                     }
                 });
+                // Its payer's node may name a rival that no other has, which is no failure that the payer could tell.
+                if entry.ran_short.is_some_and(|(since, _)| self.now >= since + PATIENCE) {
+                    let is_idle = |other: &u8| self.now >= self.peers.last_sending(*other) + PATIENCE;
+                    shares.lend_to(self.peers.me, turns().filter(is_idle));
+                }
                 // One replica's shortage is the wallet's only if no other can step in, or none has.
                 let is_unhelped = |(since, last): (Time, Time)| last >= since + PATIENCE * REPLICAS as u32;
                 let is_short = match funding {

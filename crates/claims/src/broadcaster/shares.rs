@@ -160,6 +160,10 @@ impl Shares {
         payer
     }
 
+    pub fn lend_to(&mut self, borrower: u8, lenders: impl Iterator<Item = u8>) {
+        lenders.for_each(|lender| self.0[usize::from(borrower)].lenders[usize::from(lender)] = true);
+    }
+
     /// To be taken from the end: the replica's own, and then what it may borrow.
     pub fn into_free_coins(mut self, replica: u8, wallet: &Wallet, rate: FeeRate) -> Vec<FeeCoin> {
         let Share { free: mut own, lenders, .. } = std::mem::take(&mut self.0[usize::from(replica)]);

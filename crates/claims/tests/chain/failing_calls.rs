@@ -50,6 +50,24 @@ fn a_replica_whose_node_fails_leaves_the_only_fee_coin_to_the_others() {
     assert_eq!(Vec::from_iter(CallFault::all().into_iter().filter(loses)), []);
 }
 
+#[test]
+fn with_blocks_to_spare_the_only_fee_coin_is_not_kept_by_a_node_that_makes_excuses() {
+    let holder = holder_of_the_coin();
+    let is_late = |fault: &CallFault| {
+        let mut world = with_one_coin();
+        world.machine(holder).node.fault = Some(*fault);
+        let id = world.open();
+        world.close(&[id], 2);
+        for _ in 0..2 {
+            world.wait(20_000);
+            world.mine(1);
+        }
+        !world.is_closed(id)
+    };
+    let faults = CallFault::all().into_iter().filter(|fault| matches!(fault.1, Failing::IsRejected(_)));
+    assert_eq!(Vec::from_iter(faults.filter(is_late)), []);
+}
+
 /// Whether a cheat is punished in three blocks, and whether every replica then has an alarm.
 fn after_a_cheat(ail: impl Fn(&mut World)) -> (bool, bool) {
     let mut world = with_one_coin();

@@ -115,6 +115,7 @@ fn a_top_up_with_two_blocks_left_is_not_split_for_the_reserve() {
     let debts = Debts::new(&mut world, 2, 1_000_000, 30);
     world.mine(27);
     world.top_up(5_000_000);
+    world.mine(1);
     assert_eq!((debts.expiry - world.height(), debts.won(&mut world)), (2, 1));
 }
 
