@@ -27,4 +27,16 @@ The 44 end at that bid, so the 11 may be too low. The trial saves no money, sinc
 
 **Bound.** About 1% of the sieges meet it, and a run fails if clearly more do.
 
-**A second reader** finds that this shows only one trial to lose. Left to try: a bid that doubles, or sending straight to miners.
+**A bid that doubles, measured.** A skipped penalty doubled with each block, up to a third of what it takes. In 1,000 sieges:
+
+| | today | doubling |
+| --- | --- | --- |
+| sieges that meet this bug | 10 | 9 |
+| HTLCs lost | 3,242,000 sat | the same |
+| our fees | 143,535,147 sat | 145,226,378 |
+| sieges in which a bid breaks the rule that nothing is burnt | 0 | 14 |
+| sieges in which a cheater's pin raises the fee, of 51 that may | 25 | 59 |
+
+That rule only counted in the trial, and ended no siege. Two doublings seldom pass a pin by the third block, so it costs 1,691,231 sat and saves none. It was taken out.
+
+**Left to try.** Sending straight to miners, which takes an interface that Bitcoin nodes do not have.

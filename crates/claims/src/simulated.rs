@@ -72,7 +72,10 @@ impl CallFault {
         ];
         let of_broadcasts = of_broadcasts.chain(excuses.map(IsRejected));
         let of_any = calls.into_iter().flat_map(|call| ways.map(|way| Self(call, way)));
-        of_any.chain(of_broadcasts.map(|way| Self("broadcast", way))).chain(ways.map(|way| Self("header_height", way))).collect()
+        of_any
+            .chain(of_broadcasts.map(|way| Self("broadcast", way)))
+            .chain(ways.map(|way| Self("header_height", way)))
+            .collect()
     }
 }
 

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use bitcoin::{Amount, FeeRate, Weight};
 
 use crate::plan::bidding::{Allowance, Bid, Competition};
-use crate::plan::market::{Market, fee_at};
-use crate::plan::price::{Cause, Miss, Urgency, insured_rate, ordinary_rate, promised_reach};
+use crate::plan::market::{Market, fee_at, scaled};
+use crate::plan::price::{BASE_PREMIUM, Cause, Miss, Urgency, insured_rate, ordinary_rate, promised_reach};
 use crate::resolver::budget::{WHOLE, less};
 use crate::resolver::claim::Claim;
 use crate::tracker::deadlines::PENALTY;
@@ -94,6 +94,7 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
     let bid = |place: usize, allowance, competition| {
         Bid::new(ranked[place].claim, market, urgencies[place], allowance, competition)
     };
+    let passable = passable_by_penalties(ranked, &rooms, market, height);
     let mut ahead: Weight = rooms.iter().sum();
     let (mut bids, mut competitions) = (Vec::with_capacity(ranked.len()), Vec::with_capacity(ranked.len()));
     // From the least urgent up, so that each knows what those behind it offer. Equals do not outbid each other.
@@ -104,7 +105,12 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
         let room = (Weight::MAX_BLOCK * u64::from(blocks)).checked_sub(ahead + UNSEEN);
         let competition = behind.competition(room.map_or(CROWD, |room| room.max(CROWD)));
         for place in (end - equals.len()..end).rev() {
-            let alone = bid(place, None, competition);
+            let mut alone = bid(place, None, competition);
+            if can_give_way(&ranked[place], &urgencies[place])
+                && passable.is_some_and(|most| alone.rate > most)
+            {
+                alone.set_rate(alone.rate.min(scaled(alone.to_beat, 1000 + BASE_PREMIUM)));
+            }
             behind.add(&ranked[place], alone, rooms[place]);
             ahead -= rooms[place];
             bids.push(alone);
@@ -143,6 +149,25 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
     }
     on_cheats.into_values().for_each(|penalties| pay_for_haste(penalties, market, height));
     bids
+}
+
+/// The highest rate that all penalties can outbid, of those that can still be in time and gain by a backlog's restraint.
+fn passable_by_penalties(
+    ranked: &[Bidder],
+    rooms: &[Weight],
+    market: &Market,
+    height: u32,
+) -> Option<FeeRate> {
+    let penalties = ranked.iter().zip(rooms).take_while(|(bidder, _)| bidder.claim.is_penalty);
+    let in_time = penalties.filter(|(bidder, room)| **room > Weight::ZERO && bidder.last_in_time > height);
+    let rates =
+        in_time.map(|(Bidder { claim, .. }, _)| scaled(claim.own_means / claim.weight, 1000 - BASE_PREMIUM));
+    rates.filter(|rate| *rate > scaled(market.planning_rate(), 1000 + BASE_PREMIUM)).min()
+}
+
+/// Whether it is part of a backlog, and loses nothing if a rise in fees costs it a block.
+fn can_give_way(Bidder { claim, miss, .. }: &Bidder, urgency: &Urgency) -> bool {
+    claim.is_commitment() && claim.stake.contested.is_empty() && miss.is_none() && urgency.slack > Some(1)
 }
 
 /// Spends what is left of one cheat's budget: on its pins, the cheapest first, and then on insuring its last block.

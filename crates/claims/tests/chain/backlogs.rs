@@ -175,8 +175,26 @@ fn a_penalty_on_small_htlcs_goes_ahead_of_our_closes_whichever_came_first() {
 #[test]
 fn a_penalty_that_is_only_just_worth_its_fee_goes_ahead_of_our_closes() {
     assert!(passes_our_closes(15_000, true));
-    let passes = passes_our_closes(14_000, true);
-    open_bug::expect_failure!("barely-worthwhile-penalty-waits", u8::from(!passes), right: 0, today: 1);
+    for sat in [14_000, 13_500] {
+        assert_eq!(
+            [true, false].map(|closes_come_first| passes_our_closes(sat, closes_come_first)),
+            [true; 2]
+        );
+    }
+}
+
+#[test]
+fn such_a_penalty_goes_ahead_of_closes_that_were_out_before_the_cheat() {
+    let mut world = world_with(4_800, 0);
+    let crowd = world.open_many(2 * OVER_A_BLOCK);
+    world.set_fees(120, 1);
+    world.close(&crowd, 6);
+    world.wait(9000);
+    let targets = closed(&mut world, Close::Revoked, Offered, &Vec::from_iter(14_000..14_230)).targets;
+    world.wait(9000);
+    world.chain.mine();
+    let left = targets.iter().filter(|target| !is_taken(&world, target.outpoint)).count();
+    open_bug::expect_failure!("barely-worthwhile-penalty-waits", left, right: 0, today: 1..=230);
 }
 
 #[test]

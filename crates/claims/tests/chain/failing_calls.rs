@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use channel::Direction::Received;
 use quorum::{Fact, replicas};
-use quorumwatch_claims::{CallFault, Failing};
+use quorumwatch_claims::{CallFault, Failing, Reserve};
 use simchain::Chain;
 
 use crate::budgets::{holding, htlc, preimage};
 use crate::cheats::revoked;
+use crate::large_coins::world_at;
 use crate::shortages::{owing, won};
 use crate::world::World;
 
@@ -66,6 +67,31 @@ fn with_blocks_to_spare_the_only_fee_coin_is_not_kept_by_a_node_that_makes_excus
     };
     let faults = CallFault::all().into_iter().filter(|fault| matches!(fault.1, Failing::IsRejected(_)));
     assert_eq!(Vec::from_iter(faults.filter(is_late)), []);
+}
+
+/// For a while each replica then says that it cannot send, and takes every claim and coin for its own.
+#[test]
+fn one_claim_that_every_node_rejects_holds_up_no_other() {
+    for pause_ms in [0, 2_000, 12_000] {
+        let mut world = world_at(30, &[Reserve::COIN_SAT; 25]);
+        let (cheater, expiry) = (revoked(&mut world, 2), world.height() + 40);
+        let (rejected, others) = (owing(&mut world, 1, 900_000, expiry), world.open_many(20));
+        let funding = world.funding(rejected);
+        world.machines.iter_mut().for_each(|machine| machine.node.rejects = Some(funding));
+        world.close(&[rejected], 1);
+        world.wait(3_000);
+        assert!(world.has_alarm("scriptpubkey"));
+
+        let cheat = world.publish(cheater, 1).tx;
+        world.chain.mine();
+        world.wait(pause_ms);
+        world.close(&others, 1);
+        world.wait(4_000);
+        let before = world.fees_and_anchors().0;
+        world.chain.mine();
+        assert!(world.is_punished(&cheat) && others.iter().all(|id| world.is_closed(*id)), "{pause_ms} ms");
+        assert!(world.fees_and_anchors().0 - before < 22 * 461 * 30 * 2, "nothing is paid twice");
+    }
 }
 
 /// Whether a cheat is punished in three blocks, and whether every replica then has an alarm.

@@ -151,6 +151,7 @@ impl Machine {
             copies_read: &self.node.copies_read,
             invents_above: self.node.invents_above,
             refuses: self.node.refuses,
+            rejects: self.node.rejects,
             fault: self.node.fault,
             calls: &self.node.calls,
             next_move: &self.next_move,

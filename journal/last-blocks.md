@@ -1,0 +1,32 @@
+# Dealing coins in an HTLC's last blocks
+
+## The problem
+
+After an outage an HTLC may have two blocks left: one for the close, and one for its claim. No block is left for a split, and a coin pays for one transaction a block.
+Four mends had each added a case: who has a spare coin, how many changes a claim needs, when small coins give way, and when late claims wait. Testers then found [three](bugs/last-claims-share-coins-badly.md) [more](bugs/short-wallet-misses-a-last-rise.md) [losses](bugs/first-split-still-loses-a-race.md).
+
+## The decision
+
+Both blocks are rehearsed with the real coins, at up to 16 rates and with fewer closes if their claims would find no coin. The deal that saves the most gives each claim its coins and its rate.
+It goes by the obligations, so a claim that has yet to appear has its place. The four cases are deleted. The code is in `crates/claims/src/plan/rehearsal.rs` and `broadcaster/last_blocks.rs`.
+
+With a coin for every transaction and a wallet that is not short, nothing is rehearsed. Claims with blocks to spare are still dealt by [the ledger](fee-wallet-ledger.md) and [the holdings](held-change.md).
+
+One ranking of all claims by value for each satoshi was the other option, and was not built. The ledger is that ranking already, and these losses came with enough satoshis and too few coins.
+
+## Measured
+
+`what_is_lost_over_many_scenes` in `crates/claims/tests/chain/last_blocks.rs` draws up to 12 channels, a wallet of 0.6 to 2.6 times their need, and a rise of up to 25%. Many of its scenes cannot be won whole.
+
+FIGURES
+
+## What failed
+
+- Winning all at any margin, however thin, lost 20 HTLCs to a rise of 12% where 19 could be insured. All now have to have 6%.
+- A margin that counted up to 50% exposed one small HTLC to insure the others against rises that are rare.
+- Rehearsing only the claims in their last chance spent on premiums what the claims with one block to spare needed.
+- A least rate of 2% over the going rate lost the sixth HTLC of eleven coins. It is half a percent.
+
+## What is left
+
+The deal is greedy, and guesses which coins the claims with blocks to spare will take. Some scenes lose more than before, mostly after a rise or with a wallet under its need.
