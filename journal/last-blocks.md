@@ -18,7 +18,20 @@ One ranking of all claims by value for each satoshi was the other option, and wa
 
 `what_is_lost_over_many_scenes` in `crates/claims/tests/chain/last_blocks.rs` draws up to 12 channels, a wallet of 0.6 to 2.6 times their need, and a rise of up to 25%. Many of its scenes cannot be won whole.
 
-FIGURES
+The first 300 owe 4,314 million sat. Millions that expire:
+
+| blocks left | fees | before | now |
+| --- | --- | --- | --- |
+| 2 | flat | 70.9 | 61.3 |
+| 2 | rising | 343.2 | 174.2 |
+| 3 | flat | 4.0 | 4.2 |
+| 3 | rising | 32.1 | 35.1 |
+| mixed | flat | 17.0 | 11.7 |
+| mixed | rising | 80.1 | 59.6 |
+| 10 or 12 | both | 22.1 | 22.1 |
+| all | | 569.4 | 368.2 |
+
+53 scenes lose less and 11 more, and the fees grow by 15.8 million. 1,000 sieges with an ample wallet are the same to the satoshi.
 
 ## What failed
 

@@ -113,10 +113,11 @@ impl Planner<'_> {
         dues
     }
 
+    /// In the order in which they are served. Claims that exist count only beside one that is in its last chance.
     pub(super) fn dues(&self, ranked: &[&mut Entry], ledger: &Ledger) -> Vec<Due> {
-        if ranked.is_empty() {
-            return Vec::new();
-        }
+        let expected = if ranked.is_empty() { Vec::new() } else { self.expected(ranked, ledger) };
+        let is_any_last = expected.iter().any(|due| due.runner.spare == 0)
+            || ranked.iter().any(|entry| entry.is_last_chance(self.height));
         let due = |(place, entry): (usize, &&mut Entry)| {
             let spare =
                 entry.blocks_to_spare(self.height).filter_map(|spare| u32::try_from(spare).ok()).min()?;
@@ -147,8 +148,8 @@ impl Planner<'_> {
             let granted = entry.grant.most + entry.grant.for_later;
             Some(Due { channel, place: Some(place), granted, runner })
         };
-        let mut dues = Vec::from_iter(ranked.iter().enumerate().filter_map(due));
-        dues.extend(self.expected(ranked, ledger));
+        let mut dues = Vec::from_iter(ranked.iter().take_while(|_| is_any_last).enumerate().filter_map(due));
+        dues.extend(expected);
         // One that can wait and has no reservation gets only what all others leave.
         let unreserved = dues.iter_mut().filter(|due| due.granted == Amount::ZERO && due.runner.spare == 1);
         unreserved.for_each(|due| due.runner.spare += 1);

@@ -97,7 +97,9 @@ fn the_first_close_leaves_the_only_coin_to_be_split_for_those_that_have_yet_to_f
 
 #[test]
 fn the_first_close_in_its_last_chance_leaves_enough_for_those_that_have_yet_to_freeze() {
-    assert_eq!(won_when_one_claim_is_first(&[16_000; 7], 6, 2), 6);
+    let won =
+        [&[16_000; 7][..], &[16_500; 6], &[13_500; 10]].map(|coins| won_when_one_claim_is_first(coins, 6, 2));
+    assert_eq!(won, [6; 3]);
 }
 
 #[test]
