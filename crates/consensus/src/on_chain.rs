@@ -51,7 +51,9 @@ impl Findings {
         let is_unread = is_sealed && (!self.read.contains(&id) || self.held_back.contains_key(&id));
         let is_stale = self.current_as_of.is_none_or(|current| core.now > current + STALE_AFTER);
         let may_be_sealed_elsewhere = is_stale && !core.record(id).is_closing();
-        found.is_unknown = core.height.own == 0 || is_unread || may_be_sealed_elsewhere;
+        // No outcome is worked out before the freeze, which the wait for a proof holds.
+        let is_held = !is_sealed && core.record(id).close_ever_held().is_some();
+        found.is_unknown = core.height.own == 0 || is_unread || may_be_sealed_elsewhere || is_held;
         // A replica that has just started gives its node a moment before it raises the alarm.
         let is_blind = !chain.reachable && !chain.alarms.is_empty();
         found.is_being_read = found.is_unknown && is_sealed && !is_blind;

@@ -205,7 +205,8 @@ impl pb::gateway_server::Gateway for Service {
             if record.is_wholly_lost() {
                 return Err(Error::Refused(Invalid::UnknownChannel.into()));
             }
-            if record.frozen().is_none() {
+            // During the wait for a proof, a channel that has closed on chain is not frozen yet.
+            if record.frozen().is_none() && !writer.tidings().await?.awaits_proof {
                 return Ok(replies::channel(&record, &OnChain::default(), self.tickets.newest()));
             }
             let on_chain = writer.on_chain(id).await?;

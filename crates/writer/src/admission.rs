@@ -125,6 +125,10 @@ impl Admission {
         if is_misfunded {
             return Err(OverLimit::Misfunded.into());
         }
+        // Not as closing, which would promise a frozen state. The node sends it again, and then hears that.
+        if self.forwards.outlooks.awaits_its_seal(channel) {
+            return Err(Refusal::Overloaded);
+        }
         let onward = step.counterparty.as_ref().map(|theirs| &theirs.commitment);
         let mut offered = Vec::new();
         if self.forwards.node == Node::TakesBack {

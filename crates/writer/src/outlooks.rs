@@ -4,8 +4,10 @@ mod foreseen;
 
 use std::time::Duration;
 
+use channel::ChannelName;
 use quorum::{
-    Answer, Cover, HashPrefix, Inquiry, Insight, Outlook, REPLICAS, ReplicaSet, Request, Time, replicas,
+    Answer, Cover, HashPrefix, Inquiry, Insight, MAJORITY, Outlook, REPLICAS, ReplicaSet, Request, Time,
+    replicas,
 };
 use rustc_hash::FxHashSet;
 
@@ -36,6 +38,7 @@ struct Source {
     run: u64,
     read: u64,
     closed_hashes: FxHashSet<HashPrefix>,
+    closed_names: FxHashSet<ChannelName>,
     closed_channels: u64,
     read_again_at: Time,
 }
@@ -66,11 +69,13 @@ pub(super) struct Outlooks {
     /// When a replica last gave a cover, or else when the first was asked. An outage moves it on, since the
     /// replicas that return need time to read the chain.
     known_at: Option<Time>,
+    awaits_proof: bool,
 }
 
 impl Outlooks {
     pub fn ask(&mut self, link: &mut Link, of: ReplicaSet) {
         self.known_at = self.known_at.filter(|_| link.has_majority()).or(Some(link.now));
+        self.awaits_proof = crate::tidings::awaits_proof(&mut link.peers, link.now);
         self.foreseen.sweep(link.now);
         for (replica, source) in replicas().zip(&mut self.sources) {
             if of.contains(replica) && link.now >= source.ask_at && link.peers.is_live(replica, link.now) {
@@ -116,6 +121,12 @@ impl Outlooks {
         self.foreseen.has(hash) || current.any(|source| source.closed_hashes.contains(&hash))
     }
 
+    /// Whether the channel has closed, and only the wait for a proof may have kept the replicas from sealing it.
+    pub fn awaits_its_seal(&self, channel: ChannelName) -> bool {
+        let closed = self.sources.iter().filter(|source| source.closed_names.contains(&channel));
+        self.awaits_proof && closed.count() >= MAJORITY
+    }
+
     /// A replica gives a cover only while the others' nodes bear its chain out, so one is enough. Of several,
     /// the middle one counts.
     pub fn view(&self, now: Time) -> View {
@@ -154,10 +165,11 @@ impl Source {
 
     fn take(&mut self, asked_at: Time, outlook: Outlook) {
         if outlook.after == 0 {
-            (self.closed_hashes, self.closed_channels) = Default::default();
+            (self.closed_hashes, self.closed_names, self.closed_channels) = Default::default();
             self.read_again_at = asked_at + READ_AGAIN_AFTER;
         }
         self.closed_channels += outlook.closed.len() as u64;
+        self.closed_names.extend(outlook.closed.iter().map(|(name, _)| *name));
         self.closed_hashes.extend(outlook.closed.into_iter().flat_map(|(_, hashes)| hashes));
         let is_whole = outlook.read == outlook.end;
         let has_pruned =

@@ -33,7 +33,7 @@ impl Tidings {
     }
 }
 
-fn awaits_proof(peers: &mut Peers, now: Time) -> bool {
+pub(super) fn awaits_proof(peers: &mut Peers, now: Time) -> bool {
     !replicas().any(|replica| peers.is_serving(replica, now) && peers.of(replica).is_past_proof_wait)
 }
 

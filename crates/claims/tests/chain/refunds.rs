@@ -592,18 +592,40 @@ fn a_client_of_0_5_is_not_shown_the_preimage_of_a_retry() {
     assert_eq!(on_chain(&mut world, onward).preimages, []);
 }
 
-/// A failure needs the frozen state, and a peer's close is frozen only once that wait is over.
-#[test]
-fn a_failure_is_told_as_soon_as_the_wait_for_a_proof_is_over() {
-    let mut world = World::new();
-    let (id, offered) = forwarding(&mut world);
+/// The peer closes at a commitment without our HTLCs while all five machines are down. Returns another channel too.
+fn closed_in_a_blackout(world: &mut World) -> ([ChannelName; 2], usize) {
+    let ((id, offered), other) = (forwarding(world), world.open());
     replicas().for_each(|replica| world.kill(replica));
-    replicas().for_each(|replica| world.start(replica, Condition::Unproven));
-    world.wait(2000);
     world.publish(id, 0);
-    world.mine(6);
-    world.wait(quorum::PROOF_WAIT.as_millis() as u64 - 6000);
-    assert_eq!(told(&world).len(), offered.len());
+    world.mine(8);
+    replicas().for_each(|replica| world.start(replica, Condition::Unproven));
+    world.wait(8000);
+    ([id, other], offered.len())
+}
+
+#[test]
+fn a_channel_that_has_closed_takes_no_step_during_the_wait_for_a_proof() {
+    let mut world = World::new();
+    let ([id, other], _) = closed_in_a_blackout(&mut world);
+    let step = world.next_step(id, 0, 20);
+    assert_eq!(world.save(id, step.clone()).err(), Some(quorum::Refusal::Overloaded.into()));
+    world.update(other, 0, 20);
+    let found = on_chain(&mut world, id);
+    assert!(found.is_unknown && found.close.confirmed().is_some(), "{found:?}");
+    assert!(!on_chain(&mut world, other).is_unknown);
+    world.wait(quorum::PROOF_WAIT.as_millis() as u64);
+    assert_eq!(world.save(id, step).err(), Some(writer::Error::Closing));
+    assert!(!on_chain(&mut world, id).is_unknown);
+}
+
+#[test]
+fn its_failures_are_told_as_soon_as_that_wait_is_over() {
+    let mut world = World::new();
+    let (_, offered) = closed_in_a_blackout(&mut world);
+    let is_told = told(&world).len() == offered;
+    open_bug::expect_failure!("proof-wait-holds-failures", u8::from(is_told), right: 1, today: 0);
+    world.wait(quorum::PROOF_WAIT.as_millis() as u64 - 5000);
+    assert_eq!(told(&world).len(), offered);
 }
 
 #[test]
