@@ -34,6 +34,7 @@ A commit of guarded channels alone does not wait for its mark, since the cluster
 
 A three-way merge of the two histories needs their common ancestor, which the real one has mostly erased. So only a run that has moved no channel is merged, from its own entries. Its manager and monitors are dropped, and the node's own keys are written again.
 If it holds an adopted peer's proof, the node still recovers, but from the real history.
+A recovery drops both managers anyway, so a short run that has moved a channel is merged for that alone, with the monitors that it has taken further. Letting it use all 2,048 pages would spend the ids of one among 1,000 nodes in eight blackouts.
 
 ## A rollback under the node
 

@@ -265,7 +265,7 @@ impl Commits {
             changes.push(Change::Put(keys::HAS_RUN.into(), Bytes::default()));
         }
         if !staged.updates.is_empty() || !staged.waiting.is_empty() {
-            self.appender.log().end_trial();
+            self.appender.log().note_act();
         }
         // The cluster's own records would show a guarded channel's commit to be lost.
         let has_adopted = !desk.adopted.lock().is_empty();

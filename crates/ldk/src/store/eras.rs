@@ -4,7 +4,7 @@
 //! *mark* beside the log, which names its newest entry, and which no later era touches. An era ends once three replicas
 //! have begun new lives, as they do in any rollback.
 //!
-//! An era that a start begins may be on images, so it is *on trial* until the node acts on a channel. Meanwhile it
+//! An era that a start begins may be on images, so it is *on trial* for its first pages. Meanwhile it
 //! erases nothing and writes under ids of its own, which keeps both histories whole.
 
 use std::{
@@ -26,6 +26,8 @@ use super::{
 pub(crate) const MARKS: Range<u32> = MAX_VALUES / 2..MAX_VALUES / 8 * 7;
 /// A trial ends once it has written this many pages. It has twice as many ids.
 pub(crate) const TRIAL_PAGES: u32 = 2048;
+/// The same for one that has acted on a channel, as nearly all do. Each id that it uses takes from the node's share for good.
+pub(crate) const ACTING_TRIAL_PAGES: u32 = 512;
 const TRIALS: Range<u32> = MAX_VALUES / 4..MAX_VALUES / 8 * 3;
 /// No page begins so.
 const MARK: u8 = 130;

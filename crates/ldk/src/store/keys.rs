@@ -29,6 +29,9 @@ pub(crate) const TOKENS: &str = "tokens";
 /// The log's [eras](super::eras).
 pub(crate) const ERAS: &str = "eras";
 
+/// It is written as a trial first acts on a channel.
+pub(crate) const ACTED: &str = "acted";
+
 pub(crate) fn join(primary: &str, secondary: &str, key: &str) -> Key {
     format!("{primary}/{secondary}/{key}").into()
 }

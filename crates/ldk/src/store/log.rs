@@ -4,6 +4,7 @@
 //! whole entry leads to. A dead writer's last entry may turn up late, but by then a later writer's is newer.
 
 mod grafts;
+mod moved_monitors;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,7 +17,7 @@ use client::{Lives, ValueId};
 
 use super::{
     delta::{Bytes, Patchwork, Piece},
-    eras::{Eras, MARKS, TRIAL_PAGES, marked},
+    eras::{ACTING_TRIAL_PAGES, Eras, MARKS, TRIAL_PAGES, marked},
     keys,
     pages::{Blob, Found, Kind, Name, Page, Sheet, Space, pack},
 };
@@ -64,6 +65,13 @@ enum Op {
     Remove(Key),
 }
 
+impl Op {
+    fn key(&self) -> &Key {
+        let (Self::Put(key, _) | Self::PutLarge(key, _) | Self::Patch(key, _) | Self::Remove(key)) = self;
+        key
+    }
+}
+
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Base {
     snapshot: Name,
@@ -98,6 +106,7 @@ pub(crate) struct Log {
     eras: Eras,
     /// Changes that have been made, for the next entry.
     unwritten: Vec<Op>,
+    has_acted: bool,
     /// The cluster has confirmed entries that this log lacks, as when a node has run on images of the machines and the
     /// real disks have returned. The next entry gives those up.
     pub is_forked: bool,
@@ -134,11 +143,11 @@ impl Log {
         // If both histories are trials, the later one's writes must come last.
         let mut marks = Vec::from_iter(all.iter().filter(|(id, _)| MARKS.contains(&id.0)));
         marks.sort_by_key(|(_, bytes)| marked(bytes));
-        marks
-            .into_iter()
-            .rev()
-            .find_map(|mark| Self::with_graft(mark, &all, &found, space))
-            .map_or(newest, Ok)
+        let graft = |has_acted| {
+            marks.iter().rev().find_map(|mark| Self::with_graft(mark, has_acted, &all, &found, space))
+        };
+        // Only that of an idle trial spares the node a recovery.
+        graft(false).or_else(|| graft(true)).map_or(newest, Ok)
     }
 
     fn beside(mut self, all: &[Page]) -> Result<Self, String> {
@@ -165,6 +174,14 @@ impl Log {
     }
 
     /// For before any change that another history's channels could not go on without.
+    pub fn note_act(&mut self) {
+        if self.eras.is_on_trial && !mem::replace(&mut self.has_acted, true) {
+            let op = self.make(Change::Put(keys::ACTED.into(), Bytes::default()));
+            self.unwritten.extend(op);
+        }
+    }
+
+    /// The same for a change that no graft could carry, or for lack of room.
     pub fn end_trial(&mut self) {
         (self.eras.is_on_trial, self.space.floor) = (false, None);
     }
@@ -203,6 +220,7 @@ impl Log {
             obsolete,
             eras,
             unwritten,
+            has_acted: false,
             is_forked: false,
         };
         let (mut next, mut base, mut newest_first) = (last, None::<Base>, Vec::new());
@@ -256,7 +274,8 @@ impl Log {
         let previous = self.newest_entry();
         let mut ops = mem::take(&mut self.unwritten);
         ops.extend(changes.into_iter().filter_map(|change| self.make(change)));
-        if self.space.floor > self.eras.first_id_of_trial().map(|first| first + TRIAL_PAGES) {
+        let most_pages = if self.has_acted { ACTING_TRIAL_PAGES } else { TRIAL_PAGES };
+        if self.space.floor > self.eras.first_id_of_trial().map(|first| first + most_pages) {
             self.end_trial();
         }
         let eras = self.eras.encode();

@@ -182,8 +182,8 @@ fn merged(
 }
 
 #[test]
-fn a_run_on_images_that_moves_no_channel_loses_no_write_of_either_history() {
-    for seed in 0..32 {
+fn a_short_run_on_images_loses_no_write_and_is_a_fork_if_it_has_acted() {
+    for seed in 0..64 {
         let mut real = Registers::new(seed);
         let epoch = real.run(0, 10);
         let (backup, mut image) = (real.saved.clone(), real.image());
@@ -200,15 +200,42 @@ fn a_run_on_images_that_moves_no_channel_loses_no_write_of_either_history() {
             expected.insert(large.clone(), bytes.clone());
             expected.remove(&gone);
             let manager = Change::Put(keys::manager(), image.bytes(10));
+            if seed >= 32 && turn == seed % 3 {
+                log.note_act();
+            }
             let entry = log.append(vec![Change::PutLarge(large, bytes, blob), Change::Remove(gone), manager]);
             image.saved.extend(entry.blob.pages(&entry.bytes).chain(entry.mark));
             assert!(entry.obsolete.is_empty());
         }
         let mut merged = merged(&backup, [real, image], seed & 2 == 0);
+        if seed >= 32 {
+            let log = Log::load(merged.read(), 1000).unwrap();
+            assert!(log.is_forked && contents(&log) == expected, "seed {seed}");
+            continue;
+        }
         assert!(contents(&merged.start(1000)) == expected, "seed {seed}");
         merged.is_idle = seed & 4 == 0;
         merged.run(1000, 30);
     }
+}
+
+#[test]
+fn a_trial_that_has_acted_is_no_fork_on_sound_disks_and_ends_soon() {
+    let mut registers = Registers::new(0);
+    let first = registers.run(0, 10) + 1;
+    registers.lingering.clear();
+    registers.reboot();
+    for epoch in first..first + 6 {
+        let mut log = Log::load(registers.read(), epoch).unwrap();
+        log.follow_lives(registers.lives, true);
+        assert!(!log.is_forked && log.bytes_on_trial().is_some());
+        for _ in 0..100 {
+            log.note_act();
+            let entry = log.append(Vec::new());
+            registers.saved.extend(entry.blob.pages(&entry.bytes).chain(entry.mark));
+        }
+    }
+    assert!(!Log::load(registers.read(), 1000).unwrap().eras.is_on_trial);
 }
 
 #[test]

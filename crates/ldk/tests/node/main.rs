@@ -206,6 +206,7 @@ fn main() -> Result<()> {
         restores::an_idle_node_puts_its_store_back_and_the_real_disks_may_return,
         restores::rolling_reboots_have_the_node_fetch_no_large_value,
         restores::a_long_run_on_images_hides_no_fork,
+        restores::a_recovery_has_the_keys_and_monitors_of_both_histories,
         restores::removals_free_room_after_a_blackout,
         restores::a_node_on_images_stops_when_the_real_disks_return_under_it,
         restores::an_adopted_proof_alone_stops_the_images,

@@ -9,11 +9,11 @@ use ldk_rig::{
     by_hand, closes,
     disk::Image,
     old_cluster::{self, is_proven_behind},
-    payments::{self, Path},
+    payments::{self, Hop, Path},
     scene::{self, Guarded},
     signing::Store,
 };
-use lightning::{ln::channelmanager::PaymentId, util::persist::KVStoreSync};
+use lightning::{chain::channelmonitor::Balance, ln::channelmanager::PaymentId, util::persist::KVStoreSync};
 use quorumwatch_ldk::ClusterStore;
 use trace::Op;
 
@@ -190,7 +190,7 @@ pub fn an_idle_node_puts_its_store_back_and_the_real_disks_may_return(cluster: &
 }
 
 /// A's channel is the same in both, so A proves nothing.
-fn run_long_on_images(cluster: &Arc<Cluster>) -> Result<Guarded> {
+fn run_long_on_images(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
     let (mut world, path) = start_on_images(adopt(cluster)?)?;
     world.connect_a()?;
     world.run_until("A's channel", |world| world.a.channel(path.ab.id).is_ok_and(|end| end.is_usable))?;
@@ -200,23 +200,60 @@ fn run_long_on_images(cluster: &Arc<Cluster>) -> Result<Guarded> {
         world.has_ended(&payment)
     })?;
     write_much(&world)?;
-    Ok(world)
+    Ok((world, path))
+}
+
+fn recover_on_the_real_disks(world: &mut Guarded) -> Result<()> {
+    world.crash_b();
+    old_cluster::bring_real_disks_back(world)?;
+    ensure!(!world.try_start_b(Image::new())?, "B goes on from one history");
+    world.recover_b(Image::new())
+}
+
+/// Each history has moved one adopted channel.
+pub fn a_recovery_has_the_keys_and_monitors_of_both_histories(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = run_long_on_images(cluster)?;
+    let claimable_sat = |world: &Guarded, hop: &Hop| {
+        let monitor = world.b().monitors.get_monitor(hop.id).ok().context("B has no monitor")?;
+        Ok::<_, anyhow::Error>(
+            monitor.get_claimable_balances().iter().map(Balance::claimable_amount_satoshis).sum::<u64>(),
+        )
+    };
+    world.save_b()?;
+    let on_images = [claimable_sat(&world, &path.ab)?, claimable_sat(&world, &path.bc)?];
+    recover_on_the_real_disks(&mut world)?;
+    for _ in 0..2 {
+        expect_keys(&world, &["invoice", "large"])?;
+        ensure!(
+            claimable_sat(&world, &path.ab)? == on_images[0],
+            "A's monitor lacks what it paid on the images"
+        );
+        ensure!(claimable_sat(&world, &path.bc)? < on_images[1] - 20_000, "C's monitor is the images'");
+        world.save_b()?;
+        world.replace_b()?;
+    }
+    Ok(())
 }
 
 pub fn a_long_run_on_images_hides_no_fork(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = run_long_on_images(cluster)?;
-    world.crash_b();
-    old_cluster::bring_real_disks_back(&mut world)?;
-    ensure!(!world.try_start_b(Image::new())?, "B goes on from the image");
-    world.recover_b(Image::new())?;
+    let mut world = outlast_the_trial_on_images(cluster)?;
+    recover_on_the_real_disks(&mut world)?;
     let outcome = if expect_keys(&world, &["invoice", "large"]).is_ok() { "both" } else { "one" };
     open_bug::expect_failure!("ldk-two-acting-histories-keep-one", outcome, right: "both", today: "one");
     world.save_b()?;
     world.replace_b()
 }
 
+fn outlast_the_trial_on_images(cluster: &Arc<Cluster>) -> Result<Guarded> {
+    let (world, _) = run_long_on_images(cluster)?;
+    let store = store_of_b(&world)?;
+    (0..512).try_for_each(|_| store.write("app", "", "noise", Vec::new()))?;
+    write_much(&world)?;
+    Ok(world)
+}
+
 pub fn a_node_on_images_stops_when_the_real_disks_return_under_it(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = run_long_on_images(cluster)?;
+    let mut world = run_long_on_images(cluster)?.0;
     old_cluster::bring_real_disks_back(&mut world)?;
     world.run_until("B to stop", is_told_to_stop)
 }
