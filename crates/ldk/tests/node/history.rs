@@ -26,7 +26,11 @@ pub fn the_history_limit_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
         ensure!(started.elapsed() < 5 * PATIENCE, "the full channels are still open");
         under_way.retain(|payment| !world.has_ended(payment));
         if under_way.len() < payments::WINDOW {
-            under_way.extend(payments::send(&world, &path, 1_000));
+            // On a slow machine A's channel may close when C's has had only as many HTLCs as it has slots.
+            under_way.extend(match world.b().channel(path.ab.id) {
+                Ok(_) => payments::send(&world, &path, 1_000),
+                Err(_) => world.pay_from_b(&path.bc, 1_000),
+            });
         }
         // In a plain turn nobody takes a payment while one of its channels is closing.
         world.b().manager.process_pending_htlc_forwards();
