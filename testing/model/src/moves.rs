@@ -32,8 +32,10 @@ pub enum MoveRule {
     OneVote,
     /// A vote binds until the news of its result has gone round.
     VoteOutlastsNews,
-    /// A replica that drains is replaced only while the other four are ready.
+    /// A replica that serves is drained only while the other four do.
     FourReady,
+    /// One that hangs is not drained beside a lost store either.
+    NoWeaker,
     /// It serves until then, and does not stop on its own view of the other four.
     DrainKeepsServing,
     /// It alone counts the votes, so it cannot go on voting while a silent peer knows that it is out.
@@ -48,6 +50,8 @@ pub enum MoveRule {
     OneSlotAtATime,
     /// A successor gets no copy of a store and its witness.
     StartsEmpty,
+    /// What it has copied before its acceptance leaves it a lost store.
+    CopyCountsAsLost,
     /// The old store is kept until all five are ready.
     OldStoreKept,
     /// Only the operator gives `replace`.
@@ -64,6 +68,8 @@ pub enum MoveScene {
     Rivals,
     /// A hostile map drains every replica, and gives three slots a successor.
     ThreeAtOnce,
+    /// The same, where up to two stores are lost from the start, and a disk may hang.
+    Ailing,
     /// An honest placer meets outages, a blackout and two bad disks.
     Faults,
 }
@@ -81,6 +87,8 @@ enum Life {
     Running,
     Unstarted,
     Silent(Outage),
+    /// It answers, and gives no vote.
+    Hung,
     Stopped,
     Deleted,
 }
@@ -100,6 +108,14 @@ enum Store {
     /// It is lost, and has disowned the slot's other stores.
     Copying,
     Lost,
+}
+
+/// What a replica does for its cell, as far as its peers can tell.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Service {
+    Lost,
+    Idle,
+    Trusted,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -151,6 +167,15 @@ fn has(set: Processes, process: usize) -> bool {
     set & 1 << process != 0
 }
 
+/// The slots that can move are alike, and so are the others.
+fn lose_stores(cell: &Cell, visit: Visit) {
+    for slots in [&[0][..], &[4], &[0, 1], &[0, 4], &[3, 4]] {
+        let mut next = slots.iter().fold(*cell, |next, at| next.with(*at, |one| one.store = Store::Lost));
+        next.faults.emptied = slots.len() as u8;
+        visit(next, format_args!("the stores of {slots:?} are lost"));
+    }
+}
+
 impl Process {
     fn withdraw(&mut self) {
         (self.votes, self.is_for_drain) = (0, false);
@@ -178,6 +203,10 @@ impl Cell {
 
     fn runs(&self, at: usize) -> bool {
         self.processes[at].life == Life::Running
+    }
+
+    fn answers(&self, at: usize) -> bool {
+        matches!(self.processes[at].life, Life::Running | Life::Hung)
     }
 }
 
@@ -208,6 +237,9 @@ impl Model for Moves {
         if !self.is_hostile() {
             self.save_and_strike(cell, visit);
         }
+        if self.scene == MoveScene::Ailing && *cell == self.first() {
+            lose_stores(cell, visit);
+        }
     }
 
     fn broken_property(&self, cell: &Cell) -> Option<Property> {
@@ -228,6 +260,8 @@ impl Model for Moves {
             (cell.faults == Faults::default() && trusted < 4, Property::DrainCostsOne),
             (long_outages + bad_disks == 0 && blackouts > 0 && lost > 0, Property::RealDisksResume),
             (bad_disks == 1 && lost > 2, Property::RealDisksResume),
+            (self.drains() && trusted < 3, Property::ThreeTrustedReturn),
+            (self.drains() && long_outages == 0 && lost > emptied.max(1).into(), Property::RealDisksResume),
             (holders.iter().any(|at| self.placement(*at).1 == LARGEST_GENERATION), Property::CanMoveAgain),
         ]
         .into_iter()
@@ -250,14 +284,14 @@ impl Moves {
     }
 
     fn drains(&self) -> bool {
-        self.scene == MoveScene::ThreeAtOnce
+        matches!(self.scene, MoveScene::ThreeAtOnce | MoveScene::Ailing)
     }
 
     /// Each successor's slot and generation. A later one outranks an earlier.
     fn placements(&self) -> &'static [(usize, u8)] {
         match self.scene {
             MoveScene::Rivals => &[(0, 1), (0, 1), (0, LARGEST_GENERATION)],
-            MoveScene::ThreeAtOnce => &[(0, 1), (1, 1), (2, 1)],
+            MoveScene::ThreeAtOnce | MoveScene::Ailing => &[(0, 1), (1, 1), (2, 1)],
             MoveScene::Faults => &[(0, 1), (1, 1)],
         }
     }
@@ -296,6 +330,14 @@ impl Moves {
         serving
     }
 
+    fn service(&self, cell: &Cell, at: usize) -> Service {
+        match cell.processes[at].store {
+            Store::Copying | Store::Lost if cell.answers(at) => Service::Lost,
+            Store::Trusted if self.takes_part(cell, at) => Service::Trusted,
+            _ => Service::Idle,
+        }
+    }
+
     fn all_serve(&self, cell: &Cell) -> bool {
         !self.serving(cell).contains(&None)
     }
@@ -315,6 +357,8 @@ impl Moves {
                 _ => false,
             };
             if new.life == Life::Unstarted && is_given_up && !is_busy {
+                let new =
+                    if self.keeps(CopyCountsAsLost) { new } else { Process { store: Store::Doubted, ..new } };
                 let started =
                     Process { life: Life::Running, ..if self.keeps(StartsEmpty) { new } else { old } };
                 visit(cell.with(at, |new| *new = started), format_args!("{at} starts, for slot {slot}"));
@@ -348,7 +392,7 @@ impl Moves {
         let (holders, voters) = (self.holders(cell.roster), self.serving(cell).into_iter().flatten());
         for at in self.everyone().skip(REPLICAS) {
             if let Some(by) = cell.news[at - REPLICAS] {
-                if cell.runs(by.into()) {
+                if cell.answers(by.into()) {
                     visit(cell.announcing(at), format_args!("{by} tells everyone of {at}"));
                 }
                 continue;
@@ -361,21 +405,24 @@ impl Moves {
             if !self.keeps(OnlyAcceptedSpreads) {
                 visit(cell.announcing(at), format_args!("the claim of {at} is passed on"));
             }
-            let may_drain = self.drains() && (self.all_serve(cell) || !self.keeps(FourReady));
-            let is_rebuilding =
-                |other: &usize| cell.runs(*other) && cell.processes[*other].store >= Store::Copying;
-            let is_busy = self.keeps(OneSlotAtATime) && holders.iter().any(is_rebuilding);
-            let has_reason =
-                (!cell.runs(holders[slot]) && !is_busy) || may_drain || !self.keeps(SilentOrDraining);
-            let vote = |one: &mut Process| {
-                (one.votes, one.is_for_drain) = (one.votes | 1 << at, cell.runs(holders[slot]))
+            let (incumbent, answers) = (holders[slot], cell.answers(holders[slot]));
+            let rule = match self.service(cell, incumbent) {
+                Service::Trusted => FourReady,
+                _ if answers => NoWeaker,
+                _ => OneSlotAtATime,
             };
-            for voter in voters.clone() {
+            let is_spare =
+                holders.iter().all(|other| self.service(cell, *other) >= self.service(cell, incumbent));
+            let has_reason = (!answers || self.drains()) && (is_spare || !self.keeps(rule))
+                || !self.keeps(SilentOrDraining);
+            let vote = |one: &mut Process| (one.votes, one.is_for_drain) = (one.votes | 1 << at, answers);
+            let ailing = (answers && self.service(cell, incumbent) < Service::Trusted).then_some(incumbent);
+            for voter in voters.clone().chain(ailing) {
                 let is_free = cell.processes[voter].votes == 0 || !self.keeps(OneVote);
-                if has_reason && is_free && voter != holders[slot] {
+                if has_reason && is_free && voter != incumbent {
                     visit(cell.with(voter, vote), format_args!("{voter} votes for {at}"));
                 }
-                let counts_drains = voter == holders[slot] || !self.keeps(IncumbentCounts);
+                let counts_drains = voter == incumbent || !self.keeps(IncumbentCounts);
                 let counts = |one: &&Process| has(one.votes, at) && (counts_drains || !one.is_for_drain);
                 let votes = cell.processes.iter().filter(counts).count();
                 if votes >= if self.keeps(ThreeVotes) { 3 } else { 1 } {
@@ -385,7 +432,7 @@ impl Moves {
                 }
             }
         }
-        let is_news_on_its_way = cell.news.iter().flatten().any(|by| cell.runs((*by).into()));
+        let is_news_on_its_way = cell.news.iter().flatten().any(|by| cell.answers((*by).into()));
         for at in self.everyone().filter(|_| !is_news_on_its_way || !self.keeps(VoteOutlastsNews)) {
             visit(cell.with(at, Process::withdraw), format_args!("the vote of {at} lapses"));
         }
@@ -445,7 +492,17 @@ impl Moves {
                 next.faults.long_outages += u8::from(*outage == Outage::Long);
                 visit(next, format_args!("{at} falls silent: {outage:?}"));
             }
-            if let Life::Silent(_) = cell.processes[at].life {
+            if may_strike && self.scene == MoveScene::Ailing {
+                let mut next = cell.with(at, |one| one.life = Life::Hung);
+                next.faults.silenced |= 1 << at;
+                visit(next, format_args!("the disk of {at} hangs"));
+            }
+            if cell.processes[at].life == Life::Hung {
+                let mut next = cell.with(at, |one| one.life = Life::Silent(Outage::Long));
+                next.faults.long_outages += 1;
+                visit(next, format_args!("{at} falls silent too"));
+            }
+            if let Life::Silent(_) | Life::Hung = cell.processes[at].life {
                 visit(cell.with(at, |one| one.life = Life::Running), format_args!("{at} wakes"));
             }
         }

@@ -28,9 +28,12 @@ fn every_rule_for_moves_is_needed() {
                 (ThreeAtOnce, DrainCostsOne)
             }
             VoteOutlastsNews | IncumbentCounts => (ThreeAtOnce, ThreeTrustedReturn),
+            NoWeaker => (Ailing, RealDisksResume),
             Stored => (Faults, HolderKeepsSlot),
             PlacerWaits | NotForAZone | OneSlotAtATime => (Faults, RealDisksResume),
-            StartsEmpty | OldStoreKept | OperatorReplaces | OperatorAttests => (Faults, SavedNeverLost),
+            StartsEmpty | CopyCountsAsLost | OldStoreKept | OperatorReplaces | OperatorAttests => {
+                (Faults, SavedNeverLost)
+            }
         };
         let violation = explore_moves(scene, Some(*rule)).violation;
         violation.iter().for_each(|violation| println!("Without {rule:?}, {violation}"));
