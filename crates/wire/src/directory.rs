@@ -20,6 +20,8 @@ use crate::{
 pub const ROSTER_FILE: &str = "roster";
 /// While its data folder holds this file, a replica gives way to a successor.
 pub const DRAIN_FILE: &str = "drain";
+/// While a successor's data folder holds this file, it replaces no replica that is silent.
+pub const AWAIT_DRAIN_FILE: &str = "await-drain";
 /// The exit status of a replica whose slot has gone to another. Starting it again is of no use.
 pub const EXIT_SUPERSEDED: u8 = 3;
 /// The exit status of a successor that its peers have not accepted. It has changed nothing.
@@ -86,9 +88,7 @@ impl Directory {
         let folder = self.0.folder.lock();
         let Some(folder) = &*folder else { return };
         let roster = self.roster();
-        if stored_roster(folder) != roster
-            && let Err(cause) = write_private(&folder.join(ROSTER_FILE), &to_text(&roster))
-        {
+        if let Err(cause) = store_roster(folder, &roster) {
             warn!(%cause, "cannot store where the replicas have moved, so a restart must learn it again");
         }
     }
@@ -181,6 +181,13 @@ pub fn stored_roster(folder: &Path) -> Roster {
     let read = || from_text(&read_text(&path)?).ok_or_else(|| ConfigError::new(&path, "it is damaged"));
     let stored = path.exists().then(read).transpose();
     stored.inspect_err(|cause| warn!(%cause, "ignoring the stored roster")).ok().flatten().unwrap_or_default()
+}
+
+pub fn store_roster(folder: &Path, roster: &Roster) -> Result<(), ConfigError> {
+    if stored_roster(folder) != *roster {
+        write_private(&folder.join(ROSTER_FILE), &to_text(roster))?;
+    }
+    Ok(())
 }
 
 fn to_text(roster: &Roster) -> String {

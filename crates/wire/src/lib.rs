@@ -44,7 +44,8 @@ pub use cluster_file::{ChainEntry, ClusterFile, HostPort, REPLICAS, ReplicaEntry
 pub use connection::{Connection, LinkError, SILENCE_LIMIT};
 pub use dialer::Dialer;
 pub use directory::{
-    DRAIN_FILE, Directory, EXIT_REFUSED, EXIT_SUPERSEDED, Greeter, ROSTER_FILE, Referee, stored_roster,
+    AWAIT_DRAIN_FILE, DRAIN_FILE, Directory, EXIT_REFUSED, EXIT_SUPERSEDED, Greeter, ROSTER_FILE, Referee,
+    store_roster, stored_roster,
 };
 pub use files::{ConfigError, at_line, create_private_folder, read_text, write_private};
 pub use frame::{Deframer, FrameError, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, encode_frame};

@@ -128,6 +128,10 @@ impl Folder {
             if kept.join(BIRTH_FILE).exists() && is_born(&kept) {
                 _ = fs::remove_file(own.join(BIRTH_FILE));
             }
+            // Either copy may have been used since the other was made.
+            let mut roster = wire::stored_roster(&own);
+            roster.merge(&wire::stored_roster(&kept));
+            wire::store_roster(&own, &roster)?;
             copy_files(&own, &kept, u32::MAX)?;
             fs::remove_dir_all(&own).with_context(|| format!("cannot remove {}", own.display()))?;
         }

@@ -104,3 +104,19 @@ fn a_bad_layout_is_refused_with_its_cause() {
         assert!(format!("{refusal:#}").contains(cause), "{refusal:#} is not {cause}");
     }
 }
+
+#[test]
+fn a_copied_operators_bundle_is_taken_in_with_the_newest_placement_of_each_slot() {
+    let dir = scratch();
+    let folder = pool(dir.path(), 5, 1);
+    let (copy, kept) = (folder.cell(&name("cell0")).join("operator"), folder.operator().join("cells/cell0"));
+    drop(folder);
+    fs::remove_file(&copy).unwrap();
+    fs::create_dir(&copy).unwrap();
+    for (bundle, generations) in [(&copy, [1, 4]), (&kept, [2, 3])] {
+        let line = |slot: usize| format!("replica{slot} {} new:1 {}\n", generations[slot], "00".repeat(32));
+        fs::write(bundle.join(wire::ROSTER_FILE), line(0) + &line(1)).unwrap();
+    }
+    Folder::open(dir.path()).unwrap();
+    assert_eq!([0, 1].map(|slot| wire::stored_roster(&kept).placement(slot).generation), [2, 4]);
+}
