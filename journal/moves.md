@@ -27,6 +27,23 @@ A vote is a lease and not a stored promise. A stored one needs a second protocol
 The model covers two silent hosts. With more, three slots might be emptied at once. That would stop the cell until the operator admits an old store, and lose nothing, since old stores are kept.
 The hostile scenes have no update or bad disk, and the scene that has both has an honest placer. The simulator mixes a hostile map with updates and blackouts.
 
+## Which slot may go
+
+The voters first knew two cases, a silent replica and a drain beside four ready ones, and the placer had a rule of its own. Replicas that ran and could not vote fell between them, and so stayed.
+Now all ask one function, over four levels: ready, trusted, idle and lost. A slot may go if three are trusted and no peer is below it. Both old cases are instances, as is "no vote beside a lost store".
+The placer's three levels would not do for the voters: with lost and idle as one, a hung replica is drained beside a lost store (`NoWeaker` in the model).
+
+## Copying before the votes
+
+| choice | instead of | why |
+| --- | --- | --- |
+| The successor runs the ordinary catch-up, over a connection that only reads | A rejoin before the votes | A rejoin takes a life and disowns the incumbent, which is the very step that has to wait |
+| Its peers give it a client's address | The slot's | Nothing that it says can then pass for the holder's. The price was a flag, since values are named differently for a client |
+| Its store stays lost, and is doubted anew at the acceptance | Counting the copy as whole | The model loses an update that way. So [a short window](bugs/zone-reboot-as-a-move-ends-needs-the-operator.md) remains |
+| The voters ask for the copy, and only in a drain | Every successor copies first | A repair must not wait for a catch-up that a heavy load may never let end |
+| Peers lend only while the incumbent drains | Lending to any successor | A wrong map would copy whole stores again and again |
+| Its chain watcher waits for the acceptance | Letting it run on the copy | It would spend the same fee coins as the incumbent |
+
 ## Other choices
 
 | choice | instead of | why |

@@ -15,9 +15,7 @@ What was unknown passed for known: an unheard host for silent, an unjudged one f
 | `pool upgrade` grants one restart at a time | It takes its leave back when it ends | That would not hold after SIGKILL |
 | A replica is spare if no peer serves worse than it does, and three are trusted | Restart any unready replica | A full replica is unready, and may be the third voter |
 
-Of the testers' 31 scenes, 27 pass.
-
 ## What failed
 
 The guess that the placer's rule alone would drain [two failed replicas](bugs/two-failed-replicas-stay.md) was wrong. Its test in simulated time passed, and the scene on real processes did not: such replicas still run, so the voters refuse.
-That, [a hung host](bugs/hung-host-is-never-replaced.md) and [a successor with no room](bugs/move-to-a-full-disk.md) need the voters to follow the same rule, and so a change to the model first.
+That, [a hung host](bugs/hung-host-is-never-replaced.md) and [a successor with no room](bugs/move-to-a-full-disk.md) needed the voters to follow [the same rule](moves.md#which-slot-may-go).

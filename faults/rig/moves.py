@@ -45,6 +45,20 @@ class Host:
         self.cluster.spawn(self.name, "replica", "--dir", self.bundle)
         return self
 
+    def keep_running(self) -> "Host":
+        """On a starved machine the votes may not come in time, and the refusal says to try again."""
+        if self.name not in self.cluster.processes:
+            return self.start()
+        if not self.is_running():
+            assert self.exit_status() in (REFUSED, -signal.SIGKILL)
+            self.start()
+        return self
+
+    def take_over_from(self, old: "Host") -> None:
+        until(lambda: self.keep_running() and not old.is_running(), "the move")
+        assert old.exit_status() == SUPERSEDED
+        self.wait_for_five()
+
     def kill(self, power_cut: bool = False) -> None:
         self.cluster.end(self.name)
         if power_cut:

@@ -1,10 +1,14 @@
 """Every member finds the replicas where they are now."""
 
+import subprocess
+
 import quorumwatch
 
-from faults.rig.cluster import Cluster
-from faults.rig.moves import REFUSED, SUPERSEDED, Host, first_hosts
-from faults.rig.verdict import expect_failure, require
+from faults.rig.channel import Channel
+from faults.rig.cluster import PROGRAM, Cluster
+from faults.rig.disks import HUNG_MS, SlowDisk
+from faults.rig.moves import Host, first_hosts
+from faults.rig.verdict import require
 from faults.rig.waiting import PATIENCE, until, within
 
 
@@ -12,18 +16,7 @@ def moved(host: Host, address: str | None = None) -> Host:
     cluster, new = host.cluster, host._copy(address)
     move = ("move", str(host.replica), "--to", new.address, "--bundle", new.bundle)
     until(lambda: "serves until" in cluster.must(*move), "the old replica to give way")
-    new.start()
-
-    def is_superseded() -> bool:
-        # On a starved machine the votes may not come in time, and the refusal says to try again.
-        if not new.is_running():
-            assert new.exit_status() == REFUSED
-            new.start()
-        return not host.is_running()
-
-    until(is_superseded, "the move")
-    assert host.exit_status() == SUPERSEDED
-    new.wait_for_five()
+    new.take_over_from(host)
     cluster.wait_until_ready()
     return new
 
@@ -60,7 +53,7 @@ def test_a_standby_that_slept_while_replicas_traded_hosts_finds_them(cluster: Cl
         moved(hosts[other], cluster.addresses[one])
         moved(on_spare, cluster.addresses[other])
     hosts[4].kill()
-    expect_failure("traded-addresses-teach-nothing", is_served(cluster, "node", 15), right=True, today=False)
+    require(is_served(cluster, "node", PATIENCE), "the standby reaches no replica")
 
 
 def test_move_says_so_if_the_old_replica_missed_the_order(cluster: Cluster) -> None:
@@ -69,3 +62,20 @@ def test_move_says_so_if_the_old_replica_missed_the_order(cluster: Cluster) -> N
     old.pause()
     said = cluster.must("move", "0", "--to", new.address, "--bundle", new.bundle)
     require("stop it first" in said, said)
+
+
+def test_move_repeats_an_order_that_the_old_replica_refused(cluster: Cluster) -> None:
+    disk, old = SlowDisk(cluster, 0), first_hosts(cluster)[0]
+    new = old._copy(None)
+    disk.delay_flushes(HUNG_MS)
+    Channel(cluster)
+    until(lambda: old.slot()["is_hung"], "the replica to refuse orders")
+    places = ["--to", new.address, "--bundle", str(new.bundle), "--dir", str(cluster.bundle("operator"))]
+    with subprocess.Popen([PROGRAM, "move", "0", *places], stdout=subprocess.PIPE, text=True) as move:
+        assert move.stdout
+        # The first order follows this line at once.
+        next(line for line in move.stdout if "Install it there" in line)
+        within(1, lambda: move.poll() is not None)
+        disk.delay_flushes(0)
+        said = move.stdout.read()
+    require("serves until" in said and old.slot()["is_draining"], said)

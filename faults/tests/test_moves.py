@@ -5,7 +5,7 @@ from contextlib import ExitStack
 import pytest
 
 from faults.rig.cluster import ALL, NODE, Cluster
-from faults.rig.disks import HUNG_MS, SlowFlushes
+from faults.rig.disks import HUNG_MS, SlowDisk, SlowFlushes
 from faults.rig.moves import REFUSED, SUPERSEDED, Host, Load, first_hosts, list_candidates
 from faults.rig.verdict import expect_failure, require
 from faults.rig.waiting import until, within
@@ -19,11 +19,16 @@ def black_out(*hosts: Host) -> None:
 
 
 def stop_halfway(old: Host, new: Host, has_copied: bool = False) -> None:
-    """Kills the successor once it is accepted, or once it has also disowned the old store and begun to copy."""
+    """Kills the successor once it is accepted, or once it has also disowned the old store and begun to copy.
+
+    Only a replica that falls silent is replaced before the copying.
+    """
     disk = SlowFlushes(new.cluster, new.name)
     until(new.start().slot, "the successor")
     disk.delay_flushes(1000 if has_copied else HUNG_MS)
-    old.drain()
+    old.pause()
+    until(lambda: new.slot()["tenancy"] == "holding", "the votes")
+    old.resume()
     assert old.exit_status() == SUPERSEDED
     if has_copied:
         status = new.cluster.writer.status
@@ -207,6 +212,36 @@ def test_a_move_with_no_majority_waits_for_the_operators_word(cluster: Cluster) 
 def test_a_zone_that_reboots_during_a_drain_comes_back_by_itself(cluster: Cluster) -> None:
     load, hosts = Load(cluster), first_hosts(cluster)
     new = hosts[0].successor(1)
+    disk = SlowFlushes(cluster, new.name)
+    until(new.start().slot, "the successor")
+    disk.delay_flushes(HUNG_MS)
+    hosts[0].drain()
+    within(8, lambda: not hosts[0].is_running())
+    new.kill()
+    black_out(hosts[2], hosts[3])
+    disk.delay_flushes(0)
+    until(lambda: (shown := cluster.status())["serving"] or not hosts[0].is_running(), "the verdict")
+    require(hosts[0].is_running(), "the old replica left before its successor had a copy")
+    cluster.wait_until_ready()
+    new.take_over_from(hosts[0])
+    load.finish(may_fail=True)
+
+
+def test_a_replica_whose_disk_hangs_gives_way_unasked(cluster: Cluster) -> None:
+    disk, old = SlowDisk(cluster, 0), first_hosts(cluster)[0]
+    load = Load(cluster)
+    disk.delay_flushes(HUNG_MS)
+    new = old.successor(1)
+    until(lambda: new.keep_running().slot()["tenancy"] == "holding", "the votes")
+    new.wait_for_five()
+    disk.delay_flushes(0)
+    require(old.exit_status() == SUPERSEDED, "the hung replica ends once it can")
+    load.finish(may_fail=True)
+
+
+def test_a_zone_that_reboots_before_a_successor_has_rejoined_comes_back_by_itself(cluster: Cluster) -> None:
+    load, hosts = Load(cluster), first_hosts(cluster)
+    new = hosts[0].successor(1)
     stop_halfway(hosts[0], new)
     black_out(hosts[2], hosts[3])
     new.start()
@@ -216,4 +251,4 @@ def test_a_zone_that_reboots_during_a_drain_comes_back_by_itself(cluster: Cluste
         cluster.must("replace", "0", "--yes")
     cluster.wait_until_ready()
     load.finish(may_fail=True)
-    expect_failure("zone-reboot-during-a-move-needs-the-operator", awaited, right=[], today=[0])
+    expect_failure("zone-reboot-as-a-move-ends-needs-the-operator", awaited, right=[], today=[0])

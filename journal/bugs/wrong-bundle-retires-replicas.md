@@ -11,4 +11,4 @@
 
 **Fix.** Such a replica counts as retired only while the name differs, and nothing is written. A running agent also refuses another host's bundle and reports that as a fault, unless its disks hold that host's first replicas.
 
-**Cost.** The store of a generation 0 on another host is never deleted for the operator. An agent that was started with the wrong bundle, and has no first replica, needs a restart to take the right one.
+**Cost.** The store of a generation 0 on another host is never deleted for the operator. [A start with the wrong bundle](agent-starts-as-another-host.md) is checked too.

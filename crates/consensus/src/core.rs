@@ -205,6 +205,7 @@ impl Core {
             id,
             birth: self.image.meta.birth,
             node,
+            is_for_peer: matches!(to, Address::Replica(_)),
             reads_held_closes: matches!(to, Address::Replica(peer) if !self.runs_0_5[usize::from(peer)]),
             writer: self.writer_to_tell(node),
             vector: self.vector(),

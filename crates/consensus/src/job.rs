@@ -30,6 +30,8 @@ pub(crate) const SHIPMENT_BYTES: usize = 1 << 20;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReplyTo {
     pub to: Address,
+    /// Also for a successor, which has a client's address.
+    pub is_for_peer: bool,
     pub id: u64,
     pub birth: Option<Birth>,
     /// The asker's own node, or the one that a peer has named. For an operator it is the first.

@@ -50,6 +50,7 @@ mod saving;
 mod shipping;
 mod source;
 mod status;
+mod successor;
 mod surroundings;
 mod suspicions;
 mod tripwire;
@@ -115,6 +116,7 @@ pub struct Replica {
     proof_wait: ProofWait,
     twins: Twins,
     moves: moves::Moves,
+    progress: successor::Progress,
     trust_log: trust_log::TrustLog,
     /// The peers of this birth that are of another cluster all the same.
     strangers: ReplicaSet,
@@ -168,6 +170,7 @@ impl Replica {
             proof_wait: ProofWait::new(&core, proven),
             twins: Twins::default(),
             moves: moves::Moves::new(now),
+            progress: successor::Progress::new(now),
             trust_log: trust_log::TrustLog::default(),
             strangers: ReplicaSet::default(),
             unborn: None,
@@ -202,7 +205,7 @@ impl Replica {
     pub fn receive(&mut self, now: Time, from: Address, message: Message) {
         self.core.now = now;
         if self.moves.tenancy != quorum::Tenancy::Holding {
-            return;
+            return self.receive_copy(from, message);
         }
         if !self.shares_birth(from, &message.head) {
             self.receive_from_stranger(from, message);
@@ -289,7 +292,8 @@ impl Replica {
 
     fn catch_up(&mut self) {
         // A rejoin that is getting on copies everything anyway.
-        let follow_peers = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.is_stuck(self.core.now));
+        let follow_peers = self.is_new_successor()
+            || self.rejoin.as_ref().is_none_or(|rejoin| rejoin.is_stuck(self.core.now));
         self.catch_up.tick(&mut self.core, follow_peers);
     }
 

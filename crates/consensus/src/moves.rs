@@ -7,8 +7,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorum::{
-    Answer, Claim, Greeting, MAJORITY, Placement, REPLICAS, Request, Roster, SlotReport, Stance, Successor,
-    Tenancy, Time, Trust, Vacancy, replicas,
+    Answer, Claim, Greeting, MAJORITY, Placement, REPLICAS, Request, Roster, Service, SlotReport, Stance,
+    Successor, Tenancy, Time, Trust, Vacancy, replicas,
 };
 
 use super::{Replica, core::Core};
@@ -26,9 +26,8 @@ const VOTE_BINDS: Duration = Duration::from_secs(2);
 const SILENT_FOR: Duration = Duration::from_secs(2);
 /// A successor greets its peers several times a second.
 const CLAIM_LASTS: Duration = Duration::from_millis(1500);
-const SEEKS_VOTES_FOR: Duration = Duration::from_secs(15);
-/// By then its last claim and the votes for that have lapsed, so it is not accepted after it has gone.
-const REFUSED_AFTER: Duration = Duration::from_secs(19);
+/// A replica whose disk has hung for this long gives way unasked, since its host can no longer ask it to.
+const HUNG_FOR: Duration = Duration::from_secs(10);
 /// A connection with no ping in this time has been closed, and the next one begins with the roster.
 const NEWS_FOR: Duration = Duration::from_secs(5);
 
@@ -36,10 +35,9 @@ pub(super) struct Moves {
     own: Placement,
     roster: Roster,
     pub tenancy: Tenancy,
-    started_at: Time,
     news_until: Time,
-    /// When each last answered at its address.
-    successors: BTreeMap<Successor, Time>,
+    /// When each last answered at its address, and what it said.
+    successors: BTreeMap<Successor, (Time, Claim)>,
     vote: Option<(Vacancy, Successor)>,
     may_vote_at: Time,
     /// Each with the time of its question.
@@ -47,6 +45,7 @@ pub(super) struct Moves {
     next_ask: Time,
     fitness: Fitness,
     is_told_to_drain: bool,
+    hung_since: Option<Time>,
 }
 
 /// What only the shell can tell.
@@ -56,6 +55,8 @@ pub struct Fitness {
     pub is_ready: bool,
     /// Its host asks it to give way to a successor.
     pub is_draining: bool,
+    /// As a successor, it may replace a replica that is silent.
+    pub may_repair: bool,
 }
 
 impl Replica {
@@ -74,31 +75,32 @@ impl Replica {
         self.moves.tenancy
     }
 
-    /// Whether it has sought votes in vain. A store that is not empty seeks none, and waits for the operator.
-    pub fn is_refused(&self, now: Time) -> bool {
-        self.is_empty_successor() && now >= self.moves.started_at + REFUSED_AFTER
-    }
-
-    fn is_empty_successor(&self) -> bool {
-        self.moves.tenancy == Tenancy::Waiting && self.unborn.is_some()
-    }
-
     pub fn greeting(&self, now: Time) -> Greeting {
-        let seeks_votes = self.is_empty_successor() && now < self.moves.started_at + SEEKS_VOTES_FOR;
-        let claim = Claim { placement: self.moves.own.clone(), seeks_votes };
+        let claim = Claim {
+            placement: self.moves.own.clone(),
+            seeks_votes: self.seeks_votes(now),
+            is_copying: !self.has_copied(now),
+            awaits_drain: !self.moves.fitness.may_repair,
+        };
         Greeting { roster: self.moves.roster.clone(), claim: Some(claim) }
     }
 
     /// From any member's greeting.
     pub fn hear_roster(&mut self, now: Time, theirs: Roster) {
         self.core.now = now;
+        let was_copying = self.is_new_successor();
         self.moves.learn(&self.core, theirs);
+        if was_copying && self.moves.tenancy == Tenancy::Holding {
+            self.end_copying();
+        }
     }
 
     /// From a process that has answered at the address which it claims.
-    pub fn hear_claim(&mut self, now: Time, slot: u8, Claim { placement, seeks_votes }: Claim) {
-        if seeks_votes && slot != self.core.index {
-            self.moves.successors.insert(Successor { slot, placement }, now);
+    pub fn hear_claim(&mut self, now: Time, slot: u8, claim: Claim) {
+        if claim.seeks_votes && slot != self.core.index {
+            self.moves
+                .successors
+                .insert(Successor { slot, placement: claim.placement.clone() }, (now, claim));
         }
     }
 
@@ -111,9 +113,11 @@ impl Replica {
     }
 
     pub fn review_moves(&mut self, now: Time, fitness: Fitness) {
+        self.note_progress(now);
         let (core, moves) = (&mut self.core, &mut self.moves);
         (core.now, moves.fitness) = (now, fitness);
-        moves.successors.retain(|_, heard_at| now < *heard_at + CLAIM_LASTS);
+        moves.hung_since = core.disk.is_hung.then(|| moves.hung_since.unwrap_or(now));
+        moves.successors.retain(|_, (heard_at, _)| now < *heard_at + CLAIM_LASTS);
         let choice = moves.choice(core);
         if moves.vote.take_if(|vote| Some(&*vote) != choice.as_ref()).is_some() {
             moves.may_vote_at = now + VOTE_BINDS;
@@ -148,6 +152,9 @@ impl Replica {
             channels,
             is_full: self.core.disk.is_full,
             start_obstacle: self.pulses.start_obstacle.clone(),
+            is_hung: self.core.disk.is_hung,
+            is_lost: self.core.is_lost(),
+            copied: self.progress.copied,
         }
     }
 
@@ -162,7 +169,7 @@ impl Replica {
         // If a peer ended a drain and fell silent, the incumbent would go on voting although it was out.
         if stances.filter(|stance| stance.vote == vote).count() >= MAJORITY
             && let Some((vacancy, successor)) = vote
-            && (vacancy == Vacancy::Silent || (successor.slot == core.index && moves.is_draining()))
+            && (vacancy == Vacancy::Silent || (successor.slot == core.index && moves.gives_way(core.now)))
         {
             moves.learn(core, moves.roster.clone().with(successor, &core.signer));
             self.pong_to_peers();
@@ -176,7 +183,6 @@ impl Moves {
             own: Placement::default(),
             roster: Roster::default(),
             tenancy: Tenancy::Holding,
-            started_at: now,
             news_until: Time::ZERO,
             successors: BTreeMap::new(),
             vote: None,
@@ -186,6 +192,7 @@ impl Moves {
             next_ask: now,
             fitness: Fitness::default(),
             is_told_to_drain: false,
+            hung_since: None,
         }
     }
 
@@ -195,6 +202,18 @@ impl Moves {
 
     pub fn is_draining(&self) -> bool {
         self.fitness.is_draining || self.is_told_to_drain
+    }
+
+    fn gives_way(&self, now: Time) -> bool {
+        self.is_draining() || self.hung_since.is_some_and(|since| now >= since + HUNG_FOR)
+    }
+
+    /// Only a successor that is wanted may copy, so a wrong map costs nothing.
+    pub fn lends_to(&self, core: &Core, slot: u8) -> bool {
+        self.tenancy == Tenancy::Holding
+            && can_vote(core)
+            && self.acceptable().any(|(one, _)| one.slot == slot)
+            && self.stance_of(slot, core.now).is_some_and(|stance| stance.is_draining)
     }
 
     pub fn learn(&mut self, core: &Core, theirs: Roster) {
@@ -216,11 +235,12 @@ impl Moves {
     pub fn tell_stance(&self, core: &mut Core, reply: ReplyTo) {
         let stance = Stance {
             roster: self.roster.clone(),
-            vote: self.vote.clone().filter(|_| core.trusted.everything() && !core.disk.is_hung),
-            is_ready: self.fitness.is_ready && core.trusted.everything(),
+            vote: self.vote.clone().filter(|_| can_vote(core)),
+            is_ready: self.fitness.is_ready && can_vote(core),
             is_lost: core.is_lost(),
-            is_draining: self.is_draining(),
+            is_draining: self.gives_way(core.now),
             channels: core.census.all.channels(),
+            is_idle: !can_vote(core),
         };
         core.answer_now(reply, Answer::Stance(Box::new(stance)));
     }
@@ -231,24 +251,38 @@ impl Moves {
         (now < *asked_at + STANCE_COUNTS && stance.roster == self.roster).then_some(stance)
     }
 
+    fn acceptable(&self) -> impl Iterator<Item = (&Successor, &Claim)> {
+        let all = self.successors.iter().map(|(one, (_, claim))| (one, claim));
+        all.filter(|(one, _)| self.roster.may_accept(one.slot, &one.placement))
+    }
+
     /// Every peer ranks rivals alike, so their votes come together.
     fn choice(&self, core: &Core) -> Option<(Vacancy, Successor)> {
-        let acceptable =
-            self.successors.keys().filter(|one| self.roster.may_accept(one.slot, &one.placement));
-        let ranked = acceptable.filter_map(|one| Some((self.vacancy(core, one.slot)?, one)));
+        let ranked =
+            self.acceptable().filter_map(|(one, claim)| Some((self.vacancy(core, one.slot, claim)?, one)));
         ranked.min().map(|(vacancy, successor)| (vacancy, successor.clone()))
     }
 
-    fn vacancy(&self, core: &Core, slot: u8) -> Option<Vacancy> {
-        let mut present = core.peers().filter(|peer| core.liveness.is_live(*peer, core.now));
-        let nobody_hears = present.clone().all(|peer| core.unheard_by[usize::from(peer)].contains(slot));
-        if nobody_hears && core.liveness.silence(slot, core.now) >= SILENT_FOR {
-            // A second empty store would leave no room for a bad disk.
-            let is_whole = |peer| self.stance_of(peer, core.now).is_some_and(|stance| !stance.is_lost);
-            return present.all(is_whole).then_some(Vacancy::Silent);
-        }
-        let is_ready = |other| self.stance_of(other, core.now).is_some_and(|stance| stance.is_ready);
-        let four_are_ready = replicas().filter(|other| *other != slot).all(is_ready);
-        (self.stance_of(slot, core.now)?.is_draining && four_are_ready).then_some(Vacancy::Draining)
+    fn vacancy(&self, core: &Core, slot: u8, claim: &Claim) -> Option<Vacancy> {
+        let is_present = |peer: u8| core.liveness.is_live(peer, core.now);
+        let mut present = core.peers().filter(|peer| is_present(*peer));
+        let nobody_hears = present.all(|peer| core.unheard_by[usize::from(peer)].contains(slot));
+        let vacancy = if nobody_hears && core.liveness.silence(slot, core.now) >= SILENT_FOR {
+            (!claim.awaits_drain).then_some(Vacancy::Silent)
+        } else {
+            // Release 0.5.0 lets no successor copy.
+            let has_copied = !claim.is_copying || core.runs_0_5.contains(&true);
+            (self.stance_of(slot, core.now)?.is_draining && has_copied).then_some(Vacancy::Draining)
+        };
+        let service = |one: usize| match self.stance_of(one as u8, core.now) {
+            Some(stance) => stance.service(),
+            None if is_present(one as u8) => Service::Lost,
+            None => Service::Idle,
+        };
+        vacancy.filter(|_| Service::is_spare(std::array::from_fn(service), slot.into()))
     }
+}
+
+fn can_vote(core: &Core) -> bool {
+    core.trusted.everything() && !core.disk.is_hung
 }

@@ -4,7 +4,7 @@
 
 use channel::NodeId;
 use quorum::{
-    Address, Answer, Change, Credit, Epoch, FLAG_BYTES, History, Inspection, Put, RecordId, Refusal, Stamp,
+    Answer, Change, Credit, Epoch, FLAG_BYTES, History, Inspection, Put, RecordId, Refusal, Stamp,
     Unreadable, VALUE_BYTES_PER_ANSWER, VALUES_PER_PAGE, Value, ValueName, ValueQuota, ValueSummary,
     check_value_size,
 };
@@ -197,7 +197,7 @@ pub(crate) fn read(
     Reading { ids, credit, is_inspection }: Reading,
 ) -> Answer {
     let (mut values, mut unreadable, mut covered, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
-    let is_for_writer = matches!(reply.to, Address::Client(_));
+    let is_for_writer = !reply.is_for_peer;
     for id in ids {
         covered += 1;
         let found = store.value(if is_for_writer { id.within(reply.node) } else { id }).transpose();

@@ -263,6 +263,10 @@ impl Layout {
 }
 
 impl Host {
+    pub(crate) fn ip_to_bind(&self) -> IpAddr {
+        self.listen.unwrap_or_else(|| to_bind(&self.address))
+    }
+
     /// Reads the keys of one `[[host]]` table.
     pub fn load(path: &Path) -> Result<Self> {
         read_toml(path)

@@ -15,7 +15,6 @@ mod name;
 mod overview;
 pub mod placer;
 mod seating;
-mod service;
 mod view;
 
 pub use etcd::{Etcd, Snapshot};

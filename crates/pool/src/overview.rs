@@ -167,7 +167,7 @@ impl CellView {
                 pinned: view.pin(name, slot).is_some(),
                 pid: holder.running.and_then(|running| running.pid),
                 outdated: holder.running.is_some_and(|running| running.freshness == Freshness::Outdated),
-                spare: standing.is_spare(slot),
+                spare: standing.may_restart(slot),
                 fault: holder.running.and_then(|running| running.fault.clone()),
                 siblings: holder.running.map_or(0, |running| running.siblings),
             }
@@ -181,7 +181,10 @@ impl CellView {
                 to: moving.to.host.clone(),
                 generation: moving.to.generation,
                 reason: moving.reason,
-                channels_copied: says(&moving.to.host).map_or(0, |says| says.channels_trusted),
+                channels_copied: says(&moving.to.host).map_or(0, |says| match says.tenancy {
+                    quorum::Tenancy::Waiting => says.channels,
+                    _ => says.channels_trusted,
+                }),
                 channels: counts.max().unwrap_or(0),
             }
         });

@@ -5,14 +5,10 @@ use std::{
     time::Duration,
 };
 
-use quorum::{SlotReport, Tenancy};
+use quorum::{Service, SlotReport, Tenancy};
 use wire::REPLICAS;
 
-use crate::{
-    Cell, Host, Layout, Name, Place, Report, Running, Snapshot,
-    seating::Seating,
-    service::{self, Service},
-};
+use crate::{Cell, Host, Layout, Name, Place, Report, Running, Snapshot, seating::Seating};
 
 /// For how long each host that is not up has been silent.
 pub(crate) type Silences = BTreeMap<Name, Duration>;
@@ -37,8 +33,7 @@ pub(crate) struct Holder<'a> {
     pub generation: u64,
     pub running: Option<&'a Running>,
     pub is_ready: bool,
-    /// It can vote for a successor and be copied from, which needs no Bitcoin node.
-    pub is_trusted: bool,
+    pub service: Service,
 }
 
 impl Holder<'_> {
@@ -46,8 +41,13 @@ impl Holder<'_> {
         Place { host: self.host.name.clone(), generation: self.generation }
     }
 
-    pub fn answers(&self) -> bool {
-        self.running.is_some_and(|running| running.says.is_some())
+    /// Whether it is rejoining, on a disk that lets it.
+    pub fn is_copying(&self) -> bool {
+        self.service < Service::Trusted
+            && self
+                .running
+                .and_then(|running| running.says.as_ref())
+                .is_some_and(|says| !says.is_full && !says.is_hung)
     }
 }
 
@@ -57,7 +57,11 @@ impl Standing<'_> {
     }
 
     pub fn is_spare(&self, slot: usize) -> bool {
-        service::is_spare(&self.slots.each_ref().map(|at| Service::of(at.is_ready, at.is_trusted)), slot)
+        Service::is_spare(self.slots.each_ref().map(|at| at.service), slot)
+    }
+
+    pub fn may_restart(&self, slot: usize) -> bool {
+        Service::may_restart(self.slots.each_ref().map(|at| at.service), slot)
     }
 }
 
@@ -130,8 +134,8 @@ impl<'a> View<'a> {
             let own = running.and_then(|running| running.says.as_ref());
             // A replica outlives its agent, and then only its peers can tell.
             let is_ready = peers_agree && (self.report(&host.name).is_none() || own.is_some_and(calls_ready));
-            let is_trusted = is_ready || own.is_some_and(|says| says.is_trusted);
-            Holder { host, generation, running, is_ready, is_trusted }
+            let service = own.map_or(Service::of(is_ready, false, false), |says| says.service(is_ready));
+            Holder { host, generation, running, is_ready, service }
         });
         let has_candidate = said.iter().any(|says| says.tenancy == Tenancy::Waiting);
         Standing { slots, has_candidate, has_stranger }

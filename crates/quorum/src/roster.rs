@@ -7,7 +7,7 @@ use channel::Digest;
 use serde::{Deserialize, Serialize};
 use signer::{Signer, Vote};
 
-use crate::{REPLICAS, replicas};
+use crate::{REPLICAS, Service, extensible, replicas};
 
 /// How far a generation may be above the accepted one. With no limit, one wrong map could use them all up.
 pub const MAX_GENERATION_STEP: u64 = 1000;
@@ -64,6 +64,12 @@ pub struct Greeting {
 pub struct Claim {
     pub placement: Placement,
     pub seeks_votes: bool,
+    /// It does not yet hold what its peers do, so it replaces no replica that answers.
+    #[borsh(deserialize_with = "extensible::last_flag")]
+    pub is_copying: bool,
+    /// It replaces no replica that is silent.
+    #[borsh(deserialize_with = "extensible::last_flag")]
+    pub awaits_drain: bool,
 }
 
 /// A process that waits for a slot.
@@ -89,6 +95,15 @@ pub struct Stance {
     pub is_lost: bool,
     pub is_draining: bool,
     pub channels: u64,
+    /// It is doubted or hung, and so gives no vote. Release 0.5.0 does not say.
+    #[borsh(deserialize_with = "extensible::last_flag")]
+    pub is_idle: bool,
+}
+
+impl Stance {
+    pub fn service(&self) -> Service {
+        Service::of(self.is_ready, !self.is_idle, self.is_lost)
+    }
 }
 
 /// What a replica tells its host's agent, at `/slot`.
@@ -113,6 +128,20 @@ pub struct SlotReport {
     /// Why it would not start again.
     #[serde(default)]
     pub start_obstacle: Option<String>,
+    #[serde(default)]
+    pub is_hung: bool,
+    #[serde(default)]
+    pub is_lost: bool,
+    /// Rises while a successor copies ahead of its votes.
+    #[serde(default)]
+    pub copied: u64,
+}
+
+impl SlotReport {
+    /// Its peers may know better whether it is ready.
+    pub fn service(&self, is_ready: bool) -> Service {
+        Service::of(is_ready, self.is_trusted && !self.is_hung, self.is_lost)
+    }
 }
 
 impl Roster {

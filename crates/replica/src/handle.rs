@@ -111,6 +111,10 @@ impl Handle {
         self.drive(|machine, now| machine.status(now))
     }
 
+    pub(crate) fn is_new_successor(&self) -> bool {
+        self.drive(|machine, _| machine.is_new_successor()) == Some(true)
+    }
+
     pub(crate) fn signer(&self) -> Arc<Signer> {
         self.0.signer.read().clone()
     }

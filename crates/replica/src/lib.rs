@@ -17,6 +17,7 @@ mod network;
 mod routes;
 mod server;
 mod settings;
+mod successors;
 mod watcher;
 mod workers;
 

@@ -1,12 +1,15 @@
 //! The shell's part in moves: greetings, the host's wish to drain, and ending a process that has no slot.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::Path, time::Duration};
 
 use consensus::{Fitness, REVIEW_MOVES_EVERY};
 use quorum::{Greeting, Placement, Roster, Tenancy};
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 use tracing::{info, warn};
-use wire::{DRAIN_FILE, Directory, EXIT_REFUSED, EXIT_SUPERSEDED, Greeter, Member, Referee, ReplicaConfig};
+use wire::{
+    AWAIT_DRAIN_FILE, DRAIN_FILE, Directory, EXIT_REFUSED, EXIT_SUPERSEDED, Greeter, Member, Referee,
+    ReplicaConfig,
+};
 
 use crate::{Handle, metrics::unready};
 
@@ -22,9 +25,10 @@ pub enum Ousted {
     )]
     Superseded(Placement),
     #[error(
-        "the other replicas have not accepted this successor, and nothing has changed. They need to reach its address, \
-         and a generation up to {} above {accepted}. The replica that it replaces must be stopped while three others \
-         are trusted, or drain while the other four are ready. With no majority, see `quorumwatch admit`",
+        "the other replicas have not accepted this successor, and nothing has changed. It needs an address that they reach, \
+         room on its disk, and a generation up to {} above {accepted}. The replica that it replaces must be stopped or \
+         drain, while three others are trusted and none serves worse than it does. With no majority, see \
+         `quorumwatch admit`",
         quorum::MAX_GENERATION_STEP
     )]
     Refused { accepted: u64 },
@@ -71,7 +75,7 @@ pub(crate) async fn follow(
 ) -> Option<Ousted> {
     let generation = config.entry().generation;
     if directory.roster().tenancy(config.index, &config.placement()) == Tenancy::Waiting {
-        match replica.greeting()?.claim?.seeks_votes {
+        match replica.is_new_successor() {
             true => info!(generation, "waiting for three peers to accept this successor"),
             false => warn!(
                 generation,
@@ -100,7 +104,7 @@ pub(crate) async fn follow(
     tokio::select! {
         ousted = review => ousted,
         () = watch_readiness(replica, &fitness) => None,
-        () = watch_drain_file(config.data.join(DRAIN_FILE), &fitness) => None,
+        () = watch_files(&config.data, &fitness) => None,
     }
 }
 
@@ -112,11 +116,11 @@ async fn watch_readiness(replica: &Handle, fitness: &watch::Sender<Fitness>) {
 }
 
 /// On another thread, since the disk may hang.
-async fn watch_drain_file(path: PathBuf, fitness: &watch::Sender<Fitness>) {
+async fn watch_files(data: &Path, fitness: &watch::Sender<Fitness>) {
     loop {
-        let path = path.clone();
-        let Ok(exists) = spawn_blocking(move || path.exists()).await else { return };
-        fitness.send_modify(|fitness| fitness.is_draining = exists);
+        let paths = [DRAIN_FILE, AWAIT_DRAIN_FILE].map(|file| data.join(file));
+        let Ok([drains, awaits]) = spawn_blocking(|| paths.map(|path| path.exists())).await else { return };
+        fitness.send_modify(|fitness| (fitness.is_draining, fitness.may_repair) = (drains, !awaits));
         sleep(CHECK_FITNESS_EVERY).await;
     }
 }

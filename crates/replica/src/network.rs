@@ -14,7 +14,7 @@ use wire::{
     Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig, Rota,
 };
 
-use crate::{Handle, handle::Load, lanes::new_client, routes::Route, settings::Agreement};
+use crate::{Handle, handle::Load, lanes::new_client, routes::Route, settings::Agreement, successors};
 
 const TICK: Duration = Duration::from_millis(5);
 const LOG_TRUST_EVERY: Duration = Duration::from_millis(250);
@@ -38,10 +38,12 @@ pub(crate) async fn serve(
     let mut tasks = JoinSet::new();
     let agreement = Arc::new(Mutex::new(Agreement::new(config)));
     for (peer, entry) in (0..).zip(&config.cluster.replicas).filter(|(peer, _)| *peer != config.index) {
-        let dialer = Dialer::new(credentials.clone(), peer, entry.address.clone())
-            .remembering_in(&config.data)
-            .following(directory, &entry.candidates);
-        tasks.spawn(keep_asking(replica.clone(), peer, dialer, agreement.clone()));
+        let dialer = || {
+            Dialer::new(credentials.clone(), peer, entry.address.clone())
+                .remembering_in(&config.data)
+                .following(directory, &entry.candidates)
+        };
+        tasks.spawn(keep_asking(replica.clone(), peer, [dialer(), dialer().to_copy()], agreement.clone()));
     }
     let (answering, observers) = (replica.clone(), Arc::new(Pace::default()));
     let watched = replica.clone();
@@ -57,8 +59,10 @@ pub(crate) async fn serve(
             if connection.peer() == own_name {
                 return error!("refused a caller with this replica's own certificate");
             }
-            if connection.purpose() == Purpose::Writer {
-                connection.take_turns(&nodes).await;
+            match connection.purpose() {
+                Purpose::Successor(slot) => return successors::lend(&answering, connection, slot).await,
+                Purpose::Writer => connection.take_turns(&nodes).await,
+                Purpose::Peer(_) | Purpose::Observer => {}
             }
             let pace = (connection.purpose() == Purpose::Observer).then_some(&*observers);
             converse(&answering, connection, Route::Answering, pace).await;
@@ -76,9 +80,17 @@ pub(crate) async fn serve(
 }
 
 /// A peer's settings are known before any answer of its counts, so no majority's read can precede them.
-async fn keep_asking(replica: Handle, peer: u8, mut dialer: Dialer, agreement: Arc<Mutex<Agreement>>) {
+async fn keep_asking(
+    replica: Handle,
+    peer: u8,
+    [mut dialer, copier]: [Dialer; 2],
+    agreement: Arc<Mutex<Agreement>>,
+) {
+    let mut connection = tokio::select! {
+        connection = connect(&mut dialer) => connection,
+        never = successors::copy(&replica, copier) => match never {},
+    };
     loop {
-        let Ok(connection) = dialer.dial().await else { continue };
         let shares_network = {
             let mut agreement = agreement.lock();
             let before = agreement.report().differences;
@@ -95,10 +107,19 @@ async fn keep_asking(replica: Handle, peer: u8, mut dialer: Dialer, agreement: A
             // Nothing is asked, so the connection ends in a silence, and the peer is heard again.
             connection.run(|frames| while frames.next_frame::<()>().is_some() {}).await;
         }
+        connection = connect(&mut dialer).await;
     }
 }
 
-async fn converse(
+async fn connect(dialer: &mut Dialer) -> Connection {
+    loop {
+        if let Ok(connection) = dialer.dial().await {
+            return connection;
+        }
+    }
+}
+
+pub(crate) async fn converse(
     replica: &Handle,
     connection: Connection,
     route: fn(Address) -> Route,

@@ -84,6 +84,15 @@ impl LinkError {
     pub fn is_refusal(&self) -> bool {
         matches!(self, Self::Tls(_) | Self::Config(_) | Self::Full)
     }
+
+    /// The certificate is sound, and names another than the replica that was dialled.
+    pub(crate) fn is_other_name(&self) -> bool {
+        use rustls::CertificateError::{NotValidForName, NotValidForNameContext};
+        matches!(
+            self,
+            Self::Tls(rustls::Error::InvalidCertificate(NotValidForName | NotValidForNameContext { .. }))
+        )
+    }
 }
 
 /// Dropping it closes its [`Link`].

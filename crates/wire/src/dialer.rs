@@ -15,8 +15,9 @@ use tokio::{
 use tracing::{info, warn};
 
 use crate::{
-    Connection, Credentials, Directory, Greeter, HostPort, LinkError, Settings, addresses::Addresses,
-    handshake::Call,
+    Connection, Credentials, Directory, Greeter, HostPort, LinkError, Settings,
+    addresses::Addresses,
+    handshake::{Call, TO_COPY, TO_WRITE},
 };
 
 const REDIAL_AFTER: Duration = Duration::from_millis(15);
@@ -52,7 +53,7 @@ impl Dialer {
     pub fn new(credentials: Credentials, replica: u8, address: HostPort) -> Self {
         let folder = credentials.bundle().to_owned();
         Self {
-            call: Call { credentials, directory: Directory::default(), replica, to_write: false },
+            call: Call { credentials, directory: Directory::default(), replica, wish: 0 },
             listed: vec![address.clone()],
             placement: Placement::default(),
             addresses: Addresses::new(&folder, replica, &address),
@@ -82,7 +83,13 @@ impl Dialer {
 
     /// Whether to ask for a writer's seat, which no number of observers can take.
     pub fn to_write(mut self, to_write: bool) -> Self {
-        self.call.to_write = to_write;
+        self.call.wish = if to_write { TO_WRITE } else { 0 };
+        self
+    }
+
+    /// For a successor that is not accepted yet. The replica then only lets it read.
+    pub fn to_copy(mut self) -> Self {
+        self.call.wish = TO_COPY;
         self
     }
 
@@ -151,7 +158,7 @@ impl Dialer {
             };
             // A command that has just started must not take the old address for the last word.
             let is_first_try = self.next_search.is_none();
-            self.start_search();
+            self.start_search(&cause);
             let found = tokio::select! {
                 biased;
                 () = directory.moved_from(replica, &self.placement) => continue,
@@ -176,16 +183,23 @@ impl Dialer {
     }
 
     /// Behind NAT, a listed host may also be the only way to a replica whose new address is known.
-    fn start_search(&mut self) {
+    fn start_search(&mut self, cause: &LinkError) {
         if self.next_search.is_some_and(|next| Instant::now() < next) {
             return;
         }
         self.next_search = Some(Instant::now() + SEARCH_EVERY);
         let hosts = self.listed.iter().cloned().chain(self.placement.address.parse().ok());
-        for host in hosts.filter(|host| *host != self.address) {
+        let hosts = hosts.filter(|host| *host != self.address);
+        for host in hosts.chain(cause.is_other_name().then(|| self.address.clone())) {
             let call = self.call.clone();
             self.search.spawn(async move {
-                let Greeting { roster, claim } = call.greet(&host, Greeter::Dialled, None).await.ok()?;
+                let greeted = call.greet(&host, Greeter::Dialled, None).await;
+                if greeted.as_ref().is_err_and(LinkError::is_other_name) {
+                    // Another slot may have moved there, and knows where this one went.
+                    call.greet_any(&host).await;
+                    return None;
+                }
+                let Greeting { roster, claim } = greeted.ok()?;
                 let placement = claim?.placement;
                 // Generation 0 anywhere but at its own address is a twin.
                 let is_holder = roster.tenancy(call.replica, &placement) == Tenancy::Holding;

@@ -23,8 +23,9 @@ use crate::{
 
 /// Callers that have not yet shown a certificate.
 const MAX_HANDSHAKES: usize = 256;
-/// A caller's first byte, if it is the node's writer. Any other sends 0.
-const TO_WRITE: u8 = 1;
+/// A caller's first byte, if it is the node's writer, or a successor that wants to copy. Any other sends 0.
+pub(crate) const TO_WRITE: u8 = 1;
+pub(crate) const TO_COPY: u8 = 3;
 /// Goes before that, with a greeting, if the caller has anything to tell.
 const GREETING: u8 = 2;
 /// A TLS 1.3 client finishes before the server has judged its certificate, so the server says so.
@@ -37,13 +38,16 @@ pub(crate) struct Call {
     pub credentials: Credentials,
     pub directory: Directory,
     pub replica: u8,
-    pub to_write: bool,
+    pub wish: u8,
 }
 
 impl Call {
     pub async fn connect(&self, socket: TcpStream) -> Result<(Connection, Settings), LinkError> {
-        let (stream, settings, theirs) = self.shake_hands(socket, self.to_write, None).await?;
-        require_own_slot(&self.credentials, &self.directory.hear(Greeter::Dialled, &theirs)?)?;
+        let (stream, settings, theirs) = self.shake_hands(socket, self.wish, None).await?;
+        let ours = self.directory.hear(Greeter::Dialled, &theirs)?;
+        if self.wish != TO_COPY {
+            require_own_slot(&self.credentials, &ours)?;
+        }
         let (socket, tls) = stream.into_inner();
         let connection =
             Connection::new(socket, tls.into(), self.credentials.clone(), Purpose::Peer(self.replica))?;
@@ -61,16 +65,26 @@ impl Call {
         let mut addresses = Addresses::new(self.credentials.bundle(), self.replica, host);
         addresses.is_patient = true;
         let socket = addresses.connect().await.map_err(LinkError::Unreachable)?;
-        let (.., theirs) = self.shake_hands(socket, false, word).await?;
+        let (.., theirs) = self.shake_hands(socket, 0, word).await?;
         let is_at_home = claimed(&theirs).address == host.as_str();
         self.directory.hear(if is_at_home { whom } else { Greeter::Dialled }, &theirs)?;
         Ok(theirs)
     }
 
+    /// Takes the roster of whichever replica of the cluster answers there.
+    pub async fn greet_any(self, host: &HostPort) {
+        for replica in quorum::replicas().filter(|other| *other != self.replica) {
+            let greeted = Self { replica, ..self.clone() }.greet(host, Greeter::Dialled, None).await;
+            if !greeted.as_ref().is_err_and(LinkError::is_other_name) {
+                return;
+            }
+        }
+    }
+
     async fn shake_hands(
         &self,
         socket: TcpStream,
-        to_write: bool,
+        wish: u8,
         word: Option<Claim>,
     ) -> Result<(TlsStream<TcpStream>, Settings, Greeting), LinkError> {
         socket.set_nodelay(true)?;
@@ -81,7 +95,7 @@ impl Call {
         ours.claim = ours.claim.or(word);
         let mut opening =
             if ours == Greeting::default() { Vec::new() } else { with_length(GREETING, &ours)? };
-        opening.push(if to_write { TO_WRITE } else { 0 });
+        opening.push(wish);
         let handshake = async {
             let mut stream = connector.connect(name, socket).await?;
             stream.write_all(&opening).await?;
@@ -184,7 +198,7 @@ impl Door {
             wish => (Greeting::default(), wish),
         };
         let ours = self.directory.hear(Greeter::Caller(peer.member), &theirs)?;
-        let purpose = Purpose::of(peer.member, wish == TO_WRITE);
+        let purpose = Purpose::of(peer.member, wish);
         let seat = match (purpose == Purpose::Observer).then(|| self.seats.seat_observer(peer.member)) {
             Some(None) => {
                 stream.write_u8(FULL).await?;
@@ -198,7 +212,7 @@ impl Door {
         require_own_slot(&self.credentials, &ours).map_err(|_| LinkError::Closed)?;
         let (socket, tls) = stream.into_inner();
         let connection = Connection::new(socket, tls.into(), self.credentials.clone(), purpose)?;
-        if let Member::Replica(slot) = peer.member {
+        if let Purpose::Peer(slot) = purpose {
             self.directory.guard(slot, claimed(&theirs), connection.link())?;
         }
         self.seats.seat(peer.member, purpose, connection.link());
@@ -209,7 +223,7 @@ impl Door {
     async fn call_back(&self, replica: u8, placement: &Placement) {
         let Ok(address) = placement.address.parse() else { return };
         let (credentials, directory) = (self.credentials.clone(), self.directory.clone());
-        let call = Call { credentials, directory, replica, to_write: false };
+        let call = Call { credentials, directory, replica, wish: 0 };
         if let Err(cause) = call.greet(&address, Greeter::Successor(replica), None).await {
             warn!(replica, %address, %cause, "a successor does not answer at its address");
         }

@@ -8,7 +8,10 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::{Link, Member};
+use crate::{
+    Link, Member,
+    handshake::{TO_COPY, TO_WRITE},
+};
 
 pub const MAX_OBSERVERS: usize = 256;
 /// For the commands that are given one added node's bundle, which so cannot keep out the operator's.
@@ -17,19 +20,22 @@ const MAX_OBSERVERS_OF_ADDED_NODE: usize = 8;
 const MAX_LINKS: usize = 16;
 
 /// What a connection is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Purpose {
     Peer(u8),
+    /// A process that copies for this slot, which it does not hold yet.
+    Successor(u8),
     Writer,
     /// An operator's command, even if it was given the node's bundle.
     Observer,
 }
 
 impl Purpose {
-    pub(crate) fn of(member: Member, asks_to_write: bool) -> Self {
+    pub(crate) fn of(member: Member, wish: u8) -> Self {
         match member {
+            Member::Replica(index) if wish == TO_COPY => Self::Successor(index),
             Member::Replica(index) => Self::Peer(index),
-            Member::Node | Member::AddedNode(_) if asks_to_write => Self::Writer,
+            Member::Node | Member::AddedNode(_) if wish == TO_WRITE => Self::Writer,
             Member::Node | Member::AddedNode(_) | Member::Operator => Self::Observer,
         }
     }
@@ -39,7 +45,7 @@ pub(crate) struct Seats {
     /// Under `None` are those of the operator and the first node.
     observers: Mutex<HashMap<Option<Member>, Arc<Semaphore>>>,
     /// Oldest first.
-    links: Mutex<HashMap<Member, VecDeque<Link>>>,
+    links: Mutex<HashMap<(Member, Purpose), VecDeque<Link>>>,
 }
 
 impl Seats {
@@ -63,7 +69,7 @@ impl Seats {
             return;
         }
         let mut all = self.links.lock();
-        let links = all.entry(member).or_default();
+        let links = all.entry((member, purpose)).or_default();
         links.retain(|link| !link.is_closed());
         if links.len() == MAX_LINKS {
             links.pop_front().inspect(Link::close);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::{
-    bench::{Bench, prelude::*},
+    bench::{Bench, HEAD, prelude::*},
     disks::set_disk,
 };
 
@@ -19,7 +19,7 @@ fn placement(generation: u64, address: &str) -> Placement {
 
 impl Scene {
     fn new() -> Self {
-        let fitness = [Fitness { is_ready: true, is_draining: false }; 5];
+        let fitness = [Fitness { is_ready: true, ..Fitness::default() }; 5];
         let mut scene = Self { bench: Bench::new(), successors: Vec::new(), fitness };
         scene.pass(3000);
         scene
@@ -30,7 +30,30 @@ impl Scene {
     }
 
     fn claim(&mut self, slot: u8, generation: u64) {
-        self.successors.push((slot, Claim { placement: placement(generation, "new:1"), seeks_votes: true }));
+        let placement = placement(generation, "new:1");
+        self.successors.push((slot, Claim { placement, seeks_votes: true, ..Claim::default() }));
+    }
+
+    fn hang(&mut self, slot: usize) {
+        set_disk(&mut self.bench, slot, &DiskStatus { is_hung: true, ..DiskStatus::default() });
+        self.fitness[slot].is_ready = false;
+    }
+
+    /// Its store is emptied, and never rebuilt.
+    fn lose(&mut self, slot: u8) {
+        self.bench.pass_only(|_, _, message| !matches!(message.body, Body::Request(Request::Fetch(_))));
+        self.bench.restore(slot, Default::default());
+        self.fitness[usize::from(slot)].is_ready = false;
+    }
+
+    /// Whether replica 1 answers a successor of replica 0. It may never change its store for one.
+    fn heeds(&mut self, request: Request) -> bool {
+        let (now, from) = (self.bench.now, Address::Client(77));
+        let head = Head { vector: Vector([Incarnation { counter: 9, random: 9 }; 5]), ..HEAD };
+        self.replica(1).lend(now, 0, from, Message { id: 0, head, body: Body::Request(request) });
+        let Effects { writes, now, after_flush } = self.replica(1).take_effects();
+        assert!(writes.is_empty());
+        !now.is_empty() || !after_flush.is_empty()
     }
 
     /// Returns the generations that any replica has then accepted.
@@ -181,34 +204,128 @@ fn a_client_can_pass_a_generation_on_and_cannot_make_one_up() {
 #[test]
 fn a_replica_whose_disk_has_long_hung_gives_up_its_slot() {
     let mut scene = Scene::new();
-    set_disk(&mut scene.bench, 0, &DiskStatus { is_hung: true, ..DiskStatus::default() });
-    scene.fitness[0].is_ready = false;
     scene.claim(0, 1);
-    open_bug::expect_failure!("hung-host-is-never-replaced", scene.pass(120_000)[0], right: 1, today: 0);
+    for _ in 0..2 {
+        set_disk(&mut scene.bench, 0, &DiskStatus::default());
+        scene.pass(200);
+        scene.hang(0);
+        assert_eq!(scene.pass(9000), [0; 5]);
+    }
+    assert_eq!(scene.pass(3000), [1, 0, 0, 0, 0]);
 }
 
 #[test]
-fn a_store_that_is_never_rebuilt_holds_up_neither_its_own_drain_nor_a_repair() {
+fn a_store_that_is_never_rebuilt_gives_way_beside_a_dead_replica() {
     let mut scene = Scene::new();
-    scene.bench.pass_only(|_, _, message| !matches!(message.body, Body::Request(Request::Fetch(_))));
-    scene.bench.restore(0, Default::default());
-    scene.fitness[0] = Fitness { is_ready: false, is_draining: true };
+    scene.lose(0);
+    scene.fitness[0].is_draining = true;
     scene.bench.kill(2);
     scene.pass(3000);
     scene.claim(0, 1);
     scene.claim(2, 1);
-    let moves: u64 = scene.pass(60_000).iter().sum();
-    open_bug::expect_failure!("move-to-a-full-disk", moves, right: 1.., today: 0);
+    assert_eq!(scene.pass(1000), [1, 0, 0, 0, 0]);
 }
 
 #[test]
 fn two_replicas_that_run_and_cannot_vote_are_drained() {
-    let mut scene = Scene::new();
-    for slot in [0, 2] {
-        set_disk(&mut scene.bench, slot, &DiskStatus { is_hung: true, ..DiskStatus::default() });
-        scene.fitness[slot] = Fitness { is_ready: false, is_draining: true };
+    for ail in [|scene, slot| Scene::hang(scene, slot), |scene, slot| Scene::lose(scene, slot as u8)]
+        as [fn(&mut Scene, usize); 2]
+    {
+        let mut scene = Scene::new();
+        for slot in [0, 2] {
+            ail(&mut scene, slot);
+            scene.fitness[slot].is_draining = true;
+        }
+        scene.pass(3000);
+        scene.claim(0, 1);
+        assert_eq!(scene.pass(3000), [1, 0, 0, 0, 0]);
     }
-    scene.pass(3000);
+}
+
+#[test]
+fn no_replica_is_drained_beside_one_that_serves_worse() {
+    let beside: [fn(&mut Scene); 3] = [
+        |scene| scene.bench.kill(2),
+        |scene| scene.hang(2),
+        |scene| {
+            scene.hang(0);
+            scene.lose(2);
+        },
+    ];
+    for ail in beside {
+        let mut scene = Scene::new();
+        scene.fitness[0] = Fitness { is_draining: true, ..Fitness::default() };
+        ail(&mut scene);
+        scene.pass(3000);
+        scene.claim(0, 1);
+        assert_eq!(scene.pass(20_000), [0; 5]);
+    }
+}
+
+#[test]
+fn a_successor_that_is_still_copying_replaces_only_a_silent_replica() {
+    let mut scene = Scene::new();
+    scene.fitness[0].is_draining = true;
     scene.claim(0, 1);
-    open_bug::expect_failure!("two-failed-replicas-stay", scene.pass(60_000)[0], right: 1, today: 0);
+    scene.successors[0].1.is_copying = true;
+    assert_eq!(scene.pass(5000), [0; 5]);
+    scene.bench.kill(0);
+    assert_eq!(scene.pass(3000), [1, 0, 0, 0, 0]);
+}
+
+#[test]
+fn a_successor_that_awaits_a_drain_replaces_no_silent_replica() {
+    let mut scene = Scene::new();
+    scene.claim(0, 1);
+    scene.successors[0].1.awaits_drain = true;
+    scene.bench.kill(0);
+    assert_eq!(scene.pass(8000), [0; 5]);
+    scene.fitness[0].is_draining = true;
+    scene.bench.start(0, Condition::Witnessed);
+    assert_eq!(scene.pass(5000), [1, 0, 0, 0, 0]);
+}
+
+#[test]
+fn a_successor_may_only_read_and_only_while_its_incumbent_drains() {
+    let mut scene = Scene::new();
+    scene.claim(0, 1);
+    scene.successors[0].1.is_copying = true;
+    scene.pass(1000);
+    assert!(!scene.heeds(Request::Changes(Cursor::default())));
+    scene.fitness[0].is_draining = true;
+    scene.pass(1000);
+    assert!(scene.heeds(Request::Changes(Cursor::default())));
+    assert!(!scene.heeds(Request::Promise(Epoch::default().leap())));
+}
+
+#[test]
+fn a_successor_with_a_full_disk_seeks_no_votes() {
+    let mut scene = Scene::new();
+    scene.bench.restore(0, Default::default());
+    scene.replica(0).take_place(placement(1, "new:1"), Roster::default());
+    for is_full in [false, true] {
+        set_disk(&mut scene.bench, 0, &DiskStatus { is_full, ..DiskStatus::default() });
+        let now = scene.bench.now;
+        assert_eq!(scene.replica(0).greeting(now).claim.unwrap().seeks_votes, !is_full);
+    }
+}
+
+#[test]
+fn a_successor_is_lent_every_nodes_values_under_their_own_names() {
+    let mut scene = Scene::new();
+    let node = channel::NodeId(0x9a);
+    let writer = scene.bench.writer_of(node).unwrap();
+    crate::values::put(&mut scene.bench, writer, 1, b"theirs").unwrap();
+    crate::values::put(&mut scene.bench, 0, 1, b"the first node's").unwrap();
+    scene.fitness[0].is_draining = true;
+    scene.claim(0, 1);
+    scene.successors[0].1.is_copying = true;
+    scene.pass(1000);
+    let (now, from) = (scene.bench.now, Address::Client(77));
+    let body = Body::Request(Request::FetchValues(vec![ValueName::from(ValueId(1)).within(node)]));
+    scene.bench.pass_only(move |_, to, _| to != from);
+    scene.replica(1).lend(now, 0, from, Message { id: 0, head: HEAD, body });
+    scene.bench.deliver();
+    let Body::Answer(Answer::Copies { values, .. }) = &scene.bench.held[0].2.body else { panic!("no copy") };
+    assert_eq!(&*values[0].bytes, b"theirs");
 }

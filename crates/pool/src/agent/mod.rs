@@ -3,6 +3,7 @@
 //! The map can only add a replica. One ends when it says so itself, so a wrong map stops none and deletes none.
 
 mod cgroup;
+mod identity;
 mod process;
 mod replica;
 #[cfg(test)]
@@ -19,7 +20,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
-use quorum::{SlotReport, Tenancy};
+use quorum::{Service, SlotReport, Tenancy};
 use tokio::{sync::watch, time::sleep};
 use tracing::{error, info, warn};
 use wire::{EXIT_REFUSED, EXIT_SUPERSEDED, REPLICAS};
@@ -29,10 +30,7 @@ use self::{
     process::Process,
     replica::{Replica, Site, Stage},
 };
-use crate::{
-    CellMap, Etcd, Freshness, Layout, Map, Name, Reason, Report, Running, Work,
-    service::{Service, is_spare},
-};
+use crate::{CellMap, Etcd, Freshness, Layout, Map, Name, Reason, Report, Running, Work};
 
 const TURN_EVERY: Duration = Duration::from_millis(300);
 /// For a placer to be elected and withdraw the repairs that etcd has kept through an outage.
@@ -42,6 +40,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// Runs until it is dropped, which leaves the replicas running. Each gets a control group under `cgroup`.
 pub async fn run(bundle: &Path, cgroup: Option<PathBuf>) -> Result<()> {
     let site = Site::load(bundle)?;
+    identity::require_address(&site.host)?;
     let lock = File::open(bundle)?;
     lock.try_lock().context("another agent runs with this bundle")?;
     let members = site.host.etcd.clone().unwrap_or_else(|| site.layout.etcd_members());
@@ -146,6 +145,12 @@ impl Agent {
         for replica in self.site.live() {
             let process = self.processes.entry(replica.id.clone()).or_default();
             let work = map.cells.get(&replica.id.cell).and_then(|cell| cell.work.as_ref());
+            if let Some(Work::Move(moving)) = work
+                && (moving.slot, moving.to.generation) == (replica.id.slot, replica.id.generation)
+                && !replica.is_kept()
+            {
+                complain(&replica, replica.set_awaiting_drain(moving.reason == Reason::Spread));
+            }
             complain(&replica, keep_running(&replica, process, self.cgroup.as_deref()));
             let is_leaving = matches!(work, Some(Work::Move(moving)) if moving.slot == replica.id.slot
                 && moving.reason != Reason::Repair
@@ -225,7 +230,9 @@ async fn needs_restart(http: &reqwest::Client, replica: &Replica<'_>, map: &Map)
     }
     mapped.work == Some(Work::Restart { slot: replica.id.slot })
         && process::freshness(replica).0 != Freshness::Current
-        && services(http, replica, mapped).await.is_some_and(|cell| is_spare(&cell, replica.id.slot))
+        && services(http, replica, mapped)
+            .await
+            .is_some_and(|cell| Service::may_restart(cell, replica.id.slot))
 }
 
 /// The replica tells which of the five are ready, and the others whether they are trusted.
@@ -235,17 +242,17 @@ async fn services(
     mapped: &CellMap,
 ) -> Option<[Service; REPLICAS]> {
     let own = ask_own(http, replica).await?;
-    let is_trusted = async |slot: usize| {
+    let unready = async |slot: usize| {
         if slot == replica.id.slot {
-            return Some(own.is_trusted);
+            return Some(own.service(false));
         }
         let host = replica.site.layout.host(&mapped.slots[slot].host).ok()?;
         let says = ask(http, host.metrics_of(replica.cell, slot)).await?;
-        Some(says.is_trusted && says.generation == own.placements[slot].generation)
+        (says.generation == own.placements[slot].generation).then(|| says.service(false))
     };
-    let all = (0..REPLICAS).map(async |slot| {
-        let is_ready = own.ready.contains(&(slot as u8));
-        Service::of(is_ready, is_ready || is_trusted(slot).await == Some(true))
+    let all = (0..REPLICAS).map(async |slot| match own.ready.contains(&(slot as u8)) {
+        true => Service::Ready,
+        false => unready(slot).await.unwrap_or(Service::Idle),
     });
     join_all(all).await.try_into().ok()
 }
@@ -263,6 +270,9 @@ async fn ask_own(http: &reqwest::Client, replica: &Replica<'_>) -> Option<SlotRe
     }
     if says.tenancy == Tenancy::Holding && !replica.is_kept() {
         complain(replica, replica.keep());
+    }
+    if says.tenancy == Tenancy::Holding && says.is_trusted && !says.is_full {
+        complain(replica, identity::record(&replica.site.host, &replica.site.bundle));
     }
     Some(says)
 }

@@ -13,9 +13,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tracing::warn;
-use wire::{CLUSTER_FILE, ClusterFile, DRAIN_FILE, Member, REPLICAS};
+use wire::{AWAIT_DRAIN_FILE, CLUSTER_FILE, ClusterFile, DRAIN_FILE, Member, REPLICAS};
 
-use crate::{CELLS, Cell, Host, Layout, Map, Name, Place, folder::REPLICA_FILES, layout::to_bind, put};
+use super::identity;
+use crate::{CELLS, Cell, Host, Layout, Map, Name, Place, folder::REPLICA_FILES, put};
 
 const STORE: &str = "store";
 /// Files beside the store, of which only the presence counts.
@@ -61,18 +62,27 @@ pub(super) struct Site {
 impl Site {
     pub fn load(bundle: &Path) -> Result<Self> {
         let (layout, name) = Layout::of_machine(bundle)?;
-        Ok(Self {
-            bundle: std::path::absolute(bundle)?,
-            host: layout.host(&name)?.clone(),
-            layout,
-            fault: None,
-        })
+        let bundle = PathBuf::from_iter(std::path::absolute(bundle)?.components());
+        let host = identity::recorded(&layout, layout.host(&name)?, &bundle).clone();
+        let fault = (host.name != name).then(|| {
+            let mark = identity::mark_of(&host);
+            format!(
+                "its host has the bundle of {name}. If that is right, remove {} and restart the agent",
+                mark.display()
+            )
+        });
+        Ok(Self { bundle, host, layout, fault })
     }
 
     /// Reads the bundle again. A running agent must not lose sight of its replicas, so it keeps its name and folders.
     pub fn reload(&mut self) {
         match self.newer() {
-            Ok(newer) => *self = newer,
+            Ok(newer) => {
+                if let Some(fault) = newer.fault.as_ref().filter(|_| newer.fault != self.fault) {
+                    warn!("{fault}");
+                }
+                *self = newer;
+            }
             Err(cause) => {
                 warn!("going on with the pool file as it was: {cause:#}");
                 self.fault = Some(format!("{cause:#}"));
@@ -199,8 +209,7 @@ impl Replica<'_> {
 
     pub fn metrics(&self) -> SocketAddr {
         let host = &self.site.host;
-        let ip = host.listen.unwrap_or_else(|| to_bind(&host.address));
-        SocketAddr::new(ip, host.metrics_port_of(self.cell, self.id.slot))
+        SocketAddr::new(host.ip_to_bind(), host.metrics_port_of(self.cell, self.id.slot))
     }
 
     /// The bundle's, with this host's settings in the replica's own table.
@@ -272,12 +281,14 @@ impl Replica<'_> {
 
     pub fn set_draining(&self, is_draining: bool) -> Result<()> {
         let path = self.cluster_file()?.replicas[self.id.slot].data_in(&self.bundle()).join(DRAIN_FILE);
-        let changed = match (path.exists(), is_draining) {
-            (false, true) => fs::write(&path, ""),
-            (true, false) => fs::remove_file(&path),
-            _ => Ok(()),
-        };
-        changed.with_context(|| path.display().to_string())
+        set_mark(&path, is_draining)
+    }
+
+    /// Before its start, so that a move of mere convenience never turns into an early repair.
+    pub fn set_awaiting_drain(&self, awaits: bool) -> Result<()> {
+        let store = self.home().join(STORE);
+        wire::create_private_folder(&store)?;
+        set_mark(&store.join(AWAIT_DRAIN_FILE), awaits)
     }
 
     pub fn retire(&self) -> Result<()> {
@@ -319,6 +330,15 @@ impl Replica<'_> {
 /// real witness at that path, lacks it.
 fn trial_mark(witness: &Path) -> PathBuf {
     witness.with_added_extension("trial")
+}
+
+fn set_mark(path: &Path, is_set: bool) -> Result<()> {
+    let changed = match (path.exists(), is_set) {
+        (false, true) => fs::write(path, ""),
+        (true, false) => fs::remove_file(path),
+        _ => Ok(()),
+    };
+    changed.with_context(|| path.display().to_string())
 }
 
 fn remove(folder: &Path) -> Result<()> {

@@ -9,7 +9,7 @@ use tokio::{
 };
 
 use super::*;
-use crate::{Folder, LAYOUT_FILE};
+use crate::{Folder, LAYOUT_FILE, Move, Place, layout::NAME_FILE};
 
 /// The agent of host0, which runs slot 0 of the only cell.
 struct Scene {
@@ -61,6 +61,32 @@ impl Scene {
 
     fn bundle(&self, host: &str) -> PathBuf {
         self.folder.host(&host.parse().unwrap())
+    }
+
+    /// As a trusted replica would.
+    async fn answer_once(&self, start_obstacle: Option<&str>) {
+        let listener = TcpListener::bind(self.replica().metrics()).await.unwrap();
+        let says = json!(SlotReport {
+            replica: 0,
+            generation: 0,
+            tenancy: Tenancy::Holding,
+            is_trusted: true,
+            is_draining: false,
+            ready: Vec::new(),
+            placements: Default::default(),
+            channels_trusted: 0,
+            channels: 0,
+            is_full: false,
+            start_obstacle: start_obstacle.map(str::to_owned),
+            is_hung: false,
+            is_lost: false,
+            copied: 0,
+        });
+        tokio::spawn(async move {
+            let mut request = BufReader::new(listener.accept().await.unwrap().0).lines();
+            while request.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+            request.get_mut().write_all(format!("HTTP/1.0 200 OK\r\n\r\n{says}").as_bytes()).await.unwrap();
+        });
     }
 
     async fn turn(&mut self) -> Running {
@@ -116,24 +142,49 @@ async fn a_process_whose_folder_in_memory_is_gone_gets_no_twin_and_does_not_pass
 #[tokio::test]
 async fn what_a_replica_says_against_its_next_start_is_a_fault() {
     let mut scene = Scene::new().await;
-    let listener = TcpListener::bind(scene.replica().metrics()).await.unwrap();
-    let says = json!(SlotReport {
-        replica: 0,
-        generation: 0,
-        tenancy: Tenancy::Holding,
-        is_trusted: true,
-        is_draining: false,
-        ready: Vec::new(),
-        placements: Default::default(),
-        channels_trusted: 0,
-        channels: 0,
-        is_full: false,
-        start_obstacle: Some("anyone can read the seed".to_owned()),
-    });
-    tokio::spawn(async move {
-        let mut request = BufReader::new(listener.accept().await.unwrap().0).lines();
-        while request.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
-        request.get_mut().write_all(format!("HTTP/1.0 200 OK\r\n\r\n{says}").as_bytes()).await.unwrap();
-    });
+    scene.answer_once(Some("anyone can read the seed")).await;
     assert_eq!(scene.turn().await.fault.unwrap(), "anyone can read the seed");
+}
+
+#[tokio::test]
+async fn an_agent_that_starts_with_another_hosts_bundle_stays_the_host_that_it_was() {
+    let mut scene = Scene::new().await;
+    scene.answer_once(None).await;
+    let (pid, own) = (scene.turn().await.pid, scene.bundle("host0"));
+    fs::copy(scene.bundle("host1").join(NAME_FILE), own.join(NAME_FILE)).unwrap();
+    scene.agent.site = Site::load(&own).unwrap();
+    let running = scene.turn().await;
+    assert_eq!(
+        (scene.agent.site.host.name.to_string().as_str(), running.slot, running.pid),
+        ("host0", 0, pid)
+    );
+    assert!(running.fault.unwrap().starts_with("its host has the bundle of host1"));
+    assert_eq!(scene.agent.site.known().count(), 1);
+}
+
+#[tokio::test]
+async fn an_agent_does_not_start_as_a_host_whose_address_its_machine_lacks() {
+    let scene = Scene::new().await;
+    let (bundle, address) = (scene.bundle("host1"), &scene.folder.layout().hosts[1].address);
+    let file = bundle.join(LAYOUT_FILE);
+    // Reserved for documentation, and only ever bound.
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(address, "192.0.2.77")).unwrap();
+    let ended = tokio::time::timeout(Duration::from_secs(60), run(&bundle, None)).await;
+    assert!(ended.unwrap().unwrap_err().to_string().contains("does not have its address"));
+}
+
+#[tokio::test]
+async fn the_successor_of_a_spreading_move_awaits_a_drain_until_the_move_has_another_reason() {
+    let mut scene = Scene::new().await;
+    scene.replica().retire().unwrap();
+    let first = scene.folder.layout().cells[0].first.clone();
+    let to = Place { host: first[0].clone(), generation: 1 };
+    for reason in [Reason::Spread, Reason::Repair] {
+        let work = Some(Work::Move(Move { slot: 1, from: first[1].clone(), to: to.clone(), reason }));
+        let slots = first.clone().map(|host| Place { host, generation: 0 });
+        let cell = CellMap { slots, work, waits: None, drops_old_stores: false };
+        scene.agent.turn(&Map { cells: [("cell0".parse().unwrap(), cell)].into(), ..Map::default() }).await;
+        let store = scene.replica().cluster_file().unwrap().replicas[1].data.clone().unwrap();
+        assert_eq!(store.join(wire::AWAIT_DRAIN_FILE).exists(), reason == Reason::Spread);
+    }
 }

@@ -52,7 +52,7 @@ impl Placer {
         }
         let view = View::new(layout, snapshot, &silences);
         let mut map = rules::next_map(&view, &self.attempts);
-        self.attempts.expire(now, &mut map);
+        self.attempts.expire(now, &view, &mut map);
         for (name, cell) in &mut map.cells {
             if view.cells[name].ready() == REPLICAS && cell.moving().is_none() {
                 let since = *self.ready_since.entry(name.clone()).or_insert(now);

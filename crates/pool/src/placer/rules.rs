@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use quorum::Service;
 use wire::REPLICAS;
 
 use super::attempts::Attempts;
@@ -61,13 +62,22 @@ impl<'a> Plan<'a> {
     fn need(&self, cell: &Name, slot: usize) -> Option<Reason> {
         let holder = &self.view.cells[cell].slots[slot];
         let host = &holder.host.name;
-        if self.view.is_given_up(host) && !holder.is_ready {
+        // No repair begins beside a lost store, and this one is not being rebuilt.
+        let blocks_repair = holder.service == Service::Lost
+            && !holder.is_copying()
+            && (0..REPLICAS).any(|other| self.needs_repair(cell, other));
+        if self.needs_repair(cell, slot) {
             Some(Reason::Repair)
-        } else if self.view.snapshot.orders.draining.contains(host) {
+        } else if self.view.snapshot.orders.draining.contains(host) || blocks_repair {
             Some(Reason::Drain)
         } else {
             self.view.pin(cell, slot).filter(|pin| *pin != host).map(|_| Reason::Order)
         }
+    }
+
+    fn needs_repair(&self, cell: &Name, slot: usize) -> bool {
+        let holder = &self.view.cells[cell].slots[slot];
+        self.view.is_given_up(&holder.host.name) && !holder.is_ready
     }
 
     fn keep_unfinished_moves(&mut self) {
@@ -89,16 +99,17 @@ impl<'a> Plan<'a> {
     fn target_if_unfinished(&self, cell: &Name, moving: &Move) -> Option<&'a Host> {
         let holder = self.view.cells[cell].slots.get(moving.slot)?;
         let need = self.need(cell, moving.slot);
-        let needs_repair = (0..REPLICAS).any(|slot| self.need(cell, slot) == Some(Reason::Repair));
         if holder.place() == moving.to {
-            // It may never be ready, or only after a restart with new settings, so those wait only for its copying.
-            let says = holder.running.and_then(|running| running.says.as_ref());
-            let is_copying = !holder.is_trusted && says.is_some_and(|says| !says.is_full);
+            // It may never be ready, or only after a restart with new settings, so other work waits only for its copying.
+            let needs_move = (0..REPLICAS).any(|slot| self.need(cell, slot).is_some());
             let needs_restart = self.halt().is_none() && self.next_restart(cell).is_some();
-            let is_unfinished = if needs_repair || needs_restart { is_copying } else { !holder.is_ready };
+            let is_unfinished =
+                if needs_move || needs_restart { holder.is_copying() } else { !holder.is_ready };
             return (is_unfinished && need.is_none()).then_some(holder.host);
         }
-        let blocks_repair = moving.reason != Reason::Repair && needs_repair;
+        // A repair that cannot go ahead may be waiting for this move.
+        let can_be_repaired = |slot| self.needs_repair(cell, slot) && self.view.cells[cell].is_spare(slot);
+        let blocks_repair = moving.reason != Reason::Repair && (0..REPLICAS).any(can_be_repaired);
         let is_wanted = moving.reason == need.unwrap_or(Reason::Spread)
             && holder.generation.checked_add(1) == Some(moving.to.generation)
             && self.halt().is_none()
@@ -143,14 +154,12 @@ impl<'a> Plan<'a> {
     fn obstacle(&self, cell: &Name, slot: usize, reason: Reason) -> Option<Wait> {
         let standing = &self.view.cells[cell];
         let holder = &standing.slots[slot];
-        let others_ready = standing.ready() - usize::from(holder.is_ready);
         match reason {
             Reason::Repair => (!standing.is_spare(slot)).then_some(Wait::TooFewReady),
             _ if standing.has_candidate => Some(Wait::OtherSuccessor),
-            // Its peers vote out one that runs only while all four are ready.
-            _ if !standing.is_spare(slot) || holder.answers() && others_ready < REPLICAS - 1 => {
-                Some(Wait::TooFewReady)
-            }
+            _ if !standing.is_spare(slot) => Some(Wait::TooFewReady),
+            // Its host may have fallen silent a moment ago, and then has the whole wait before a repair.
+            Reason::Spread if !holder.is_ready => Some(Wait::TooFewReady),
             _ => self.view.report(&holder.host.name).is_none().then_some(Wait::HostSilent),
         }
     }
@@ -215,17 +224,19 @@ impl<'a> Plan<'a> {
         match self.last_work(cell) {
             // It may be stopping already, so no other takes its turn.
             Some(Work::Restart { slot }) if is_due(slot) && !has_fault(slot) => {
-                Some(*slot).filter(|slot| standing.is_spare(*slot))
+                Some(*slot).filter(|slot| standing.may_restart(*slot))
             }
-            _ => (0..REPLICAS).filter(|slot| is_due(slot) && standing.is_spare(*slot)).min_by_key(has_fault),
+            _ => {
+                (0..REPLICAS).filter(|slot| is_due(slot) && standing.may_restart(*slot)).min_by_key(has_fault)
+            }
         }
     }
 
     fn wants_restart(&self, cell: &Name, slot: usize) -> bool {
-        let running = self.view.cells[cell].slots.get(slot).and_then(|holder| holder.running);
-        running.is_some_and(|running| match running.freshness {
+        let Some(holder) = self.view.cells[cell].slots.get(slot) else { return false };
+        holder.running.is_some_and(|running| match running.freshness {
             Freshness::Current => false,
-            Freshness::LacksSibling => true,
+            Freshness::LacksSibling => !holder.is_copying(),
             Freshness::Outdated => self.view.snapshot.upgrades.get(cell) == Some(&slot),
         })
     }

@@ -179,3 +179,57 @@ fn an_upgrade_mends_a_successor_that_is_never_ready() {
     world.run(LONG);
     assert!(current(&world) == 5 && world.overview().settled);
 }
+
+#[test]
+fn two_replicas_that_run_and_cannot_vote_are_drained() {
+    for ailment in [Ailment::Hung, Ailment::Stuck] {
+        let mut world = World::new(8, 1);
+        for slot in [0, 2] {
+            world.replica("cell0", slot).ailment = Some(ailment);
+            world.etcd.orders.draining.insert(host(slot));
+        }
+        world.run(LONG);
+        assert_eq!(world.ready(&name("cell0")).len(), 5);
+    }
+}
+
+#[test]
+fn a_store_that_is_never_rebuilt_makes_way_for_another_slots_repair() {
+    let mut world = World::new(8, 1);
+    world.copy_takes = 5;
+    world.replica("cell0", 0).ailment = Some(Ailment::Stuck);
+    world.down.insert(host(2));
+    world.run(LONG);
+    assert_eq!(world.ready(&name("cell0")).len(), 5);
+}
+
+#[test]
+fn a_move_lasts_as_long_as_its_successor_copies() {
+    let mut world = World::new(6, 1);
+    world.copy_takes = LONG;
+    world.etcd.orders.draining.insert(host(0));
+    world.run(LONG + 10);
+    assert_eq!((world.load(&host(0)), world.moves.len()), (0, 1));
+}
+
+#[test]
+fn a_standby_with_no_room_gives_way_at_once() {
+    let mut world = World::new(6, 1);
+    world.cramped.insert(host(5));
+    world.etcd.orders.draining.insert(host(0));
+    world.run(5);
+    assert!(world.overview().cells[0].waits.is_some() && world.load(&host(0)) == 1);
+}
+
+#[test]
+fn spreading_leaves_a_host_that_has_just_fallen_silent_its_whole_wait() {
+    for ahead in 1..8 {
+        let mut world = World::new(5, 4);
+        world.add_host();
+        world.run(ahead);
+        world.down.insert(host(0));
+        let held = world.load(&host(0));
+        world.run(REPAIR_AFTER - 2);
+        assert_eq!(world.load(&host(0)), held);
+    }
+}

@@ -4,7 +4,7 @@ use quorumwatch_pool::{Freshness, Host, Move, Pin, Place, Reason, Work};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::world::{REPAIR_AFTER, World, host};
+use crate::world::{Ailment, REPAIR_AFTER, World, host};
 
 #[test]
 fn any_history_ends_repaired_drained_even_and_at_rest() {
@@ -17,6 +17,32 @@ fn so_does_one_in_which_placers_restart_and_successors_cannot_start() {
         match random.random_range(0..4) {
             0 => world.restart_placer(),
             1 => _ = world.broken.entry(host(random.random_range(0..15))).or_default(),
+            _ => {}
+        }
+        disturb(world, random);
+    });
+}
+
+#[test]
+fn so_does_one_with_replicas_that_hang_fill_up_or_cannot_start() {
+    play_histories(|world, random| {
+        let some = host(random.random_range(0..world.layout.hosts.len()));
+        let cell = format!("cell{}", random.random_range(0..world.layout.cells.len()));
+        let ailments = [Ailment::Full, Ailment::Failed, Ailment::Hung, Ailment::Stuck];
+        match random.random_range(0..10) {
+            0 => world.restart_placer(),
+            1 => _ = world.broken.entry(some).or_default(),
+            2 => _ = world.cramped.insert(some),
+            3 => world.copy_takes = random.random_range(0..2 * REPAIR_AFTER),
+            4 => {
+                let held = world.cells.values_mut().flatten().filter(|replica| replica.place.host == some);
+                held.for_each(|replica| replica.ailment = Some(Ailment::Hung));
+                world.mute.insert(some);
+            }
+            5..8 => {
+                world.replica(&cell, random.random_range(0..5)).ailment =
+                    Some(ailments[random.random_range(0..4)])
+            }
             _ => {}
         }
         disturb(world, random);
@@ -87,6 +113,9 @@ fn calm_down(world: &mut World) {
     (world.etcd.orders.paused, world.etcd.orders.pins) = (false, Vec::new());
     world.mute.clear();
     world.broken.clear();
+    world.cramped.clear();
+    world.copy_takes = 0;
+    world.cells.values_mut().flatten().for_each(|replica| replica.ailment = None);
     world.run(5);
     let is_stuck = |world: &World| {
         let is_up =

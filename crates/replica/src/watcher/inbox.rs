@@ -49,6 +49,10 @@ impl Inbox {
         self.arrived.notify_one();
     }
 
+    pub(super) fn is_stopping(&self) -> bool {
+        self.mail.lock().is_stopping
+    }
+
     /// Waits up to `patience` for anything but records.
     pub(super) fn take(&self, patience: Duration) -> Mail {
         let mut mail = self.mail.lock();

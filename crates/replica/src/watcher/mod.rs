@@ -75,6 +75,10 @@ impl Watcher {
         let coins = CoinFile::load(&config.data, &mut engine)?;
         let tools = Arc::new(Tools { replica: replica.clone(), history, node, inbox: inbox.clone() });
         let thread = thread::Builder::new().name("watcher".to_owned()).spawn(move || {
+            // The fee wallet's coins are the incumbent's to spend until then.
+            while replica.is_new_successor() && !tools.inbox.is_stopping() {
+                thread::sleep(TICK);
+            }
             records.into_iter().for_each(|record| engine.changed(record));
             // This delivers the notices of the start, so the first scan looks for every node's keys.
             replica.drive(|_, _| ());

@@ -55,7 +55,7 @@ async fn only_the_operator_admits_and_a_client_that_knows_of_it_drops_the_old_pr
     let mut to_new = dialer(&cluster, "node", &config).following(&directory, &[]);
     assert!(matches!(to_new.dial().await, Err(LinkError::Unaccepted { .. })));
 
-    let word = Claim { placement: config.placement(), seeks_votes: false };
+    let word = Claim { placement: config.placement(), ..Claim::default() };
     to_new.greet(Some(word.clone())).await.unwrap();
     assert_eq!(accepted_by(&new), 0);
     dialer(&cluster, "operator", &config).greet(Some(word)).await.unwrap();

@@ -237,6 +237,17 @@ impl Moves {
         };
         require!(self.record, trusted >= least, "moves leave enough trusted replicas", "{trusted} are left");
         let holders = self.holders();
+        let is_open = self.books.iter().all(|(book, _)| book.newest_saved.is_some());
+        for process in holders.iter().filter_map(|at| self.site.hosts[*at].process.as_ref()) {
+            let is_successor = process.replica.is_lost() && is_open && self.trouble == Trouble::None;
+            let held = process.replica.image().channels.len() as u64;
+            require!(
+                self.record,
+                !is_successor || held == CHANNELS,
+                "a drain ends after the copying",
+                "{held}"
+            );
+        }
         for (at, host) in self.site.hosts.iter().enumerate().filter(|(at, _)| !holders.contains(at)) {
             let is_evicted = !self.replaceable.contains(&at) && host.is_trusted(self.site.now);
             require!(self.record, !is_evicted, "a replica that answers keeps its slot", "host {at}");

@@ -178,7 +178,8 @@ impl Site {
             self.record.hit("exit", if is_refused { "refused" } else { "superseded" });
             host.process = None;
         }
-        let fitness = Fitness { is_ready: host.is_trusted(now), is_draining: host.is_draining };
+        let fitness =
+            Fitness { is_ready: host.is_trusted(now), is_draining: host.is_draining, may_repair: true };
         self.drive(at, |replica, now| replica.review_moves(now, fitness));
     }
 
@@ -274,7 +275,7 @@ impl Site {
             }
             // What a process had sent before it ended, or before the other was paused, may still be read.
             if !are_admitted(self) {
-                return;
+                return self.deliver_unadmitted(from, to, message);
             }
         }
         self.last_heard.insert((from, to), self.now);
@@ -292,6 +293,22 @@ impl Site {
                 self.drive_node(|writer, now| writer.receive(now, from, message))
             }
             (Address::Client(_), None, _) => unreachable!("there is one client"),
+        }
+    }
+
+    /// A successor that copies has a connection of its own, and a client's address.
+    fn deliver_unadmitted(&mut self, from: End, to: End, message: Message) {
+        let (Some(sender), Some(at)) = (self.host_of(from), self.host_of(to)) else { return };
+        let slot = self.hosts[sender].slot;
+        match message.body {
+            Body::Request(_) if self.hosts[sender].tenancy() == Tenancy::Waiting => self
+                .drive(at, |replica, now| {
+                    replica.lend(now, slot, Address::Client(sender as u64 + 1), message)
+                }),
+            Body::Answer(_) if self.hosts[at].tenancy() == Tenancy::Waiting && self.admits(to, from) => {
+                self.drive(at, |replica, now| replica.receive(now, Address::Replica(slot), message))
+            }
+            _ => {}
         }
     }
 
@@ -337,7 +354,10 @@ impl Site {
                 return self.agenda.at(self.now, Event::Deliver { from, to: from, message });
             }
             Address::Replica(slot) => self.end_of(self.holder(self.roster_of(from), slot)),
-            client => (client == NODE).then_some(End::Node),
+            NODE => Some(End::Node),
+            Address::Client(number) => {
+                (0..self.hosts.len()).find(|at| *at as u64 + 1 == number).and_then(|at| self.end_of(at))
+            }
         };
         if let (Some(to), [Some(at), _]) =
             (to, self.network.carry(&mut self.dice, self.now, own, address, &message))

@@ -137,6 +137,23 @@ fn a_repair_must_wait_for_its_delay_which_starts_again_with_the_placement_servic
 }
 
 #[test]
+fn a_successor_that_sets_out_during_a_pause_may_join_only_once_its_host_is_back_or_given_up() {
+    for (resumes, joins, is_sound) in
+        [(4000.0, 5000.0, true), (20_000.0, 11_000.0, true), (20_000.0, 5000.0, false)]
+    {
+        let mut record = after("pause", &[0]);
+        record.on_hosts(resumes, "resume", &[0]);
+        record.passes(3000.0, HEIR, &[Started]);
+        record.succeeds(joins, HEIR);
+        record.passes(21_000.0, first(0), &[Exited]);
+        match is_sound {
+            true => _ = record.breaks(&[]),
+            false => record.is_misplaced("not yet given up"),
+        }
+    }
+}
+
+#[test]
 fn a_cell_keeps_its_zones_on_five_hosts() {
     for (host, words) in [(7, "another zone"), (1, "another of that cell")] {
         let mut record = after("destroy", &[0]);

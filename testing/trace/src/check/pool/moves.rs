@@ -40,7 +40,8 @@ pub fn judge(story: &Story, awaited: &[f64], findings: &mut Findings) -> f64 {
                 Milestone::Joined => {
                     moves += 1;
                     faults.extend(misplaced(&state, who));
-                    if is_hasty.get(&who.process) == Some(&true) {
+                    // One that only evens a zone out may set out just after a fault, and must then wait.
+                    if is_hasty.get(&who.process) == Some(&true) && is_too_soon(&state, who, t) {
                         faults.push(format!("{name} replaced a replica whose host was not yet given up"));
                     }
                 }
@@ -91,7 +92,7 @@ fn misplaced(state: &State, Process { cell, replica, host, .. }: Process) -> Opt
     Some(format!("replica {replica} of cell {cell} was put on host {host}, which {cause}"))
 }
 
-/// Whether this successor set out for the slot of a host that was silent, but not for `repair_after_s`.
+/// Whether this successor is after the slot of a host that is silent, but not for `repair_after_s`.
 fn is_too_soon(state: &State, who: Process, t: f64) -> bool {
     let number = state.holder(who.cell, who.replica).who.host;
     let host = state.host(number);
