@@ -41,7 +41,8 @@ pub fn run(parts: &Parts) {
                 None => roster.members[number].sighted = roster.members[number].sighted.max(asked),
                 Some(Err(_)) => {}
                 Some(Ok(report)) => {
-                    if copied.insert(number, report.channels_trusted).unwrap_or(0) < report.channels_trusted {
+                    let done = report.copied + report.channels_trusted;
+                    if copied.insert(number, done).unwrap_or(0) < done {
                         roster.progressed = asked;
                     }
                     roster.take(number, &report, asked);
