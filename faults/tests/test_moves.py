@@ -220,7 +220,7 @@ def test_a_zone_that_reboots_during_a_drain_comes_back_by_itself(cluster: Cluste
     new.kill()
     black_out(hosts[2], hosts[3])
     disk.delay_flushes(0)
-    until(lambda: (shown := cluster.status())["serving"] or not hosts[0].is_running(), "the verdict")
+    until(lambda: cluster.status()["serving"] or not hosts[0].is_running(), "the verdict")
     require(hosts[0].is_running(), "the old replica left before its successor had a copy")
     cluster.wait_until_ready()
     new.take_over_from(hosts[0])

@@ -47,8 +47,10 @@ impl Replica {
     pub fn lend(&mut self, now: Time, slot: u8, from: Address, Message { id, head, body }: Message) {
         self.core.now = now;
         let Body::Request(request) = body else { return };
+        // It only needs to know who answers, and a pong would tell it of more than a copy.
+        let request = if matches!(request, Request::Ping) { Request::Echo } else { request };
         let only_reads = match request {
-            Request::Lineage => true,
+            Request::Echo | Request::Lineage => true,
             Request::Changes(_)
             | Request::Fetch(_)
             | Request::FetchValues(_)

@@ -294,7 +294,7 @@ fn a_successor_may_only_read_and_only_while_its_incumbent_drains() {
     assert!(!scene.heeds(Request::Changes(Cursor::default())));
     scene.fitness[0].is_draining = true;
     scene.pass(1000);
-    assert!(scene.heeds(Request::Changes(Cursor::default())));
+    assert!(scene.heeds(Request::Changes(Cursor::default())) && scene.heeds(Request::Ping));
     assert!(!scene.heeds(Request::Promise(Epoch::default().leap())));
 }
 
