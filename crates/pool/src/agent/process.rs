@@ -158,7 +158,7 @@ fn command(replica: &Replica, cluster_file: &Path) -> Result<Command> {
 /// What a replica reads only at its start.
 #[derive(Default, Serialize, Deserialize)]
 struct Inputs {
-    /// Changes with the command, the program and the settings.
+    /// Changes with the command, the program, the settings and the siblings.
     build: String,
     siblings: usize,
     candidates: usize,
@@ -178,7 +178,7 @@ impl Inputs {
         let settings = file.to_toml().map_err(|cause| anyhow!(cause))?;
         let siblings = wire::read_text(&replica.bundle().join(SIBLINGS_FILE))?;
         Ok(Self {
-            build: serde_json::to_string(&(command, programs, settings))?,
+            build: serde_json::to_string(&(command, programs, settings, &siblings))?,
             siblings: siblings.lines().filter(|line| line.starts_with(char::is_alphanumeric)).count(),
             candidates,
         })

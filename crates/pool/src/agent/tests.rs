@@ -188,3 +188,11 @@ async fn the_successor_of_a_spreading_move_awaits_a_drain_until_the_move_has_ano
         assert_eq!(store.join(wire::AWAIT_DRAIN_FILE).exists(), reason == Reason::Spread);
     }
 }
+
+#[tokio::test]
+async fn a_change_to_a_siblings_line_outdates_the_replica() {
+    let mut scene = Scene::new().await;
+    let file = scene.replica().bundle().join(wire::SIBLINGS_FILE);
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("#sweep=bcrt1q", "#sweep=bcrt1p")).unwrap();
+    assert_eq!(scene.turn().await.freshness, Freshness::Outdated);
+}
