@@ -44,6 +44,10 @@ The placer's three levels would not do for the voters: with lost and idle as one
 | Peers lend only while the incumbent drains | Lending to any successor | A wrong map would copy whole stores again and again |
 | Its chain watcher waits for the acceptance | Letting it run on the copy | It would spend the same fee coins as the incumbent |
 
+A debug build moved five replicas of 90 MB of values and 205 channels in turn, under a few hundred updates a second and a load average of 200. From acceptance to trust took 0.6 to 0.8 s, where four moves of the earlier build took 3.3 to 3.9 s.
+
+At first peers answered only the requests that copy. A successor then took the two that it did not follow for dead, and under load could be left with one for good. Five drains at once stalled in 4 of 10 runs, and the simulator had not seen it. Peers now answer its pings.
+
 ## Other choices
 
 | choice | instead of | why |

@@ -185,7 +185,8 @@ def test_an_old_store_returns_under_a_new_generation_only_on_the_operators_word(
     old.start()
     require(not within(6, lambda: old.slot()["tenancy"] != "waiting"), "the peers voted for an old store")
     black_out(old, *others)
-    require("--yes" in cluster.command("admit", "0", "--at", old.address).stderr, "it asks first")
+    refusal = cluster.command("admit", "0", "--at", old.address).stderr
+    require("--yes" in refusal, f"it does not ask first: {refusal}")
     old.admit()
     cluster.wait_until_ready()
     load.finish(may_fail=True)

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use quorum::{Address, Body, Head, Incarnation, Message, Request, Tenancy, Time};
+use quorum::{Address, Body, Head, Incarnation, MAJORITY, Message, Request, Tenancy, Time};
 
 use super::{Replica, catch_up::CatchUp};
 use crate::job::ReplyTo;
@@ -75,7 +75,9 @@ impl Replica {
 
     pub(super) fn note_progress(&mut self, now: Time) {
         let copied = self.core.changes.end() + self.core.shipping.releases;
-        if self.is_new_successor() && !self.progress.has_ended && copied > self.progress.copied {
+        let is_copying = self.is_new_successor() && !self.progress.has_ended;
+        // With fewer it could follow the updates for ever, and get no votes.
+        if is_copying && copied > self.progress.copied && self.live_peers(now).len() >= MAJORITY {
             (self.progress.copied, self.progress.at) = (copied, now);
         }
         self.progress.has_ended |= self.has_copied(now);

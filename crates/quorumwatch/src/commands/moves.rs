@@ -124,12 +124,19 @@ async fn is_heard(operator: &Operator, replica: u8) -> bool {
     statuses.any(|status| status.replica == replica || status.live_peers.contains(&replica))
 }
 
-pub async fn admit(AdmitArgs { replica, at, yes, bundle }: AdmitArgs) -> anyhow::Result<()> {
-    let operator = connect(&bundle).await?;
-    let is_running = || is_heard(&operator, replica);
-    if is_running().await {
+/// After a blackout the replicas start one by one, and each gives the absent one the benefit of the doubt.
+async fn keeps_being_heard(operator: &Operator, replica: u8) -> bool {
+    for _ in 1..quorum::REPLICAS {
+        if !is_heard(operator, replica).await {
+            return false;
+        }
         sleep(BENEFIT_OF_THE_DOUBT).await;
     }
+    is_heard(operator, replica).await
+}
+
+pub async fn admit(AdmitArgs { replica, at, yes, bundle }: AdmitArgs) -> anyhow::Result<()> {
+    let operator = connect(&bundle).await?;
     let credentials = Credentials::load(&bundle.load()?.bundle)?;
     let dialer = Dialer::new(credentials, replica, at.clone()).following(operator.directory(), &[]);
     let deadline = Instant::now() + WAIT_FOR_A_REPLICA;
@@ -161,7 +168,7 @@ pub async fn admit(AdmitArgs { replica, at, yes, bundle }: AdmitArgs) -> anyhow:
         placement.address
     );
     ensure!(
-        !is_running().await,
+        !keeps_being_heard(&operator, replica).await,
         "nothing was changed: replica {replica} is still running elsewhere, so stop that one first"
     );
     ensure!(
