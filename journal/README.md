@@ -5,6 +5,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 
 [bugs/](bugs) has a file for each bug, whether open, fixed or a stated limit: who found it, how it showed, its cause, its fix or what was tried, and its test.
 [open-work](open-work.md) says what is left to do, and [unreleased-work](unreleased-work.md) what the history holds beside the releases.
+[disagreeing-pages](disagreeing-pages.md) says how the contradictions in the manual of 0.5.0 were settled.
 [leads](leads.md) has the suspicions about 0.3.0 that have no such file, and what became of each.
 
 ## The protocol
