@@ -9,26 +9,37 @@ fn fill(bench: &mut Bench, full: impl IntoIterator<Item = usize>) {
     full.into_iter().for_each(|index| set_disk(bench, index, &disk));
 }
 
-#[test]
-fn full_disks_rejoin_after_a_blackout_beside_a_writers_window_of_puts_and_no_more() {
-    for (count, trusted) in [(32, 5), (64, 2)] {
-        let mut bench = Bench::new();
-        bench.pass_only(|_, to, message| {
-            !is_value_fetch(message) && (!is_put(message) || matches!(to, Address::Replica(3..)))
-        });
-        for id in 0..count {
-            let ticket = bench.submit(0, put_of(id, &vec![1; MAX_VALUE_BYTES]));
-            if id % 16 == 15 {
-                assert_eq!(bench.result(ticket).err(), Some(Error::Unknown));
-            }
+/// How many replicas are trusted, when three full ones lack so many of the largest puts.
+fn trusted_after_a_blackout_beside(count: u32) -> usize {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, to, message| {
+        !is_value_fetch(message) && (!is_put(message) || matches!(to, Address::Replica(3..)))
+    });
+    for id in 0..count {
+        let ticket = bench.submit(0, put_of(id, &vec![1; MAX_VALUE_BYTES]));
+        if id % 16 == 15 {
+            assert_eq!(bench.result(ticket).err(), Some(Error::Unknown));
         }
-        bench.silence_writers();
-        replicas().for_each(|index| bench.start(index, Condition::Unproven));
-        fill(&mut bench, 0..3);
-        bench.heal();
-        bench.wait(5000);
-        assert_eq!((bench.status(4).values, bench.trusted().len()), (count.into(), trusted));
     }
+    bench.silence_writers();
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    fill(&mut bench, 0..3);
+    bench.heal();
+    bench.wait(5000);
+    assert_eq!(bench.status(4).values, u64::from(count));
+    assert!(bench.status(0).value_bytes <= 9 << 20, "the rejoin has used up the reserve");
+    bench.trusted().len()
+}
+
+#[test]
+fn full_disks_rejoin_after_a_blackout_beside_a_writers_window_of_puts() {
+    assert_eq!(trusted_after_a_blackout_beside(32), 5);
+}
+
+#[test]
+fn and_beside_those_of_several_writers() {
+    let trusted = trusted_after_a_blackout_beside(64);
+    open_bug::expect_failure!("many-writers-strand-full-disks", trusted, right: 5, today: 2);
 }
 
 #[test]

@@ -318,6 +318,11 @@ impl Waiting {
             return Self { advice: recovery::advice_on_replacing(&unreplaced), replicas: unreplaced };
         } else if let Some(awaited) = disks::awaited(answered) {
             awaited
+        } else if absent.is_empty() && answered.iter().any(|status| status.disk.is_full) {
+            (
+                doubted,
+                &["All five are up, but a full disk rejoins only if it has missed little. Make room on it."],
+            )
         } else if absent.is_empty() {
             (
                 doubted,

@@ -199,6 +199,9 @@ fn the_advice_fits_the_reason_for_waiting() {
     assert!(shown(&assess(statuses("dddd-"), None)).contains("start its bundle on an empty one"));
     assert!(shown(&assess(statuses("ddddd"), None)).contains("ends by itself"));
     assert!(shown(&assess(statuses("bbbdd"), None)).contains("Do not restore a backup"));
+    let mut full = statuses("dddtt");
+    full.iter_mut().flatten().take(3).for_each(|status| status.disk.is_full = true);
+    assert!(shown(&assess(full, None)).contains("Make room"));
 }
 
 #[test]
