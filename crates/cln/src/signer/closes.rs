@@ -37,15 +37,17 @@ impl Node {
     pub fn force_close(&'static self, channel: Arc<Channel>, txid: Option<[u8; 32]>) {
         channel.reach(Stage::Closing);
         tokio::spawn(async move {
-            self.level.wait().await;
+            tokio::select! { _ = self.level.wait() => {}, _ = self.stalled.wait() => {} }
             let _turn = channel.turn.lock().await;
+            // Its record may not have been read yet, and the cluster closes at its own newest state anyway.
+            let may_be_in_cluster = !self.level.initialized() || channel.with(|rules| rules.is_in_cluster());
             // The cluster may have gone back to old stores since the start.
             if let Some(released) = channel.with(|rules| rules.entry().secrets.last().copied())
-                && channel.with(|rules| rules.is_in_cluster())
+                && may_be_in_cluster
             {
                 self.check_secret(&channel, released).await;
             }
-            if channel.stage() == Stage::Lost || !channel.with(|rules| rules.is_in_cluster()) {
+            if channel.stage() == Stage::Lost || !may_be_in_cluster {
                 return;
             }
             self.catch_up(&channel, txid).await;
@@ -62,7 +64,7 @@ impl Node {
         let Some(htlc) = listed.closed_to_claim().filter(|htlc| htlc.amount_sat() > MOST_RISKED_SAT) else {
             return false;
         };
-        let record = self.read(channel.id).await;
+        let record = self.insist(|writer| writer.view(channel.id)).await;
         record.is_ok_and(|record| record.preimages().all(|saved| saved.hash() != htlc.payment_hash))
     }
 

@@ -36,6 +36,8 @@ pub struct Node {
     pub writer: SetOnce<Writer>,
     /// Set once it is also known to be level with the cluster.
     pub level: SetOnce<()>,
+    /// Set if only full disks and an absent replica keep it from that. Closes then wait no longer.
+    pub stalled: SetOnce<()>,
     pub channels: Mutex<HashMap<BoltId, Arc<Channel>>>,
     /// By the channel's row in the database. An unguarded channel has none.
     pub slots: Mutex<HashMap<u64, Slot>>,
@@ -77,6 +79,7 @@ impl Node {
             connecting,
             writer,
             level,
+            stalled: SetOnce::new(),
             channels,
             slots,
             openings,

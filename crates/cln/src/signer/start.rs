@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    convert::Infallible,
     path::Path,
     sync::Arc,
     time::Duration,
@@ -125,7 +126,10 @@ impl Node {
         let writer = self.connect(&listing).await?;
         let events = writer.events();
         self.check_bundle(&listing).await?;
-        let (mut survey, strangers) = self.survey(&listing).await?;
+        let (mut survey, strangers) = tokio::select! {
+            survey = self.survey(&listing) => survey?,
+            never = self.note_if_stalled() => match never {},
+        };
         self.read_receipts(&listing).await?;
         let has_pruned = survey.iter().any(|(_, record)| record.pruned);
         let backup = if has_pruned { self.rpc().await.backup().await? } else { HashMap::new() };
@@ -231,6 +235,17 @@ impl Node {
             );
         }
         Ok(())
+    }
+
+    async fn note_if_stalled(&'static self) -> Infallible {
+        for channel in self.all().iter().cycle() {
+            sleep(CONNECT_AGAIN_AFTER).await;
+            if self.writer.wait().await.view(channel.id).await.is_ok_and(|view| view.awaits_replica) {
+                _ = self.stalled.set(());
+                break;
+            }
+        }
+        std::future::pending().await
     }
 
     /// The journal's channels with their records, and those that only the cluster has.

@@ -54,6 +54,7 @@ fn main() -> Result<()> {
         crashes::nothing_that_is_paid_onward_is_refunded_or_left_unclaimed,
         full_disks::a_waiting_step_holds_no_close,
         full_disks::nor_another_channels_after_a_restart,
+        full_disks::nor_do_two_full_disks_beside_an_absent_replica,
         full_disks::nor_does_an_opening_that_a_crash_has_cut_short,
         crashes::nor_if_the_onward_channel_is_unguarded,
         crashes::nor_if_the_incoming_channel_is_unguarded,
