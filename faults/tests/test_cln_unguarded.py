@@ -8,6 +8,7 @@ import pytest
 from faults.rig.cln.network import BareCluster, Held, Network, needs_lightningd
 from faults.rig.cln.node import CommandError
 from faults.rig.cln.plugin import HOLD
+from faults.rig.cluster import NODE
 from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 from faults.tests.test_cln_losses import (
@@ -112,6 +113,31 @@ def test_an_unguarded_channel_goes_on_without_a_majority_beside_a_guarded_forwar
     require(within(10, lambda: router.outcome(later) == "complete"), "the unguarded channel waits")
     cln.cluster.start(0, 1, 2)
     cln.payer.rpc("waitsendpay", held.hash)
+
+
+def test_a_preimage_that_came_while_cut_off_outlasts_a_restart(cleanup: ExitStack) -> None:
+    """The payee never shows it again, so only the journal has it."""
+    cln = Network(BareCluster(cleanup, linked=True), is_guarded=False)
+    cln.open_one_before_guarding(is_up_guarded=True)
+    payer, router, payee = cln.path
+    held = cln.hold(cln.path, SAT)
+    payer.kill()
+    cln.cluster.split(NODE)
+    until(lambda: router.said().count("lost a replica") >= 5, "the cut")
+    held.settle()
+    until(lambda: "waits until a replica has its payee's preimage" in router.said(), "the fulfil")
+    require(router.channel(payee)["htlcs"], "the payee is paid, and only one disk has the preimage")
+    payee.kill()
+    router.rpc("stop")
+    until(lambda: not router.is_running(), "the stop")
+    cln.cluster.split()
+    cln.cluster.wait_until_ready()
+    router.start()
+    until(lambda: "level with the cluster" in router.said(), "the cluster")
+    for _ in range(6):
+        cln.mine(pause=1)
+    router.kill()
+    require_collected(cln, held)
 
 
 def test_a_close_for_an_htlc_that_the_node_has_failed_is_paid_for(cleanup: ExitStack) -> None:

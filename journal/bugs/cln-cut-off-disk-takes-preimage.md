@@ -15,3 +15,4 @@ That also ends the moment in which, with replicas up, only the journal had it. T
 **Cost.** One round trip and flush for each such fulfil. While no trusted replica with that HTLC can be reached, that peer's later messages on the channel wait too. [With one they go on](cln-preimage-stalls-unguarded-channel.md).
 
 **The tests changed.** The payee now claims on chain if its fulfil is held. `a_preimage_outlives_a_restart_in_an_outage` gets its preimage from `onchaind`, since a fulfil no longer passes there. The two scenes with one replica lose the disk at once, and not after 5 s.
+The tester's scene for [a restart in an outage](cln-restart-drops-unsaved-preimage.md) waits for the onward HTLC to end while no replica is reached, which this fix forbids. `test_a_preimage_that_came_while_cut_off_outlasts_a_restart` replaces it, and stops the payee instead.

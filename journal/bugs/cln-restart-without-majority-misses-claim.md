@@ -12,3 +12,5 @@
 **Fix.** The journal keeps the points that the cluster has given, and a point that is known is answered at once.
 
 **Cost.** An entry is 1.3 kB longer, in format 2. One that is migrated has no points until its channel is next used.
+
+**The tester's control** asserts that the payee's claim is mined as soon as the payer has an outcome, and the payer is paid a block sooner. With up to three more blocks for the claim, and the outcome read before them, both scenes pass.

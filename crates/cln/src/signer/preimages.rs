@@ -63,14 +63,19 @@ impl Node {
 
     /// Returns once a replica has it for each guarded channel that it can claim an HTLC of. The journal's disk may be lost.
     pub async fn await_second_copy(&'static self, preimage: Preimage) {
-        let hash = preimage.hash();
+        let (hash, mut is_told) = (preimage.hash(), false);
         for id in self.receivers(hash) {
             let is_listed = |it: Arc<Channel>| it.id == id && it.with(|rules| rules.lists_received(hash));
             while self.receiving_channels(hash).any(is_listed) {
-                match self.connecting.wait().await.scatter_preimage(id, preimage).await {
-                    Ok(()) => break,
-                    Err(_) => tokio::time::sleep(LOOK_AGAIN_AFTER).await,
+                let Err(cause) = self.connecting.wait().await.scatter_preimage(id, preimage).await else {
+                    break;
+                };
+                if !std::mem::replace(&mut is_told, true) {
+                    tracing::warn!(
+                        "an unguarded channel waits until a replica has its payee's preimage: {cause}"
+                    );
                 }
+                tokio::time::sleep(LOOK_AGAIN_AFTER).await;
             }
         }
     }
