@@ -169,8 +169,10 @@ async fn an_agent_does_not_start_as_a_host_whose_address_its_machine_lacks() {
     let file = bundle.join(LAYOUT_FILE);
     // Reserved for documentation, and only ever bound.
     fs::write(&file, fs::read_to_string(&file).unwrap().replace(address, "192.0.2.77")).unwrap();
-    let ended = tokio::time::timeout(Duration::from_secs(60), run(&bundle, None)).await;
-    assert!(ended.unwrap().unwrap_err().to_string().contains("does not have its address"));
+    // So that it ends before it dials anything, whatever it makes of the address.
+    let lock = File::open(&bundle).unwrap();
+    lock.lock().unwrap();
+    assert!(run(&bundle, None).await.unwrap_err().to_string().contains("does not have its address"));
 }
 
 #[tokio::test]
