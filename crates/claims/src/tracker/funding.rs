@@ -55,10 +55,10 @@ impl Lack {
 }
 
 impl Fundings {
-    /// Whether the peer promised a funding long ago, and the channel has neither that nor any use.
+    /// Whether the opening stopped long ago, and the channel has neither a funding nor any use.
     pub fn is_abandoned(&self, record: &Channel) -> bool {
         self.lacking.get(&record.id).is_some_and(|lack| lack.blocks() >= ABANDONED)
-            && record.states().all(|state| is_only_promised(state))
+            && record.states().all(|state| is_only_promised(state) || is_ours_and_unsigned(state))
     }
 
     fn take_dormant_turn(&mut self, height: u32) -> Vec<ChannelName> {
@@ -71,11 +71,17 @@ impl Fundings {
     }
 }
 
+/// A node sends no funding before the cluster has a commitment of ours to close with.
+fn is_ours_and_unsigned(state: &ChannelState) -> bool {
+    state.params.holder_is_funder && state.holder.is_none()
+}
+
 /// Whether no funding, however late, could bring us anything.
 pub(super) fn holds_nothing_of_ours(state: &ChannelState) -> bool {
     let ours = state.holder.iter().map(|holder| &holder.commitment);
     let theirs = state.counterparty.iter().map(|version| &version.commitment);
-    ours.chain(theirs).all(|commitment| commitment.to_holder_sat == 0 && commitment.htlcs.is_empty())
+    is_ours_and_unsigned(state)
+        || ours.chain(theirs).all(|commitment| commitment.to_holder_sat == 0 && commitment.htlcs.is_empty())
 }
 
 impl Engine {

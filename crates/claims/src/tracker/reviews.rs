@@ -48,7 +48,7 @@ enum Concern {
     Uninformed,
     /// The funding output is spent, and the channel still takes updates.
     Unsealed,
-    /// The peer never funded it, and it still takes updates or can be forgotten.
+    /// It was never funded, and it still takes updates or can be forgotten.
     Abandoned,
     Resolved,
 }

@@ -1,6 +1,6 @@
 //! A block source that stops, a wrong setting or bundle, and openings that are cut short.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::Transaction;
@@ -11,7 +11,7 @@ use ldk_rig::{
     local_cluster, payments,
     scene::{self, Guarded},
     signing::Store,
-    world::CHANNEL_SAT,
+    world::{CHANNEL_SAT, PATIENCE},
 };
 use lightning::util::persist::KVStoreSync;
 use quorumwatch_ldk::{Guard, StartError};
@@ -159,12 +159,20 @@ pub fn an_opening_that_fails_is_not_listed_as_open(cluster: &Arc<Cluster>) -> Re
     world.save_b()?;
     world.replace_b()?;
     world.save_b()?;
-    let mut open = 0;
-    for brief in pollster::block_on(cluster.observer().list_all())? {
-        open += u32::from(!brief.pruned && !cluster.observer().read(brief.id).wait()?.is_closing());
+    let image = world.crash_b();
+    let is_pruned = || {
+        let all = pollster::block_on(cluster.observer().list_all());
+        all.is_ok_and(|all| all.len() == 1 && all[0].pruned)
+    };
+    let started = Instant::now();
+    while !is_pruned() {
+        ensure!(started.elapsed() < PATIENCE, "the cluster keeps the channel");
+        let height = Some(cluster.chain().mine(300)?.height);
+        let has_seen =
+            |replica| cluster.observer().status_of(replica).wait().is_ok_and(|it| it.chain.height == height);
+        world.run_until("the blocks", |_| (0..5).all(has_seen))?;
     }
-    open_bug::expect_failure!("ldk-failed-opening-stays-open", open, right: 0, today: 1);
-    Ok(())
+    world.start_b(image)
 }
 
 /// As in a copy of a running node's folder. No HTLC is pending at either moment.
