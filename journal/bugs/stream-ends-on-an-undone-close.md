@@ -9,6 +9,6 @@
 
 **Cause.** A restarted replica had only the true event. Another's copy of it, which followed the undone one, was dropped as a repeat.
 
-**Fix.** A spend is a repeat only if it is the channel's last one that was passed on.
+**Fix.** A spend that was passed on before comes again once it is the last of three replicas.
 
-**Cost.** After such a reorg, each replica's copies of both events may come.
+The first fix passed on any change of the txid. A tester showed that it dropped the news that a close is a cheat, and that one stale replica could have the last word.

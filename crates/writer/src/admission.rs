@@ -232,8 +232,8 @@ impl Admission {
 
     /// Whether the step's signatures must not leave, however long ago it was admitted. They would let the peer claim an
     /// HTLC that it has yet to answer, when the one that we were to be paid by may have been taken back.
-    pub fn withholds(&self, channel: ChannelName, step: &Step) -> bool {
-        self.has_unanswered_offer(channel, step, self.forwards.height)
+    pub fn withholds(&self, link: &super::link::Link, channel: ChannelName, step: &Step) -> bool {
+        self.has_unanswered_offer(channel, step, self.forwards.stale_expiry(link))
     }
 
     fn has_unanswered_offer(&self, channel: ChannelName, step: &Step, expired_by: u32) -> bool {

@@ -56,8 +56,8 @@ pub(super) struct Forwards {
     promised: Bookings,
     grants: Grants,
     pub node: Node,
-    /// The cluster's. The node judges expiries by its own, which may be stuck.
-    pub height: u32,
+    /// The cluster's last, unless an outage has come since. The node judges expiries by its own, which may be stuck.
+    pub height: Option<u32>,
     refusing_until: Time,
     /// When this writer's epoch began. What an earlier one admitted shows only in a later measure.
     pub took_over_at: Time,
@@ -79,6 +79,11 @@ impl Bookings {
 }
 
 impl Forwards {
+    /// An offer that expires by this height has used up half of the node's delta, or may have.
+    pub fn stale_expiry(&self, link: &Link) -> u32 {
+        self.height.map_or(u32::MAX, |height| height.saturating_sub(u32::from(link.expiry_delta) / 2))
+    }
+
     /// Judges the HTLCs of a step, but for those that were granted beforehand.
     pub fn judge_step(
         &mut self,
@@ -100,7 +105,7 @@ impl Forwards {
         if htlcs.iter().any(|htlc| self.outlooks.is_closed(prefix(&htlc.payment_hash))) {
             return Verdict::Refused(Undefended::IncomingClosed);
         }
-        if htlcs.iter().any(|htlc| htlc.cltv_expiry <= self.height) {
+        if htlcs.iter().any(|htlc| Some(htlc.cltv_expiry) <= self.height) {
             return Verdict::Refused(Undefended::Expired);
         }
         let may_wait = now < since + LONGEST_WAIT;
@@ -211,6 +216,7 @@ impl Forwards {
     }
 
     pub fn tick(&mut self, link: &mut Link) {
+        self.height.take_if(|_| !link.has_majority());
         let mut questions = std::mem::take(&mut self.questions);
         questions.retain(|(ticket, htlcs, since)| !self.try_answer(link, *ticket, htlcs, *since));
         self.questions = questions;

@@ -553,7 +553,7 @@ impl Lanes {
                 self.receipts.keep(update, digest, receipt, secret);
                 let next_number = holder_number_of(&update.step).map(|number| number + 1);
                 next_number.into_iter().for_each(|number| self.points.keep(channel, number, next_point));
-                if for_caller && self.admission.withholds(channel, &update.step) {
+                if for_caller && self.admission.withholds(link, channel, &update.step) {
                     self.answer_first(link, channel, Err(Error::Unknown));
                 } else if for_caller {
                     let saved = Saved { seq: update.seq, secret, secret_point: None, signatures, next_point };

@@ -243,7 +243,10 @@ impl Writer {
                 link.peers.of(from).runs_0_5 = !reads_held_closes;
                 link.peers.of(from).is_past_proof_wait = proof_wait_ms == 0;
                 link.peers.of(from).height = height;
-                self.lanes.admission.forwards.height = tidings::height(&mut link.peers, now);
+                // Every height is doubted for a moment after a burst of blocks.
+                if let known @ 1.. = tidings::height(&mut link.peers, now) {
+                    self.lanes.admission.forwards.height = Some(known);
+                }
                 advice
                     .into_iter()
                     .for_each(|advice| self.lanes.admission.hear(now, from, events.run, height, *advice));
@@ -530,7 +533,7 @@ impl Writer {
                 return Ok(());
             }
             Operation::Tidings => {
-                let tidings = Tidings::of(link, self.lanes.admission.value_quota());
+                let tidings = Tidings::of(link, &self.lanes.admission);
                 link.finish(ticket, Ok(Reply::Tidings(tidings)));
                 return Ok(());
             }
@@ -592,7 +595,7 @@ impl Writer {
     /// Sends for the points that updates need, and passes on what errands have brought.
     fn follow_errands(&mut self) {
         for (ticket, channel, step, since) in self.lanes.shut_out.drain(..) {
-            let is_withheld = self.lanes.admission.withholds(channel, &step);
+            let is_withheld = self.lanes.admission.withholds(&self.link, channel, &step);
             if self.takeover.is_fenced() {
                 self.link.finish(ticket, Err(Error::Fenced));
             } else {

@@ -3,7 +3,7 @@
 use std::{mem, time::Duration};
 
 use channel::ChannelName;
-use quorum::{Cursor, EVENTS_KEPT, Event, REPLICAS, ReplicaSet, Request, Time, Tombstones};
+use quorum::{Cursor, EVENTS_KEPT, Event, MAJORITY, REPLICAS, ReplicaSet, Request, Time, Tombstones};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::link::Link;
@@ -20,9 +20,24 @@ pub(super) struct Subscription {
     pruned_and_told: Option<u64>,
     has_gap: bool,
     seen: [FxHashSet<Event>; 2],
-    /// Each channel's last spend that was passed on. After a reorg, one that was seen before can be news.
-    spends: FxHashMap<ChannelName, [u8; 32]>,
+    spends: FxHashMap<ChannelName, Spends>,
     fresh: Vec<Event>,
+}
+
+/// A channel's last spend as each replica has told it, and as it was passed on.
+#[derive(Default)]
+struct Spends {
+    heard: [Option<Event>; REPLICAS],
+    told: Option<Event>,
+}
+
+impl Spends {
+    /// After a reorg, one that was passed on before is news again once three have come back to it.
+    fn is_news(&mut self, replica: u8, spend: &Event, is_first: bool) -> bool {
+        self.heard[usize::from(replica)] = Some(spend.clone());
+        let stands = self.heard.iter().flatten().filter(|last| *last == spend).count() >= MAJORITY;
+        (is_first || stands) && self.told.replace(spend.clone()).as_ref() != Some(spend)
+    }
 }
 
 /// One replica's events. Old ones are read apart from new ones, so that no subscriber holds up another.
@@ -119,14 +134,15 @@ impl Subscription {
         let is_new = |event: &Event| match event {
             // One that begins again looks just like another replica's copy of the last.
             Event::Alarm { .. } => true,
-            Event::FundingSpent { channel, txid, .. } => self.spends.insert(*channel, *txid) != Some(*txid),
-            _ => !older.contains(event) && recent.insert(event.clone()),
+            _ => {
+                let is_first = !older.contains(event) && recent.insert(event.clone());
+                let Event::FundingSpent { channel, .. } = event else { return is_first };
+                self.spends.entry(*channel).or_default().is_news(replica, event, is_first)
+            }
         };
         self.fresh.extend(events.into_iter().filter(is_new));
         if recent.len() >= REMEMBERED {
             *older = mem::take(recent);
-        }
-        if self.spends.len() >= REMEMBERED {
             self.spends.clear();
         }
     }

@@ -2,7 +2,7 @@
 
 use quorum::{Lives, Time, replicas};
 
-use super::{link::Link, peers::Peers};
+use super::{admission::Admission, link::Link, peers::Peers};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tidings {
@@ -18,15 +18,23 @@ pub struct Tidings {
     pub are_disks_full: bool,
     /// What three replicas allow this node's values, in bytes.
     pub value_quota: Option<u64>,
+    stale_expiry: u32,
 }
 
 impl Tidings {
-    pub(super) fn of(link: &mut Link, value_quota: Option<u64>) -> Self {
+    /// Whether it may be too late to send a peer a forward with this expiry, since the payer could take its own back.
+    /// After an outage that holds for all, until the cluster has a height again.
+    pub fn is_stale_offer(&self, cltv_expiry: u32) -> bool {
+        cltv_expiry <= self.stale_expiry
+    }
+
+    pub(super) fn of(link: &mut Link, admission: &Admission) -> Self {
         Self {
             awaits_proof: awaits_proof(&mut link.peers, link.now),
             height: height(&mut link.peers, link.now),
             are_disks_full: link.has_majority() && !link.has_majority_with_room(),
-            value_quota,
+            value_quota: admission.value_quota(),
+            stale_expiry: admission.forwards.stale_expiry(link),
             is_behind: !link.has_majority() && link.peers.is_any_behind(link.now),
             lives: Lives::from(&link.vector),
         }

@@ -245,7 +245,7 @@ fn a_node_that_gets_no_blocks_forwards_nothing_that_has_expired() {
 
 #[test]
 fn a_forward_that_expires_while_its_step_waits_gets_no_signature() {
-    for (has_gone_out, blocks) in [(false, 30), (true, 30), (true, 29)] {
+    for (has_gone_out, blocks) in [(false, 48), (true, 48), (true, 47)] {
         let mut world = World::new();
         let [incoming, onward] = [world.open(), world.open()];
         world.receive(incoming, 0..1);
@@ -256,11 +256,24 @@ fn a_forward_that_expires_while_its_step_waits_gets_no_signature() {
         world.wait(if has_gone_out { 0 } else { 1000 });
         assert!(world.save(onward, step.clone()).is_err());
         world.mine(blocks);
+        // The offer has 30 blocks, and the node's delta is 36.
+        let is_in_time = blocks < 30 + 18;
+        let reach_chain = |world: &mut World, does| {
+            world.machines.iter_mut().for_each(|machine| machine.reaches_chain = does);
+            world.wait(8000);
+        };
+        reach_chain(&mut world, false);
         (0..3).for_each(|index| world.start(index, Condition::Witnessed));
+        reach_chain(&mut world, false);
+        assert!(world.save(onward, step.clone()).is_err(), "no height has come since the outage");
+        world.machines.iter_mut().for_each(|machine| machine.reaches_chain = true);
         world.wait(2000);
-        assert_eq!(world.save(onward, step.clone()).is_ok(), blocks < 30);
+        assert_eq!(world.save(onward, step.clone()).is_ok(), is_in_time);
+        reach_chain(&mut world, false);
+        assert_eq!(world.save(onward, step.clone()).is_ok(), is_in_time, "the last height still holds");
+        reach_chain(&mut world, true);
         world.close(&[onward], 6);
-        assert_eq!(world.save(onward, step).is_ok(), blocks < 30, "nor once the channel is frozen");
+        assert_eq!(world.save(onward, step).is_ok(), is_in_time, "and once the channel is frozen");
     }
 }
 

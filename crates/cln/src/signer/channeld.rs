@@ -194,15 +194,18 @@ impl Relay {
     /// A forward from a guarded channel must show in the cluster before the peer has it signed. The database has it
     /// only by then, so an earlier save would make a plain crash look like a restore.
     async fn tell_peer(&self, channeld: &mut Socket, peer: &Sender) -> Option<()> {
-        let mut is_crossing = false;
+        let mut first_expiry = None;
         loop {
             let frame = channeld.frame().await?;
             if let (None, Some(FromPeer::Add { htlc, .. })) = (&self.guarded, FromPeer::parse(frame.bytes()))
             {
-                is_crossing |= self.node.has_guarded_source(htlc.payment_hash);
+                let crossing = self.node.has_guarded_source(htlc.payment_hash).then_some(htlc.cltv_expiry);
+                first_expiry = first_expiry.into_iter().chain(crossing).min();
             }
-            if peer::is_commitment(frame.bytes()) && std::mem::take(&mut is_crossing) {
-                channeld.unless_closed(self.node.save_offers(self.id)).await?;
+            if peer::is_commitment(frame.bytes())
+                && let Some(first_expiry) = first_expiry.take()
+            {
+                channeld.unless_closed(self.node.save_offers(self.id, first_expiry)).await?;
             }
             peer.send(frame).await;
         }

@@ -91,7 +91,8 @@ impl Node {
     }
 
     /// Returns once the cluster can tell any database that lacks an offer which this unguarded channel has by now.
-    pub async fn save_offers(&'static self, channel: BoltId) {
+    /// That may take an outage, after which an offer must not go out if it is stale.
+    pub async fn save_offers(&'static self, channel: BoltId, first_expiry: u32) {
         let save = || async {
             let listed = self.rpc().await.channel(channel).await?;
             let count = listed.out_payments_offered;
@@ -105,6 +106,9 @@ impl Node {
                 writer.put_value(id, bytes.into())
             });
             put.await?;
+            while self.insist(client::Writer::tidings).await?.is_stale_offer(first_expiry) {
+                tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+            }
             self.journal(move |journal| journal.note_saved_offers(channel, count)).await;
             anyhow::Ok(())
         };

@@ -60,6 +60,11 @@ pub fn htlc(direction: Direction, preimage: Preimage) -> Htlc {
     Htlc { direction, amount_msat: PAYMENT_SAT * 1000, payment_hash: preimage.hash(), cltv_expiry }
 }
 
+/// Our offer, and the commitment that follows it.
+pub fn signed_offer(preimage: Preimage, expiry: u32) -> [Vec<u8>; 2] {
+    [message(128, &[&[0; 48], &preimage.hash().0, &expiry.to_be_bytes()]), message(132, &[&[0; 32]])]
+}
+
 /// The peer's offer of its next HTLC.
 pub fn add(row: &Row, preimage: Preimage) -> Vec<u8> {
     let Htlc { amount_msat, payment_hash, .. } = htlc(Direction::Received, preimage);
@@ -340,7 +345,7 @@ impl Node {
     /// Returns once the peer has heard it, and the commitment that follows.
     pub fn send_offer(&mut self, down: u64, preimage: Preimage) -> Result<()> {
         let peer = &mut self.channeld(down).peer;
-        for sent in [message(128, &[&[0; 48], &preimage.hash().0, &[0; 4]]), message(132, &[&[0; 32]])] {
+        for sent in signed_offer(preimage, ONWARD_EXPIRY) {
             peer.daemon.send(sent);
             peer.outer.hear()?;
         }

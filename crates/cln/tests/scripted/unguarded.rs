@@ -8,7 +8,7 @@ use quorumwatch_cln::protocol::{daemon, message};
 use serde_json::json;
 
 use crate::{
-    channels::{EXPIRY, missing, offer},
+    channels::{EXPIRY, missing, offer, signed_offer},
     lightningd::{Backup, Node},
     losses::PREIMAGE,
     wire::{A_WHILE, until},
@@ -236,6 +236,19 @@ pub fn a_reconnect_in_an_outage_holds_no_new_payments_refund(node: &mut Node) ->
     let incoming = node.receive(up, PREIMAGE)?;
     node.connect(up)?;
     node.order_refund(up, incoming).hear().map(drop)
+}
+
+pub fn a_forward_that_is_stale_once_it_is_saved_is_not_signed(node: &mut Node) -> Result<()> {
+    let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
+    node.receive(up, PREIMAGE)?;
+    for _reconnect in 0..2 {
+        node.connect(down)?;
+        let peer = &mut node.channeld(down).peer;
+        signed_offer(PREIMAGE, 1).into_iter().for_each(|sent| peer.daemon.send(sent));
+        peer.outer.hear()?;
+        ensure!(peer.outer.hear_within(A_WHILE).is_none(), "the peer has the commitment");
+    }
+    Ok(())
 }
 
 pub fn a_saved_forward_is_sent_again_in_an_outage(node: &mut Node) -> Result<()> {

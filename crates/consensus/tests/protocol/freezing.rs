@@ -429,3 +429,16 @@ fn the_intents_of_earlier_formats_keep_their_meaning() {
     assert!(!undated.is_dated());
     assert_eq!(undated.dated(800), Intent::ordered(806));
 }
+
+#[test]
+fn a_spend_that_turns_out_a_cheat_is_told_again_and_a_laggard_does_not_undo_that() {
+    let spend = |by| Event::FundingSpent { channel: B, txid: [1; 32], by };
+    let both = [quorum::Spender::Counterparty, quorum::Spender::Revoked].map(spend);
+    let mut bench = Bench::new();
+    for (index, replica) in bench.replicas.iter_mut().flatten().enumerate() {
+        both.iter().take(if index == 4 { 1 } else { 2 }).for_each(|event| replica.publish(event.clone()));
+    }
+    bench.writers[0].subscribe();
+    bench.wait(200);
+    assert_eq!(bench.writers[0].take_events(), both);
+}
