@@ -13,6 +13,7 @@ use signer::onchain::FeeCoin;
 
 use crate::alarm::Tally;
 use crate::broadcaster::attempts::SKIPS_BEFORE_OUTBIDDING_SPLIT;
+use crate::broadcaster::draws::Need;
 use crate::broadcaster::fairness::{charge_overdrafts, share_among_nodes};
 use crate::broadcaster::last_blocks::Due;
 use crate::broadcaster::peers::Peers;
@@ -431,7 +432,10 @@ impl Planner<'_> {
         };
         let has_its_coin =
             |entry: &Entry| entry.coins.iter().any(|coin| self.wallet.splitting.contains(&coin.outpoint));
+        // A stuck split's coins count as free, but it has to climb until a claim has got them.
+        let has_none = |entry: &Entry| entry.lacks_coins() && entry.need(self.height) == Need::AtRisk;
         split.claim.is_rushed
+            || split.miss.is_some() && ranked.iter().any(|entry| has_none(entry))
             || ranked
                 .iter()
                 .any(|entry| entry.grant.holding.awaits_split || has_its_coin(entry) && is_skipped(entry))

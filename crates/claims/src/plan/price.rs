@@ -326,6 +326,10 @@ impl Price {
             let hidden = market.beyond_parents.filter(|rate| self.heeds_block && *rate > self.going_rate);
             let hidden = scaled(hidden.unwrap_or(FeeRate::ZERO), 2000).min(HIGHEST_BELIEVED);
             let climbed = climb(reach.max(at_risk), market.is_blind()).max(climb(hidden, true));
+            // Each block that leaves a split out is one less for the claims that wait for it.
+            let doubled =
+                scaled(opening, 1000 << urgency.waited.min(2)).min(scaled(self.next_block, 1000 * REACH));
+            let climbed = if urgency.holds_others_up { climbed.max(doubled) } else { climbed };
             climbed.min(self.enough_after(miss, market, opening)).max(opening)
         });
         // Where blocks tell nothing, a climb takes blocks that the money at risk may not have.

@@ -6,6 +6,8 @@ use quorum::replicas;
 use signer::onchain::{FeeCoin, Payment};
 use simchain::{NodeSettings, Place};
 
+use crate::rates::stale_estimates;
+use crate::shortages::{owing, won};
 use crate::world::World;
 
 fn with_one_coin(sat: u64) -> (World, FeeCoin) {
@@ -66,4 +68,24 @@ fn a_commitment_that_is_out_alone_outbids_the_split_whose_coin_it_takes() {
     world.mine(1);
     assert!(world.is_closed(id));
     assert!(world.sent.iter().all(|sent| sent.outcome.is_ok()));
+}
+
+/// Blocks ask more than the estimate, and do not say so.
+#[test]
+fn a_split_that_a_claim_waits_for_doubles_its_bid() {
+    let won = [(8, 14), (10, 14), (14, 14), (10, 30)].map(|(blocks_left, sat_vb)| {
+        let mut world = World::with_wallet(&[2_500]);
+        let nodes = NodeSettings { block_stats: false, ..stale_estimates() };
+        replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+        world.set_fees(10, 1);
+        world.leap(150);
+        let expiry = world.height() + 22;
+        let id = owing(&mut world, 1, 5_000_000, expiry);
+        world.mine_slowly_to(expiry - blocks_left);
+        world.top_up(5_000_000);
+        world.set_fees(sat_vb, 1);
+        // Its last chance is no plan.
+        won(&mut world, id, 5_000_000, expiry - 2)
+    });
+    assert_eq!(won, [1; 4]);
 }
