@@ -33,6 +33,8 @@ The first 300 owe 4,314 million sat. Millions that expire:
 
 53 scenes lose less and 11 more, and the fees grow by 15.8 million. 1,000 sieges with an ample wallet are the same to the satoshi.
 
+2,000 sieges with a short wallet lose 260.3 million sat where they lost 253.7, in 117 sieges against 113. Three of the four were read. Each parts from its earlier run long before the last blocks, and the peer then draws other moves. No fault of the deal showed in them.
+
 ## What failed
 
 - Winning all at any margin, however thin, lost 20 HTLCs to a rise of 12% where 19 could be insured. All now have to have 6%.

@@ -29,4 +29,15 @@ The test now rises to 200 sat/vB. Nothing else helps:
 
 Such a forward is worth its close and claim up to about 1,150 sat/vB. So the rule that loses nothing declines most forwards at all times, or takes a far larger wallet. A floor between the two only moves the rate at which this shows. None was adopted.
 
-**A second reader** accepts that some rate will always lose, but a floor that is safe to 200 sat/vB declines nothing in that table, and is left to try.
+**A floor that is safe to 200 sat/vB, built and measured.** Up to 200 forwards were offered at 2 sat/vB, ten to a channel. Fees then rose, and every payer fell silent. Each cell has today's figure, and then the floor's.
+
+| wallet | each forward | admitted | lost at 100 sat/vB | at 200 | at 500 |
+| --- | --- | --- | --- | --- | --- |
+| 1,000,000 sat | 100,000 | 40, 10 | 8, 0 | 24, 0 | 40, 10 |
+| 4,000,000 | 100,000 | 200, 70 | 56, 0 | 130, 0 | 200, 70 |
+| 4,000,000 | 1,000,000 | 200, 70 | 57, 0 | 130, 0 | 176, 46 |
+| 39,000,000, as recommended | 1,000,000 | 200, 200 | 0, 0 | 0, 0 | 0, 0 |
+
+So it saves a wallet that is run at its limit from such a rise, and declines about two thirds of its forwards in every calm. These figures do not show that it loses more than it saves.
+
+**Left to try.** Adopting it, which is one number in `Rates::stress`. 28 of the 120 nearest tests then fail, since their wallets are sized by the 50 sat/vB that the manual states, and one of them has the recommended wallet. Operators who sized theirs so would have forwards declined after the upgrade.

@@ -84,8 +84,8 @@ fn a_split_that_a_claim_waits_for_doubles_its_bid() {
         world.mine_slowly_to(expiry - blocks_left);
         world.top_up(5_000_000);
         world.set_fees(sat_vb, 1);
-        // Its last chance is no plan.
-        won(&mut world, id, 5_000_000, expiry - 2)
+        // Before its last chance, in which it would take the coin from the split.
+        won(&mut world, id, 5_000_000, expiry - 1)
     });
     assert_eq!(won, [1; 4]);
 }
