@@ -23,3 +23,5 @@ An exact choice could mend seed 39. Seeds 11 and 3 also need a margin of about 1
 **Tried.** [Trying the dearest channels first](short-wallet-drops-the-dearest-htlc.md). The worst scene was at 61% before.
 
 **Left to try.** An exact choice when the wallet pays for only a few channels.
+
+Comparing plans [by their gain after fees](small-htlcs-take-the-only-coin.md) leaves these four scenes as they were.
