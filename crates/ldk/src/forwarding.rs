@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use client::{Error, Refusal, Undefended};
+use client::{Error, Refusal, Tidings, Undefended};
 use lightning::{
     ln::channelmanager::{AChannelManager, MIN_CLTV_EXPIRY_DELTA},
     util::config::ChannelConfigUpdate,
@@ -183,6 +183,15 @@ impl Desk {
         )));
     }
 
+    /// The last ones may be from before a pause. It asks only the writer.
+    pub fn fresh_tidings(self: &Arc<Self>) -> Tidings {
+        if self.forwarding.lock().height_heard_at.is_some_and(|then| then.elapsed() > FRESH) {
+            let desk = self.clone();
+            drop(self.cluster.block_on_within(FRESH, async move { desk.hear_tidings().await }));
+        }
+        *self.tidings.lock()
+    }
+
     pub fn hear_of_height(&self, is_known: bool) {
         if self.forwarding.lock().hear_of_height(is_known, Instant::now()) {
             self.hear_objection(Some("no replica has told the chain's height for ten minutes".to_owned()));
@@ -196,12 +205,8 @@ impl Desk {
         if !bursts.begin_revocation(link) {
             return;
         }
-        if self.forwarding.lock().height_heard_at.is_some_and(|then| then.elapsed() > FRESH) {
-            let desk = self.clone();
-            drop(self.cluster.block_on_within(FRESH, async move { desk.hear_tidings().await }));
-        }
         let ours = manager.get_cm().current_best_block().height;
-        let lag = self.tidings.lock().height.saturating_sub(ours);
+        let lag = self.fresh_tidings().height.saturating_sub(ours);
         if lag > MOST_BLOCKS_IN_A_BURST {
             self.object_to_lag(lag);
         }

@@ -3,6 +3,7 @@
 mod closes;
 #[macro_use]
 mod pass_on;
+mod stale_offers;
 mod unheard;
 
 use std::{
@@ -27,7 +28,7 @@ use lightning::{
 };
 use parking_lot::{Mutex, RwLock};
 
-use self::{closes::HeldBack, unheard::Unheard};
+use self::{closes::HeldBack, stale_offers::StaleOffers, unheard::Unheard};
 use crate::{adopted::Adoption, convert::LdkChannelId, desk::Desk, proofs, stalls};
 
 /// The `PeerManager`'s `chan_handler`, from [`Guard::channel_handler`](crate::Guard::channel_handler).
@@ -48,6 +49,7 @@ pub struct ChannelHandler<M> {
     has_cells_to_free: AtomicBool,
     early: Mutex<Early>,
     unheard: Unheard,
+    stale_offers: Mutex<StaleOffers>,
 }
 
 /// LDK frees its holding cells only as it hands out messages, so those wait here for the `PeerManager`.
@@ -72,6 +74,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
             has_cells_to_free,
             early,
             unheard,
+            stale_offers: Mutex::default(),
         }
     }
 
@@ -308,6 +311,12 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         messages.extend(self.take_messages());
         let channels_with = |peer: &_| self.manager.get_cm().list_channels_with_counterparty(peer);
         closes.sift(&mut messages, channels_with, || self.desk.commits.as_ref().map(|it| it.save_next()));
+        let mut tidings = None;
+        self.stale_offers.lock().sift(&mut messages, |htlc| {
+            let is_adopted = self.desk.adopted.lock().contains(htlc.channel_id);
+            is_adopted
+                && tidings.get_or_insert_with(|| self.desk.fresh_tidings()).is_stale_offer(htlc.cltv_expiry)
+        });
         messages.extend(self.unheard.hang_ups(&self.desk));
         // A peer would close on an old greeting or an error, and then never greet again.
         if self.desk.only_listens() {
@@ -326,6 +335,7 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         let mut closes = self.closes.lock();
         self.ldk().peer_connected(peer, init, inbound)?;
         closes.forget(peer);
+        self.stale_offers.lock().forget(peer);
         let is_stuck = self.desk.is_store_stuck();
         if is_stuck || !self.desk.stalls.is_empty() {
             for channel in self.manager.get_cm().list_channels_with_counterparty(&peer) {
@@ -341,6 +351,7 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
     fn peer_disconnected(&self, peer: PublicKey) {
         self.ldk().peer_disconnected(peer);
         self.closes.lock().forget(peer);
+        self.stale_offers.lock().forget(peer);
         self.unheard.forget(peer);
         self.desk.connections.disconnected(peer);
         self.desk.bursts.lock().disconnected(peer);

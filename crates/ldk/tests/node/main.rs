@@ -233,6 +233,7 @@ fn main() -> Result<()> {
         full_disks::the_sweepers_write_does_not_wait_and_no_commit_overtakes_it,
         full_disks::a_claim_that_no_standby_would_know_is_not_collected,
         full_disks::but_it_is_if_the_node_lives,
+        mishaps::an_offer_that_has_expired_meanwhile_is_not_sent_over_an_adopted_channel,
         claims::one_that_ldk_has_reported_outlives_a_kill,
         claims::nor_is_it_on_the_clusters_store,
         claims::one_that_is_reported_just_before_a_kill_is_collected,

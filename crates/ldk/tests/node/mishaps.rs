@@ -13,7 +13,7 @@ use ldk_rig::{
     signing::Store,
     world::{CHANNEL_SAT, PATIENCE},
 };
-use lightning::util::persist::KVStoreSync;
+use lightning::{ln::channelmanager::PaymentId, util::persist::KVStoreSync};
 use quorumwatch_ldk::{Guard, StartError};
 use trace::Op;
 
@@ -45,6 +45,30 @@ fn forward_while_blind(cluster: &Arc<Cluster>, is_time: fn(&Guarded, u32) -> boo
     world.mine(0)?;
     await_forwarding(&mut world)?;
     closes::pay(&mut world, &mut path)
+}
+
+/// The offer's commit waits out an outage, and nobody's Bitcoin node has the blocks but the replicas'.
+pub fn an_offer_that_has_expired_meanwhile_is_not_sent_over_an_adopted_channel(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, path) = crate::adopted_backups::adopt(cluster)?;
+    world.pay_c(&path.bc, 5_000)?;
+    world.begin_outage()?;
+    let payment = world.pay_from_b(&path.bc, 900_000)?;
+    world.books.held.insert(payment.hash, false);
+    ensure!(!world.b().channel(path.bc.id)?.pending_outbound_htlcs.is_empty(), "B has made no offer");
+    let height = cluster.chain().mine(400)?.height;
+    world.run_until("B to lose the cluster", |world| {
+        world.b().signing.may_have_been_paid(PaymentId([0; 32]), None)
+    })?;
+    world.end_outage()?;
+    world.run_until("the height", |world| world.b().signing.cluster_height() == height)?;
+    world.save_b()?;
+    ensure!(
+        world.c.channel(path.bc.id)?.pending_inbound_htlcs.is_empty(),
+        "C has been offered an expired HTLC"
+    );
+    Ok(())
 }
 
 pub fn a_delta_under_ldks_minimum_comes_back_after_a_decline(cluster: &Arc<Cluster>) -> Result<()> {
