@@ -334,7 +334,7 @@ impl Writer {
     /// A new stream to this replica is up, so whatever went on the old one may be lost.
     pub fn connected(&mut self, now: Time, replica: u8) {
         self.set_time(now);
-        self.link.peers.heard(replica, now);
+        self.link.peers.hear_anything(replica, now);
         self.link.ping(ReplicaSet::of(replica));
         self.ask_again(replica);
         self.lanes.receipts.show_again(replica);

@@ -81,6 +81,14 @@ impl Peers {
         if has_woken || matches!(answer, Answer::Behind | Answer::Doubted) {
             self.of(replica).catching_up_until = now + CATCHING_UP_FOR;
         }
+        self.hear_anything(replica, now);
+    }
+
+    /// One that has been away counts for no height until its next pong.
+    pub fn hear_anything(&mut self, replica: u8, now: Time) {
+        if !self.is_live(replica, now) {
+            self.of(replica).height = 0;
+        }
         self.heard(replica, now);
     }
 

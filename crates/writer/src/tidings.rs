@@ -69,6 +69,17 @@ mod tests {
     }
 
     #[test]
+    fn a_replica_that_returns_brings_no_height_from_before() {
+        let (mut peers, later) = (Peers::new(Time::ZERO), Time::from_secs(60));
+        peers.of(0).height = 100;
+        peers.hear_anything(0, later);
+        assert_eq!(height(&mut peers, later), 0);
+        peers.of(0).height = 500;
+        peers.hear_anything(0, later);
+        assert_eq!(height(&mut peers, later), 500);
+    }
+
+    #[test]
     fn dead_replicas_and_unfit_nodes_have_no_say_in_the_height() {
         let with = |dead: u8, heights: [u32; 5]| {
             let (mut peers, now) = (Peers::new(Time::ZERO), Time::from_secs(60));
