@@ -9,4 +9,6 @@
 
 **Cause.** Any gain counted as settling every HTLC that was dropped.
 
-**Fix.** A late HTLC counts only if the gain covers it, once the HTLCs with a saved preimage are taken off. Where the amounts allow both readings it still counts, since the other mistake loses it. So a refund of ours that is as large, in the same commitment, still closes the channel.
+**Fix.** A late HTLC counts only if some of the dropped HTLCs, with it among them, add up to the gain. Where the amounts allow both readings it still counts, since the other mistake loses it. Of over ten, it counts whenever the gain covers it.
+
+The first fix took every dropped HTLC with a saved preimage for paid. A tester had the node fail one of those beside a late HTLC that it settled, which then expired unclaimed.

@@ -9,6 +9,6 @@
 
 **Cause.** [The quota follows the free space](quotas-of-values-exceed-the-disk.md), and the reserve was counted from the quota. [The last fix](low-disk-stops-values.md) had mended only a lone small node.
 
-**Fix.** A quota stops at what the node held within its last one, as far as the reserve fits in a quarter of the free space. Going by the use alone would let each put in the reserve raise the next quota, so replicas remember the last. Every node also has a small quota beside any neighbours.
+**Fix.** A quota stops at what the node held within its last one, as far as the reserve fits in a quarter of the free space. Going by the use alone would let each put in the reserve raise the next quota, so replicas remember the last. Every node also has 8 MiB beside any neighbours. With 1 MiB, a tester's LDK node locked after 180 payments, since its log is 4 MiB long before it is compacted.
 
 **Cost.** A restart of three replicas forgets the last quota, so a node that has used its reserve gets another.

@@ -8,8 +8,8 @@ pub const VALUE_RESERVE_BYTES: u64 = BASE_VALUE_QUOTA / 8;
 /// Values are counted before the log and the checkpoint have taken their room, and a disk is full at 64 MiB.
 const LEAST_KEPT_FREE: u64 = 256 << 20;
 
-/// What a node has beside neighbours that hold all the rest, since an eighth of next to nothing is no reserve.
-const SMALL_QUOTA: u64 = 1 << 20;
+/// What a node has beside neighbours that hold all the rest, which is twice the log of a small LDK store.
+const SMALL_QUOTA: u64 = 8 << 20;
 
 /// Once a node's values add up to this, its writer lets none grow.
 #[derive(
@@ -32,8 +32,9 @@ impl ValueQuota {
     ///
     /// A node gets two thirds of what the others leave of the rest. So its hard limit fits too, and the largest nodes stop first.
     pub fn within(self, room: u64, disk_bytes: u64, others_bytes: u64) -> Self {
+        let for_small_quotas = (4 * SMALL_QUOTA).min(room / 16);
         // Never all of it, since a node that keeps its state in values cannot even close without a put.
-        let kept_free = (room / 4).max(LEAST_KEPT_FREE.min(disk_bytes / 4).min(room / 2));
+        let kept_free = (room / 4 + for_small_quotas).max(LEAST_KEPT_FREE.min(disk_bytes / 4).min(room / 2));
         Self(self.0.min(room.saturating_sub(kept_free + others_bytes) / 3 * 2))
     }
 

@@ -72,29 +72,36 @@ pub(super) fn closing_htlcs<'a>(
     htlcs.map(move |(due, htlc)| (rush.map_or(due, |rush| rush.hasten(due, htlc)), htlc))
 }
 
-/// The `late` HTLCs that we may have fulfilled: their newest commitment drops them, and pays us more than the other
-/// settlements account for.
+/// The `late` HTLCs that we may have fulfilled: their newest commitment drops them, and our gain can include them.
 fn being_settled(record: &Channel, state: &ChannelState, late: &[Htlc]) -> Vec<Htlc> {
     let Some(newest) = state.counterparty.last().map(|version| &version.commitment) else {
         return Vec::new();
     };
-    let paid = FxHashSet::from_iter(record.preimages().map(|preimage| preimage.hash()));
     let settled_since = |other: &Commitment| {
         let (new, dropped) = (added(&other.htlcs, &newest.htlcs), added(&newest.htlcs, &other.htlcs));
         let offered = new.iter().filter(|htlc| htlc.direction == Direction::Offered);
         let ours_sat = newest.to_holder_sat + offered.map(Htlc::amount_sat).sum::<u64>();
-        let (mut suspects, others): (Vec<_>, Vec<_>) =
-            dropped.into_iter().partition(|htlc| late.contains(htlc));
-        let is_settled =
-            |htlc: &&Htlc| htlc.direction == Direction::Received && paid.contains(&htlc.payment_hash);
-        let explained_sat =
-            other.to_holder_sat + others.iter().filter(is_settled).map(Htlc::amount_sat).sum::<u64>();
-        // The whole fee and both anchors may have come out of our gain.
-        let most_sat = (ours_sat + newest.fee_sat + 2 * ANCHOR_SAT).saturating_sub(explained_sat);
-        suspects.retain(|htlc| ours_sat > other.to_holder_sat && htlc.amount_sat() <= most_sat);
-        suspects
+        // Trimmed HTLCs, the fee, the anchors and rounding may all have gone either way.
+        let slack_sat = newest.fee_sat.max(other.fee_sat) + 2 * ANCHOR_SAT + dropped.len() as u64;
+        let gain_sat = ours_sat.saturating_sub(other.to_holder_sat);
+        let is_settled = |(place, htlc): &(usize, &Htlc)| {
+            gain_sat > 0 && late.contains(htlc) && may_be_part_of(gain_sat, slack_sat, &dropped, *place)
+        };
+        Vec::from_iter(dropped.iter().enumerate().filter(is_settled).map(|(_, htlc)| *htlc))
     };
     record.unrevoked_commitments(state).flat_map(settled_since).collect()
+}
+
+/// Whether some of these HTLCs add up to about this sum, with the one at `place` among them. It errs towards yes.
+fn may_be_part_of(sum_sat: u64, slack_sat: u64, htlcs: &[Htlc], place: usize) -> bool {
+    const MOST_TRIED: usize = 10;
+    if htlcs.len() > MOST_TRIED {
+        return htlcs[place].amount_sat() <= sum_sat + slack_sat;
+    }
+    (0..1u32 << htlcs.len()).filter(|chosen| chosen >> place & 1 == 1).any(|chosen| {
+        let part = htlcs.iter().enumerate().filter(|(at, _)| chosen >> at & 1 == 1);
+        part.map(|(_, htlc)| htlc.amount_sat()).sum::<u64>().abs_diff(sum_sat) <= slack_sat
+    })
 }
 
 /// Whether waiting any longer for the node could lose this HTLC, or the one that it pays onward.

@@ -163,15 +163,18 @@ fn a_late_htlc_is_claimed_when_its_forward_takes_the_place_of_a_twin() {
 
 #[test]
 fn a_late_htlc_that_is_failed_beside_a_settled_one_closes_nothing() {
-    for (other_sat, late_sat) in [(2_000, 0), (2 * SAT, 0), (2 * SAT, SAT)] {
+    // The other HTLC, and what we gain by it and by the late one.
+    for (other_sat, by_other, late_sat) in
+        [(2_000, 2_000, 0), (2 * SAT, 2 * SAT, 0), (2 * SAT, 2 * SAT, SAT), (20_000, 0, SAT)]
+    {
         let mut world = World::new();
         let (id, first, late) = with_known_preimage(&mut world);
         world.carry(id, &[first, late, world.htlc(Received, 1, other_sat, 500)]).unwrap();
         world.save_preimages(id, [1]);
         let settle = |step: &mut channel::Step| {
             let theirs = &mut Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment;
-            theirs.to_counterparty_sat -= other_sat + late_sat;
-            theirs.to_holder_sat += other_sat + late_sat;
+            theirs.to_counterparty_sat -= by_other + late_sat;
+            theirs.to_holder_sat += by_other + late_sat;
             step.holder = None;
         };
         world.carry_with(id, &[first], settle).unwrap();

@@ -144,7 +144,7 @@ fn reserve_beside(held: u32, neighbours: u32, free: u64) -> usize {
 fn a_quota_that_shrinks_leaves_the_node_its_reserve_and_no_more() {
     assert_eq!(reserve_beside(400, 0, 480), 50, "an eighth of what it holds");
     assert!((20..=25).contains(&reserve_beside(400, 0, 100)), "a quarter of what is free");
-    assert_eq!(reserve_beside(0, 400, 300), 5, "a small node beside a large one");
+    assert!((30..=36).contains(&reserve_beside(0, 400, 300)), "a small node beside a large one");
 }
 
 #[test]
