@@ -80,12 +80,14 @@ fn being_settled(record: &Channel, state: &ChannelState, late: &[Htlc]) -> Vec<H
     let settled_since = |other: &Commitment| {
         let (new, dropped) = (added(&other.htlcs, &newest.htlcs), added(&newest.htlcs, &other.htlcs));
         let offered = new.iter().filter(|htlc| htlc.direction == Direction::Offered);
-        let ours_sat = newest.to_holder_sat + offered.map(Htlc::amount_sat).sum::<u64>();
+        let ours_sat = newest.to_holder_sat + offered.clone().map(Htlc::amount_sat).sum::<u64>();
+        // An offer that only theirs lists may be new, or paid already, and then it looks like a gain.
+        let parts = Vec::from_iter(dropped.iter().chain(offered).copied());
         // Trimmed HTLCs, the fee, the anchors and rounding may all have gone either way.
-        let slack_sat = newest.fee_sat.max(other.fee_sat) + 2 * ANCHOR_SAT + dropped.len() as u64;
+        let slack_sat = newest.fee_sat.max(other.fee_sat) + 2 * ANCHOR_SAT + parts.len() as u64;
         let gain_sat = ours_sat.saturating_sub(other.to_holder_sat);
         let is_settled = |(place, htlc): &(usize, &Htlc)| {
-            gain_sat > 0 && late.contains(htlc) && may_be_part_of(gain_sat, slack_sat, &dropped, *place)
+            gain_sat > 0 && late.contains(htlc) && may_be_part_of(gain_sat, slack_sat, &parts, *place)
         };
         Vec::from_iter(dropped.iter().enumerate().filter(is_settled).map(|(_, htlc)| *htlc))
     };
