@@ -296,6 +296,17 @@ mod tests {
     }
 
     #[test]
+    fn a_peers_greeting_is_shown_until_a_step_has_released_a_secret() {
+        let greeting = Revocation { number: 3, secret: Secret([3; 32]) };
+        let mut ledger = Ledger { greeting: Some(greeting), ..open() };
+        assert!(ledger.newest_secrets().contains(&Some(greeting)));
+        show_holder(&mut ledger, 5, 1);
+        ledger.ask_for_secret(4, REPORTED);
+        ledger.saved(&ledger.next_step().unwrap(), revoking(4));
+        assert_eq!(Vec::from_iter(ledger.newest_secrets().iter().flatten().map(|it| it.number)), [4]);
+    }
+
+    #[test]
     fn a_secret_waits_for_the_very_commitment_that_ldk_holds() {
         let mut ledger = open();
         show_holder(&mut ledger, 5, 1);

@@ -108,3 +108,22 @@ impl<T> Poll<T> {
 pub fn doubled(first: Duration, times: impl Into<u32>, longest: Duration) -> Duration {
     (first * (1 << times.into().min(12))).min(longest)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_under_an_older_vector_does_not_count_and_is_asked_for_again() {
+        let (old, mut new) = (Vector::default(), Vector::default());
+        new.0[4].counter += 1;
+        let mut poll = Poll::new(new);
+        for (replica, vector) in [(0, &new), (1, &new), (4, &old)] {
+            assert!(poll.take_due(replica, Time::ZERO));
+            poll.count(replica, vector, ());
+        }
+        assert!(!poll.has_majority() && poll.take_due(4, Time::ZERO));
+        poll.count(4, &new, ());
+        assert!(poll.has_majority());
+    }
+}

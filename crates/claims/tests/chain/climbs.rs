@@ -13,6 +13,7 @@ use crate::cheats::cheat_with;
 use crate::mempool::{Close, alike, closed, is_taken};
 use crate::rates::{stale_estimates, world_of};
 use crate::rival::{self, Target};
+use crate::shortages::{owing, won};
 use crate::world::World;
 
 /// The peer claims six HTLCs, in transactions that fill over half of the next block at 20 sat/vB.
@@ -262,17 +263,28 @@ fn old_blocks_of_which_one_is_slow_to_come_raise_no_fee() {
 }
 
 /// The claim misses a block, and is raised during the catch-up. The slow block then looks just like a pin.
+/// The last of so many old blocks is slow to come.
+fn fee_after_a_slow_block(delta: u16, blocks: u32) -> u64 {
+    fee_at_delta_after(delta, |world| {
+        world.mine(1);
+        world.set_fees(20, 1);
+        world.chain.mine();
+        world.wait(70_000);
+        world.set_fees(40, 1);
+        catch_up_with_stall(world, blocks, false, Some(blocks - 1));
+    })
+}
+
+#[test]
+fn one_slow_old_block_is_not_taken_for_a_pin_while_there_is_time_for_another() {
+    let fee = fee_after_a_slow_block(36, 12);
+    assert!(fee < 25_000, "{fee}");
+}
+
 #[test]
 fn a_slow_block_in_a_catch_up_costs_at_most_the_money_at_risk() {
     for (delta, blocks) in [(36, 6), (36, 9), (36, 12), (36, 15), (36, 16), (72, 16), (72, 45), (72, 52)] {
-        let fee = fee_at_delta_after(delta, |world| {
-            world.mine(1);
-            world.set_fees(20, 1);
-            world.chain.mine();
-            world.wait(70_000);
-            world.set_fees(40, 1);
-            catch_up_with_stall(world, blocks, false, Some(blocks - 1));
-        });
+        let fee = fee_after_a_slow_block(delta, blocks);
         let to_spare = u32::from(delta) - 20 - blocks;
         // Four times the going rate, for about 550 units.
         let most = u64::max(4_275_000 >> to_spare, 4 * 40 * 550 / 4);
@@ -642,7 +654,10 @@ fn a_close_that_has_waited_for_its_first_coin_only_doubles_after_one_miss() {
 
 /// Fees rise to this rate after a cheat. Over half of each of three blocks is commitments that the peer has paid for.
 fn is_punished_behind_commitments(side: Side, htlcs: usize, sat_vb: u32) -> bool {
-    let mut world = world_of(stale_estimates());
+    is_punished_in(&mut world_of(stale_estimates()), side, htlcs, sat_vb)
+}
+
+fn is_punished_in(world: &mut World, side: Side, htlcs: usize, sat_vb: u32) -> bool {
     let expiry = world.height() + 500;
     let htlcs = Vec::from_iter((1..=htlcs).map(|n| htlc(Received, n, 1_000, expiry)));
     let vsize = commitment_weight(htlcs.len()).to_vbytes_ceil();
@@ -656,7 +671,7 @@ fn is_punished_behind_commitments(side: Side, htlcs: usize, sat_vb: u32) -> bool
         });
         (id, commitment)
     }));
-    let cheat = cheat_with(&mut world, &[9_000_000]);
+    let cheat = cheat_with(world, &[9_000_000]);
     world.mine(1);
     world.set_fees(sat_vb, 1);
     for commitments in bulk.chunks(per_block) {
@@ -682,6 +697,15 @@ fn a_cheaters_bulky_commitments_hide_no_rise_from_a_penalty() {
 #[test]
 fn our_commitments_that_a_cheater_has_filled_and_paid_for_hide_no_rise_from_a_penalty() {
     assert!(is_punished_behind_commitments(Side::Holder, 483, 40));
+}
+
+/// If such a block passed for ours, the climb would begin a block late, and leap to its top.
+#[test]
+fn nor_do_they_put_off_its_climb_where_blocks_do_not_tell_their_rates() {
+    let mut world = world_of(NodeSettings { block_stats: false, ..stale_estimates() });
+    assert!(is_punished_in(&mut world, Side::Holder, 483, 40));
+    let fees = world.fees_and_anchors().0;
+    assert!(fees < 50_000, "{fees}");
 }
 
 #[test]
@@ -713,4 +737,26 @@ fn bulk_that_pays_us_dust_before_a_restart_makes_no_penalty_late() {
     world.restart_all();
     (0..3).for_each(|_| pad(&mut world));
     assert!(world.is_punished(&cheat));
+}
+
+/// A close has only a worn coin, until one large coin comes so many blocks before its HTLC expires. Blocks then ask
+/// more than the estimate, and do not say so. Returns whether the close is in time, and whether the HTLC is won.
+fn after_a_blind_top_up(blocks_left: u32) -> (bool, bool) {
+    let mut world = World::with_wallet(&[2_500]);
+    let nodes = NodeSettings { block_stats: false, ..stale_estimates() };
+    replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+    world.set_fees(10, 1);
+    world.leap(150);
+    let expiry = world.height() + 22;
+    let id = owing(&mut world, 1, 5_000_000, expiry);
+    won(&mut world, id, 5_000_000, expiry - blocks_left);
+    world.top_up(5_000_000);
+    world.set_fees(14, 1);
+    let is_won = won(&mut world, id, 5_000_000, expiry) == 1;
+    (world.is_closed(id), is_won)
+}
+
+#[test]
+fn the_blocks_that_a_starved_close_has_missed_do_not_count_against_it_after_a_top_up() {
+    assert_eq!(after_a_blind_top_up(14), (true, true));
 }

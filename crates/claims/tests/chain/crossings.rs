@@ -248,3 +248,18 @@ fn a_neighbours_preimage_defends_an_htlc_that_was_half_added_when_it_came() {
     world.mine(14);
     assert!(world.is_sealed_anywhere(id));
 }
+
+/// Or the next HTLC in its place would be judged as a new offer at every step.
+#[test]
+fn an_ended_offer_is_forgotten_with_the_commitment_that_lists_it() {
+    let mut world = World::new();
+    let id = carrying(&mut world, ROME, Offered, 300);
+    let step = world.step_carrying(id, &[]);
+    let ours = channel::Step { holder: step.holder.clone(), ..Default::default() };
+    let ended = [ours, channel::Step { holder: None, ..step }].map(|step| {
+        world.save(id, step).unwrap();
+        world.wait(100);
+        world.machines[0].disk.image.channels[&id].ended_offers().0.len()
+    });
+    assert_eq!(ended, [1, 0]);
+}

@@ -89,3 +89,28 @@ fn a_confirmed_commitment_that_is_undone_gets_a_higher_fee() {
         world.assert_coins_add_up(world.ours(id, &[]));
     });
 }
+
+/// The node has two new blocks, and replaces both after it has given the first.
+#[test]
+fn a_cheat_is_punished_though_its_block_replaces_one_that_has_just_been_read() {
+    for calls in 0..8 {
+        let mut world = World::new();
+        world.machines[1..].iter_mut().for_each(|machine| machine.reaches_chain = false);
+        let id = revoked(&mut world, 2);
+        world.mine(2);
+        let mut other_side = world.chain.clone();
+        (0..2).for_each(|_| drop(other_side.mine()));
+        let cheat = world.publish(id, 1).tx;
+        (0..3).for_each(|_| drop(world.chain.mine()));
+        WINNER.set(Some(std::mem::replace(&mut world.chain, other_side)));
+        world.machine(0).next_move.set(Some((calls, |chain| *chain = WINNER.take().unwrap())));
+        world.wait(2000);
+        world.mine(3);
+        assert!(world.is_punished(&cheat), "after {calls} calls");
+    }
+}
+
+thread_local! {
+    /// A move captures nothing.
+    static WINNER: std::cell::Cell<Option<Chain>> = const { std::cell::Cell::new(None) };
+}

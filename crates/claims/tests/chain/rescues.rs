@@ -214,3 +214,21 @@ fn a_serving_cluster_pays_for_the_waiting_close_of_a_channel_in_doubt() {
     world.mine_slowly_to(htlc.expiry - 5);
     assert!(is_htlc_ours(&world, &close));
 }
+
+#[test]
+fn a_recovery_is_not_finished_while_a_preimage_could_still_give_it_an_htlc() {
+    let mut world = World::new();
+    let (id, htlc) = (world.open(), payment(&world, Received, 200));
+    let close = add(&mut world, id, htlc).tx;
+    let stored = [record(&mut world, id)];
+    let mut recovery = Recovery::new(&mut world, &stored);
+    world.give_to_miner([close]);
+    let [before, after] = [htlc.expiry - 20, htlc.expiry + 200].map(|height| {
+        recovery.mine(&mut world, 4);
+        world.leap(height - world.height());
+        recovery.mine(&mut world, 2);
+        let progress = recovery.rescue.progress().unwrap();
+        (progress.is_idle(), progress.is_finished())
+    });
+    assert_eq!((before, after), ((true, false), (true, true)));
+}

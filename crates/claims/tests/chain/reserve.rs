@@ -10,6 +10,8 @@ use quorumwatch_claims::{Reserve, Withdrawal, closes_payable_by, mass_close_cove
 use simchain::Chain;
 
 use crate::budgets::{holding, htlc, preimage};
+use crate::large_coins::world_at;
+use crate::shortages::{owing, won};
 use crate::world::World;
 
 const SHORT: &str = "cannot pay for the pending HTLCs";
@@ -258,6 +260,7 @@ fn replicas_with_full_disks_keep_no_fee_coins() {
     world.wait(15_000);
     world.mine(1);
     assert_eq!(ids.iter().filter(|id| world.is_closed(**id)).count(), ids.len());
+    assert!(world.sent.iter().all(|sent| sent.by < 3), "a close has waited for a full replica");
 }
 
 /// Each channel takes a fifth of what we count on in a block, and three blocks fit in the usual lead of 18.
@@ -347,4 +350,36 @@ fn the_recommended_reserve_pays_for_the_promised_closes_at_the_promised_rate() {
     world.wait(1_000);
     world.mine(2);
     assert!(ids.iter().all(|id| world.is_closed(*id)));
+}
+
+/// With full premiums, the first 16 would take it all.
+#[test]
+fn a_tight_wallet_pays_less_premium_so_that_the_last_closes_have_coins() {
+    for (coins, sat, blocks) in [(10, 50_000, 2), (20, 25_000, 1)] {
+        let mut world = world_at(50, &vec![sat; coins]);
+        let ids = world.open_many(20);
+        world.close(&ids, blocks);
+        for _ in 0..8 {
+            world.wait(1_500);
+            world.mine(1);
+        }
+        assert_eq!(ids.iter().filter(|id| world.is_closed(**id)).count(), ids.len(), "{coins} coins");
+    }
+}
+
+/// No transaction gets out until the HTLC's close is due too, and by then the wallet cannot pay for all.
+#[test]
+fn late_closes_without_htlcs_do_not_go_before_one_that_falls_due_in_an_outage() {
+    for (coins, closes, sat, before) in [(&[30_000; 2][..], 10, 100_000, 10), (&[60_000], 4, 30_000, 30)] {
+        let mut world = world_at(before, coins);
+        let (idle, expiry) = (world.open_many(closes), world.height() + 31);
+        let id = owing(&mut world, 1, sat, expiry);
+        world.machines.iter_mut().for_each(|machine| machine.is_read_only = true);
+        world.close(&idle, 1);
+        world.leap(12);
+        world.set_fees(60, 1);
+        world.machines.iter_mut().for_each(|machine| machine.is_read_only = false);
+        world.wait(3_000);
+        assert_eq!(won(&mut world, id, sat, expiry), 1, "beside {closes} closes");
+    }
 }

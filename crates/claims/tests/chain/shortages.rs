@@ -149,10 +149,10 @@ fn fill_cluster(world: &mut World, id: ChannelName, commitment: &Commitment, fee
     first
 }
 
-#[test]
-fn closes_that_full_clusters_pin_leave_the_coins_to_others() {
+/// An HTLC expires in so many blocks, and two pinned ones 26 sooner.
+fn assert_won_beside_full_clusters(blocks: u32, to_spare: u32) {
     let mut world = with_two_coins(30);
-    let expiry = world.height() + 50;
+    let expiry = world.height() + blocks;
     let pinned = world.open_many(2);
     for (n, id) in pinned.iter().enumerate() {
         let htlcs = [htlc(Received, n, 60_000, expiry - 26)];
@@ -161,8 +161,18 @@ fn closes_that_full_clusters_pin_leave_the_coins_to_others() {
         fill_cluster(&mut world, *id, &commitment, 200_000);
     }
     let large = owing(&mut world, 1, 2_000_000, expiry);
-    assert_eq!(won(&mut world, large, 2_000_000, expiry), 1);
+    assert_eq!(won(&mut world, large, 2_000_000, expiry - to_spare), 1);
     assert!(pinned.iter().all(|id| !world.is_closed(*id)));
+}
+
+#[test]
+fn closes_that_full_clusters_pin_leave_the_coins_to_others() {
+    assert_won_beside_full_clusters(50, 0);
+}
+
+#[test]
+fn they_do_not_even_hold_the_others_up() {
+    assert_won_beside_full_clusters(30, 15);
 }
 
 /// Whether an HTLC is won while 20 idle channels close, if its own close is pinned, perhaps only until so many blocks are left.

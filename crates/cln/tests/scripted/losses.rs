@@ -11,7 +11,8 @@ use crate::{
     channels::{EXPIRY, ONWARD_EXPIRY, htlc, long, missing, offer},
     database::{Fate, PEER, failure},
     lightningd::Node,
-    wire::A_WHILE,
+    unguarded::declines,
+    wire::{A_WHILE, until},
 };
 
 pub const PREIMAGE: Preimage = Preimage([7; 32]);
@@ -167,4 +168,21 @@ pub fn a_forward_that_cannot_be_defended_is_declined_in_its_turn(node: &mut Node
     ensure!(master.outer.hear()? == accepted, "the node takes the refusal for the first offer's");
     ensure!(String::from_utf8_lossy(&master.outer.hear()?).contains("declined"));
     Ok(())
+}
+
+/// Only the cluster judges this, so the connector must heed its answer.
+pub fn a_forward_is_declined_by_a_cluster_without_the_chain(node: &mut Node) -> Result<()> {
+    let [up, down] = node.start_with()?;
+    node.receive(up, PREIMAGE)?;
+    node.kill();
+    node.stop_replicas(5)?;
+    (0..5).try_for_each(|replica| node.cluster.apply(&Op::ChainOff { replica }))?;
+    (0..5).try_for_each(|replica| node.cluster.apply(&Op::Start { replica }))?;
+    let status = |replica| node.cluster.observer().status_of(replica).wait();
+    until("trust", || {
+        (0..5).all(|replica| status(replica).is_ok_and(|it| it.trust == quorum::Trust::Trusted))
+    })?;
+    node.start()?;
+    ensure!(node.connect(up)? && node.connect(down)?);
+    declines(node, down, PREIMAGE, "no replica has a current view of the chain")
 }

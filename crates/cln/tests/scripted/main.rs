@@ -31,9 +31,12 @@ enum Role {
 }
 
 fn trial(name: &str, scene: fn(&mut Node) -> Result<()>) -> Trial {
+    let cuts_chain = name.ends_with("without_the_chain");
     Trial::test(name, move || {
-        let played =
-            local_cluster::run(|_| {}, |cluster, folder| scene(&mut Node::new(cluster, folder.join("cln"))?));
+        let played = local_cluster::run(
+            |options| options.chain_cuts = cuts_chain,
+            |cluster, folder| scene(&mut Node::new(cluster, folder.join("cln"))?),
+        );
         Ok(played.map_err(|error| format!("{error:#}"))?)
     })
 }
@@ -67,6 +70,7 @@ fn main() -> Result<()> {
         losses::an_unguarded_channel_is_given_the_preimage_that_the_node_missed,
         losses::a_guarded_coin_is_reserved_and_never_reaches_the_stock_signer,
         losses::a_forward_that_cannot_be_defended_is_declined_in_its_turn,
+        losses::a_forward_is_declined_by_a_cluster_without_the_chain,
         old_state::a_backup_that_lacks_only_a_preimage_neither_refunds_nor_forwards,
         old_state::a_database_that_lacks_anything_resumes_no_channel,
         old_state::an_unguarded_channel_is_known_after_a_start_without_it,

@@ -177,3 +177,14 @@ fn a_node_does_not_take_another_births_replicas_for_trusted_ones() {
     let Ok(Reply::Status(status)) = bench.run(0, Operation::Status { replica: 0 }) else { panic!() };
     assert_ne!(status.trust, Trust::Trusted);
 }
+
+#[test]
+fn a_replacement_votes_only_once_three_peers_could_expose_the_disk_that_it_replaces() {
+    let mut bench = Bench::new();
+    let replaced = bench.disks[0].image.meta.rejoined.of(0);
+    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Rejoined(_))));
+    bench.restore(0, Disk::default());
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    let knowing = bench.disks[1..].iter().filter(|disk| disk.image.meta.rejoined.of(0) > replaced).count();
+    assert!(knowing >= 3, "{knowing}");
+}

@@ -194,12 +194,17 @@ fn two_histories_of_one_length_meet_though_no_proof_ever_comes() {
 
 /// The stores are lost with `A`'s last update as a tail, though its secret is out.
 fn lose_a_tail(on_the_images: impl FnOnce(&mut Bench, usize)) -> (Bench, usize) {
+    lose_a_tail_from(|_| {}, on_the_images)
+}
+
+fn lose_a_tail_from(edit: fn(&mut Disk), on_the_images: impl FnOnce(&mut Bench, usize)) -> (Bench, usize) {
     let mut bench = Bench::new();
     let backups = bench.disks.clone();
     let secret = revoke(&mut bench, B);
     bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Settle(_))));
     grow(&mut bench, 0, Branch::Ours(1));
-    let newest = bench.disks.clone();
+    let mut newest = bench.disks.clone();
+    newest.iter_mut().for_each(edit);
     assert!(replicas().all(|index| bench.record(index, A).tail.is_some()));
     bench.silence_writers();
     bench.heal();
@@ -217,6 +222,19 @@ fn a_saved_tail_does_not_give_way_to_a_step_on_the_backups() {
         let (mut bench, writer) = lose_a_tail(|bench, writer| grow(bench, writer, Branch::Theirs(steps)));
         assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(1)]);
     }
+}
+
+/// As in stores from before shares were kept.
+#[test]
+fn nor_does_one_whose_shares_are_not_on_record() {
+    let forget_shares = |disk: &mut Disk| {
+        let bare = |record: &Channel| Channel { shares: Shares::default(), ..record.clone() };
+        disk.image.channels =
+            disk.image.channels.values().map(|record| (record.id, bare(record).into())).collect();
+    };
+    let (mut bench, writer) =
+        lose_a_tail_from(forget_shares, |bench, writer| grow(bench, writer, Branch::Theirs(1)));
+    assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(1)]);
 }
 
 #[test]

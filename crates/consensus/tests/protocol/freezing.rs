@@ -167,8 +167,9 @@ fn rival_freezes_of_an_unsaved_opening_end_alike() {
     });
     let step = bench.opening(channel);
     bench.submit(0, Operation::Update { channel, step });
-    bench.deliver();
+    bench.wait(100);
     bench.writers.clear();
+    assert!(bench.record(4, channel).tail.is_some());
     let seal = Seal { ballot: Ballot::default().next(1), intent: Intent::ordered(6), choice: None };
     bench.disks[0].image.apply(Change::Seal { channel, seal });
     bench.start(0, Condition::Witnessed);
@@ -441,4 +442,18 @@ fn a_spend_that_turns_out_a_cheat_is_told_again_and_a_laggard_does_not_undo_that
     bench.writers[0].subscribe();
     bench.wait(200);
     assert_eq!(bench.writers[0].take_events(), both);
+}
+
+/// A rival may have found the opening, so a choice of no state needs three votes too.
+#[test]
+fn a_freeze_that_finds_no_state_leaves_no_tombstone_before_its_vote() {
+    let (mut bench, channel) = (Bench::new(), ChannelName::of_first_node(0xc));
+    bench.pass_only(|_, _, message| !is_request(message, |r| matches!(r, Request::Choose { .. })));
+    let seal = Seal { ballot: Ballot::default().next(1), intent: Intent::ordered(6), choice: None };
+    bench.disks[0].image.apply(Change::Seal { channel, seal });
+    bench.start(0, Condition::Witnessed);
+    bench.wait(5000);
+    assert!(replicas().all(|index| !bench.record(index, channel).pruned));
+    bench.heal();
+    bench.wait_until(|bench| replicas().all(|index| bench.record(index, channel).pruned));
 }

@@ -180,6 +180,7 @@ fn an_old_store_seeks_no_votes_and_the_operator_admits_only_what_was_named() {
     scene.replica(0).take_place(own.clone(), Roster::default());
     let Greeting { roster, claim } = scene.replica(0).greeting(now);
     scene.replica(1).hear_roster(now, roster);
+    assert!(claim.as_ref().is_some_and(|claim| !claim.seeks_votes));
     scene.successors.push((0, claim.unwrap()));
     scene.replica(0).admit(now, placement(1, "other:1"));
     assert_eq!(scene.pass(5000), [0; 5]);

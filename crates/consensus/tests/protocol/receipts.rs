@@ -260,3 +260,44 @@ fn three_shares_under_two_vectors_settle_nothing() {
     bench.wait(1000);
     assert!(!a_look_settles(&mut bench, true));
 }
+
+/// One look outlasts the disk of a replica that has answered it. No three replicas ever hold the tail together.
+#[test]
+fn a_look_does_not_count_the_acceptance_of_a_disk_that_has_been_replaced() {
+    let mut bench = Bench::new();
+    let step = removal(&mut bench, A);
+    // Only replica 0 looks, and nobody copies the tail.
+    let let_look_reach = |bench: &mut Bench, peer: u8| {
+        bench.pass_only(move |from, to, message| {
+            let [looker, replaced] = [0, 1].map(Address::Replica);
+            match message.body {
+                Body::Request(Request::Update(..)) => to == looker || to == replaced,
+                Body::Request(Request::Look { .. }) => {
+                    from == looker && (to == looker || to == Address::Replica(peer))
+                }
+                Body::Request(Request::Page { .. } | Request::Fetch(_)) => {
+                    from == replaced && to != looker && peer != 2
+                }
+                _ => true,
+            }
+        });
+    };
+    let_look_reach(&mut bench, 1);
+    bench.submit(0, Operation::Update { channel: A, step });
+    bench.wait(10);
+    bench.silence_writers();
+    let is_update = |message: &Message| is_request(message, |request| matches!(request, Request::Update(..)));
+    let (writer, _, late) = bench.held.iter().find(|(.., held)| is_update(held)).unwrap().clone();
+    bench.replicas[0].as_mut().unwrap().look(bench.now, A, true, 0);
+    bench.wait(10);
+    assert_eq!(tails(&bench, A), 2);
+
+    let_look_reach(&mut bench, 0);
+    bench.restore(1, Disk::default());
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    assert_eq!(tails(&bench, A), 1);
+    bench.replicas[2].as_mut().unwrap().receive(bench.now, writer, late);
+    let_look_reach(&mut bench, 2);
+    bench.wait(5000);
+    assert_eq!((tails(&bench, A), bench.record(0, A).saved_count()), (2, 2));
+}

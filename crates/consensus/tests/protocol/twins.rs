@@ -186,3 +186,19 @@ fn a_store_that_an_earlier_release_left_trusted_in_a_retired_life_rejoins_before
     bench.wait(1000);
     assert_eq!(bench.trusted().len(), 5);
 }
+
+#[test]
+fn a_replica_that_is_outbid_again_and_again_waits_between_its_bids() {
+    let mut bench = Bench::new();
+    let mut bids = 0;
+    for _ in 0..100 {
+        let replica = bench.replicas[4].as_mut().unwrap();
+        let mut vector = replica.image().meta.vector;
+        vector.0[4].counter += 1;
+        let answer = Message { id: 0, head: Head { vector, ..HEAD }, body: Body::Answer(Answer::Doubted) };
+        replica.receive(bench.now, Address::Replica(0), answer);
+        bench.wait(100);
+        bids += u32::from(life(&bench, 4) >= vector.0[4].counter);
+    }
+    assert_eq!(bids, 3, "two at once, and one after 4 s");
+}

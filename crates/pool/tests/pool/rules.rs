@@ -209,9 +209,12 @@ fn a_drain_that_cannot_go_on_gives_way_to_a_repair() {
     world.etcd.orders.draining.insert(host(0));
     world.run(1);
     world.down.insert(host(2));
-    world.run(2 * REPAIR_AFTER);
-    let reasons = Vec::from_iter(world.moves.iter().map(|moving| moving.reason));
-    assert_eq!(reasons, [Reason::Drain, Reason::Repair, Reason::Drain]);
+    let reasons = |world: &World| Vec::from_iter(world.moves.iter().map(|moving| moving.reason));
+    // Any later, and the drain would have ended for making no progress.
+    world.run(REPAIR_AFTER);
+    assert_eq!(reasons(&world), [Reason::Drain, Reason::Repair]);
+    world.run(REPAIR_AFTER);
+    assert_eq!(reasons(&world), [Reason::Drain, Reason::Repair, Reason::Drain]);
 }
 
 #[test]

@@ -126,3 +126,26 @@ fn a_log_that_went_on_behind_a_lost_write_opens_as_lost() {
         assert!(machine.open().unwrap().image.meta.blank);
     }
 }
+
+#[test]
+fn with_no_witness_a_bad_sector_does_not_pass_for_a_torn_end_either() {
+    let (machine, _, model) = worked(1);
+    let (whole, lengths) =
+        (machine.snapshot(), machine.edit_segments(|all| Vec::from_iter(all.iter().map(Vec::len))));
+    let mut conditions = Vec::new();
+    for (segment, len) in lengths.into_iter().enumerate() {
+        for offset in (0..len).step_by(112) {
+            machine.restore_image(&whole);
+            machine.power_loss();
+            machine.lose_durable_witness();
+            machine.spoil_sector(segment, offset);
+            let opened = machine.open().unwrap();
+            assert!(
+                opened.condition == Condition::Blank || opened.image == model.image,
+                "{segment} {offset}"
+            );
+            conditions.push(opened.condition);
+        }
+    }
+    assert!(conditions.contains(&Condition::Blank) && conditions.contains(&Condition::Unwitnessed));
+}

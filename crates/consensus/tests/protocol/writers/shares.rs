@@ -361,3 +361,14 @@ fn a_backup_with_a_step_that_lost_to_a_close_stops_no_frozen_channel() {
         assert!(replicas().all(|index| !bench.record(index, A).is_outdated()), "{condition:?}");
     }
 }
+
+/// The stores in service are then no images of the real disks, so only the rejoin can keep those disks' shares.
+#[test]
+fn the_last_update_outlasts_images_that_empty_disks_have_replaced() {
+    for side in SIDES {
+        let (mut bench, real) = on_images(OnImages::Connects, save_on(side));
+        replicas().for_each(|index| put_back(&mut bench, index, &Disk::default()));
+        (0..3).zip(&real).for_each(|(index, disk)| put_back(&mut bench, index, disk));
+        assert_eq!(signed(&mut bench), [Some(1); 5], "saved on {side:?}");
+    }
+}

@@ -1,6 +1,6 @@
 //! What a read or a refusal tells the node of an update that only a minority holds stays true.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use channel::{ChannelName, ChannelState, Invalid, Step};
 
@@ -518,4 +518,52 @@ fn a_saved_update_that_is_a_tail_everywhere_outlasts_every_rejoin() {
         let writer = bench.new_writer();
         assert_eq!(read(&mut bench, writer).holder_number(), Some(1));
     }
+}
+
+#[test]
+fn a_rejoin_that_three_trusted_replicas_serve_copies_no_tail_from_a_doubted_one() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    strand(&mut bench, A, step);
+    bench.kill(1);
+    bench.start(0, Condition::Unproven);
+    // Replica 0 stays doubted, and replica 4 is asked for a page only after replica 0 has sent its own.
+    let has_answered = Cell::new(false);
+    bench.pass_only(move |from, to, message| match (from, to, &message.body) {
+        (Address::Replica(0), _, Body::Request(Request::Page { .. })) => false,
+        (Address::Replica(0), _, Body::Answer(Answer::Page(_))) => {
+            has_answered.set(true);
+            true
+        }
+        (_, Address::Replica(4), Body::Request(Request::Page { .. })) => has_answered.take(),
+        _ => true,
+    });
+    bench.wait(500);
+    bench.restore(1, Disk::default());
+    bench.wait_until(|bench| bench.trusted() == [1, 2, 3, 4]);
+    bench.wait(1000);
+    assert_eq!(Vec::from_iter(replicas().filter(|index| bench.record(*index, A).tail.is_some())), [0]);
+}
+
+#[test]
+fn a_new_writer_does_not_take_one_replicas_word_for_where_a_channel_stands() {
+    let mut bench = Bench::new();
+    let is_copying = |message: &Message| {
+        is_request(message, |r| matches!(r, Request::Changes(_) | Request::Fetch(_) | Request::Look { .. }))
+    };
+    bench.connect_only(&[1, 2, 3, 4]);
+    bench.advance(0, A, 1);
+    bench.wait(100);
+    bench.silence_writers();
+    bench.pass_only(move |_, to, message| {
+        !is_copying(message)
+            && (to == Address::Replica(0) || !is_request(message, |r| matches!(r, Request::Read { .. })))
+    });
+    let (writer, step) = (bench.new_writer(), bench.next_step(A, 2));
+    let ticket = bench.submit(writer, Operation::Update { channel: A, step });
+    bench.wait(1000);
+    assert_eq!(bench.record(0, A).saved_count(), 1, "the scene is not set");
+    bench.heal();
+    let Ok(Reply::Saved(saved)) = bench.result(ticket) else { panic!("the step was judged by an old state") };
+    bench.check(A, &saved);
 }
