@@ -5,6 +5,70 @@
 Each table gives the first failing seed and its rule, and how many of the edited crate's tests fail. Seed numbers move with any change to the code,
 and each row is from that mutant's latest run.
 
+## As a set, after 0.5.0
+
+All 602 mutants of a73596a8 ran. Directed tests caught 550 and the simulator 24. Of the other 28, five had gone stale or drifted, one is caught only in some runs, 21 now have a test, and one still survives.
+
+**Method.** The run used the edits of `mutants/run.py`, in one build.
+
+1. Each edited function got one body for each of its mutants, chosen by an environment variable. The ten mutants of a constant had a build each.
+2. Each test ran once with no mutant, which showed the edited functions that it calls. Replays, fault tests and the model's searches were left out, and so was any test that holds an expected failure.
+3. Each mutant met the tests that call its function, the likeliest and cheapest first, up to the first failure. Most that passed then met up to 600 seeds.
+4. A catch on the real clock had to fail twice, and pass with no mutant in between. A failing seed had to pass with no mutant.
+
+A survivor did not meet every test, or the runner's 20,000 seeds, so some had a catcher that was not tried. Each test below was seen to fail with its mutant and to pass without.
+
+| mutant | why it survived | now caught by |
+| --- | --- | --- |
+| `ignore-a-choice-of-no-state` | The test's opening no longer reached any replica. | `rival_freezes_of_an_unsaved_opening_end_alike`, which now checks its scene |
+| `rejoin-keeps-no-shares` | Meeting its image also makes a real disk keep its shares. | `the_last_update_outlasts_images_that_empty_disks_have_replaced` |
+| `progress-not-noted` | Kept shares back the rule up. | `nor_does_one_whose_shares_are_not_on_record` |
+| `doubted-tail-spreads` | No rejoin had a doubted peer's page among its first. | `a_rejoin_that_three_trusted_replicas_serve_copies_no_tail_from_a_doubted_one` |
+| `acceptances-ignore-the-vector` | No look outlasted a disk that had answered it. | `a_look_does_not_count_the_acceptance_of_a_disk_that_has_been_replaced` |
+| `polls-ignore-the-vector` | It had no directed test. | `an_answer_under_an_older_vector_does_not_count_and_is_asked_for_again` |
+| `replacement-votes-unannounced` | In the test, a later message told the peers anyway. | `a_replacement_votes_only_once_three_peers_could_expose_the_disk_that_it_replaces` |
+| `twins-bid-at-once` | The test's twin bid too seldom to show it. | `a_replica_that_is_outbid_again_and_again_waits_between_its_bids` |
+| `tripped-store-keeps-its-witnesses` | No test of the store tripped one. | `an_image_that_has_tripped_no_longer_exposes_the_real_disk` |
+| `bad-sector-is-a-torn-end` | The durable witness backs the rule up. | `with_no_witness_a_bad_sector_does_not_pass_for_a_torn_end_either` |
+| `step-across-a-reorg` | The tests' reorgs bring only empty blocks. | `a_cheat_is_punished_though_its_block_replaces_one_that_has_just_been_read` |
+| `recovery-awaits-no-htlc` | No Rust test asked whether a recovery is finished. | `a_recovery_is_not_finished_while_a_preimage_could_still_give_it_an_htlc` |
+| `premiums-whatever-the-wallet` | The tests that it met won with full premiums too. | `a_tight_wallet_pays_less_premium_so_that_the_last_closes_have_coins` |
+| `starved-claims-climb-blind` | In the tests, the first bid after the top-up confirmed. | `the_blocks_that_a_starved_close_has_missed_do_not_count_against_it_after_a_top_up` |
+| `full-clusters-keep-their-rank` | The HTLC was won later, and still in time. | `they_do_not_even_hold_the_others_up` |
+| `full-replicas-keep-coins` | The test's full replicas paid promptly. | `replicas_with_full_disks_keep_no_fee_coins`, which now checks who paid |
+| `one-block-shows-a-pin` | Its test also holds an expected failure. | `one_slow_old_block_is_not_taken_for_a_pin_while_there_is_time_for_another` |
+| `bulky-commitments-count-as-ours` | The penalty also follows what a block paid. | `nor_do_they_put_off_its_climb_where_blocks_do_not_tell_their_rates` |
+| `drain-blocks-a-repair` | The drain ended by itself a second later. | `a_drain_that_cannot_go_on_gives_way_to_a_repair`, which now checks when |
+| `cln-forward-undefended` | The connector declines the test's forward before it asks the cluster. | `a_forward_is_declined_by_a_cluster_without_the_chain` |
+| `keep-a-greeting-to-itself` | The node's scenes have the secret shown another way. | `a_peers_greeting_is_shown_until_a_step_has_released_a_secret`, a unit test |
+
+The scene for `starved-claims-climb-blind` lost its HTLC with no mutant, which was [a bug](bugs/top-up-waits-for-its-split.md).
+`skip-the-takeover-read`, `outbid-claims-keep-their-rank` and `idle-closes-keep-their-rank` passed the tests of their own rules, and got one too.
+
+**Mended.** `born-by-themselves` and `tombstone-with-no-vote` no longer compiled, which `--check` does not see. The second also needed a test.
+The edits of `hint-ends-the-scan`, `preimage-pays-anothers-offer` and `reservations-by-value-alone` still applied, but no longer caused their faults. All five are caught now.
+
+**Left.**
+
+- `blocked-split-keeps-its-coin` survives. Its clause in `is_split_stuck` holds in five of the tests of `claims`, and changes the verdict of none. It changed no result in over 70 further scenes, and passed 450 seeds. The clause may be needless, which was not shown.
+- `overlook-a-batch` failed its test in 4 runs of 8. The test passed every run with no mutant.
+
+**Later code.** The mutants that were added or changed up to 166cf653 ran in the same way, and two survived. `stale-ended-offers` got a test, and the test of `old-store-gets-votes` an assertion.
+The rest of the set did not run again on that code. Those that were added or changed after it have not run.
+
+**The simulator alone**, at 3be39154:
+
+| mutant | first seed that fails |
+| --- | --- |
+| `answer-outruns-the-witness` | 68: a restored store is exposed |
+| `unreadable-value-is-absent` | 20: an exclusion copies everything |
+| `lost-store-denies-a-put` | 177: three disks hold a saved value |
+| `peers-error-skips-the-wait` | 18 of `--restores`: an unordered close waits for a proof |
+| `failed-witness-flush-is-ignored` | none in 1,000, or in 800 of `--restores` |
+| `emptied-peer-denies-its-page` | none in 800, or in 800 of `--restores` |
+| `any-secret-is-proof`, `secret-numbers-wrap`, `behind-replica-votes` | none in 800 of `--rogues` |
+| `proof-is-not-copied`, `frozen-commitment-goes-out-behind`, `outdated-commitment-goes-out`, `client-carries-doubted-lives` | none in 600 of `--rogues` |
+
 ## The last ones of 0.4.0
 
 Of the 40 that were added or adapted after 9905501, 31 ran, most of them only against the tests of their own rule. `stored-record-hides-a-missed-one` and `outputs-of-tiny-forwards-are-cheap` survived, and each now has a test.
