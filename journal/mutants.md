@@ -42,7 +42,7 @@ A survivor did not meet every test, or the runner's 20,000 seeds, so some had a 
 | `cln-forward-undefended` | The connector declines the test's forward before it asks the cluster. | `a_forward_is_declined_by_a_cluster_without_the_chain` |
 | `keep-a-greeting-to-itself` | The node's scenes have the secret shown another way. | `a_peers_greeting_is_shown_until_a_step_has_released_a_secret`, a unit test |
 
-The scene for `starved-claims-climb-blind` lost its HTLC with no mutant, which was [a bug](bugs/top-up-waits-for-its-split.md).
+The scene for `starved-claims-climb-blind` lost its HTLC with no mutant, which was [a bug](bugs/top-up-waits-for-its-split.md). After its fix the mutant survived again, so the test also has a top-up with four blocks left.
 `skip-the-takeover-read`, `outbid-claims-keep-their-rank` and `idle-closes-keep-their-rank` passed the tests of their own rules, and got one too.
 
 **Mended.** `born-by-themselves` and `tombstone-with-no-vote` no longer compiled, which `--check` does not see. The second also needed a test.
@@ -53,8 +53,8 @@ The edits of `hint-ends-the-scan`, `preimage-pays-anothers-offer` and `reservati
 - `blocked-split-keeps-its-coin` survives. Its clause in `is_split_stuck` holds in five of the tests of `claims`, and changes the verdict of none. It changed no result in over 70 further scenes, and passed 450 seeds. The clause may be needless, which was not shown.
 - `overlook-a-batch` failed its test in 4 runs of 8. The test passed every run with no mutant.
 
-**Later code.** The mutants that were added or changed up to 166cf653 ran in the same way, and two survived. `stale-ended-offers` got a test, and the test of `old-store-gets-votes` an assertion.
-The rest of the set did not run again on that code. Those that were added or changed after it have not run.
+**Later code.** The mutants that were added or changed up to 06e6dfc0 ran in the same way, and two survived. `stale-ended-offers` got a test, and the test of `old-store-gets-votes` an assertion.
+The rest of the set did not run again on that code.
 
 **The simulator alone**, at 3be39154:
 

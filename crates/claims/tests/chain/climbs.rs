@@ -758,5 +758,5 @@ fn after_a_blind_top_up(blocks_left: u32) -> (bool, bool) {
 
 #[test]
 fn the_blocks_that_a_starved_close_has_missed_do_not_count_against_it_after_a_top_up() {
-    assert_eq!(after_a_blind_top_up(14), (true, true));
+    assert_eq!([4, 14].map(after_a_blind_top_up), [(true, true); 2]);
 }
