@@ -53,7 +53,7 @@ def test_a_standby_that_slept_while_replicas_traded_hosts_finds_them(cluster: Cl
         moved(hosts[other], cluster.addresses[one])
         moved(on_spare, cluster.addresses[other])
     hosts[4].kill()
-    require(is_served(cluster, "node", PATIENCE), "the standby reaches no replica")
+    require(is_served(cluster, "node", 15), "the standby reaches no replica")
 
 
 def test_move_says_so_if_the_old_replica_missed_the_order(cluster: Cluster) -> None:

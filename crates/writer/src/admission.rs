@@ -125,10 +125,6 @@ impl Admission {
         if is_misfunded {
             return Err(OverLimit::Misfunded.into());
         }
-        // Not as closing, which would promise a frozen state. The node sends it again, and then hears that.
-        if self.forwards.outlooks.awaits_its_seal(channel) {
-            return Err(Refusal::Overloaded);
-        }
         let onward = step.counterparty.as_ref().map(|theirs| &theirs.commitment);
         let mut offered = Vec::new();
         if self.forwards.node == Node::TakesBack {
@@ -214,6 +210,11 @@ impl Admission {
             self.forwards.padding.note(channel, account.ledger.holder_commitment());
         }
         self.forwards.end(now, cost_sat.unwrap_or(0));
+        // The wait for a proof holds its seal, and a forward may come before the replicas have listed its new HTLCs.
+        if self.forwards.outlooks.has_closed(channel) {
+            self.foresee_closed(channel);
+            self.forwards.outlooks.foreseen.may_be_closed(now, channel);
+        }
     }
 
     /// The step in flight has ended in another way.

@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use channel::ChannelName;
 use quorum::{
-    Answer, Cover, HashPrefix, Inquiry, Insight, MAJORITY, Outlook, REPLICAS, ReplicaSet, Request, Time,
-    replicas,
+    Answer, Cover, HashPrefix, Inquiry, Insight, Outlook, REPLICAS, ReplicaSet, Request, Time, replicas,
 };
 use rustc_hash::FxHashSet;
 
@@ -69,13 +68,11 @@ pub(super) struct Outlooks {
     /// When a replica last gave a cover, or else when the first was asked. An outage moves it on, since the
     /// replicas that return need time to read the chain.
     known_at: Option<Time>,
-    awaits_proof: bool,
 }
 
 impl Outlooks {
     pub fn ask(&mut self, link: &mut Link, of: ReplicaSet) {
         self.known_at = self.known_at.filter(|_| link.has_majority()).or(Some(link.now));
-        self.awaits_proof = crate::tidings::awaits_proof(&mut link.peers, link.now);
         self.foreseen.sweep(link.now);
         for (replica, source) in replicas().zip(&mut self.sources) {
             if of.contains(replica) && link.now >= source.ask_at && link.peers.is_live(replica, link.now) {
@@ -121,10 +118,8 @@ impl Outlooks {
         self.foreseen.has(hash) || current.any(|source| source.closed_hashes.contains(&hash))
     }
 
-    /// Whether the channel has closed, and only the wait for a proof may have kept the replicas from sealing it.
-    pub fn awaits_its_seal(&self, channel: ChannelName) -> bool {
-        let closed = self.sources.iter().filter(|source| source.closed_names.contains(&channel));
-        self.awaits_proof && closed.count() >= MAJORITY
+    pub fn has_closed(&self, channel: ChannelName) -> bool {
+        self.sources.iter().any(|source| source.closed_names.contains(&channel))
     }
 
     /// A replica gives a cover only while the others' nodes bear its chain out, so one is enough. Of several,

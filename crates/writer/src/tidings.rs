@@ -41,7 +41,7 @@ impl Tidings {
     }
 }
 
-pub(super) fn awaits_proof(peers: &mut Peers, now: Time) -> bool {
+fn awaits_proof(peers: &mut Peers, now: Time) -> bool {
     !replicas().any(|replica| peers.is_serving(replica, now) && peers.of(replica).is_past_proof_wait)
 }
 

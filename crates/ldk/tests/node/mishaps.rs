@@ -1,6 +1,6 @@
 //! A block source that stops, a wrong setting or bundle, and openings that are cut short.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::Transaction;
@@ -11,7 +11,7 @@ use ldk_rig::{
     local_cluster, payments,
     scene::{self, Guarded},
     signing::Store,
-    world::{CHANNEL_SAT, PATIENCE},
+    world::CHANNEL_SAT,
 };
 use lightning::{ln::channelmanager::PaymentId, util::persist::KVStoreSync};
 use quorumwatch_ldk::{Guard, StartError};
@@ -188,14 +188,13 @@ pub fn an_opening_that_fails_is_not_listed_as_open(cluster: &Arc<Cluster>) -> Re
         let all = pollster::block_on(cluster.observer().list_all());
         all.is_ok_and(|all| all.len() == 1 && all[0].pruned)
     };
-    let started = Instant::now();
-    while !is_pruned() {
-        ensure!(started.elapsed() < PATIENCE, "the cluster keeps the channel");
+    for _ in 0..7 {
         let height = Some(cluster.chain().mine(300)?.height);
         let has_seen =
             |replica| cluster.observer().status_of(replica).wait().is_ok_and(|it| it.chain.height == height);
         world.run_until("the blocks", |_| (0..5).all(has_seen))?;
     }
+    world.run_until("the pruning", |_| is_pruned())?;
     world.start_b(image)
 }
 

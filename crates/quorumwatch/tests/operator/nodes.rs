@@ -87,3 +87,47 @@ fn removing_a_node_with_values_and_freeing_them_each_take_the_operators_word() {
     wait_until("three replicas", || site.run("node free-values paris --yes").succeeded);
     wait_until("the values to go", || site.run("node remove paris").succeeded);
 }
+
+#[test]
+fn freeing_a_removed_nodes_values_brings_updates_back_to_full_disks() {
+    let site = Site::start();
+    let bundles = [0, 1, 2].map(|replica| site.cluster.bundle(wire::Member::Replica(replica)));
+    for (replica, bundle) in (0..).zip(&bundles) {
+        let (file, budget) = (bundle.join(wire::CLUSTER_FILE), "[[replica]]\ndisk_budget_mib = 400\n");
+        std::fs::write(&file, std::fs::read_to_string(&file).unwrap().replace("[[replica]]\n", budget))
+            .unwrap();
+        site.cluster.apply(&trace::Op::Kill { replica }).unwrap();
+        site.cluster.apply(&trace::Op::Start { replica }).unwrap();
+    }
+    site.run("node add paris").output();
+    wait_until("the cluster", || lab::is_ready(site.cluster.observer()));
+    let (first, paris) = (site.writer(), connect(&site, "paris").unwrap());
+    let mut keys = None;
+    wait_until("the keys", || keys.insert(first.new_channel().wait()).is_ok());
+    let keys = keys.unwrap().unwrap();
+    let opening = counterparty::Peer::new(1, keys.id, keys.basepoints, false).state().step(keys.points[0]);
+    let bytes = std::sync::Arc::<[u8]>::from(vec![7; 256 << 10]);
+    (0..400).for_each(|id| {
+        wait_until("a put", || paris.put_value(client::ValueId(id), bytes.clone()).wait().is_ok())
+    });
+    let statuses = || (0..3).filter_map(|replica| site.cluster.observer().status_of(replica).wait().ok());
+    let on_all = |is_so: fn(client::Status) -> bool| statuses().map(is_so).filter(|so| *so).count() == 3;
+    wait_until("the copies", || on_all(|status| status.value_bytes == 100 << 20));
+
+    // Other data takes what the quota keeps free, and stays. Each link counts against the budget.
+    let ballast = site.folder.path().join("ballast");
+    std::fs::write(&ballast, vec![1; 5 << 20]).unwrap();
+    for status in Vec::from_iter(statuses()) {
+        let data = bundles[usize::from(status.replica)].join("data");
+        let links = (status.disk.available_bytes >> 20).saturating_sub(25) / 5;
+        (0..links).for_each(|n| std::fs::hard_link(&ballast, data.join(format!("ballast{n}"))).unwrap());
+    }
+    wait_until("full disks", || on_all(|status| status.disk.is_full));
+    wait_until("the removal", || site.run("node remove paris --yes").succeeded);
+    assert!(first.open(keys.id, opening.clone()).wait().is_err());
+    wait_until("the values to be kept", || on_all(|status| status.value_bytes == 100 << 20));
+
+    wait_until("three replicas", || site.run("node free-values paris --yes").succeeded);
+    wait_until("an update", || first.open(keys.id, opening.clone()).wait().is_ok());
+    wait_until("the values to go", || on_all(|status| status.value_bytes == 0));
+}
