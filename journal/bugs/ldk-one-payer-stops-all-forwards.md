@@ -3,7 +3,7 @@
 - State: open
 - Harm: stops
 - Found by: the developers
-- Test: `a_payer_leaves_room_for_another_although_the_node_asks_about_no_htlc` in `crates/claims/tests/chain/books.rs`
+- Test: `a_payer_leaves_room_for_another_although_the_node_asks_about_no_htlc` in `crates/claims/tests/chain/books.rs`, and `a_declined_payer_forgets_no_channel_and_can_still_pay_the_node` in `crates/ldk/tests/node/declines.rs`
 
 **How it showed.** With 1,000,000 sat in the fee wallet, one channel's 50 held forwards use up the room. The recommended wallet takes about 18 such channels.
 

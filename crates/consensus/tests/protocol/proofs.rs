@@ -28,6 +28,7 @@ pub fn behind(bench: &Bench) -> Vec<u8> {
 /// Onto whole images of the machines, which no witness exposes.
 pub fn roll_back(bench: &mut Bench, backups: &[Disk; 5]) {
     replicas().for_each(|index| bench.restore(index, backups[usize::from(index)].clone()));
+    replicas().for_each(|index| bench.show_chain(index, HEIGHT));
     bench.wait_until(|bench| bench.trusted().len() == 5);
 }
 

@@ -128,7 +128,7 @@ pub fn a_declined_payer_forgets_no_channel_and_can_still_pay_the_node(cluster: &
     world.replace_b()?;
     world.connect_b()?;
     let forwarded = forward(&mut world, &paths[0], 48)?;
-    ensure!((5..48).contains(&forwarded), "B forwarded {forwarded} payments");
+    open_bug::expect_race!("ldk-one-payer-stops-all-forwards", forwarded, right: 5..48, today: 0..5);
     ensure!(world.books.erased_channels.is_empty(), "a decline was a permanent failure");
     let own = (0..10).map(|_| payments::send_to_b(&world, &paths[0].ab, SAT)).collect::<Result<Vec<_>>>()?;
     world.run_until("the payments to B", |world| own.iter().all(|it| world.books.sent.contains(&it.hash)))

@@ -37,6 +37,7 @@ fn on_images(node: OnImages, save: impl FnOnce(&mut Bench, Step)) -> (Bench, [Di
     let real = bench.disks.clone();
     assert!(real.iter().all(|disk| disk.image.channels[&A].saved_count() == 1));
     replicas().zip(images).for_each(|(index, image)| bench.restore(index, image));
+    replicas().for_each(|index| bench.show_chain(index, HEIGHT));
     await_trust(&mut bench);
     let writer = bench.new_writer();
     match node {
