@@ -3,7 +3,7 @@
 - State: open
 - Harm: money
 - Found by: the simulator's sieges, once three loosened checks were restored
-- Test: `a_hidden_pin_runs_a_penalty_up_to_under_a_hundredth_of_what_it_takes` in `crates/claims/tests/chain/resending.rs`, and `sieges_meet_no_limit_more_often_than_its_ceiling` in `testing/sim/tests/limits.rs`
+- Test: `a_penalty_passes_a_hidden_pin_within_three_blocks` in `crates/claims/tests/chain/resending.rs`, and `sieges_meet_no_limit_more_often_than_its_ceiling` in `testing/sim/tests/limits.rs`
 
 **How it showed.** In 45 of 4,000 sieges a claim that we could afford missed three blocks, or ten before its HTLC was lost. The peer pinned a revoked HTLC at the miner, or knocked a claim out there and withdrew its own transaction. Our nodes still held ours.
 
@@ -25,7 +25,7 @@ A trial did that. In the test it bid 802,120 sat for the third block against a p
 
 The 44 end at that bid, so the 11 may be too low. The trial saves no money, since a revoked HTLC is never at risk.
 
-**Bound.** About 1% of the sieges meet it, and a run fails if clearly more do.
+**Bound.** `a_hidden_pin_runs_a_penalty_up_to_under_a_hundredth_of_what_it_takes` holds the bid in that scene under 50,000 sat, so a fix that outbids the pin has to raise that bound. About 1% of the sieges meet it, and a run fails if clearly more do.
 
 **A bid that doubles, measured.** A skipped penalty doubled with each block, up to a third of what it takes. In 1,000 sieges:
 

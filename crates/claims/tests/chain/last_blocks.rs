@@ -1,5 +1,6 @@
 //! Drawn wallets of few coins, when an outage has left HTLCs only their last blocks.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use channel::ChannelName;
@@ -9,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::large_coins::{Debts, world_at};
-use crate::shortages::{owing, won};
+use crate::shortages::{owing, owing_until, won};
 
 /// By BOLT 3: a close with its child, and what each HTLC and their transaction add.
 const CLOSE_VB: u64 = 461 + 112;
@@ -119,6 +120,64 @@ fn a_top_up_with_two_blocks_left_is_not_split_for_the_reserve() {
     world.top_up(5_000_000);
     world.mine(1);
     assert_eq!((debts.expiry - world.height(), debts.won(&mut world)), (2, 1));
+}
+
+/// What expires in the first blocks after an outage, at a flat 50 sat/vB. Each HTLC has a value and the blocks left to it.
+fn lost_of_mixed_expiries(coins: &[u64], debts: &[&[(u64, u32)]], blocks: u32) -> u64 {
+    let mut world = world_at(50, coins);
+    let end = world.height() + 40;
+    let open = |debts: &&[(u64, u32)]| {
+        let htlcs = Vec::from_iter(debts.iter().map(|(sat, left)| (*sat, end + left)));
+        owing_until(&mut world, &htlcs)
+    };
+    let ids = Vec::from_iter(debts.iter().map(open));
+    world.wait(1_000);
+    (0..40).for_each(|_| _ = world.chain.mine());
+    world.restart_all();
+    world.wait(15_000);
+    let mut lost = BTreeMap::new();
+    for block in 1..=blocks {
+        world.mine_slowly_to(end + block);
+        for (id, debts) in ids.iter().zip(debts) {
+            for (sat, _) in debts.iter().filter(|(_, left)| *left == block) {
+                // Outputs of one value are told apart only by their number.
+                let due = debts.iter().filter(|(other, left)| other == sat && *left <= block).count();
+                let missing = due.saturating_sub(won(&mut world, *id, *sat, end + block)) as u64;
+                lost.entry((*id, *sat)).and_modify(|most| *most = missing.max(*most)).or_insert(missing);
+            }
+        }
+    }
+    lost.into_iter().map(|((_, sat), count)| sat * count).sum()
+}
+
+#[test]
+fn a_last_premium_leaves_enough_for_another_channels_htlc() {
+    let small = [(60_000, 3), (900_000, 200)];
+    let large = [
+        (60_000, 2),
+        (200_000, 3),
+        (120_000, 10),
+        (120_000, 200),
+        (60_000, 3),
+        (500_000, 10),
+        (900_000, 200),
+    ];
+    let lost = |times: u64| {
+        let coins = [31_049, 15_524, 77_624, 77_624].map(|sat| times * sat);
+        lost_of_mixed_expiries(&coins, &[&small, &large], 3)
+    };
+    assert_eq!(lost(2), 0);
+    open_bug::expect_failure!("last-premium-costs-an-htlc", lost(1), right: 0, today: 60_000);
+}
+
+#[test]
+fn far_htlcs_leave_a_last_coin_to_another_channels_due_one() {
+    let lost = |far_sat| {
+        let bulky = [vec![(400_000, 2)], vec![(far_sat, 1_002); 12]].concat();
+        lost_of_mixed_expiries(&[130_000; 2], &[&bulky, &[(2_000_000, 2)]], 2)
+    };
+    assert_eq!(lost(250_000), 0);
+    open_bug::expect_failure!("far-htlcs-take-the-last-coins", lost(400_000), right: 0, today: 2_000_000);
 }
 
 /// From the seed in `FIRST_SEED`, so that several can run side by side.

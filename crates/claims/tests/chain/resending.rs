@@ -337,20 +337,35 @@ fn a_small_htlc_at_its_limit_is_announced_for_as_long_as_its_forward_can_be_save
     }
 }
 
-#[test]
-fn a_hidden_pin_runs_a_penalty_up_to_under_a_hundredth_of_what_it_takes() {
+/// A revoked HTLC that its cheater has pinned at the miner alone.
+fn under_a_hidden_pin() -> (World, OutPoint, u64) {
     let mut world = with_coins(OWN_NODE);
     let target = closed(&mut world, Close::Revoked, Offered, &[5_000_000]).targets[0];
     let pin = rival::claim(&mut world, &[target], 150_000, 2_200);
     world.chain.plant(Place::Miner, &[pin]).unwrap();
-    let blocks = (1..=36).find(|block| {
+    (world, target.outpoint, target.sat)
+}
+
+#[test]
+fn a_hidden_pin_runs_a_penalty_up_to_under_a_hundredth_of_what_it_takes() {
+    let (mut world, outpoint, sat) = under_a_hidden_pin();
+    for block in 1..=36 {
         world.wait(33_000);
-        let entry = world.chain.node(0).mempool_entry(waiting(&world, target.outpoint).unwrap()).unwrap();
+        let entry = world.chain.node(0).mempool_entry(waiting(&world, outpoint).unwrap()).unwrap();
         // Until its third block is insured, only announcements raise it. It may share a transaction with our balance.
-        let most = if *block < 3 { entry.weight / 4 * 28 } else { target.sat / 100 };
+        let most = if block < 3 { entry.weight / 4 * 28 } else { sat / 100 };
         assert!(entry.fees.base.to_sat() < most, "{entry:?} for block {block}");
         world.chain.mine();
-        world.chain.confirmed_spender(target.outpoint).is_some()
+    }
+}
+
+#[test]
+fn a_penalty_passes_a_hidden_pin_within_three_blocks() {
+    let (mut world, outpoint, _) = under_a_hidden_pin();
+    let blocks = (1..=36).find(|_| {
+        world.wait(33_000);
+        world.chain.mine();
+        is_taken(&world, outpoint)
     });
     open_bug::expect_failure!("unseen-rival-delays-claim", blocks.unwrap_or(u32::MAX), right: 1..=3, today: u32::MAX);
 }

@@ -27,10 +27,16 @@ pub fn owing(world: &mut World, count: usize, sat: u64, expiry: u32) -> ChannelN
 
 /// The same for HTLCs of these values.
 fn owing_each(world: &mut World, sats: &[u64], expiry: u32) -> ChannelName {
+    owing_until(world, &Vec::from_iter(sats.iter().map(|sat| (*sat, expiry))))
+}
+
+/// The same for HTLCs of these values and expiries.
+pub fn owing_until(world: &mut World, debts: &[(u64, u32)]) -> ChannelName {
     let (id, first) = (world.open(), 100 * world.remotes.len());
-    let htlcs = Vec::from_iter((first..).zip(sats).map(|(n, sat)| htlc(Received, n, *sat, expiry)));
+    let htlcs =
+        Vec::from_iter((first..).zip(debts).map(|(n, (sat, expiry))| htlc(Received, n, *sat, *expiry)));
     world.update_with(id, 0, 0, holding(1_000_000, &htlcs));
-    world.save_facts(id, (first..first + sats.len()).map(|n| Fact::Preimage(preimage(n))).collect());
+    world.save_facts(id, (first..first + debts.len()).map(|n| Fact::Preimage(preimage(n))).collect());
     id
 }
 
