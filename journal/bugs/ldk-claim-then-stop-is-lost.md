@@ -9,7 +9,7 @@
 
 **Cause.** A regression from the fix of [a late claim](ldk-late-claim-is-collected.md). The guard looked before `claim_funds` had run, and next at its 500 ms tick.
 
-**Fix.** On the cluster's store the monitor's update shows the claim. The preimage goes out [after its commit](ldk-unsaved-claim-is-collected.md), and LDK hears that the update is saved only once the preimage is too.
+**Fix.** On the cluster's store the monitor's update shows the claim. The preimage goes out then, and LDK hears that the update is saved only once the preimage is too.
 On a node's own store LDK calls nothing of the guard's, so the guard wakes `process` after 1 ms and at pauses that grow by a quarter. If the loop does not wake within 10 ms, [the stored monitor decides](ldk-refused-claim-on-closed-channel.md).
 
 A new `guard.claim_funds` would have left existing programs as they were. Sending every timely claim at once is simpler, but collects a payment that the node has cancelled, or that LDK refuses for an unknown even TLV.

@@ -11,4 +11,4 @@
 
 **Fix.** An act is noted, and the trial goes on to its 512th page. Such a trial is grafted too, but only for a recovery, which needs no manager. It brings its own keys, its preimages, and each monitor that it has taken further.
 
-**Cost.** After a blackout a busy node erases nothing for 512 pages, and uses as many new ids. With 1,000 nodes its share of ids lasts for about 30 blackouts. [A longer run](ldk-two-acting-histories-keep-one.md) still loses a history.
+**Cost.** After a blackout a busy node erases nothing for 512 pages, and uses as many new ids. With 1,000 nodes its share of ids lasts for about 30 blackouts. [A longer run](ldk-two-acting-histories-keep-one.md) still loses a history, and so does [a second boot](ldk-second-boot-on-images-loses-history.md).

@@ -7,7 +7,7 @@
 
 **How it showed.** The node took a payment on the images, and wrote 800 times. On the real disks it was refused as `Forked`, and after the recovery a key from the real history was gone. So are that history's monitors of adopted channels.
 If each history has erased pages that the other builds on, no log is whole, and a recovery fails too.
-By reading: if the real history was itself on trial, it is grafted onto the images' with no refusal, and its older value wins where both wrote a key.
+If the real history was itself on trial, [its older value wins](ldk-idle-trial-outranks-a-later-one.md) where both wrote a key.
 
 **Cause.** Both histories use the same values, and each id keeps one put.
 

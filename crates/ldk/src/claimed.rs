@@ -22,10 +22,7 @@ use lightning::{
     },
 };
 
-use crate::{
-    StartError, desk::Desk, ledger::Ledger, node_store::Store, outbox::Outbox, store::Commits,
-    stored_monitors,
-};
+use crate::{StartError, desk::Desk, ledger::Ledger, node_store::Store, outbox::Outbox, stored_monitors};
 
 /// The primary namespace of the node's store for preimages that are on their way to the cluster.
 pub const PREIMAGE_NAMESPACE: &str = "quorumwatch_preimages";
@@ -143,22 +140,11 @@ impl Desk {
         }
     }
 
-    /// For the preimages in a monitor's update. Those of claims join its commit, since a standby that lacks the claim
-    /// would fail the payment. Returns the others.
-    pub fn stage_taken_claims(
-        &self,
-        preimages: impl Iterator<Item = Preimage>,
-        commits: &Commits,
-    ) -> Vec<Preimage> {
-        let (mut claims, mut staged) = (self.claims.lock(), commits.staged.lock());
-        if claims.expected.is_empty() && staged.claims.is_empty() {
-            return preimages.collect();
+    /// For the preimages in a monitor's update, before that is saved.
+    pub fn note_taken_claims(self: &Arc<Self>, preimages: impl Iterator<Item = Preimage>) {
+        if !self.claims.lock().expected.is_empty() {
+            preimages.for_each(|preimage| self.send_claimed(preimage));
         }
-        let is_other = |preimage: &Preimage| {
-            staged.claims.extend(claims.expected.remove(&preimage.hash()).map(|claim| claim.preimage));
-            !staged.claims.contains(preimage)
-        };
-        preimages.filter(is_other).collect()
     }
 
     pub fn follow_claims(self: &Arc<Self>, manager: &impl AChannelManager) {
@@ -219,18 +205,16 @@ impl Desk {
         payments
     }
 
+    /// Sends a preimage if it is expected, and removes it from the store once it is saved.
     fn send_claimed(self: &Arc<Self>, preimage: Preimage) {
         // Held throughout, so that the update of the claim joins no commit that would not wait.
         let mut claims = self.claims.lock();
-        if claims.expected.remove(&preimage.hash()).is_some() {
-            self.save_claim(preimage);
-            self.commits.iter().for_each(|commits| commits.staged.lock().has_claim = true);
+        if claims.expected.remove(&preimage.hash()).is_none() {
+            return;
         }
-    }
-
-    /// Sends a preimage, and removes it from the store once it is saved.
-    pub fn save_claim(self: &Arc<Self>, preimage: Preimage) {
         self.send_preimages_of_claims([preimage]);
+        self.commits.iter().for_each(|commits| commits.staged.lock().has_claim = true);
+        drop(claims);
         let (saved, store) = (self.barrier.earlier_facts(), self.store.clone());
         self.cluster.runtime.spawn(async move {
             saved.await;

@@ -44,6 +44,13 @@ pub type Values = BTreeMap<ValueId, Arc<[u8]>>;
 /// Fences B.
 pub fn read_values(cluster: &Cluster) -> Result<(Writer, Values)> {
     let writer = Writer::connect_blocking(&cluster.node()?)?;
+    let values = writer.read_values().wait()?.values.into_iter().collect();
+    Ok((writer, values))
+}
+
+/// The same, for replicas that may not serve yet.
+pub fn await_values(cluster: &Cluster) -> Result<(Writer, Values)> {
+    let writer = Writer::connect_blocking(&cluster.node()?)?;
     let started = Instant::now();
     loop {
         match writer.read_values().wait() {

@@ -485,3 +485,21 @@ fn frees_that_give_a_full_replica_no_room_take_none_of_its_reserve() {
     assert!(put(&mut bench, 5, b"").is_err());
     assert_eq!(holds(&bench, 5), None);
 }
+
+/// An LDK node's start waits for both answers.
+#[test]
+fn a_new_writer_reads_and_checks_a_secret_beside_two_full_disks_that_missed_it_and_an_absent_replica() {
+    let mut bench = two_full_and_behind();
+    let revocation = crate::proofs::revoke(&mut bench, A);
+    bench.wait(200);
+    bench.kill(4);
+    bench.wait(4000);
+    bench.silence_writers();
+    let writer = bench.new_writer();
+    for _ in 0..3 {
+        bench.run(writer, Operation::Read { channel: A }).unwrap();
+        let check = bench.run(writer, Operation::CheckSecret { channel: A, revocation });
+        open_bug::expect_failure!("ldk-no-start-after-two-disks-missed-a-step", check, right: Ok(Reply::Verdict(Verdict::Current)), today: Err(Error::Refused(Refusal::NoMajority)));
+        bench.wait(3000);
+    }
+}

@@ -14,7 +14,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use channel::Preimage;
 use futures_util::{FutureExt, future::OptionFuture};
 use lightning::{
     io,
@@ -67,8 +66,6 @@ pub(crate) struct Staged {
     pub is_urgent: bool,
     /// LDK must not report a payment as claimed before the cluster has its preimage.
     pub has_claim: bool,
-    /// The preimages that go to the cluster only once this is saved.
-    pub claims: Vec<Preimage>,
     /// Whatever is here has waited long enough by then.
     due_at: Option<Instant>,
     waiting: Vec<oneshot::Sender<()>>,
@@ -277,7 +274,7 @@ impl Commits {
 
         // No signature stands between a guarded channel's revocation and a forward on an adopted one.
         let facts = (has_adopted || staged.has_claim).then(|| desk.barrier.earlier_facts());
-        let (commits, claimant) = (self.clone(), desk.clone());
+        let commits = self.clone();
         desk.cluster.runtime.spawn(async move {
             let appender = &commits.appender;
             // A step that outlived its commit could close the channel at a commitment that the store lacks.
@@ -285,8 +282,6 @@ impl Commits {
             appender.saved(to_mark).await?;
             *commits.unsaved_since.lock() = None;
             tracing::trace!(target: TIMINGS, commit_us = began.elapsed().as_micros());
-            staged.claims.iter().for_each(|preimage| claimant.save_claim(*preimage));
-            let facts = if staged.claims.is_empty() { facts } else { Some(claimant.barrier.earlier_facts()) };
             staged.steps.iter().for_each(Prepared::send);
             staged.waiting.into_iter().for_each(|waiting| waiting.send(()).unwrap_or_default());
             if let Some(facts) = facts {

@@ -262,6 +262,55 @@ fn of_two_trials_the_later_one_has_the_last_word() {
     }
 }
 
+/// One writer's single entry, which gives a key of its own and a shared one new values.
+fn put_two_keys(registers: &mut Registers, epoch: u64, acts: bool, expected: &mut Contents) {
+    let mut log = Log::load(registers.read(), epoch).unwrap();
+    log.follow_lives(registers.lives, true);
+    if acts {
+        log.note_act();
+    }
+    let puts =
+        ["app//both".into(), format!("app//only{epoch}")].map(|key| (Key::from(key), registers.bytes(10)));
+    expected.extend(puts.clone());
+    let entry = log.append(puts.map(|(key, bytes)| Change::Put(key, bytes)).into());
+    registers.saved.extend(entry.blob.pages(&entry.bytes).chain(entry.mark));
+}
+
+/// Whether the keys of both histories have their last values, after one entry in each boot on the images.
+fn keeps_both_histories(seed: u64, is_real_on_trial: bool, boots: u64, acts: bool) -> bool {
+    let mut real = Registers::new(seed);
+    let epoch = real.run(0, 10);
+    real.lingering.clear();
+    let (backup, mut image) = (real.saved.clone(), real.image());
+    if is_real_on_trial {
+        real.reboot();
+    }
+    let mut expected = contents(&Log::load(real.read(), 1000).unwrap());
+    put_two_keys(&mut real, epoch + 1, false, &mut expected);
+    for boot in 0..boots {
+        image.reboot();
+        put_two_keys(&mut image, epoch + 2 + boot, acts, &mut expected);
+    }
+    let log = Log::load(merged(&backup, [real, image], true).read(), 1000).unwrap();
+    expected.iter().all(|(key, bytes)| log.get(key).as_ref() == Some(bytes))
+}
+
+#[test]
+fn a_second_boot_on_images_loses_no_write() {
+    for acts in [false, true] {
+        let kept = |boots| (0..8).filter(|seed| keeps_both_histories(*seed, false, boots, acts)).count();
+        assert_eq!(kept(1), 8);
+        open_bug::expect_failure!("ldk-second-boot-on-images-loses-history", kept(2), right: 8, today: 0);
+    }
+}
+
+#[test]
+fn a_later_trial_that_has_acted_has_the_last_word_too() {
+    let kept = |acts| (0..8).filter(|seed| keeps_both_histories(*seed, true, 1, acts)).count();
+    assert_eq!(kept(false), 8);
+    open_bug::expect_failure!("ldk-idle-trial-outranks-a-later-one", kept(true), right: 8, today: 0);
+}
+
 #[test]
 fn two_histories_are_noticed_however_long_each_is_and_whichever_wins() {
     for seed in 0..64 {

@@ -187,11 +187,9 @@ impl MonitorPersister {
     /// A preimage that an adopted channel learns on chain reaches no signer, and the cluster does not watch there.
     /// LDK shows it only in the bytes of the incoming channel's update.
     fn pass_on_new_preimages(&self, update: &[u8]) {
-        let has_adopted = !self.desk.adopted.lock().is_empty();
-        let preimages = update_bytes::possible_preimages(update);
-        let others = self.desk.stage_taken_claims(preimages, &self.commits);
-        if has_adopted {
-            self.desk.send_preimages_of_claims(others);
+        self.desk.note_taken_claims(update_bytes::possible_preimages(update));
+        if !self.desk.adopted.lock().is_empty() {
+            self.desk.send_preimages_of_claims(update_bytes::possible_preimages(update));
         }
     }
 

@@ -16,11 +16,13 @@ use ldk_rig::{
     world::PATIENCE,
 };
 use lightning::{
-    ln::channel_state::ChannelShutdownState::NotShuttingDown,
+    ln::channel_state::{
+        ChannelShutdownState::NotShuttingDown, InboundHTLCStateDetails::AwaitingRemoteRevokeToRemoveFulfill,
+    },
     sign::KeysManager,
     util::persist::{KVStore, KVStoreSync, OUTPUT_SWEEPER_PERSISTENCE_KEY as SWEEPER},
 };
-use quorumwatch_ldk::Notice;
+use quorumwatch_ldk::{ClusterStore, Notice};
 use rustix::fs::{FallocateFlags, fallocate};
 use trace::{Op, Party};
 use wire::Member;
@@ -42,10 +44,14 @@ fn restart(world: &mut Guarded) -> Result<()> {
     old_cluster::await_readiness(world)
 }
 
-fn on_small_disks(mut world: Guarded) -> Result<Guarded> {
+fn on_small_disks(world: Guarded) -> Result<Guarded> {
+    on_disks_of(BUDGET_MIB, world)
+}
+
+fn on_disks_of(mib: u64, mut world: Guarded) -> Result<Guarded> {
     for file in (0..5).map(|replica| world.cluster.bundle(Member::Replica(replica)).join(wire::CLUSTER_FILE))
     {
-        let budget = format!("[[replica]]\ndisk_budget_mib = {BUDGET_MIB}\n");
+        let budget = format!("[[replica]]\ndisk_budget_mib = {mib}\n");
         fs::write(&file, fs::read_to_string(&file)?.replace("[[replica]]\n", &budget))?;
     }
     restart(&mut world)?;
@@ -227,11 +233,11 @@ fn leave_a_step_on_two(world: &mut Guarded, bc: &Hop) -> Result<Vec<PathBuf>> {
     })?;
     world.crash_b();
     let counterparty = world.record(bc)?.newest().and_then(|state| state.counterparty.last().cloned());
-    let (_, store) = scene::read_values(&cluster)?;
+    let (_, store) = scene::await_values(&cluster)?;
     old_cluster::restore_images(world)?;
     world.on(0..5, |replica| Op::Start { replica })?;
     old_cluster::await_readiness(world)?;
-    let (writer, _) = scene::read_values(&cluster)?;
+    let (writer, _) = scene::await_values(&cluster)?;
     for (id, bytes) in store {
         world.run_until("a put", |_| writer.put_value(id, bytes.clone()).wait().is_ok())?;
     }
@@ -297,15 +303,34 @@ fn claim_on_full_disks(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Vec<Path
     Ok((world, ab, fillers))
 }
 
-pub fn a_claim_that_no_standby_would_know_is_not_collected(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, ab, _) = claim_on_full_disks(cluster)?;
+pub fn a_standby_knows_a_claim_that_the_cluster_collects(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, fillers) = claim_on_full_disks(cluster)?;
+    world.run_until("the preimage", |world| world.record(&ab).is_ok_and(|it| it.preimages().count() == 1))?;
     world.crash_b();
-    ensure!(world.record(&ab)?.preimages().count() == 0, "the cluster collects what a standby will fail");
+    let outcome = if is_claimed_by_a_standby(&mut world, &ab, &fillers)? { "claimed" } else { "unknown" };
+    open_bug::expect_failure!("ldk-unsaved-claim-is-collected", outcome, right: "claimed", today: "unknown");
     Ok(())
 }
 
+fn is_claimed_by_a_standby(world: &mut Guarded, ab: &Hop, fillers: &[PathBuf]) -> Result<bool> {
+    fillers.iter().try_for_each(fs::remove_file)?;
+    // It drops the puts that are still on their way.
+    restart(world)?;
+    world.books.expects_closes = true;
+    world.start_b(Image::new())?;
+    world.run_for(Duration::from_secs(1))?;
+    let htlcs = world.b().channel(ab.id)?.pending_inbound_htlcs;
+    Ok(htlcs.iter().all(|it| it.state == Some(AwaitingRemoteRevokeToRemoveFulfill)))
+}
+
+/// So that the cluster can collect it if the node then misses the blocks up to the expiry.
+pub fn a_claims_preimage_does_not_wait_for_room(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, _) = claim_on_full_disks(cluster)?;
+    world.run_until("the preimage", |world| world.record(&ab).is_ok_and(|it| it.preimages().count() == 1))
+}
+
 /// LDK will report it as soon as there is room.
-pub fn but_it_is_if_the_node_lives(cluster: &Arc<Cluster>) -> Result<()> {
+pub fn a_node_that_lives_closes_for_such_a_claim(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, ab, _) = claim_on_full_disks(cluster)?;
     let expiry = world.b().channel(ab.id)?.pending_inbound_htlcs[0].cltv_expiry;
     world.books.expects_closes = true;
@@ -316,4 +341,21 @@ pub fn but_it_is_if_the_node_lives(cluster: &Arc<Cluster>) -> Result<()> {
     })?;
     world.mine(1)?;
     world.run_until("the preimage", |world| world.record(&ab).is_ok_and(|it| it.preimages().count() == 1))
+}
+
+/// The quota is about 70 MiB.
+pub fn a_removal_frees_room_after_a_blackout(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = on_disks_of(256, scene::start(cluster, Store::Cluster)?)?;
+    let store = |world: &Guarded| world.b().store.clone().context("B has its own store");
+    let write = |store: ClusterStore, mib: u8| {
+        (0..mib).try_for_each(|key| KVStoreSync::write(&store, "app", "", &key.to_string(), vec![1; 1 << 20]))
+    };
+    write(store(&world)?, 50)?;
+    world.save_b()?;
+    world.crash_b();
+    old_cluster::black_out(&mut world)?;
+    world.start_b(Image::new())?;
+    let store = store(&world)?;
+    (0..50).try_for_each(|key| KVStoreSync::remove(&store, "app", "", &key.to_string(), false))?;
+    Ok(write(store, 40)?)
 }

@@ -100,8 +100,9 @@ pub fn only_a_close_that_the_node_orders_is_paid_for_at_any_price(cluster: &Arc<
     world.run_until("both freezes", |world| {
         is_unasked(world, &path.ab).is_some() && is_unasked(world, &path.bc).is_some()
     })?;
+    // LDK asks for the close before the guard notes the order, so that may follow the freeze.
+    world.run_until("B's order", |world| is_unasked(world, &path.bc) == Some(false))?;
     ensure!(is_unasked(&world, &path.ab) == Some(true), "A's error counts as an order");
-    ensure!(is_unasked(&world, &path.bc) == Some(false), "B's order counts as none");
     Ok(())
 }
 
