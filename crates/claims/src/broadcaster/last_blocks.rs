@@ -177,7 +177,7 @@ impl Planner<'_> {
         }
         let budget = grants.surplus + last.iter().map(|due| due.granted).sum();
         let runners = Vec::from_iter(dues.iter().map(|due| due.runner.clone()));
-        let deal = self.choose_deal(&runners, self.stock(ranked, last, budget));
+        let deal = self.sparing_deal(&runners, last, self.stock(ranked, last, budget));
         let (mut coins, mut left) = (BTreeSet::new(), deal.budget_left);
         grants.surplus = grants.surplus.min(left);
         left -= grants.surplus;
@@ -230,6 +230,19 @@ impl Planner<'_> {
         };
         let returning = others.map(change).filter(|change| *change > Amount::ZERO).collect();
         Stock { free: free.collect(), returning, budget, rate, changes: 0 }
+    }
+
+    /// What is reserved for the same channels' later batches may save an HTLC, but buys no margin.
+    fn sparing_deal(&self, runners: &[Runner], last: &[Due], stock: Stock) -> Deal {
+        let rate = scaled(self.market.planning_rate(), RESERVED_PERCENT * 10);
+        let kept: Amount = last.iter().map(|due| less(due.granted, due.runner.whole().fee(rate, 1))).sum();
+        let with_all = self.choose_deal(runners, stock.clone());
+        if kept == Amount::ZERO {
+            return with_all;
+        }
+        let mut without = self.choose_deal(runners, Stock { budget: stock.budget - kept, ..stock });
+        without.budget_left += kept;
+        if without.saved >= with_all.saved { without } else { with_all }
     }
 
     /// Coins that a split or a withdrawal spends are taken only if that saves more.

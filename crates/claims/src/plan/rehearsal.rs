@@ -121,7 +121,7 @@ impl Runner {
     }
 
     /// As one transaction with all that follows it.
-    fn whole(&self) -> Self {
+    pub fn whole(&self) -> Self {
         let later = self.later.iter().map(|htlcs| self.follower(htlcs).weight_with(1));
         let (weight, value) = (self.weight + later.sum(), self.value());
         Self { weight, limit: value, saves: value, later: Vec::new(), ..self.clone() }

@@ -166,8 +166,7 @@ fn a_last_premium_leaves_enough_for_another_channels_htlc() {
         let coins = [31_049, 15_524, 77_624, 77_624].map(|sat| times * sat);
         lost_of_mixed_expiries(&coins, &[&small, &large], 3)
     };
-    assert_eq!(lost(2), 0);
-    open_bug::expect_failure!("last-premium-costs-an-htlc", lost(1), right: 0, today: 60_000);
+    assert_eq!([1, 2].map(lost), [0, 0]);
 }
 
 #[test]
