@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -16,9 +17,9 @@ from quorumwatch import aio, pb
 from quorumwatch.v1.gateway_pb2_grpc import GatewayStub
 
 from faults.rig.channel import Channel
-from faults.rig.cluster import NODE, PROGRAM, Cluster
+from faults.rig.cluster import ALL, NODE, PROGRAM, Cluster
 from faults.rig.links import Link
-from faults.rig.verdict import require
+from faults.rig.verdict import expect_wrong, require
 from faults.rig.waiting import PATIENCE, until
 
 
@@ -157,6 +158,26 @@ def test_an_image_whose_network_comes_late_leaves_its_original_serving(cluster: 
         link.is_cut = False
     require(standing(copy, channel) == "fenced", "the image has taken over")
     require(standing(cluster.writer, channel) == "serves", "the image has fenced its original")
+
+
+def test_an_image_that_is_first_to_reach_doubted_replicas_leaves_its_original_serving(
+    cluster: Cluster,
+) -> None:
+    channel, image = Channel(cluster), image_on_another_machine(cluster)
+    original = cluster.processes["gateway"]
+    cluster.kill(*ALL, power_cut=True)
+    original.send_signal(signal.SIGSTOP)
+    cluster.start(0, 1, 2)
+    copy = start_from(cluster, image)
+    until(lambda: "waiting for the cluster" in cluster.log("copy"), "the image to wait")
+    # These are the scene: the image has asked by the first's end, and the original is heard throughout the second.
+    time.sleep(5)
+    original.send_signal(signal.SIGCONT)
+    time.sleep(10)
+    cluster.start(3, 4)
+    found = standing(copy, channel)
+    with expect_wrong("image-is-judged-by-doubted-replicas", today="the image has taken over"):
+        require(found == "fenced", "the image has taken over")
 
 
 def test_an_image_on_another_machine_replaces_its_original_only_once_that_has_stopped(

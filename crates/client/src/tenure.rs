@@ -172,13 +172,14 @@ fn boot() -> Option<String> {
 }
 
 /// `ask` gives, for each replica that answers, whether it hears a writer. Under three say nothing, and allow no takeover either.
+/// Only three that hear none show that no writer has a majority.
 async fn is_heard_for_long<F: Future<Output = Vec<bool>>>(mut ask: impl FnMut() -> F) -> bool {
     let mut first_heard = None::<Instant>;
     loop {
         let has_lasted = first_heard.is_some_and(|at| at.elapsed() >= WRITER_LINGERS);
         let answers = ask().await;
         if answers.len() >= MAJORITY {
-            let is_heard = answers.iter().filter(|hears| **hears).count() >= MAJORITY;
+            let is_heard = answers.iter().filter(|hears| !**hears).count() < MAJORITY;
             if has_lasted || !is_heard {
                 return is_heard;
             }
@@ -252,6 +253,15 @@ mod tests {
             let ask = || ready(rounds.next().unwrap_or(vec![is_alive; 5]));
             assert_eq!(is_heard_for_long(ask).await, is_alive);
         }
+    }
+
+    #[tokio::test]
+    async fn only_three_replicas_that_hear_no_writer_let_an_image_take_over() {
+        let judge = |hearing, deaf| {
+            is_heard_for_long(move || ready([vec![true; hearing], vec![false; deaf]].concat()))
+        };
+        let verdicts = tokio::join!(judge(2, 1), judge(1, 2), judge(2, 2), judge(2, 3), judge(0, 3));
+        assert_eq!(verdicts, (true, true, true, false, false));
     }
 
     #[test]

@@ -67,6 +67,8 @@ pub(super) struct CatchUp {
     backlog_since: Option<Time>,
     /// False while a rejoin is getting on.
     follows_peers: bool,
+    /// A successor is no part of a majority yet, so it needs one peer more.
+    pub is_successor: bool,
 }
 
 impl Default for CatchUp {
@@ -79,6 +81,7 @@ impl Default for CatchUp {
             frees: Frees::default(),
             backlog_since: None,
             follows_peers: true,
+            is_successor: false,
         }
     }
 }
@@ -98,20 +101,24 @@ impl Replica {
 impl CatchUp {
     /// This replica holds all that was saved of any channel by then.
     pub fn current_as_of(&self) -> Option<Time> {
-        self.of_two_peers(|as_of| as_of.trusted)
+        self.of_followed_peers(|as_of| as_of.trusted)
     }
 
     /// It holds all that two peers held by then, who may be doubted. No final answer may rest on this.
     pub fn level_as_of(&self) -> Option<Time> {
-        self.of_two_peers(|as_of| as_of.any)
+        self.of_followed_peers(|as_of| as_of.any)
     }
 
-    fn of_two_peers(&self, time: fn(AsOf) -> Option<Time>) -> Option<Time> {
+    fn of_followed_peers(&self, time: fn(AsOf) -> Option<Time>) -> Option<Time> {
         let mut times: [_; REPLICAS] = std::array::from_fn(|peer| {
             time(self.peers[peer].current_as_of).max(time(self.frees.current_as_of(peer)))
         });
         times.sort_unstable();
-        times[REPLICAS - FOLLOWED]
+        times[REPLICAS - self.followed()]
+    }
+
+    fn followed(&self) -> usize {
+        FOLLOWED + usize::from(self.is_successor)
     }
 
     pub fn tick(&mut self, core: &mut Core, follow_peers: bool) {
@@ -204,7 +211,7 @@ impl CatchUp {
             let doubted_at = self.peers[usize::from(*peer)].doubted_at;
             (!liveness.is_serving(*peer, now), timeouts(*peer).max(FORGIVEN_TIMEOUTS), doubted_at)
         });
-        for replica in followed.into_iter().take(FOLLOWED).filter(|peer| self.listed.is_done(*peer)) {
+        for replica in followed.into_iter().take(self.followed()).filter(|peer| self.listed.is_done(*peer)) {
             let peer = &mut self.peers[usize::from(replica)];
             peer.current_as_of = peer.listed_as_of.take().unwrap_or(peer.current_as_of);
             let may_be_arriving = peer.asked.is_some() && core.liveness.is_sending(replica, now);

@@ -294,6 +294,7 @@ impl Replica {
         // A rejoin that is getting on copies everything anyway.
         let follow_peers = self.is_new_successor()
             || self.rejoin.as_ref().is_none_or(|rejoin| rejoin.is_stuck(self.core.now));
+        self.catch_up.is_successor = self.is_new_successor();
         self.catch_up.tick(&mut self.core, follow_peers);
     }
 

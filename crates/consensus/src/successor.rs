@@ -69,8 +69,10 @@ impl Replica {
         self.is_new_successor() && !self.core.disk.is_full && now < self.progress.at + SEEKS_VOTES_FOR
     }
 
+    /// A value that no peer could give may be readable only on the incumbent, from which the peers mend it.
     pub(super) fn has_copied(&self, now: Time) -> bool {
         self.catch_up.current_as_of().is_some_and(|current| now < current + CURRENT_WITHIN)
+            && self.core.value_mender.lacks_nothing()
     }
 
     pub(super) fn note_progress(&mut self, now: Time) {

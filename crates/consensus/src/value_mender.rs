@@ -56,6 +56,10 @@ impl ValueMender {
         self.cases.extract_if((put.id, Stamp::default())..=key(put), |_, _| true).for_each(drop);
     }
 
+    pub fn lacks_nothing(&self) -> bool {
+        self.cases.is_empty()
+    }
+
     pub fn lacks_bytes_of(&self, put: ValueSummary) -> bool {
         self.cases.contains_key(&key(put))
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::{
     bench::{Bench, HEAD, prelude::*},
     disks::set_disk,
+    values::{copies_values_between_replicas, damage, held, is_put, put},
 };
 
 struct Scene {
@@ -316,8 +317,8 @@ fn a_successor_is_lent_every_nodes_values_under_their_own_names() {
     let mut scene = Scene::new();
     let node = channel::NodeId(0x9a);
     let writer = scene.bench.writer_of(node).unwrap();
-    crate::values::put(&mut scene.bench, writer, 1, b"theirs").unwrap();
-    crate::values::put(&mut scene.bench, 0, 1, b"the first node's").unwrap();
+    put(&mut scene.bench, writer, 1, b"theirs").unwrap();
+    put(&mut scene.bench, 0, 1, b"the first node's").unwrap();
     scene.fitness[0].is_draining = true;
     scene.claim(0, 1);
     scene.successors[0].1.is_copying = true;
@@ -329,4 +330,58 @@ fn a_successor_is_lent_every_nodes_values_under_their_own_names() {
     scene.bench.deliver();
     let Body::Answer(Answer::Copies { values, .. }) = &scene.bench.held[0].2.body else { panic!("no copy") };
     assert_eq!(&*values[0].bytes, b"theirs");
+}
+
+/// Replicas 1 and 2 never get the value. The successor of replica 0 takes its place on the bench, and only reads.
+fn successor_beside_two_that_lack_a_value(damaged: &[usize]) -> Bench {
+    let mut bench = Bench::new();
+    bench.pass_only(|from, to, message| {
+        !copies_values_between_replicas(from, message)
+            && (!is_put(message) || !matches!(to, Address::Replica(1 | 2)))
+    });
+    put(&mut bench, 0, 1, b"saved").unwrap();
+    bench.silence_writers();
+    bench.pass_only(|from, _, message| match (from, &message.body) {
+        (Address::Client(_), _) => false,
+        (Address::Replica(0), Body::Request(request)) => matches!(
+            request,
+            Request::Ping
+                | Request::Lineage
+                | Request::Changes(_)
+                | Request::FetchValues(_)
+                | Request::InspectValues(_)
+        ),
+        (_, Body::Request(Request::FetchValues(_) | Request::InspectValues(_))) => false,
+        _ => true,
+    });
+    bench.restore(0, Default::default());
+    bench.replicas[0].as_mut().unwrap().take_place(placement(1, "new:1"), Roster::default());
+    damage(&mut bench, damaged, 1);
+    bench
+}
+
+fn has_copied(bench: &Bench) -> bool {
+    !bench.replicas[0].as_ref().unwrap().greeting(bench.now).claim.unwrap().is_copying
+}
+
+#[test]
+fn a_successor_has_not_copied_while_it_is_level_with_only_two_peers() {
+    let mut bench = successor_beside_two_that_lack_a_value(&[]);
+    bench.wait_until(has_copied);
+    assert_eq!(held(&bench, 0, 1), Some(&b"saved"[..]));
+}
+
+#[test]
+fn a_successor_has_not_copied_while_no_peer_can_read_a_value() {
+    let mut bench = successor_beside_two_that_lack_a_value(&[3, 4]);
+    for _ in 0..100 {
+        bench.wait(100);
+        assert!(!has_copied(&bench));
+    }
+    bench.pass_only(|from, to, _| from != Address::Replica(0) && to != Address::Replica(0));
+    let writer = bench.new_writer();
+    put(&mut bench, writer, 1, b"again").unwrap();
+    bench.heal();
+    bench.wait_until(has_copied);
+    assert_eq!(held(&bench, 0, 1), Some(&b"again"[..]));
 }
