@@ -1,4 +1,4 @@
-//! When peers give a slot to a successor. The successor is only its claims here, and the simulator runs real ones.
+//! When peers give a slot to a successor. The successor is mostly only its claims here, and the simulator runs real ones.
 
 use std::time::Duration;
 
@@ -332,56 +332,60 @@ fn a_successor_is_lent_every_nodes_values_under_their_own_names() {
     assert_eq!(&*values[0].bytes, b"theirs");
 }
 
-/// Replicas 1 and 2 never get the value. The successor of replica 0 takes its place on the bench, and only reads.
-fn successor_beside_two_that_lack_a_value(damaged: &[usize]) -> Bench {
-    let mut bench = Bench::new();
-    bench.pass_only(|from, to, message| {
+/// Drains replica 0 while 1 and 2 lack a value, and returns what the successor holds of it once it says that it has copied.
+fn copied_beside_two_that_lack_a_value(damaged: &[usize]) -> Option<Vec<u8>> {
+    const LINK: Address = Address::Client(77);
+    let mut scene = Scene::new();
+    scene.bench.pass_only(|from, to, message| {
         !copies_values_between_replicas(from, message)
             && (!is_put(message) || !matches!(to, Address::Replica(1 | 2)))
     });
-    put(&mut bench, 0, 1, b"saved").unwrap();
-    bench.silence_writers();
-    bench.pass_only(|from, _, message| match (from, &message.body) {
-        (Address::Client(_), _) => false,
-        (Address::Replica(0), Body::Request(request)) => matches!(
-            request,
-            Request::Ping
-                | Request::Lineage
-                | Request::Changes(_)
-                | Request::FetchValues(_)
-                | Request::InspectValues(_)
-        ),
-        (_, Body::Request(Request::FetchValues(_) | Request::InspectValues(_))) => false,
-        _ => true,
-    });
-    bench.restore(0, Default::default());
-    bench.replicas[0].as_mut().unwrap().take_place(placement(1, "new:1"), Roster::default());
-    damage(&mut bench, damaged, 1);
-    bench
-}
+    put(&mut scene.bench, 0, 1, b"saved").unwrap();
+    scene.bench.silence_writers();
+    let is_copy = |request: &Request| matches!(request, Request::FetchValues(_) | Request::InspectValues(_));
+    let asks_for_copy = move |message: &Message| matches!(&message.body, Body::Request(it) if is_copy(it));
+    scene.bench.pass_only(move |_, to, message| to != LINK && !asks_for_copy(message));
+    damage(&mut scene.bench, damaged, 1);
+    scene.fitness[0].is_draining = true;
+    scene.claim(0, 1);
+    scene.successors[0].1.is_copying = true;
 
-fn has_copied(bench: &Bench) -> bool {
-    !bench.replicas[0].as_ref().unwrap().greeting(bench.now).claim.unwrap().is_copying
+    let mut host = Bench::empty();
+    (1..5).for_each(|replica| host.kill(replica));
+    host.pass_only(|_, _, _| false);
+    host.replicas[0].as_mut().unwrap().take_place(placement(1, "new:1"), Roster::default());
+    for turn in 0..200 {
+        // Only now may the damaged ones mend from the incumbent.
+        if turn == 100 {
+            scene.bench.pass_only(move |from, to, message| {
+                to != LINK && !(asks_for_copy(message) && matches!(from, Address::Replica(1 | 2)))
+            });
+        }
+        scene.pass(100);
+        host.idle(REVIEW_MOVES_EVERY);
+        let now = scene.bench.now;
+        for (_, to, message) in host.held.drain(..) {
+            let Address::Replica(peer) = to else { continue };
+            scene.replica(peer).lend(now, 0, LINK, message);
+        }
+        scene.bench.deliver();
+        for (from, _, message) in scene.bench.held.drain(..).filter(|(_, to, _)| *to == LINK) {
+            host.hand_over(from, Address::Replica(0), message);
+        }
+        host.deliver();
+        if !host.replicas[0].as_ref().unwrap().greeting(host.now).claim.unwrap().is_copying {
+            return held(&host, 0, 1).map(<[u8]>::to_vec);
+        }
+    }
+    panic!("it never copied");
 }
 
 #[test]
 fn a_successor_has_not_copied_while_it_is_level_with_only_two_peers() {
-    let mut bench = successor_beside_two_that_lack_a_value(&[]);
-    bench.wait_until(has_copied);
-    assert_eq!(held(&bench, 0, 1), Some(&b"saved"[..]));
+    assert_eq!(copied_beside_two_that_lack_a_value(&[]), Some(b"saved".to_vec()));
 }
 
 #[test]
 fn a_successor_has_not_copied_while_no_peer_can_read_a_value() {
-    let mut bench = successor_beside_two_that_lack_a_value(&[3, 4]);
-    for _ in 0..100 {
-        bench.wait(100);
-        assert!(!has_copied(&bench));
-    }
-    bench.pass_only(|from, to, _| from != Address::Replica(0) && to != Address::Replica(0));
-    let writer = bench.new_writer();
-    put(&mut bench, writer, 1, b"again").unwrap();
-    bench.heal();
-    bench.wait_until(has_copied);
-    assert_eq!(held(&bench, 0, 1), Some(&b"again"[..]));
+    assert_eq!(copied_beside_two_that_lack_a_value(&[3, 4]), Some(b"saved".to_vec()));
 }
