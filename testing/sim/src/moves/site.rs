@@ -125,6 +125,8 @@ impl Site {
             quorum::Date::after_start(self.now),
         );
         replica.take_place(host.placement.clone(), host.stored.clone());
+        // With no height, the writer would withhold the signatures of every offer.
+        replica.set_chain(quorum::ChainStatus { height: Some(1), ..Default::default() });
         self.runs += 1;
         host.process =
             Some(Process { replica, store: opened.store, signer, run: self.runs, next_review: self.now });
