@@ -4,33 +4,35 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 
 ## Next, worst first
 
-1. **Regressions that are still open.** `doubt-leaves-an-htlc-undefended` loses an HTLC that 0.5.0 wins. `ldk-third-reboot-stalls-node` and `ldk-trial-frees-no-room` come from the same fixes, which stay since they end revoked states. `lone-coin-is-too-dear-for-a-small-htlc` is the rest of one in the fee wallet.
+1. **Regressions since 0.5.0 that are still open.** `spent-channel-takes-steps` and `proof-wait-holds-failures` end together, if the freeze of a spent channel passes the wait for a proof. That needs the model. `last-premium-costs-an-htlc`, and what is left of `lone-coin-is-too-dear-for-a-small-htlc` and `doubt-leaves-an-htlc-undefended`, lose HTLCs that 0.5.0 wins.
 2. **Losses with a fix left to try.** Each file names it.
-   - The fee wallet's last blocks: `first-split-still-loses-a-race`, which has no test yet, `last-claims-share-coins-badly`, `short-wallet-misses-a-last-rise`, `small-htlcs-take-the-only-coin` and `short-wallet-keeps-under-nine-tenths`. Each mend there has added a case to the dealing of coins, which wants one rule.
-   - `fees-outgrow-wallet`, `unseen-rival-delays-claim` and `barely-worthwhile-penalty-waits`.
-   - `neighbours-preimage-on-one-disk`, `cln-cut-off-disk-takes-preimage` and `ldk-refused-claim-on-closed-channel`.
-   - Whole images: `distant-fork-goes-unmarked`, `ldk-images-repeat-a-forward`, `ldk-two-acting-histories-keep-one` and `restored-values-merge-by-stamp`.
-3. **Open, though a second reader accepts that no fix can work:** `unvetoed-step-comes-back`, `slow-old-block-looks-like-a-pin` and `cut-batch-spends-the-wallet-early`. So are the two that publish a revoked state, short of memory outside the five machines. The figures for `padding-after-the-forward` have had no second reader.
-4. **Moves.** The voters must follow the placer's rule, and a successor must copy before it asks for votes. The model has no hung replica yet. Nobody has traced the successor that "replaced a replica whose host was not yet given up".
-5. **The pages' disagreements with each other** have not been gone through, and the figures of `ldk_failover` predate its 15 slots.
+   - `fees-outgrow-wallet`: a floor that is safe to 200 sat/vB was built, and saves more than it loses. It was not kept, since it needs a larger recommended wallet and 28 tests resized. A second reader says to adopt it.
+   - `ldk-no-start-after-two-disks-missed-a-step`, `ldk-exit-at-a-claim`, `ldk-filling-disks-need-a-restart` and `ldk-unsaved-claim-is-collected`.
+   - `far-htlcs-take-the-last-coins`, `short-wallet-keeps-under-nine-tenths`, `barely-worthwhile-penalty-waits`, `padding-after-the-forward`, and the lost HTLCs of `unseen-rival-delays-claim`.
+   - `failure-and-preimage-both-told`. `third-twin-is-not-judged` needs a new field in the step.
+   - Whole images: `ldk-second-boot-on-images-loses-history`, `ldk-idle-trial-outranks-a-later-one`, `ldk-two-acting-histories-keep-one`, `ldk-images-repeat-a-forward`, `restored-values-merge-by-stamp` and `distant-fork-goes-unmarked`. For the last, digests at powers of two miss a recent fork, and comparing history rows would take a dropped tail's row for a fork, and so strand a sound channel. Neither was built.
+3. **Open, though a second reader accepts that no fix can work:** `unvetoed-step-comes-back`, `slow-old-block-looks-like-a-pin` and `cut-batch-spends-the-wallet-early`. So are two that publish a revoked state, short of memory outside the five machines. The arguments in `old-majority-takes-no-doubt` and `doubt-leaves-an-htlc-undefended` have had no second reader.
+4. **Stops.** For `payers-dust-closes-channel` a second reader finds the refusal right, and would have the dust limit judged at the opening.
+5. **The release.** Its number is still 0.5.0, so `status` cannot tell a half-upgraded cluster. The figures of `ldk_failover` predate its 15 slots.
 
 ## Gaps in fixes, known from reading, with no test
 
 Those that could lose money come first.
 
-- A standby on the library of 0.5.0 does not see the mark of a close that had no token, and could revoke the published commitment. That rule has no model, and nor has Core Lightning's refusal to sign a revoked commitment.
-- Replicas of 0.5.0 never get a node's doubt, so they may close such a channel. A gateway of 0.5.0 still reads a timed-out HTLC as paid after a retry.
-- LDK: a commitment that arrives just as the disks fill needs a restart, or its forward is lost. On a node's own store, an exit within milliseconds of a claim leaves the preimage to the next start.
-- `recover` still empties the fee wallet if all five salvaging replicas are down. A doubted store forgets an added node at a restart, until that node connects.
-- A Bitcoin node that falsely names a rival or a missing input is believed. One claim that every node rejects may mark all five as unable to send.
-- A dropped withdrawal's coins back no forwards while it can still confirm. One random scene with a short wallet won under half of what 0.5.0 won, and closes in their last chance that were ordered one by one once lost 4 of 6 where the earlier build lost 2.
-- A node that speaks the wire can make any number of records.
-- A full ZFS disk blocks an upgrade. Copies can fill a smaller disk whatever the quota. Several nodes' puts can exceed a full rejoin's 8 MiB, and a long backlog of puts can use the freezes' reserve. A fast writer once reached 150% of its quota and filled three disks of 128 MiB. Neighbours can shrink a node's quota below its use.
-- A funded Core Lightning channel with under 30 slots now gets the fee limit of 30, which raises it for operators who had chosen fewer. LDK's cap on the rate is 25 sat/vB until the guard first looks at the channels.
-- An agent that is started with another host's bundle acts as that host. Taking in a pool's copied operator's bundle may overwrite a newer roster.
-- `lag_ms` and the cover for forwards still count doubted peers. A replica of 0.5.0 polls a doubted new one without a pause. The wire has new messages under its old number.
-- Untried leads: `HtlcFailed` came 10 blocks late once, inside the wait for a proof. A read lacked a told failure once, 4 s after four Bitcoin nodes had gone. Updates that wait on full disks may block reads, and `check_secret` may never end beside a full and lagging replica.
+- Withheld signatures: a step that a new writer sends to a frozen channel is not judged, and nor is one whose node was paused with the answer in hand.
+- Core Lightning judges the peer's dust limit only on channels that the peer funds. Its receipts may hang under a small quota.
+- `recover` still empties the fee wallet if all five salvaging replicas are down. LDK's `recover` may wait on full disks beside an undecided step. A doubted store forgets an added node at a restart, until that node connects.
+- Between two nodes of one cluster, a payer was told `Preimage` while its timeout confirmed. That was seen in runs, and not reduced to a scene. A neighbour's preimage from the chain may still flip a failure of an absent HTLC.
+- Two random scenes of the last blocks lost more than before their new deal, once each: 206,000 sat against 106,000, and 1,140,000 against 1,040,000. The sieges of a short wallet lost 260 million sat against 254.
+- A node that does not use the writer can make any number of records.
+- A full ZFS disk blocks an upgrade. Copies can fill a smaller disk whatever the quota, and a long backlog of puts can use the freezes' reserve. Overwrites alone once took a store from 76% of its quota to 101%. A node with over 4,096 adopted channels cannot close them all on disks that are down to their reserve.
+- LDK: a kill between a trial's first acting entry and its mark seems to prevent any graft, and a graft lets the images' sweeper replace the real one. Each blackout uses up to 512 of a node's ids for good. Its cap on the rate is 25 sat/vB until the guard first looks at the channels.
+- Pools: a machine that has never served cannot check its first bundle if it is addressed by name. One with a new address stays the old host. A successor that never gets within 2 s of the load copies for ever. Agents of 0.5.0 do not report a copy's progress.
+- A replica of 0.5.0 polls a doubted new one without a pause, and a full one may never count as level. The wire has new messages under its old number.
+- With three witnesses' disks replaced at a restart, `status` says that updates resume by themselves, and only the alarm says to restart.
 - The changes to the systemd units have not run under systemd. The fees of a mass close were not measured again.
+
+Three rules have no model: a preimage's three copies for other nodes' parts, an LDK store's grafts, and the withheld signatures.
 
 ## Checks that had become weaker
 
@@ -53,16 +55,19 @@ Newly looser, by second readers, and to be put right:
 
 - The simulator's test of coverage may take 2,000 seeds, where it took 205, and the scene of a last holder replaces two of 28 focuses.
 - Two scenes of forwards have wallets a tenth larger, one of fees runs at 5,000 sat/vB and not 900, and one of withdrawals builds its conflict by hand.
-- The gateway's flood may come 20 times. No test shows that `move` repeats its order.
-- The simulator's `came_late` excuses a late HTLC that was forwarded again, and `is_of_use` cannot catch a stale `EndedOffer`.
-- The LDK rig's payers wait for a free slot, so at most 15 payments are in flight, and 5 on each channel of `ldk_failover`. Core Lightning's scene at 151 sat/vB now passes by a declined opening.
+- The gateway's flood may come 20 times.
+- The LDK rig's payers wait for a free slot, so at most 15 payments are in flight, and 5 on each channel of `ldk_failover`.
+- No test on real processes blacks out a successor that has copied and been accepted. The judge of traces excuses a hasty repair that joins late, and the pool's world never forgets that a cell has ailed.
+- No LDK scene has a peer greet a running node again on images. The test of an awaited split was eased by a block after it failed.
+- Two rigs of the protocol now give their restored replicas a Bitcoin node, since an offer waits for a height. Six tests failed without that, and no second reader has seen the change.
 
 ## Not yet run
 
-- 20,000 seeds or sieges of any kind, any siege on 0.5.0, the mutants as a whole, and the audit's storms. The simulator draws failing witnesses, but found neither of their mutants.
-- The steps on the clock five times in a row. About 55 new tests, and LDK's older scenes on images, were not seen to fail without their fixes.
-- No tester has tried the latest fixes of pools and full disks, LDK's claims, heights and fundings, the wallet's last two changes, or the mends of regressions.
-- What LDK's marks and Core Lightning's further flushes cost an update. The cluster's own wait went from 1.63 to 2.48 ms at p50 and from 3.62 to 4.27 at p99, in medians of three runs of 0.5.0 and of 4492d4e5. That is about what [the witness](durable-witness.md) alone had cost.
+- 20,000 seeds or sieges of any kind, any siege on 0.5.0, the audit's storms, and the steps on the clock five times in a row.
+- The simulator alone finds an answer that outruns the witness, a peer's `error` that skips the wait, and two of three mutants of lost values. It [does not find](mutants.md) a witness's failed flush, an emptied peer's denial, or any of seven mutants that a rogue node could use.
+- Many of the older new tests, and some of the latest, were not seen to fail without their fixes. Those with a mutant were.
+- No tester has tried the mends of the latest regressions, or played LDK's doubts, thin penalties, and preimages among several nodes.
+- What LDK's marks and Core Lightning's further flushes cost an update.
 
 An independent tester cut the power 320 times in compactions of values, 120 times in shipments and 315 times in migrations from 0.5.0, with unflushed writes dropped, and nothing was lost. Some cuts of shipments came after the rejoin had ended.
 
@@ -93,3 +98,17 @@ An independent tester cut the power 320 times in compactions of values, 120 time
 Of those eight, `full_in_mass_close` and `read_error_once history` passed at a lower load. `paid_on_closed_channel` allows 2 s for forwards to resume: under load 0.5.0 fails it too, and with 8 s it passes.
 All 229 were played again at 4492d4e5, beside builds, and 226 were right. `pruned_room_on_full_disks` fills the disks with values, which the quota now prevents, so it needs a replacement. `mended_without_rows` missed its moment for the power cut.
 `full_in_mass_close` had 586 of 600 channels frozen in time, at a load of about 160, and has not been rerun.
+
+Later runs, at a load of 150 to 300:
+
+| run | cause |
+| --- | --- |
+| Three testers showed 29 faults, and four testers of the fixes 23 more | Each has its file, or a paragraph in that of the fix |
+| The replay `blackout` at ac045252 | [A fix](bugs/spent-channel-takes-steps.md) stalled a step for a minute, and was taken out |
+| The replays `cheats_in_mass_close`, `closes_overflow`, `mass_close_five_nodes` and `pool_splits`, in the same run | Late penalties, late closes and a stall of 5 s, beside builds. Not traced |
+| Six tests of the protocol at 06e6dfc0 | Offers wait for a height, which their rigs did not give |
+| LDK's declined payer, with its old bound back | It forwards nothing, which is now marked as [the open bug](bugs/ldk-one-payer-stops-all-forwards.md) |
+| `test_an_operators_requests_hold_up_no_update`, once | It waited 2.2 s against 2. Not proven |
+| LDK's `only_a_close_that_the_node_orders…`, once under a mutant | By reading, it read the order once. It now waits for it |
+| `ldk_fleet` and `the_history_limit_forces_no_close` on a slow machine | A channel's 15 slots were full. Their payers now wait |
+| Five drains at once, 4 of 10, and a test of an old store, 2 of 10 | Peers did not answer a copying successor's pings, and `admit` had a race. Both are mended |
