@@ -4,7 +4,7 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 
 ## Next, worst first
 
-1. **Regressions since 0.5.0 that are still open.** `spent-channel-takes-steps` and `proof-wait-holds-failures` end together, if the freeze of a spent channel passes the wait for a proof. That needs the model. `last-premium-costs-an-htlc`, and what is left of `lone-coin-is-too-dear-for-a-small-htlc` and `doubt-leaves-an-htlc-undefended`, lose HTLCs that 0.5.0 wins.
+1. **Regressions since 0.5.0 that are still open.** `spent-channel-takes-steps` and `proof-wait-holds-failures` end together, if the freeze of a spent channel passes the wait for a proof. That needs the model. What is left of `lone-coin-is-too-dear-for-a-small-htlc` and `doubt-leaves-an-htlc-undefended` loses HTLCs that 0.5.0 wins.
 2. **Losses with a fix left to try.** Each file names it.
    - `fees-outgrow-wallet`: a floor that is safe to 200 sat/vB was built, and saves more than it loses. It was not kept, since it needs a larger recommended wallet and 28 tests resized. A second reader says to adopt it.
    - `ldk-no-start-after-two-disks-missed-a-step`, `ldk-exit-at-a-claim`, `ldk-filling-disks-need-a-restart` and `ldk-unsaved-claim-is-collected`.
