@@ -27,6 +27,7 @@ Those that could lose money come first.
 - A node that does not use the writer can make any number of records.
 - A full ZFS disk blocks an upgrade. Copies can fill a smaller disk whatever the quota, and a long backlog of puts can use the freezes' reserve. Overwrites alone once took a store from 76% of its quota to 101%. A node with over 4,096 adopted channels cannot close them all on disks that are down to their reserve.
 - LDK: a kill between a trial's first acting entry and its mark seems to prevent any graft, and a graft lets the images' sweeper replace the real one. Each blackout uses up to 512 of a node's ids for good. Its cap on the rate is 25 sat/vB until the guard first looks at the channels.
+- If a value is unreadable on all five replicas, no live one moves, not even a hung one, until it is put again. A successor waits only 5 s for a gap in history.
 - Pools: a machine that has never served cannot check its first bundle if it is addressed by name. One with a new address stays the old host. A successor that never gets within 2 s of the load copies for ever. Agents of 0.5.0 do not report a copy's progress.
 - A replica of 0.5.0 polls a doubted new one without a pause, and a full one may never count as level. The wire has new messages under its old number.
 - With three witnesses' disks replaced at a restart, `status` says that updates resume by themselves, and only the alarm says to restart.
@@ -59,7 +60,7 @@ Newly looser, by second readers, and to be put right:
 - The LDK rig's payers wait for a free slot, so at most 15 payments are in flight, and 5 on each channel of `ldk_failover`.
 - No test on real processes blacks out a successor that has copied and been accepted. The judge of traces excuses a hasty repair that joins late, and the pool's world never forgets that a cell has ailed.
 - No LDK scene has a peer greet a running node again on images. The test of an awaited split was eased by a block after it failed.
-- Two rigs of the protocol now give their restored replicas a Bitcoin node, since an offer waits for a height. Six tests failed without that, and no second reader has seen the change.
+- Two rigs of the protocol now give their restored replicas a Bitcoin node, since an offer waits for a height. So does the simulator's rig of moves. Seven tests failed without that, and no second reader has seen the change, nor the split of `unseen-rival-delays-claim`'s test and the last edits of LDK's scenes.
 
 ## Not yet run
 
@@ -67,7 +68,7 @@ Newly looser, by second readers, and to be put right:
 - The simulator alone finds an answer that outruns the witness, a peer's `error` that skips the wait, and two of three mutants of lost values. It [does not find](mutants.md) a witness's failed flush, an emptied peer's denial, or any of seven mutants that a rogue node could use.
 - Many of the older new tests, and some of the latest, were not seen to fail without their fixes. Those with a mutant were.
 - No tester has tried the mends of the latest regressions, or played LDK's doubts, thin penalties, and preimages among several nodes.
-- What LDK's marks and Core Lightning's further flushes cost an update.
+- What LDK's marks and Core Lightning's further flushes cost an update. The cluster's own wait went from 1.53 to 2.42 ms at p50 and from 3.51 to 4.31 at p99, in medians of three runs of 0.5.0 and of 18128463. That is about what [the witness](durable-witness.md) alone had cost.
 
 An independent tester cut the power 320 times in compactions of values, 120 times in shipments and 315 times in migrations from 0.5.0, with unflushed writes dropped, and nothing was lost. Some cuts of shipments came after the rejoin had ended.
 
@@ -106,9 +107,12 @@ Later runs, at a load of 150 to 300:
 | Three testers showed 29 faults, and four testers of the fixes 23 more | Each has its file, or a paragraph in that of the fix |
 | The replay `blackout` at ac045252 | [A fix](bugs/spent-channel-takes-steps.md) stalled a step for a minute, and was taken out |
 | The replays `cheats_in_mass_close`, `closes_overflow`, `mass_close_five_nodes` and `pool_splits`, in the same run | Late penalties, late closes and a stall of 5 s, beside builds. Not traced |
-| Six tests of the protocol at 06e6dfc0 | Offers wait for a height, which their rigs did not give |
+| Six tests of the protocol at 06e6dfc0, and 23 of 51 seeds of moves | Offers wait for a height, which their rigs did not give |
 | LDK's declined payer, with its old bound back | It forwards nothing, which is now marked as [the open bug](bugs/ldk-one-payer-stops-all-forwards.md) |
 | `test_an_operators_requests_hold_up_no_update`, once | It waited 2.2 s against 2. Not proven |
 | LDK's `only_a_close_that_the_node_orders…`, once under a mutant | By reading, it read the order once. It now waits for it |
 | `ldk_fleet` and `the_history_limit_forces_no_close` on a slow machine | A channel's 15 slots were full. Their payers now wait |
 | Five drains at once, 4 of 10, and a test of an old store, 2 of 10 | Peers did not answer a copying successor's pings, and `admit` had a race. Both are mended |
+| Of the 229 reproductions of older bugs, at a657a7b8, `pruned_room_on_full_disks`. The other 228 were right, `full_in_mass_close` among them | It fills the disks with values, which the quota prevents. A copy that fills them with other data passed, after one whose single filler left them short of full |
+| The reproductions of a removed node's values, and of scattered frees | The same. The first has a replacement in `operator/nodes.rs`, and a copy of the second passed |
+| A whole CI run at 18128463 did not link LDK's tests | Its incremental cache came from a build that had been killed. It was cleared, and the run begun again |
