@@ -64,7 +64,7 @@ Newly looser, by second readers, and to be put right:
 
 ## Not yet run
 
-- 20,000 seeds or sieges of any kind, any siege on 0.5.0, the audit's storms, and the steps on the clock five times in a row.
+- 20,000 of the other kinds than plain seeds and sieges, those of the wallet among them, any siege on 0.5.0, the audit's storms, and the steps on the clock five times in a row.
 - The simulator alone finds an answer that outruns the witness, a peer's `error` that skips the wait, and two of three mutants of lost values. It [does not find](mutants.md) a witness's failed flush, an emptied peer's denial, or any of seven mutants that a rogue node could use.
 - Many of the older new tests, and some of the latest, were not seen to fail without their fixes. Those with a mutant were.
 - No tester has tried the mends of the latest regressions, or played LDK's doubts, thin penalties, and preimages among several nodes.
@@ -116,3 +116,4 @@ Later runs, at a load of 150 to 300:
 | Of the 229 reproductions of older bugs, at a657a7b8, `pruned_room_on_full_disks`. The other 228 were right, `full_in_mass_close` among them | It fills the disks with values, which the quota prevents. A copy that fills them with other data passed, after one whose single filler left them short of full |
 | The reproductions of a removed node's values, and of scattered frees | The same. The first has a replacement in `operator/nodes.rs`, and a copy of the second passed |
 | A whole CI run at 18128463 did not link LDK's tests | Its incremental cache came from a build that had been killed. It was cleared, and the run begun again |
+| 4 of 20,000 seeds at 18128463. All of 20,000 sieges passed | [An open bug](bugs/values-stay-stuck-after-a-storm.md) |

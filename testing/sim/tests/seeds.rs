@@ -189,3 +189,9 @@ fn three_givers_that_return_in_quick_succession_bring_their_update_back() {
     let broken = restore(4694, false).violation.map_or("none", |violation| violation.rule);
     open_bug::expect_race!("quick-return-strands-a-saved-update", broken, right: "none", today: "a channel with one history closes");
 }
+
+#[test]
+fn values_are_put_and_read_again_after_every_storm() {
+    let stuck = [3538, 7812].into_iter().filter(|seed| storm(*seed, false).violation.is_some()).count();
+    open_bug::expect_race!("values-stay-stuck-after-a-storm", stuck, right: 0, today: 1..=2);
+}
