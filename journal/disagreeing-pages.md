@@ -11,10 +11,11 @@
 
 These were not made stronger:
 
-- Three stores whose durable witnesses are gone at a boot still wait for `attest`. They look just like backups on new machines.
+- Three stores that start with neither witness still wait for `attest`. They look just like backups on new machines.
 - A penalty needs one replica that holds the revocation, and no rule can stand in for the secret.
 - A refusal for `ClusterBehind` still keeps the facts that a replica can check, since they may be all that punishes a cheat.
-- A node from an old backup is a covered fault only for its guarded channels' commitments. The page of promises had claimed more than the connectors' pages, and the cluster never holds an unguarded channel's state.
+- A node from an old backup is a covered fault, but channels that the cluster does not guard are outside the promises. It never holds their state.
+- An LDK node's `remove` waits on full disks, where one page had said that it always works. It needs an entry in the store's log.
 - A pool still needs `pool renew` after a repair. Handing a new standby the seed by itself would put the seed on the network.
 
 "Cheats are punished" asks for three replicas that reach the chain, where one page shows that one will do. The promise stays the weaker, since a lone Bitcoin node may be wrong.

@@ -17,3 +17,6 @@
 
 **Mended in part.** While such a penalty can be in time, the unsent closes that have two blocks to spare and no HTLC at risk bid only 2% over the going rate. `a_penalty_that_is_only_just_worth_its_fee_goes_ahead_of_our_closes` now passes them with 14,000 and 13,500 sat.
 Those closes lose a block to any rise meanwhile, and are signed again for their premium. What is left are closes that are out already, and those with no block to spare.
+
+**A second reader** agrees that closes which are out cannot be taken back, and that the wait loses no money, since the cheater can take these outputs only after its delay. It does not show that no fix can work.
+Paying the difference costs about 2,100 sat for each output. Or closes could always leave a small part of each block to bids at the going rate, which takes that much from a mass close's spare block. Neither was tried.

@@ -14,3 +14,6 @@ The adopted peer shows the same secret in both. The guarded peer stays away, or 
 So lifting the doubt on a peer's greeting would serve only a peer that lies. One that wants the HTLC stays away.
 
 **Left to try.** Reboots one at a time lose nothing, but nothing records yet that they were not at once.
+
+**A second reader** accepts the argument for a blackout, by reading. Opening no guarded channel until every adopted peer has greeted the node would not escape it, since a peer can greet as of the backup and show its proof later.
+Reboots one at a time can be mended in the node alone: while three of the noted lives last, it notes today's lives in their place. It must note none that has yet to rejoin, or two images and a later third would pass.

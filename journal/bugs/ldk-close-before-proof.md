@@ -2,7 +2,7 @@
 
 - State: fixed
 - Harm: revoked state
-- Found by: the fixer of the LDK connector
+- Found by: a developer of the LDK connector
 - Test: `restored_stores_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `whole_images_refund_none_that_is_newer_than_both_backups` in `crates/ldk/tests/node/lost_forwards.rs`, `restored_stores_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`, `whole_images_refund_none_beside_an_orphaned_offer` in `crates/ldk/tests/node/lost_forwards.rs`
 
 **How it showed.** All five stores were restored, and the node's with them. LDK closed a channel at its start, as it does for an overdue HTLC, and the cluster froze it at a revoked commitment.

@@ -2,7 +2,7 @@
 
 - State: open
 - Harm: stops
-- Found by: a fixer of the connectors
+- Found by: a developer of the connectors
 - Test: `a_guarded_channel_beside_an_adopted_one_keeps_within_its_limit` in `crates/ldk/tests/node/spikes.rs`
 
 **How it showed.** Beside an adopted channel, a guarded one went to 150 sat/vB, where a payer who fills its slots passes its fee limit. That begins at 104 sat/vB, or at 36 for a channel from 0.5.0.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Harm: revoked state
-- Found by: the fixer of the LDK connector
+- Found by: a developer of the LDK connector
 - Test: `a_proof_for_a_channel_that_ldk_has_closed_stops_both` in `crates/ldk/tests/node/proofs.rs`
 
 **How it showed.** The cluster and the node's store in it were restored from old disks, LDK closed a channel, and the node restarted. The peer's greeting proved the loss, and the cluster went on taking its revoked commitment for current.

@@ -15,3 +15,6 @@
 
 - Splitting the coin before the priced-out close bids takes 141 vB, which is 42,300 sat in that spike and 21,150 at 150 sat/vB. That is paid each time, whether or not such an HTLC comes.
 - Any bid that waits in the mempool has to be outbid. With none, [such closes miss their cheap blocks](lone-coin-misses-cheap-blocks.md), which lost 90,000 sat and more.
+
+**A second reader** agrees that once the bid is out, taking the coin back costs more than such an HTLC brings. That does not show that no fix can work, since the split is priced only in the spike.
+Left to try: split a wallet's only coin on any calm block, for 1,410 sat at 10 sat/vB, so that the cap of half keeps one free. That leaves a wallet that is first funded in a spike, as the test's is.

@@ -11,3 +11,6 @@
 
 **No fix in a later release can work.** The three are a majority and need no other program to close. They hold a close only for a secret of a channel whose keys they have, and the node has none. Any other state that it could save is signed by the peer, who may have its secret.
 A guarded peer's proof does stop them. Take new images after the upgrade, or upgrade an image before it serves.
+
+**A second reader** accepts this, by reading. The three can be cut off from every upgraded program and still close for an HTLC. The argument leaves out two things, and neither is a fix.
+A newer `close` could refuse to give the order, which spares only ordered closes. And 0.5.0 also holds a close for the receipt of an update that it has dropped, but a node gets one only by breaking the writer's rules, and that channel then takes no update again.

@@ -20,4 +20,7 @@
 
 The order in which the node saves the revocation and the step proves nothing, since it may gather both messages into one step. A refusal in the second history would stall the channel until it closes.
 
-**The bound.** The third part takes the place of an equal one, so no more is at stake than when the second was judged. `may_forward` judges it rightly. Nobody else has checked this argument.
+**The bound.** The third part takes the place of an equal one, so no more is at stake than when the second was judged. `may_forward` judges it rightly.
+
+**A second reader** accepts this for today's steps, and so does a third. It does not show that no fix can work: an optional field in the step, such as the node's count of HTLCs offered so far, would tell the two histories apart for a node that sets it.
+The test's scene lacks the peer's own HTLC, so a rule that only notices two unchanged commitments would pass it and mend nothing.
