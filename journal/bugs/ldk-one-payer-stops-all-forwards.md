@@ -10,3 +10,5 @@
 **Cause.** LDK asks nobody before it forwards. The connector declines by raising the onward channels' deltas, which stops every payer alike. So it cannot apply [the rule that leaves room](one-payer-stops-all-forwards.md).
 
 **Tried.** 55a8189f had LDK park such a forward, and then failed it. That was undone, since [the failure was permanent](ldk-decline-erases-onward-channel.md). Left to try: give the guard the node's key, so that it can open the onion.
+
+**The scene in `declines.rs`** has one payer, and shows only that a burst which the wallet cannot cover is declined whole. Its mark passes with any number under 48, so only the test in `books.rs` would notice a fix.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the operator's tools
-- Test: `a_replica_of_an_old_release_is_listed_no_digest_that_it_would_take_for_facts` in `crates/consensus/tests/protocol/listing.rs`
+- Test: none since wire version 4, which no replica of 0.3.0 speaks
 
 **How it showed.** At 800 updates a second, with 300 ms round trips and four replicas upgraded, the fifth lagged 24 s. `status --wait` failed, so the runbook forbade its upgrade.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the guards and limits
-- Test: `a_receipt_proves_nothing_of_another_channel_or_place` in `crates/consensus/tests/protocol/proofs.rs`
+- Test: `a_receipt_proves_nothing_of_another_channel_or_place_though_no_writer_has_spoken` in `crates/consensus/tests/protocol/false_proofs.rs`
 
 **How it showed.** A hand-made request with the node's certificate named one channel's receipt as update 1,000 of another. `status` said BEHIND, and after `accept-loss` that channel's HTLC of 3,000,000 sat expired unclaimed.
 
