@@ -49,6 +49,14 @@ Each new test on real processes runs ten times beside other work before it stays
 
 An older test of the gateway's queue failed once at a load of 100. Its flood must arrive within the half second before the gateway notices that it has no majority. It now floods again if it came too late, and still fails if the queue has no bound.
 
+A later run failed three tests that had passed once on another machine. Repeating each showed two of them at once:
+
+| what failed | cause | change |
+| --- | --- | --- |
+| LDK's removal after a blackout, 2 of 24 | [A bug, and a scene that raced](bugs/put-after-a-free-is-refused.md) | Both are mended |
+| LDK's `an_adopted_proof_alone…`, 2 of 8 | One read, just after a blackout, was refused as `NoMajority` | Every read, list and close of that rig is `resent` |
+| Freeing a removed node's values, 0 of 18 | By reading: it sized its ballast by a status, which can be a second and a checkpoint old. The disks then stay full | It measures the folder after the checkpoint |
+
 ## Marks
 
 A mark now takes the result, a pattern for the right one and a pattern for today's. It catches no panic. The simulator's limits and open bugs each have a ceiling, and one without an entry may not show at all.

@@ -329,6 +329,13 @@ impl Admission {
         self.third_lowest(|one| one.value_bytes >= limit(one.value_quota)).unwrap_or(false)
     }
 
+    /// A node that has been told of a free may use its room before the next ping reports it.
+    pub fn note_freed(&mut self, bytes: u64) {
+        for one in self.heard.iter_mut().flatten() {
+            one.value_bytes = one.value_bytes.saturating_sub(bytes);
+        }
+    }
+
     pub fn value_quota(&self) -> Option<u64> {
         self.third_highest(|one| one.value_quota.0)
     }

@@ -274,7 +274,10 @@ impl Writer {
                     self.lanes.admission.forwards.outlooks.hear(link, from, answer);
                 }
                 None if self.takeover.awaits(id) => self.takeover.hear(link, from, &vector, answer),
-                None if self.values.awaits(id) => self.values.hear(link, from, id, &vector, answer),
+                None if self.values.awaits(id) => {
+                    self.values.hear(link, from, id, &vector, answer);
+                    self.lanes.admission.note_freed(std::mem::take(&mut self.values.freed_bytes));
+                }
                 None => {}
             },
         }

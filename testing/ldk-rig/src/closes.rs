@@ -172,8 +172,13 @@ fn collect_unattended(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed
     world.restart_b(image)
 }
 
+fn order_close(world: &World<Guard>, hop: &Hop) -> Result<()> {
+    let id = world.cluster_id(hop)?;
+    Ok(crate::scene::resent(|| world.cluster.observer().close(id, 6)).map(drop)?)
+}
+
 fn close_by_operator(world: &mut World<Guard>, hop: &Hop, owed: &mut Owed) -> Result<()> {
-    world.cluster.observer().close(world.cluster_id(hop)?, 6).wait()?;
+    order_close(world, hop)?;
     world.run_until("B to hear of the close", |world| {
         world.b().notices.contains(&Notice::Frozen { channel: hop.id }) && world.b().channel(hop.id).is_err()
     })?;
@@ -191,7 +196,7 @@ fn close_after_a_lost_commitment(world: &mut World<Guard>, path: &mut Path, owed
         world.turn_of_a_and_c()?;
     }
     let image = crashes::crash(world, Ahead::Neither)?;
-    world.cluster.observer().close(world.cluster_id(&path.bc)?, 6).wait()?;
+    order_close(world, &path.bc)?;
     mine_until(world, "B's commitment", |world| chain::is_spent(world.cluster.chain(), path.bc.funding))?;
     world.mine(ANTI_REORG_DELAY)?;
     // LDK looks for HTLCs that a buried commitment lacks as it starts.

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bitcoin::{Transaction, secp256k1::Secp256k1};
-use client::{Channel, ValueId, Writer};
+use client::{Channel, Error, Pending, Refusal::ClusterBehind, ValueId, Writer};
 use lab::Cluster;
 use lightning::{
     events::{Event, bump_transaction::BumpTransactionEvent},
@@ -41,25 +41,28 @@ pub fn refused(cause: impl Debug) -> anyhow::Error {
 
 pub type Values = BTreeMap<ValueId, Arc<[u8]>>;
 
+/// For replicas that may not serve yet. `ClusterBehind` lasts until a scene ends it.
+pub fn resent<T>(request: impl Fn() -> Pending<T>) -> Result<T, Error> {
+    let started = Instant::now();
+    loop {
+        match request().wait() {
+            Err(error)
+                if error.is_transient()
+                    && error != Error::Refused(ClusterBehind)
+                    && started.elapsed() < PATIENCE =>
+            {
+                thread::sleep(Duration::from_millis(20))
+            }
+            answer => return answer,
+        }
+    }
+}
+
 /// Fences B.
 pub fn read_values(cluster: &Cluster) -> Result<(Writer, Values)> {
     let writer = Writer::connect_blocking(&cluster.node()?)?;
-    let values = writer.read_values().wait()?.values.into_iter().collect();
+    let values = resent(|| writer.read_values())?.values.into_iter().collect();
     Ok((writer, values))
-}
-
-/// The same, for replicas that may not serve yet.
-pub fn await_values(cluster: &Cluster) -> Result<(Writer, Values)> {
-    let writer = Writer::connect_blocking(&cluster.node()?)?;
-    let started = Instant::now();
-    loop {
-        match writer.read_values().wait() {
-            Err(error) if error.is_transient() && started.elapsed() < PATIENCE => {
-                thread::sleep(Duration::from_millis(50))
-            }
-            read => return Ok((writer, read?.values.into_iter().collect())),
-        }
-    }
 }
 
 pub fn commitment_of(event: Event) -> Option<Transaction> {
@@ -141,7 +144,8 @@ impl Guarded {
     }
 
     pub fn record(&self, hop: &Hop) -> Result<Arc<Channel>> {
-        Ok(self.cluster.observer().read(self.cluster_id(hop)?).wait()?)
+        let id = self.cluster_id(hop)?;
+        resent(|| self.cluster.observer().read(id)).context("a read of the channel")
     }
 
     pub fn is_spent(&self, hop: &Hop) -> Result<bool> {

@@ -23,6 +23,7 @@ use crate::{
     disk::{Disk, Image},
     node::{Identity, Node},
     payments::{Hop, Path},
+    scene::resent,
     signing::{OldBackup, Signing, Store},
 };
 
@@ -287,7 +288,7 @@ impl<S: Signing> World<S> {
 
     /// Every channel that names this one's funding, the most used last.
     pub fn cluster_ids(&self, hop: &Hop) -> Result<Vec<client::ChannelId>> {
-        let mut channels = self.cluster.observer().list(client::ChannelId(0), 100).wait()?;
+        let mut channels = resent(|| self.cluster.observer().list(client::ChannelId(0), 100))?;
         let is_it = |funding: channel::Funding| funding.txid == hop.funding.txid.to_byte_array();
         channels.retain(|channel| channel.funding.is_some_and(is_it));
         channels.sort_by_key(|channel| channel.holder_number);

@@ -223,7 +223,6 @@ fn limits_are_refused_at_once_and_a_value_can_always_be_freed() {
     assert_eq!(bench.run(0, in_reserve(reserve.end)).err(), Some(Refusal::ValuesFull.into()));
     reserve.for_each(|id| put(&mut bench, 0, id, b"").unwrap());
     put(&mut bench, 0, 0, b"smaller").unwrap();
-    bench.wait(100);
     put(&mut bench, 0, fitting, b"x").unwrap();
 
     for replica in bench.replicas.iter_mut().flatten() {

@@ -403,10 +403,14 @@ impl Appender {
                 continue;
             };
             if self.state.lock().end_trial_for(bytes.len()) {
-                self.saved(self.append(Vec::new())).await?;
-                self.erase_obsolete().await?;
+                self.make_room().await?;
             }
-            let blob = self.put_bulk(&bytes, if_full).await?;
+            let mut blob = self.put_bulk(&bytes, if_full).await?;
+            // The quota can shrink at any time, and an erasure can still be on its way.
+            if matches!(blob, Err(Refusal::ValuesFull)) {
+                self.make_room().await?;
+                blob = self.put_bulk(&bytes, if_full).await?;
+            }
             let mut state = self.state.lock();
             state.upload_bytes -= counted_bytes;
             let mut wanted = state.wanted.remove(&key).unwrap_or_default();
@@ -426,6 +430,13 @@ impl Appender {
             });
             let _ = appended.send(ticket.map_err(Error::Refused));
         }
+    }
+
+    /// Ends any trial, and erases all that the store no longer needs.
+    async fn make_room(&self) -> Result<(), Error> {
+        self.log().end_trial();
+        self.saved(self.append(Vec::new())).await?;
+        self.erase_obsolete().await
     }
 
     /// After each entry, erases what it has made obsolete, and shortens the log if it is long.

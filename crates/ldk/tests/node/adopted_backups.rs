@@ -153,7 +153,9 @@ pub fn a_node_is_told_to_stop_only_once_the_proof_is_saved(cluster: &Arc<Cluster
 pub fn an_earlier_releases_proof_stops_every_start_until_a_recovery(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, bc, payment) = move_a_backup_in(cluster)?;
     let proof = [&[128, 1, 0, 0, 0][..], &[7; 32], &1u64.to_le_bytes()].concat();
-    scene::read_values(cluster)?.0.put_value(client::ValueId(client::MAX_VALUES - 1), proof.into()).wait()?;
+    let (writer, proof) = (scene::read_values(cluster)?.0, Arc::<[u8]>::from(proof));
+    scene::resent(|| writer.put_value(client::ValueId(client::MAX_VALUES - 1), proof.clone()))?;
+    drop(writer);
     let error = world.start_b(Image::new()).err().and_then(|error| error.downcast().ok());
     ensure!(matches!(error, Some(StartError::EarlierRecoveryUnfinished)), "the start ended with {error:?}");
     recover(&mut world, &bc, &payment)

@@ -44,14 +44,10 @@ fn restart(world: &mut Guarded) -> Result<()> {
     old_cluster::await_readiness(world)
 }
 
-fn on_small_disks(world: Guarded) -> Result<Guarded> {
-    on_disks_of(BUDGET_MIB, world)
-}
-
-fn on_disks_of(mib: u64, mut world: Guarded) -> Result<Guarded> {
+fn on_small_disks(mut world: Guarded) -> Result<Guarded> {
     for file in (0..5).map(|replica| world.cluster.bundle(Member::Replica(replica)).join(wire::CLUSTER_FILE))
     {
-        let budget = format!("[[replica]]\ndisk_budget_mib = {mib}\n");
+        let budget = format!("[[replica]]\ndisk_budget_mib = {BUDGET_MIB}\n");
         fs::write(&file, fs::read_to_string(&file)?.replace("[[replica]]\n", &budget))?;
     }
     restart(&mut world)?;
@@ -233,11 +229,11 @@ fn leave_a_step_on_two(world: &mut Guarded, bc: &Hop) -> Result<Vec<PathBuf>> {
     })?;
     world.crash_b();
     let counterparty = world.record(bc)?.newest().and_then(|state| state.counterparty.last().cloned());
-    let (_, store) = scene::await_values(&cluster)?;
+    let (_, store) = scene::read_values(&cluster)?;
     old_cluster::restore_images(world)?;
     world.on(0..5, |replica| Op::Start { replica })?;
     old_cluster::await_readiness(world)?;
-    let (writer, _) = scene::await_values(&cluster)?;
+    let (writer, _) = scene::read_values(&cluster)?;
     for (id, bytes) in store {
         world.run_until("a put", |_| writer.put_value(id, bytes.clone()).wait().is_ok())?;
     }
@@ -343,19 +339,22 @@ pub fn a_node_that_lives_closes_for_such_a_claim(cluster: &Arc<Cluster>) -> Resu
     world.run_until("the preimage", |world| world.record(&ab).is_ok_and(|it| it.preimages().count() == 1))
 }
 
-/// The quota is about 70 MiB.
+/// The quota is 31 to 36 MiB, and at least 18 after the removal, since the log keeps the room that it has taken.
 pub fn a_removal_frees_room_after_a_blackout(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = on_disks_of(256, scene::start(cluster, Store::Cluster)?)?;
+    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
     let store = |world: &Guarded| world.b().store.clone().context("B has its own store");
-    let write = |store: ClusterStore, mib: u8| {
-        (0..mib).try_for_each(|key| KVStoreSync::write(&store, "app", "", &key.to_string(), vec![1; 1 << 20]))
+    let write = |store: &ClusterStore, mut keys: Range<u8>| {
+        keys.try_for_each(|key| KVStoreSync::write(store, "app", "", &key.to_string(), vec![1; 1 << 20]))
     };
-    write(store(&world)?, 50)?;
+    write(&store(&world)?, 0..24)?;
     world.save_b()?;
     world.crash_b();
     old_cluster::black_out(&mut world)?;
     world.start_b(Image::new())?;
     let store = store(&world)?;
-    (0..50).try_for_each(|key| KVStoreSync::remove(&store, "app", "", &key.to_string(), false))?;
-    Ok(write(store, 40)?)
+    (0..24).try_for_each(|key| KVStoreSync::remove(&store, "app", "", &key.to_string(), false))?;
+    write(&store, 0..13)?;
+    // A replica measures its folder once a second, and writes that outrun it meet no quota.
+    world.run_for(Duration::from_secs(2))?;
+    Ok(write(&store, 13..14)?)
 }

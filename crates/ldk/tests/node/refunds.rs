@@ -142,7 +142,7 @@ fn lose_a_settlement_since(
 
 pub fn await_pruning(world: &mut Guarded, hop: &Hop) -> Result<()> {
     let id = world.cluster_id(hop)?;
-    while !world.cluster.observer().read(id).wait()?.pruned {
+    while !scene::resent(|| world.cluster.observer().read(id))?.pruned {
         ensure!(world.cluster.chain().tip()?.height < 900, "the channel is not pruned");
         world.mine(20)?;
         world.run_for(Duration::from_millis(300))?;
@@ -301,7 +301,7 @@ pub fn the_clusters_own_store_is_refused_if_it_lacks_a_step(cluster: &Arc<Cluste
     world.crash_b();
     let (writer, after) = scene::read_values(cluster)?;
     for id in before.keys().chain(after.keys()) {
-        writer.put_value(*id, before.get(id).cloned().unwrap_or_default()).wait()?;
+        scene::resent(|| writer.put_value(*id, before.get(id).cloned().unwrap_or_default()))?;
     }
 
     ensure!(!world.try_start_b(Image::new())?, "B has started without a step that the cluster has");

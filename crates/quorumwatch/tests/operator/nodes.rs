@@ -1,7 +1,10 @@
 //! Adding, watching and removing a node while the cluster runs.
 
+use std::{os::unix::fs::MetadataExt, path::Path};
+
 use client::{ClientConfig, ConnectError, Error, Refusal, Writer};
 use serde_json::Value;
+use walkdir::WalkDir;
 
 use crate::support::*;
 
@@ -88,6 +91,11 @@ fn removing_a_node_with_values_and_freeing_them_each_take_the_operators_word() {
     wait_until("the values to go", || site.run("node remove paris").succeeded);
 }
 
+fn mib_in(folder: &Path) -> u64 {
+    let files = WalkDir::new(folder).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
+    files.map(|file| file.blocks() * 512).sum::<u64>() >> 20
+}
+
 #[test]
 fn freeing_a_removed_nodes_values_brings_updates_back_to_full_disks() {
     let site = Site::start();
@@ -117,9 +125,10 @@ fn freeing_a_removed_nodes_values_brings_updates_back_to_full_disks() {
     // Other data takes what the quota keeps free, and stays. Each link counts against the budget.
     let ballast = site.folder.path().join("ballast");
     std::fs::write(&ballast, vec![1; 5 << 20]).unwrap();
-    for status in Vec::from_iter(statuses()) {
-        let data = bundles[usize::from(status.replica)].join("data");
-        let links = (status.disk.available_bytes >> 20).saturating_sub(25) / 5;
+    for data in bundles.map(|bundle| bundle.join("data")) {
+        // A status can be a second old, and the first checkpoint takes room that the ballast must leave.
+        wait_until("a checkpoint", || mib_in(&data.join("values")) >= 60);
+        let links = (400 - 25 - mib_in(&data)) / 5;
         (0..links).for_each(|n| std::fs::hard_link(&ballast, data.join(format!("ballast{n}"))).unwrap());
     }
     wait_until("full disks", || on_all(|status| status.disk.is_full));

@@ -26,6 +26,8 @@ const LOOK_AT_READS_EVERY: Duration = Duration::from_millis(2);
 struct Put {
     id: ValueId,
     bytes: Arc<[u8]>,
+    /// By how much it shortens the value.
+    frees: usize,
     ticket: Ticket,
     since: Time,
     /// `None` while the writer has no epoch, and for a put that only waits for a later one.
@@ -41,6 +43,8 @@ pub(super) struct ValueCalls {
     /// The lengths that this writer has read or put.
     lengths: FxHashMap<ValueId, usize>,
     known: Known,
+    /// By the puts that were confirmed since this was last taken.
+    pub freed_bytes: u64,
     reads: Vec<(Ticket, Read)>,
 }
 
@@ -66,7 +70,8 @@ impl ValueCalls {
             return Err(Refusal::ValuesFull.into());
         }
         self.lengths.insert(id, bytes.len());
-        self.begin(link, Put { id, bytes, ticket, since: link.now, call: None });
+        let frees = held.saturating_sub(bytes.len());
+        self.begin(link, Put { id, bytes, frees, ticket, since: link.now, call: None });
         Ok(())
     }
 
@@ -164,6 +169,7 @@ impl ValueCalls {
         if let Some(epoch) = self.epoch.filter(|_| result.is_ok()) {
             let stamp = Stamp { epoch, attempt: request };
             self.known.merge(ValueSummary { id: id.into(), stamp, len: put.bytes.len() as u32 });
+            self.freed_bytes += put.frees as u64;
         }
         for (_, put) in self.puts.extract_if(..=request, |_, put| put.id == id) {
             self.bytes_in_flight -= put.bytes.len();
