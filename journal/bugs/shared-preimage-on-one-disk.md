@@ -13,6 +13,6 @@
 Waiting until a replica is current as of the call would have added 50 ms to every payment.
 
 **Cost.** One more small message in the answer's packet. The call waits while only such lagging replicas make the majority.
-A replica of 0.5.0 names no digest, and counts as before. So does a full disk that has taken the preimage. At first one that refused it did too, and a tester of the fix lost a trimmed part's preimage beside two. Only the first 1,024 channels are compared.
+A replica of 0.5.0 names no digest, and counts as before. At first [a full disk did too](full-disks-count-for-a-shared-preimage.md). Only the first 1,024 channels are compared.
 
 The tester's own script no longer gets past the save, which ends as unknown while the two cannot catch up.

@@ -117,9 +117,8 @@ impl Incoming {
             if offered.reply.vector != vector || is_unfinished {
                 core.answer_now(ReplyTo { vector, ..offered.reply }, Answer::Behind);
             } else {
-                // A full disk could never agree with the others, but it drops no preimage that it has taken either.
-                let keeps_it = core.disk.is_full && offered.facts.is_ok();
-                if let Some(receivers) = offered.shared_with.filter(|_| offered.trusted && !keeps_it) {
+                if has_preimage && offered.trusted {
+                    let receivers = hashes::other_receivers(core, channel, &offered.shown);
                     core.answer(offered.reply, Answer::SharedWith(receivers));
                 }
                 conclude(core, offered);
@@ -167,8 +166,7 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
     let record = core.record(set.channel);
     let trusted = core.trusted.channel(set.channel);
     let standing = set.has_preimage().then(|| Standing::of(&record));
-    let preimages = set.facts.iter().filter_map(Fact::preimage);
-    let shared_with = set.has_preimage().then(|| hashes::other_receivers(core, set.channel, preimages));
+    let shown = set.facts.iter().filter_map(Fact::preimage).collect();
     let FactSet { channel, mut facts, voucher, .. } = set;
     facts.retain(|fact| is_new(&record, fact));
     let record = reserve::with_unstored(core, record);
@@ -192,7 +190,7 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
         facts,
         rescued: Vec::new(),
         standing,
-        shared_with,
+        shown,
     }
 }
 

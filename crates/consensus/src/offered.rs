@@ -25,7 +25,8 @@ pub(crate) struct Offered {
     pub rescued: Vec<Fact>,
     /// For a set with a preimage.
     pub standing: Option<Standing>,
-    pub shared_with: Option<quorum::Receivers>,
+    /// Its preimages, known or not.
+    pub shown: Vec<channel::Preimage>,
 }
 
 impl Offered {

@@ -176,20 +176,21 @@ impl Backlog {
 }
 
 /// Of three replicas, one has every saved HTLC. So if they agree on this, all three keep the preimages where they count.
-pub(crate) fn other_receivers(
-    core: &Core,
-    from: ChannelName,
-    preimages: impl Iterator<Item = Preimage>,
-) -> Receivers {
-    let (index, hashes) = (&core.hashes.received, Vec::from_iter(preimages.map(|preimage| preimage.hash())));
+pub(crate) fn other_receivers(core: &Core, from: ChannelName, preimages: &[Preimage]) -> Receivers {
+    let index = &core.hashes.received;
+    let shown = Vec::from_iter(preimages.iter().map(|preimage| (*preimage, preimage.hash())));
     let of_node = |hash, node: NodeId| index.channels(hash, *node.channels().start());
-    let mut own = hashes.iter().flat_map(|hash| of_node(hash, from.node)).filter(|id| *id != from);
-    let mut neighbours = hashes.iter().flat_map(|hash| {
-        index.nodes(prefix(hash)).filter(|node| *node != from.node).flat_map(move |node| of_node(hash, node))
+    let mut own = shown.iter().flat_map(|(_, hash)| of_node(hash, from.node)).filter(|id| *id != from);
+    let mut theirs = shown.iter().flat_map(|(preimage, hash)| {
+        let nodes = index.nodes(prefix(hash)).filter(|node| *node != from.node);
+        nodes.flat_map(move |node| of_node(hash, node)).map(|id| (id, *preimage))
     });
-    let digest = digest_of_first(&mut neighbours);
-    // One neighbour's many channels must not hide another's, so then no two replicas agree.
-    let neighbours = if neighbours.next().is_some() { core.run } else { digest };
+    let first = Vec::from_iter(theirs.by_ref().take(MAX_FACTS));
+    // One neighbour's many channels must not hide another's, nor its backlog its own. No two replicas agree then.
+    let is_open = theirs.next().is_some() || first.iter().any(|(id, _)| core.hashes.is_sharing(id.node));
+    // The index also has tries that have failed, and those get no neighbour's preimage.
+    let keepers = first.into_iter().filter(|(id, preimage)| !lacks(&core.record(*id), *preimage));
+    let neighbours = if is_open { core.run } else { digest_of_first(&mut keepers.map(|(id, _)| id)) };
     Receivers {
         own: digest_of_first(&mut own),
         neighbours,

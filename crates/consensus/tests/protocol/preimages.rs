@@ -21,7 +21,11 @@ fn avoids(from: Address, to: Address, away: &[u8]) -> bool {
 
 /// The next step, but that their commitment has the contents that it had in `like`.
 fn theirs(bench: &mut Bench, like: &Step) -> Step {
-    let mut step = bench.next_step(A, 0);
+    theirs_on(bench, A, like)
+}
+
+fn theirs_on(bench: &mut Bench, id: channel::ChannelName, like: &Step) -> Step {
+    let mut step = bench.next_step(id, 0);
     let commitment = &mut Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment;
     let number = commitment.number;
     *commitment = like.counterparty.as_ref().unwrap().commitment.clone();
@@ -241,14 +245,25 @@ fn received_part(bench: &mut Bench, id: channel::ChannelName) -> (Step, Fact) {
 }
 
 #[test]
-fn nor_do_two_full_disks_that_lack_a_trimmed_payment_s_other_part() {
-    let mut bench = Bench::new();
-    let full = DiskStatus { is_full: true, ..DiskStatus::default() };
-    [2, 3].into_iter().for_each(|index| crate::disks::set_disk(&mut bench, index, &full));
-    let (part, fact) = received_part(&mut bench, B);
-    bench.save(0, B, part).unwrap();
-    bench.connect_only(&[2, 3, 4]);
-    assert_eq!(bench.run(0, Operation::Facts { channel: A, facts: vec![fact] }).err(), Some(Error::Unknown));
+fn nor_do_two_full_disks_that_lack_a_payment_s_other_part() {
+    for is_trimmed in [false, true] {
+        let mut bench = Bench::new();
+        let (part, fact) = received_part(&mut bench, B);
+        if !is_trimmed {
+            let step = theirs(&mut bench, &part);
+            bench.save(0, A, step).unwrap();
+            bench.wait(100);
+        }
+        let full = DiskStatus { is_full: true, ..DiskStatus::default() };
+        [2, 3].into_iter().for_each(|index| crate::disks::set_disk(&mut bench, index, &full));
+        bench.save(0, B, part).unwrap();
+        bench.connect_only(&[2, 3, 4]);
+        let save = || Operation::Facts { channel: A, facts: vec![fact] };
+        assert_eq!(bench.run(0, save()).err(), Some(Error::Unknown));
+        bench.connect_only(&[0, 1, 2, 3, 4]);
+        assert_eq!(bench.run(0, save()).is_ok(), !is_trimmed);
+        assert!([0, 1, 4].into_iter().all(|index| bench.record(index, B).facts.contains(&fact)));
+    }
 }
 
 /// Returns another node's writer and channel, the step that gives that channel a part of a payment, and its preimage.
@@ -285,6 +300,31 @@ fn nor_do_two_that_lack_its_part_at_another_node() {
         assert_eq!(bench.result(ticket).is_ok(), !is_trimmed);
         assert!((2..5).all(|index| bench.record(index, other).facts.contains(&fact)));
     }
+}
+
+/// The two have only a failed try, which a commitment that the peer has revoked still lists.
+#[test]
+fn nor_do_two_that_lack_the_retry_of_its_part_at_another_node() {
+    let mut bench = Bench::new();
+    let (writer, other, part, fact) = neighbours_part(&mut bench, false);
+    bench.save(writer, other, part.clone()).unwrap();
+    let revocation = Fact::Revocation(bench.peers[&other].state().revocation());
+    let failure = bench.next_step(other, 0);
+    bench.save(writer, other, failure).unwrap();
+    bench.run(writer, Operation::Facts { channel: other, facts: vec![revocation] }).unwrap();
+    bench.wait(100);
+    assert!(bench.record(2, other).has_htlc_for(&fact.preimage().unwrap()));
+
+    bench.connect_only(&[0, 1, 4]);
+    let retry = theirs_on(&mut bench, other, &part);
+    bench.save(writer, other, retry).unwrap();
+    bench.pass_only(|from, to, message| !is_copying(message) && avoids(from, to, &[0, 1]));
+    let ticket = bench.submit(0, Operation::Facts { channel: A, facts: vec![fact] });
+    bench.wait(200);
+    assert!(!bench.has_ended(ticket));
+    bench.connect_only(&[2, 3, 4]);
+    bench.result(ticket).unwrap();
+    assert!((2..5).all(|index| bench.record(index, other).facts.contains(&fact)));
 }
 
 /// A neighbour that adds and fails HTLCs without a pause can have each replica name other channels.
