@@ -11,4 +11,4 @@
 
 **Fix.** The cluster's store has every step that ever set out, so a start on it takes an undecided view. If that hides a step, or full disks refuse the one that it shows, the channel's worker has it decided later. Holding only the second kind closed a healthy channel in the test. Until then the channel takes no commitment or revocation, and sends no funding. It can still be closed.
 
-**Cost.** The node hangs up once on the peers of such channels, and closes one whose very first step is undecided. A node on its own store still waits, since that may be a backup. It has no adopted channel. So does any node [if the two full disks have missed a step](ldk-no-start-after-two-disks-missed-a-step.md).
+**Cost.** The node hangs up once on the peers of such channels, and closes one whose very first step is undecided. A node on its own store still waits, since that may be a backup. It has no adopted channel.

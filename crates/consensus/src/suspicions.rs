@@ -36,6 +36,8 @@ struct Suspicion {
     proven: Proven,
     stage: Stage,
     holds: Holds,
+    /// The last check that asked. A full disk copies no state, so only the look can answer it.
+    asker: Option<(ReplyTo, Proven)>,
 }
 
 /// Whose closes wait for it.
@@ -58,7 +60,8 @@ impl Suspicions {
         if self.open.len() < MAX_SUSPICIONS || is_first || self.open.contains_key(&id) {
             let is_discredited = self.discredited_until.get(&id.node).is_some_and(|until| now < *until);
             let holds = if is_discredited { Holds::OwnNode } else { Holds::EveryNode };
-            let held = self.open.entry(id).or_insert(Suspicion { proven, stage: Stage::Due(now), holds });
+            let new = Suspicion { proven, stage: Stage::Due(now), holds, asker: None };
+            let held = self.open.entry(id).or_insert(new);
             held.proven = held.proven.merged(proven);
         }
     }
@@ -91,7 +94,15 @@ pub(super) fn prove(core: &mut Core, reply: ReplyTo, proofs: &[Proof]) {
     let verdicts: Vec<_> = proofs.iter().map(|proof| weigh(core, proof)).collect();
     match verdicts.into_iter().try_fold(Verdict::Current, |gravest, verdict| Some(gravest.max(verdict?))) {
         Some(verdict) => core.answer(reply, Answer::Verdict(verdict)),
-        None => core.answer_now(reply, Answer::Behind),
+        None => {
+            if let [proof] = proofs
+                && let (id, proven) = proof.claim()
+                && let Some(suspicion) = core.suspicions.open.get_mut(&id)
+            {
+                suspicion.asker = Some((reply, proven));
+            }
+            core.answer_now(reply, Answer::Behind)
+        }
     }
 }
 
@@ -151,6 +162,7 @@ impl Replica {
         let Stage::LookingFor(proven) = suspicion.stage else { return };
         suspicion.stage = Stage::Due(core.now + LOOK_AGAIN_AFTER);
         let Some(view) = view else { return };
+        let asker = suspicion.asker.take();
         let is_explained = view.explains(proven) || core.image.meta.setback.may_have_lost(&view);
         if is_explained {
             suspicion.holds = Holds::OwnNode;
@@ -162,6 +174,9 @@ impl Replica {
         // A full disk copies no state, and must not hold its votes for ever over a proof that it has kept.
         if is_explained && (!view.reaches(proven) || core.census.unexplained.contains(&id)) {
             forks::keep_explained(core, id, proven);
+        }
+        if let Some((reply, _)) = asker.filter(|(_, shown)| core.disk.is_full && view.reaches(*shown)) {
+            core.answer(reply, Answer::Verdict(Verdict::Current));
         }
         if view.reaches(proven) {
             return;

@@ -498,8 +498,24 @@ fn a_new_writer_reads_and_checks_a_secret_beside_two_full_disks_that_missed_it_a
     let writer = bench.new_writer();
     for _ in 0..3 {
         bench.run(writer, Operation::Read { channel: A }).unwrap();
-        let check = bench.run(writer, Operation::CheckSecret { channel: A, revocation });
-        open_bug::expect_failure!("ldk-no-start-after-two-disks-missed-a-step", check, right: Ok(Reply::Verdict(Verdict::Current)), today: Err(Error::Refused(Refusal::NoMajority)));
+        assert_eq!(crate::proofs::check(&mut bench, writer, A, revocation), Verdict::Current);
         bench.wait(3000);
+    }
+}
+
+#[test]
+fn full_disks_call_no_secret_current_that_the_cluster_has_lost() {
+    for full in [2, 5] {
+        let mut bench = with_history();
+        let backups = bench.disks.clone();
+        let revocation = crate::proofs::revoke(&mut bench, A);
+        bench.silence_writers();
+        crate::proofs::roll_back(&mut bench, &backups);
+        (0..full).for_each(|index| {
+            set_disk(&mut bench, index, &DiskStatus { is_full: true, ..DiskStatus::default() })
+        });
+        bench.kill(4);
+        let writer = bench.new_writer();
+        assert_eq!(crate::proofs::check(&mut bench, writer, A, revocation), Verdict::Behind);
     }
 }
