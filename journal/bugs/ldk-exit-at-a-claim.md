@@ -9,4 +9,12 @@
 
 **Cause.** LDK reports a claim once the node's own persister has saved the monitor. Between `claim_funds` and that event it calls nothing of the guard's, so nothing can hold the event back.
 
-**Tried.** Only on paper. `save_preimage` could wait for the replicas, but that [collects a claim that LDK then refuses](ldk-late-claim-is-collected.md). Wrapping the persister or the event handler would work, and changes every node's code. The cluster's store does that, and has no such gap.
+**Tried.** Only on paper, and no fix can work for a node whose code stays as it is. Take two runs that are alike until `save_preimage` returns, with the payer away.
+
+1. `claim_funds` takes the claim. The node's persister saves the monitor, the node handles `PaymentClaimed`, and its machine dies.
+2. A block reaches LDK first, or the node cancels the payment on another thread. LDK refuses the claim, the node books the failure, and its machine dies.
+
+In LDK 0.2.9 neither path calls the signer, the handler or the guard's store: with the payer away, a claim or a failure only enters the holding cell. The persister, the chain's listener and the event handler are the node's own. So nothing of the guard's runs on that thread or can hold it back, and its own thread may get no turn, or no packet out. The cluster has then heard the same in both runs, and must collect in the first and not in the second. A look at the manager or the store in `save_preimage` comes before the runs part.
+
+So one of the two stays wrong. It could be the second, which loses no money: `save_preimage` would wait for the replicas, and a new fact would take back a refused claim. That blocks the node's event handler for a whole outage, against its documented contract, and [collects a refused claim](ldk-late-claim-is-collected.md) whenever the retraction is lost. It was not built.
+Wrapping the persister or the event handler would mend both, and changes every node's code. The cluster's store does that, and has no such gap.
