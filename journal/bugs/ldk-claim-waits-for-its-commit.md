@@ -12,4 +12,4 @@ The cluster had no preimage, and did not close. The payer took the HTLC back, an
 
 **Fix.** It sets out as soon as LDK has taken the claim.
 
-**Cost.** That bug is open again. It gives a wrong answer, but the money reaches the sweep address.
+**Cost.** That bug came back, and has another fix.

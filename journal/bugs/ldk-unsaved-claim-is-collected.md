@@ -1,9 +1,9 @@
 # The cluster collects a claim that never reached the LDK node's store, and the standby fails that payment
 
-- State: open
+- State: fixed
 - Harm: wrong answer
 - Found by: an independent tester of the connectors
-- Test: `a_standby_knows_a_claim_that_the_cluster_collects` in `crates/ldk/tests/node/full_disks.rs`
+- Test: `a_standby_knows_a_claim_that_the_cluster_collects` in `crates/ldk/tests/node/full_disks.rs`, `so_does_one_that_starts_after_the_cluster_has_closed` in `crates/ldk/tests/node/full_disks.rs`, `a_start_repeats_one_that_the_nodes_own_store_has_missed` in `crates/ldk/tests/node/claims.rs`
 
 **How it showed.** The node claimed while the replicas kept facts but no values, with the payer away, and was killed. The standby failed the HTLC. The cluster closed the channel and collected 500,000 sat.
 It is the same if the node lives until LDK has closed the channel, and ends before there is room. The payer then has `PaymentSent`, and no node gets `PaymentClaimed`.
@@ -11,4 +11,9 @@ It is the same if the node lives until LDK has closed the channel, and ends befo
 **Cause.** The preimage [sets out with the monitor's update](ldk-claim-then-stop-is-lost.md), and can be saved without it. A start gives LDK no preimage that only the cluster has.
 
 **Tried.** Sending it only once that commit is saved [lost the payment](ldk-claim-waits-for-its-commit.md), and did not help on a closed channel.
-Left to try: have a start claim or report what the cluster has collected. `claim_funds` strands a payment that lacks a part, so it must check that first.
+Two more were dropped on paper. Giving the monitor the preimage has LDK claim as it reads the manager, but with no check that all parts are there, and on one peer's channels only. Holding blocks back until the first `process` would let peers connect to a node at an old height.
+
+**Fix.** The first `process` claims each whole payment in the saved manager whose preimage the cluster has and the channel's monitor lacks (`ldk/src/unsaved_claims.rs`). A monitor that has it has had its claim, so a second payment with that hash is left to the node.
+A node reads its missed blocks before that, and LDK would fail the payment 39 blocks before its expiry. So an expiry that is that near is put off in the manager's bytes.
+
+**Cost.** `PaymentClaimed` then gives 499,999,999 as that HTLC's `cltv_expiry`. A start also claims a held payment whose preimage the cluster has from elsewhere, since the cluster would collect it. As with any saved claim, LDK reports one that the payer has taken back meanwhile. [Some claims are still missed](ldk-unsaved-arrival-is-collected.md).

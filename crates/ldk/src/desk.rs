@@ -46,6 +46,7 @@ use crate::{
     store::Commits,
     subscription,
     unknown_payments::UnknownPayments,
+    unsaved_claims::UnsavedClaim,
     worker,
 };
 
@@ -58,6 +59,8 @@ pub(crate) struct Desk {
     pub stalls: Stalls,
     pub tidings: Mutex<Tidings>,
     pub claims: Mutex<Claims>,
+    /// Until the first `process`.
+    pub unsaved_claims: Mutex<Vec<UnsavedClaim>>,
     pub findings: Mutex<Findings>,
     /// Those that have a note in the cluster's store, or on its way there.
     pub held_fundings: Mutex<HashSet<Txid>>,
@@ -142,6 +145,7 @@ impl Desk {
             stalls: Stalls::default(),
             tidings: Mutex::default(),
             claims: Mutex::default(),
+            unsaved_claims: Mutex::default(),
             findings: Mutex::default(),
             held_fundings: Mutex::default(),
             inbound,

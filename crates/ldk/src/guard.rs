@@ -1,6 +1,7 @@
 //! The node's handle: LDK's signer provider, and the way back from the cluster to LDK.
 
 use std::{
+    mem,
     ops::Deref,
     sync::{Arc, Once, OnceLock, atomic::Ordering},
     time::Duration,
@@ -39,6 +40,7 @@ use crate::{
     signer::ClusterSigner,
     standing::Standing,
     start::Loaded,
+    unsaved_claims::UnsavedClaim,
 };
 
 /// `process` has to notice new blocks, of which LDK does not tell the guard.
@@ -77,9 +79,6 @@ impl Guard {
         let desk = Desk::new(connection.cluster.clone(), news, store, commits.clone());
         desk.cluster.block_on(async |cluster| cluster.insist(Writer::ask_before_forwarding).await)?;
         resume::resume(&desk, &given_up, home::place_of(config))?;
-        if commits.is_none() {
-            desk.lower_old_slots_in_own_store()?;
-        }
         let adopt = |(earlier, commits)| {
             Adoption::new(earlier, ClusterStore { desk: desk.clone(), commits }, standing, given_up)
         };
@@ -94,6 +93,9 @@ impl Guard {
             cluster.insist(|_| asker.ask_admission()).await?;
             asker.hear_tidings().await
         })?;
+        if desk.commits.is_none() {
+            desk.amend_manager_in_own_store()?;
+        }
         desk.hold_writes_after_a_blackout();
         desk.cluster.runtime.spawn(desk.clone().end_after_a_rollback());
         desk.cluster.runtime.spawn(desk.clone().follow_admission());
@@ -173,6 +175,11 @@ impl Guard {
         if !*self.desk.may_sign.borrow() {
             // An old manager must close nothing.
             return self.desk.news.take().notices.into_iter().map(|(notice, _)| notice).collect();
+        }
+        let unsaved = mem::take(&mut *self.desk.unsaved_claims.lock());
+        for UnsavedClaim { preimage, .. } in unsaved {
+            self.save_preimage(PaymentPreimage(preimage.0));
+            cm.claim_funds_with_known_custom_tlvs(PaymentPreimage(preimage.0));
         }
         let notices = self.pass_on(self.desk.news.take(), manager);
         self.desk.follow_claims(manager);

@@ -6,10 +6,9 @@
 use std::collections::HashSet;
 
 use channel::ChannelLimits;
-use lightning::util::persist::CHANNEL_MANAGER_PERSISTENCE_KEY as MANAGER;
 use memchr::memmem;
 
-use crate::{StartError, desk::Desk};
+use crate::desk::Desk;
 
 /// The types and lengths between the length of a channel's parameters and our funding key.
 const BEFORE_KEY: [u8; 5] = [0, 176, 175, 0, 33];
@@ -32,17 +31,6 @@ impl Desk {
             manager[*place..][..2].copy_from_slice(&ChannelLimits::USUAL.htlcs_each_way.to_be_bytes());
         }
         !places.is_empty()
-    }
-
-    pub fn lower_old_slots_in_own_store(&self) -> Result<(), StartError> {
-        let Ok(mut manager) = self.store.0.read("", "", MANAGER) else { return Ok(()) };
-        if self.lower_old_slots(&mut manager) {
-            self.store
-                .0
-                .write("", "", MANAGER, manager)
-                .map_err(|cause| StartError::Store(cause.to_string()))?;
-        }
-        Ok(())
     }
 }
 

@@ -7,6 +7,7 @@ use std::{
 
 use channel::{ChannelId, ChannelState, Direction, PaymentHash};
 use client::{Channel, Fact};
+use lightning::util::persist::CHANNEL_MANAGER_PERSISTENCE_KEY as MANAGER;
 
 use crate::{
     Notice, StartError,
@@ -23,6 +24,7 @@ use crate::{
     standing::Standing,
     survey::Survey,
     unknown_payments::UnknownPayments,
+    unsaved_claims,
 };
 
 /// Fails unless the store is level with the cluster on every channel but those that are `given_up`.
@@ -50,6 +52,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>, place: Place)
 
     let is_at_home = is_current || home::read(&*desk.store.0)? == Some(home::name(place));
     let missed_prunes = allow_for_a_backup(desk, &survey, is_current)?;
+    *desk.unsaved_claims.lock() = unsaved_claims::find(&desk.store, &survey);
     let (mut ledgers, mut lost_openings) = (Vec::new(), Vec::new());
     for (record, mut ledger) in survey.channels {
         let id = record.id.id;
@@ -111,6 +114,24 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>, place: Place)
     desk.from_before_start.get_or_init(|| by_ldk_id);
     ledgers.into_iter().for_each(|(id, ledger)| desk.insert(id, ledger));
     Ok(())
+}
+
+impl Desk {
+    /// For the saved manager, before LDK reads it. Returns whether that has changed anything.
+    pub fn amend_manager(&self, manager: &mut [u8]) -> bool {
+        let height = self.tidings.lock().height;
+        self.lower_old_slots(manager)
+            | unsaved_claims::put_off_expiries(&self.unsaved_claims.lock(), manager, height)
+    }
+
+    pub fn amend_manager_in_own_store(&self) -> Result<(), StartError> {
+        let Ok(mut manager) = self.store.0.read("", "", MANAGER) else { return Ok(()) };
+        if self.amend_manager(&mut manager) {
+            let written = self.store.0.write("", "", MANAGER, manager);
+            written.map_err(|cause| StartError::Store(cause.to_string()))?;
+        }
+        Ok(())
+    }
 }
 
 /// With both first commitments the channel may be funded, and only an old backup would lack it.

@@ -69,6 +69,8 @@ pub struct Identity {
     pub caps_fees: bool,
     /// Where a Bitcoin node that lags takes the manager back to, as the node starts.
     pub first_tip: Option<BestBlock>,
+    /// It reads the blocks that it has missed before its first `process`, as `ldk_node` does.
+    pub syncs_first: bool,
 }
 
 pub struct Node<S: Signing> {
@@ -135,6 +137,9 @@ impl<S: Signing> Node<S> {
                 }
                 let loaded = monitors.load_existing_monitor(monitor.channel_id(), monitor);
                 loaded.ok().context("a monitor came twice")?;
+            }
+            if identity.syncs_first {
+                connect_blocks(&manager, &monitors, miner)?;
             }
             identity.first_tip.into_iter().for_each(|tip| manager.blocks_disconnected(tip));
             manager
@@ -308,15 +313,20 @@ impl<S: Signing> Node<S> {
     }
 
     pub fn connect_blocks(&self, cluster: &Cluster) -> Result<()> {
-        for height in self.manager.current_best_block().height + 1..=cluster.chain().tip()?.height {
-            let block = chain::block(cluster.chain(), height)?;
-            self.monitors.block_connected(&block, height);
-            self.manager.block_connected(&block, height);
-        }
+        connect_blocks(&self.manager, &self.monitors, cluster)?;
         // LDK persists only some monitors at each block, and a restart here resumes all from one height.
         for id in self.monitors.list_monitors() {
             self.changed.0.lock().entry(id).or_default();
         }
         Ok(())
     }
+}
+
+fn connect_blocks<S: Signing>(manager: &Manager<S>, monitors: &Monitors<S>, cluster: &Cluster) -> Result<()> {
+    for height in manager.current_best_block().height + 1..=cluster.chain().tip()?.height {
+        let block = chain::block(cluster.chain(), height)?;
+        monitors.block_connected(&block, height);
+        manager.block_connected(&block, height);
+    }
+    Ok(())
 }

@@ -37,6 +37,8 @@ const NAP: Duration = Duration::from_millis(1);
 pub struct Books {
     pub sent: HashSet<PaymentHash>,
     pub failed: HashSet<PaymentHash>,
+    /// The payee has had `PaymentClaimed`.
+    pub claimed: HashSet<PaymentHash>,
     /// A failure has had a payer delete these channels from its graph.
     pub erased_channels: HashSet<u64>,
     /// LDK has failed these, and the guard says that they may have been paid.
@@ -83,6 +85,7 @@ impl<S: Signing> World<S> {
             has_handler: true,
             caps_fees: true,
             first_tip: None,
+            syncs_first: false,
         };
         let mut world = Self {
             cluster: cluster.clone(),
@@ -383,6 +386,7 @@ fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &C
                 },
             ..
         } => drop(books.erased_channels.insert(short_channel_id)),
+        Event::PaymentClaimed { payment_hash, .. } => drop(books.claimed.insert(payment_hash)),
         Event::PaymentSent { payment_hash, .. } => drop(books.sent.insert(payment_hash)),
         Event::PaymentFailed { payment_id, payment_hash, .. }
             if node.signing.may_have_been_paid(payment_id, payment_hash) =>

@@ -162,7 +162,7 @@ impl KVStoreSync for ClusterStore {
     fn read(&self, primary: &str, secondary: &str, key: &str) -> io::Result<Vec<u8>> {
         let mut bytes = self.commits.read(primary, secondary, key)?;
         if keys::join(primary, secondary, key) == keys::manager() {
-            self.desk.lower_old_slots(&mut bytes);
+            self.desk.amend_manager(&mut bytes);
         }
         Ok(bytes)
     }

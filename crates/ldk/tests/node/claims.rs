@@ -89,6 +89,32 @@ pub fn one_that_is_reported_just_before_a_kill_is_collected(cluster: &Arc<Cluste
     world.run_until("the preimage", |world| world.record(&ab).is_ok_and(|it| it.preimages().count() == 1))
 }
 
+/// Its persister is slow, and LDK is past its deadline for the payment by the first `process`.
+pub fn a_start_repeats_one_that_the_nodes_own_store_has_missed(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, payment) = hold_for_an_absent_payer(cluster, Store::Own)?;
+    let expiry = world.b().channel(ab.id)?.pending_inbound_htlcs[0].cltv_expiry;
+    world.b().claim(payment.preimage);
+    world.b().signing.process(&*world.b().manager);
+    expect_preimage(&world, &ab)?;
+    let image = world.crash_b();
+    world.mine(expiry - HTLC_FAIL_BACK_BUFFER - cluster.chain().tip()?.height)?;
+    world.b_identity.syncs_first = true;
+    world.start_b(image)?;
+    world.connect_a()?;
+    world.run_until("the payment to end", |world| world.has_ended(&payment))?;
+    ensure!(world.books.sent.contains(&payment.hash), "B has failed the payment");
+    world.run_until("B's report", |world| world.books.claimed.contains(&payment.hash))
+}
+
+pub fn a_start_claims_no_second_payment_with_a_known_hash(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, payment) = crate::preimages::hold_a_second_payment(cluster)?;
+    expect_preimage(&world, &ab)?;
+    world.replace_b()?;
+    world.b().manager.fail_htlc_backwards(&payment.hash);
+    world.connect_b()?;
+    world.run_until("the refund", |world| world.books.failed.contains(&payment.hash))
+}
+
 pub fn on_a_closed_channel_only_one_before_ldks_deadline_is_collected(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Own)?;
     let ab = world.open_path()?.ab;

@@ -1,6 +1,12 @@
 //! All five replicas are up, and their disks take no update and no value.
 
-use std::{fs, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs,
+    ops::Range,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use channel::Step;
@@ -204,11 +210,22 @@ fn go_on_once_there_is_room(world: &mut Guarded, bc: &Hop, fillers: &[PathBuf]) 
 pub fn a_node_starts_and_closes_beside_two_full_disks_and_an_absent_replica(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
+    start_beside_two_full_disks(cluster, false)
+}
+
+pub fn so_it_does_if_those_disks_have_missed_a_payment(cluster: &Arc<Cluster>) -> Result<()> {
+    start_beside_two_full_disks(cluster, true)
+}
+
+fn start_beside_two_full_disks(cluster: &Arc<Cluster>, has_missed_a_payment: bool) -> Result<()> {
     let (mut world, adopted) = adopt_on_small_disks(cluster)?;
     let guarded = open_a_guarded_channel(&mut world, &adopted)?;
     world.save_b()?;
-    world.crash_b();
     let fillers = fill_only(&mut world, 0..2)?;
+    if has_missed_a_payment {
+        world.pay_c(&guarded, 5_000)?;
+    }
+    world.crash_b();
     cluster.apply(&Op::Kill { replica: 4 })?;
     world.books.expects_closes = true;
     world.start_b(Image::new())?;
@@ -285,7 +302,7 @@ pub fn the_sweepers_write_does_not_wait_and_no_commit_overtakes_it(cluster: &Arc
 }
 
 /// B claims a payment whose payer is away.
-fn claim_on_full_disks(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Vec<PathBuf>)> {
+fn claim_on_full_disks(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment, Vec<PathBuf>)> {
     let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
     let ab = world.open_path()?.ab;
     let payment = payments::send_to_b(&world, &ab, 500_000)?;
@@ -296,38 +313,80 @@ fn claim_on_full_disks(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Vec<Path
     let fillers = fill(&mut world)?;
     world.b().claim(payment.preimage);
     world.run_for(Duration::from_secs(1))?;
-    Ok((world, ab, fillers))
+    Ok((world, ab, payment, fillers))
 }
 
-pub fn a_standby_knows_a_claim_that_the_cluster_collects(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, ab, fillers) = claim_on_full_disks(cluster)?;
-    world.run_until("the preimage", |world| world.record(&ab).is_ok_and(|it| it.preimages().count() == 1))?;
+/// Only the cluster has heard of B's claim.
+fn lose_the_claim(world: &mut Guarded, ab: &Hop, fillers: &[PathBuf]) -> Result<()> {
+    world.run_until("the preimage", |world| world.record(ab).is_ok_and(|it| it.preimages().count() == 1))?;
     world.crash_b();
-    let outcome = if is_claimed_by_a_standby(&mut world, &ab, &fillers)? { "claimed" } else { "unknown" };
-    open_bug::expect_failure!("ldk-unsaved-claim-is-collected", outcome, right: "claimed", today: "unknown");
+    // It drops the puts that are still on their way.
+    restart(world)?;
+    fillers.iter().try_for_each(fs::remove_file)?;
+    world.b_identity.syncs_first = true;
     Ok(())
 }
 
-fn is_claimed_by_a_standby(world: &mut Guarded, ab: &Hop, fillers: &[PathBuf]) -> Result<bool> {
-    fillers.iter().try_for_each(fs::remove_file)?;
-    // It drops the puts that are still on their way.
-    restart(world)?;
-    world.books.expects_closes = true;
+pub fn a_standby_knows_a_claim_that_the_cluster_collects(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, payment, fillers) = claim_on_full_disks(cluster)?;
+    lose_the_claim(&mut world, &ab, &fillers)?;
     world.start_b(Image::new())?;
-    world.run_for(Duration::from_secs(1))?;
     let htlcs = world.b().channel(ab.id)?.pending_inbound_htlcs;
-    Ok(htlcs.iter().all(|it| it.state == Some(AwaitingRemoteRevokeToRemoveFulfill)))
+    ensure!(htlcs[0].state == Some(AwaitingRemoteRevokeToRemoveFulfill), "the standby knows of no claim");
+    world.run_until("B's report", |world| world.books.claimed.contains(&payment.hash))?;
+    world.connect_a()?;
+    world.run_until("A's report", |world| world.books.sent.contains(&payment.hash))
+}
+
+pub fn so_does_one_that_starts_after_the_cluster_has_closed(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, payment, fillers) = claim_on_full_disks(cluster)?;
+    lose_the_claim(&mut world, &ab, &fillers)?;
+    world.books.expects_closes = true;
+    world.mine(payments::EXPIRY_BLOCKS - 10)?;
+    world.run_until("the close", |world| world.record(&ab).is_ok_and(|record| record.is_closing()))?;
+    closes::mine_until(&mut world, "the commitment", |world| world.is_spent(&ab))?;
+    world.start_b(Image::new())?;
+    world.run_until("B's report", |world| world.books.claimed.contains(&payment.hash))
+}
+
+/// The disks fill before LDK has opened the payment's onion, so the saved manager has nothing to claim.
+pub fn so_does_a_late_one_that_has_yet_to_see_the_payment(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
+    let ab = world.open_path()?.ab;
+    let (payment, started) = (payments::send_to_b(&world, &ab, 500_000)?, Instant::now());
+    while !world.b().manager.needs_pending_htlc_processing() {
+        ensure!(started.elapsed() < PATIENCE, "B gets no payment");
+        world.turn_of_a_and_c()?;
+        let b = world.b.as_mut().context("B is off")?;
+        b.read_mail()?;
+        b.signing.process(&*b.manager);
+        b.send()?;
+        world.nap_if_idle();
+    }
+    let fillers = fill(&mut world)?;
+    world.b().manager.process_pending_htlc_forwards();
+    world.a.hang_up();
+    lose_the_claim(&mut world, &ab, &fillers)?;
+    world.books.expects_closes = true;
+    world.mine(payments::EXPIRY_BLOCKS - 10)?;
+    world.run_until("the close", |world| world.record(&ab).is_ok_and(|record| record.is_closing()))?;
+    world.start_b(Image::new())?;
+    world.turn()?;
+    world.save_b()?;
+    let outcome = if world.books.claimed.contains(&payment.hash) { "claimed" } else { "unknown" };
+    open_bug::expect_failure!("ldk-unsaved-arrival-is-collected", outcome, right: "claimed", today: "unknown");
+    Ok(())
 }
 
 /// So that the cluster can collect it if the node then misses the blocks up to the expiry.
 pub fn a_claims_preimage_does_not_wait_for_room(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, ab, _) = claim_on_full_disks(cluster)?;
+    let (mut world, ab, ..) = claim_on_full_disks(cluster)?;
     world.run_until("the preimage", |world| world.record(&ab).is_ok_and(|it| it.preimages().count() == 1))
 }
 
 /// LDK will report it as soon as there is room.
 pub fn a_node_that_lives_closes_for_such_a_claim(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, ab, _) = claim_on_full_disks(cluster)?;
+    let (mut world, ab, ..) = claim_on_full_disks(cluster)?;
     let expiry = world.b().channel(ab.id)?.pending_inbound_htlcs[0].cltv_expiry;
     world.books.expects_closes = true;
     world.mine(expiry - CLAIM_BUFFER - cluster.chain().tip()?.height)?;

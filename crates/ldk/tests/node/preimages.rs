@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use lab::Cluster;
 use ldk_rig::{
     closes,
-    payments::{self, EXPIRY_BLOCKS},
+    payments::{self, EXPIRY_BLOCKS, Hop, Payment},
     scene::{self, Guarded},
     signing::Store,
 };
@@ -14,9 +14,7 @@ use lightning::util::persist::KVStoreSync;
 use quorumwatch_ldk::PREIMAGE_NAMESPACE;
 use trace::Op;
 
-pub fn a_second_payment_with_a_saved_hash_is_collected_while_the_node_is_off(
-    cluster: &Arc<Cluster>,
-) -> Result<()> {
+pub fn hold_a_second_payment(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment)> {
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let ab = world.open_path()?.ab;
     let payment = payments::send_to_b(&world, &ab, 10_000)?;
@@ -29,7 +27,13 @@ pub fn a_second_payment_with_a_saved_hash_is_collected_while_the_node_is_off(
     payments::send_again(&world.a, &hops, world.b(), &payment, EXPIRY_BLOCKS)?;
     closes::hold(&mut world, &payment)?;
     world.save_b()?;
+    Ok((world, ab, payment))
+}
 
+pub fn a_second_payment_with_a_saved_hash_is_collected_while_the_node_is_off(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, ab, payment) = hold_a_second_payment(cluster)?;
     world.a.disconnect();
     world.b.as_mut().expect("B is on").lose_peer(0);
     world.b().claim(payment.preimage);
