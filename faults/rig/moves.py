@@ -16,7 +16,7 @@ from faults.rig.chain import Parsed
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.verdict import require
-from faults.rig.waiting import PATIENCE, until
+from faults.rig.waiting import PATIENCE, resent, until
 
 SUPERSEDED, REFUSED = 3, 4
 
@@ -163,4 +163,4 @@ class Load:
         require(may_fail or not self.errors, f"updates failed: {self.errors[:3]}")
         for channel in self.channels:
             seq = channel.seq
-            require(channel.read().seq == seq, f"channel {channel.id} was saved up to {seq}")
+            require(resent(channel.read).seq == seq, f"channel {channel.id} was saved up to {seq}")

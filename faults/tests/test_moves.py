@@ -4,6 +4,7 @@ from contextlib import ExitStack
 
 import pytest
 
+from faults.rig.chain import Parsed
 from faults.rig.cluster import ALL, NODE, Cluster
 from faults.rig.disks import HUNG_MS, SlowDisk, SlowFlushes
 from faults.rig.moves import REFUSED, SUPERSEDED, Host, Load, first_hosts, list_candidates
@@ -12,6 +13,9 @@ from faults.rig.waiting import until, within
 
 
 def black_out(*hosts: Host) -> None:
+    # All at once: a process can take seconds to end, in which the others would replace it.
+    for host in hosts:
+        host.pause()
     for host in hosts:
         host.kill(power_cut=True)
     for host in hosts:
@@ -246,8 +250,12 @@ def test_a_zone_that_reboots_before_a_successor_has_rejoined_comes_back_by_itsel
     stop_halfway(hosts[0], new)
     black_out(hosts[2], hosts[3])
     new.start()
-    until(lambda: (shown := cluster.status())["serving"] or shown["awaiting_replace"], "the verdict")
-    awaited = cluster.status()["awaiting_replace"]
+
+    def verdict() -> Parsed | None:
+        shown = cluster.status()
+        return shown if shown["serving"] or shown["awaiting_replace"] else None
+
+    awaited = until(verdict, "the verdict")["awaiting_replace"]
     if awaited:
         cluster.must("replace", "0", "--yes")
     cluster.wait_until_ready()

@@ -18,6 +18,7 @@ from faults.rig.cluster import ALL, PROGRAM, SWEEP, Cluster
 from faults.rig.moves import SUPERSEDED, first_hosts
 from faults.rig.transaction import Outpoint, decode
 from faults.rig.verdict import require
+from faults.rig.waiting import resent
 
 ARCHIVES = sorted(Path(__file__).parents[1].glob("releases/*.tar.xz"))
 
@@ -78,7 +79,8 @@ def test_a_releases_cluster_goes_on_and_punishes_and_sweeps(cleanup: ExitStack, 
     scene, step = cluster.scene, cluster.scene["next"]
     require_penalties(cluster, owed(scene["mined_cheat"]))
 
-    require(cluster.writer.read(step["channel"]).seq == step["follows"], "an update is lost")
+    shown = resent(lambda: cluster.writer.read(step["channel"]))
+    require(shown.seq == step["follows"], "an update is lost")
     saved = cluster.writer.update(
         step["channel"], pb.Step.FromString(bytes.fromhex(step["step"])), follows=step["follows"]
     )

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use crate::{
     database::{Fate, PEER, Row, failure},
     lightningd::Node,
-    wire::{A_WHILE, Wire},
+    wire::{A_WHILE, Wire, until},
 };
 
 pub const PAYMENT_SAT: u64 = 500_000;
@@ -219,6 +219,18 @@ impl Node {
         self.open_with(txid, |_| {})
     }
 
+    /// The signer declines openings until the cluster has given it terms and keys, which may be just after its start.
+    fn keys_if_stocked(&mut self, dbid: u64) -> Result<Option<Basepoints>> {
+        let verdict = self.hook("openchannel", json!({ "openchannel": {} }))?;
+        if verdict["error_message"].as_str().is_some_and(|cause| cause.contains("cluster has answered")) {
+            return Ok(None);
+        }
+        self.signer().ask(message(30, &[&PEER, &dbid.to_be_bytes()]))?;
+        let reply = self.signer().ask(message(10, &[&PEER, &dbid.to_be_bytes()]))?;
+        let keys = hsm::basepoints(&mut Reader(&reply[2..])).context("no keys")?;
+        Ok((keys.funding != keys.htlc).then_some(keys))
+    }
+
     /// As far as the first commitment.
     pub fn begin_opening(
         &mut self,
@@ -226,9 +238,12 @@ impl Node {
         adjust: impl FnOnce(&mut Row),
     ) -> Result<(u64, Row, Wire)> {
         let dbid = self.next_dbid();
-        self.signer().ask(message(30, &[&PEER, &dbid.to_be_bytes()]))?;
-        let keys = self.signer().ask(message(10, &[&PEER, &dbid.to_be_bytes()]))?;
-        let mut row = new_row(hsm::basepoints(&mut Reader(&keys[2..])).context("no keys")?, txid)?;
+        let mut keys = Ok(None);
+        until("the signer's stock", || {
+            keys = self.keys_if_stocked(dbid);
+            !matches!(keys, Ok(None))
+        })?;
+        let mut row = new_row(keys?.context("no keys")?, txid)?;
         adjust(&mut row);
         let is_funder = row.params.holder_is_funder;
         let (value_sat, mut signer) = (row.params.funding.value_sat, self.client(dbid, CHANNELD)?);

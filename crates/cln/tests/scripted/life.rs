@@ -18,7 +18,7 @@ pub fn a_close_is_at_the_commitment_that_the_node_has_stored(node: &mut Node) ->
     node.force_close(ours, "user")?;
     ensure!(frozen_number(node, ours)? == Some(1));
     node.start()?;
-    node.cluster.observer().close(node.cluster_id(clusters)?, 6).wait()?;
+    node.order_close(clusters)?;
     ensure!(frozen_number(node, clusters)? == Some(1));
     Ok(())
 }

@@ -19,6 +19,7 @@ use bitcoin::Transaction;
 use channel::Preimage;
 use client::ChannelId;
 use lab::Cluster;
+use ldk_rig::scene::resent;
 use parking_lot::Mutex;
 use quorumwatch_cln::{protocol::message, stock::TESTED_VERSIONS};
 use serde_json::{Deserializer, Value, json};
@@ -189,7 +190,7 @@ impl Node {
 
     pub fn cluster_id(&self, dbid: u64) -> Result<ChannelId> {
         let (all, funding) =
-            (self.cluster.observer().list(ChannelId(0), 100).wait()?, self.row(dbid).params.funding);
+            (resent(|| self.cluster.observer().list(ChannelId(0), 100))?, self.row(dbid).params.funding);
         Ok(all
             .iter()
             .find(|brief| brief.funding == Some(funding))
@@ -198,7 +199,14 @@ impl Node {
     }
 
     pub fn record(&self, dbid: u64) -> Result<Arc<client::Channel>> {
-        Ok(self.cluster.observer().read(self.cluster_id(dbid)?).wait()?)
+        let id = self.cluster_id(dbid)?;
+        Ok(resent(|| self.cluster.observer().read(id))?)
+    }
+
+    /// As the operator.
+    pub fn order_close(&self, dbid: u64) -> Result<()> {
+        let id = self.cluster_id(dbid)?;
+        Ok(resent(|| self.cluster.observer().close(id, 6)).map(drop)?)
     }
 
     pub fn stop_replicas(&self, count: u8) -> Result<()> {
@@ -212,9 +220,9 @@ impl Node {
 
     pub fn await_freeze(&self, dbid: u64) -> Result<Arc<client::Channel>> {
         let id = self.cluster_id(dbid)?;
-        let read = || self.cluster.observer().read(id).wait();
-        until("a freeze", || read().is_ok_and(|record| record.frozen().is_some()))?;
-        Ok(read()?)
+        let read = || self.cluster.observer().read(id);
+        until("a freeze", || read().wait().is_ok_and(|record| record.frozen().is_some()))?;
+        Ok(resent(read)?)
     }
 
     /// Gives the replicas time to act on each block.

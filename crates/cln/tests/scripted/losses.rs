@@ -46,7 +46,7 @@ pub fn a_refund_waits_until_its_forward_has_failed_on_chain(node: &mut Node) -> 
     let (incoming, _) = node.forward(up, down, PREIMAGE)?;
     node.onchaind(down)?;
     node.try_refund(up, incoming)?;
-    node.cluster.observer().close(node.cluster_id(down)?, 6).wait()?;
+    node.order_close(down)?;
     loop {
         node.mine()?;
         let height = node.database.lock().height;
@@ -77,7 +77,7 @@ pub fn a_refund_whose_forward_is_paid_is_claimed_instead(node: &mut Node) -> Res
     let [up, down] = node.start_with()?;
     let (incoming, _) = node.forward(up, down, PREIMAGE)?;
     node.kill();
-    node.cluster.observer().close(node.cluster_id(down)?, 6).wait()?;
+    node.order_close(down)?;
     node.start()?;
     node.connect(up)?;
     node.try_refund(up, incoming)?;

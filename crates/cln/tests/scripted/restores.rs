@@ -105,7 +105,7 @@ pub fn a_payment_that_was_paid_is_not_failed_after_pruning(node: &mut Node) -> R
     node.commit(down, |row| row.add(htlc(Direction::Offered, PREIMAGE)))?;
     node.channeld(down).peer.tell(message(130, &[&[0; 40], &PREIMAGE.0]))?;
     node.kill();
-    node.cluster.observer().close(node.cluster_id(down)?, 6).wait()?;
+    node.order_close(down)?;
     mine_until_pruned(node, down)?;
     node.start()?;
     let mut onchaind = node.onchaind(down)?;

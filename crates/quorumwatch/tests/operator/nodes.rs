@@ -127,7 +127,8 @@ fn freeing_a_removed_nodes_values_brings_updates_back_to_full_disks() {
     std::fs::write(&ballast, vec![1; 5 << 20]).unwrap();
     for data in bundles.map(|bundle| bundle.join("data")) {
         // A status can be a second old, and the first checkpoint takes room that the ballast must leave.
-        wait_until("a checkpoint", || mib_in(&data.join("values")) >= 50);
+        // A spell of slow flushes brings it forward, and from 36 MiB on no second one follows.
+        wait_until("a checkpoint", || mib_in(&data.join("values")) >= 35);
         let links = (400 - 25 - mib_in(&data)) / 5;
         (0..links).for_each(|n| std::fs::hard_link(&ballast, data.join(format!("ballast{n}"))).unwrap());
     }
