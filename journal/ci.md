@@ -57,6 +57,15 @@ A later run failed three tests that had passed once on another machine. Repeatin
 | LDK's `an_adopted_proof_alone…`, 2 of 8 | One read, just after a blackout, was refused as `NoMajority` | Every read, list and close of that rig is `resent` |
 | Freeing a removed node's values, 0 of 18 | By reading: it sized its ballast by a status, which can be a second and a checkpoint old. The disks then stay full | It measures the folder after the checkpoint |
 
+Some 700 more runs of the newer tests, at a load of 250 to 700 and partly on a disk in memory, found these:
+
+| what failed | cause | change |
+| --- | --- | --- |
+| A blackout during a move, 1 of 20 | It ended the replicas one by one over 4 s, and the last ones replaced the first | All are paused first |
+| Scripted Core Lightning, 2 of 85 | Most likely an opening in the moment after a start, before the signer had the cluster's terms | An opening waits for them |
+| Five moves by hand, 3 of 15 | One `status`, which replicas did not answer within 2 s | It is read until it shows the move |
+| The same, 1 of 15 | An update took 1.6 s on the starved machine, and ended as unknown | None, since the test judges that |
+
 ## Marks
 
 A mark now takes the result, a pattern for the right one and a pattern for today's. It catches no panic. The simulator's limits and open bugs each have a ceiling, and one without an entry may not show at all.

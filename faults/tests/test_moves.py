@@ -9,7 +9,7 @@ from faults.rig.cluster import ALL, NODE, Cluster
 from faults.rig.disks import HUNG_MS, SlowDisk, SlowFlushes
 from faults.rig.moves import REFUSED, SUPERSEDED, Host, Load, first_hosts, list_candidates
 from faults.rig.verdict import expect_failure, require
-from faults.rig.waiting import until, within
+from faults.rig.waiting import PATIENCE, until, within
 
 
 def black_out(*hosts: Host) -> None:
@@ -43,10 +43,15 @@ def stop_halfway(old: Host, new: Host, has_copied: bool = False) -> None:
 
 def test_all_five_move_by_hand_and_their_old_stores_stay_out(cluster: Cluster) -> None:
     load, old, new = Load(cluster), first_hosts(cluster), list[Host]()
+
+    def shows_the_move() -> bool:
+        done = cluster.command("status")
+        return done.returncode == 0 and "has yet to happen" in done.stdout
+
     for host in old:
         new.append(host.move_by_hand())
         cluster.wait_until_ready()
-        require("has yet to happen" in cluster.must("status"), "status hides an unfinished move")
+        require(within(PATIENCE, shows_the_move), "status hides an unfinished move")
         new[-1].start()
         cluster.wait_until_ready()
         require(host.exit_status() == SUPERSEDED, "the old process says why it ends")
