@@ -64,7 +64,9 @@ Some 700 more runs of the newer tests, at a load of 250 to 700 and partly on a d
 | A blackout during a move, 1 of 20 | It ended the replicas one by one over 4 s, and the last ones replaced the first | All are paused first |
 | Scripted Core Lightning, 2 of 85 | Most likely an opening in the moment after a start, before the signer had the cluster's terms | An opening waits for them |
 | Five moves by hand, 3 of 15 | One `status`, which replicas did not answer within 2 s | It is read until it shows the move |
-| The same, 1 of 15 | An update took 1.6 s on the starved machine, and ended as unknown | None, since the test judges that |
+| The same, 1 of 6 afterwards | The replica never drained, most likely since `move` could not reach it | `move` is run again until it agrees |
+| A scripted forward, 1 of 134 | It was declined, on the starved machine | None |
+| Five moves by hand, 1 of 15 | An update took 1.6 s on the starved machine, and ended as unknown | None, since the test judges that |
 
 ## Marks
 

@@ -108,6 +108,13 @@ class Host:
         self.cluster.must("move", str(self.replica), "--to", new.address, "--bundle", new.bundle)
         return new
 
+    def give_way_by_hand(self, address: str | None = None) -> "Host":
+        """For a replica that runs. `move` says so if it could not reach that one, and is then run again."""
+        new = self._copy(address)
+        move = ("move", str(self.replica), "--to", new.address, "--bundle", new.bundle)
+        until(lambda: "serves until" in self.cluster.must(*move), "the old replica to give way")
+        return new
+
     def admit(self) -> None:
         self.cluster.must("admit", str(self.replica), "--at", self.address, "--yes")
 

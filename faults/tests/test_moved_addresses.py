@@ -13,11 +13,9 @@ from faults.rig.waiting import PATIENCE, until, within
 
 
 def moved(host: Host, address: str | None = None) -> Host:
-    cluster, new = host.cluster, host._copy(address)
-    move = ("move", str(host.replica), "--to", new.address, "--bundle", new.bundle)
-    until(lambda: "serves until" in cluster.must(*move), "the old replica to give way")
+    new = host.give_way_by_hand(address)
     new.take_over_from(host)
-    cluster.wait_until_ready()
+    host.cluster.wait_until_ready()
     return new
 
 

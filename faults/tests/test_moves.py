@@ -49,7 +49,7 @@ def test_all_five_move_by_hand_and_their_old_stores_stay_out(cluster: Cluster) -
         return done.returncode == 0 and "has yet to happen" in done.stdout
 
     for host in old:
-        new.append(host.move_by_hand())
+        new.append(host.give_way_by_hand())
         cluster.wait_until_ready()
         require(within(PATIENCE, shows_the_move), "status hides an unfinished move")
         new[-1].start()

@@ -131,6 +131,6 @@ def test_a_dry_run_moves_no_file_of_the_first_releases_history(cleanup: ExitStac
 def test_the_last_releases_bundles_are_generation_0_and_a_replica_can_move(cleanup: ExitStack) -> None:
     cluster = Upgraded(cleanup, ARCHIVES[-1])
     old = first_hosts(cluster)[2]
-    old.move_by_hand().start().wait_for_five()
+    old.give_way_by_hand().start().wait_for_five()
     require(old.exit_status() == SUPERSEDED, "the old process goes on")
     require_penalties(cluster, owed(cluster.scene["mined_cheat"]))
