@@ -24,6 +24,8 @@ pub enum Command {
     /// Up to the commitment with this number.
     ReadMissedHistory(ChannelName, u64),
     Freeze(ChannelName, Intent),
+    /// For a close on the chain that the record explains.
+    FreezeClosed(ChannelName, Intent),
     FreezeForPeer(ChannelName, Intent),
     LearnPreimages(Vec<(ChannelName, Preimage)>),
     KeepFirstBids(ChannelName, FirstBids),
@@ -53,10 +55,11 @@ impl Command {
                 replica.look(now, id, trusted_only || leaves_to_peers, token)
             }
             Self::ReadMissedHistory(id, number) => replica.read_missed_history(now, id, number),
-            Self::Freeze(id, intent) if replica.relies_on_peers() => {
+            Self::Freeze(id, intent) | Self::FreezeClosed(id, intent) if replica.relies_on_peers() => {
                 tell_peers(replica, now, &Gossip::Freeze(id, intent).encode());
             }
             Self::Freeze(id, intent) | Self::FreezeForPeer(id, intent) => replica.freeze(now, id, intent),
+            Self::FreezeClosed(id, intent) => replica.freeze_closed(now, id, intent),
             Self::LearnPreimages(shown) => replica.learn_preimages(&shown),
             Self::KeepFirstBids(id, bids) => replica.keep_first_bids(id, bids),
             Self::Prune(id) => replica.prune(id),

@@ -237,6 +237,12 @@ fn hold(
             {
                 Err(Answer::Refused(Refusal::Overloaded).into())
             }
+            // The same holds for this one.
+            tail if proof_wait::holds_updates(core, record.id)
+                && tail.as_ref().is_none_or(|tail| tail.state.digest != digest) =>
+            {
+                Err(Answer::Behind.into())
+            }
             _ => {
                 let state =
                     next_state(record, update, digest).map_err(|why| Answer::Refused(Refusal::from(why)))?;

@@ -86,6 +86,8 @@ pub(super) struct Core {
     pub suspicions: Suspicions,
     /// The [wait for a proof](crate::proof_wait) lasts.
     pub awaits_proof: bool,
+    /// The channels that the watcher has found spent during that wait, and that were not sealed then.
+    pub spent: rustc_hash::FxHashSet<ChannelName>,
     pub census: Census,
     pub adviser: Adviser,
     pub hashes: Hashes,
@@ -152,6 +154,7 @@ impl Core {
             lack: None,
             suspicions: Suspicions::default(),
             awaits_proof: true,
+            spent: Default::default(),
             missed: Missed::default(),
             reserve: Reserve::default(),
             changes: ChangeLog::default(),

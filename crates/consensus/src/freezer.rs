@@ -4,15 +4,15 @@ use std::{cmp::Reverse, collections::BinaryHeap, mem, sync::Arc, time::Duration}
 
 use channel::{ChannelName, Invalid};
 use quorum::{
-    Answer, Ballot, Change, Channel, Choice, Chosen, Fact, Intent, Proven, Refusal, ReplicaSet, Request,
-    Seal, Time, doubled, replicas, turn,
+    Answer, Ballot, Change, Channel, Choice, Chosen, Intent, Proven, Refusal, ReplicaSet, Request, Seal,
+    Time, doubled, replicas, turn,
 };
 use rustc_hash::FxHashMap;
 use signer::Certificate;
 
 use super::{
     core::Core,
-    facts, forks,
+    forks,
     orders::{Order, Stage},
     proof_wait,
     reserve::{self, Room},
@@ -45,6 +45,8 @@ struct Task {
     /// What the chain watcher has asked for.
     wanted: Option<Intent>,
     wanted_at: Time,
+    /// Its reason is a close on the chain that the stores know, so the freeze need not wait for a proof.
+    has_closed: bool,
     /// What the orders of the last look asked for, if it found no height.
     undated: Option<Intent>,
     /// When to start. `None` while a round is under way.
@@ -101,6 +103,11 @@ impl Freezer {
         task.wanted = Some(task.wanted.map_or(intent, |wanted| wanted.merged(intent)));
         task.wanted_at = core.now;
         self.start_if_due(core, rounds, id);
+    }
+
+    pub fn want_closed(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelName, intent: Intent) {
+        self.task(core, id, core.now + TURN * place(core, id)).has_closed = true;
+        self.want(core, rounds, id, intent);
     }
 
     pub fn seal_changed(&mut self, core: &mut Core, id: ChannelName) {
@@ -353,9 +360,9 @@ impl Task {
         self.orders.retain(|order| order.intent(core, state).map(|intent| asked.push(intent)).is_some());
         self.undated = asked.iter().copied().filter(|intent| !intent.is_dated()).reduce(Intent::merged);
         let intent = asked.into_iter().reduce(Intent::merged)?;
-        if proof_wait::holds(core, &view, intent) {
+        self.has_closed &= self.wanted.is_some();
+        if proof_wait::hold(core, &view, intent) && !self.has_closed {
             self.wanted = None;
-            facts::keep(core, view.id, vec![Fact::HeldClose(intent)]);
             self.orders.drain(..).for_each(|order| core.answer(order.reply, Answer::Held));
             return None;
         }

@@ -370,6 +370,13 @@ impl Replica {
         self.follow_up();
     }
 
+    /// The same for a channel whose funding is spent by a close that its record explains. That freeze waits for no proof.
+    pub fn freeze_closed(&mut self, now: Time, id: ChannelName, intent: Intent) {
+        self.core.now = now;
+        self.freezer.want_closed(&mut self.core, &mut self.rounds, id, intent);
+        self.follow_up();
+    }
+
     /// What this replica holds now, some of which may not be flushed yet.
     pub fn image(&self) -> &Image {
         &self.core.image

@@ -51,7 +51,7 @@ impl Findings {
         let is_unread = is_sealed && (!self.read.contains(&id) || self.held_back.contains_key(&id));
         let is_stale = self.current_as_of.is_none_or(|current| core.now > current + STALE_AFTER);
         let may_be_sealed_elsewhere = is_stale && !core.record(id).is_closing();
-        // No outcome is worked out before the freeze, which the wait for a proof holds.
+        // No outcome is worked out before the freeze, which the wait for a proof holds if the close is not known.
         let is_held = !is_sealed && core.record(id).close_ever_held().is_some();
         found.is_unknown = core.height.own == 0 || is_unread || may_be_sealed_elsewhere || is_held;
         // A replica that has just started gives its node a moment before it raises the alarm.
@@ -136,6 +136,7 @@ impl Replica {
         if self.findings.is_final(channel) && self.core.record(channel).pruned {
             self.events.note_told_and_pruned(channel.node);
         }
+        self.core.spent.remove(&channel);
         self.findings.told.remove(&channel);
         self.findings.closes.remove(&channel);
         self.findings.read.remove(&channel);
@@ -229,7 +230,7 @@ fn store_failures(core: &mut Core, id: ChannelName, failed: &[FailedHtlc]) {
 /// node would have saved its preimage. Of a payment of the node's own, nothing can be said.
 fn surely_unpaid(core: &Core, channel: ChannelName, mut unpaid: Unpaid) -> Unpaid {
     let record = core.record(channel);
-    let unrevoked = record.current().into_iter().flat_map(|state| record.unrevoked_commitments(state));
+    let unrevoked = record.furthest().into_iter().flat_map(|state| record.unrevoked_commitments(state));
     let htlcs = unrevoked.flat_map(|commitment| commitment.htlcs.iter());
     let pending: BTreeSet<_> = htlcs.map(|htlc| (htlc.payment_hash, htlc.cltv_expiry)).collect();
     let is_sure = |payment_hash, cltv_expiry| {

@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
-use quorum::{Change, Channel, Intent, Meta, PROOF_WAIT, Time};
+use channel::ChannelName;
+use quorum::{Change, Channel, Fact, Intent, Meta, PROOF_WAIT, Time};
 
-use super::{core::Core, freezer};
+use super::{core::Core, facts, freezer};
 use crate::{Action, Notice};
 
 /// A longer gap between two ticks is a pause, in which nothing could be shown to this replica.
@@ -15,10 +16,24 @@ const LONGEST_TICK: Duration = Duration::from_secs(1);
 
 /// Whether a freeze with this intent, which includes the seal's, has to wait. Once a state is chosen for a forced close,
 /// three stores were sealed, and so none can have gone on.
-pub(super) fn holds(core: &Core, record: &Channel, intent: Intent) -> bool {
+fn holds(core: &Core, record: &Channel, intent: Intent) -> bool {
     let is_decided =
         record.seal.as_ref().is_some_and(|seal| seal.choice.is_some() && !seal.intent.is_cooperative());
     core.awaits_proof && intent.is_unasked() && !is_decided
+}
+
+/// Stores such a close as held, and returns whether it is one. If it is frozen all the same, that holds our commitment.
+pub(super) fn hold(core: &mut Core, record: &Channel, intent: Intent) -> bool {
+    let is_held = holds(core, record, intent);
+    if is_held {
+        facts::keep(core, record.id, vec![Fact::HeldClose(intent)]);
+    }
+    is_held
+}
+
+/// A channel that has closed and cannot be frozen yet must receive nothing more.
+pub(super) fn holds_updates(core: &Core, id: ChannelName) -> bool {
+    core.spent.contains(&id)
 }
 
 pub(super) fn holds_seal(core: &Core, record: &Channel) -> bool {
@@ -81,7 +96,7 @@ impl ProofWait {
 
     fn end(&mut self, core: &mut Core) {
         if self.left.take().is_some() {
-            core.awaits_proof = false;
+            (core.awaits_proof, core.spent) = (false, Default::default());
             let held = core.image.channels.unordered().filter(|record| freezer::is_unfinished(core, record));
             let held = Vec::from_iter(held.map(|record| (record.id, record.frozen().is_some())));
             core.seal_changes.extend(held);

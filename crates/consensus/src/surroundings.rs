@@ -77,6 +77,7 @@ impl Replica {
     /// The channel's funding output is spent. Nothing that came in on it is forwarded from now on.
     pub fn flag_spent(&mut self, id: ChannelName) {
         self.core.adviser.note_closed(&self.core.record(id));
+        self.core.spent.extend(self.core.awaits_proof.then_some(id));
     }
 
     /// To be called every second, and with `None` as soon as a closed channel might be taken for open.

@@ -6,7 +6,7 @@ use channel::{ChannelName, ChannelState, Digest};
 use quorum::{Address, Answer, Ballot, Change, Choice, Chosen, Have, Intent, Seal, Vector, replicas};
 use signer::{Certificate, Motion};
 
-use super::{core::Core, source, suspicions};
+use super::{core::Core, proof_wait, source, suspicions};
 use crate::job::ReplyTo;
 
 /// Whether a full replica leaves a freeze to three others that can vote. Its reserve fits only the states that it held
@@ -108,6 +108,8 @@ fn promise(core: &mut Core, reply: ReplyTo, channel: ChannelName, seal: Seal) ->
             .as_ref()
             .is_some_and(|held| held.ballot == seal.ballot && held.intent.covers(seal.intent));
     if !is_repeat {
+        // So no store has the certificate of a spent channel without knowing that our commitment must wait.
+        proof_wait::hold(core, &record, seal.intent);
         core.commit(Change::Seal { channel, seal });
     }
     true

@@ -32,7 +32,7 @@ impl Channel {
         let failed = BTreeSet::from_iter(failed.map(|htlc| (htlc.payment_hash, htlc.cltv_expiry)));
         let mut hashes = BTreeSet::from_iter(failed.iter().map(|(hash, _)| *hash));
         // One that only a revoked commitment lists has ended, and had it been paid, no failure would be stored.
-        let state = self.current().filter(|_| !failed.is_empty());
+        let state = self.furthest().filter(|_| !failed.is_empty());
         let commitments = state.into_iter().flat_map(|state| self.unrevoked_commitments(state));
         for htlc in commitments.flat_map(|commitment| commitment.htlcs.iter()) {
             if htlc.direction == Direction::Received

@@ -63,7 +63,7 @@ pub enum Fact {
     Fee(FeeMark),
     /// No preimage is dropped until this many updates are saved. A full disk stores it in place of those updates.
     KeepUntil(u64),
-    /// A close that nobody ordered, asked for during the wait for a proof. It seals nothing.
+    /// A close that nobody ordered, asked for during the wait for a proof. It seals nothing, and holds our commitment.
     HeldClose(Intent),
     /// The node's word on whether the stores may have been rolled back, for which it has a proof that they cannot check.
     Doubt(Doubt),
@@ -245,6 +245,12 @@ impl Channel {
     /// The frozen state, or until there is one, the newest.
     pub fn current(&self) -> Option<&Arc<ChannelState>> {
         self.frozen().map(|(state, _)| state).or(self.newest())
+    }
+
+    /// The state whose HTLCs get an outcome. Whole images may have frozen an earlier one than the real disks hold.
+    pub fn furthest(&self) -> Option<&Arc<ChannelState>> {
+        let current = self.current()?;
+        self.newest().filter(|newest| newest.seq > current.seq && self.is_outdated()).or(Some(current))
     }
 
     pub fn reaches(&self, proven: Proven) -> bool {

@@ -210,11 +210,6 @@ impl Admission {
             self.forwards.padding.note(channel, account.ledger.holder_commitment());
         }
         self.forwards.end(now, cost_sat.unwrap_or(0));
-        // The wait for a proof holds its seal, and a forward may come before the replicas have listed its new HTLCs.
-        if self.forwards.outlooks.has_closed(channel) {
-            self.foresee_closed(channel);
-            self.forwards.outlooks.foreseen.may_be_closed(now, channel);
-        }
     }
 
     /// The step in flight has ended in another way.

@@ -4,7 +4,6 @@ mod foreseen;
 
 use std::time::Duration;
 
-use channel::ChannelName;
 use quorum::{
     Answer, Cover, HashPrefix, Inquiry, Insight, Outlook, REPLICAS, ReplicaSet, Request, Time, replicas,
 };
@@ -37,7 +36,6 @@ struct Source {
     run: u64,
     read: u64,
     closed_hashes: FxHashSet<HashPrefix>,
-    closed_names: FxHashSet<ChannelName>,
     closed_channels: u64,
     read_again_at: Time,
 }
@@ -118,10 +116,6 @@ impl Outlooks {
         self.foreseen.has(hash) || current.any(|source| source.closed_hashes.contains(&hash))
     }
 
-    pub fn has_closed(&self, channel: ChannelName) -> bool {
-        self.sources.iter().any(|source| source.closed_names.contains(&channel))
-    }
-
     /// A replica gives a cover only while the others' nodes bear its chain out, so one is enough. Of several,
     /// the middle one counts.
     pub fn view(&self, now: Time) -> View {
@@ -160,11 +154,10 @@ impl Source {
 
     fn take(&mut self, asked_at: Time, outlook: Outlook) {
         if outlook.after == 0 {
-            (self.closed_hashes, self.closed_names, self.closed_channels) = Default::default();
+            (self.closed_hashes, self.closed_channels) = Default::default();
             self.read_again_at = asked_at + READ_AGAIN_AFTER;
         }
         self.closed_channels += outlook.closed.len() as u64;
-        self.closed_names.extend(outlook.closed.iter().map(|(name, _)| *name));
         self.closed_hashes.extend(outlook.closed.into_iter().flat_map(|(_, hashes)| hashes));
         let is_whole = outlook.read == outlook.end;
         let has_pruned =

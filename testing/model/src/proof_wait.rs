@@ -18,6 +18,14 @@ pub enum WaitRule {
     /// And a seal with no choice, which may have been on a minority while the others went on.
     HoldLoneSeals,
     StoreHeldClose,
+    /// A spent channel is frozen during the wait only if the stores know the close. One Bitcoin node can invent any other.
+    FreezeOnlyKnownCloses,
+    /// Each vote for that freeze stores the close as held, so whoever holds the certificate knows that it is.
+    VoteHoldsClose,
+    /// Our commitment waits for a close that is held, though the channel is frozen.
+    HoldCommitment,
+    /// So does the tombstone, which would outrank the real disks' record.
+    HoldPruning,
 }
 
 pub fn explore_proof_wait(without: Option<WaitRule>) -> Outcome {
@@ -37,6 +45,15 @@ enum Phase {
     Tripped,
 }
 
+/// What a Bitcoin node shows of the funding output.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+enum Funding {
+    #[default]
+    Unspent,
+    KnownClose,
+    UnknownClose,
+}
+
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct State {
     phase: Phase,
@@ -45,6 +62,10 @@ struct State {
     is_frozen: bool,
     is_held: bool,
     was_asked: bool,
+    funding: Funding,
+    has_peer_closed: bool,
+    is_published: bool,
+    is_pruned: bool,
 }
 
 impl ProofWait {
@@ -54,7 +75,39 @@ impl ProofWait {
         if state.phase == Phase::Waiting && !may_pass {
             State { is_held: true, ..state }
         } else {
-            State { is_forced: true, is_frozen: true, is_held: false, ..state }
+            State { is_forced: true, is_frozen: true, ..state }
+        }
+    }
+
+    fn holds(&self, state: State, by: WaitRule) -> bool {
+        state.phase == Phase::Waiting && state.is_held && self.without != Some(by)
+    }
+
+    fn follow_chain(&self, state: State, visit: &mut dyn FnMut(State, Arguments)) {
+        let is_closed = state.is_forced && state.is_frozen;
+        if state.funding == Funding::Unspent {
+            let closed = State { funding: Funding::KnownClose, has_peer_closed: true, ..state };
+            visit(closed, format_args!("the peer closes at a commitment that the stores hold"));
+            let shown = State { funding: Funding::UnknownClose, ..state };
+            visit(shown, format_args!("it closes at a later one, or a node invents a close"));
+            if is_closed && !self.holds(state, WaitRule::HoldCommitment) {
+                visit(State { is_published: true, ..state }, format_args!("our commitment goes out"));
+            }
+            return;
+        }
+        visit(State { funding: Funding::Unspent, ..state }, format_args!("a reorg undoes the close"));
+        let asked = State { was_asked: true, ..state };
+        let frozen = if state.funding == Funding::KnownClose
+            || self.without == Some(WaitRule::FreezeOnlyKnownCloses)
+        {
+            let is_held = state.is_held || self.without != Some(WaitRule::VoteHoldsClose);
+            State { is_forced: true, is_frozen: true, is_held, ..asked }
+        } else {
+            self.force(asked, WaitRule::HoldRequests)
+        };
+        visit(frozen, format_args!("a watcher asks for the freeze"));
+        if is_closed && state.funding == Funding::KnownClose && !self.holds(state, WaitRule::HoldPruning) {
+            visit(State { is_pruned: true, ..state }, format_args!("the close is buried and pruned"));
         }
     }
 }
@@ -87,18 +140,26 @@ impl Model for ProofWait {
         } else {
             visit(State { is_frozen: true, ..state }, format_args!("a cooperative close is signed"));
         }
+        self.follow_chain(state, visit);
         let is_held = state.is_held && self.without != Some(WaitRule::StoreHeldClose);
         visit(State { is_held, ..state }, format_args!("every process restarts"));
     }
 
     fn broken_property(&self, state: &State) -> Option<Property> {
-        if state.is_revoked && state.is_forced && state.is_frozen {
+        if state.is_revoked && state.is_published {
             return Some(Property::NeverRevoked);
+        }
+        if state.is_revoked && state.is_pruned {
+            return Some(Property::SavedNeverLost);
+        }
+        // That freeze is a fork, after which the real disks leave the channel to its peer.
+        if state.is_revoked && state.is_forced && state.is_frozen && !state.has_peer_closed {
+            return Some(Property::SoundChannelCloses);
         }
         (state.was_asked && !state.is_held && !state.is_forced).then_some(Property::HeldCloseIsKept)
     }
 
     fn is_complete(&self, state: &State) -> bool {
-        state.was_asked && state.is_forced && state.is_frozen
+        state.was_asked && state.is_published
     }
 }

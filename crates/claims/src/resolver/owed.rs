@@ -69,8 +69,8 @@ impl Engine {
     }
 
     fn commitment_claim(&self, record: &Channel) -> Option<Claim> {
-        let (state, certificate) =
-            record.frozen().filter(|_| !self.is_cluster_behind && !record.is_left_to_peer())?;
+        let may_be_revoked = self.is_cluster_behind || record.is_left_to_peer() || self.awaits_proof(record);
+        let (state, certificate) = record.frozen().filter(|_| !may_be_revoked)?;
         let intent = record.seal.as_ref()?.intent;
         let intent = self.tracker.shown_height(self.now).map_or(intent, |height| intent.dated(height));
         if intent.is_cooperative() || !self.channels.index.may_be_funded(record.id) {

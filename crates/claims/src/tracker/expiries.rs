@@ -83,7 +83,7 @@ pub(super) struct Expiries {
     ages: Ages,
     outages: Outages,
     /// The node and its peers have had their time to prove that the stores are old, or there was no blackout.
-    is_proof_wait_over: bool,
+    pub is_proof_wait_over: bool,
     /// When each grace ends, in order.
     graces: VecDeque<(Time, ChannelName)>,
     probing_since: Option<Time>,
@@ -127,13 +127,20 @@ impl Engine {
         }
     }
 
+    /// Whether the channel may be frozen on whole images, so that neither our commitment nor its pruning is safe yet.
+    pub(crate) fn awaits_proof(&self, record: &Channel) -> bool {
+        !self.tracker.expiries.is_proof_wait_over
+            && record.close_ever_held().is_some()
+            && record.seal.as_ref().is_some_and(|seal| seal.intent.is_unasked())
+    }
+
     pub(crate) fn end_proof_wait(&mut self) {
         self.tracker.expiries.is_proof_wait_over = true;
         let closing = self
             .channels
             .index
             .records_from(ChannelName::MIN)
-            .filter(|record| fallback_due(record).is_some());
+            .filter(|record| fallback_due(record).is_some() || record.close_ever_held().is_some());
         let near = self.tracker.expiries.near.keys().copied();
         self.channels.stale.extend(closing.map(|record| record.id).chain(near));
     }

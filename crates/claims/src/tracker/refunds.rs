@@ -117,7 +117,7 @@ fn fate<'a>(case: &'a Case, output: &Output) -> Option<&'a Fate> {
 /// The offered HTLCs that should have failed by now, though no close is final. Any unrevoked commitment may yet confirm.
 fn overdue(record: &Channel, mut is_final: impl FnMut(u32) -> bool) -> Vec<UnclaimedHtlc> {
     let mut most = BTreeMap::<_, u64>::new();
-    for commitment in record.frozen().into_iter().flat_map(|(state, _)| record.unrevoked_commitments(state)) {
+    for commitment in record.furthest().into_iter().flat_map(|state| record.unrevoked_commitments(state)) {
         let mut twins = BTreeMap::<_, u64>::new();
         for htlc in commitment.htlcs.iter().filter(|htlc| htlc.direction == Direction::Offered) {
             let name = (htlc.payment_hash, htlc.cltv_expiry);
@@ -142,7 +142,7 @@ fn unpaid(record: &Channel, case: &Case, closure: &Closure, mut is_final: impl F
         record.preimages().map(|preimage| preimage.hash()).chain(case.revealed.iter().copied()).collect();
     // Twins are told apart by nothing that the chain shows, so they are told together.
     let mut offered: BTreeMap<(PaymentHash, u32), Vec<&Output>> =
-        (record.frozen().into_iter().flat_map(|(state, _)| state.live_htlcs()))
+        (record.furthest().into_iter().flat_map(|state| state.live_htlcs()))
             .filter(|htlc| htlc.direction == Direction::Offered && !paid.contains(&htlc.payment_hash))
             .map(|htlc| ((htlc.payment_hash, htlc.cltv_expiry), Vec::new()))
             .collect();

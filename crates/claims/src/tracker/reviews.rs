@@ -2,16 +2,18 @@
 //! what a stale record lacks, and pruning it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use channel::ChannelName;
-use quorum::{Channel, Intent, Spender, Time, doubled};
+use quorum::{Channel, Intent, Seal, Spender, Time, doubled};
 
 use crate::Command;
 use crate::engine::{Engine, Purpose};
 use crate::resolver::case::Vetting;
 use crate::tracker::deadlines::{AFTER_REORG, LEISURELY, PROMPT, is_forced};
 use crate::tracker::funding::holds_nothing_of_ours;
+use crate::tracker::identify::Kind;
 
 /// Bounds the rounds that compete with updates when thousands of channels fall due in one block.
 const MAX_REVIEWS: usize = 128;
@@ -75,6 +77,19 @@ impl Reviews {
 }
 
 impl Engine {
+    /// During the wait for a proof, no replica finishes a freeze that nobody ordered unless its watcher asks.
+    fn needs_freeze(&self, record: &Channel) -> bool {
+        let is_stuck = |seal: &Arc<Seal>| seal.intent.is_unasked() && seal.choice.is_none();
+        record.seal.as_ref().is_none_or(|seal| is_stuck(seal) && !self.tracker.expiries.is_proof_wait_over)
+    }
+
+    /// Whether it is a commitment of the peer's that the record has. On current stores that are not frozen no other
+    /// close can exist, so that would be a sign of old ones, or one Bitcoin node's invention.
+    fn knows_close(&self, id: ChannelName) -> bool {
+        let closure = self.channels.cases.get(&id).and_then(|case| case.closure.as_ref());
+        closure.is_some_and(|closure| matches!(closure.kind, Kind::Counterparty { .. }))
+    }
+
     fn concern(&self, id: ChannelName) -> Option<Concern> {
         let record = self.channels.index.get(id)?;
         let Some(case) = self.channels.cases.get(&id) else {
@@ -86,11 +101,12 @@ impl Engine {
         };
         if case.is_incomplete() || case.is_in_doubt(record) {
             Some(Concern::Uninformed)
-        } else if record.seal.is_none() {
+        } else if self.needs_freeze(record) {
             Some(Concern::Unsealed)
         } else {
             // A tombstone tells clients that the channel is closing, which only a certificate makes final.
-            (case.resolved && record.frozen().is_some()).then_some(Concern::Resolved)
+            let is_final = record.frozen().is_some() && !self.awaits_proof(record);
+            (case.resolved && is_final).then_some(Concern::Resolved)
         }
     }
 
@@ -200,8 +216,9 @@ impl Engine {
                 self.chronicle.note_cause(id, cause);
                 self.command(forced(PROMPT))
             }
-            Concern::Uninformed | Concern::Unsealed if view.seal.is_none() => {
-                self.command(forced(AFTER_REORG))
+            Concern::Uninformed | Concern::Unsealed if self.needs_freeze(view) => {
+                let freeze = if self.knows_close(id) { Command::FreezeClosed } else { Command::Freeze };
+                self.command(freeze(id, Intent::unasked(height + AFTER_REORG)))
             }
             Concern::Abandoned if trusted && self.tracker.fundings.is_abandoned(view) => {
                 self.chronicle.note_cause(id, "it was never funded");

@@ -7,7 +7,7 @@ use writer::{Operation, Reply};
 use crate::cheats::revoked;
 use crate::world::{Disk, World};
 
-fn backups(world: &World) -> Vec<Disk> {
+pub fn backups(world: &World) -> Vec<Disk> {
     world.machines.iter().map(|machine| machine.disk.clone()).collect()
 }
 
@@ -20,7 +20,7 @@ fn lose_an_update(world: &mut World, id: ChannelName, old: Vec<Disk>) -> Vec<Dis
     real
 }
 
-fn start_on(world: &mut World, disks: Vec<Disk>) {
+pub fn start_on(world: &mut World, disks: Vec<Disk>) {
     for (index, disk) in replicas().zip(disks) {
         world.machine(index).disk = disk;
         world.start(index, Condition::Unproven);
@@ -101,7 +101,7 @@ fn a_replica_that_has_yet_to_copy_a_fork_publishes_nothing_once_the_real_disks_a
     assert!(world.is_closed(prover) && !world.is_closed(forked));
 }
 
-const PROOF_WAIT_MS: u64 = PROOF_WAIT.as_millis() as u64;
+pub const PROOF_WAIT_MS: u64 = PROOF_WAIT.as_millis() as u64;
 
 /// The backups hold an HTLC that has since been settled, and whose expiry is long past when they start. The node
 /// starts with them, and knows nothing.

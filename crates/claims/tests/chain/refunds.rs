@@ -14,7 +14,7 @@ pub fn on_chain(world: &mut World, channel: ChannelName) -> OnChain {
     found
 }
 
-fn told(world: &World) -> Vec<FailedHtlc> {
+pub fn told(world: &World) -> Vec<FailedHtlc> {
     let failed = world.events.iter().filter_map(|event| match event {
         Event::HtlcFailed { htlc, .. } => Some(*htlc),
         _ => None,
@@ -23,7 +23,7 @@ fn told(world: &World) -> Vec<FailedHtlc> {
 }
 
 /// A channel with HTLCs both ways that expire in 20 blocks, and those that we offered.
-fn forwarding(world: &mut World) -> (ChannelName, Vec<Htlc>) {
+pub fn forwarding(world: &mut World) -> (ChannelName, Vec<Htlc>) {
     let id = world.open();
     let step = world.next_step(id, 8, 20);
     world.save(id, step).unwrap();
@@ -590,51 +590,6 @@ fn a_client_of_0_5_is_not_shown_the_preimage_of_a_retry() {
     };
     assert!(world.run(Operation::Read { channel: onward }).is_ok());
     assert_eq!(on_chain(&mut world, onward).preimages, []);
-}
-
-/// The peer closes at a commitment without our HTLCs while all five machines are down. Returns another channel too.
-fn closed_in_a_blackout(world: &mut World) -> ([ChannelName; 2], usize) {
-    let ((id, offered), other) = (forwarding(world), world.open());
-    replicas().for_each(|replica| world.kill(replica));
-    world.publish(id, 0);
-    world.mine(8);
-    replicas().for_each(|replica| world.start(replica, Condition::Unproven));
-    world.wait(8000);
-    ([id, other], offered.len())
-}
-
-#[test]
-fn a_channel_that_has_closed_takes_no_step_during_the_wait_for_a_proof() {
-    let mut world = World::new();
-    let ([id, other], _) = closed_in_a_blackout(&mut world);
-    let step = world.next_step(id, 0, 20);
-    let is_saved = u8::from(world.save(id, step).is_ok());
-    open_bug::expect_failure!("spent-channel-takes-steps", is_saved, right: 0, today: 1);
-    world.update(other, 0, 20);
-    let found = on_chain(&mut world, id);
-    assert!(found.is_unknown && found.close.confirmed().is_some(), "{found:?}");
-    assert!(!on_chain(&mut world, other).is_unknown);
-    world.wait(quorum::PROOF_WAIT.as_millis() as u64);
-    assert!(world.is_sealed_anywhere(id) && !on_chain(&mut world, id).is_unknown);
-}
-
-#[test]
-fn nothing_that_it_receives_meanwhile_is_forwarded() {
-    let mut world = World::new();
-    let ([id, _], _) = closed_in_a_blackout(&mut world);
-    let step = world.step_carrying(id, &[world.htlc(channel::Direction::Received, 77, 100_000, 60)]);
-    _ = world.save(id, step);
-    assert_eq!(world.ask(77..78), Some(policy::Undefended::IncomingClosed));
-}
-
-#[test]
-fn its_failures_are_told_as_soon_as_that_wait_is_over() {
-    let mut world = World::new();
-    let (_, offered) = closed_in_a_blackout(&mut world);
-    let is_told = told(&world).len() == offered;
-    open_bug::expect_failure!("proof-wait-holds-failures", u8::from(is_told), right: 1, today: 0);
-    world.wait(quorum::PROOF_WAIT.as_millis() as u64 - 5000);
-    assert_eq!(told(&world).len(), offered);
 }
 
 #[test]
