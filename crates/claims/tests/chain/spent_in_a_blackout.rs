@@ -69,7 +69,12 @@ fn prove_and_bring_back(
     let verdict = world.run(Operation::CheckSecret { channel, revocation });
     assert!(matches!(verdict, Ok(Reply::Verdict(Verdict::Behind))));
     world.wait(1000);
-    start_on(world, real);
+    // One at a time, so that they meet what the images have done.
+    for (replica, disk) in replicas().zip(real) {
+        world.machine(replica).disk = disk;
+        world.start(replica, Condition::Unproven);
+        world.wait(2000);
+    }
     world.wait(PROOF_WAIT_MS + 20_000);
     assert!(world.full_status(0).recovery.behind.is_none());
 }
@@ -183,6 +188,7 @@ fn the_real_disks_htlcs_get_their_outcomes_though_images_froze_an_earlier_state(
     close_in_a_blackout(&mut world, id, 0, images);
     assert!(is_frozen(&world, id));
     prove_and_bring_back(&mut world, id, later);
+    assert!(world.machines[0].disk.image.channels[&id].is_outdated());
     let failed = on_chain(&mut world, id).failed_htlcs;
     assert_eq!(
         Vec::from_iter(failed.iter().map(|htlc| htlc.payment_hash)),
