@@ -1,12 +1,12 @@
-# After a blackout, the failed HTLCs of a channel that its peer has closed are told up to a minute late
+# After a blackout, the failed HTLCs of a channel that its peer had closed were told up to a minute late
 
-- State: open
+- State: fixed
 - Harm: minor
 - Found by: a tester of the fixes
-- Test: `its_failures_are_told_as_soon_as_that_wait_is_over` in `crates/claims/tests/chain/refunds.rs`
+- Test: `its_failures_are_told_during_that_wait` in `crates/claims/tests/chain/spent_in_a_blackout.rs`
 
-**How it showed.** With quick blocks, `HtlcFailed` came 5 blocks late, and once 10. Release 0.5.0 tells it at once. The [read says that the chain is unknown](spent-channel-takes-steps.md) meanwhile.
+**How it showed.** With quick blocks, `HtlcFailed` came 5 blocks late, and once 10. Release 0.5.0 tells it at once.
 
-**Cause.** Outcomes are worked out from the frozen state, and the wait for a proof holds that freeze.
+**Cause.** Outcomes are worked out from the frozen state, and the wait for a proof held that freeze.
 
-**Left to try.** Freeze a spent channel at once, and hold only our commitment, which a reorg would call for. No code was tried. On whole images that freeze is a fork, and its failures would rest on an old state, so it needs the model first.
+**Fix.** [Such a channel is frozen at once](spent-channel-takes-steps.md), also if the blackout cut its freeze short.
