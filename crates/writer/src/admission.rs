@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use channel::{ChannelLimits, ChannelName, Commitment, Direction, Htlc, Invalid, Side, Step, Update};
+use channel::{ChannelLimits, ChannelName, Direction, Htlc, Invalid, Side, Step, Update};
 use policy::{EndedOffers, Ledger, Limits, Node, OverLimit, Undefended};
 use quorum::{
     Advice, Answer, Fact, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time, ValueQuota, prefix,
@@ -70,8 +70,6 @@ pub(super) enum Next {
 pub(super) struct Admission {
     heard: [Option<Heard>; REPLICAS],
     accounts: FxHashMap<ChannelName, Box<Account>>,
-    /// Our last commitment, where a seal has overtaken a step with a new offer.
-    overtaken: FxHashMap<ChannelName, Commitment>,
     pub forwards: Forwards,
     rations: Rations,
 }
@@ -229,27 +227,22 @@ impl Admission {
     /// Whether the step's signatures must not leave, however long ago it was admitted. They would let the peer claim an
     /// HTLC that it has yet to answer, when the one that we were to be paid by may have been taken back.
     pub fn withholds(&self, link: &super::link::Link, channel: ChannelName, step: &Step) -> bool {
-        self.has_unanswered_offer(channel, step, self.forwards.stale_expiry(link))
+        let saved = || self.ledger(channel).and_then(Ledger::holder_commitment);
+        let ours = || step.commitment(Side::Holder).or_else(saved);
+        self.stale_offers(link, step).any(|htlc| ours().is_some_and(|ours| !ours.htlcs.contains(htlc)))
     }
 
-    fn has_unanswered_offer(&self, channel: ChannelName, step: &Step, expired_by: u32) -> bool {
-        let ours = || {
-            let saved = self.ledger(channel).and_then(Ledger::holder_commitment);
-            step.commitment(Side::Holder).or(saved).or(self.overtaken.get(&channel))
-        };
-        let mut theirs = step.commitment(Side::Counterparty).into_iter().flat_map(|one| one.htlcs.iter());
-        theirs.any(|htlc| {
-            htlc.direction == Direction::Offered
-                && htlc.cltv_expiry <= expired_by
-                && ours().is_some_and(|ours| !ours.htlcs.contains(htlc))
-        })
+    pub fn stale_offers<'a>(
+        &self,
+        link: &super::link::Link,
+        step: &'a Step,
+    ) -> impl Iterator<Item = &'a Htlc> + use<'a> {
+        let expired_by = self.forwards.stale_expiry(link);
+        let theirs = step.commitment(Side::Counterparty).into_iter().flat_map(|one| one.htlcs.iter());
+        theirs.filter(move |htlc| htlc.direction == Direction::Offered && htlc.cltv_expiry <= expired_by)
     }
 
-    pub fn found_sealed(&mut self, now: Time, channel: ChannelName, step: &Step) {
-        if self.has_unanswered_offer(channel, step, u32::MAX) {
-            let ours = self.ledger(channel).and_then(Ledger::holder_commitment).cloned();
-            self.overtaken.extend(ours.map(|ours| (channel, ours)));
-        }
+    pub fn found_sealed(&mut self, now: Time, channel: ChannelName) {
         self.foresee_closed(channel);
         self.forwards.outlooks.foreseen.may_be_closed(now, channel);
     }

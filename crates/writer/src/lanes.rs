@@ -571,7 +571,7 @@ impl Lanes {
                 }
             }
             SaveEnding::Sealed => {
-                self.admission.found_sealed(link.now, channel, &save.update().step);
+                self.admission.found_sealed(link.now, channel);
                 self.admission.forget(link.now, channel);
                 self.tips.forget(channel);
                 self.shut(channel);

@@ -598,11 +598,11 @@ impl Writer {
     /// Sends for the points that updates need, and passes on what errands have brought.
     fn follow_errands(&mut self) {
         for (ticket, channel, step, since) in self.lanes.shut_out.drain(..) {
-            let is_withheld = self.lanes.admission.withholds(&self.link, channel, &step);
+            let stale = Vec::from_iter(self.lanes.admission.stale_offers(&self.link, &step).copied());
             if self.takeover.is_fenced() {
                 self.link.finish(ticket, Err(Error::Fenced));
             } else {
-                self.queries.recall(&mut self.link, ticket, channel, step, since, is_withheld);
+                self.queries.recall(&mut self.link, ticket, channel, step, since, stale);
             }
         }
         for (ticket, channel, horizon, since) in self.lanes.cleared.drain(..) {

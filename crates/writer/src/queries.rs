@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use channel::{ChannelName, Invalid, Revocation, Step};
+use channel::{ChannelName, Htlc, Invalid, Revocation, Step};
 use quorum::{Answer, Epoch, FactSet, MAX_FACTS, Proof, Refusal, Request, Time, Vector};
 use rustc_hash::FxHashMap;
 
@@ -35,13 +35,24 @@ struct Query {
     horizon: Horizon,
     /// For a set of facts: they have gone out one by one too, so some may be kept whatever the answers say.
     is_split: bool,
-    /// For a recall: its signatures must not leave.
-    is_withheld: bool,
+    /// For a recall: the step's offers that are so old that it gets no signatures unless our frozen commitment has them.
+    stale_offers: Vec<Htlc>,
+    /// For the look that settles this: the answer that waits for it.
+    recalled: Option<Box<Saved>>,
 }
 
 impl Query {
     fn new(ticket: Ticket, channel: ChannelName, call: Call) -> Self {
-        Self { ticket, channel, call, horizon: Horizon::None, is_split: false, is_withheld: false }
+        let (is_split, stale_offers, recalled) = Default::default();
+        Self { ticket, channel, call, horizon: Horizon::None, is_split, stale_offers, recalled }
+    }
+
+    fn conclude(self, result: Result<Reply, Error>) -> Result<Reply, Error> {
+        let Some(saved) = self.recalled else { return result };
+        let Ok(Reply::Channel(view)) = result else { return Err(Error::Unknown) };
+        let ours = view.frozen().and_then(|(state, _)| state.holder.as_ref());
+        let is_answered = |htlc| ours.is_some_and(|ours| ours.commitment.htlcs.contains(htlc));
+        if self.stale_offers.iter().all(is_answered) { Ok(Reply::Saved(*saved)) } else { Err(Error::Unknown) }
     }
 }
 
@@ -94,11 +105,11 @@ impl Queries {
         channel: ChannelName,
         step: Step,
         since: Time,
-        is_withheld: bool,
+        stale_offers: Vec<Htlc>,
     ) {
         let call = Call::new(link, Request::Recall { channel, step: step.into() }).since(since);
         match self.admit(link, channel, &call.request) {
-            Ok(()) => self.start(link, Query { is_withheld, ..Query::new(ticket, channel, call) }),
+            Ok(()) => self.start(link, Query { stale_offers, ..Query::new(ticket, channel, call) }),
             Err(_) => link.finish(ticket, Err(Error::Unknown)),
         }
     }
@@ -203,7 +214,7 @@ impl Queries {
 
     fn advance(&mut self, link: &mut Link, id: u64) {
         let Entry::Occupied(mut entry) = self.queries.entry(id) else { return };
-        let Query { ticket, channel, ref mut call, horizon, ref mut is_split, is_withheld } =
+        let Query { ticket, channel, ref mut call, horizon, ref mut is_split, ref stale_offers, .. } =
             **entry.get_mut();
         let ending = call.ending(link).filter(|_| !findings::lacks_a_reader(call, link));
         match (&ending, &call.request) {
@@ -233,9 +244,15 @@ impl Queries {
                 Ok(Reply::List(listing::merge(call, *limit)))
             }
             (Some(Ending::Agreed), Request::OnChain(_)) => Ok(Reply::OnChain(findings::merge(call))),
-            (Some(Ending::Agreed), Request::Recall { .. }) => {
-                recalled(call).filter(|_| !is_withheld).map(Reply::Saved).ok_or(Error::Unknown)
-            }
+            (Some(Ending::Agreed), Request::Recall { .. }) => match recalled(call) {
+                Some(saved) if !stale_offers.is_empty() => {
+                    let call = Call::new(link, views::look(channel)).since(link.now - call.age(link));
+                    link.tracker.end(id);
+                    let (horizon, recalled) = (Horizon::Frozen, Some(saved.into()));
+                    return self.start(link, Query { call, horizon, recalled, ..*entry.remove() });
+                }
+                saved => saved.map(Reply::Saved).ok_or(Error::Unknown),
+            },
             (Some(Ending::Agreed), Request::Facts(set)) => match least_saved(call) {
                 Some(least_saved) if set.least_saved == 0 => {
                     let again = Request::Facts(FactSet { least_saved, ..set.clone() });
@@ -289,7 +306,8 @@ impl Queries {
                 return link.tracker.wake_at(id, Owner::Query, call.next_due(link).min(call.give_up_at()));
             }
         };
-        link.tracker.end(entry.remove_entry().0);
+        let result = entry.remove().conclude(result);
+        link.tracker.end(id);
         self.quota.give_back(channel);
         self.reads.leave(id);
         link.finish(ticket, result);

@@ -31,6 +31,8 @@ pub enum Property {
     SoundChannelCloses,
     /// A close that waits for a proof is not forgotten.
     HeldCloseIsKept,
+    /// No offer is first signed after the HTLC that was to pay for it has been taken back.
+    ForwardIsBacked,
     /// Whatever has run in their place, the cluster can go on once the real disks are back.
     RealDisksResume,
     /// A replica that answers and does not drain keeps its slot, and no earlier process wins that back.

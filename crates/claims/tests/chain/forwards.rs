@@ -278,6 +278,26 @@ fn a_forward_that_expires_while_its_step_waits_gets_no_signature() {
 }
 
 #[test]
+fn a_new_writer_recalls_no_signature_for_a_stale_offer_from_a_frozen_channel() {
+    for (blocks, is_answered) in [(48, false), (47, false), (48, true)] {
+        let mut world = World::new();
+        let id = world.open();
+        let both = world.step_carrying(id, &world.onward(0..1));
+        let step = channel::Step { holder: None, ..both.clone() };
+        // The node never sees this answer.
+        world.save(id, if is_answered { both } else { step.clone() }).unwrap();
+        world.machines.iter_mut().for_each(|machine| machine.is_read_only = true);
+        world.close(&[id], 6);
+        world.mine(blocks);
+        world.new_writer();
+        world.wait(1000);
+        let ending = world.run(Operation::Update { channel: id, step }).map(drop);
+        let is_signed = blocks < 30 + 18 || is_answered;
+        assert_eq!(ending, if is_signed { Ok(()) } else { Err(writer::Error::Unknown) }, "{blocks}");
+    }
+}
+
+#[test]
 fn nothing_is_paid_onward_from_a_channel_that_is_closing_even_by_a_new_writer() {
     let mut world = World::new();
     let [ordered, spent, onward] = [world.open(), world.open(), world.open()];
