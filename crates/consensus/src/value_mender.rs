@@ -32,6 +32,8 @@ pub(super) struct ValueMender {
     /// Which of the peers is asked next.
     turn: usize,
     waits_until: Time,
+    /// No bytes have come since the last turn.
+    is_stalled: bool,
 }
 
 struct Asked {
@@ -104,8 +106,14 @@ pub(super) fn tick(core: &mut Core) {
     if !core.value_mender.cases.is_empty() && core.now >= core.value_mender.waits_until {
         let peer = core.peers().nth(core.value_mender.turn % (REPLICAS - 1)).expect("four peers");
         core.value_mender.turn += 1;
-        ask(core, peer);
+        // The only holder may be there for a short time. While bytes come, asking all would bring each four times.
+        let is_stalled = std::mem::replace(&mut core.value_mender.is_stalled, true);
+        let is_idle = |other: &u8| is_stalled && core.value_mender.asked[usize::from(*other)].is_none();
+        for peer in Vec::from_iter(core.peers().filter(|other| *other == peer || is_idle(other))) {
+            ask(core, peer);
+        }
     }
+    core.value_mender.is_stalled &= !core.value_mender.cases.is_empty();
 }
 
 fn ask(core: &mut Core, peer: u8) {
@@ -153,6 +161,7 @@ impl Replica {
         }
         // A peer that has answered well is asked again at once.
         if taken > 0 {
+            self.core.value_mender.is_stalled = false;
             ask(&mut self.core, peer);
         }
     }

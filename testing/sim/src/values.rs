@@ -1,9 +1,9 @@
 //! The node's puts and reads of values, which run beside its other work.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use channel::NodeId;
-use quorum::{Address, MAX_VALUE_BYTES, ValueId};
+use quorum::{Address, History, MAX_VALUE_BYTES, ReplicaSet, ValueId, replicas};
 use writer::Operation;
 
 use crate::{
@@ -18,6 +18,8 @@ use crate::{
 
 /// Enough of the largest values for a read to take more than one page.
 const LARGE_VALUES: u32 = 40;
+/// For which a value's last holder must be able to read it, so that its peers have to have it.
+const TIME_TO_COPY: Duration = ms(400);
 
 #[derive(Debug)]
 pub struct ValuePlan {
@@ -89,6 +91,23 @@ impl World {
             self.network.cuts.push(Cut { from, to: EVERYONE, kinds, holds: false, until: at(ms(3_000)) });
             self.after(rebuilding, Event::Fault(Fault::EmptyDisk, last));
         }
+    }
+
+    /// Whether the reads of one of these have failed until just now.
+    pub fn could_not_give_values(&self, some: ReplicaSet) -> bool {
+        let mut hosts = replicas().zip(&self.hosts).filter(|(index, _)| some.contains(*index));
+        hosts.any(|(_, host)| self.now < host.values_unreadable_until + TIME_TO_COPY)
+    }
+
+    /// Whether the others have only the stamp of some put, so that no read by them can be right.
+    pub fn lacks_a_value_without(&self, away: ReplicaSet) -> bool {
+        let present = replicas().zip(&self.hosts).filter(|(index, _)| !away.contains(*index));
+        let present = Vec::from_iter(present.filter_map(|(_, host)| host.process.as_ref()));
+        present.iter().flat_map(|process| process.replica.image().values.iter()).any(|put| {
+            let mut copies =
+                present.iter().filter_map(|process| process.store.history().value(put.id).ok()?);
+            copies.all(|copy| copy.stamp < put.stamp)
+        })
     }
 
     /// A node that has taken over reads at once, while the last one's puts may still be on their way.

@@ -192,6 +192,7 @@ fn three_givers_that_return_in_quick_succession_bring_their_update_back() {
 
 #[test]
 fn values_are_put_and_read_again_after_every_storm() {
-    let stuck = [3538, 7812].into_iter().filter(|seed| storm(*seed, false).violation.is_some()).count();
-    open_bug::expect_race!("values-stay-stuck-after-a-storm", stuck, right: 0, today: 1..=2);
+    for seed in [3538, 7812, 13794, 19600] {
+        assert_eq!(storm(seed, false).violation.map(|violation| violation.rule), None, "{seed}");
+    }
 }

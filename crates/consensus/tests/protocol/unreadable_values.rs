@@ -33,6 +33,20 @@ fn the_last_holder_of_a_put_keeps_it_while_its_reads_fail_beside_two_empty_store
 }
 
 #[test]
+fn a_last_holder_that_reads_again_for_a_moment_is_enough_for_the_others() {
+    for moment in (0..1000).step_by(250) {
+        let mut bench = saved_on_three();
+        let kept = std::mem::take(&mut bench.disks[4].values);
+        [0, 1].into_iter().for_each(|replica| bench.restore(replica, Disk::default()));
+        bench.heal();
+        bench.wait(8000 + moment);
+        bench.disks[4].values = kept;
+        bench.wait(300);
+        assert!((0..4).all(|replica| held(&bench, replica, 1) == Some(b"saved")), "{moment}");
+    }
+}
+
+#[test]
 fn a_rebuild_does_not_take_an_emptied_peers_word_for_what_its_last_store_listed() {
     let mut bench = saved_on_three();
     bench.kill(1);
