@@ -15,4 +15,4 @@
 
 **Cost.** That channel takes no more steps, and closes. After a start or an outage with no Bitcoin node, the node's own payments wait.
 
-**Not covered.** A node that is paused with the signatures in hand, and a step that a new writer sends to a frozen channel.
+**Not covered.** A node that is paused with the signatures in hand, which the cluster cannot take back.

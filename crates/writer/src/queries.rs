@@ -249,7 +249,8 @@ impl Queries {
                     let call = Call::new(link, views::look(channel)).since(link.now - call.age(link));
                     link.tracker.end(id);
                     let (horizon, recalled) = (Horizon::Frozen, Some(saved.into()));
-                    return self.start(link, Query { call, horizon, recalled, ..*entry.remove() });
+                    let query = Query { call, horizon, recalled, ..*entry.remove() };
+                    return self.start(link, query);
                 }
                 saved => saved.map(Reply::Saved).ok_or(Error::Unknown),
             },
