@@ -8,13 +8,15 @@ use std::cmp::Reverse;
 use channel::{ChannelLimits, ChannelName, Direction, Htlc, Invalid, Side, Step, Update};
 use policy::{EndedOffers, Ledger, Limits, Node, OverLimit, Undefended};
 use quorum::{
-    Advice, Answer, Fact, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time, ValueQuota, prefix,
+    Advice, Answer, Fact, HashPrefix, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time,
+    ValueQuota, prefix,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     call::Call,
     forwards::{Forwards, Verdict},
+    link::Link,
 };
 use policy::Rations;
 
@@ -48,6 +50,8 @@ pub(super) struct Case {
     forwards: Option<Vec<Htlc>>,
     /// It is judged only once, or a later attempt could refuse what an earlier one has stored.
     is_admitted: bool,
+    /// Its unanswered offers that no incoming HTLC pays for, once that has been asked for want of a height.
+    own_payments: Option<Vec<HashPrefix>>,
 }
 
 impl Case {
@@ -62,6 +66,13 @@ pub(super) enum Next {
     /// A majority must answer this first.
     Ask(Request),
     Wait,
+}
+
+pub(super) enum Clearance {
+    Given,
+    Withheld,
+    /// A majority must answer this, and the step is then saved again.
+    Ask(Request),
 }
 
 /// The limits allow what three replicas allow, so no minority can loosen them. Until three have been heard, the
@@ -131,7 +142,7 @@ impl Admission {
             // `may_forward` cannot see this coming. The refusal closes the channel, while that is still worth its fee.
             let offered = ledger.offered_by(step);
             match &case.forwards {
-                None if !offered.is_empty() => return Ok(ask_which_are_forwards(&offered)),
+                None if !offered.is_empty() => return Ok(Next::Ask(which_are_forwards(&offered))),
                 Some(forwards) if !forwards.is_empty() => {
                     return Err(OverLimit::Slots { most: ChannelLimits::USUAL.htlcs_each_way }.into());
                 }
@@ -147,7 +158,7 @@ impl Admission {
         let cost_sat = match self.forwards.judge_step(now, since, htlcs, onward) {
             Verdict::Defended(cost_sat) => cost_sat,
             // The node's own payments go on. Telling them apart takes a round, so it is done only now.
-            _ if case.forwards.is_none() => return Ok(ask_which_are_forwards(&offered)),
+            _ if case.forwards.is_none() => return Ok(Next::Ask(which_are_forwards(&offered))),
             Verdict::Wait => return Ok(Next::Wait),
             Verdict::Refused(cause) => return Err(self.forwards.refuse(now, cause)),
         };
@@ -171,6 +182,11 @@ impl Admission {
                 matches!(answer, Answer::Insight(Insight::Incoming(found)) if found.get(place) == Some(&true))
             })
         };
+        if let Some(own) = &mut case.own_payments {
+            own.extend(
+                asked.iter().enumerate().filter(|(place, _)| !is_incoming(*place)).map(|(_, hash)| hash),
+            );
+        }
         if offered.iter().map(|htlc| prefix(&htlc.payment_hash)).eq(asked.iter().copied()) {
             let forwards = offered.into_iter().enumerate().filter(|(place, _)| is_incoming(*place));
             case.forwards = Some(forwards.map(|(_, htlc)| htlc).collect());
@@ -224,22 +240,32 @@ impl Admission {
         self.forwards.outlooks.foreseen.ordered(now, channel);
     }
 
-    /// Whether the step's signatures must not leave, however long ago it was admitted. They would let the peer claim an
-    /// HTLC that it has yet to answer, when the one that we were to be paid by may have been taken back.
-    pub fn withholds(&self, link: &super::link::Link, channel: ChannelName, step: &Step) -> bool {
+    /// Judges a saved step's signatures, however long ago it was admitted. They would let the peer claim an HTLC that it
+    /// has yet to answer, when the one that we were to be paid by may have been taken back.
+    pub fn clear(&self, link: &Link, channel: ChannelName, step: &Step, case: &mut Case) -> Clearance {
         let saved = || self.ledger(channel).and_then(Ledger::holder_commitment);
-        let ours = || step.commitment(Side::Holder).or_else(saved);
-        self.stale_offers(link, step).any(|htlc| ours().is_some_and(|ours| !ours.htlcs.contains(htlc)))
+        let Some(ours) = step.commitment(Side::Holder).or_else(saved) else { return Clearance::Given };
+        let stale = self.stale_offers(link, step);
+        let offers = if stale.is_empty() { stale } else { channel::added(&ours.htlcs, &stale) };
+        let is_own = |own: &[_]| offers.iter().all(|htlc| own.contains(&prefix(&htlc.payment_hash)));
+        // All that follows on the channel waits too, so the mere lack of a height holds only a forward.
+        match &case.own_payments {
+            _ if offers.is_empty() => Clearance::Given,
+            _ if self.forwards.height.is_some() => Clearance::Withheld,
+            Some(own) if is_own(own) => Clearance::Given,
+            Some(_) => Clearance::Withheld,
+            None => {
+                case.own_payments = Some(Vec::new());
+                Clearance::Ask(which_are_forwards(&offers))
+            }
+        }
     }
 
-    pub fn stale_offers<'a>(
-        &self,
-        link: &super::link::Link,
-        step: &'a Step,
-    ) -> impl Iterator<Item = &'a Htlc> + use<'a> {
+    pub fn stale_offers(&self, link: &Link, step: &Step) -> Vec<Htlc> {
         let expired_by = self.forwards.stale_expiry(link);
         let theirs = step.commitment(Side::Counterparty).into_iter().flat_map(|one| one.htlcs.iter());
-        theirs.filter(move |htlc| htlc.direction == Direction::Offered && htlc.cltv_expiry <= expired_by)
+        let is_stale = |htlc: &&Htlc| htlc.direction == Direction::Offered && htlc.cltv_expiry <= expired_by;
+        theirs.filter(is_stale).copied().collect()
     }
 
     pub fn found_sealed(&mut self, now: Time, channel: ChannelName) {
@@ -351,7 +377,7 @@ impl Admission {
     }
 }
 
-fn ask_which_are_forwards(offered: &[Htlc]) -> Next {
+fn which_are_forwards(offered: &[Htlc]) -> Request {
     let hashes = offered.iter().map(|htlc| prefix(&htlc.payment_hash)).collect();
-    Next::Ask(Request::Inquire(Inquiry::Incoming(hashes)))
+    Request::Inquire(Inquiry::Incoming(hashes))
 }

@@ -18,7 +18,7 @@ use signer::{Receipt, Release};
 use self::deciding::{Reader, Readers};
 use super::{
     Error, GIVE_UP, Saved, Ticket,
-    admission::{Admission, Case, Next},
+    admission::{Admission, Case, Clearance, Next},
     call::{Call, Ending},
     duties::DutyTimes,
     link::Link,
@@ -553,11 +553,18 @@ impl Lanes {
                 self.receipts.keep(update, digest, receipt, secret);
                 let next_number = holder_number_of(&update.step).map(|number| number + 1);
                 next_number.into_iter().for_each(|number| self.points.keep(channel, number, next_point));
-                if for_caller && self.admission.withholds(link, channel, &update.step) {
-                    self.answer_first(link, channel, Err(Error::Unknown));
-                } else if for_caller {
-                    let saved = Saved { seq: update.seq, secret, secret_point: None, signatures, next_point };
-                    self.answer_first(link, channel, Ok(saved));
+                let first = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut());
+                let Some(first) = first.filter(|_| for_caller) else { return };
+                match self.admission.clear(link, channel, &update.step, &mut first.case) {
+                    Clearance::Given => {
+                        let saved =
+                            Saved { seq: update.seq, secret, secret_point: None, signatures, next_point };
+                        self.answer_first(link, channel, Ok(saved));
+                    }
+                    Clearance::Withheld => self.answer_first(link, channel, Err(Error::Unknown)),
+                    Clearance::Ask(request) => {
+                        self.begin_task(link, channel, Task::Ask(Box::new(Call::new(link, request))))
+                    }
                 }
             }
             SaveEnding::Refused(refusal) => {

@@ -598,7 +598,7 @@ impl Writer {
     /// Sends for the points that updates need, and passes on what errands have brought.
     fn follow_errands(&mut self) {
         for (ticket, channel, step, since) in self.lanes.shut_out.drain(..) {
-            let stale = Vec::from_iter(self.lanes.admission.stale_offers(&self.link, &step).copied());
+            let stale = self.lanes.admission.stale_offers(&self.link, &step);
             if self.takeover.is_fenced() {
                 self.link.finish(ticket, Err(Error::Fenced));
             } else {

@@ -51,8 +51,9 @@ impl Query {
         let Some(saved) = self.recalled else { return result };
         let Ok(Reply::Channel(view)) = result else { return Err(Error::Unknown) };
         let ours = view.frozen().and_then(|(state, _)| state.holder.as_ref());
-        let is_answered = |htlc| ours.is_some_and(|ours| ours.commitment.htlcs.contains(htlc));
-        if self.stale_offers.iter().all(is_answered) { Ok(Reply::Saved(*saved)) } else { Err(Error::Unknown) }
+        let are_answered =
+            ours.is_some_and(|ours| channel::added(&ours.commitment.htlcs, &self.stale_offers).is_empty());
+        if are_answered { Ok(Reply::Saved(*saved)) } else { Err(Error::Unknown) }
     }
 }
 

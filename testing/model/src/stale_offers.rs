@@ -18,7 +18,7 @@ pub enum OfferRule {
     LookAtFrozenState,
     /// An outage voids the writer's height.
     ForgetHeight,
-    /// With no height, every offer is stale.
+    /// With no height, every forward is stale. The incoming HTLC shows it to be one.
     NoHeightIsStale,
     /// An offer is stale half a delta before the payer can have its HTLC back.
     KeepAMargin,

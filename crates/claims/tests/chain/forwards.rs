@@ -298,6 +298,50 @@ fn a_new_writer_recalls_no_signature_for_a_stale_offer_from_a_frozen_channel() {
 }
 
 #[test]
+fn an_answered_offer_does_not_cover_its_stale_twin() {
+    for is_frozen in [false, true] {
+        let mut world = World::new();
+        let (id, part) = (world.open(), world.onward(0..1)[0]);
+        world.carry(id, &[part]).unwrap();
+        let step = channel::Step { holder: None, ..world.step_carrying(id, &[part, part]) };
+        world.save(id, step.clone()).unwrap();
+        world.machines.iter_mut().for_each(|machine| machine.is_read_only = true);
+        if is_frozen {
+            world.close(&[id], 6);
+        } else {
+            // They close nothing for a minute.
+            (0..5).for_each(|index| world.start(index, Condition::Unproven));
+        }
+        world.leap(48);
+        world.wait(5000);
+        assert_eq!(world.is_sealed_anywhere(id), is_frozen);
+        assert_eq!(world.run(Operation::Update { channel: id, step }).err(), Some(writer::Error::Unknown));
+    }
+}
+
+#[test]
+fn with_no_height_only_a_forward_waits() {
+    let mut world = World::new();
+    let [incoming, onward, paying] = [(); 3].map(|()| world.open());
+    world.receive(incoming, 0..1);
+    let offer = |world: &World, id, payments| channel::Step {
+        holder: None,
+        ..world.step_carrying(id, &world.onward(payments))
+    };
+    let forward = offer(&world, onward, 0..1);
+    world.save(onward, forward.clone()).unwrap();
+    world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
+    world.wait(15_000);
+    world.new_writer();
+    assert_eq!(world.save(onward, forward).err(), Some(writer::Error::Unknown));
+    let own = offer(&world, paying, 1..2);
+    for _ in 0..2 {
+        let saved = world.save(paying, own.clone()).unwrap();
+        assert!(saved.seq == 1 && saved.signatures.is_some());
+    }
+}
+
+#[test]
 fn nothing_is_paid_onward_from_a_channel_that_is_closing_even_by_a_new_writer() {
     let mut world = World::new();
     let [ordered, spent, onward] = [world.open(), world.open(), world.open()];
