@@ -2,7 +2,7 @@
 
 - State: fixed
 - Harm: money
-- Found by: reading
+- Found by: reading, and an independent tester of the clients
 - Test: `a_new_writer_recalls_no_signature_for_a_stale_offer_from_a_frozen_channel` in `crates/claims/tests/chain/forwards.rs`
 
 **How it showed.** A step with a forward was saved, its answer was lost, and the channel was frozen. Half a delta after the offer's expiry a new writer sent the step again, and got the signatures. A payee that is given those can publish its commitment and claim, after the payer has been refunded.

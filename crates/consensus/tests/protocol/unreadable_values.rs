@@ -39,7 +39,14 @@ fn a_last_holder_that_reads_again_for_a_moment_is_enough_for_the_others() {
         let kept = std::mem::take(&mut bench.disks[4].values);
         [0, 1].into_iter().for_each(|replica| bench.restore(replica, Disk::default()));
         bench.heal();
-        bench.wait(8000 + moment);
+        bench.wait(8000);
+        for at in [0, 1] {
+            let mut gaps = Gaps::default();
+            gaps.values.clone_from(&bench.disks[at].damaged_values);
+            assert_eq!(gaps.values.len(), 1);
+            bench.replicas[at].as_mut().unwrap().set_disk(DiskStatus::default(), &gaps);
+        }
+        bench.wait(1000 + moment);
         bench.disks[4].values = kept;
         bench.wait(300);
         assert!((0..4).all(|replica| held(&bench, replica, 1) == Some(b"saved")), "{moment}");
