@@ -235,6 +235,9 @@ impl Engine {
             now: self.now,
         };
         self.attempts.plan = planner.plan(&mut self.pending, grants);
+        if self.send_last_htlcs_alone() {
+            return self.make_plan(market);
+        }
         self.split_for_claims();
         self.gauge.note_own_bids(self.attempts.plan.crowd_rate);
     }

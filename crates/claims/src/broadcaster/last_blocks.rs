@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Weight};
 use channel::{ChannelName, commitment_weight};
@@ -24,8 +25,10 @@ use crate::plan::rehearsal::{Deal, INSURED, Runner, Stock, rehearse};
 use crate::resolver::budget::less;
 use crate::resolver::claim::Recipe;
 use crate::resolver::wallet::{MIN_CHANGE, worth};
+use crate::tracker::deadlines::{PREIMAGE_MARGIN, RECEIVED_LEAD};
 
 /// A transaction that an HTLC needs soon.
+#[derive(Clone)]
 pub(super) struct Due {
     channel: ChannelName,
     /// Among the ranked entries. `None` while it has no claim.
@@ -33,6 +36,8 @@ pub(super) struct Due {
     /// With what has to follow it.
     granted: Amount,
     runner: Runner,
+    /// The same without the HTLCs of its batches that can wait, if it is in its last chance and has such.
+    cut: Option<Runner>,
 }
 
 impl Due {
@@ -55,15 +60,72 @@ impl Due {
     }
 }
 
+/// The dearest go first, and the nodes take turns.
+fn in_order(mut dues: Vec<Due>) -> Vec<Due> {
+    let order = |due: &Due| (due.runner.spare.min(2), due.granted == Amount::ZERO);
+    dues.sort_by_cached_key(|due| (order(due), Reverse(due.runner.value()), due.channel));
+    let mut turns = BTreeMap::<_, usize>::new();
+    let mut turn = |due: &Due| *turns.entry(due.channel.node).and_modify(|turn| *turn += 1).or_default();
+    let mut dues = Vec::from_iter(dues.into_iter().map(|due| ((order(&due), turn(&due)), due)));
+    dues.sort_by_key(|(turn, _)| *turn);
+    dues.into_iter().map(|(_, due)| due).collect()
+}
+
+/// Those that have no block to spare.
+fn last_of(dues: &[Due]) -> &[Due] {
+    &dues[..dues.partition_point(|due| due.runner.spare == 0)]
+}
+
 impl Planner<'_> {
-    /// The transactions that would claim a channel's earned HTLCs, of those that expire by this height.
-    fn batches_of(&self, id: ChannelName, last_expiry: u32) -> Vec<Vec<Amount>> {
+    /// The batches of a channel's earned HTLCs in which one expires by this height, as `close` would be followed by them.
+    fn with_batches(&self, close: Runner, id: ChannelName, last_expiry: u32) -> (Runner, Option<Runner>) {
         let htlcs =
             self.exposure.of(id).into_iter().flat_map(|own| own.worthwhile(self.exposure.rates().least));
-        let htlcs = Vec::from_iter(htlcs.filter(|htlc| htlc.title == Title::Earned));
+        let htlcs = htlcs.filter(|htlc| htlc.title == Title::Earned && self.is_at_risk(htlc.expiry));
+        let htlcs = Vec::from_iter(htlcs);
         let batches = htlcs.chunk_by(|one, next| one.batch() == next.batch());
-        let batches = batches.filter(|batch| batch.iter().any(|htlc| htlc.expiry <= last_expiry));
-        batches.map(|batch| batch.iter().map(|htlc| Amount::from_sat(htlc.sat)).collect()).collect()
+        let (mut whole, mut cut) = (close.clone(), close);
+        for batch in batches.filter(|batch| batch.iter().any(|htlc| htlc.expiry <= last_expiry)) {
+            let values = |expiries: RangeInclusive<u32>| {
+                let htlcs = batch.iter().filter(|htlc| expiries.contains(&htlc.expiry));
+                Vec::from_iter(htlcs.map(|htlc| Amount::from_sat(htlc.sat)))
+            };
+            whole.later.push(values(0..=u32::MAX));
+            cut.later.push(values(0..=last_expiry));
+            cut.afterwards.extend(values(last_expiry + 1..=u32::MAX));
+        }
+        let differs = cut.spare == 0 && !cut.afterwards.is_empty();
+        (whole, differs.then_some(cut))
+    }
+
+    /// The HTLCs that are not count for nothing here, in whichever batch they are.
+    fn is_at_risk(&self, expiry: u32) -> bool {
+        expiry <= self.height + RECEIVED_LEAD + PREIMAGE_MARGIN
+    }
+
+    /// A claim on HTLCs, and the same without those that can wait.
+    fn with_htlcs(&self, claim: Runner, entry: &Entry) -> (Runner, Option<Runner>) {
+        let htlcs = || entry.claim.stake.contested.iter().zip(entry.blocks_to_spare(self.height));
+        let values = |spares: RangeInclusive<i64>| {
+            let at_risk = htlcs().filter(|(htlc, _)| self.is_at_risk(htlc.due + PREIMAGE_MARGIN));
+            let mut values = Vec::from_iter(
+                at_risk.filter(|(_, spare)| spares.contains(spare)).map(|(htlc, _)| htlc.value),
+            );
+            values.sort_by_key(|value| Reverse(*value));
+            values
+        };
+        let whole = Runner { saves: values(i64::MIN..=i64::MAX).into_iter().sum(), ..claim };
+        let (last, next) = (values(i64::MIN..=0), values(1..=1));
+        let is_unsent = whole.held.is_empty() && !entry.was_offered();
+        let can_be_cut =
+            whole.spare == 0 && is_unsent && entry.claim.is_for_htlcs() && last.len() < htlcs().count();
+        let cut = can_be_cut.then(|| Runner {
+            top_rate: whole.top_rate,
+            later: Vec::from_iter((!next.is_empty()).then_some(next)),
+            afterwards: values(2..=i64::MAX),
+            ..whole.follower(&last)
+        });
+        (whole, cut)
     }
 
     /// What the obligations call for that is not among the `ranked`.
@@ -97,17 +159,30 @@ impl Planner<'_> {
                 held: Vec::new(),
                 paid: Amount::ZERO,
                 saves: Amount::ZERO,
-                later: self.batches_of(id, expiry),
+                later: Vec::new(),
+                afterwards: Vec::new(),
                 spare,
             };
+            let (close, cut) = self.with_batches(close, id, expiry);
             let runners = match is_close {
                 _ if close.later.is_empty() => continue,
-                true => vec![close],
-                false => close.later.iter().map(|htlcs| Runner { spare, ..close.follower(htlcs) }).collect(),
+                true => vec![(close, cut)],
+                false => {
+                    // The first stands for all that are left until afterwards.
+                    let mut afterwards = cut.as_ref().map(|cut| cut.afterwards.clone()).unwrap_or_default();
+                    let claim = |(place, htlcs): (usize, &Vec<Amount>)| {
+                        let afterwards = std::mem::take(&mut afterwards);
+                        let cut = cut
+                            .as_ref()
+                            .map(|cut| Runner { afterwards, ..close.follower(&cut.later[place]) });
+                        (Runner { spare, ..close.follower(htlcs) }, cut)
+                    };
+                    close.later.iter().enumerate().map(claim).collect()
+                }
             };
             let granted_sat = ledger.reservations.get(&id).map_or(0, |own| own.close_sat + own.claims_sat);
             let granted = Amount::from_sat(granted_sat) / runners.len() as u64;
-            let due = |runner| Due { channel: id, place: None, granted, runner };
+            let due = |(runner, cut)| Due { channel: id, place: None, granted, runner, cut };
             dues.extend(runners.into_iter().map(due));
         }
         dues
@@ -128,11 +203,6 @@ impl Planner<'_> {
                 return None;
             }
             entry.fee_from_coins(bid)?;
-            let later = if claim.is_commitment() {
-                self.batches_of(channel, self.height + 3 + spare)
-            } else {
-                Vec::new()
-            };
             let runner = Runner {
                 weight: claim.weight_with(0),
                 parent_fee: claim.parent.fee,
@@ -141,43 +211,57 @@ impl Planner<'_> {
                 limit: bid.limit,
                 held: entry.coins.clone(),
                 paid: if entry.coins.is_empty() { Amount::ZERO } else { entry.paid.unwrap_or(entry.offered) },
-                saves: if later.is_empty() { claim.stake.contested_value() } else { Amount::ZERO },
-                later,
+                saves: Amount::ZERO,
+                later: Vec::new(),
+                afterwards: Vec::new(),
                 spare,
             };
+            let close = claim
+                .is_commitment()
+                .then(|| self.with_batches(runner.clone(), channel, self.height + 3 + spare));
+            let (runner, cut) = close
+                .filter(|(close, _)| !close.later.is_empty())
+                .unwrap_or_else(|| self.with_htlcs(runner, entry));
             let granted = entry.grant.most + entry.grant.for_later;
-            Some(Due { channel, place: Some(place), granted, runner })
+            Some(Due { channel, place: Some(place), granted, runner, cut })
         };
         let mut dues = Vec::from_iter(ranked.iter().take_while(|_| is_any_last).enumerate().filter_map(due));
         dues.extend(expected);
         // One that can wait and has no reservation gets only what all others leave.
         let unreserved = dues.iter_mut().filter(|due| due.granted == Amount::ZERO && due.runner.spare == 1);
         unreserved.for_each(|due| due.runner.spare += 1);
-        // The dearest go first, and the nodes take turns.
-        let order = |due: &Due| (due.runner.spare.min(2), due.granted == Amount::ZERO);
-        dues.sort_by_cached_key(|due| (order(due), Reverse(due.runner.value()), due.channel));
-        let mut turns = BTreeMap::<_, usize>::new();
-        let mut turn = |due: &Due| *turns.entry(due.channel.node).and_modify(|turn| *turn += 1).or_default();
-        let mut dues = Vec::from_iter(dues.into_iter().map(|due| ((order(&due), turn(&due)), due)));
-        dues.sort_by_key(|(turn, _)| *turn);
-        dues.into_iter().map(|(_, due)| due).collect()
+        in_order(dues)
     }
 
-    /// Gives the claims in their last chance their coins and their rates, unless there are plenty. Returns those coins.
+    /// Gives the claims in their last chance their coins and their rates, unless there are plenty. Returns those coins,
+    /// and the channels whose batches have to be divided first.
     pub(super) fn deal_last_coins(
         &self,
         ranked: &mut [&mut Entry],
         dues: &[Due],
         grants: &mut Grants,
-    ) -> BTreeSet<OutPoint> {
+    ) -> (BTreeSet<OutPoint>, Vec<ChannelName>) {
         ranked.iter_mut().for_each(|entry| entry.dealt = None);
-        let last = &dues[..dues.partition_point(|due| due.runner.spare == 0)];
+        let mut last = last_of(dues);
         if last.is_empty() || !grants.ledger.is_short && self.has_plenty(ranked, last) {
-            return BTreeSet::new();
+            return Default::default();
         }
-        let budget = grants.surplus + last.iter().map(|due| due.granted).sum();
-        let runners = Vec::from_iter(dues.iter().map(|due| due.runner.clone()));
-        let deal = self.sparing_deal(&runners, last, self.stock(ranked, last, budget));
+        let (mut deal, mut to_divide) = (self.sparing_deal(ranked, dues, grants.surplus), Vec::new());
+        let cut = last
+            .iter()
+            .any(|due| due.cut.is_some())
+            .then(|| in_order(dues.iter().map(|due| self.cut(due, ranked)).collect()));
+        // A division costs a further transaction, so it has to save an HTLC.
+        if let Some(cut) = &cut
+            && let other = self.sparing_deal(ranked, cut, grants.surplus)
+            && other.saved > deal.saved
+        {
+            let is_batch = |due: &&Due| {
+                due.cut.is_some() && due.place.is_some_and(|place| ranked[place].claim.is_for_htlcs())
+            };
+            to_divide.extend(last.iter().filter(is_batch).map(|due| due.channel));
+            (deal, last) = (other, last_of(cut));
+        }
         let (mut coins, mut left) = (BTreeSet::new(), deal.budget_left);
         grants.surplus = grants.surplus.min(left);
         left -= grants.surplus;
@@ -200,7 +284,16 @@ impl Planner<'_> {
             }
             entry.dealt = Some(part.coins);
         }
-        coins
+        (coins, to_divide)
+    }
+
+    /// The HTLCs that leave a claim take their reservations with them.
+    fn cut(&self, due: &Due, ranked: &[&mut Entry]) -> Due {
+        let Some(runner) = due.cut.clone() else { return due.clone() };
+        let is_batch = due.place.is_some_and(|place| ranked[place].claim.is_for_htlcs());
+        let (part, all) = (runner.whole().weight.to_wu(), due.runner.weight.to_wu());
+        let granted = if is_batch { due.granted * part.min(all) / all } else { due.granted };
+        Due { granted, runner, cut: None, ..*due }
     }
 
     /// Whether each transaction of both blocks can have a coin that pays for the dearest.
@@ -233,7 +326,9 @@ impl Planner<'_> {
     }
 
     /// What is reserved for the same channels' later batches may save an HTLC, but buys no margin.
-    fn sparing_deal(&self, runners: &[Runner], last: &[Due], stock: Stock) -> Deal {
+    fn sparing_deal(&self, ranked: &[&mut Entry], dues: &[Due], surplus: Amount) -> Deal {
+        let (runners, last) = (&Vec::from_iter(dues.iter().map(|due| due.runner.clone())), last_of(dues));
+        let stock = self.stock(ranked, last, surplus + last.iter().map(|due| due.granted).sum());
         let rate = scaled(self.market.planning_rate(), RESERVED_PERCENT * 10);
         let kept: Amount = last.iter().map(|due| less(due.granted, due.runner.whole().fee(rate, 1))).sum();
         let with_all = self.choose_deal(runners, stock.clone());

@@ -51,6 +51,8 @@ pub(crate) struct Plan {
     pub free_coins: Vec<FeeCoin>,
     /// Those that only claims in their last chance may take.
     pub dealt: BTreeSet<OutPoint>,
+    /// The channels whose HTLCs in their last chance are to go without the others. The plan is void until they do.
+    pub to_divide: Vec<ChannelName>,
     /// Claims that hold coins which more urgent ones may need, to be taken from the end.
     yielding: Vec<Key>,
     /// What no HTLC has reserved, and no claim has been granted.
@@ -202,7 +204,7 @@ impl Planner<'_> {
         charge_overdrafts(&mut ranked, grants.ledger, self.height, going_rate);
         share_among_nodes(&mut ranked, &shares, grants.ledger, self.charges, self.height);
         let dues = self.dues(&ranked, grants.ledger);
-        plan.dealt = self.deal_last_coins(&mut ranked, &dues, &mut grants);
+        (plan.dealt, plan.to_divide) = self.deal_last_coins(&mut ranked, &dues, &mut grants);
         if !plan.dealt.is_empty() {
             shares = share_out(&ranked, &plan.dealt);
         }

@@ -92,6 +92,17 @@ impl Engine {
         }
     }
 
+    /// Divides the batches that the plan names, each at most once a block. Returns whether there were any.
+    pub(super) fn send_last_htlcs_alone(&mut self) -> bool {
+        let (height, mut ids) = (self.tracker.height(), std::mem::take(&mut self.attempts.plan.to_divide));
+        ids.retain(|id| {
+            let case = self.channels.cases.get_mut(id);
+            case.is_some_and(|case| case.spends.last_go_alone_at.replace(height) != Some(height))
+        });
+        ids.iter().for_each(|id| self.refresh(*id));
+        !ids.is_empty()
+    }
+
     /// Records another replica's word that blocks pass over the batch with these outputs.
     pub(crate) fn record_passed_over(&mut self, id: ChannelName, outpoints: Vec<OutPoint>) {
         let Some(case) = self.channels.cases.get_mut(&id) else { return };

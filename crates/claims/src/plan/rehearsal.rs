@@ -47,6 +47,8 @@ pub(crate) struct Runner {
     pub saves: Amount,
     /// Those of each transaction that has to follow it, the largest first.
     pub later: Vec<Vec<Amount>>,
+    /// Those that are at risk, and that it leaves to a transaction after both blocks.
+    pub afterwards: Vec<Amount>,
     /// The blocks that it can wait. Only a runner with none is dealt coins.
     pub spare: u32,
 }
@@ -116,8 +118,18 @@ impl Runner {
             paid: Amount::ZERO,
             saves: htlcs.iter().copied().sum(),
             later: Vec::new(),
+            afterwards: Vec::new(),
             spare: 0,
         }
+    }
+
+    /// For the HTLCs that it leaves until afterwards. Without it, they need a close of their own.
+    fn left_behind(&self, is_paid: bool) -> Option<Self> {
+        let mut rest = Self { spare: 2, ..self.follower(&self.afterwards) };
+        if !is_paid && self.saves == Amount::ZERO {
+            (rest.weight, rest.parent_fee) = (rest.weight + self.weight_with(1), self.parent_fee);
+        }
+        (!self.afterwards.is_empty()).then_some(rest)
     }
 
     /// As one transaction with all that follows it.
@@ -215,7 +227,10 @@ impl Stock {
                 }
             }
         }
-        for runner in put_off {
+        let left_behind =
+            runners.iter().zip(&deal.parts).filter_map(|(own, part)| own.left_behind(part.is_some()));
+        let left_behind = Vec::from_iter(left_behind);
+        for runner in put_off.into_iter().chain(&left_behind) {
             // The second block is the last for some.
             let mut none = Vec::new();
             let is_paid = self.pay_at_leisure(
@@ -247,7 +262,8 @@ impl Deal {
 
 /// `runners` are in the order in which they are served, and so those with the fewest blocks to spare come first.
 pub(crate) fn rehearse(runners: &[Runner], stock: &Stock) -> Deal {
-    let all: Amount = runners.iter().map(Runner::value).sum();
+    let all: Amount =
+        runners.iter().flat_map(|runner| runner.afterwards.iter().copied().chain([runner.value()])).sum();
     let rates = RATES.into_iter().take((MOST_TRIALS / runners.len().max(1)).max(3));
     let (runners, waiting) = runners.split_at(runners.partition_point(|runner| runner.spare == 0));
     let waiting = Vec::from_iter(waiting.iter().map(Runner::whole));

@@ -10,6 +10,7 @@
 //!   the price of one output.
 //! - A few revoked outputs that are too small for a penalty of their own go with our balance, which is in no danger.
 //! - With a short fee wallet, the HTLCs that have a reservation go apart from the rest.
+//! - So do the HTLCs in their last chance, if the plan finds too few coins for those that can wait to go with them.
 
 mod riders;
 
@@ -23,6 +24,7 @@ use signer::onchain::Swept;
 use crate::plan::ledger::RatesByOutput;
 use crate::plan::market::fee_at;
 use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE, less};
+use crate::tracker::deadlines::PREIMAGE_MARGIN;
 
 /// A quarter of the largest standard transaction, so that little has to be signed again when the counterparty takes
 /// one of the inputs.
@@ -77,6 +79,8 @@ pub(crate) struct Spends {
     ours: BTreeMap<OutPoint, Arc<SentBatch>>,
     /// What this replica's node held when it was last asked.
     rivals: BTreeMap<OutPoint, Txid>,
+    /// The height at which the HTLCs in their last chance go alone, unless they have been sent with others.
+    pub last_go_alone_at: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -211,7 +215,13 @@ pub(crate) fn batches(
     let mut batches: Vec<_> = attacked.flat_map(|(_, members)| grouping.divide(members)).collect();
     grouping.add_riders(&mut groups);
     grouping.add_newcomers(&mut groups);
-    batches.extend(groups.into_values());
+    for ((.., bond), mut members) in groups {
+        if spends.last_go_alone_at == Some(height) && matches!(bond, Bond::Alike { .. }) {
+            batches.push(members.extract_if(.., |output| grouping.is_last_chance(output)).collect());
+        }
+        batches.push(members);
+    }
+    batches.retain(|batch| !batch.is_empty());
     if let Some(rates) = reserved {
         batches = batches.into_iter().flat_map(|batch| by_reservation(batch, rates)).collect();
     }
@@ -239,6 +249,11 @@ impl Grouping<'_> {
     /// A penalty opens at twice the going rate, and no other claim opens higher.
     fn opening_fee(&self, weight: Weight) -> Amount {
         fee_at(self.rate, weight) * 2
+    }
+
+    fn is_last_chance(&self, output: &Claimable) -> bool {
+        output.path == Path::HtlcTransaction { lock_time: 0 }
+            && output.due.is_some_and(|due| due + PREIMAGE_MARGIN <= self.height + 1)
     }
 
     fn worth(&self, output: &Claimable) -> Worth {
@@ -322,7 +337,8 @@ impl Grouping<'_> {
     }
 
     /// Preimages come one at a time, and each would otherwise take a transaction and a fee coin. A batch that has
-    /// climbed or outbid a rival takes none, since they would have to match its rate.
+    /// climbed or outbid a rival takes none, since they would have to match its rate. One in its last chance
+    /// takes none that can wait, since another replica may have sent it without them.
     fn add_newcomers(&self, groups: &mut BTreeMap<Group, Vec<Claimable>>) {
         let sent: Vec<_> =
             groups.keys().copied().filter(|(.., bond)| matches!(bond, Bond::Sent(..))).collect();
@@ -331,8 +347,10 @@ impl Grouping<'_> {
             let likeness = self.likeness(&members[0], worth);
             let is_cheap =
                 self.sent(members).fee <= self.opening_fee(weight(members)).min(value(members) / 2);
+            let is_last = |batch: &Vec<Claimable>| batch.iter().any(|output| self.is_last_chance(output));
             if is_cheap
                 && members.iter().all(|output| self.likeness(output, worth) == likeness)
+                && (!is_last(members) || groups.get(&(path, worth, likeness)).is_some_and(is_last))
                 && let Some(newcomers) = groups.remove(&(path, worth, likeness))
             {
                 groups.entry(group).or_default().extend(newcomers);

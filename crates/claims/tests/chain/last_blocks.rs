@@ -124,6 +124,10 @@ fn a_top_up_with_two_blocks_left_is_not_split_for_the_reserve() {
 
 /// What expires in the first blocks after an outage, at a flat 50 sat/vB. Each HTLC has a value and the blocks left to it.
 fn lost_of_mixed_expiries(coins: &[u64], debts: &[&[(u64, u32)]], blocks: u32) -> u64 {
+    lost_after_a_rise(coins, debts, blocks, 50)
+}
+
+fn lost_after_a_rise(coins: &[u64], debts: &[&[(u64, u32)]], blocks: u32, sat_vb: u32) -> u64 {
     let mut world = world_at(50, coins);
     let end = world.height() + 40;
     let open = |debts: &&[(u64, u32)]| {
@@ -135,6 +139,7 @@ fn lost_of_mixed_expiries(coins: &[u64], debts: &[&[(u64, u32)]], blocks: u32) -
     (0..40).for_each(|_| _ = world.chain.mine());
     world.restart_all();
     world.wait(15_000);
+    world.set_fees(sat_vb, 1);
     let mut lost = BTreeMap::new();
     for block in 1..=blocks {
         world.mine_slowly_to(end + block);
@@ -171,23 +176,68 @@ fn a_last_premium_leaves_enough_for_another_channels_htlc() {
 
 #[test]
 fn far_htlcs_leave_a_last_coin_to_another_channels_due_one() {
-    let lost = |far_sat| {
-        let bulky = [vec![(400_000, 2)], vec![(far_sat, 1_002); 12]].concat();
-        lost_of_mixed_expiries(&[130_000; 2], &[&bulky, &[(2_000_000, 2)]], 2)
+    let lost = |far| {
+        let bulky = [vec![(400_000, 2)], vec![far; 12]].concat();
+        lost_of_mixed_expiries(&[130_000; 2], &[&bulky, &[(2_000_000, 2)]], 10)
     };
-    assert_eq!(lost(250_000), 0);
-    open_bug::expect_failure!("far-htlcs-take-the-last-coins", lost(400_000), right: 0, today: 2_000_000);
+    assert_eq!([(250_000, 1_002), (400_000, 1_002), (400_000, 10), (400_000, 4)].map(lost), [0; 4]);
 }
 
-/// From the seed in `FIRST_SEED`, so that several can run side by side.
+#[test]
+fn far_htlcs_win_their_channel_no_close_with_the_only_coin() {
+    let lost = |left| {
+        let bulky = [vec![(400_000, 2)], vec![(400_000, left); 12]].concat();
+        lost_of_mixed_expiries(&[300_000], &[&bulky, &[(2_000_000, 2)]], 10)
+    };
+    assert_eq!([1_002, 10].map(lost), [400_000; 2]);
+}
+
+/// A transaction of its own for the later HTLC would be more than the coin has.
+#[test]
+fn htlcs_that_can_wait_stay_in_a_last_batch_unless_leaving_saves_more() {
+    assert_eq!(lost_after_a_rise(&[69_224], &[&[(861_645, 2), (1_652_229, 10)]], 10, 62), 0);
+}
+
+/// From the one in `FIRST_SEED`, so that several measurements can run side by side.
+fn seeds() -> impl Iterator<Item = u64> {
+    let number = |name, default| std::env::var(name).map_or(default, |number| number.parse().unwrap());
+    (number("FIRST_SEED", 0)..).take(number("SEEDS", 200) as usize)
+}
+
 #[test]
 #[ignore = "a measurement that takes minutes"]
 fn what_is_lost_over_many_scenes() {
-    let number = |name, default| std::env::var(name).map_or(default, |number| number.parse().unwrap());
-    for seed in (number("FIRST_SEED", 0)..).take(number("SEEDS", 200) as usize) {
+    for seed in seeds() {
         let scene = Scene::draw(seed);
         let (lost_sat, fees_sat) = scene.play();
         let owed_sat: u64 = scene.debts.iter().map(|(count, sat, _)| count * sat).sum();
         println!("seed {seed} lost {lost_sat} of {owed_sat} for {fees_sat} {scene:?}");
+    }
+}
+
+/// The same where each channel's HTLCs have several expiries.
+#[test]
+#[ignore = "a measurement that takes minutes"]
+fn what_is_lost_over_many_mixed_expiries() {
+    for seed in seeds() {
+        let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+        let debts = Vec::from_iter((0..dice.random_range(1..=5)).map(|_| {
+            let mut htlcs = Vec::new();
+            for lefts in [&[2, 2, 2, 3, 4][..], &[3, 4, 5, 10, 200, 1_002], &[3, 10, 1_002]] {
+                let sat = (60_000.0 * 40_f64.powf(dice.random())) as u64;
+                let counts: &[usize] = if htlcs.is_empty() { &[1, 1, 2] } else { &[0, 0, 1, 3, 12] };
+                htlcs.extend(vec![(sat, *lefts.choose(dice).unwrap()); *counts.choose(dice).unwrap()]);
+            }
+            htlcs
+        }));
+        let need_sat = 50 * debts.iter().map(|htlcs| CLOSE_VB + htlcs.len() as u64 * HTLC_VB).sum::<u64>();
+        let (sat, count) =
+            (need_sat * dice.random_range(60..260) / 100, dice.random_range(1..=2 * debts.len()));
+        let coins =
+            Vec::from_iter((0..count).map(|_| sat / count as u64 * dice.random_range(70..=130) / 100));
+        let sat_vb = *[50, 50, 50, 53, 56, 62].choose(dice).unwrap();
+        let lost_sat =
+            lost_after_a_rise(&coins, &Vec::from_iter(debts.iter().map(Vec::as_slice)), 10, sat_vb);
+        println!("seed {seed} lost {lost_sat} at {sat_vb} with {coins:?} of {debts:?}");
     }
 }
