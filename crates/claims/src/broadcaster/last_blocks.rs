@@ -5,12 +5,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::RangeBounds;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Weight};
 use channel::{ChannelName, commitment_weight};
 use policy::Prices;
-use signer::onchain::FeeCoin;
+use signer::onchain::{FeeCoin, HtlcClaim};
 
 use crate::broadcaster::draws::{Need, for_further_coins};
 use crate::broadcaster::pending::Entry;
@@ -77,52 +77,51 @@ fn last_of(dues: &[Due]) -> &[Due] {
 }
 
 impl Planner<'_> {
-    /// The batches of a channel's earned HTLCs in which one expires by this height, as `close` would be followed by them.
+    /// What the HTLCs with these expiries count for, the dearest first. One that is not at risk only adds its weight.
+    fn stakes(&self, htlcs: &[(Amount, u32)], expiries: impl RangeBounds<u32>) -> Vec<Amount> {
+        let at_risk_until = self.height + RECEIVED_LEAD + PREIMAGE_MARGIN;
+        let htlcs = htlcs.iter().filter(|(_, expiry)| expiries.contains(expiry));
+        let stakes =
+            htlcs.map(|(value, expiry)| if *expiry <= at_risk_until { *value } else { Amount::ZERO });
+        let mut stakes = Vec::from_iter(stakes);
+        stakes.sort_by_key(|stake| Reverse(*stake));
+        stakes
+    }
+
+    /// The same for those that expire after this height, and are at risk.
+    fn stakes_after(&self, htlcs: &[(Amount, u32)], height: u32) -> impl Iterator<Item = Amount> {
+        self.stakes(htlcs, height + 1..).into_iter().filter(|stake| *stake > Amount::ZERO)
+    }
+
+    /// A close with each batch of earned HTLCs of which one expires by this height, and the same with only those HTLCs.
     fn with_batches(&self, close: Runner, id: ChannelName, last_expiry: u32) -> (Runner, Option<Runner>) {
         let htlcs =
             self.exposure.of(id).into_iter().flat_map(|own| own.worthwhile(self.exposure.rates().least));
-        let htlcs = htlcs.filter(|htlc| htlc.title == Title::Earned && self.is_at_risk(htlc.expiry));
-        let htlcs = Vec::from_iter(htlcs);
+        let htlcs = Vec::from_iter(htlcs.filter(|htlc| htlc.title == Title::Earned));
         let batches = htlcs.chunk_by(|one, next| one.batch() == next.batch());
         let (mut whole, mut cut) = (close.clone(), close);
         for batch in batches.filter(|batch| batch.iter().any(|htlc| htlc.expiry <= last_expiry)) {
-            let values = |expiries: RangeInclusive<u32>| {
-                let htlcs = batch.iter().filter(|htlc| expiries.contains(&htlc.expiry));
-                Vec::from_iter(htlcs.map(|htlc| Amount::from_sat(htlc.sat)))
-            };
-            whole.later.push(values(0..=u32::MAX));
-            cut.later.push(values(0..=last_expiry));
-            cut.afterwards.extend(values(last_expiry + 1..=u32::MAX));
+            let htlcs = Vec::from_iter(batch.iter().map(|htlc| (Amount::from_sat(htlc.sat), htlc.expiry)));
+            whole.later.push(self.stakes(&htlcs, ..));
+            cut.later.push(self.stakes(&htlcs, ..=last_expiry));
+            cut.afterwards.extend(self.stakes_after(&htlcs, last_expiry));
         }
-        let differs = cut.spare == 0 && !cut.afterwards.is_empty();
-        (whole, differs.then_some(cut))
+        let can_be_cut = cut.spare == 0 && cut.later != whole.later;
+        (whole, can_be_cut.then_some(cut))
     }
 
-    /// The HTLCs that are not count for nothing here, in whichever batch they are.
-    fn is_at_risk(&self, expiry: u32) -> bool {
-        expiry <= self.height + RECEIVED_LEAD + PREIMAGE_MARGIN
-    }
-
-    /// A claim on HTLCs, and the same without those that can wait.
+    /// A claim with its own HTLCs, and the same with only those that are in their last chance.
     fn with_htlcs(&self, claim: Runner, entry: &Entry) -> (Runner, Option<Runner>) {
-        let htlcs = || entry.claim.stake.contested.iter().zip(entry.blocks_to_spare(self.height));
-        let values = |spares: RangeInclusive<i64>| {
-            let at_risk = htlcs().filter(|(htlc, _)| self.is_at_risk(htlc.due + PREIMAGE_MARGIN));
-            let mut values = Vec::from_iter(
-                at_risk.filter(|(_, spare)| spares.contains(spare)).map(|(htlc, _)| htlc.value),
-            );
-            values.sort_by_key(|value| Reverse(*value));
-            values
-        };
-        let whole = Runner { saves: values(i64::MIN..=i64::MAX).into_iter().sum(), ..claim };
-        let (last, next) = (values(i64::MIN..=0), values(1..=1));
-        let is_unsent = whole.held.is_empty() && !entry.was_offered();
-        let can_be_cut =
-            whole.spare == 0 && is_unsent && entry.claim.is_for_htlcs() && last.len() < htlcs().count();
-        let cut = can_be_cut.then(|| Runner {
+        let htlcs = entry.claim.stake.contested.iter().map(|htlc| (htlc.value, htlc.due + PREIMAGE_MARGIN));
+        let htlcs = Vec::from_iter(htlcs);
+        let whole = Runner { saves: self.stakes(&htlcs, ..).into_iter().sum(), ..claim };
+        let second = self.height + 2;
+        let (last, next) = (self.stakes(&htlcs, ..second), self.stakes(&htlcs, second..=second));
+        let is_unsent = entry.claim.is_for_htlcs() && entry.coins.is_empty() && !entry.was_offered();
+        let cut = (whole.spare == 0 && is_unsent && last.len() < htlcs.len()).then(|| Runner {
             top_rate: whole.top_rate,
             later: Vec::from_iter((!next.is_empty()).then_some(next)),
-            afterwards: values(2..=i64::MAX),
+            afterwards: self.stakes_after(&htlcs, second).collect(),
             ..whole.follower(&last)
         });
         (whole, cut)
@@ -287,11 +286,14 @@ impl Planner<'_> {
         (coins, to_divide)
     }
 
-    /// The HTLCs that leave a claim take their reservations with them.
+    /// The HTLCs that leave a claim and are not at risk take their reservations with them.
     fn cut(&self, due: &Due, ranked: &[&mut Entry]) -> Due {
         let Some(runner) = due.cut.clone() else { return due.clone() };
         let is_batch = due.place.is_some_and(|place| ranked[place].claim.is_for_htlcs());
-        let (part, all) = (runner.whole().weight.to_wu(), due.runner.weight.to_wu());
+        let (part, all) = (
+            runner.whole().weight.to_wu() + HtlcClaim::MAX_WEIGHT.to_wu() * runner.afterwards.len() as u64,
+            due.runner.weight.to_wu(),
+        );
         let granted = if is_batch { due.granted * part.min(all) / all } else { due.granted };
         Due { granted, runner, cut: None, ..*due }
     }
@@ -330,7 +332,10 @@ impl Planner<'_> {
         let (runners, last) = (&Vec::from_iter(dues.iter().map(|due| due.runner.clone())), last_of(dues));
         let stock = self.stock(ranked, last, surplus + last.iter().map(|due| due.granted).sum());
         let rate = scaled(self.market.planning_rate(), RESERVED_PERCENT * 10);
-        let kept: Amount = last.iter().map(|due| less(due.granted, due.runner.whole().fee(rate, 1))).sum();
+        let cost = |own: &Runner| {
+            own.left_behind(true).iter().chain([&own.whole()]).map(|part| part.fee(rate, 1)).sum()
+        };
+        let kept: Amount = last.iter().map(|due| less(due.granted, cost(&due.runner))).sum();
         let with_all = self.choose_deal(runners, stock.clone());
         if kept == Amount::ZERO {
             return with_all;

@@ -124,8 +124,8 @@ impl Runner {
     }
 
     /// For the HTLCs that it leaves until afterwards. Without it, they need a close of their own.
-    fn left_behind(&self, is_paid: bool) -> Option<Self> {
-        let mut rest = Self { spare: 2, ..self.follower(&self.afterwards) };
+    pub fn left_behind(&self, is_paid: bool) -> Option<Self> {
+        let mut rest = self.follower(&self.afterwards);
         if !is_paid && self.saves == Amount::ZERO {
             (rest.weight, rest.parent_fee) = (rest.weight + self.weight_with(1), self.parent_fee);
         }
@@ -227,10 +227,7 @@ impl Stock {
                 }
             }
         }
-        let left_behind =
-            runners.iter().zip(&deal.parts).filter_map(|(own, part)| own.left_behind(part.is_some()));
-        let left_behind = Vec::from_iter(left_behind);
-        for runner in put_off.into_iter().chain(&left_behind) {
+        for runner in put_off {
             // The second block is the last for some.
             let mut none = Vec::new();
             let is_paid = self.pay_at_leisure(
@@ -241,7 +238,19 @@ impl Stock {
             deal.is_whole &= is_paid || runner.spare > 1;
             changes.append(&mut none);
         }
-        Deal { budget_left: self.budget, ..deal }
+        // Their reservations are in the budget, and stay there for them.
+        let budget_left = self.budget;
+        for (place, runner) in runners.iter().enumerate() {
+            let Some(rest) = runner.left_behind(deal.parts[place].is_some()) else { continue };
+            self.add_changes(&mut changes);
+            let paid = self.pay(&rest, RESERVED_PERCENT * 10, Fit::Smallest);
+            deal.is_whole &= paid.is_some();
+            if let Some((part, change)) = paid {
+                deal.add(rest.saves, part.rate, rest.to_beat);
+                changes.push(change);
+            }
+        }
+        Deal { budget_left, ..deal }
     }
 }
 

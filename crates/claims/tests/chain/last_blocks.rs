@@ -198,6 +198,17 @@ fn htlcs_that_can_wait_stay_in_a_last_batch_unless_leaving_saves_more() {
     assert_eq!(lost_after_a_rise(&[69_224], &[&[(861_645, 2), (1_652_229, 10)]], 10, 62), 0);
 }
 
+/// The wallet cannot pay for the twelve small HTLCs, and perhaps not for that of 400,727 sat.
+#[test]
+fn a_batch_that_went_out_too_cheap_is_replaced_by_the_part_that_the_wallet_can_pay_for() {
+    let coins = [78_096, 91_926, 94_367, 74_842, 64_267, 75_656];
+    let first = [(278_957, 4), (278_957, 4), (531_707, 10)];
+    let second = [vec![(400_727, 4)], vec![(482_352, 10); 12]].concat();
+    let third = [vec![(927_768, 2)], vec![(1_082_911, 5); 12], vec![(64_468, 3); 12]].concat();
+    let lost = lost_of_mixed_expiries(&coins, &[&first, &second, &third], 10);
+    open_bug::expect_failure!("underpaid-batch-keeps-its-coins", lost, right: ..=1_174_343, today: 6_962_567);
+}
+
 /// From the one in `FIRST_SEED`, so that several measurements can run side by side.
 fn seeds() -> impl Iterator<Item = u64> {
     let number = |name, default| std::env::var(name).map_or(default, |number| number.parse().unwrap());
