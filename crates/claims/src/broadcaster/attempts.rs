@@ -229,6 +229,7 @@ impl Engine {
             market,
             exposure,
             charges,
+            cases: &self.channels.cases,
             split: split.as_ref(),
             has_several_channels,
             height,

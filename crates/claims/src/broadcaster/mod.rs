@@ -8,6 +8,7 @@ pub(crate) mod attempts;
 pub(crate) mod coins;
 mod draft;
 mod draws;
+mod dues;
 mod echoes;
 mod fairness;
 mod health;

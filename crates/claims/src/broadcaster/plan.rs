@@ -14,8 +14,8 @@ use signer::onchain::FeeCoin;
 use crate::alarm::Tally;
 use crate::broadcaster::attempts::SKIPS_BEFORE_OUTBIDDING_SPLIT;
 use crate::broadcaster::draws::Need;
+use crate::broadcaster::dues::Due;
 use crate::broadcaster::fairness::{charge_overdrafts, share_among_nodes};
-use crate::broadcaster::last_blocks::Due;
 use crate::broadcaster::peers::Peers;
 use crate::broadcaster::pending::{Entry, Pending};
 use crate::broadcaster::shares::{Funding, Shares};
@@ -31,6 +31,7 @@ use crate::plan::price::Cause;
 use crate::plan::promise::EmptyBlocks;
 use crate::priority::Priority;
 use crate::resolver::budget::less;
+use crate::resolver::case::Case;
 use crate::resolver::claim::{Claim, Key, Recipe, Split};
 use crate::resolver::wallet::{ONE_MORE_COIN, Wallet, worth, worth_of};
 use crate::tracker::deadlines::PROMPT;
@@ -82,6 +83,7 @@ pub(crate) struct Planner<'a> {
     pub market: &'a Market,
     pub exposure: &'a Exposure,
     pub charges: &'a Charges,
+    pub cases: &'a BTreeMap<ChannelName, Case>,
     pub split: Option<&'a Recipe>,
     pub has_several_channels: bool,
     pub height: u32,

@@ -123,6 +123,12 @@ impl Spends {
         })
     }
 
+    /// Whether setting [`Self::last_go_alone_at`] would regroup these outputs.
+    pub fn may_divide(&self, outpoints: &[OutPoint], height: u32) -> bool {
+        self.last_go_alone_at != Some(height)
+            && outpoints.iter().all(|at| !self.ours.contains_key(at) && !self.rivals.contains_key(at))
+    }
+
     /// Returns whether that is news.
     pub fn record_rival(&mut self, outpoint: OutPoint, rival: Option<Txid>) -> bool {
         let Some(rival) = rival else { return self.rivals.remove(&outpoint).is_some() };

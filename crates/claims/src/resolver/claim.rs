@@ -298,10 +298,14 @@ impl Claim {
         self.is_penalty && inputs.iter().any(|input| matches!(input.lock, Lock::Htlc(..)))
     }
 
-    /// Whether it claims only received HTLCs, which the peer cannot spend before they expire.
-    pub fn is_unpinnable(&self, height: u32) -> bool {
+    /// Whether it claims only received HTLCs of our commitment.
+    pub fn is_by_preimage(&self) -> bool {
         matches!(&self.recipe, Recipe::Htlcs { claims, .. } if claims.iter().all(|claim| claim.preimage.is_some()))
-            && self.stake.contested.iter().all(|htlc| htlc.due > height)
+    }
+
+    /// The peer cannot spend such HTLCs before they expire.
+    pub fn is_unpinnable(&self, height: u32) -> bool {
+        self.is_by_preimage() && self.stake.contested.iter().all(|htlc| htlc.due > height)
     }
 
     /// Whether the fee wallet pays its fee.

@@ -206,7 +206,7 @@ fn a_batch_that_went_out_too_cheap_is_replaced_by_the_part_that_the_wallet_can_p
     let second = [vec![(400_727, 4)], vec![(482_352, 10); 12]].concat();
     let third = [vec![(927_768, 2)], vec![(1_082_911, 5); 12], vec![(64_468, 3); 12]].concat();
     let lost = lost_of_mixed_expiries(&coins, &[&first, &second, &third], 10);
-    open_bug::expect_failure!("underpaid-batch-keeps-its-coins", lost, right: ..=1_174_343, today: 6_962_567);
+    open_bug::expect_failure!("underpaid-batch-keeps-its-coins", lost, right: 0..=1_174_343, today: 6_962_567);
 }
 
 /// From the one in `FIRST_SEED`, so that several measurements can run side by side.
