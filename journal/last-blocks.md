@@ -8,7 +8,7 @@ Four mends had each added a case: who has a spare coin, how many changes a claim
 ## The decision
 
 Both blocks are rehearsed with the real coins, at up to 16 rates and with fewer closes if their claims would find no coin. The deal that saves the most gives each claim its coins and its rate.
-It goes by the obligations, so a claim that has yet to appear has its place. The four cases are deleted. The code is in `crates/claims/src/plan/rehearsal.rs` and `broadcaster/last_blocks.rs`.
+It goes by the obligations, so a claim that has yet to appear has its place. The four cases are deleted. The code is in `crates/claims/src/plan/rehearsal.rs`, `broadcaster/dues.rs` and `broadcaster/last_blocks.rs`.
 
 With a coin for every transaction and a wallet that is not short, nothing is rehearsed. Claims with blocks to spare are still dealt by [the ledger](fee-wallet-ledger.md) and [the holdings](held-change.md).
 
@@ -34,6 +34,21 @@ The first 300 owe 4,314 million sat. Millions that expire:
 53 scenes lose less and 11 more, and the fees grow by 15.8 million. 1,000 sieges with an ample wallet are the same to the satoshi.
 
 2,000 sieges with a short wallet lose 260.3 million sat where they lost 253.7, in 117 sieges against 113. Three of the four were read. Each parts from its earlier run long before the last blocks, and the peer then draws other moves. No fault of the deal showed in them.
+
+## Mixed expiries
+
+A batch holds HTLCs of any expiry, so [those that could wait took the last coins](bugs/far-htlcs-take-the-last-coins.md). `what_is_lost_over_many_mixed_expiries` draws such scenes, and counts what expires within ten blocks.
+
+| rule | scenes | millions lost, before and with it | better | worse |
+| --- | --- | --- | --- | --- |
+| those in their last block always go alone | 60 | 50.6, 50.3 | 2 | 10 |
+| those in their last two always do | 60 | 50.6, 47.3 | 2 | 7 |
+| they do if a rehearsal saves more so, with the rest paid from any coin | 160 | 135.3, 129.6 | 8 | 5 |
+| with the rest paid from the deal's budget | 160 | 135.3, 126.9 | 8 | 4 |
+| and far HTLCs keep their weight in a whole batch, as chosen | 160 | 135.3, 120.8 | 8 | 4 |
+
+Dividing always costs a tight wallet a transaction and a coin that it may lack. Three of the four worse scenes lose under 140,000 sat more.
+The fourth loses 1,096,000 more, since twelve far HTLCs of 2,000,000 sat take their reservations with them when they leave. Eleven of them were then claimed, which the count leaves out. 100 scenes with one expiry to a channel lose the same as before.
 
 ## What failed
 

@@ -40,4 +40,18 @@ Such a forward is worth its close and claim up to about 1,150 sat/vB. So the rul
 
 So it saves a wallet that is run at its limit from such a rise, and declines about two thirds of its forwards in every calm. These figures do not show that it loses more than it saves.
 
-**Left to try.** Adopting it, which is one number in `Rates::stress`. 28 of the 120 nearest tests then fail, since their wallets are sized by the 50 sat/vB that the manual states, and one of them has the recommended wallet. Operators who sized theirs so would have forwards declined after the upgrade.
+**Why it is not adopted.** It is one number in `Rates::stress`, 134 for 50. With it, wallets that must forward decline, and promised closes are late:
+
+| scene | what it requires | with the floor |
+| --- | --- | --- |
+| [a granted burst](booked-forward-is-refused.md), 1,000,000 sat | 24 forwards of 50,000 sat are admitted | declined |
+| one payer's flood, 1,000,000 sat | another channel still forwards | declined after 12 forwards of 12,000 sat |
+| no close pending, 980,168 sat | a forward is admitted | declined |
+| a neighbour that has spent nothing | 100 forwards are admitted | 40 |
+| the recommended wallet for four channels, 25,399,079 sat | 483 forwards of 11,000 sat beside 483 tiny ones | declined, for a need of 35,407,797 |
+| 100 promised closes beside far HTLCs, with their part of 14.08 BTC, at 50 sat/vB | all confirm in 6 blocks | 52 are late |
+
+No floor for 200 sat/vB can pass the first. Those 24 forwards each have an expiry of their own, so their timeouts and outputs take 24 × 321 vB, or 1,540,800 sat at that rate.
+29 of the 126 nearest chain tests fail too, one of them because this bug's scene turns right.
+
+**Left to try.** Deciding that such wallets should decline, and resizing those scenes. The floor would have to stay out of the ledger's `cushion_sat`, which by reading is what makes the closes late, and the recommended wallet would need more than its 100 coins for HTLCs.
