@@ -2,15 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{Amount, OutPoint};
-use channel::ChannelName;
+use bitcoin::Amount;
 use policy::in_proportion;
 use signer::onchain::{FeeCoin, HtlcClaim};
 
 use crate::broadcaster::draws::for_further_coins;
 use crate::broadcaster::dues::{Due, in_order};
 use crate::broadcaster::pending::Entry;
-use crate::broadcaster::plan::Planner;
+use crate::broadcaster::plan::{Plan, Planner};
 use crate::plan::exposure::RESERVED_PERCENT;
 use crate::plan::grants::Grants;
 use crate::plan::market::scaled;
@@ -24,20 +23,20 @@ fn last_of(dues: &[Due]) -> &[Due] {
 }
 
 impl Planner<'_> {
-    /// Gives the claims in their last chance their coins and their rates, unless there are plenty. Returns those coins,
-    /// and the channels whose batches have to be divided first.
+    /// Gives the claims in their last chance their coins and their rates, unless there are plenty.
     pub(super) fn deal_last_coins(
         &self,
+        plan: &mut Plan,
         ranked: &mut [&mut Entry],
         dues: &[Due],
         grants: &mut Grants,
-    ) -> (BTreeSet<OutPoint>, Vec<ChannelName>) {
+    ) {
         ranked.iter_mut().for_each(|entry| entry.dealt = None);
         let mut last = last_of(dues);
         if last.is_empty() || !grants.ledger.is_short && self.has_plenty(ranked, last) {
-            return Default::default();
+            return;
         }
-        let (mut deal, mut to_divide) = (self.sparing_deal(ranked, dues, grants.surplus), Vec::new());
+        let mut deal = self.sparing_deal(ranked, dues, grants.surplus);
         let cut = last
             .iter()
             .any(|due| due.cut.is_some())
@@ -50,15 +49,16 @@ impl Planner<'_> {
             let is_batch = |due: &&Due| {
                 due.cut.is_some() && due.place.is_some_and(|place| ranked[place].claim.is_for_htlcs())
             };
-            to_divide.extend(last.iter().filter(is_batch).map(|due| due.channel));
+            plan.to_divide.extend(last.iter().filter(is_batch).map(|due| due.channel));
             (deal, last) = (other, last_of(cut));
         }
-        let (mut coins, mut left) = (BTreeSet::new(), deal.budget_left);
+        plan.undealt = deal.untouched;
+        let mut left = deal.budget_left;
         grants.surplus = grants.surplus.min(left);
         left -= grants.surplus;
         for (due, part) in last.iter().zip(deal.parts) {
             let its_own = part.iter().flat_map(|part| part.coins.iter().chain(&due.runner.held));
-            coins.extend(its_own.map(|coin| coin.outpoint));
+            plan.dealt.extend(its_own.map(|coin| coin.outpoint));
             let Some(entry) = due.place.map(|place| &mut ranked[place]) else { continue };
             let Some(part) = part else {
                 // The others may have spent its reservation.
@@ -75,7 +75,6 @@ impl Planner<'_> {
             }
             entry.dealt = Some(part.coins);
         }
-        (coins, to_divide)
     }
 
     /// The HTLCs that leave a claim and are not at risk take their reservations with them.

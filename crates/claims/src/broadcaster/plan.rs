@@ -52,6 +52,8 @@ pub(crate) struct Plan {
     pub free_coins: Vec<FeeCoin>,
     /// Those that only claims in their last chance may take.
     pub dealt: BTreeSet<OutPoint>,
+    /// The worth of those that no such claim needs, in this block or the next.
+    pub undealt: Amount,
     /// The channels whose HTLCs in their last chance are to go without the others. The plan is void until they do.
     pub to_divide: Vec<ChannelName>,
     /// Claims that hold coins which more urgent ones may need, to be taken from the end.
@@ -206,7 +208,7 @@ impl Planner<'_> {
         charge_overdrafts(&mut ranked, grants.ledger, self.height, going_rate);
         share_among_nodes(&mut ranked, &shares, grants.ledger, self.charges, self.height);
         let dues = self.dues(&ranked, grants.ledger);
-        (plan.dealt, plan.to_divide) = self.deal_last_coins(&mut ranked, &dues, &mut grants);
+        self.deal_last_coins(&mut plan, &mut ranked, &dues, &mut grants);
         if !plan.dealt.is_empty() {
             shares = share_out(&ranked, &plan.dealt);
         }
@@ -393,7 +395,7 @@ impl Planner<'_> {
             surplus,
             loan: Amount::from_sat(grants.ledger.loan.coins_sat),
             for_hopeless,
-            is_spoken_for: !plan.dealt.is_empty(),
+            for_late: (!plan.dealt.is_empty()).then_some(plan.undealt),
             is_short,
             is_split_stuck,
             rate,

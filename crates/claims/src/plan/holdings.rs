@@ -131,8 +131,8 @@ pub(crate) struct Funds {
     pub loan: Amount,
     /// What claims that no coin would get mined may still take, in the hope of a cheap block.
     pub for_hopeless: Amount,
-    /// The claims in their last chance have been dealt some of few coins, and may need the rest in the next block.
-    pub is_spoken_for: bool,
+    /// If the claims in their last chance have been dealt coins: the worth of those that neither of their blocks needs.
+    pub for_late: Option<Amount>,
     pub is_short: bool,
     pub is_split_stuck: bool,
     pub rate: FeeRate,
@@ -189,10 +189,14 @@ impl Funds {
             wanted_later = less(wanted_later, from_surplus(holder));
             pressed_later = less(pressed_later, piece_if(Kind::Pressed, holder));
             late_later = less(late_later, piece_if(Kind::Late, holder));
-            if self.is_spoken_for && matches!(kind, Kind::LastChance | Kind::Late) {
+            let for_late = self.for_late.filter(|_| kind == Kind::Late);
+            if self.for_late.is_some() && kind == Kind::LastChance
+                || for_late.is_some_and(|left| left == Amount::ZERO || held + left < least)
+            {
                 each.push(Holding { more: Amount::ZERO, ..Holding::ANY });
                 continue;
             }
+            let cap = for_late.map_or(cap, |left| cap.min(held + left));
             let provision = |got: Amount| match got {
                 _ if got < least => Provision::TooLittle,
                 _ if got + trifle < wanted => Provision::GoingRate,
@@ -256,6 +260,7 @@ impl Funds {
                 }
             }
             self.count(holder, held, got);
+            self.for_late = for_late.map(|left| less(left, got - held)).or(self.for_late);
             let is_overdrawn = holder.awaits_cheap_block && self.for_hopeless == Amount::ZERO;
             let most_fee = is_overdrawn.then(|| holder.replaceable_fee.max(reserved));
             each.push(Holding {

@@ -84,6 +84,8 @@ pub(crate) struct Deal {
     /// No transaction of the second block has gone without.
     is_whole: bool,
     pub budget_left: Amount,
+    /// The worth of the free coins that no transaction in its last chance takes, in either block.
+    pub untouched: Amount,
 }
 
 /// Which coin a close takes first. The largest leaves change that is of use, and the smallest leaves the others whole.
@@ -227,6 +229,8 @@ impl Stock {
                 }
             }
         }
+        let untouched = self.free.iter().filter(|coin| coin.outpoint.txid != Txid::all_zeros());
+        deal.untouched = untouched.map(|coin| worth(coin.value, self.rate)).sum();
         for runner in put_off {
             // The second block is the last for some.
             let mut none = Vec::new();

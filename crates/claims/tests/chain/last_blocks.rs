@@ -192,6 +192,24 @@ fn far_htlcs_win_their_channel_no_close_with_the_only_coin() {
     assert_eq!([1_002, 10].map(lost), [400_000; 2]);
 }
 
+/// No one coin pays for the 25, so their coins are dealt by a rehearsal. The late HTLC can be won until its payer acts.
+#[test]
+fn a_late_htlc_gets_the_coins_that_those_in_their_last_chance_leave() {
+    for coins in [4, 130] {
+        let mut world = world_at(50, &vec![250_000; coins]);
+        let end = world.height() + 40;
+        let (busy, late) =
+            (owing(&mut world, 25, 300_000, end + 2), owing(&mut world, 1, 2_000_000, end + 1));
+        world.wait(1_000);
+        (0..40).for_each(|_| _ = world.chain.mine());
+        world.restart_all();
+        world.wait(15_000);
+        world.mine_slowly_to(end + 2);
+        let won = [(busy, 300_000), (late, 2_000_000)].map(|(id, sat)| won(&mut world, id, sat, end + 2));
+        assert_eq!(won, [25, 1], "{coins} coins");
+    }
+}
+
 /// A transaction of its own for the later HTLC would be more than the coin has.
 #[test]
 fn htlcs_that_can_wait_stay_in_a_last_batch_unless_leaving_saves_more() {
