@@ -70,7 +70,15 @@ impl Bursts {
     pub fn begin_revocation(&mut self, link: Link) -> bool {
         self.revoking.insert(link);
         self.free.extend(self.signed.remove(&link));
+        self.has_free()
+    }
+
+    pub fn has_free(&self) -> bool {
         !self.free.is_empty()
+    }
+
+    pub fn has_looked(&self) -> bool {
+        self.looked_at.is_some()
     }
 
     pub fn end_revocation(&mut self, link: Link) {

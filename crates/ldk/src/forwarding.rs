@@ -172,9 +172,24 @@ impl Desk {
         lag.flatten().into_iter().for_each(|lag| self.object_to_lag(lag));
         let mut bursts = self.bursts.lock();
         if bursts.is_look_due(Instant::now()) {
+            let is_first = !bursts.has_looked();
             self.weigh(&mut bursts, manager);
+            if is_first && bursts.has_free() {
+                self.object_if_offers_wait();
+            }
         }
         apply(&self.forwarding, manager);
+    }
+
+    /// With no height the handler would hold a forward on an adopted channel, and all that follows it. For a node
+    /// with a guarded channel the cluster objects itself.
+    fn wait_of_offers(&self) -> Option<String> {
+        let has_no_height = self.tidings.lock().is_stale_offer(u32::MAX);
+        (has_no_height && !self.has_channels()).then(|| "no replica has told the chain's height".to_owned())
+    }
+
+    fn object_if_offers_wait(&self) {
+        self.wait_of_offers().into_iter().for_each(|cause| self.hear_objection(Some(cause)));
     }
 
     fn object_to_lag(&self, lag: u32) {
@@ -210,6 +225,7 @@ impl Desk {
         if lag > MOST_BLOCKS_IN_A_BURST {
             self.object_to_lag(lag);
         }
+        self.object_if_offers_wait();
         let measure = self.forwarding.lock().measure;
         if measure.is_some_and(|measure| bursts.uncovered_need_sat(&measure.cover).is_some()) {
             self.weigh(&mut bursts, manager);
@@ -245,8 +261,10 @@ impl Desk {
         let room = self.commits.as_ref().map(|commits| commits.appender.room());
         let objection = match room.filter(|room| !room.fits_forwards()) {
             Some(room) => Some(room.describe()),
-            // The cluster has no part in a forward between adopted channels.
-            None if !self.has_channels() => None,
+            // The cluster has no part in a forward between adopted channels, so only an HTLC begins a decline.
+            None if !self.has_channels() => {
+                self.wait_of_offers().filter(|_| self.forwarding.lock().is_open == Some(false))
+            }
             None => {
                 let asked_at = Instant::now();
                 let (cover, objection) = match self.cluster.writer.cover().await {

@@ -179,6 +179,21 @@ impl Guarded {
         Ok(payment)
     }
 
+    /// Stops once an HTLC is committed, and before B has looked at where it goes.
+    pub fn run_to_an_unopened_onion(&mut self) -> Result<()> {
+        let started = Instant::now();
+        while !self.b().manager.needs_pending_htlc_processing() {
+            ensure!(started.elapsed() < PATIENCE, "B gets no payment");
+            self.turn_of_a_and_c()?;
+            let b = self.b.as_mut().context("B is off")?;
+            b.read_mail()?;
+            b.notices.extend(b.signing.process(&*b.manager));
+            b.send()?;
+            self.nap_if_idle();
+        }
+        Ok(())
+    }
+
     pub fn connect_a(&mut self) -> Result<()> {
         self.b.as_mut().context("B is off")?.connect(&mut self.a)
     }

@@ -21,7 +21,10 @@ use channel::Side;
 use lightning::{
     ln::{
         channel_state::{ChannelDetails, ChannelShutdownState},
-        channelmanager::AChannelManager,
+        channelmanager::{
+            AChannelManager,
+            RecentPaymentDetails::{Abandoned, Pending},
+        },
         msgs::{self, BaseMessageHandler, ChannelMessageHandler, MessageSendEvent},
     },
     types::features::{InitFeatures, NodeFeatures},
@@ -129,6 +132,15 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         }
         self.desk.take_commitment(link, self.manager.get_cm(), take);
         self.desk.bursts.lock().signed(link);
+    }
+
+    /// A forward can have the hash of one.
+    fn is_own_payment(&self, htlc: &msgs::UpdateAddHTLC) -> bool {
+        let (manager, hash) = (self.manager.get_cm(), htlc.payment_hash);
+        let is_it = |payment: &_| matches!(payment, Pending { payment_hash, .. } | Abandoned { payment_hash, .. } if *payment_hash == hash);
+        let receives_it =
+            |ldk: &ChannelDetails| ldk.pending_inbound_htlcs.iter().any(|it| it.payment_hash == hash);
+        manager.list_recent_payments().iter().any(is_it) && !manager.list_channels().iter().any(receives_it)
     }
 
     fn is_stalled(&self, peer: PublicKey, id: LdkChannelId) -> bool {
@@ -313,9 +325,13 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         closes.sift(&mut messages, channels_with, || self.desk.commits.as_ref().map(|it| it.save_next()));
         let mut tidings = None;
         self.stale_offers.lock().sift(&mut messages, |htlc| {
-            let is_adopted = self.desk.adopted.lock().contains(htlc.channel_id);
-            is_adopted
-                && tidings.get_or_insert_with(|| self.desk.fresh_tidings()).is_stale_offer(htlc.cltv_expiry)
+            if !self.desk.adopted.lock().contains(htlc.channel_id) {
+                return false;
+            }
+            let tidings = tidings.get_or_insert_with(|| self.desk.fresh_tidings());
+            // Only a forward waits for a height. The node's own payment has no payer to be refunded.
+            let has_no_height = tidings.is_stale_offer(u32::MAX);
+            tidings.is_stale_offer(htlc.cltv_expiry) && !(has_no_height && self.is_own_payment(htlc))
         });
         messages.extend(self.unheard.hang_ups(&self.desk));
         // A peer would close on an old greeting or an error, and then never greet again.

@@ -1,12 +1,6 @@
 //! All five replicas are up, and their disks take no update and no value.
 
-use std::{
-    fs,
-    ops::Range,
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{fs, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use channel::Step;
@@ -353,16 +347,8 @@ pub fn so_does_one_that_starts_after_the_cluster_has_closed(cluster: &Arc<Cluste
 pub fn so_does_a_late_one_that_has_yet_to_see_the_payment(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
     let ab = world.open_path()?.ab;
-    let (payment, started) = (payments::send_to_b(&world, &ab, 500_000)?, Instant::now());
-    while !world.b().manager.needs_pending_htlc_processing() {
-        ensure!(started.elapsed() < PATIENCE, "B gets no payment");
-        world.turn_of_a_and_c()?;
-        let b = world.b.as_mut().context("B is off")?;
-        b.read_mail()?;
-        b.signing.process(&*b.manager);
-        b.send()?;
-        world.nap_if_idle();
-    }
+    let payment = payments::send_to_b(&world, &ab, 500_000)?;
+    world.run_to_an_unopened_onion()?;
     let fillers = fill(&mut world)?;
     world.b().manager.process_pending_htlc_forwards();
     world.a.hang_up();

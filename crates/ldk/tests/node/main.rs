@@ -240,6 +240,8 @@ fn main() -> Result<()> {
         full_disks::a_claims_preimage_does_not_wait_for_room,
         full_disks::a_node_that_lives_closes_for_such_a_claim,
         full_disks::a_removal_frees_room_after_a_blackout,
+        mishaps::beside_blind_replicas_an_adopted_channel_declines_forwards_and_pays,
+        mishaps::so_it_does_one_that_came_before_the_start,
         mishaps::an_offer_that_has_expired_meanwhile_is_not_sent_over_an_adopted_channel,
         claims::one_that_ldk_has_reported_outlives_a_kill,
         claims::nor_is_it_on_the_clusters_store,

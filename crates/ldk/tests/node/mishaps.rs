@@ -1,6 +1,10 @@
 //! A block source that stops, a wrong setting or bundle, and openings that are cut short.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::Transaction;
@@ -11,7 +15,7 @@ use ldk_rig::{
     local_cluster, payments,
     scene::{self, Guarded},
     signing::Store,
-    world::CHANNEL_SAT,
+    world::{CHANNEL_SAT, PATIENCE},
 };
 use lightning::{ln::channelmanager::PaymentId, util::persist::KVStoreSync};
 use quorumwatch_ldk::{Guard, StartError};
@@ -53,8 +57,10 @@ pub fn an_offer_that_has_expired_meanwhile_is_not_sent_over_an_adopted_channel(
 ) -> Result<()> {
     let (mut world, path) = crate::adopted_backups::adopt(cluster)?;
     world.pay_c(&path.bc, 5_000)?;
+    let payment = payments::send(&world, &path, 900_000)?;
+    world.run_to_an_unopened_onion()?;
     world.begin_outage()?;
-    let payment = world.pay_from_b(&path.bc, 900_000)?;
+    world.b().manager.process_pending_htlc_forwards();
     world.books.held.insert(payment.hash, false);
     ensure!(!world.b().channel(path.bc.id)?.pending_outbound_htlcs.is_empty(), "B has made no offer");
     let height = cluster.chain().mine(400)?.height;
@@ -69,6 +75,43 @@ pub fn an_offer_that_has_expired_meanwhile_is_not_sent_over_an_adopted_channel(
         "C has been offered an expired HTLC"
     );
     Ok(())
+}
+
+/// B has only adopted channels, and has never heard a height.
+fn restart_beside_blind_replicas(world: &mut Guarded) -> Result<()> {
+    world.on(0..5, |replica| Op::ChainOff { replica })?;
+    let started = Instant::now();
+    while world.b().signing.cluster_height() != 0 {
+        ensure!(started.elapsed() < PATIENCE, "the replicas still tell a height");
+        thread::sleep(Duration::from_millis(500));
+        world.replace_b()?;
+    }
+    Ok(())
+}
+
+pub fn beside_blind_replicas_an_adopted_channel_declines_forwards_and_pays(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, mut path) = crate::adopted_backups::adopt(cluster)?;
+    world.pay_c(&path.bc, 5_000)?;
+    restart_beside_blind_replicas(&mut world)?;
+    world.connect_b()?;
+    let forward = payments::send(&world, &path, 50_000)?;
+    world.run_until("the forward to end", |world| world.has_ended(&forward))?;
+    ensure!(world.has_alarm("forwards are declined"), "B has forwarded with no height");
+    world.pay_c(&path.bc, 5_000)?;
+    world.on(0..5, |replica| Op::ChainOn { replica })?;
+    await_forwarding(&mut world)?;
+    closes::pay(&mut world, &mut path)
+}
+
+pub fn so_it_does_one_that_came_before_the_start(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = crate::adopted_backups::adopt(cluster)?;
+    let forward = payments::send(&world, &path, 50_000)?;
+    world.run_to_an_unopened_onion()?;
+    restart_beside_blind_replicas(&mut world)?;
+    world.connect_b()?;
+    world.run_until("the refund", |world| world.books.failed.contains(&forward.hash))
 }
 
 pub fn a_delta_under_ldks_minimum_comes_back_after_a_decline(cluster: &Arc<Cluster>) -> Result<()> {
