@@ -12,4 +12,4 @@
 **Fix.** The handler applies the writer's rule to each offer on an adopted channel. It holds the message, and what follows on that channel. Refusing in the signer would have needed LDK's retries, which can overtake a monitor's write.
 The test then still failed 2 times in 10. A replica that had reconnected counted with its height from before the outage, until its first pong. It now counts for none.
 
-**Cost.** After an outage such offers wait until the cluster has a height, the node's own payments too.
+**Cost.** After an outage such forwards [wait until the cluster has a height](ldk-adopted-forward-hangs.md).

@@ -9,4 +9,10 @@
 
 **Cause.** LDK's monitor asks only for its newest commitment, which the store could not take. It cannot go back to the saved one but by being read again.
 
-**Tried.** Only on paper. Signing the unsaved commitment risks more: after a crash no monitor could sweep the node's whole balance from it. Left to try: room in the disks' reserve for one monitor update of each adopted channel that closes.
+**Tried.** Signing the unsaved commitment risks more: after a crash no monitor could sweep the node's whole balance from it. Signing the saved one needs a second monitor, whose events the guard cannot give to the node's wallet.
+
+A *ballast* was built, in some 250 lines and with no change to the replicas. Full disks halve a value, so the node keeps one of 256 KiB, and puts the adopted monitors' unsaved updates in its place before it signs. A start adds them to the monitors that are closing, unless a later writer has added to the log.
+In the bug's scene the node then signed the new commitment with no restart, its successor signed the same one on full disks, and a third swept the balance. A channel that shared the record and did not close went on. Both scenes passed 3 of 3, and 185 older ones passed once. The scene of the restart that remains needed a new set-up, which failed 3 of 3.
+
+It was not kept, since it had no ten runs and no tester. A mistake in it loses a whole balance, while a restart mends today's fault. It would also leave the restart on disks that are down to their reserve, in a store with no room for the ballast, and for a peer that sends two commitments.
+Left to try: finishing that.
