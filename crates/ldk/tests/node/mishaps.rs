@@ -1,10 +1,6 @@
 //! A block source that stops, a wrong setting or bundle, and openings that are cut short.
 
-use std::{
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
-};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::Transaction;
@@ -15,7 +11,7 @@ use ldk_rig::{
     local_cluster, payments,
     scene::{self, Guarded},
     signing::Store,
-    world::{CHANNEL_SAT, PATIENCE},
+    world::CHANNEL_SAT,
 };
 use lightning::{ln::channelmanager::PaymentId, util::persist::KVStoreSync};
 use quorumwatch_ldk::{Guard, StartError};
@@ -79,20 +75,20 @@ pub fn an_offer_that_has_expired_meanwhile_is_not_sent_over_an_adopted_channel(
 
 /// B has only adopted channels, and has never heard a height.
 fn restart_beside_blind_replicas(world: &mut Guarded) -> Result<()> {
+    let image = world.crash_b();
     world.on(0..5, |replica| Op::ChainOff { replica })?;
-    let started = Instant::now();
-    while world.b().signing.cluster_height() != 0 {
-        ensure!(started.elapsed() < PATIENCE, "the replicas still tell a height");
-        thread::sleep(Duration::from_millis(500));
-        world.replace_b()?;
-    }
-    Ok(())
+    world.run_until("the cluster to be blind", |world| {
+        let status = |replica| world.cluster.observer().status_of(replica).wait();
+        (0..5)
+            .all(|replica| status(replica).is_ok_and(|it| !it.chain.reachable && it.chain.is_height_doubted))
+    })?;
+    world.start_b(image)
 }
 
 pub fn beside_blind_replicas_an_adopted_channel_declines_forwards_and_pays(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
-    let (mut world, mut path) = crate::adopted_backups::adopt(cluster)?;
+    let (mut world, path) = crate::adopted_backups::adopt(cluster)?;
     world.pay_c(&path.bc, 5_000)?;
     restart_beside_blind_replicas(&mut world)?;
     world.connect_b()?;
@@ -102,7 +98,8 @@ pub fn beside_blind_replicas_an_adopted_channel_declines_forwards_and_pays(
     world.pay_c(&path.bc, 5_000)?;
     world.on(0..5, |replica| Op::ChainOn { replica })?;
     await_forwarding(&mut world)?;
-    closes::pay(&mut world, &mut path)
+    let forward = payments::send(&world, &path, 50_000)?;
+    world.run_until("a forward", |world| world.books.sent.contains(&forward.hash))
 }
 
 pub fn so_it_does_one_that_came_before_the_start(cluster: &Arc<Cluster>) -> Result<()> {
