@@ -20,7 +20,7 @@ use crate::resolver::budget::less;
 use crate::resolver::claim::Claim;
 use crate::resolver::reserve::close_cost;
 use crate::resolver::wallet::{MIN_CHANGE, worth, worth_of};
-use crate::tracker::deadlines::{PREIMAGE_MARGIN, PROMPT, RECEIVED_LEAD};
+use crate::tracker::deadlines::RECEIVED_LEAD;
 
 /// One miner may leave anything out. After so many blocks, they are taken to hold a rival.
 const PINNED_AFTER: u32 = 3;
@@ -132,13 +132,8 @@ impl Entry {
 
     /// For each HTLC, the blocks that can be lost before a payer could time it out.
     pub(super) fn blocks_to_spare(&self, height: u32) -> impl Iterator<Item = i64> {
-        let (lead, blocks) =
-            if self.claim.is_commitment() { (PREIMAGE_MARGIN + PROMPT, 2) } else { (PREIMAGE_MARGIN, 1) };
-        self.claim
-            .stake
-            .contested
-            .iter()
-            .map(move |htlc| i64::from(htlc.due) + i64::from(lead) - i64::from(height + blocks))
+        let done = i64::from(height) + if self.claim.is_commitment() { 2 } else { 1 };
+        self.claim.stake.contested.iter().map(move |htlc| i64::from(htlc.last_block) - done)
     }
 
     pub(super) fn is_last_chance(&self, height: u32) -> bool {

@@ -19,7 +19,7 @@ use crate::plan::exposure::RESERVED_PERCENT;
 use crate::plan::holdings::{Holder, Kind};
 use crate::plan::ledger::Ledger;
 use crate::plan::market::scaled;
-use crate::plan::obligations::{Close, Title};
+use crate::plan::obligations::Close;
 use crate::plan::rehearsal::{INSURED, Runner};
 use crate::resolver::wallet::{MIN_CHANGE, worth};
 use crate::tracker::deadlines::{PREIMAGE_MARGIN, RECEIVED_LEAD};
@@ -69,13 +69,15 @@ pub(super) fn in_order(mut dues: Vec<Due>) -> Vec<Due> {
 }
 
 impl Planner<'_> {
-    /// What the HTLCs with these expiries count for, the dearest first. One that is not at risk only adds its weight.
-    fn stakes(&self, htlcs: &[(Amount, u32)], expiries: impl RangeBounds<u32>) -> Vec<Amount> {
-        let at_risk_until = self.height + RECEIVED_LEAD + PREIMAGE_MARGIN;
-        let htlcs = htlcs.iter().filter(|(_, expiry)| expiries.contains(expiry));
-        let stakes =
-            htlcs.map(|(value, expiry)| if *expiry <= at_risk_until { *value } else { Amount::ZERO });
-        let mut stakes = Vec::from_iter(stakes);
+    /// An HTLC that is not at risk only adds its weight.
+    fn stake(&self, value: Amount, due: u32) -> Amount {
+        if due <= self.height + RECEIVED_LEAD { value } else { Amount::ZERO }
+    }
+
+    /// The stakes of the HTLCs with these last blocks, the dearest first.
+    fn stakes(&self, htlcs: &[(Amount, u32)], last_blocks: impl RangeBounds<u32>) -> Vec<Amount> {
+        let htlcs = htlcs.iter().filter(|(_, last)| last_blocks.contains(last));
+        let mut stakes = Vec::from_iter(htlcs.map(|(stake, _)| *stake));
         stakes.sort_by_key(|stake| Reverse(*stake));
         stakes
     }
@@ -85,15 +87,20 @@ impl Planner<'_> {
         self.stakes(htlcs, height + 1..).into_iter().filter(|stake| *stake > Amount::ZERO)
     }
 
-    /// A close with each batch of earned HTLCs of which one expires by this height, and the same with only those HTLCs.
+    /// A close with each batch of our HTLCs of which one has its last block by this height, and the same with only those.
     fn with_batches(&self, close: Runner, id: ChannelName, last_expiry: u32) -> (Runner, Option<Runner>) {
         let htlcs =
             self.exposure.of(id).into_iter().flat_map(|own| own.worthwhile(self.exposure.rates().least));
-        let htlcs = Vec::from_iter(htlcs.filter(|htlc| htlc.title == Title::Earned));
+        let htlcs = Vec::from_iter(htlcs.filter(|htlc| htlc.is_ours()));
         let batches = htlcs.chunk_by(|one, next| one.batch() == next.batch());
         let (mut whole, mut cut) = (close.clone(), close);
-        for batch in batches.filter(|batch| batch.iter().any(|htlc| htlc.expiry <= last_expiry)) {
-            let htlcs = Vec::from_iter(batch.iter().map(|htlc| (Amount::from_sat(htlc.sat), htlc.expiry)));
+        for batch in batches.filter(|batch| batch.iter().any(|htlc| htlc.last_block <= last_expiry)) {
+            let htlcs = Vec::from_iter(batch.iter().map(|htlc| {
+                (
+                    self.stake(Amount::from_sat(htlc.sat), htlc.expiry.saturating_sub(PREIMAGE_MARGIN)),
+                    htlc.last_block,
+                )
+            }));
             whole.later.push(self.stakes(&htlcs, ..));
             cut.later.push(self.stakes(&htlcs, ..=last_expiry));
             cut.afterwards.extend(self.stakes_after(&htlcs, last_expiry));
@@ -109,7 +116,7 @@ impl Planner<'_> {
             .stake
             .contested
             .iter()
-            .map(|htlc| (htlc.value, htlc.due.saturating_add(PREIMAGE_MARGIN)));
+            .map(|htlc| (self.stake(htlc.value, htlc.due), htlc.last_block));
         let htlcs = Vec::from_iter(htlcs);
         let whole = Runner { saves: self.stakes(&htlcs, ..).into_iter().sum(), ..claim };
         let second = self.height + 2;

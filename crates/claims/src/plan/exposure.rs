@@ -63,8 +63,8 @@ pub(crate) struct Exposure {
     channels: BTreeMap<ChannelName, Obligations>,
     /// Those of them that may have claims.
     closing: BTreeSet<ChannelName>,
-    /// Those that have earned HTLCs, by each expiry of one.
-    earned: BTreeSet<(u32, ChannelName)>,
+    /// Those that have HTLCs of ours, by the last block of each.
+    last_blocks: BTreeSet<(u32, ChannelName)>,
     rates: Rates,
     sums: Sums,
     /// Only those that have HTLCs.
@@ -140,10 +140,10 @@ impl Exposure {
         self.closing.iter().map(|id| (*id, &self.channels[id]))
     }
 
-    /// Each channel with each expiry of an earned HTLC that leaves time for no more than a split, a close and a claim.
+    /// Each channel with the last block of each HTLC of ours that leaves time for no more than a split, a close and a claim.
     pub fn nearly_expired(&self, height: u32) -> BTreeSet<(ChannelName, u32)> {
-        let earned = self.earned.range((height + 1, ChannelName::MIN)..(height + 4, ChannelName::MIN));
-        earned.map(|(expiry, id)| (*id, *expiry)).collect()
+        let near = self.last_blocks.range((height + 1, ChannelName::MIN)..(height + 4, ChannelName::MIN));
+        near.map(|(last, id)| (*id, *last)).collect()
     }
 
     /// Those that may have claims, or are about to.
@@ -172,11 +172,11 @@ impl Exposure {
         }
         if let Some(old) = self.channels.remove(&id) {
             self.count(id.node, &old, |sum, part| sum - part);
-            old.earned_expiries().for_each(|expiry| _ = self.earned.remove(&(expiry, id)));
+            old.last_blocks().for_each(|last| _ = self.last_blocks.remove(&(last, id)));
         }
         if let Some(new) = new {
             self.count(id.node, &new, |sum, part| sum + part);
-            self.earned.extend(new.earned_expiries().map(|expiry| (expiry, id)));
+            self.last_blocks.extend(new.last_blocks().map(|last| (last, id)));
             self.channels.insert(id, new);
         }
         true

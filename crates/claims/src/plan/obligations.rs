@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 
 use crate::resolver::budget::{DELAYED_INPUT_WEIGHT, OVERHEAD_WEIGHT, WHOLE};
 use crate::resolver::case::{Case, Fate};
-use crate::tracker::deadlines::{ABANDONED, PROMPT};
+use crate::tracker::deadlines::{ABANDONED, PROMPT, last_block};
 use crate::tracker::identify::{Kind, Role};
 
 const _: () = assert!(OVERHEAD_WEIGHT.to_wu() == Prices::OVERHEAD_WU && WHOLE == Prices::WORTHWHILE_PERCENT);
@@ -22,6 +22,8 @@ const BLOCKS_TO_LAPSE: u32 = 144;
 pub(crate) struct Obligation {
     pub sat: u64,
     pub expiry: u32,
+    /// The last before its payer can take a refund.
+    pub last_block: u32,
     pub title: Title,
     pub hash: HashPrefix,
     /// A block has come that could have had our timeout of it, so the peer may be pinning that.
@@ -116,6 +118,7 @@ impl Obligations {
         let htlcs = listed.iter().map(|htlc| Obligation {
             sat: htlc.amount_sat(),
             expiry: htlc.cltv_expiry,
+            last_block: last_block(record, htlc.direction, htlc.payment_hash, htlc.cltv_expiry),
             title: Title::of(htlc.direction, known.contains(&htlc.payment_hash) && !late.contains(htlc)),
             hash: prefix(&htlc.payment_hash),
             is_overdue: false,
@@ -158,6 +161,7 @@ impl Obligations {
             let obligation = Obligation {
                 sat,
                 expiry,
+                last_block: last_block(record, htlc.direction, htlc.payment_hash, expiry),
                 title,
                 hash: prefix(&htlc.payment_hash),
                 is_overdue,
@@ -202,12 +206,12 @@ impl Obligations {
         self.close_sat(prices) + prices.claims_sat(htlcs)
     }
 
-    pub fn earned_expiries(&self) -> impl Iterator<Item = u32> {
-        self.htlcs.iter().filter(|htlc| htlc.title == Title::Earned).map(|htlc| htlc.expiry)
+    pub fn last_blocks(&self) -> impl Iterator<Item = u32> {
+        self.htlcs.iter().filter(|htlc| htlc.is_ours()).map(|htlc| htlc.last_block)
     }
 
     pub fn has_earned(&self) -> bool {
-        self.earned_expiries().next().is_some()
+        self.htlcs.iter().any(|htlc| htlc.title == Title::Earned)
     }
 
     /// What is worth claiming at one rate, priced at another. With none of ours, the close that a preimage would call for.

@@ -12,7 +12,7 @@ use crate::plan::market::fee_at;
 use crate::resolver::claim::CHANGE_WEIGHT;
 use crate::resolver::reserve::{Reserve, close_cost};
 use crate::resolver::wallet::worth;
-use crate::tracker::deadlines::{PREIMAGE_MARGIN, PROMPT, close_due_for_timeout};
+use crate::tracker::deadlines::{PREIMAGE_MARGIN, PROMPT, close_due_for_timeout, last_block};
 
 /// The percentage of a contested output that all of its transactions together may spend. A peer that wants the
 /// output has to offer miners more than this, and the rest keeps a win better than a loss.
@@ -36,6 +36,8 @@ pub(crate) struct Contested {
     pub value: Amount,
     /// The height by which the claim must confirm, to be sure of it.
     pub due: u32,
+    /// After this block it can be lost.
+    pub last_block: u32,
 }
 
 /// What has still to be paid for once a claim has confirmed.
@@ -139,14 +141,15 @@ impl Stake {
             let mut listed = BTreeMap::new();
             for htlc in commitment.htlcs.iter() {
                 let Some(due) = due(htlc) else { continue };
-                *listed.entry((due, htlc.amount_sat(), htlc.payment_hash)).or_insert(0) += 1;
+                let last = last_block(record, htlc.direction, htlc.payment_hash, htlc.cltv_expiry);
+                *listed.entry((due, last, htlc.amount_sat(), htlc.payment_hash)).or_insert(0) += 1;
             }
             for (htlc, count) in listed {
                 counts.entry(htlc).and_modify(|most| *most = usize::max(*most, count)).or_insert(count);
             }
         }
-        let contested = counts.into_iter().flat_map(|((due, sat, _), count)| {
-            std::iter::repeat_n(Contested { value: Amount::from_sat(sat), due }, count)
+        let contested = counts.into_iter().flat_map(|((due, last_block, sat, _), count)| {
+            std::iter::repeat_n(Contested { value: Amount::from_sat(sat), due, last_block }, count)
         });
         let mut stake = Self { stage: Stage::Commitment, contested: contested.collect(), ..Self::NONE };
         ours.for_each(|commitment| stake.add_balance(Amount::from_sat(commitment.to_holder_sat)));

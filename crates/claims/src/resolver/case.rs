@@ -16,7 +16,9 @@ use crate::resolver::batches::{Claimable, Path, Spends, batches};
 use crate::resolver::budget::{Contested, DELAYED_INPUT_WEIGHT, FeesPaid, Stake};
 use crate::resolver::claim::{Claim, Key, Keys, Recipe};
 use crate::tracker::channels::shown::Shown;
-use crate::tracker::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT, timeout_due};
+use crate::tracker::deadlines::{
+    BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT, last_block, timeout_due,
+};
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::{Closure, Kind, Output, Role};
 
@@ -354,10 +356,17 @@ impl<'a> Assessor<'a> {
                 // After a slow commitment it has one block to go by the estimate, and then one to follow the blocks.
                 let deadline = (expiry + PROMPT).max(confirmed + 2);
                 let due = timeout_due(self.circumstances.record, *hash, expiry).max(confirmed + PROMPT);
-                self.add(place(expiry, Path::ByTimeout), swept(None), deadline, Some(due));
+                // Neither allowance runs past the payer's refund, unless the commitment itself has.
+                let last = self.last_block(htlc);
+                let cap = if confirmed < last { last } else { u32::MAX };
+                self.add(place(expiry, Path::ByTimeout), swept(None), deadline.min(cap), Some(due.min(cap)));
             }
             (Direction::Offered, _) => self.waiting_htlcs += value,
         }
+    }
+
+    fn last_block(&self, htlc: PastHtlc) -> u32 {
+        last_block(self.circumstances.record, htlc.direction, htlc.payment_hash, htlc.cltv_expiry)
     }
 
     /// An offered HTLC whose preimage is known can be settled upstream, so only the operator's other end could lose by a race for it.
@@ -440,7 +449,13 @@ impl<'a> Assessor<'a> {
         let mut stake = Stake { percent_left, ..Stake::NONE };
         for output in batch {
             match output.due {
-                Some(due) => stake.contested.push(Contested { value: output.swept.value, due }),
+                Some(due) => {
+                    let last_block = match output.swept.lock {
+                        Lock::Htlc(htlc, _) => self.last_block(htlc),
+                        _ => due,
+                    };
+                    stake.contested.push(Contested { value: output.swept.value, due, last_block });
+                }
                 None => stake.add_balance(output.swept.value),
             }
         }

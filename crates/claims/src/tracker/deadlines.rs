@@ -36,6 +36,15 @@ pub(crate) const FUNDING_DEPTH: u32 = 6;
 /// BOLT 2's wait for a funding that the peer has promised.
 pub(crate) const ABANDONED: u32 = 2016;
 
+/// The last block before an HTLC's payer can take a refund. One that we offered may be a forward, whose incoming HTLC
+/// lasts at least the delta longer.
+pub(crate) fn last_block(record: &Channel, direction: Direction, hash: PaymentHash, expiry: u32) -> u32 {
+    match direction {
+        Direction::Offered => expiry.saturating_add(record.expiry_deltas.of(hash, expiry).into()),
+        Direction::Received => expiry,
+    }
+}
+
 /// The height by which an HTLC that we offered must be timed out. A preimage that shows only then still has its full
 /// lead on the incoming channel.
 pub(crate) fn timeout_due(record: &Channel, hash: PaymentHash, expiry: u32) -> u32 {
