@@ -9,6 +9,6 @@
 
 **Cause.** The successor [followed only the full peers](successor-copies-full-peers.md), so nobody met the damage. A value that a peer could not give also counted as copied.
 
-**Fix.** A successor follows three peers, and has not copied while it lacks a value's bytes. Its reads show the damage to the peers, which mend it from the incumbent. A gap in history already holds the copy up for 5 s, for the same purpose.
+**Fix.** A successor follows three peers, and has not copied while it lacks a value's bytes. Its reads show the damage to the peers, which mend it from the incumbent. [A gap in history](move-drops-the-last-history.md) holds the copy up too.
 
 **Cost.** While a value is unreadable on all four peers and the incumbent cannot give it, no live replica moves, not even a hung one. A new put of the value ends that. An incumbent that is stopped is replaced as before.

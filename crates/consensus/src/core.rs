@@ -53,6 +53,8 @@ pub(super) struct Core {
     pub disk: DiskStatus,
     /// Counted only with each status of the disk, whose room they share.
     pub live_nodes: u64,
+    /// It copies as a successor, ahead of its votes.
+    pub awaits_slot: bool,
     /// What each node was last granted.
     pub value_quotas: FxHashMap<NodeId, quorum::ValueQuota>,
     pub signer: Arc<Signer>,
@@ -133,6 +135,7 @@ impl Core {
             adviser: Adviser::of(image.channels.unordered().map(Arc::as_ref)),
             summaries: image.channels.unordered().map(|record| Summary::of(record)).collect(),
             live_nodes: image.live_nodes().count() as u64,
+            awaits_slot: false,
             value_quotas: FxHashMap::default(),
             opened_blank: false,
             vector_at_start: image.meta.vector,

@@ -77,7 +77,8 @@ impl Replica {
 
     pub(super) fn note_progress(&mut self, now: Time) {
         let copied = self.core.changes.end() + self.core.shipping.releases;
-        let is_copying = self.is_new_successor() && !self.progress.has_ended;
+        self.core.awaits_slot = self.is_new_successor();
+        let is_copying = self.core.awaits_slot && !self.progress.has_ended;
         // With fewer it could follow the updates for ever, and get no votes.
         if is_copying && copied > self.progress.copied && self.live_peers(now).len() >= MAJORITY {
             (self.progress.copied, self.progress.at) = (copied, now);

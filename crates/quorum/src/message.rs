@@ -536,7 +536,7 @@ pub struct Standing {
 /// Which other channels had received a preimage's hash when a replica took it, and so got it too.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Receivers {
-    /// A digest of the node's own.
+    /// A digest of the node's own, with those that have offered it.
     pub own: u64,
     /// A digest of other nodes'.
     pub neighbours: u64,

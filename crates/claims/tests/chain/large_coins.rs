@@ -252,3 +252,27 @@ fn claims_keep_off_the_coins_of_a_withdrawal_that_only_miners_hold() {
         assert_eq!(debts.won(&mut world), 5, "coins of {spare_sat} sat, restarts: {restarts}");
     }
 }
+
+/// Each commitment pays twice the going rate by itself.
+#[test]
+fn closes_that_need_no_child_leave_the_only_coin_to_be_split() {
+    let mut world = world_at(5, &[240_000]);
+    let expiry = world.height() + 42;
+    let ids = [0, 1, 2].map(|n| {
+        let (id, htlcs) = (world.open(), [htlc(Received, n, 500_000, expiry)]);
+        world.update_with(id, 0, 0, |commitment| {
+            holding(1_000_000, &htlcs)(commitment);
+            commitment.to_counterparty_sat -= 3_240 - commitment.fee_sat;
+            commitment.fee_sat = 3_240;
+        });
+        world.save_facts(id, vec![Fact::Preimage(preimage(n))]);
+        id
+    });
+    world.wait(1_000);
+    (0..40).for_each(|_| _ = world.chain.mine());
+    world.restart_all();
+    world.wait(15_000);
+    world.mine_slowly_to(expiry);
+    let claimed: usize = ids.into_iter().map(|id| won(&mut world, id, 500_000, expiry)).sum();
+    open_bug::expect_failure!("needless-child-takes-the-split", claimed, right: 3, today: 1);
+}

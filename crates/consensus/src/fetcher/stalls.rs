@@ -36,7 +36,8 @@ impl Stalls {
         if stall.0 != reached {
             *stall = (reached, core.now);
         }
-        if core.now >= stall.1 + PATIENCE {
+        // The replica that a successor would replace may have those rows.
+        if core.now >= stall.1 + PATIENCE && !core.awaits_slot {
             self.0.remove(&id);
             take_state_with_gap(core, copy, stops_at);
         }

@@ -180,7 +180,8 @@ pub(crate) fn other_receivers(core: &Core, from: ChannelName, preimages: &[Preim
     let index = &core.hashes.received;
     let shown = Vec::from_iter(preimages.iter().map(|preimage| (*preimage, preimage.hash())));
     let of_node = |hash, node: NodeId| index.channels(hash, *node.channels().start());
-    let mut own = shown.iter().flat_map(|(_, hash)| of_node(hash, from.node)).filter(|id| *id != from);
+    let offering = |hash| core.hashes.offered.channels(hash, *from.node.channels().start());
+    let own = shown.iter().flat_map(|(_, hash)| of_node(hash, from.node).chain(offering(hash)));
     let mut theirs = shown.iter().flat_map(|(preimage, hash)| {
         let nodes = index.nodes(prefix(hash)).filter(|node| *node != from.node);
         nodes.flat_map(move |node| of_node(hash, node)).map(|id| (id, *preimage))
@@ -192,7 +193,7 @@ pub(crate) fn other_receivers(core: &Core, from: ChannelName, preimages: &[Preim
     let keepers = first.into_iter().filter(|(id, preimage)| !lacks(&core.record(*id), *preimage));
     let neighbours = if is_open { core.run } else { digest_of_first(&mut keepers.map(|(id, _)| id)) };
     Receivers {
-        own: digest_of_first(&mut own),
+        own: digest_of_first(&mut own.filter(|id| *id != from)),
         neighbours,
         run: core.run,
         taken_at: core.now.as_micros() as u64,

@@ -16,7 +16,7 @@ fn with_history() -> Bench {
     bench
 }
 
-fn lose_rows(bench: &mut Bench, index: usize, seqs: Range<u64>) {
+pub fn lose_rows(bench: &mut Bench, index: usize, seqs: Range<u64>) {
     let disk = &mut bench.disks[index];
     disk.history.retain(|(_, _, seq), _| !seqs.contains(seq));
     doubt_rows(bench, index, seqs);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use crate::{
-    bench::{Bench, HEAD, prelude::*},
-    disks::set_disk,
+    bench::{A, Bench, HEAD, prelude::*},
+    disks::{lose_rows, set_disk},
     values::{copies_values_between_replicas, damage, held, is_put, put},
 };
 
@@ -332,20 +332,10 @@ fn a_successor_is_lent_every_nodes_values_under_their_own_names() {
     assert_eq!(&*values[0].bytes, b"theirs");
 }
 
-/// Drains replica 0 while 1 and 2 lack a value, and returns what the successor holds of it once it says that it has copied.
-fn copied_beside_two_that_lack_a_value(damaged: &[usize]) -> Option<Vec<u8>> {
-    const LINK: Address = Address::Client(77);
-    let mut scene = Scene::new();
-    scene.bench.pass_only(|from, to, message| {
-        !copies_values_between_replicas(from, message)
-            && (!is_put(message) || !matches!(to, Address::Replica(1 | 2)))
-    });
-    put(&mut scene.bench, 0, 1, b"saved").unwrap();
-    scene.bench.silence_writers();
-    let is_copy = |request: &Request| matches!(request, Request::FetchValues(_) | Request::InspectValues(_));
-    let asks_for_copy = move |message: &Message| matches!(&message.body, Body::Request(it) if is_copy(it));
-    scene.bench.pass_only(move |_, to, message| to != LINK && !asks_for_copy(message));
-    damage(&mut scene.bench, damaged, 1);
+const LINK: Address = Address::Client(77);
+
+/// Drains replica 0, and returns its successor's machine once that says that it has copied, within 20 s.
+fn drain_for_a_real_successor(scene: &mut Scene, half_way: impl Fn(&mut Bench)) -> Option<Bench> {
     scene.fitness[0].is_draining = true;
     scene.claim(0, 1);
     scene.successors[0].1.is_copying = true;
@@ -355,11 +345,8 @@ fn copied_beside_two_that_lack_a_value(damaged: &[usize]) -> Option<Vec<u8>> {
     host.pass_only(|_, _, _| false);
     host.replicas[0].as_mut().unwrap().take_place(placement(1, "new:1"), Roster::default());
     for turn in 0..200 {
-        // Only now may the damaged ones mend from the incumbent.
         if turn == 100 {
-            scene.bench.pass_only(move |from, to, message| {
-                to != LINK && !(asks_for_copy(message) && matches!(from, Address::Replica(1 | 2)))
-            });
+            half_way(&mut scene.bench);
         }
         scene.pass(100);
         host.idle(REVIEW_MOVES_EVERY);
@@ -374,10 +361,32 @@ fn copied_beside_two_that_lack_a_value(damaged: &[usize]) -> Option<Vec<u8>> {
         }
         host.deliver();
         if !host.replicas[0].as_ref().unwrap().greeting(host.now).claim.unwrap().is_copying {
-            return held(&host, 0, 1).map(<[u8]>::to_vec);
+            return Some(host);
         }
     }
-    panic!("it never copied");
+    None
+}
+
+/// Drains replica 0 while 1 and 2 lack a value, and returns what the successor holds of it once it says that it has copied.
+fn copied_beside_two_that_lack_a_value(damaged: &[usize]) -> Option<Vec<u8>> {
+    let mut scene = Scene::new();
+    scene.bench.pass_only(|from, to, message| {
+        !copies_values_between_replicas(from, message)
+            && (!is_put(message) || !matches!(to, Address::Replica(1 | 2)))
+    });
+    put(&mut scene.bench, 0, 1, b"saved").unwrap();
+    scene.bench.silence_writers();
+    let is_copy = |request: &Request| matches!(request, Request::FetchValues(_) | Request::InspectValues(_));
+    let asks_for_copy = move |message: &Message| matches!(&message.body, Body::Request(it) if is_copy(it));
+    scene.bench.pass_only(move |_, to, message| to != LINK && !asks_for_copy(message));
+    damage(&mut scene.bench, damaged, 1);
+    // Only half way may the damaged ones mend from the incumbent.
+    let host = drain_for_a_real_successor(&mut scene, |bench| {
+        bench.pass_only(move |from, to, message| {
+            to != LINK && !(asks_for_copy(message) && matches!(from, Address::Replica(1 | 2)))
+        })
+    });
+    held(&host.expect("it never copied"), 0, 1).map(<[u8]>::to_vec)
 }
 
 #[test]
@@ -388,4 +397,19 @@ fn a_successor_has_not_copied_while_it_is_level_with_only_two_peers() {
 #[test]
 fn a_successor_has_not_copied_while_no_peer_can_read_a_value() {
     assert_eq!(copied_beside_two_that_lack_a_value(&[3, 4]), Some(b"saved".to_vec()));
+}
+
+#[test]
+fn a_successor_has_not_copied_while_only_the_incumbent_has_some_history() {
+    for (damaged, has_copied) in [(1..4, true), (1..5, false)] {
+        let mut scene = Scene::new();
+        (0..5).for_each(|_| _ = scene.bench.advance(0, A, 2));
+        scene.bench.wait(200);
+        scene.bench.silence_writers();
+        damaged.for_each(|index| lose_rows(&mut scene.bench, index, 2..4));
+        // Full disks mend nothing from the incumbent.
+        let mends = |message: &Message| matches!(message.body, Body::Answer(Answer::Rows(_)));
+        scene.bench.pass_only(move |_, to, message| to != LINK && !mends(message));
+        assert_eq!(drain_for_a_real_successor(&mut scene, |_| {}).is_some(), has_copied);
+    }
 }

@@ -379,3 +379,25 @@ fn nor_do_two_that_lack_the_payment_s_part_on_another_channel() {
         assert!((2..5).all(|index| bench.record(index, B).facts.contains(&fact)));
     }
 }
+
+/// Without the preimage, a close of the onward channel would tell a paid forward as failed.
+#[test]
+fn nor_do_two_that_lack_its_forward() {
+    let mut bench = Bench::new();
+    let (part, fact) = received_part(&mut bench, A);
+    bench.save(0, A, part.clone()).unwrap();
+    bench.wait(100);
+    let mut forward = theirs_on(&mut bench, B, &part);
+    let commitment = &mut Arc::make_mut(forward.counterparty.as_mut().unwrap()).commitment;
+    let offered = |htlc: &channel::Htlc| channel::Htlc { direction: channel::Direction::Offered, ..*htlc };
+    commitment.htlcs = commitment.htlcs.iter().map(offered).collect();
+    bench.connect_only(&[0, 1, 4]);
+    bench.save(0, B, forward).unwrap();
+    bench.pass_only(|from, to, message| !is_copying(message) && avoids(from, to, &[0, 1]));
+    let ticket = bench.submit(0, Operation::Facts { channel: A, facts: vec![fact] });
+    bench.wait(300);
+    assert!(!bench.has_ended(ticket));
+    bench.connect_only(&[2, 3, 4]);
+    bench.result(ticket).unwrap();
+    assert!((2..5).all(|index| bench.record(index, B).facts.contains(&fact)));
+}

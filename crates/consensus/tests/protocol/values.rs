@@ -234,6 +234,21 @@ fn limits_are_refused_at_once_and_a_value_can_always_be_freed() {
 }
 
 #[test]
+fn a_shrinking_put_that_ended_as_unknown_can_be_sent_again_on_full_disks() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 0, &[1; 100_000]).unwrap();
+    let full = DiskStatus { is_full: true, ..DiskStatus::default() };
+    (0..5).for_each(|index| crate::disks::set_disk(&mut bench, index, &full));
+    bench.wait(100);
+    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::ValuesSaved)));
+    assert_eq!(put(&mut bench, 0, 0, b"small"), Err(Error::Unknown));
+    bench.held.clear();
+    bench.pass_only(|_, _, _| true);
+    let again = put(&mut bench, 0, 0, b"small");
+    open_bug::expect_failure!("unknown-shrink-is-refused-for-good", again, right: Ok(()), today: Err(Error::Refused(Refusal::DisksFull)));
+}
+
+#[test]
 fn a_put_does_not_wait_for_the_puts_that_follow_it_to_the_same_id() {
     let mut bench = Bench::new();
     let put = |byte| Operation::PutValue { id: ValueId(1), bytes: [byte].into() };
