@@ -350,6 +350,7 @@ fn drain_for_a_real_successor(scene: &mut Scene, half_way: impl Fn(&mut Bench)) 
         }
         scene.pass(100);
         host.idle(REVIEW_MOVES_EVERY);
+        host.replicas[0].as_mut().unwrap().review_moves(host.now, Fitness::default());
         let now = scene.bench.now;
         for (_, to, message) in host.held.drain(..) {
             let Address::Replica(peer) = to else { continue };
