@@ -11,4 +11,4 @@
 
 **Fix.** A successor takes no gap before it holds its slot, so it has not copied.
 
-**Cost.** While some history is whole on none of its four peers, a live replica cannot be drained. Once it is stopped, it is replaced as before.
+**Cost.** While some history is whole on none of the three peers that a successor follows, a live replica cannot be drained. Peers with room mend that, if any replica has the rows. Once it is stopped, it is replaced as before.
