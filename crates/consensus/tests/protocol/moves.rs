@@ -404,7 +404,7 @@ fn a_successor_has_not_copied_while_no_peer_can_read_a_value() {
 fn a_successor_has_not_copied_while_only_the_incumbent_has_some_history() {
     for (damaged, has_copied) in [(1..3, true), (1..5, false)] {
         let mut scene = Scene::new();
-        (0..5).for_each(|_| _ = scene.bench.advance(0, A, 2));
+        (0..5).for_each(|_| scene.bench.advance(0, A, 2));
         scene.bench.wait(200);
         scene.bench.silence_writers();
         damaged.for_each(|index| lose_rows(&mut scene.bench, index, 2..4));
