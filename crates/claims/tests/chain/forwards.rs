@@ -342,6 +342,22 @@ fn with_no_height_only_a_forward_waits() {
 }
 
 #[test]
+fn with_no_height_a_forward_that_is_in_time_holds_up_nothing() {
+    let mut world = World::new();
+    let [incoming, onward] = [world.open(), world.open()];
+    world.receive(incoming, 0..1);
+    let step = channel::Step { holder: None, ..world.step_carrying(onward, &world.onward(0..1)) };
+    world.save(onward, step.clone()).unwrap();
+    world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
+    world.wait(15_000);
+    world.new_writer();
+    let ending = world.save(onward, step).map(drop);
+    assert!(matches!(ending, Ok(()) | Err(writer::Error::Unknown)), "{ending:?}");
+    let is_signed = u8::from(ending.is_ok());
+    open_bug::expect_failure!("forward-holds-its-channel-with-no-height", is_signed, right: 1, today: 0);
+}
+
+#[test]
 fn nothing_is_paid_onward_from_a_channel_that_is_closing_even_by_a_new_writer() {
     let mut world = World::new();
     let [ordered, spent, onward] = [world.open(), world.open(), world.open()];
