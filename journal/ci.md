@@ -56,6 +56,7 @@ A later run failed three tests that had passed once on another machine. Repeatin
 | LDK's removal after a blackout, 2 of 24 | [A bug, and a scene that raced](bugs/put-after-a-free-is-refused.md) | Both are mended |
 | LDK's `an_adopted_proof_alone…`, 2 of 8 | One read, just after a blackout, was refused as `NoMajority` | Every read, list and close of that rig is `resent` |
 | Freeing a removed node's values, 0 of 18 | By reading: it sized its ballast by a status, which can be a second and a checkpoint old. The disks then stay full | It measures the folder after the checkpoint |
+| The replay `pool_splits`, twice at a load of over 200 | No new connection came up during its partition. The lab holds each until it has read the kernel's table of sockets, which had 25,000 rows. That this took over the 2 s of a handshake was not measured | None |
 
 Some 700 more runs of the newer tests, at a load of 250 to 700 and partly on a disk in memory, found these:
 

@@ -11,4 +11,4 @@
 
 **Fix.** The exception is deleted.
 
-**Cost.** The save of such a preimage ends as unknown while full disks that have missed a part, or one end of a forward, are needed for its majority. No update can be saved then either, and those that took the preimage keep it and claim with it. So the tester's script no longer gets past the save.
+**Cost.** The save of such a preimage ends as unknown while full disks that have missed a part, or one end of a forward, are needed for its majority. No update can be saved then either, and those that took the preimage keep it and claim with it. So the tester's script no longer gets past the save. Its second find, a save that hung for 10 s beside such disks, now lasts until a replica returns or has room.

@@ -18,3 +18,5 @@ In LDK 0.2.9 neither path calls the signer, the handler or the guard's store: wi
 
 So one of the two stays wrong. It could be the second, which loses no money: `save_preimage` would wait for the replicas, and a new fact would take back a refused claim. That blocks the node's event handler for a whole outage, against its documented contract, and [collects a refused claim](ldk-late-claim-is-collected.md) whenever the retraction is lost. It was not built.
 Wrapping the persister or the event handler would mend both, and changes every node's code. The cluster's store does that, and has no such gap.
+
+A second reader accepts the argument.
