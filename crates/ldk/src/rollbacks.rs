@@ -22,8 +22,12 @@ impl Desk {
         if !has_height {
             new.height = tidings.height;
         }
+        let frees_offers = tidings.is_stale_offer(u32::MAX) && !new.is_stale_offer(u32::MAX);
         *tidings = new;
         drop(tidings);
+        if frees_offers {
+            self.news.notifier.notify();
+        }
         self.hear_of_height(has_height);
         Ok(())
     }

@@ -325,9 +325,6 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         closes.sift(&mut messages, channels_with, || self.desk.commits.as_ref().map(|it| it.save_next()));
         let mut tidings = None;
         self.stale_offers.lock().sift(&mut messages, |htlc| {
-            if !self.desk.adopted.lock().contains(htlc.channel_id) {
-                return false;
-            }
             let tidings = tidings.get_or_insert_with(|| self.desk.fresh_tidings());
             // Only a forward waits for a height. The node's own payment has no payer to be refunded.
             let has_no_height = tidings.is_stale_offer(u32::MAX);

@@ -1,7 +1,8 @@
-//! An adopted channel's offers that may have outlived the HTLCs which were to pay for them. It does no I/O.
+//! Offers that may have outlived the HTLCs which were to pay for them. It does no I/O.
 //!
-//! The node signs those itself, so no writer can withhold the signature. They wait here, with whatever follows on their
-//! channels, until the cluster's height clears them or LDK catches up and closes the channel.
+//! The writer cannot withhold them all: the node signs for an adopted channel itself, and a forward from one looks like
+//! the node's own payment there. They wait here, with whatever follows on their channels, until the cluster's height
+//! clears them or LDK catches up and closes the channel.
 
 use std::{collections::HashSet, mem};
 

@@ -115,6 +115,28 @@ pub fn a_start_claims_no_second_payment_with_a_known_hash(cluster: &Arc<Cluster>
     world.run_until("the refund", |world| world.books.failed.contains(&payment.hash))
 }
 
+pub fn nor_one_that_came_over_another_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let (first, second) = (world.open_path()?.ab, world.open_path()?.ab);
+    let payment = hold_one(&mut world, &first)?;
+    world.b().claim(payment.preimage);
+    world.run_until("the settlement", |world| world.has_ended(&payment) && !world.has_htlcs(first.id))?;
+    world.books.sent.remove(&payment.hash);
+    let hops = [(world.b().id(), &second, 900_000_000)];
+    payments::send_again(&world.a, &hops, world.b(), &payment, payments::EXPIRY_BLOCKS)?;
+    closes::hold(&mut world, &payment)?;
+    world.save_b()?;
+    expect_preimage(&world, &second)?;
+    world.replace_b()?;
+    world.turn_of_b()?;
+    world.b().manager.fail_htlc_backwards(&payment.hash);
+    world.connect_b()?;
+    world.run_until("the second payment to end", |world| world.has_ended(&payment))?;
+    let is_collected = world.books.sent.contains(&payment.hash);
+    open_bug::expect_failure!("ldk-start-claims-a-second-payment", is_collected, right: false, today: true);
+    Ok(())
+}
+
 pub fn on_a_closed_channel_only_one_before_ldks_deadline_is_collected(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Own)?;
     let ab = world.open_path()?.ab;

@@ -8,7 +8,8 @@ use lab::Cluster;
 use ldk_rig::{
     closes,
     disk::{Disk, Image},
-    local_cluster, payments,
+    local_cluster,
+    payments::{self, Hop, Payment},
     scene::{self, Guarded},
     signing::Store,
     world::CHANNEL_SAT,
@@ -73,7 +74,7 @@ pub fn an_offer_that_has_expired_meanwhile_is_not_sent_over_an_adopted_channel(
     Ok(())
 }
 
-/// B has only adopted channels, and has never heard a height.
+/// B has then never heard a height.
 fn restart_beside_blind_replicas(world: &mut Guarded) -> Result<()> {
     let image = world.crash_b();
     world.on(0..5, |replica| Op::ChainOff { replica })?;
@@ -109,6 +110,58 @@ pub fn so_it_does_one_that_came_before_the_start(cluster: &Arc<Cluster>) -> Resu
     restart_beside_blind_replicas(&mut world)?;
     world.connect_b()?;
     world.run_until("the refund", |world| world.books.failed.contains(&forward.hash))
+}
+
+/// The cluster knows of no HTLC that pays for this offer. C has not read it by the restart.
+fn hold_a_forward_onto_a_guarded_channel(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment)> {
+    let (mut world, adopted) = crate::adopted_backups::adopt(cluster)?;
+    // LDK forwards over the smaller of two channels.
+    world.offer_c_a_channel(12_000_000, 0)?;
+    closes::mine_until(&mut world, "the channel", |world| {
+        Ok(world.b().manager.list_usable_channels().len() == 3
+            && world.c.manager.list_usable_channels().len() == 2)
+    })?;
+    let new = world.c.manager.list_channels().into_iter().find(|it| it.channel_id != adopted.bc.id);
+    let guarded = Hop::of(&new.context("C has no new channel")?)?;
+    world.pay_c(&guarded, 5_000)?;
+    await_forwarding(&mut world)?;
+    let forward = payments::send(&world, &adopted, 900_000)?;
+    world.run_to_an_unopened_onion()?;
+    world.b().manager.process_pending_htlc_forwards();
+    ensure!(!world.b().channel(guarded.id)?.pending_outbound_htlcs.is_empty(), "B has made no offer");
+    world.run_b_until("the offer", |world| world.c.has_mail())?;
+    restart_beside_blind_replicas(&mut world)?;
+    world.connect_b()?;
+    world.pay_c(&adopted.bc, 5_000)?;
+    ensure!(
+        !world.has_ended(&forward) && world.c.channel(guarded.id)?.pending_inbound_htlcs.is_empty(),
+        "C has been offered an HTLC whose payer may have been refunded"
+    );
+    Ok((world, guarded, forward))
+}
+
+pub fn a_forward_from_an_adopted_channel_waits_for_a_height(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, _, forward) = hold_a_forward_onto_a_guarded_channel(cluster)?;
+    world.on(0..5, |replica| Op::ChainOn { replica })?;
+    world.run_until("the forward", |world| world.books.sent.contains(&forward.hash))
+}
+
+pub fn that_forward_holds_up_no_close(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, guarded, _) = hold_a_forward_onto_a_guarded_channel(cluster)?;
+    world.books.expects_closes = true;
+    closes::force_close(world.b(), &guarded)?;
+    world.run_until("the close", |world| {
+        world.c.channel(guarded.id).is_err() && world.record(&guarded).is_ok_and(|it| it.is_closing())
+    })
+}
+
+pub fn an_own_payment_over_a_guarded_channel_waits_for_no_height(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let bc = world.open_path()?.bc;
+    world.save_b()?;
+    restart_beside_blind_replicas(&mut world)?;
+    world.connect_b()?;
+    world.pay_c(&bc, 5_000)
 }
 
 pub fn a_delta_under_ldks_minimum_comes_back_after_a_decline(cluster: &Arc<Cluster>) -> Result<()> {
