@@ -11,4 +11,4 @@
 
 **Fix.** With no height the writer asks a majority whether any channel has received the offer's hash, and withholds only then.
 
-**Cost.** Such a payment takes two more rounds. A forward that is under way at the start or the outage still holds its channel until there is a height, since its payer may have been refunded. One whose incoming channel the cluster does not hold counts as the node's own.
+**Cost.** Such a payment takes two more rounds. A forward that is under way at the start or the outage still holds its channel until there is a height, since its payer may have been refunded. One whose incoming channel the cluster does not hold counts as the node's own, so [LDK's handler holds it](ldk-adopted-payer-is-refunded.md).

@@ -128,12 +128,11 @@ pub fn nor_one_that_came_over_another_channel(cluster: &Arc<Cluster>) -> Result<
     world.save_b()?;
     expect_preimage(&world, &second)?;
     world.replace_b()?;
-    world.turn_of_b()?;
-    world.b().manager.fail_htlc_backwards(&payment.hash);
     world.connect_b()?;
+    world.b().manager.fail_htlc_backwards(&payment.hash);
     world.run_until("the second payment to end", |world| world.has_ended(&payment))?;
-    let is_collected = world.books.sent.contains(&payment.hash);
-    open_bug::expect_failure!("ldk-start-claims-a-second-payment", is_collected, right: false, today: true);
+    let end = if world.books.sent.contains(&payment.hash) { "paid" } else { "refunded" };
+    open_bug::expect_failure!("ldk-start-claims-a-second-payment", end, right: "refunded", today: "paid");
     Ok(())
 }
 
