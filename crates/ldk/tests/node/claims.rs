@@ -126,13 +126,17 @@ pub fn nor_one_that_came_over_another_channel(cluster: &Arc<Cluster>) -> Result<
     payments::send_again(&world.a, &hops, world.b(), &payment, payments::EXPIRY_BLOCKS)?;
     closes::hold(&mut world, &payment)?;
     world.save_b()?;
-    expect_preimage(&world, &second)?;
+    // The first channel's record drops the preimage if its last step came with A's revocation.
+    world.run_until("the preimage to be shared", |world| {
+        let count = |hop| world.record(hop).ok().map(|record| record.preimages().count());
+        count(&second) == Some(1) || count(&first) == Some(0)
+    })?;
     world.replace_b()?;
     world.connect_b()?;
     world.b().manager.fail_htlc_backwards(&payment.hash);
     world.run_until("the second payment to end", |world| world.has_ended(&payment))?;
     let end = if world.books.sent.contains(&payment.hash) { "paid" } else { "refunded" };
-    open_bug::expect_failure!("ldk-start-claims-a-second-payment", end, right: "refunded", today: "paid");
+    open_bug::expect_race!("ldk-start-claims-a-second-payment", end, right: "refunded", today: "paid");
     Ok(())
 }
 
