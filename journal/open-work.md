@@ -4,22 +4,26 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 
 ## Next, worst first
 
-1. **Regressions since 0.5.0 that are still open.** `spent-channel-takes-steps` and `proof-wait-holds-failures` end together, if the freeze of a spent channel passes the wait for a proof. That needs the model. What is left of `lone-coin-is-too-dear-for-a-small-htlc` and `doubt-leaves-an-htlc-undefended` loses HTLCs that 0.5.0 wins.
+1. **Regressions since 0.5.0 that are still open.** Each is what is left of a fix for a worse loss.
+   - `forward-holds-its-channel-with-no-height`, `needless-child-takes-the-split` and `lone-coin-is-too-dear-for-a-small-htlc`. For the last, a second reader would split the only coin on a calm block.
+   - `doubt-leaves-an-htlc-undefended`. No fix covers a blackout, but a second reader sees one for reboots one at a time. It changes a rule against revoked states, and has no model.
 2. **Losses with a fix left to try.** Each file names it.
-   - `fees-outgrow-wallet`: a floor that is safe to 200 sat/vB was built, and saves more than it loses. It was not kept, since it needs a larger recommended wallet and 28 tests resized. A second reader says to adopt it.
-   - `ldk-no-start-after-two-disks-missed-a-step`, `ldk-exit-at-a-claim`, `ldk-filling-disks-need-a-restart` and `ldk-unsaved-claim-is-collected`.
-   - `far-htlcs-take-the-last-coins`, `short-wallet-keeps-under-nine-tenths`, `barely-worthwhile-penalty-waits`, `padding-after-the-forward`, and the lost HTLCs of `unseen-rival-delays-claim`.
+   - `ldk-filling-disks-need-a-restart`: a fix was built and worked, but had neither ten runs nor a tester, so it is not in.
+   - `ldk-unsaved-arrival-is-collected`, `underpaid-batch-keeps-its-coins`, `short-wallet-keeps-under-nine-tenths`, `barely-worthwhile-penalty-waits`, `padding-after-the-forward`, and the lost HTLCs of `unseen-rival-delays-claim`.
    - `failure-and-preimage-both-told`. `third-twin-is-not-judged` needs a new field in the step.
    - Whole images: `ldk-second-boot-on-images-loses-history`, `ldk-idle-trial-outranks-a-later-one`, `ldk-two-acting-histories-keep-one`, `ldk-images-repeat-a-forward`, `restored-values-merge-by-stamp` and `distant-fork-goes-unmarked`. For the last, digests at powers of two miss a recent fork, and comparing history rows would take a dropped tail's row for a fork, and so strand a sound channel. Neither was built.
-3. **Open, though a second reader accepts that no fix can work:** `unvetoed-step-comes-back`, `slow-old-block-looks-like-a-pin` and `cut-batch-spends-the-wallet-early`. So are two that publish a revoked state, short of memory outside the five machines. The arguments in `old-majority-takes-no-doubt` and `doubt-leaves-an-htlc-undefended` have had no second reader.
-4. **Stops.** For `payers-dust-closes-channel` a second reader finds the refusal right, and would have the dust limit judged at the opening.
-5. **The release.** Its number is still 0.5.0, so `status` cannot tell a half-upgraded cluster. The figures of `ldk_failover` predate its 15 slots.
+3. **Open after a real attempt:** `fees-outgrow-wallet`. A floor that is safe to 200 sat/vB was built twice. It saves HTLCs in a spike, but made 52 of 100 promised closes late and failed 7 of 16 reproductions of other bugs. Nobody has checked those figures.
+4. **Open, though a second reader accepts that no fix can work:** `unvetoed-step-comes-back`, `slow-old-block-looks-like-a-pin`, `cut-batch-spends-the-wallet-early` and `ldk-exit-at-a-claim`. So are the three that publish a revoked state, short of memory outside the five machines.
+5. **Stops.** For `payers-dust-closes-channel` a second reader finds the refusal right, and would have the dust limit judged at the opening.
+6. **The release.** `faults/releases` has no cluster of 0.6.0 yet. The figures of `ldk_failover` predate its 15 slots.
+7. **Promises that are weaker than at 0.5.0, and not as a fix's cost.** LDK's `remove` no longer always works, a node of another birth can have its channels closed, and one whole image is not covered under `trust_after_reboot`. Another page of 0.5.0 already contradicted those three. And an interrupted `pool upgrade` may restart one more replica of each cell.
 
 ## Gaps in fixes, known from reading, with no test
 
 Those that could lose money come first.
 
-- Withheld signatures: a step that a new writer sends to a frozen channel is not judged, and nor is one whose node was paused with the answer in hand.
+- Withheld signatures: a step whose node was paused with the answer in hand is not judged. With no height, a forward from an adopted, unguarded or pruned channel counts as the node's own payment.
+- A payment of the node's own that is open a whole delta after its expiry gets a false last chance, and can take a smaller HTLC's coin. Four of 160 scenes of mixed expiries lose more since batches are divided, the worst by 1,100,000 sat, while all together lose 120.8 million against 135.3.
 - Core Lightning judges the peer's dust limit only on channels that the peer funds. Its receipts may hang under a small quota.
 - `recover` still empties the fee wallet if all five salvaging replicas are down. LDK's `recover` may wait on full disks beside an undecided step. A doubted store forgets an added node at a restart, until that node connects.
 - Between two nodes of one cluster, a payer was told `Preimage` while its timeout confirmed. That was seen in runs, and not reduced to a scene. A neighbour's preimage from the chain may still flip a failure of an absent HTLC.
@@ -27,13 +31,13 @@ Those that could lose money come first.
 - A node that does not use the writer can make any number of records.
 - A full ZFS disk blocks an upgrade. Copies can fill a smaller disk whatever the quota, and a long backlog of puts can use the freezes' reserve. Overwrites alone once took a store from 76% of its quota to 101%. A node with over 4,096 adopted channels cannot close them all on disks that are down to their reserve.
 - LDK: a kill between a trial's first acting entry and its mark seems to prevent any graft, and a graft lets the images' sweeper replace the real one. Each blackout uses up to 512 of a node's ids for good. Its cap on the rate is 25 sat/vB until the guard first looks at the channels.
-- If a value is unreadable on all five replicas, no live one moves, not even a hung one, until it is put again. A successor waits only 5 s for a gap in history.
+- If a value is unreadable on all five replicas, no live one moves, not even a hung one, until it is put again. Nor can one be drained while its peers cannot give some history.
 - Pools: a machine that has never served cannot check its first bundle if it is addressed by name. One with a new address stays the old host. A successor that never gets within 2 s of the load copies for ever. Agents of 0.5.0 do not report a copy's progress.
 - A replica of 0.5.0 polls a doubted new one without a pause, and a full one may never count as level. The wire has new messages under its old number.
 - With three witnesses' disks replaced at a restart, `status` says that updates resume by themselves, and only the alarm says to restart.
 - The changes to the systemd units have not run under systemd. The fees of a mass close were not measured again.
 
-Three rules have no model: a preimage's three copies for other nodes' parts, an LDK store's grafts, and the withheld signatures.
+Four rules have no model: a preimage's three copies on other channels, an LDK store's grafts, a full disk's check of a secret, and a successor's wait at a gap. The model of withheld signatures has no twins and no own payments.
 
 ## Checks that had become weaker
 
@@ -48,7 +52,7 @@ Three rules have no model: a preimage's three copies for other nodes' parts, an 
 | Small forwards only with slots | An expected failure |
 | Four closes outside the storm of `ldk_routing` | Back |
 | A halved guarantee | Back, and the code follows |
-| Small segments, a wait before a flood, a harmless mutant | The mutant is caught. The other two were argued to be right, and nobody has checked that |
+| Small segments, a wait before a flood, a harmless mutant | The mutant is caught. A second reader finds the other two right |
 | The change of an earlier claim | It asserts its trigger |
 | The sieges' ceilings and two judges | The ceilings are unchanged. The short wallet is judged by its worst scene, and the pin's bound is back for two blocks |
 
@@ -60,7 +64,8 @@ Newly looser, by second readers, and to be put right:
 - The LDK rig's payers wait for a free slot, so at most 15 payments are in flight, and 5 on each channel of `ldk_failover`.
 - No test on real processes blacks out a successor that has copied and been accepted. The judge of traces excuses a hasty repair that joins late, and the pool's world never forgets that a cell has ailed.
 - No LDK scene has a peer greet a running node again on images. The test of an awaited split was eased by a block after it failed.
-- Two rigs of the protocol now give their restored replicas a Bitcoin node, since an offer waits for a height. So does the simulator's rig of moves. Seven tests failed without that, and no second reader has seen the change, nor the split of `unseen-rival-delays-claim`'s test and the last edits of LDK's scenes.
+- LDK's declined payer passes with any number of forwards under 48, and has no second payer.
+- The simulator lets absent replicas return if a value's last holder could read it for less than 400 ms before it left. Nobody has checked that, nor the rewritten scenes of LDK's expired offer, unsaved claim and start beside full disks.
 
 ## Not yet run
 
