@@ -134,7 +134,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [model](model.md) | A search of our own, with no messages in its states | About a million states a second on eight cores |
 | [simulator](simulator.md) | The oracle sees every share and flush, and not only what clients are told | An answer before the flush fails at seed 0 |
 | [sieges](sieges.md) | A hostile peer gets runs of its own, judged block by block | The first release fails 279 of 1,000 |
-| [mutants](mutants.md) | Each safety rule is weakened, to see that a check notices | All 242 are caught, six of them only after a test or the mutant was mended |
+| [mutants](mutants.md) | Each safety rule is weakened, to see that a check notices | Of 669, one survives and one is caught only half the time |
 | [checker](checker.md) | A run is judged from its record alone | 50 million updates take 71 s of one core |
 | [audit](audit.md) | A second checker, which shares no code with the first | 179 random storms found two faults, and no broken safety promise |
 | [player](player.md) | Signing runs ahead of the clock, and checking behind it | At 30,000/s they would take 14 cores from the timed machine |

@@ -219,6 +219,10 @@ Directed tests alone caught 65. "Missed" means in 3,000 seeds.
 | `receipts-stay-lost` | A writer leaves a lost receipt until the channel's next step. | seed 1: a node replaces lost receipts | 3 |
 | `preimage-on-a-stale-replica` | A replica that is far behind counts towards saving a preimage. | missed | 3 |
 
+## The last fixes
+
+The 27 mutants that were added or changed after the whole run were built into one tree, and played against the nearest tests of the protocol and the chain. All were caught.
+
 ## Births
 
 These ran with the change that [births.md](births.md) describes.

@@ -342,6 +342,22 @@ fn with_no_height_only_a_forward_waits() {
 }
 
 #[test]
+fn with_no_height_a_forward_whose_incoming_channel_is_pruned_gets_no_signature() {
+    let mut world = World::new();
+    let [incoming, onward] = [world.open(), world.open()];
+    world.receive(incoming, 0..1);
+    let step = channel::Step { holder: None, ..world.step_carrying(onward, &world.onward(0..1)) };
+    world.publish(incoming, 0);
+    world.mine(300);
+    assert!(world.machines.iter().all(|machine| machine.disk.image.channels[&incoming].pruned));
+    world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
+    world.wait(15_000);
+    world.new_writer();
+    let is_signed = world.save(onward, step).is_ok();
+    open_bug::expect_failure!("pruned-payer-makes-a-forward-own", is_signed, right: false, today: true);
+}
+
+#[test]
 fn with_no_height_a_forward_that_is_in_time_holds_up_nothing() {
     let mut world = World::new();
     let [incoming, onward] = [world.open(), world.open()];

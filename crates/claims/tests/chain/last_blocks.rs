@@ -156,6 +156,13 @@ fn lost_after_a_rise(coins: &[u64], debts: &[&[(u64, u32)]], blocks: u32, sat_vb
 }
 
 #[test]
+fn the_only_coin_pays_for_two_last_htlcs_of_any_sizes() {
+    assert_eq!(lost_of_mixed_expiries(&[600_000], &[&[(400_000, 2), (400_000, 2)]], 2), 0);
+    let lost_sat = lost_of_mixed_expiries(&[600_000], &[&[(400_000, 2), (100_000, 2)]], 2);
+    open_bug::expect_failure!("unequal-last-htlcs-need-a-coin-each", lost_sat, right: 0, today: 100_000);
+}
+
+#[test]
 fn a_last_premium_leaves_enough_for_another_channels_htlc() {
     let small = [(60_000, 3), (900_000, 200)];
     let large = [

@@ -126,6 +126,30 @@ fn after_a_reorg_our_commitment_goes_out_once_the_wait_is_over() {
 }
 
 #[test]
+fn a_close_that_has_outlasted_one_wait_goes_on_through_a_second_blackout() {
+    let mut world = World::new();
+    let id = world.open();
+    world.wait(100);
+    let black_out = |world: &mut World| {
+        let disks = backups(world);
+        start_on(world, disks);
+        world.wait(7000);
+    };
+    black_out(&mut world);
+    _ = world.run(Operation::CloseUnordered { channel: id, within_blocks: 6 });
+    world.wait(PROOF_WAIT_MS + 5000);
+    assert!(has_sent_ours(&world, id));
+    world.sent.clear();
+    world.set_fees(50, 50);
+    black_out(&mut world);
+    mine_empty_blocks(&mut world);
+    let is_sent = has_sent_ours(&world, id);
+    open_bug::expect_failure!("second-blackout-holds-a-frozen-close", is_sent, right: true, today: false);
+    world.wait(PROOF_WAIT_MS);
+    assert!(has_sent_ours(&world, id));
+}
+
+#[test]
 fn images_publish_nothing_after_a_reorg_whoever_froze_the_channel() {
     for seer in replicas() {
         let mut world = World::new();

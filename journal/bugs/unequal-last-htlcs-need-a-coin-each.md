@@ -1,0 +1,12 @@
+# In their last block, HTLCs of unequal size need a fee coin each, so one is lost though the only coin could pay for both
+
+- State: open
+- Harm: money
+- Found by: a tester of the fixes
+- Test: `the_only_coin_pays_for_two_last_htlcs_of_any_sizes` in `crates/claims/tests/chain/last_blocks.rs`
+
+**How it showed.** An outage left two blocks to HTLCs of 400,000 and 100,000 sat on one channel. The smaller expired, with 70,000 sat of the one coin's 600,000 spent.
+
+**Cause.** Batches keep sizes apart even in the last block. [The rehearsal](../last-blocks.md) can divide one, and never joins two.
+
+**Left to try.** Nothing was tried. With too few coins, the last HTLCs of one lock time could share a transaction.
