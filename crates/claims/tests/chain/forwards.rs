@@ -353,8 +353,8 @@ fn with_no_height_a_forward_whose_incoming_channel_is_pruned_gets_no_signature()
     world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
     world.wait(15_000);
     world.new_writer();
-    let is_signed = world.save(onward, step).is_ok();
-    open_bug::expect_failure!("pruned-payer-makes-a-forward-own", is_signed, right: false, today: true);
+    let ending = world.save(onward, step).map(drop);
+    open_bug::expect_failure!("pruned-payer-makes-a-forward-own", ending, right: Err(writer::Error::Unknown), today: Ok(()));
 }
 
 #[test]
