@@ -1,9 +1,11 @@
 //! Showing what this replica holds. An unchecked tail goes through a job, which checks it first.
 
+use std::sync::Arc;
+
 use channel::ChannelName;
 use quorum::{
-    Address, Answer, ChainStatus, Cursor, GivenShares, Have, Listing, MAX_POINTS, RecordCopy, RecordId,
-    RecordSummary, Refusal,
+    Address, Answer, ChainStatus, Channel, Cursor, GivenShares, Have, Listing, MAX_POINTS, RecordCopy,
+    RecordId, RecordSummary, Refusal,
 };
 
 use super::{acceptor, change_log::EXAMINED_PER_LISTING, core::Core, on_chain::Findings};
@@ -30,9 +32,11 @@ pub(super) fn keys(core: &mut Core, reply: ReplyTo, channel: ChannelName, first:
 }
 
 pub(super) fn look(core: &mut Core, reply: ReplyTo, have: Have, trusted_only: bool) {
-    // Release 0.5.0 cannot read a doubt, but it freezes and sends a commitment only after such a look.
-    let would_miss_a_doubt = matches!(reply.to, Address::Replica(_)) && !reply.reads_held_closes;
-    if trusted_only && would_miss_a_doubt && core.record(have.summary.id).is_in_doubt() {
+    // Release 0.5.0 reads neither a doubt nor a held close, but it freezes and sends a commitment only after such a look.
+    let would_miss_it = matches!(reply.to, Address::Replica(_)) && !reply.reads_held_closes;
+    let must_wait =
+        |record: Arc<Channel>| record.is_in_doubt() || (core.awaits_proof && record.has_held_seal());
+    if trusted_only && would_miss_it && must_wait(core.record(have.summary.id)) {
         return core.answer_now(reply, Answer::Doubted);
     }
     if !trusted_only || core.vouches_for(reply, have.summary.id) {

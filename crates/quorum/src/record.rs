@@ -291,6 +291,11 @@ impl Channel {
         self.facts[self.facts.partition_point(|fact| !fact.is_newer_than_0_5())..].first()?.held_close()
     }
 
+    /// Whether our commitment may go out only once a wait for a proof is over, even if the channel is frozen.
+    pub fn has_held_seal(&self) -> bool {
+        self.close_ever_held().is_some() && self.seal.as_ref().is_some_and(|seal| seal.intent.is_unasked())
+    }
+
     /// A close that was held, and has yet to be sealed. It goes on waiting while its commitment would be revoked.
     pub fn held_close(&self) -> Option<Intent> {
         let held = self.close_ever_held()?;

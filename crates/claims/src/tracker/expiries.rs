@@ -129,9 +129,7 @@ impl Engine {
 
     /// Whether the channel may be frozen on whole images, so that neither our commitment nor its pruning is safe yet.
     pub(crate) fn awaits_proof(&self, record: &Channel) -> bool {
-        !self.tracker.expiries.is_proof_wait_over
-            && record.close_ever_held().is_some()
-            && record.seal.as_ref().is_some_and(|seal| seal.intent.is_unasked())
+        !self.tracker.expiries.is_proof_wait_over && record.has_held_seal()
     }
 
     pub(crate) fn end_proof_wait(&mut self) {
