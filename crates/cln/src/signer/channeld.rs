@@ -194,18 +194,20 @@ impl Relay {
     /// A forward from a guarded channel must show in the cluster before the peer has it signed. The database has it
     /// only by then, so an earlier save would make a plain crash look like a restore.
     async fn tell_peer(&self, channeld: &mut Socket, peer: &Sender) -> Option<()> {
-        let mut first_expiry = None;
+        let mut offers = Vec::new();
         loop {
             let frame = channeld.frame().await?;
-            if let (None, Some(FromPeer::Add { htlc, .. })) = (&self.guarded, FromPeer::parse(frame.bytes()))
+            if let Some(FromPeer::Add { htlc, .. }) = FromPeer::parse(frame.bytes())
+                && (self.guarded.is_some() || self.node.has_guarded_source(htlc.payment_hash))
             {
-                let crossing = self.node.has_guarded_source(htlc.payment_hash).then_some(htlc.cltv_expiry);
-                first_expiry = first_expiry.into_iter().chain(crossing).min();
+                offers.push(htlc);
             }
-            if peer::is_commitment(frame.bytes())
-                && let Some(first_expiry) = first_expiry.take()
-            {
-                channeld.unless_closed(self.node.save_offers(self.id, first_expiry)).await?;
+            if peer::is_commitment(frame.bytes()) && !offers.is_empty() {
+                match self.guarded {
+                    Some(_) => channeld.unless_closed(self.node.await_fresh(&offers)).await?,
+                    None => channeld.unless_closed(self.node.save_offers(self.id, &offers)).await?,
+                }
+                offers.clear();
             }
             peer.send(frame).await;
         }

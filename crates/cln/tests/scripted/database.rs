@@ -16,6 +16,7 @@ pub struct Database {
     pub forwards: Vec<Value>,
     pub coins: Vec<Value>,
     pub invoices: Vec<Value>,
+    pub payments: Vec<Value>,
     pub datastore: Option<Value>,
     /// What the wallet was last asked to sign.
     pub to_sign: Option<Psbt>,
@@ -156,6 +157,7 @@ impl Database {
             }
             "listforwards" => json!({ "forwards": matching(self.forwards.clone(), "in_channel") }),
             "listinvoices" => json!({ "invoices": matching(self.invoices.clone(), "payment_hash") }),
+            "listsendpays" => json!({ "payments": matching(self.payments.clone(), "payment_hash") }),
             "listclosedchannels" => json!({ "closedchannels": self.closed }),
             "getrawblockbyheight" => {
                 let mut block = genesis_block(Network::Regtest);

@@ -171,9 +171,7 @@ pub fn a_forward_that_cannot_be_defended_is_declined_in_its_turn(node: &mut Node
 }
 
 /// Only the cluster judges this, so the connector must heed its answer.
-pub fn a_forward_is_declined_by_a_cluster_without_the_chain(node: &mut Node) -> Result<()> {
-    let [up, down] = node.start_with()?;
-    node.receive(up, PREIMAGE)?;
+pub fn restart_without_the_chain(node: &mut Node) -> Result<()> {
     node.kill();
     node.stop_replicas(5)?;
     (0..5).try_for_each(|replica| node.cluster.apply(&Op::ChainOff { replica }))?;
@@ -182,7 +180,13 @@ pub fn a_forward_is_declined_by_a_cluster_without_the_chain(node: &mut Node) -> 
     until("trust", || {
         (0..5).all(|replica| status(replica).is_ok_and(|it| it.trust == quorum::Trust::Trusted))
     })?;
-    node.start()?;
+    node.start()
+}
+
+pub fn a_forward_is_declined_by_a_cluster_without_the_chain(node: &mut Node) -> Result<()> {
+    let [up, down] = node.start_with()?;
+    node.receive(up, PREIMAGE)?;
+    restart_without_the_chain(node)?;
     ensure!(node.connect(up)? && node.connect(down)?);
     declines(node, down, PREIMAGE, "no replica has a current view of the chain")
 }

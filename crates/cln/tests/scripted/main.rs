@@ -132,6 +132,7 @@ fn main() -> Result<()> {
         starts::no_label_makes_a_hook_fail,
         unguarded::a_reconnect_in_an_outage_holds_no_new_payments_refund,
         unguarded::a_forward_that_is_stale_once_it_is_saved_is_not_signed,
+        unguarded::only_a_forward_waits_for_a_cluster_without_the_chain,
         unguarded::a_saved_forward_is_sent_again_in_an_outage,
         terms::the_cap_lowers_no_rate_to_under_the_floor,
         terms::a_rate_follows_a_spike_as_far_as_the_fee_limit_allows,

@@ -8,9 +8,9 @@ use quorumwatch_cln::protocol::{daemon, message};
 use serde_json::json;
 
 use crate::{
-    channels::{EXPIRY, missing, offer, signed_offer},
+    channels::{EXPIRY, ONWARD_EXPIRY, missing, offer, signed_offer},
     lightningd::{Backup, Node},
-    losses::PREIMAGE,
+    losses::{PREIMAGE, restart_without_the_chain},
     wire::{A_WHILE, until},
 };
 
@@ -249,6 +249,31 @@ pub fn a_forward_that_is_stale_once_it_is_saved_is_not_signed(node: &mut Node) -
         ensure!(peer.outer.hear_within(A_WHILE).is_none(), "the peer has the commitment");
     }
     Ok(())
+}
+
+pub fn only_a_forward_waits_for_a_cluster_without_the_chain(node: &mut Node) -> Result<()> {
+    let (up, [down, beside]) = (node.add_unguarded()?, node.start_with()?);
+    let [own, sourceless] = [8, 9].map(|byte| channel::Preimage([byte; 32]));
+    node.connect(up)?;
+    node.receive(up, PREIMAGE)?;
+    // The node also pays the forward's hash itself, which must not excuse the forward.
+    node.database.lock().payments =
+        [own, PREIMAGE].map(|paid| json!({ "payment_hash": hex::encode(paid.hash().0) })).into();
+    restart_without_the_chain(node)?;
+    for (onward, preimage) in [(down, PREIMAGE), (beside, sourceless)] {
+        node.connect(onward)?;
+        node.send_offer(onward, own)?;
+        let peer = &mut node.channeld(onward).peer;
+        for settlement in [message(130, &[&[0; 40], &own.0]), message(132, &[&[0; 32]])] {
+            peer.daemon.send(settlement);
+            peer.outer.hear()?;
+        }
+        signed_offer(preimage, ONWARD_EXPIRY).into_iter().for_each(|sent| peer.daemon.send(sent));
+        peer.outer.hear()?;
+        ensure!(peer.outer.hear_within(A_WHILE).is_none(), "the peer has the commitment");
+    }
+    (0..5).try_for_each(|replica| node.cluster.apply(&trace::Op::ChainOn { replica }))?;
+    [down, beside].into_iter().try_for_each(|onward| node.channeld(onward).peer.outer.hear().map(drop))
 }
 
 pub fn a_saved_forward_is_sent_again_in_an_outage(node: &mut Node) -> Result<()> {
