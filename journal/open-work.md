@@ -4,12 +4,12 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 
 ## Next, worst first
 
-1. **Regressions since 0.5.0 that are still open.** Each is what is left of a fix for a worse loss.
-   - `forward-holds-its-channel-with-no-height`, `needless-child-takes-the-split` and `lone-coin-is-too-dear-for-a-small-htlc`. For the last, a second reader would split the only coin on a calm block.
+1. **Regressions since 0.5.0 that are still open.** Each comes from a fix for another loss.
+   - `second-blackout-holds-a-frozen-close`, `ldk-start-claims-a-second-payment`, `forward-holds-its-channel-with-no-height`, `needless-child-takes-the-split` and `lone-coin-is-too-dear-for-a-small-htlc`. For the last, a second reader would split the only coin on a calm block.
    - `doubt-leaves-an-htlc-undefended`. No fix covers a blackout, but a second reader sees one for reboots one at a time. It changes a rule against revoked states, and has no model.
 2. **Losses with a fix left to try.** Each file names it.
    - `ldk-filling-disks-need-a-restart`: a fix was built and worked, but had neither ten runs nor a tester, so it is not in.
-   - `ldk-unsaved-arrival-is-collected`, `underpaid-batch-keeps-its-coins`, `short-wallet-keeps-under-nine-tenths`, `barely-worthwhile-penalty-waits`, `padding-after-the-forward`, and the lost HTLCs of `unseen-rival-delays-claim`.
+   - `pruned-payer-makes-a-forward-own`, `unequal-last-htlcs-need-a-coin-each`, `ldk-unsaved-arrival-is-collected`, `underpaid-batch-keeps-its-coins`, `short-wallet-keeps-under-nine-tenths`, `barely-worthwhile-penalty-waits`, `padding-after-the-forward`, and the lost HTLCs of `unseen-rival-delays-claim`.
    - `failure-and-preimage-both-told`. `third-twin-is-not-judged` needs a new field in the step.
    - Whole images: `ldk-second-boot-on-images-loses-history`, `ldk-idle-trial-outranks-a-later-one`, `ldk-two-acting-histories-keep-one`, `ldk-images-repeat-a-forward`, `restored-values-merge-by-stamp` and `distant-fork-goes-unmarked`. For the last, digests at powers of two miss a recent fork, and comparing history rows would take a dropped tail's row for a fork, and so strand a sound channel. Neither was built.
 3. **Open after a real attempt:** `fees-outgrow-wallet`. A floor that is safe to 200 sat/vB was built twice. It saves HTLCs in a spike, but made 52 of 100 promised closes late and failed 7 of 16 reproductions of other bugs. Nobody has checked those figures.
@@ -22,7 +22,9 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 
 Those that could lose money come first.
 
-- Withheld signatures: a step whose node was paused with the answer in hand is not judged. With no height, a forward from an adopted, unguarded or pruned channel counts as the node's own payment.
+- Withheld signatures: a step whose node was paused with the answer in hand is not judged.
+- Core Lightning sends a forward onto an unguarded channel again after a reconnect, unchecked, if it was let out once. A lagging node could so pay after its payer's refund. Forwards between two unguarded channels are never held.
+- A channel that images have frozen keeps its alarms of a fork after the real disks return. Full disks cannot store the roster, so a superseded replica starts again as a lost one. `status --wait` only warns of a pending move.
 - A payment of the node's own that is open a whole delta after its expiry gets a false last chance, and can take a smaller HTLC's coin. Four of 160 scenes of mixed expiries lose more since batches are divided, the worst by 1,100,000 sat, while all together lose 120.8 million against 135.3.
 - Core Lightning judges the peer's dust limit only on channels that the peer funds. Its receipts may hang under a small quota.
 - `recover` still empties the fee wallet if all five salvaging replicas are down. LDK's `recover` may wait on full disks beside an undecided step. A doubted store forgets an added node at a restart, until that node connects.
@@ -72,8 +74,8 @@ Newly looser, by second readers, and to be put right:
 - 20,000 of the other kinds than plain seeds and sieges, those of the wallet among them, any siege on 0.5.0, the audit's storms, and the steps on the clock five times in a row.
 - The simulator alone finds an answer that outruns the witness, a peer's `error` that skips the wait, and two of three mutants of lost values. It [does not find](mutants.md) a witness's failed flush, an emptied peer's denial, or any of seven mutants that a rogue node could use.
 - Many of the older new tests, and some of the latest, were not seen to fail without their fixes. Those with a mutant were.
-- No tester has tried the mends of the latest regressions, or played LDK's doubts, thin penalties, and preimages among several nodes.
-- What LDK's marks and Core Lightning's further flushes cost an update. The cluster's own wait went from 1.53 to 2.42 ms at p50 and from 3.51 to 4.31 at p99, in medians of three runs of 0.5.0 and of 18128463. That is about what [the witness](durable-witness.md) alone had cost.
+- No tester has tried the three mends that came after the last check: the refused look of a replica of 0.5.0, and both connectors' holds of a forward with no height. Their three mutants were not played. Nor has one played LDK's doubts, thin penalties, and preimages among several nodes.
+- What LDK's marks and Core Lightning's further flushes cost an update. Nor what their checks of stale offers cost. The cluster's own wait went from 1.47 to 2.56 ms at p50 and from 3.24 to 5.02 at p99, in medians of three runs of 0.5.0 and of 430c299d. An earlier three gave 2.42 and 4.31 at 18128463, which is about what [the witness](durable-witness.md) alone had cost. The later runs spread from 2.33 to 2.74, and from 4.25 to 6.01.
 
 An independent tester cut the power 320 times in compactions of values, 120 times in shipments and 315 times in migrations from 0.5.0, with unflushed writes dropped, and nothing was lost. Some cuts of shipments came after the rejoin had ended.
 
@@ -122,3 +124,29 @@ Later runs, at a load of 150 to 300:
 | The reproductions of a removed node's values, and of scattered frees | The same. The first has a replacement in `operator/nodes.rs`, and a copy of the second passed |
 | A whole CI run at 18128463 did not link LDK's tests | Its incremental cache came from a build that had been killed. It was cleared, and the run begun again |
 | 4 of 20,000 seeds at 18128463. All of 20,000 sieges passed | [An open bug](bugs/values-stay-stuck-after-a-storm.md) |
+
+The last runs, most at a load of 200 to 600:
+
+| run | cause |
+| --- | --- |
+| CI at fcf5c33a, three tests | [CI](ci.md#steadiness) has each |
+| Three testers showed 18 faults, and two testers of the fixes 7 more, six of them regressions | Each has its file, or shares that of its cause |
+| The replays `blackout`, `cheats_in_mass_close` and `pool_splits` in CI at 6246084d, and `blackout` in 3 of 4 runs beside builds | Late claims or a stall, at a load of 100 to 600. All passed on a calm machine at 2373e8b3 |
+| `test_all_five_move_by_hand…`, 6 of 33 | Its set-up read a status once and sent `move` once, which is mended. One update took 1.6 s, and one report was lost |
+| Core Lightning's `a_recovery_collects…`, once, and two other scripted scenes | The first was declined a forward, for an unknown cause. The others opened before the signer had its terms |
+| The reproduction of a late first split, 1 of 4 | [Listed](bugs/dear-last-closes-leave-a-claim-no-coin.md) |
+| The reproduction of a twin replica, 2 of 6 | Updates were slow before the twin started, and all were saved |
+| Five storms of a recorded load, with a few stalls | One was [a preimage beside full disks](bugs/full-disks-count-for-a-shared-preimage.md). The rest look like starvation, which is not proven |
+| A panic of a replica's chain thread in its timer, once, and one scene that lost 1,760,000 sat | Neither repeated, in 390 stops and two reruns |
+
+## The last check
+
+At 4c519685, someone who wrote none of the fixes played the reproductions again, with their controls.
+
+| set | right | the rest |
+| --- | --- | --- |
+| Those of this round's list | 359 of 366 | Two open bugs, and five set-ups that a fix has outdated. Adapted copies of two passed |
+| Those of older fixed bugs | 227 of 228 | The twin replica, above |
+| Those that the later testers wrote | 164 of 176 | Open bugs, three outdated set-ups, and the cost of a preimage beside full disks |
+
+Two that fill the disks with values were left out, since the quota prevents that.
