@@ -150,3 +150,17 @@ At 4c519685, someone who wrote none of the fixes played the reproductions again,
 | Those that the later testers wrote | 164 of 176 | Open bugs, three outdated set-ups, and the cost of a preimage beside full disks |
 
 Two that fill the disks with values were left out, since the quota prevents that.
+
+Another, who wrote none either, played records at that commit, mostly on a crowded machine. None lost data or sent a revoked state.
+
+| run | result |
+| --- | --- |
+| 3,000 updates a second over 40,000 channels, with a pause, two kills, 10,000 closes and 60 cheats, three times | **Failed each time on closes in time.** At a load of 500, 6,143 were late. At 140 and 50, [2 and 33](bugs/mass-close-misses-the-sixth-block.md). Every cheat was punished in time |
+| A pool of 100 nodes and 20,000 channels at 500 updates a second, with 17 moves | Kept, by both checkers |
+| Four records of routing nodes under about 45 faults each, two with power cuts that drop unflushed writes | Three kept. In one a paused gateway died of a SIGHUP from an unknown sender, and one `status` reached no replica |
+| Two storms of LDK and three of Core Lightning, one of each from 0.5.0 | Passed, by their own checks |
+| The stores of five releases, and two upgrades from 0.5.0 under load, one rolling with 41 claims pending | Nothing lost |
+| The README's commands, but for those of cargo | Passed. `ldk_failover` took 4.1 s for a takeover at a load of 300, and 1.3 s at most at 60 |
+| Three fuzzers, four minutes each, with no sanitizer | No crash |
+
+Not played: a pool at its full size or its upgrade, power cuts at the full rate, and the changelog's upgrade steps 1 and 4 to 6.
