@@ -8,6 +8,7 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
    - `second-blackout-holds-a-frozen-close`, `ldk-start-claims-a-second-payment`, `forward-holds-its-channel-with-no-height`, `needless-child-takes-the-split` and `lone-coin-is-too-dear-for-a-small-htlc`. For the last, a second reader would split the only coin on a calm block.
    - `doubt-leaves-an-htlc-undefended`. No fix covers a blackout, but a second reader sees one for reboots one at a time. It changes a rule against revoked states, and has no model.
 2. **Losses with a fix left to try.** Each file names it.
+   - `mass-close-misses-the-sixth-block` loses no money, but breaks the promise of six blocks in the last check, and has no test.
    - `ldk-filling-disks-need-a-restart`: a fix was built and worked, but had neither ten runs nor a tester, so it is not in.
    - `pruned-payer-makes-a-forward-own`, `unequal-last-htlcs-need-a-coin-each`, `ldk-unsaved-arrival-is-collected`, `underpaid-batch-keeps-its-coins`, `short-wallet-keeps-under-nine-tenths`, `barely-worthwhile-penalty-waits`, `padding-after-the-forward`, and the lost HTLCs of `unseen-rival-delays-claim`.
    - `failure-and-preimage-both-told`. `third-twin-is-not-judged` needs a new field in the step.
@@ -74,7 +75,7 @@ Newly looser, by second readers, and to be put right:
 - 20,000 of the other kinds than plain seeds and sieges, those of the wallet among them, any siege on 0.5.0, the audit's storms, and the steps on the clock five times in a row.
 - The simulator alone finds an answer that outruns the witness, a peer's `error` that skips the wait, and two of three mutants of lost values. It [does not find](mutants.md) a witness's failed flush, an emptied peer's denial, or any of seven mutants that a rogue node could use.
 - Many of the older new tests, and some of the latest, were not seen to fail without their fixes. Those with a mutant were.
-- No tester has tried the three mends that came after the last check: the refused look of a replica of 0.5.0, and both connectors' holds of a forward with no height. Their three mutants were not played. Nor has one played LDK's doubts, thin penalties, and preimages among several nodes.
+- No tester has tried the three mends that came after the last check: the refused look of a replica of 0.5.0, and both connectors' holds of a forward with no height. Their finds pass, and their three mutants were not played. Nor has one played LDK's doubts, thin penalties, and preimages among several nodes.
 - What LDK's marks and Core Lightning's further flushes cost an update. Nor what their checks of stale offers cost. The cluster's own wait went from 1.47 to 2.56 ms at p50 and from 3.24 to 5.02 at p99, in medians of three runs of 0.5.0 and of 430c299d. An earlier three gave 2.42 and 4.31 at 18128463, which is about what [the witness](durable-witness.md) alone had cost. The later runs spread from 2.33 to 2.74, and from 4.25 to 6.01.
 
 An independent tester cut the power 320 times in compactions of values, 120 times in shipments and 315 times in migrations from 0.5.0, with unflushed writes dropped, and nothing was lost. Some cuts of shipments came after the rejoin had ended.
