@@ -5,7 +5,7 @@ use std::sync::Arc;
 use channel::{ChannelName, Htlc, PastHtlc};
 use quorum::{Address, Channel, Message, Write};
 
-use crate::Job;
+use crate::{Job, MarkRequest};
 
 #[derive(Default)]
 pub struct Effects {
@@ -24,6 +24,8 @@ pub enum Action {
     /// To be run off the replica's thread, in any order. May be dropped.
     Run(Job),
     Notify(Notice),
+    /// Must be answered, and must hold nothing up meanwhile.
+    Mark(MarkRequest),
 }
 
 /// For the chain watcher.

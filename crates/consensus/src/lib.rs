@@ -31,6 +31,7 @@ mod job;
 mod kinship;
 mod late_tails;
 mod lone_tails;
+mod marks;
 mod mender;
 mod merge;
 mod missed;
@@ -92,6 +93,7 @@ pub use self::{
     effects::{Action, Effects, Notice},
     exclusion::EXCLUDE_AFTER,
     job::{Job, Outcome},
+    marks::{MARK_EVERY, MarkCall, MarkReply, MarkRequest, ObjectVersion},
     moves::{Fitness, REVIEW_MOVES_EVERY},
     pages::SCAN_CHANNELS,
     shipping::LeastShipped,

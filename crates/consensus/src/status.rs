@@ -113,6 +113,8 @@ impl Replica {
             is_replaced: core.is_replaced,
             is_draining: self.moves.is_draining(),
             is_unwitnessed: core.is_unwitnessed && !core.image.meta.blank,
+            awaits_attest: false,
+            marks: Default::default(),
             twins: self.twins.known(core, now),
             strangers: self.strangers.iter().collect(),
             behind: core.image.meta.tripwire.tripped().map(|loss| shown(loss.channel)),

@@ -284,6 +284,9 @@ pub struct RecoveryStatus {
     pub is_replaced: bool,
     /// Its store is lost only for want of a durable witness, which the operator can make up for with `attest`.
     pub is_unwitnessed: bool,
+    /// Too few stores are vouched for, and `attest` would vouch for this one.
+    pub awaits_attest: bool,
+    pub marks: crate::MarkStatus,
     /// The replicas of which two processes run.
     pub twins: Vec<u8>,
     /// The peers whose stores are of another cluster that the first release formed.

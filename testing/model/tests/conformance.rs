@@ -273,7 +273,7 @@ impl Real {
                     .for_each(|outcome| replica.finished(Time::ZERO, outcome));
                 answer
             }
-            Action::Notify(_) => None,
+            Action::Notify(_) | Action::Mark(_) => None,
         });
         let answer = |(to, message): (Address, Message)| match message.body {
             Body::Answer(answer) if to == asker => Some(answer),

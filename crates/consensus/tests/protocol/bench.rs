@@ -511,7 +511,7 @@ impl Bench {
                         self.is_saving[at] = is_saving;
                         (None, None)
                     }
-                    Action::Notify(_) => (None, None),
+                    Action::Notify(_) | Action::Mark(_) => (None, None),
                 };
                 for Shipment { channel, pages, .. } in disk.adopted.shipments.get_mut().unwrap().drain(..) {
                     let rows: Vec<HistoryRow> = borsh::from_slice(&pages).unwrap();

@@ -279,7 +279,7 @@ fn three_hung_replicas_complete_a_penalty_s_look_with_nothing_flushed() {
                     views.extend(view);
                     None
                 }
-                Action::Notify(_) => None,
+                Action::Notify(_) | Action::Mark(_) => None,
             };
             if let Some((Address::Replica(to @ 2..), message)) = sent {
                 replicas[usize::from(to)].receive(now, Address::Replica(index as u8), message);

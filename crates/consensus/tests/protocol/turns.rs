@@ -47,7 +47,7 @@ fn turns(bench: &mut Bench, index: usize) -> Vec<(usize, Vec<Message>)> {
             match action {
                 Action::Send(_, message) => sent.push(message),
                 Action::Run(job) => outcomes.extend(job.run(&bench.signers[index], &bench.disks[index]).1),
-                Action::Notify(_) => {}
+                Action::Notify(_) | Action::Mark(_) => {}
             }
         }
         turns.push((writes.len(), sent));

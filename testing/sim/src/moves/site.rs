@@ -335,7 +335,7 @@ impl Site {
                 Action::Run(job) => {
                     self.agenda.at(self.now + self.dice.up_to(ms(1)), Event::Run { on: me, job })
                 }
-                Action::Notify(_) => {}
+                Action::Notify(_) | Action::Mark(_) => {}
             }
         }
     }

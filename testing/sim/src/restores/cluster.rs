@@ -265,7 +265,7 @@ impl Cluster {
                 Action::Run(job) => {
                     self.agenda.at(self.now + self.dice.up_to(ms(1)), Event::Run { index, run, job })
                 }
-                Action::Notify(_) => {}
+                Action::Notify(_) | Action::Mark(_) => {}
             }
         }
     }

@@ -212,6 +212,7 @@ impl Machine {
                 let (send, outcome) = match action {
                     Action::Send(to, message) => (Some((to, message)), None),
                     Action::Run(job) => job.run(&self.signer, &self.disk),
+                    Action::Mark(_) => (None, None),
                     Action::Notify(notice) => {
                         engine.notice(now, notice);
                         continue;
