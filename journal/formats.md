@@ -35,6 +35,14 @@ kept a way to talk to a replica with neither. From here on a release can add a k
 the status, an event or a reason for a refusal, and its neighbours carry on. The status is JSON inside the frame: it is the message that changes most, and
 the one whose speed matters least.
 
+## One wire version at a time
+
+Releases 0.5.0 and 0.6.0 shared wire 4, so that one could roll to the other. That took seven trailing fields, a flag in each pong, answers that were rewritten for the asker's release,
+and three rules that changed while a peer was old. Four bugs that publish a revoked state involved the mix, and one mend [could not work in it](bugs/rolling-upgrade-mends-no-value.md).
+The additions that the wire allowed were never enough, because a safety rule is only as new as the oldest majority.
+
+So any change to a message now raises the version, and an upgrade across it stops all five for the time of a restart. The tolerant encodings went with the mix, and a frame with bytes left over is malformed.
+
 ## Wrong guesses
 
 - The witness carried the disk's format version. Raising that would have made every upgraded replica doubted, and an upgrade of all five a blackout. It has its own version now.

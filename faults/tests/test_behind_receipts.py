@@ -21,7 +21,7 @@ def ask(cluster: Cluster, replica: int, request: bytes) -> bytes:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     context.load_cert_chain(cluster.bundle(NODE) / "identity.pem")
-    context.set_alpn_protocols(["quorumwatch/4"])
+    context.set_alpn_protocols(["quorumwatch/5"])
     host, port = cluster.addresses[replica].split(":")
     body = bytes(CLIENTS_HEAD + 1) + request
     with context.wrap_socket(socket.create_connection((host, int(port)), PATIENCE)) as link:

@@ -93,7 +93,7 @@ def flood(cluster: Cluster, replica: int, request: bytes, stop: threading.Event)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     context.load_cert_chain(cluster.bundle("operator") / "identity.pem")
-    context.set_alpn_protocols(["quorumwatch/4"])
+    context.set_alpn_protocols(["quorumwatch/5"])
     head, count = bytes(64) + request, 20_000
     batch = struct.pack("<IQ", 1 << 31 | len(head), count) + head
     batch += b"".join(struct.pack("<IQ", 0, number) for number in range(count))

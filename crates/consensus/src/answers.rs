@@ -24,14 +24,12 @@ impl Replica {
                 doubts_channels,
                 loss,
                 has_accepted_a_loss,
-                reads_held_closes,
                 ..
             } => {
                 if id == core.run {
                     let left = Duration::from_millis(proof_wait_ms.into());
                     self.proof_wait.hear_peer(core, left);
                 }
-                core.runs_0_5[usize::from(peer)] = !reads_held_closes;
                 core.unheard_by[usize::from(peer)] = unheard;
                 self.exclusion.hear_pong(core, peer, serving);
                 core.epochs.entry(head.node.unwrap_or_default()).or_default().hear_peer(promised);

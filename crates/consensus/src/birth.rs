@@ -104,7 +104,7 @@ impl Replica {
             (Body::Request(Request::Look { trusted_only: false, .. }), _) if is_unborn => {
                 self.core.answer_now(
                     ReplyTo { vector, ..reply },
-                    Answer::Record { copy: None, accepts: None, gave: None, newer_facts: Vec::new() },
+                    Answer::Record { copy: None, accepts: None, gave: None },
                 );
             }
             (Body::Request(_), _) => self.core.answer_now(reply, Answer::Doubted),

@@ -71,7 +71,6 @@ pub(super) struct Core {
     pub full_replicas: ReplicaSet,
     /// Or that their store has tripped.
     pub tripped_replicas: ReplicaSet,
-    pub runs_0_5: [bool; REPLICAS],
     /// Whom each replica does not hear, by its last pong.
     pub unheard_by: [ReplicaSet; REPLICAS],
     /// The operator's word for a lost store. It is not stored, so no copy of the disk can bring it back.
@@ -149,7 +148,6 @@ impl Core {
             backlog_until: Time::ZERO,
             full_replicas: ReplicaSet::default(),
             tripped_replicas: ReplicaSet::default(),
-            runs_0_5: Default::default(),
             unheard_by: Default::default(),
             is_replaced: false,
             is_unwitnessed: false,
@@ -212,7 +210,6 @@ impl Core {
             birth: self.image.meta.birth,
             node,
             is_for_peer: matches!(to, Address::Replica(_)),
-            reads_held_closes: matches!(to, Address::Replica(peer) if !self.runs_0_5[usize::from(peer)]),
             writer: self.writer_to_tell(node),
             vector: self.vector(),
         }

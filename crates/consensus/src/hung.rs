@@ -33,10 +33,7 @@ pub(super) fn look(core: &mut Core, reply: ReplyTo, have: Have) {
     let record = core.record(have.summary.id);
     match Summary::of(&record).adds_to(&have.summary) {
         true => core.work_now(reply, Work::RecordAlone { record, history_from: have.history_from }),
-        false => core.answer_now(
-            reply,
-            Answer::Record { copy: None, accepts: None, gave: None, newer_facts: Vec::new() },
-        ),
+        false => core.answer_now(reply, Answer::Record { copy: None, accepts: None, gave: None }),
     }
 }
 

@@ -36,8 +36,6 @@ pub(crate) struct ReplyTo {
     pub birth: Option<Birth>,
     /// The asker's own node, or the one that a peer has named. For an operator it is the first.
     pub node: NodeId,
-    /// Release 0.5.0 cannot read a record with one, and no client needs it.
-    pub reads_held_closes: bool,
     pub writer: Epoch,
     pub vector: Vector,
 }
@@ -293,7 +291,7 @@ impl Job {
             htlcs_left: HTLCS_PER_ANSWER,
             read_history: false,
         };
-        let mut answer = match self.work {
+        let answer = match self.work {
             Work::Check { attempt, state, unchecked } => {
                 let checked =
                     unchecked.map_or(Ok(()), |u| signer.check(u.previous.as_deref(), &u.update, &state));
@@ -314,13 +312,13 @@ impl Job {
             Work::Tip(record) => tip(signer, &runner.checked(record)),
             Work::Record { export, accepts } => {
                 let gave = GivenShares::for_tail_of(&export.record);
-                Answer::Record { copy: Some(runner.copy(export)), accepts, gave, newer_facts: Vec::new() }
+                Answer::Record { copy: Some(runner.copy(export)), accepts, gave }
             }
             Work::RecordAlone { record, history_from } => {
                 let record = runner.checked(record);
                 let more_from = history_from.filter(|from| from.1 < record.saved_count());
                 let copy = RecordCopy { record, history: Vec::new(), more_from, is_doubted: true };
-                Answer::Record { copy: Some(copy), accepts: None, gave: None, newer_facts: Vec::new() }
+                Answer::Record { copy: Some(copy), accepts: None, gave: None }
             }
             Work::Rows { wanted, lacks_from } => {
                 let rows = Rows::read(history, wanted, lacks_from, HTLCS_PER_ANSWER);
@@ -364,12 +362,6 @@ impl Job {
             }
             Work::SignClosing { record, closing } => sign_closing(signer, &record, &closing),
         };
-        if matches!(self.reply.to, Address::Client(_)) {
-            answer.hide_outranked_preimages();
-        }
-        if !self.reply.reads_held_closes {
-            answer.make_readable_for_0_5();
-        }
         if runner.read_history {
             return (None, Some(Outcome(Finding::Copied(self.reply, Box::new(answer), runner.verdicts))));
         }

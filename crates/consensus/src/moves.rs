@@ -270,9 +270,7 @@ impl Moves {
         let vacancy = if nobody_hears && core.liveness.silence(slot, core.now) >= SILENT_FOR {
             (!claim.awaits_drain).then_some(Vacancy::Silent)
         } else {
-            // Release 0.5.0 lets no successor copy.
-            let has_copied = !claim.is_copying || core.runs_0_5.contains(&true);
-            (self.stance_of(slot, core.now)?.is_draining && has_copied).then_some(Vacancy::Draining)
+            (self.stance_of(slot, core.now)?.is_draining && !claim.is_copying).then_some(Vacancy::Draining)
         };
         let service = |one: usize| match self.stance_of(one as u8, core.now) {
             Some(stance) => stance.service(),

@@ -190,7 +190,6 @@ impl Replica {
                 tombstones: self.events.tombstones(reply.node, &self.core.census),
                 doubts_channels: !self.core.trusted.every_channel(),
                 loss: self.core.image.meta.tripwire.tripped().map(|loss| Box::new(shown(loss))),
-                reads_held_closes: true,
                 has_accepted_a_loss: self.core.image.meta.setback == Setback::Marked,
                 proof_wait_ms: self.proof_wait.left().map_or(0, |left| left.as_millis() as u32),
             },

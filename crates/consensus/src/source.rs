@@ -1,11 +1,9 @@
 //! Showing what this replica holds. An unchecked tail goes through a job, which checks it first.
 
-use std::sync::Arc;
-
 use channel::ChannelName;
 use quorum::{
-    Address, Answer, ChainStatus, Channel, Cursor, GivenShares, Have, Listing, MAX_POINTS, RecordCopy,
-    RecordId, RecordSummary, Refusal,
+    Answer, ChainStatus, Cursor, GivenShares, Have, Listing, MAX_POINTS, RecordCopy, RecordId, RecordSummary,
+    Refusal,
 };
 
 use super::{acceptor, change_log::EXAMINED_PER_LISTING, core::Core, on_chain::Findings};
@@ -32,13 +30,6 @@ pub(super) fn keys(core: &mut Core, reply: ReplyTo, channel: ChannelName, first:
 }
 
 pub(super) fn look(core: &mut Core, reply: ReplyTo, have: Have, trusted_only: bool) {
-    // Release 0.5.0 reads neither a doubt nor a held close, but it freezes and sends a commitment only after such a look.
-    let would_miss_it = matches!(reply.to, Address::Replica(_)) && !reply.reads_held_closes;
-    let must_wait =
-        |record: Arc<Channel>| record.is_in_doubt() || (core.awaits_proof && record.has_held_seal());
-    if trusted_only && would_miss_it && must_wait(core.record(have.summary.id)) {
-        return core.answer_now(reply, Answer::Doubted);
-    }
     if !trusted_only || core.vouches_for(reply, have.summary.id) {
         record(core, reply, have);
     }
@@ -50,7 +41,7 @@ pub(super) fn record(core: &mut Core, reply: ReplyTo, have: Have) {
         Some(export) => core.work(reply, Work::Record { export, accepts }),
         None => {
             let gave = GivenShares::for_tail_of(&core.record(have.summary.id));
-            core.answer(reply, Answer::Record { copy: None, accepts, gave, newer_facts: Vec::new() })
+            core.answer(reply, Answer::Record { copy: None, accepts, gave })
         }
     }
 }
@@ -76,9 +67,6 @@ pub(super) fn send_copies(core: &mut Core, reply: ReplyTo, mut answer: Answer) {
         if record.pruned {
             *copy = RecordCopy { record, history: Vec::new(), more_from: None, ..*copy };
         }
-    }
-    if !reply.reads_held_closes {
-        answer.make_readable_for_0_5();
     }
     core.answer_now(reply, answer);
 }

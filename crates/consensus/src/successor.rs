@@ -59,8 +59,7 @@ impl Replica {
             _ => false,
         };
         if only_reads && self.moves.lends_to(&self.core, slot) {
-            let reply =
-                ReplyTo { is_for_peer: true, reads_held_closes: true, ..self.core.reply_to(from, id) };
+            let reply = ReplyTo { is_for_peer: true, ..self.core.reply_to(from, id) };
             self.serve(reply, &Head::default(), request);
         }
     }

@@ -1,7 +1,6 @@
 //! Everything that crosses the wire.
 //!
-//! Within one wire version a release may only add: a request or an answer with a new number, fields after a
-//! message's last if it can do without them, and what [`extensible`] allows.
+//! Any change here raises the wire version, so both ends of a connection always have the same messages.
 
 use std::sync::Arc;
 
@@ -19,7 +18,7 @@ use crate::{
     Ballot, Birth, Channel, ChannelBrief, CloseKind, Damage, Epoch, Event, Fact, Gap, GivenShares, Inquiry,
     Insight, Intent, Lineage, Loss, NodeReport, OnChain, PromisesByNode, Proof, RecordId, RecordSummary,
     ReplicaSet, Rows, Shipment, Stamp, Status, Summary, Value, ValueName, ValueQuota, ValueSummary, Vector,
-    Verdict, extensible,
+    Verdict, json,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -222,13 +221,7 @@ pub enum Request {
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub enum Answer {
-    Refused(
-        #[borsh(
-            serialize_with = "extensible::refusal::write",
-            deserialize_with = "extensible::refusal::read"
-        )]
-        Refusal,
-    ) = 0,
+    Refused(Refusal) = 0,
     /// The replica cannot vouch for its disk yet.
     Doubted = 1,
     /// Ask again: the replica is fetching the update before, or a freeze is under way.
@@ -266,14 +259,8 @@ pub enum Answer {
         loss: Option<Box<Loss>>,
         /// See [`Setback::Marked`](crate::Setback::Marked).
         has_accepted_a_loss: bool,
-        /// False from release 0.5.0.
-        #[borsh(deserialize_with = "extensible::last_flag")]
-        reads_held_closes: bool,
     } = 6,
-    Status(
-        #[borsh(serialize_with = "extensible::json::write", deserialize_with = "extensible::json::read")]
-        Box<Status>,
-    ) = 7,
+    Status(#[borsh(serialize_with = "json::write", deserialize_with = "json::read")] Box<Status>) = 7,
     /// Answers a look or a seal.
     Record {
         /// `None`: the asker has it all.
@@ -281,13 +268,9 @@ pub enum Answer {
         /// The tail's stamp, if its writer would get a share for it now.
         accepts: Option<Stamp>,
         gave: Option<Box<GivenShares>>,
-        /// Those that the copy leaves out, since the asker may run release 0.5.0.
-        #[borsh(deserialize_with = "extensible::last")]
-        newer_facts: Vec<Fact>,
     } = 8,
     List(Vec<ChannelBrief>) = 9,
     Events {
-        #[borsh(serialize_with = "extensible::list::write", deserialize_with = "extensible::list::read")]
         events: Vec<Event>,
         next: Cursor,
     } = 10,
@@ -313,10 +296,8 @@ pub enum Answer {
         /// From a [`Fact::Fee`].
         earlier_excess_sat: u64,
         /// A tail after the saved update has given way, and a copy of it may still be on its way to a peer.
-        #[borsh(deserialize_with = "extensible::last")]
         has_lost_tail: bool,
         /// Part of the ledger.
-        #[borsh(deserialize_with = "extensible::last")]
         ended_offers: policy::EndedOffers,
     } = 14,
     /// The update is flushed here.
@@ -387,28 +368,6 @@ impl Answer {
             Self::Record { copy, .. } => copy.as_slice(),
             Self::Copies { copies, .. } => copies,
             _ => &[],
-        }
-    }
-
-    /// For a client. One of release 0.5.0 skips the failures that outrank them.
-    pub fn hide_outranked_preimages(&mut self) {
-        for RecordCopy { record, .. } in self.copies_mut() {
-            if !record.taken_back().is_empty() {
-                Arc::make_mut(record).keep_only_shown_preimages();
-            }
-        }
-    }
-
-    /// Moves the facts that release 0.5.0 cannot read to the end of a look's answer, and out of any other.
-    pub fn make_readable_for_0_5(&mut self) {
-        let mut moved = Vec::new();
-        for RecordCopy { record, .. } in self.copies_mut() {
-            if let Some(first) = record.facts.iter().position(Fact::is_newer_than_0_5) {
-                moved = Arc::make_mut(record).facts.split_off(first);
-            }
-        }
-        if let Self::Record { newer_facts, .. } = self {
-            newer_facts.extend(moved.into_iter().filter(|fact| fact.held_close().is_none()));
         }
     }
 

@@ -131,11 +131,6 @@ impl From<Option<Arc<ChannelState>>> for Chosen {
 }
 
 impl Fact {
-    /// Release 0.5.0 cannot read it.
-    pub fn is_newer_than_0_5(&self) -> bool {
-        *self > Self::KeepUntil(u64::MAX)
-    }
-
     /// No client may send it.
     pub fn is_replicas_own(&self) -> bool {
         *self >= Self::KeepUntil(0) && !matches!(self, Self::Doubt(_))
@@ -288,7 +283,9 @@ impl Channel {
     }
 
     pub fn close_ever_held(&self) -> Option<Intent> {
-        self.facts[self.facts.partition_point(|fact| !fact.is_newer_than_0_5())..].first()?.held_close()
+        self.facts[self.facts.partition_point(|fact| *fact <= Fact::KeepUntil(u64::MAX))..]
+            .first()?
+            .held_close()
     }
 
     /// Whether our commitment may go out only once a wait for a proof is over, even if the channel is frozen.

@@ -192,7 +192,7 @@ pub struct Status {
     pub values: u64,
     #[serde(default)]
     pub value_bytes: u64,
-    /// The added nodes that have any. Only an operator is told, and not by release 0.5.0.
+    /// The added nodes that have any. Only an operator is told.
     #[serde(default)]
     pub nodes_with_values: Option<Vec<String>>,
     /// How much of its quota the node that is nearest to it has used.

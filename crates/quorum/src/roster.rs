@@ -7,7 +7,7 @@ use channel::Digest;
 use serde::{Deserialize, Serialize};
 use signer::{Signer, Vote};
 
-use crate::{REPLICAS, Service, extensible, replicas};
+use crate::{REPLICAS, Service, replicas};
 
 /// How far a generation may be above the accepted one. With no limit, one wrong map could use them all up.
 pub const MAX_GENERATION_STEP: u64 = 1000;
@@ -65,10 +65,8 @@ pub struct Claim {
     pub placement: Placement,
     pub seeks_votes: bool,
     /// It does not yet hold what its peers do, so it replaces no replica that answers.
-    #[borsh(deserialize_with = "extensible::last_flag")]
     pub is_copying: bool,
     /// It replaces no replica that is silent.
-    #[borsh(deserialize_with = "extensible::last_flag")]
     pub awaits_drain: bool,
 }
 
@@ -95,8 +93,7 @@ pub struct Stance {
     pub is_lost: bool,
     pub is_draining: bool,
     pub channels: u64,
-    /// It is doubted or hung, and so gives no vote. Release 0.5.0 does not say.
-    #[borsh(deserialize_with = "extensible::last_flag")]
+    /// It is doubted or hung, and so gives no vote.
     pub is_idle: bool,
 }
 

@@ -8,7 +8,6 @@ use wire::{Connection, Dialer};
 
 use crate::{Handle, handle::Load, lanes::new_client, network::converse, routes::Route};
 
-/// A replica of release 0.5.0 hangs up at once.
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
 
 /// To be dropped once the peer has admitted this process as the holder of its slot.

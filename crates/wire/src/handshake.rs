@@ -120,7 +120,7 @@ fn with_length(kind: u8, body: &impl BorshSerialize) -> io::Result<Vec<u8>> {
 async fn read_with_length<T: BorshDeserialize>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
     let mut body = vec![0; stream.read_u16_le().await?.into()];
     stream.read_exact(&mut body).await?;
-    T::deserialize(&mut &*body)
+    T::try_from_slice(&body)
 }
 
 fn claimed(greeting: &Greeting) -> Placement {

@@ -10,7 +10,7 @@ use crate::{
 };
 
 pub const SIBLINGS_FILE: &str = "siblings";
-/// Comes before a sweep address. Release 0.5.0 takes it for a comment, and so starts on the same file.
+/// Comes before a sweep address.
 const SWEEP_MARK: &str = "#sweep=";
 
 /// Its fee script, and its sweep script, which a file of release 0.5.0 lacks.

@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// The wire version. Peers that share none fail the handshake and never misread each other.
-pub const ALPN: &[u8] = b"quorumwatch/4";
+pub const ALPN: &[u8] = b"quorumwatch/5";
 
 /// The certificates of one renewal end within this of each other.
 const ISSUED_TOGETHER: Duration = Duration::from_secs(24 * 60 * 60);

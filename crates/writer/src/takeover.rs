@@ -142,9 +142,7 @@ impl Takeover {
         if let Answer::Epochs { promised, announced } = answer {
             link.peers.set_serving(from, true);
             self.observe(link, promised, announced);
-            // A replica of 0.5.0 would refuse such a leap.
-            let may_leap = !quorum::replicas().any(|replica| link.peers.of(replica).runs_0_5);
-            if link.epoch.is_none() && self.epoch.counter <= 1 && may_leap {
+            if link.epoch.is_none() && self.epoch.counter <= 1 {
                 let least = Epoch { counter: vector.least_epoch_counter(), random: 0 };
                 self.highest_seen = self.highest_seen.max(least);
             }

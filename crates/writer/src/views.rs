@@ -44,11 +44,9 @@ impl Horizon {
     pub fn view(self, channel: ChannelName, look: &Call) -> Option<View> {
         let (mut record, mut accepted) = (Channel::empty(channel), Vec::new());
         for (_, answer) in look.poll.answers() {
-            if let Answer::Record { copy, accepts, newer_facts, .. } = answer {
+            if let Answer::Record { copy, accepts, .. } = answer {
                 if let Some(copy) = copy {
-                    let mut theirs = Channel::clone(&copy.record);
-                    theirs.add_facts(newer_facts);
-                    record.merge(&theirs);
+                    record.merge(&copy.record);
                 }
                 accepted.extend(*accepts);
             }

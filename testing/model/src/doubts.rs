@@ -20,8 +20,6 @@ pub enum DoubtRule {
     /// Also if the channel was frozen before the doubt came.
     HoldFrozen,
     OwnChannelsOnly,
-    /// A replica of 0.5.0, which cannot read the doubt, gets no answer to its look from one that has it.
-    RefuseLastRelease,
     /// The node tells no doubt only while three lives are left from a time when it had no channel.
     ThreeLivesLast,
 }
@@ -103,10 +101,6 @@ impl Model for Doubts {
             visit(State { emptied: emptied | bit, ..forgotten }, format_args!("{replica} loses its disk"));
             for look in majorities(emptied) {
                 let is_clear = holders & if has(DoubtRule::HeedLook) { look | bit } else { bit } == 0;
-                if state.is_frozen && (holders & look == 0 || !has(DoubtRule::RefuseLastRelease)) {
-                    let sent = State { is_sent_since: state.is_saved, ..state };
-                    visit(sent, format_args!("a replica of 0.5.0 looks at {look:05b}, and sends"));
-                }
                 if is_clear {
                     visit(
                         State { is_frozen: true, ..state },

@@ -13,16 +13,7 @@ fn a_saved_doubt_keeps_the_commitment_back() {
 
 #[test]
 fn every_rule_of_a_doubt_is_needed() {
-    for rule in [
-        TellThree,
-        StoreDoubt,
-        CopyInRejoin,
-        HeedLook,
-        HoldFrozen,
-        OwnChannelsOnly,
-        RefuseLastRelease,
-        ThreeLivesLast,
-    ] {
+    for rule in [TellThree, StoreDoubt, CopyInRejoin, HeedLook, HoldFrozen, OwnChannelsOnly, ThreeLivesLast] {
         assert!(explore_doubts(Some(rule)).violation.is_some(), "nothing goes wrong without {rule:?}");
     }
 }

@@ -571,9 +571,8 @@ fn a_read_keeps_a_told_failure_when_the_replicas_that_saw_it_are_away() {
     assert_eq!(on_chain(&mut world, onward).failed_htlcs, told(&world));
 }
 
-/// Such a client skips the stored failures, which come at the end of the answer.
 #[test]
-fn a_client_of_0_5_is_not_shown_the_preimage_of_a_retry() {
+fn a_read_does_not_show_the_preimage_of_a_retry() {
     let mut world = World::new();
     let [onward, incoming] = [world.open(), world.open()];
     world.carry(onward, &[world.htlc(Offered, 0, SAT, 5)]).unwrap();
@@ -581,14 +580,11 @@ fn a_client_of_0_5_is_not_shown_the_preimage_of_a_retry() {
     assert_eq!(told(&world).len(), 1);
     world.carry(incoming, &[world.htlc(Received, 0, SAT, 900)]).unwrap();
     world.save_preimages(incoming, [0]);
-    world.drops = |message| {
-        let Body::Answer(Answer::Record { copy: Some(copy), newer_facts, .. }) = &message.body else {
-            return false;
-        };
-        assert!(newer_facts.is_empty() || copy.record.preimages().next().is_none(), "it reads as paid");
-        false
-    };
-    assert!(world.run(Operation::Read { channel: onward }).is_ok());
+    let read = world.run(Operation::Read { channel: onward });
+    assert!(
+        matches!(read, Ok(Reply::Channel(view)) if view.preimages().next().is_none()),
+        "it reads as paid"
+    );
     assert_eq!(on_chain(&mut world, onward).preimages, []);
 }
 

@@ -78,49 +78,6 @@ fn it_is_an_alarm_until_it_is_lifted() {
     }
 }
 
-/// Tells the doubt while the replicas from `first_old` on stand in for release 0.5.0. Returns whether the last of
-/// them then freezes `A` and `B`.
-fn frozen_by_0_5(first_old: u8) -> [bool; 2] {
-    let mut bench = Bench::new();
-    let is_old = move |end| matches!(end, Address::Replica(index) if index >= first_old);
-    bench.pass_only(move |from, to, _| !is_old(from) && !is_old(to));
-    for millisecond in 0..4000 {
-        match millisecond {
-            1000 => {
-                _ = bench.submit(0, Operation::Facts { channel: A, facts: vec![Fact::Doubt(Doubt::Raised)] })
-            }
-            2000 => [A, B].into_iter().for_each(|channel| {
-                bench.request(
-                    4,
-                    Request::Close { channel, within_blocks: 6, kind: quorum::CloseKind::Ordered },
-                )
-            }),
-            _ => {}
-        }
-        bench.wait(1);
-        for (from, to, mut message) in std::mem::take(&mut bench.held) {
-            match &mut message.body {
-                Body::Answer(Answer::Pong { reads_held_closes, .. }) => *reads_held_closes = !is_old(from),
-                Body::Answer(Answer::Record { newer_facts, .. }) if is_old(to) => newer_facts.clear(),
-                Body::Request(Request::Facts(_)) if is_old(to) => continue,
-                _ => {}
-            }
-            bench.hand_over(from, to, message);
-        }
-    }
-    [A, B].map(|id| bench.record(4, id).frozen().is_some())
-}
-
-#[test]
-fn a_replica_of_0_5_0_gets_no_majority_for_a_channel_in_doubt() {
-    assert_eq!(frozen_by_0_5(3), [false, true]);
-}
-
-#[test]
-fn nor_do_three_of_them() {
-    open_bug::expect_failure!("old-majority-takes-no-doubt", frozen_by_0_5(2), right: [false, true], today: [true, true]);
-}
-
 #[test]
 fn a_trusted_replica_is_not_current_by_the_word_of_doubted_peers() {
     let mut bench = Bench::new();

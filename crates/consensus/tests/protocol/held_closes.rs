@@ -92,7 +92,7 @@ fn a_held_close_holds_up_no_read_and_no_order() {
     assert_eq!(peer_sends_error(&mut bench, writer, A), Some(Error::Unknown));
     let writer = bench.new_writer();
     let read = bench.run(writer, Operation::Read { channel: A });
-    assert!(matches!(read, Ok(Reply::Channel(view)) if view.facts.is_empty()), "0.5.0 knows no such fact");
+    assert!(matches!(read, Ok(Reply::Channel(view)) if view.held_close().is_some()));
     assert!(replicas().all(|index| bench.status(index).vitals.freezer_stalled_ms == 0));
     assert_eq!(bench.close(writer, A), Ok(0));
     assert_eq!(peer_sends_error(&mut bench, writer, A), None);
@@ -109,65 +109,4 @@ fn a_seal_that_waits_is_read_at_once_as_undecided() {
     assert!(matches!(read, Ok(Reply::Channel(view)) if view.is_undecided && view.is_closing()));
     bench.idle(PROOF_WAIT + 2 * SECOND);
     assert_eq!(published(&bench, A), [0; 5]);
-}
-
-#[test]
-fn a_replica_of_0_5_0_rejoins_and_is_sent_no_held_close() {
-    let (mut bench, writer) = after_a_blackout();
-    assert_eq!(peer_sends_error(&mut bench, writer, A), Some(Error::Unknown));
-    bench.pass_only(|from, _, message| {
-        from != Address::Replica(4) || !matches!(message.body, Body::Answer(Answer::Pong { .. }))
-    });
-    for millisecond in 0..3000 {
-        if millisecond == 500 {
-            bench.restore(4, Disk::default());
-        }
-        bench.wait(1);
-        for (from, to, pong) in std::mem::take(&mut bench.held) {
-            let (Address::Replica(to), bytes) = (to, borsh::to_vec(&pong).unwrap()) else { continue };
-            let shorter = borsh::from_slice(&bytes[..bytes.len() - 1]).unwrap();
-            bench.replicas[usize::from(to)].as_mut().unwrap().receive(bench.now, from, shorter);
-        }
-    }
-    assert_eq!((bench.trusted().len(), bench.record(4, A).facts.len()), (5, 0));
-}
-
-/// It has the certificate of a spent channel, and would send our commitment after a reorg.
-#[test]
-fn a_replica_of_0_5_0_gets_no_look_at_a_frozen_channel_whose_commitment_waits() {
-    let (mut bench, _) = after_a_blackout();
-    let (now, old) = (bench.now, Address::Replica(4));
-    bench.replicas[0].as_mut().unwrap().freeze_closed(now, A, Intent::unasked(HEIGHT + 6));
-    bench.wait(1000);
-    assert_eq!(published(&bench, A), [0; 5]);
-    bench.pass_only(move |from, to, _| from != old && to != old);
-    let is_refused = |bench: &mut Bench, channel| {
-        let (mut is_refused, mut head, id) = (None, HEAD, u64::MAX);
-        for millisecond in 0..1000 {
-            if millisecond == 500 {
-                let have =
-                    quorum::Have { summary: quorum::Summary::reaching(channel, 0), history_from: None };
-                let body = Body::Request(Request::Look { have, trusted_only: true });
-                bench.hand_over(old, Address::Replica(1), Message { id, head, body });
-            }
-            bench.wait(1);
-            for (from, to, mut message) in std::mem::take(&mut bench.held) {
-                head = if from == old { message.head } else { head };
-                match &mut message.body {
-                    Body::Answer(answer) if message.id == id => {
-                        is_refused = Some(matches!(answer, Answer::Doubted))
-                    }
-                    Body::Answer(Answer::Pong { reads_held_closes, .. }) => *reads_held_closes = from != old,
-                    _ => {}
-                }
-                bench.hand_over(from, to, message);
-            }
-        }
-        is_refused.unwrap()
-    };
-    assert_eq!([A, B].map(|channel| is_refused(&mut bench, channel)), [true, false]);
-    bench.pass_only(|_, _, _| true);
-    bench.idle(PROOF_WAIT);
-    bench.pass_only(move |from, to, _| from != old && to != old);
-    assert!(!is_refused(&mut bench, A));
 }

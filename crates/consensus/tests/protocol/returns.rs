@@ -95,26 +95,6 @@ fn a_takeover_does_not_wait_for_clocks_that_are_years_apart() {
 }
 
 #[test]
-fn no_epoch_leaps_to_the_date_beside_a_replica_of_the_last_release() {
-    let mut bench = Bench::new();
-    bench.wall_clock = Duration::from_secs(60_000_000);
-    replicas().for_each(|index| bench.start(index, Condition::Unproven));
-    await_trust(&mut bench);
-    let mut line = SlowLine(Duration::from_millis(1), VecDeque::new());
-    bench.pass_only(|_, to, _| to != Address::Client(1));
-    bench.writers.push(Writer::new(Role::FIRST_NODE, 99, bench.now));
-    for _ in 0..200 {
-        line.step(&mut bench);
-        for (_, (from, _, message)) in &mut line.1 {
-            if let Body::Answer(Answer::Pong { reads_held_closes, .. }) = &mut message.body {
-                *reads_held_closes = *from != Address::Replica(4);
-            }
-        }
-    }
-    assert!(bench.writers[0].is_fenced() && bench.status(0).epoch < 10, "{}", bench.status(0).epoch);
-}
-
-#[test]
 fn a_standby_takes_over_from_a_busy_writer_at_any_distance() {
     for one_way_ms in [50, 150, 400, 1500] {
         let mut bench = Bench::new();

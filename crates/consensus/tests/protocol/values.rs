@@ -510,17 +510,6 @@ fn nobody_goes_on_seeking_a_put_that_was_forgotten() {
 }
 
 #[test]
-fn a_value_is_mended_from_peers_of_the_last_release() {
-    let mut bench = Bench::new();
-    put(&mut bench, 0, 1, b"saved").unwrap();
-    bench.pass_only(|_, _, message| !is_inspection(message));
-    damage(&mut bench, &[0], 1);
-    bench.wait(10_000);
-    let bytes = held(&bench, 0, 1).map_or(0, <[u8]>::len);
-    open_bug::expect_failure!("rolling-upgrade-mends-no-value", bytes, right: 5, today: 0);
-}
-
-#[test]
 fn a_check_fetches_nothing_after_reboots_and_notices_any_put_that_images_lack() {
     for lost in [None, Some((1, &b"newer"[..])), Some((1, b"")), Some((3, b"added"))] {
         let mut bench = Bench::new();
