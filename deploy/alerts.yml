@@ -97,6 +97,55 @@ groups:
           summary: "{{ $labels.instance }} has lost its store, and the cluster waits for an operator."
           action: Mount its disk. Only if that is gone for good, do what `quorumwatch status` says.
 
+      - alert: QuorumwatchAwaitsAttest
+        expr: max by (cluster) (quorumwatch_awaits_attest) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: After a blackout, too few stores are vouched for, and the cluster waits.
+          action: Bring the bucket back. Only for original disks, do what `quorumwatch status` says.
+
+      - alert: QuorumwatchRolledBack
+        expr: quorumwatch_store_exposed == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} runs on an old image or backup."
+          action: Start it on its real disks.
+
+      - alert: QuorumwatchMarksFailing
+        expr: avg_over_time(quorumwatch_marks_failing[5m]) > 0.25
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its marks."
+          action: "`quorumwatch status` names the cause. Check the bucket, its keys and this machine's clock."
+
+      - alert: QuorumwatchMarksSlow
+        expr: >
+          avg_over_time(quorumwatch_mark_age_seconds[5m]) > 2 * quorumwatch_mark_period_seconds
+          and min_over_time(quorumwatch_trusted[5m]) == 1 unless avg_over_time(quorumwatch_marks_failing[5m]) > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The marks of {{ $labels.instance }} land late, so older images would pass for its disks."
+          action: Check the bucket, and the network to it.
+
+      - alert: QuorumwatchMarksLapsed
+        expr: count by (cluster) (quorumwatch_marks_lapsed == 1 and quorumwatch_trusted == 1) >= 3
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The marks of {{ $value }} replicas have lapsed, so a blackout would wait for an operator.
+          action: Bring the bucket back, and put off all reboots until then.
+
+      - alert: QuorumwatchMarksChanged
+        expr: increase(quorumwatch_mark_surprises[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The mark of {{ $labels.instance }} was removed, restored or written by another."
+          action: It is written again. Find out who changed the bucket, which must never be restored.
+
       - alert: QuorumwatchClusterBehind
         expr: max by (cluster) (quorumwatch_cluster_behind) == 1
         labels: {severity: page}

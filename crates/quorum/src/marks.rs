@@ -1,7 +1,11 @@
 //! What shows, after a reboot, that a store is no old image.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+
+pub const MARK_EVERY: Duration = Duration::from_secs(1);
 
 /// What speaks for a store being the one that last voted in its slot. It lasts for one run of the process.
 #[derive(
@@ -35,4 +39,11 @@ pub struct MarkStatus {
     pub failure: Option<String>,
     /// How often the object was found emptied, put back or another's after a confirmed put.
     pub surprises: u64,
+}
+
+impl MarkStatus {
+    /// Whether a trusted replica's first mark has neither landed nor failed.
+    pub fn is_pending(&self) -> bool {
+        self.is_kept && self.is_unproven && self.failure.is_none()
+    }
 }

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use marks::MarkStore;
 use tracing::error;
 use wire::ReplicaConfig;
 
@@ -47,7 +48,22 @@ fn check_places(config: &ReplicaConfig) -> store::Result<()> {
     store::require_well_placed(&store_config(config))
 }
 
-/// Also makes the durable witness's folder and writes there. The replica may be running meanwhile.
-pub fn check_host(config: &ReplicaConfig) -> store::Result<()> {
-    check_places(config).and_then(|()| store::require_writable(&config.durable_witness))
+#[derive(Debug, thiserror::Error)]
+pub enum Unfit {
+    #[error(transparent)]
+    Folders(#[from] store::Error),
+    #[error(transparent)]
+    Choice(#[from] marks::Error),
+    #[error("marks at {place}: {cause}")]
+    Marks { place: String, cause: marks::Error },
+}
+
+/// Also writes beside the durable witness and beside the marks. The replica may be running meanwhile.
+pub fn check_host(config: &ReplicaConfig) -> Result<(), Unfit> {
+    check_places(config)?;
+    store::require_writable(&config.durable_witness)?;
+    marks::require_chosen(&config.cluster, &config.bundle)?;
+    let Some(marks) = MarkStore::of(&config.cluster, &config.bundle) else { return Ok(()) };
+    let proven = marks.prove(&format!("check-{}-{}", config.identity.cluster, config.index));
+    proven.map_err(|cause| Unfit::Marks { place: marks.place().to_string(), cause })
 }

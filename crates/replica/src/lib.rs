@@ -11,6 +11,7 @@ mod dispatch;
 mod fair_queue;
 mod handle;
 mod lanes;
+mod marker;
 pub mod metrics;
 mod moves;
 mod network;
@@ -21,7 +22,7 @@ mod successors;
 mod watcher;
 mod workers;
 
-pub use bundle_check::check_host;
+pub use bundle_check::{Unfit, check_host};
 pub use handle::Handle;
 pub use moves::Ousted;
 pub use server::{Error, Server, run, store_config};

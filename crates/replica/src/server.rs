@@ -10,6 +10,7 @@ use std::{
 };
 
 use consensus::Replica;
+use marks::MarkStore;
 use quorum::{Date, Time};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use store::{AfterReboot, Flusher, Opened, Owner};
@@ -24,7 +25,7 @@ use wire::{Credentials, ReplicaConfig};
 use crate::{
     Handle, disk,
     dispatch::Dispatcher,
-    metrics,
+    marker, metrics,
     moves::{self, Ousted},
     network,
     settings::Agreement,
@@ -132,7 +133,9 @@ impl Server {
         );
 
         let (history, upkeep) = (store.history(), store.upkeep().clone());
-        let (dispatcher, own_messages) = Dispatcher::new(config.index);
+        let (marks, (to_marker, mark_requests)) =
+            (MarkStore::of(&config.cluster, &config.bundle), marker::queue());
+        let (dispatcher, own_messages) = Dispatcher::new(config.index, to_marker);
         let dispatcher = Arc::new(dispatcher);
         let after_flush = dispatcher.clone();
         let records = image.channels.values().cloned().collect();
@@ -148,14 +151,22 @@ impl Server {
             Time::ZERO,
             Date::of(SystemTime::now()),
         );
+        if marks.is_some() {
+            machine.set_marks(config.cluster.mark_every);
+        }
         machine.take_place(config.placement(), roster.clone());
         machine.set_limits(config.cluster.limits);
         machine.set_exclusion_delay(config.cluster.exclude_after.unwrap_or(consensus::EXCLUDE_AFTER));
         let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
         let replica = Handle::new(machine, flusher, dispatcher, signer, history.clone(), timings);
+        marks.map(|marks| marker::start(marks, mark_requests, replica.clone())).transpose()?;
         let workers = Workers::start(lanes, &replica, config.entry().workers)?;
         let watcher = Some(Watcher::start(&config, replica.clone(), inbox, history, records)?);
-        let sources = metrics::Sources { replica: replica.clone(), bundle: config.bundle.clone() };
+        let sources = metrics::Sources {
+            replica: replica.clone(),
+            bundle: config.bundle.clone(),
+            mark_every: config.cluster.mark_every,
+        };
         let serve = |listener| wire::monitoring::Endpoint::start(listener, move |path| sources.page_at(path));
         let metrics = metrics_listener.map(serve).transpose()?;
 
@@ -204,6 +215,7 @@ impl Drop for Server {
             drop(stop);
             thread.join().expect("the I/O thread panicked");
         }
+        marker::finish(&self.replica);
         self.replica.stop();
     }
 }

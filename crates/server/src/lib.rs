@@ -20,7 +20,7 @@ pub struct Args {
     /// A cluster file to read in place of the bundle's
     #[arg(long, value_name = "FILE")]
     cluster_file: Option<PathBuf>,
-    /// Only check the bundle and the witnesses' folders, as the replica's user. The replica may be running
+    /// Only check the bundle, the witnesses' folders and the bucket, as the replica's user. The replica may be running
     #[arg(long)]
     check: bool,
 }

@@ -11,12 +11,15 @@ use std::{
 
 use bitcoin::{Address, Network, ScriptBuf, address::NetworkUnchecked};
 use policy::{Limits, MassClose};
-use quorum::MAJORITY;
 pub use quorum::REPLICAS;
+use quorum::{MAJORITY, MARK_EVERY};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
-use crate::files::{ConfigError, InFile, read_text, write_private};
+use crate::{
+    Marks,
+    files::{ConfigError, InFile, read_text, write_private},
+};
 
 const VERSION: u32 = 1;
 const PENALTY_BLOCKS: u16 = 3;
@@ -29,6 +32,11 @@ pub struct ClusterFile {
     pub sweep_address: Address,
     /// How long a replica may be absent before the others do without it, if that is not the default.
     pub exclude_after: Option<Duration>,
+    /// As written. [`marks_in`](Self::marks_in) says what is in force.
+    pub marks: Option<Marks>,
+    pub mark_every: Duration,
+    /// In AWS's format, and relative to the bundle. Defaults to `bucket-keys`.
+    pub bucket_keys_file: Option<PathBuf>,
     pub limits: Limits,
     pub mass_close: MassClose,
     pub chain: ChainEntry,
@@ -133,6 +141,9 @@ struct Written {
     network: Network,
     sweep_address: Spanned<String>,
     exclude_after_s: Option<Spanned<f64>>,
+    marks: Option<Marks>,
+    mark_every_s: Option<Spanned<f64>>,
+    bucket_keys_file: Option<PathBuf>,
     limits: Option<Spanned<Limits>>,
     mass_close: Option<Spanned<MassClose>>,
     chain: ChainEntry,
@@ -148,6 +159,9 @@ impl ClusterFile {
             network: Network::Regtest,
             sweep_address,
             exclude_after: None,
+            marks: None,
+            mark_every: MARK_EVERY,
+            bucket_keys_file: None,
             limits,
             mass_close: MassClose::default(),
             chain,
@@ -171,6 +185,10 @@ impl ClusterFile {
             network: self.network,
             sweep_address: Spanned::new(0..0, self.sweep_address.to_string()),
             exclude_after_s: self.exclude_after.map(|delay| Spanned::new(0..0, delay.as_secs_f64())),
+            marks: self.marks.clone(),
+            mark_every_s: (self.mark_every != MARK_EVERY)
+                .then(|| Spanned::new(0..0, self.mark_every.as_secs_f64())),
+            bucket_keys_file: self.bucket_keys_file.clone(),
             limits: (self.limits != Limits::default()).then(|| Spanned::new(0..0, self.limits)),
             mass_close: (self.mass_close != MassClose::default())
                 .then(|| Spanned::new(0..0, self.mass_close)),
@@ -208,6 +226,16 @@ impl FromStr for ClusterFile {
         };
         let exclude_after = written.exclude_after_s.map(delay).transpose()?;
 
+        let mark_every = match written.mark_every_s {
+            None => MARK_EVERY,
+            Some(seconds) if (0.05..=60.0).contains(seconds.get_ref()) => {
+                Duration::from_secs_f64(seconds.into_inner())
+            }
+            Some(seconds) => {
+                return Err(at(seconds.span().start, "mark_every_s is a number of seconds, from 0.05 to 60"));
+            }
+        };
+
         let limits = written.limits.unwrap_or_else(|| Spanned::new(0..0, Limits::default()));
         check_limits(limits.get_ref()).map_err(|cause| at(limits.span().start, cause))?;
 
@@ -235,6 +263,9 @@ impl FromStr for ClusterFile {
             network: written.network,
             sweep_address,
             exclude_after,
+            marks: written.marks,
+            mark_every,
+            bucket_keys_file: written.bucket_keys_file,
             limits: limits.into_inner(),
             mass_close: mass_close.into_inner(),
             chain: written.chain,
@@ -310,6 +341,10 @@ pub struct HostPort(String);
 impl HostPort {
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    pub fn host(&self) -> &str {
+        self.0.rsplit_once(':').expect("it was parsed with a port").0
     }
 
     pub fn port(&self) -> u16 {

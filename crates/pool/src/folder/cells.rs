@@ -67,6 +67,7 @@ impl Folder {
             entry.data = Some(entry.data_in(&on_host));
             entry.durable_witness = Some(entry.durable_witness_in(&on_host));
             entry.witness = entry.witness.as_ref().map(|witness| on_host.join(witness));
+            file.marks = file.marks_in(&on_host);
             files.push((member, file));
         }
         let cell = self.next_cell(first.try_into().expect("the layout was checked"))?;
@@ -139,14 +140,19 @@ impl Folder {
             .with_context(|| format!("cannot link {}", own.display()))
     }
 
-    /// Tells every bundle of the other cells, and of the hosts that its replicas may move to.
+    /// Tells every bundle of the other cells, of the hosts that its replicas may move to, and of the pool's marks.
     pub(super) fn update_cells(&self) -> Result<()> {
+        let common = self.layout.cluster_file()?;
         for cell in &self.layout.cells {
             let nodes = wire::added_nodes(&self.cell(&cell.name))?.into_iter().map(Member::AddedNode);
             let bundles =
                 Member::all().chain(nodes).map(|member| self.cell(&cell.name).join(member.to_string()));
             for path in bundles.map(|bundle| bundle.join(CLUSTER_FILE)).filter(|path| path.exists()) {
                 let mut file = ClusterFile::load(&path)?;
+                if common.marks.is_some() {
+                    (file.marks, file.mark_every) = (common.marks.clone(), common.mark_every);
+                    file.bucket_keys_file.clone_from(&common.bucket_keys_file);
+                }
                 for (index, (entry, slot)) in file.replicas.iter_mut().zip(&self.layout.slots).enumerate() {
                     let hosts = self.layout.hosts.iter().filter(|host| cell.hosts.contains(&host.name));
                     let hosts = hosts.filter(|host| host.zone == slot.zone);

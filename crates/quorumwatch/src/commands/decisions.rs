@@ -8,6 +8,7 @@ use quorum::{MAJORITY, REPLICAS, Trust};
 use tokio::time::{Instant, sleep};
 use wire::Member;
 
+use super::status::marks::is_vouched_for;
 use crate::{operator::Bundle, output::say, text::named};
 
 /// One that has just started may be busy.
@@ -32,7 +33,7 @@ pub struct ReplaceArgs {
 
 #[derive(clap::Args)]
 pub struct AttestArgs {
-    /// The replica whose original disk runs without its durable witness, as on a new machine
+    /// The replica whose original disk runs with no mark or no durable witness to vouch for it
     #[arg(value_parser = replica_number())]
     replica: u8,
     /// Confirm that the store holds everything that this replica last wrote
@@ -95,7 +96,7 @@ pub async fn replace(ReplaceArgs { replica, yes, bundle }: ReplaceArgs) -> anyho
 /// What to check before `attest`. `status` says the same.
 pub const BEFORE_ATTESTING: [&str; 3] = [
     "If the durable witness's disk is merely unmounted, mount it and restart the replica.",
-    "Otherwise make sure that the store is the one on which the replica last ran, and no backup or snapshot.",
+    "Otherwise make sure that the store is the one on which the replica last ran, and no backup, snapshot or image.",
     "A false `attest` can publish a revoked commitment, and lose every coin in that channel.",
 ];
 
@@ -103,10 +104,14 @@ pub async fn attest(AttestArgs { replica, yes, bundle }: AttestArgs) -> anyhow::
     let operator = connect(&bundle).await?;
     let status = status_of(&operator, replica).await?;
     let is_lost = |status: &Status| matches!(status.trust, Trust::Doubted { blank: true, .. });
-    if !is_lost(&status) {
+    let counts =
+        |status: &Status| status.trust == Trust::Trusted || !is_lost(status) && is_vouched_for(status);
+    if counts(&status) {
         return Ok(say!("The store of replica {replica} is whole, so there is nothing to attest.").map(drop)?);
     }
-    let run = status.recovery.run.filter(|_| status.recovery.is_unwitnessed).with_context(|| {
+    let may_be_whole =
+        (status.recovery.is_unwitnessed || !is_lost(&status)) && !status.recovery.marks.is_exposed;
+    let run = status.recovery.run.filter(|_| may_be_whole).with_context(|| {
         format!("nothing was changed: the store of replica {replica} is known to be empty, damaged or old")
     })?;
     ensure!(
@@ -115,7 +120,10 @@ pub async fn attest(AttestArgs { replica, yes, bundle }: AttestArgs) -> anyhow::
         BEFORE_ATTESTING.join("\n")
     );
     ensure!(
-        operator.decide(replica, Decision::Attest { run }).await.is_ok_and(|status| !is_lost(&status)),
+        operator
+            .decide(replica, Decision::Attest { run })
+            .await
+            .is_ok_and(|status| counts(&status) || !is_lost(&status)),
         "replica {replica} did not confirm, and may have restarted. Look at `quorumwatch status`, and run this again"
     );
     say!("The store of replica {replica} now counts as whole, unless it restarts before it is trusted.")?;

@@ -1,6 +1,6 @@
 //! A replica's status as Prometheus metrics. deploy/alerts.yml depends on these names.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bitcoin::FeeRate;
 use prometheus_client::{encoding::text::encode, metrics::gauge::ConstGauge, registry::Registry};
@@ -13,6 +13,7 @@ pub(super) fn render(
     nodes: &[NodeReport],
     timings: &Timings,
     certificate_expires: Option<SystemTime>,
+    mark_every: Duration,
 ) -> String {
     let mut registry = Registry::with_prefix("quorumwatch");
     let build = [("version", env!("CARGO_PKG_VERSION").to_owned()), ("replica", status.replica.to_string())];
@@ -24,6 +25,7 @@ pub(super) fn render(
     super::nodes::register(&mut registry, nodes);
 
     let (chain, disk, recovery) = (&status.chain, &status.disk, &status.recovery);
+    let marks = &recovery.marks;
     let flag = |holds| f64::from(u8::from(holds));
     let lost = matches!(status.trust, Trust::Doubted { too_many_lost: true, .. });
     let rate = FeeRate::from_sat_per_vb(chain.feerate_sat_vb).unwrap_or(FeeRate::MAX);
@@ -38,6 +40,29 @@ pub(super) fn render(
             "1 if its lost store waits for `quorumwatch replace`",
             flag(recovery.awaits_replace),
         ),
+        (
+            "awaits_attest",
+            "1 if nothing vouches for its store after a blackout",
+            flag(recovery.awaits_attest),
+        ),
+        (
+            "store_exposed",
+            "1 if its mark shows its store to be old",
+            flag(marks.is_exposed && status.trust != Trust::Trusted),
+        ),
+        ("marks_kept", "1 if it has a bucket or a folder for its marks", flag(marks.is_kept)),
+        ("marks_failing", "1 if its last request to the bucket failed", flag(marks.failure.is_some())),
+        (
+            "marks_lapsed",
+            "1 if its marks would not vouch for it after a blackout",
+            flag(marks.is_kept && marks.is_unproven),
+        ),
+        (
+            "mark_surprises",
+            "Times that its mark was changed by another since the start",
+            marks.surprises as f64,
+        ),
+        ("mark_period_seconds", "How often it writes a mark", mark_every.as_secs_f64()),
         (
             "cluster_behind",
             "1 while a proof of lost updates stops all closes",
@@ -101,6 +126,11 @@ pub(super) fn render(
             "lag_seconds",
             "It holds all that was saved until this long ago",
             status.lag_ms.map(|ms| ms as f64 / 1e3),
+        ),
+        (
+            "mark_age_seconds",
+            "Age of its last confirmed mark",
+            marks.confirmed_ms_ago.map(|ms| ms as f64 / 1e3),
         ),
         ("chain_height", "The last block processed", chain.height.map(f64::from)),
         (

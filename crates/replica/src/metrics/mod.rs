@@ -5,7 +5,7 @@ mod nodes;
 mod readiness;
 mod timings;
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use wire::monitoring::Page;
 
@@ -18,6 +18,7 @@ pub(crate) struct Sources {
     pub replica: Handle,
     /// Holds the certificate, which may be replaced at any time.
     pub bundle: PathBuf,
+    pub mark_every: Duration,
 }
 
 impl Sources {
@@ -39,7 +40,13 @@ impl Sources {
             ("/metrics", Some(status)) => {
                 let expires = wire::Identity::load(&self.bundle).ok().map(|identity| identity.expires);
                 let nodes = self.replica.drive(|machine, now| machine.nodes(now)).unwrap_or_default();
-                Page::Metrics(exposition::render(&status, &nodes, self.replica.timings(), expires))
+                Page::Metrics(exposition::render(
+                    &status,
+                    &nodes,
+                    self.replica.timings(),
+                    expires,
+                    self.mark_every,
+                ))
             }
             _ => Page::NotFound("try /metrics, /healthz, /readyz or /slot\n".to_owned()),
         }

@@ -242,10 +242,14 @@ impl Drop for Cluster {
     }
 }
 
-/// Whether all five replicas are trusted and see their fee coins.
+/// Whether all five replicas are trusted, have marked, and see their fee coins.
 pub fn is_ready(operator: &Operator) -> bool {
     (0..REPLICAS as u8).all(|replica| {
         let status = operator.status_of(replica).wait();
-        status.is_ok_and(|status| status.trust == Trust::Trusted && status.chain.fee_coins > 0)
+        status.is_ok_and(|status| {
+            status.trust == Trust::Trusted
+                && status.chain.fee_coins > 0
+                && !status.recovery.marks.is_pending()
+        })
     })
 }

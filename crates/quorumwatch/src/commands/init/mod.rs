@@ -14,7 +14,7 @@ use anyhow::{Context, ensure};
 use bitcoin::{Address, Network, Script, ScriptBuf, opcodes::OP_TRUE};
 use claims::Reserve;
 use signer::{Seed, Signer};
-use wire::{ClusterFile, ClusterId, Member, ReplicaEntry, SeedBytes};
+use wire::{ClusterFile, ClusterId, Marks, Member, ReplicaEntry, SeedBytes};
 
 use crate::{
     output::say,
@@ -95,6 +95,7 @@ fn create(args: Args, layout: ClusterFile, units: Vec<Unit>) -> anyhow::Result<(
         if let Some(file) = &layout.chain.password_file {
             say!("Put Bitcoin Core's RPC password in {file:?} in each replica's bundle.")?;
         }
+        print_marks(&layout, "replica")?;
         say!("If you have made other clusters for this chain, run `quorumwatch siblings` on them all.")?;
         say!("Copy each bundle to {}/ on its host, and enable the unit in it.", systemd::BUNDLES)?;
         say!("When all five run: quorumwatch bootstrap --dir {}", quoted(&args.dir.join("operator")))?;
@@ -134,13 +135,16 @@ fn check_addresses(entry: &ReplicaEntry) -> anyhow::Result<()> {
 fn real_layout(file: &Path) -> anyhow::Result<(ClusterFile, Vec<Unit>)> {
     let mut layout = ClusterFile::load(file)?;
     require_guarded_sweep(&layout).with_context(|| file.display().to_string())?;
+    marks::require_chosen(&layout, &systemd::bundle(Member::Replica(0)))
+        .with_context(|| file.display().to_string())?;
+    let cluster = layout.clone();
     let path = format!("{}/quorumwatch-gateway.service", Member::Node);
     let mut units = vec![Unit { path, text: systemd::gateway_unit() }];
     for (entry, member) in layout.replicas.iter_mut().zip(Member::all()) {
         check_addresses(entry).with_context(|| format!("{}: {member}", file.display()))?;
         systemd::place_folders(entry, member);
         let path = format!("{member}/quorumwatch-{member}.service");
-        units.push(Unit { path, text: systemd::replica_unit(entry, member)? });
+        units.push(Unit { path, text: systemd::replica_unit(&cluster, entry, member)? });
     }
     Ok((layout, units))
 }
@@ -184,6 +188,20 @@ fn print_bundles(layout: &ClusterFile) -> anyhow::Result<()> {
     say!("  node/       for the routing node, or its gateway")?;
     say!("  operator/   for bootstrap, status, channel and close")?;
     say!("  authority/  for no host; keep it offline, to rotate certificates")?;
+    Ok(())
+}
+
+pub(super) fn print_marks(layout: &ClusterFile, member: &str) -> anyhow::Result<()> {
+    match layout.marks_in(Path::new("")) {
+        Some(Marks::Bucket(_)) => say!(
+            "Put the bucket's keys in {:?} in each {member}'s bundle, and prove them with `quorumwatch-server --check`.",
+            layout.bucket_keys_in(Path::new(""))
+        )?,
+        Some(Marks::Folder(_)) => true,
+        Some(Marks::Operator) | None => {
+            say!("`marks` names no bucket, so each blackout will wait for `quorumwatch attest`.")?
+        }
+    };
     Ok(())
 }
 

@@ -1,9 +1,12 @@
 //! The systemd units that go into the bundles of real hosts.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeSet,
+    path::{Component, Path, PathBuf},
+};
 
 use anyhow::ensure;
-use wire::{Member, ReplicaEntry};
+use wire::{ClusterFile, Marks, Member, ReplicaEntry};
 
 /// Where the units expect each bundle, in a folder named after its member.
 pub const BUNDLES: &str = "/etc/quorumwatch";
@@ -55,19 +58,25 @@ pub fn place_folders(entry: &mut ReplicaEntry, member: Member) {
     entry.witness.get_or_insert_with(|| format!("{RUNTIME}/quorumwatch/{member}").into());
 }
 
-pub fn replica_unit(entry: &ReplicaEntry, member: Member) -> anyhow::Result<String> {
+pub fn replica_unit(cluster: &ClusterFile, entry: &ReplicaEntry, member: Member) -> anyhow::Result<String> {
     let bundle = bundle(member);
-    let mut lines = folders_of(entry, &bundle)?;
+    let mut lines = folders_of(entry, &bundle)? + &folder_of_marks(cluster, &bundle)?;
     lines +=
         &format!("# It has moved to another host.\nRestartPreventExitStatus={}\n", wire::EXIT_SUPERSEDED);
     Ok(unit(&member.to_string(), &ours("quorumwatch-server", &bundle), &lines))
 }
 
-pub fn agent_unit(host: &pool::Host, adopted: &[ReplicaEntry]) -> anyhow::Result<String> {
+pub fn agent_unit(
+    host: &pool::Host,
+    adopted: &[ReplicaEntry],
+    cells: &[ClusterFile],
+) -> anyhow::Result<String> {
     let mut lines = folders(Some(&host.data), Some(&host.witness), &host.durable_witness)?;
     for entry in adopted {
         lines += &folders_of(entry, HOST_BUNDLE.as_ref())?;
     }
+    let marks = cells.iter().map(|cell| folder_of_marks(cell, HOST_BUNDLE.as_ref()));
+    lines.extend(marks.collect::<anyhow::Result<BTreeSet<_>>>()?);
     if let Some(logs) = host.logs.as_deref().map(plain).transpose()? {
         lines += &(create(&logs) + &writable(&logs, ""));
     }
@@ -127,10 +136,28 @@ fn folders(data: Option<&Path>, witness: Option<&Path>, durable_witness: &Path) 
     }
     let durable_witness = plain(durable_witness)?;
     lines += "# The durable witness exposes a restored store. Never back it up. Without it, the replica still punishes.\n";
+    Ok(lines + &optional(&durable_witness))
+}
+
+/// A bucket needs no line.
+fn folder_of_marks(cluster: &ClusterFile, bundle: &Path) -> anyhow::Result<String> {
+    let Some(Marks::Folder(named)) = cluster.marks_in(bundle) else { return Ok(String::new()) };
+    let mut folder = PathBuf::new();
+    for step in named.components() {
+        match step {
+            Component::ParentDir => _ = folder.pop(),
+            step => folder.push(step),
+        }
+    }
+    Ok("# The marks tell a blackout from a rollback. Never restore them.\n".to_owned()
+        + &optional(&plain(&folder)?))
+}
+
+/// For a folder that the replica starts without.
+fn optional(folder: &str) -> String {
     // The wait for a dead disk is as long as the whole start may take.
-    let optional = "ExecStartPre=-+/usr/bin/timeout -s KILL 20 ";
-    lines += &(mount(&durable_witness) + &create(&durable_witness)).replace("ExecStartPre=+", optional);
-    Ok(lines + &writable(&durable_witness, "-"))
+    let in_time = "ExecStartPre=-+/usr/bin/timeout -s KILL 20 ";
+    (mount(folder) + &create(folder)).replace("ExecStartPre=+", in_time) + &writable(folder, "-")
 }
 
 pub fn gateway_unit() -> String {
@@ -142,7 +169,7 @@ pub fn gateway_unit() -> String {
     unit("gateway", &ours("quorumwatch gateway", &bundle(Member::Node)), &folders)
 }
 
-fn bundle(member: Member) -> PathBuf {
+pub fn bundle(member: Member) -> PathBuf {
     Path::new(BUNDLES).join(member.to_string())
 }
 
@@ -208,7 +235,7 @@ fn plain(folder: &Path) -> anyhow::Result<String> {
     // The unit gives the folder to the service's user.
     let is_shared =
         ["/", "/dev/shm", STATE, RUNTIME].iter().chain(&HIDDEN).any(|shared| folder == Path::new(shared));
-    let leads_out = folder.components().any(|step| step == std::path::Component::ParentDir);
+    let leads_out = folder.components().any(|step| step == Component::ParentDir);
     ensure!(
         path.chars().all(plain) && !is_shared && !leads_out,
         "a systemd unit cannot name the folder {folder:?}; use a folder of its own, \
@@ -225,7 +252,7 @@ mod tests {
     fn a_stopped_agent_leaves_its_group_able_to_take_a_process() {
         let host =
             serde_json::json!({ "name": "a0", "zone": "a", "address": "a0", "durable_witness": "/srv/w" });
-        let unit = agent_unit(&serde_json::from_value(host).unwrap(), &[]).unwrap();
+        let unit = agent_unit(&serde_json::from_value(host).unwrap(), &[], &[]).unwrap();
         let written_by = |setting| {
             let command = unit.lines().find_map(|line| line.strip_prefix(setting)).unwrap();
             let command =

@@ -114,7 +114,7 @@ pub async fn run(action: Action) -> Result<()> {
         }
         Action::Host(HostAction::Add { file, at }) => {
             let host = Host::load(&file)?;
-            systemd::agent_unit(&host, &[])?;
+            systemd::agent_unit(&host, &[], &[])?;
             at.change(|folder, _| folder.add_host(host)).await
         }
         Action::Cell(CellAction::Add { reserve, at }) => {
@@ -153,6 +153,9 @@ fn init(dir: &Path, file: &Path, cells: u16, reserve: &Reserve) -> Result<()> {
         introduce(&cell.name, &dir.join(pool::CELLS).join(&cell.name), reserve)?;
     }
     say!("\nBack up {} now. Copy each bundle to its machine, and enable the units in it.", dir.display())?;
+    if let Some(cell) = folder.layout().cells.first() {
+        init::print_marks(&file_of(&dir.join(pool::CELLS).join(&cell.name))?, "host")?;
+    }
     say!("When all run: quorumwatch pool bootstrap --dir {}", quoted(&dir.join(pool::OPERATOR)))?;
     Ok(())
 }
@@ -160,6 +163,7 @@ fn init(dir: &Path, file: &Path, cells: u16, reserve: &Reserve) -> Result<()> {
 pub(super) fn create(dir: &Path, layout: Layout, cells: u16) -> Result<Folder> {
     let mut folder = Folder::create(dir, layout)?;
     init::require_guarded_sweep(&folder.layout().cluster_file()?)?;
+    marks::require_chosen(&folder.layout().cluster_file()?, systemd::HOST_BUNDLE.as_ref())?;
     (0..cells).try_for_each(|_| folder.add_cell(None).map(drop))?;
     folder.save(None).map(|_| folder)
 }
@@ -167,8 +171,11 @@ pub(super) fn create(dir: &Path, layout: Layout, cells: u16) -> Result<Folder> {
 fn introduce(cell: &Name, home: &Path, reserve: &Reserve) -> Result<()> {
     let operator = wire::ClientConfig::load(&home.join(pool::OPERATOR))?;
     say!("\n{cell} is cluster {}.", operator.identity.cluster)?;
-    let file = ClusterFile::load(&home.join("replica0").join(CLUSTER_FILE))?;
-    init::print_fee_wallet(home, reserve.channels, &file, operator.identity.cluster)
+    init::print_fee_wallet(home, reserve.channels, &file_of(home)?, operator.identity.cluster)
+}
+
+fn file_of(cell: &Path) -> Result<ClusterFile> {
+    Ok(ClusterFile::load(&cell.join("replica0").join(CLUSTER_FILE))?)
 }
 
 impl At {
@@ -242,8 +249,10 @@ fn require_running(running: Option<&Overview>) -> Result<&Overview> {
 
 fn write_units(folder: &Folder) -> Result<()> {
     let layout = folder.layout();
+    let cells = layout.cells.iter().map(|cell| file_of(&folder.cell(&cell.name)));
+    let cells = cells.collect::<Result<Vec<_>>>()?;
     for host in &layout.hosts {
-        let unit = systemd::agent_unit(host, &folder.adopted_on(&host.name)?)?;
+        let unit = systemd::agent_unit(host, &folder.adopted_on(&host.name)?, &cells)?;
         pool::put(&folder.host(&host.name).join("quorumwatch-agent.service"), &unit)?;
     }
     for (name, control) in layout.named_controls() {

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Address, FeeRate, Script};
 use claims::{Reserve, closes_payable_by, mass_close_covered_by};
-use quorum::{Birth, ChainStatus, DiskStatus, MAJORITY, REPLICAS, Status, Trust};
+use quorum::{Birth, ChainStatus, DiskStatus, MAJORITY, MarkStatus, REPLICAS, Status, Trust};
 use replica::metrics::{Unready, unready};
 use serde::Serialize;
 use wire::ClusterFile;
 
-use super::{births, disks, recovery, vitals};
+use super::{births, disks, marks, recovery, vitals};
 use crate::text::{count, grouped, named};
 
 /// Replicas see a new block at slightly different times, so one block apart is normal.
@@ -34,6 +34,10 @@ pub struct Assessment {
     pub awaiting_replace: Vec<u8>,
     /// The replicas whose stores are lost only for want of a durable witness.
     pub unwitnessed: Vec<u8>,
+    /// The replicas that nothing vouches for after a blackout, while fewer than three are vouched for.
+    pub awaiting_attest: Vec<u8>,
+    /// The replicas whose marks show their stores to be old.
+    pub exposed: Vec<u8>,
     /// What to do, while a proof of lost updates stops all closes.
     pub behind: Option<Vec<String>>,
     /// The replicas of which two processes run.
@@ -77,6 +81,7 @@ pub struct ReplicaView {
     pub lag_ms: Option<u64>,
     pub chain_height: Option<u32>,
     pub disk: Option<DiskStatus>,
+    pub marks: Option<MarkStatus>,
     /// The node is running, and does not reach it.
     pub missed_by_node: bool,
     pub watches_chain: bool,
@@ -162,7 +167,7 @@ impl Assessment {
             for alarm in &status.chain.alarms {
                 alarms.entry(alarm.clone()).or_default().push(status.replica);
             }
-            for alarm in disks::alarms(&status.disk) {
+            for alarm in disks::alarms(&status.disk).chain(marks::alarm(status, cluster.mark_every)) {
                 alarms.entry(alarm).or_default().push(status.replica);
             }
         }
@@ -177,9 +182,10 @@ impl Assessment {
                 .min(vitals::failures_that_links_bear(&answered)),
             critical_zones: zones.into_iter().filter(|zone| serving && is_critical(zone)).collect(),
             birth,
-            waiting: (!serving)
-                .then(|| Waiting::new(&replicas, &answered).with_advice_on_attesting(&answered)),
+            waiting: (!serving).then(|| Waiting::new(&replicas, &answered).with_advice_on_stores(&answered)),
             unwitnessed: recovery::unwitnessed(&answered),
+            awaiting_attest: marks::awaiting_attest(&answered),
+            exposed: marks::exposed(&answered),
             awaiting_replace: recovery::awaiting_replace(&answered),
             behind: Some(recovery::advice_when_behind(&answered)).filter(|advice| !advice.is_empty()),
             twins: recovery::twins(&answered),
@@ -188,6 +194,7 @@ impl Assessment {
                 .iter()
                 .flat_map(|chain| chain.warnings(open))
                 .chain(answered.iter().flat_map(|status| disks::warnings(status)))
+                .chain(marks::warnings(&answered))
                 .chain(births::warnings(&answered))
                 .chain(super::zones::warnings(cluster, &answered))
                 .chain(recovery::drain_warning(&answered))
@@ -239,6 +246,7 @@ impl ReplicaView {
             lag_ms: status.and_then(|status| status.lag_ms),
             chain_height: status.and_then(|status| status.chain.height),
             disk: status.map(|status| status.disk.clone()),
+            marks: status.map(|status| status.recovery.marks.clone()),
             missed_by_node,
             watches_chain: status.is_some_and(vitals::watches_chain),
             excluded_by,
@@ -264,6 +272,7 @@ fn problems(status: &Status, answered: &[&Status]) -> Vec<String> {
     let mut problems: Vec<_> = unready(status).iter().map(ToString::to_string).collect();
     problems
         .extend(status.vitals.start_obstacle.iter().map(|cause| format!("would not start again: {cause}")));
+    problems.extend(marks::problem(status));
     if let Trust::Doubted { channels_trusted: done @ 1.., .. } = status.trust {
         problems.push(format!("has {} back", count(done, "channel")));
     }
@@ -285,7 +294,8 @@ fn problems(status: &Status, answered: &[&Status]) -> Vec<String> {
 }
 
 impl Waiting {
-    fn with_advice_on_attesting(mut self, answered: &[&Status]) -> Self {
+    fn with_advice_on_stores(mut self, answered: &[&Status]) -> Self {
+        self.advice.extend(marks::advice_on_exposed(answered));
         self.advice.extend(recovery::advice_on_attesting(&recovery::unwitnessed(answered)));
         self
     }
@@ -305,6 +315,9 @@ impl Waiting {
         let blank = |status: &&&Status| matches!(status.trust, Trust::Doubted { blank: true, .. });
 
         let unreplaced = recovery::awaiting_replace(answered);
+        // A store with no witness has advice of its own.
+        let mut unvouched = marks::awaiting_attest(answered);
+        unvouched.retain(|replica| !recovery::unwitnessed(answered).contains(replica));
         let (replicas, advice): (_, &[&str]) = if let Some(awaited) = births::awaited(answered) {
             awaited
         } else if answered.iter().any(lost) {
@@ -316,6 +329,8 @@ impl Waiting {
             (answered.iter().filter(blank).map(|status| status.replica).collect(), advice)
         } else if !unreplaced.is_empty() {
             return Self { advice: recovery::advice_on_replacing(&unreplaced), replicas: unreplaced };
+        } else if !unvouched.is_empty() {
+            return Self { advice: marks::advice_on_attesting(answered), replicas: unvouched };
         } else if let Some(awaited) = disks::awaited(answered) {
             awaited
         } else if absent.is_empty() && answered.iter().any(|status| status.disk.is_full) {

@@ -4,6 +4,7 @@ mod assessment;
 mod births;
 mod disks;
 pub mod history;
+pub(super) mod marks;
 pub mod nodes;
 mod recovery;
 mod screen;

@@ -4,7 +4,7 @@ use std::{
 };
 
 use bitcoin::{Address, Network, Script};
-use quorum::{ChainStatus, DiskStatus, NodeContact, Status, Trust};
+use quorum::{ChainStatus, DiskStatus, MarkStatus, NodeContact, RecoveryStatus, Status, Trust};
 use wire::ClusterFile;
 
 use super::{assessment::Assessment, screen, vitals};
@@ -54,7 +54,10 @@ pub fn statuses(states: &str) -> [Option<Status>; 5] {
             settings: Default::default(),
             history: Default::default(),
             vitals: Default::default(),
-            recovery: Default::default(),
+            recovery: RecoveryStatus {
+                marks: MarkStatus { is_kept: true, ..Default::default() },
+                ..Default::default()
+            },
         })
     })
 }

@@ -1,0 +1,156 @@
+//! Where replicas keep their marks: small objects outside the five machines, changed only by compare-and-swap.
+//!
+//! This crate knows nothing of what a mark says. Every call blocks, for a limited time.
+
+mod bucket;
+mod folder;
+mod keys;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+use bitcoin::Network;
+use parking_lot::Mutex;
+use wire::{ClusterFile, Marks};
+
+use crate::{bucket::Bucket, folder::Folder};
+
+/// Short enough for a second try before a mark lapses.
+const TIME_LIMIT: Duration = Duration::from_secs(4);
+/// Far more than any mark. A stranger's object may be of any size.
+const MOST_BYTES: u64 = 1 << 16;
+
+/// A put that fails may still land, at any later time. None of these holds a key.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("no answer in {} s", TIME_LIMIT.as_secs())]
+    Slow,
+    #[error("{0}")]
+    Bucket(String),
+    #[error("cannot use {}: {cause}", path.display())]
+    Folder { path: PathBuf, cause: io::Error },
+    #[error(
+        "the folder {} is not on a network share, so an image of this machine would take the marks along; \
+         on mainnet, set `marks` to a bucket, or to \"operator\"",
+        .0.display()
+    )]
+    OwnMachine(PathBuf),
+    #[error(
+        "on mainnet the cluster file needs `marks`: a bucket's URL, so that a blackout ends by itself and a \
+         rollback is refused, or \"operator\", so that each blackout waits for `quorumwatch attest`"
+    )]
+    Unchosen,
+    #[error(
+        "the bucket has no keys; put aws_access_key_id and aws_secret_access_key in {}, \
+         or set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+        .0.display()
+    )]
+    NoKeys(PathBuf),
+    #[error(transparent)]
+    KeysFile(#[from] wire::ConfigError),
+    #[error("it {0}, so it cannot tell a blackout from a rollback; use one with conditional puts")]
+    Unfit(&'static str),
+}
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Names what an object holds, as an ETag does.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version(pub String);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Object {
+    pub bytes: Vec<u8>,
+    pub version: Version,
+}
+
+trait Backend: Send {
+    fn get(&mut self, name: &str) -> Result<Option<Object>>;
+    fn swap(&mut self, name: &str, expected: Option<&Version>, bytes: &[u8]) -> Result<Option<Version>>;
+}
+
+/// A bucket or a folder.
+pub struct MarkStore {
+    place: Marks,
+    /// Locked for as long as a call hangs.
+    backend: Arc<Mutex<dyn Backend>>,
+}
+
+/// Refuses a file for mainnet that names neither memory outside this machine nor the operator.
+pub fn require_chosen(cluster: &ClusterFile, bundle: &Path) -> Result<()> {
+    match cluster.marks_in(bundle) {
+        _ if cluster.network != Network::Bitcoin => Ok(()),
+        None => Err(Error::Unchosen),
+        Some(Marks::Folder(path)) => folder::require_shared(&path),
+        Some(Marks::Operator | Marks::Bucket(_)) => Ok(()),
+    }
+}
+
+impl MarkStore {
+    /// `None` if the operator is the only memory. It touches neither the network nor a disk.
+    pub fn of(cluster: &ClusterFile, bundle: &Path) -> Option<Self> {
+        let place = cluster.marks_in(bundle)?;
+        let backend: Arc<Mutex<dyn Backend>> = match place.clone() {
+            Marks::Operator => return None,
+            Marks::Bucket(url) => Arc::new(Mutex::new(Bucket::new(url, cluster.bucket_keys_in(bundle)))),
+            Marks::Folder(path) => {
+                Arc::new(Mutex::new(Folder { path, must_be_shared: cluster.network == Network::Bitcoin }))
+            }
+        };
+        Some(Self { place, backend })
+    }
+
+    pub fn place(&self) -> &Marks {
+        &self.place
+    }
+
+    pub fn get(&self, name: &str) -> Result<Option<Object>> {
+        let name = name.to_owned();
+        self.in_time(move |backend| backend.get(&name))
+    }
+
+    /// Stores the bytes only if the object is at that version, or with none, is absent. `None` if it was not.
+    pub fn swap(&self, name: &str, expected: Option<&Version>, bytes: &[u8]) -> Result<Option<Version>> {
+        let (name, expected, bytes) = (name.to_owned(), expected.cloned(), bytes.to_owned());
+        self.in_time(move |backend| backend.swap(&name, expected.as_ref(), &bytes))
+    }
+
+    /// Sees stale puts refused, since some servers ignore the condition. The object is left behind, so that the keys
+    /// need no right to delete.
+    pub fn prove(&self, name: &str) -> Result<()> {
+        let [first, second, stale] = rand::random::<[[u8; 16]; 3]>();
+        let land = |over: Option<&Version>, bytes: &[u8]| {
+            self.swap(name, over, bytes)?.ok_or(Error::Unfit("refused a put whose condition held"))
+        };
+        let old = land(self.get(name)?.map(|found| found.version).as_ref(), &first)?;
+        let version = land(Some(&old), &second)?;
+        if self.swap(name, Some(&old), &stale)?.is_some() {
+            return Err(Error::Unfit("took a stale put"));
+        }
+        if self.swap(name, None, &stale)?.is_some() {
+            return Err(Error::Unfit("took a put that was only to create an object, over one that exists"));
+        }
+        match self.get(name)? == Some(Object { bytes: second.into(), version }) {
+            true => Ok(()),
+            false => Err(Error::Unfit("did not give back the last put")),
+        }
+    }
+
+    /// A network share or a name server may hang for ever, so the call gets a thread that can be left behind.
+    fn in_time<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut dyn Backend) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (backend, (tell, told)) = (self.backend.clone(), mpsc::channel());
+        thread::spawn(move || {
+            let outcome = backend.try_lock().map_or(Err(Error::Slow), |mut backend| call(&mut *backend));
+            _ = tell.send(outcome);
+        });
+        told.recv_timeout(TIME_LIMIT + TIME_LIMIT / 8).unwrap_or(Err(Error::Slow))
+    }
+}

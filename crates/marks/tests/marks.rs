@@ -1,0 +1,205 @@
+//! The folder, and servers that misbehave. faults/tests/test_marks_bucket.py has a real one.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, Read, Write},
+    net::TcpListener,
+    path::Path,
+    thread,
+};
+
+use quorumwatch_marks::{Error, MarkStore, require_chosen};
+use wire::{ClusterFile, Marks};
+
+const SECRET: &str = "a-secret-key";
+const TOKEN: &str = "a-session-token";
+
+fn file(network: &str, hosts: [&str; 5], top: &str) -> Result<ClusterFile, String> {
+    let sweep = match network {
+        "bitcoin" => "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4",
+        _ => "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080",
+    };
+    let mut text = format!("version = 1\nnetwork = {network:?}\nsweep_address = {sweep:?}\n{top}\n");
+    text += "chain.url = \"http://127.0.0.1:1\"\n";
+    for (port, host) in (2..).zip(hosts) {
+        text += &format!("[[replica]]\naddress = \"{host}:{port}\"\nzone = \"{port}\"\n");
+    }
+    text.parse()
+}
+
+fn local(network: &str, top: &str) -> ClusterFile {
+    file(network, ["127.0.0.1"; 5], top).unwrap()
+}
+
+fn folder_in(root: &Path) -> MarkStore {
+    MarkStore::of(&local("regtest", "marks = \"./marks\""), root).unwrap()
+}
+
+/// A bucket on loopback that answers each request with what `answer` makes of its head.
+fn bucket(bundle: &Path, mut answer: impl FnMut(&str) -> (u16, String) + Send + 'static) -> MarkStore {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let marks = format!("marks = \"http://{}/bucket/prefix\"", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for stream in listener.incoming() {
+            let (mut reader, mut head) = (BufReader::new(stream.unwrap()), String::new());
+            while reader.read_line(&mut head).unwrap() > 2 {}
+            let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            reader.read_exact(&mut vec![0; length.unwrap_or(0)]).unwrap();
+            let (status, body) = answer(&head);
+            let fixed = "etag: \"1\"\r\nlast-modified: Sun, 10 Jan 2027 04:00:00 GMT\r\nconnection: close";
+            let length = body.len();
+            _ = write!(
+                reader.get_mut(),
+                "HTTP/1.1 {status} \r\n{fixed}\r\ncontent-length: {length}\r\n\r\n{body}"
+            );
+        }
+    });
+    let keys = format!(
+        "[default]\naws_access_key_id = id\naws_secret_access_key = {SECRET}\naws_session_token={TOKEN}"
+    );
+    wire::write_private(&bundle.join("bucket-keys"), &keys).unwrap();
+    MarkStore::of(&local("bitcoin", &marks), bundle).unwrap()
+}
+
+#[test]
+fn a_folder_takes_only_puts_whose_condition_holds() {
+    let root = tempfile::tempdir().unwrap();
+    let marks = folder_in(root.path());
+    assert_eq!(marks.get("a").unwrap(), None);
+    let first = marks.swap("a", None, b"1").unwrap().unwrap();
+    assert_eq!(marks.swap("a", None, b"2").unwrap(), None);
+    assert_eq!(marks.swap("b", Some(&first), b"2").unwrap(), None);
+    let second = marks.swap("a", Some(&first), b"2").unwrap().unwrap();
+    assert_eq!(marks.swap("a", Some(&first), b"3").unwrap(), None);
+    let found = folder_in(root.path()).get("a").unwrap().unwrap();
+    assert_eq!((found.bytes, found.version), (b"2".to_vec(), second));
+    (0..2).for_each(|_| marks.prove("check").unwrap());
+}
+
+#[test]
+fn rivals_for_a_folder_lose_no_swap() {
+    let root = tempfile::tempdir().unwrap();
+    let count_up = || {
+        let marks = folder_in(root.path());
+        let won = (0..20).filter(|_| {
+            let (count, version) =
+                marks.get("a").unwrap().map(|found| (found.bytes[0], found.version)).unzip();
+            marks.swap("a", version.as_ref(), &[count.unwrap_or(0) + 1]).unwrap().is_some()
+        });
+        won.count() as u8
+    };
+    let won: u8 =
+        thread::scope(|scope| [(); 4].map(|()| scope.spawn(count_up)).map(|rival| rival.join().unwrap()))
+            .iter()
+            .sum();
+    assert_eq!(folder_in(root.path()).get("a").unwrap().unwrap().bytes, [won]);
+}
+
+#[test]
+fn a_call_to_a_folder_that_hangs_ends_and_holds_up_no_later_one() {
+    let root = tempfile::tempdir().unwrap();
+    let marks = folder_in(root.path());
+    marks.get("a").unwrap();
+    let lock = fs::File::open(root.path().join("marks/a.lock")).unwrap();
+    lock.lock().unwrap();
+    assert!(matches!(marks.swap("a", None, b"late"), Err(Error::Slow)));
+    assert!(matches!(marks.get("a"), Err(Error::Slow)));
+    lock.unlock().unwrap();
+    let found = std::iter::repeat_with(|| marks.get("a")).find_map(Result::ok).unwrap();
+    assert_eq!(found.unwrap().bytes, b"late");
+}
+
+#[test]
+fn a_server_that_ignores_the_condition_is_unfit() {
+    let root = tempfile::tempdir().unwrap();
+    let cause = bucket(root.path(), |_| (200, String::new())).prove("check").unwrap_err();
+    assert!(cause.to_string().contains("took a stale put"), "{cause}");
+}
+
+#[test]
+fn a_missing_bucket_is_a_failure_and_a_missing_object_is_not() {
+    let root = tempfile::tempdir().unwrap();
+    let lacking = |code| bucket(root.path(), move |_| (404, format!("<Error><Code>{code}</Code></Error>")));
+    assert_eq!(lacking("NoSuchKey").get("a").unwrap(), None);
+    let cause = lacking("NoSuchBucket").get("a").unwrap_err().to_string();
+    assert_eq!(cause, "the server answered 404 Not Found (NoSuchBucket)");
+}
+
+#[test]
+fn a_refusal_that_echoes_the_request_shows_no_key() {
+    let root = tempfile::tempdir().unwrap();
+    for wrapping in ["", "<Code>SignatureDoesNotMatch</Code>"] {
+        let marks = bucket(root.path(), move |head| {
+            assert!(
+                head.starts_with("PUT /bucket/prefix/a ") && head.contains(TOKEN) && !head.contains(SECRET)
+            );
+            (403, format!("{wrapping}{}", head.lines().find(|line| line.contains(TOKEN)).unwrap()))
+        });
+        let cause = marks.swap("a", None, b"1").unwrap_err().to_string();
+        assert!(cause.contains("403") && !cause.contains(TOKEN), "{cause}");
+    }
+}
+
+#[test]
+fn with_no_keys_or_bad_ones_nothing_is_sent() {
+    let root = tempfile::tempdir().unwrap();
+    let (marks, keys) = (bucket(root.path(), |head| panic!("{head}")), root.path().join("bucket-keys"));
+    for (text, cause) in [
+        ("[other]\naws_access_key_id = id\naws_secret_access_key = hidden", "has no keys"),
+        ("[hidden", "not a credentials file"),
+        ("AWS_ACCESS_KEY_ID=é\u{7}\nAWS_SECRET_ACCESS_KEY=hidden", "not ASCII"),
+    ] {
+        wire::write_private(&keys, text).unwrap();
+        let said = marks.get("a").unwrap_err().to_string();
+        assert!(said.contains(cause) && !said.contains("hidden"), "{said}");
+    }
+}
+
+#[test]
+fn mainnet_demands_a_choice_and_never_uses_a_folder_of_its_own() {
+    let root = tempfile::tempdir().unwrap();
+    let chosen = |top| require_chosen(&local("bitcoin", top), root.path());
+    assert!(matches!(chosen(""), Err(Error::Unchosen)));
+    assert!(matches!(chosen("marks = \"./marks\""), Err(Error::OwnMachine(_))));
+    chosen("marks = \"operator\"").unwrap();
+    chosen("marks = \"s3://bucket\"").unwrap();
+    let own = MarkStore::of(&local("bitcoin", "marks = \"./marks\""), root.path()).unwrap();
+    assert!(matches!(own.swap("a", None, b"1"), Err(Error::OwnMachine(_))));
+    assert!(!root.path().join("marks").exists());
+}
+
+#[test]
+fn only_a_cluster_on_one_machine_off_mainnet_gets_a_folder_unasked() {
+    let marks = |network, hosts| file(network, hosts, "").unwrap().marks_in(Path::new("/cluster/replica0"));
+    let beside = Some(Marks::Folder("/cluster/replica0/../marks".into()));
+    assert_eq!(marks("regtest", ["127.0.0.1", "127.1.2.3", "localhost", "[::1]", "0.0.0.0"]), beside);
+    assert_eq!(marks("regtest", ["box"; 5]), beside);
+    assert_eq!(marks("regtest", ["0.0.0.0", "b", "c", "d", "e"]), None);
+    assert_eq!(marks("bitcoin", ["127.0.0.1"; 5]), None);
+    assert!(MarkStore::of(&local("regtest", "marks = \"operator\""), Path::new("")).is_none());
+}
+
+#[test]
+fn the_settings_are_kept_as_written_and_slips_are_named() {
+    let written =
+        local("bitcoin", "marks = \"s3://b/p/q?region=r\"\nmark_every_s = 0.25\nbucket_keys_file = \"k\"");
+    assert_eq!(written.to_toml().unwrap().parse(), Ok(written.clone()));
+    let Some(Marks::Bucket(url)) = written.marks else { panic!() };
+    assert_eq!(
+        (url.endpoint, &*url.bucket, &*url.prefix, url.region.as_deref()),
+        (None, "b", "p/q", Some("r"))
+    );
+    for (top, cause) in [
+        ("marks = \"operater\"", "marks is a bucket"),
+        ("marks = \"https://host\"", "marks is a bucket"),
+        ("marks = \"gs://bucket\"", "marks is a bucket"),
+        ("marks = \"https://id:hidden@host/bucket\"", "keys out of the URL"),
+        ("marks = \"s3://bucket?key=hidden\"", "only option"),
+        ("marks = \"s3://bucket?region=a%0Ab\"", "letters, digits"),
+        ("mark_every_s = 0", "from 0.05 to 60"),
+        ("mark_every_s = nan", "from 0.05 to 60"),
+    ] {
+        let said = file("bitcoin", ["127.0.0.1"; 5], top).unwrap_err();
+        assert!(said.starts_with("line 4") && said.contains(cause) && !said.contains("hidden"), "{said}");
+    }
+}

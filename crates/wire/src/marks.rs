@@ -1,0 +1,128 @@
+//! Where the cluster file says that the replicas keep their marks.
+
+use std::{
+    fmt,
+    net::IpAddr,
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+use bitcoin::Network;
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+use crate::ClusterFile;
+
+const KEYS_FILE: &str = "bucket-keys";
+const BESIDE_THE_BUNDLES: &str = "../marks";
+const FORMS: &str = "marks is a bucket such as \"s3://BUCKET/PREFIX?region=eu-west-1\" or \
+                     \"https://HOST/BUCKET/PREFIX\", a folder that begins with / or a dot, or \"operator\"";
+
+/// The memory outside the five machines, which tells a blackout from a rollback.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Marks {
+    /// Each blackout waits for `attest`.
+    Operator,
+    Bucket(BucketUrl),
+    /// Relative to the bundle.
+    Folder(PathBuf),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BucketUrl {
+    written: String,
+    /// `None` for AWS itself.
+    pub endpoint: Option<String>,
+    pub bucket: String,
+    pub prefix: String,
+    pub region: Option<String>,
+}
+
+impl FromStr for Marks {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.trim() {
+            "operator" => Ok(Self::Operator),
+            folder if folder.starts_with(['/', '.']) => Ok(Self::Folder(folder.into())),
+            url => url.parse().map(Self::Bucket),
+        }
+    }
+}
+
+impl FromStr for BucketUrl {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let url = Url::parse(text).map_err(|_| FORMS)?;
+        if !url.username().is_empty() || url.password().is_some() {
+            return Err("every host gets this file, so keep the bucket's keys out of the URL");
+        }
+        let mut steps = url.path().split('/').filter(|step| !step.is_empty());
+        let (endpoint, bucket) = match url.scheme() {
+            "s3" if url.port().is_none() => (None, url.host_str()),
+            "http" | "https" => (Some(url.origin().ascii_serialization()), steps.next()),
+            _ => return Err(FORMS),
+        };
+        let (bucket, prefix) = (bucket.ok_or(FORMS)?.to_owned(), Vec::from_iter(steps).join("/"));
+        let region = match Vec::from_iter(url.query_pairs()).as_slice() {
+            [] => None,
+            [(key, region)] if key == "region" && !region.is_empty() => Some(region.to_string()),
+            _ => return Err("the only option of a bucket's URL is ?region="),
+        };
+        let is_plain = |text: &String| text.chars().all(|c| c.is_ascii_alphanumeric() || "/._-".contains(c));
+        if url.fragment().is_some() || ![&bucket, &prefix].into_iter().chain(&region).all(is_plain) {
+            return Err("a bucket, its prefix and its region are spelled with letters, digits and / . _ -");
+        }
+        Ok(Self { written: text.to_owned(), endpoint, bucket, prefix, region })
+    }
+}
+
+impl fmt::Display for Marks {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Operator => f.write_str("operator"),
+            Self::Bucket(url) => f.write_str(&url.written),
+            Self::Folder(path) => path.display().fmt(f),
+        }
+    }
+}
+
+impl TryFrom<String> for Marks {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<Marks> for String {
+    fn from(marks: Marks) -> Self {
+        marks.to_string()
+    }
+}
+
+impl ClusterFile {
+    /// Where the member with that bundle keeps its marks. Off mainnet, a cluster on one machine has a folder unasked.
+    pub fn marks_in(&self, bundle: &Path) -> Option<Marks> {
+        let unasked = self.network != Network::Bitcoin && self.is_on_one_machine();
+        match self.marks.clone().or_else(|| unasked.then(|| Marks::Folder(BESIDE_THE_BUNDLES.into())))? {
+            Marks::Folder(folder) => Some(Marks::Folder(bundle.join(folder))),
+            marks => Some(marks),
+        }
+    }
+
+    pub fn bucket_keys_in(&self, bundle: &Path) -> PathBuf {
+        bundle.join(self.bucket_keys_file.as_deref().unwrap_or(Path::new(KEYS_FILE)))
+    }
+
+    fn is_on_one_machine(&self) -> bool {
+        let hosts = self.replicas.each_ref().map(|entry| entry.address.host());
+        let is_own = |host: &&str| {
+            let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
+            *host == "localhost" || ip.is_ok_and(|ip| ip.is_loopback() || ip.is_unspecified())
+        };
+        hosts.iter().all(is_own) || hosts.iter().all(|host| *host == hosts[0])
+    }
+}
