@@ -54,7 +54,7 @@ class Cluster:
         node_hook: node_proxy.NodeHook | None = None,
         linked: bool = False,
         awaits_wallet: bool = True,
-        edit: Callable[["Cluster"], None] | None = None,
+        edit: Callable[["Cluster"], object] | None = None,
     ) -> None:
         self.cleanup = cleanup
         self.folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
@@ -129,6 +129,11 @@ class Cluster:
     def durable_witness(self, replica: int) -> Path:
         return self.bundle(replica) / "durable-witness"
 
+    @property
+    def marks(self) -> Path:
+        """The folder that a cluster on one machine gets unasked."""
+        return self.folder / "marks"
+
     def log(self, name: str) -> str:
         return (self.folder / f"{name}.log").read_text(errors="replace")
 
@@ -195,6 +200,18 @@ class Cluster:
         done = self.command(*arguments)
         assert done.returncode == 0, done.stdout + done.stderr
         return done.stdout
+
+    def await_marks(self) -> None:
+        """Until each running replica has landed a mark that it drew after this call."""
+        began = time.monotonic()
+
+        def have_landed() -> bool:
+            waited_ms = 1000 * (time.monotonic() - began)
+            views = self.status()["replicas"]
+            ages = [(views[replica]["marks"] or {}).get("confirmed_ms_ago") for replica in self.running()]
+            return all(age is not None and age + 1 < waited_ms for age in ages)
+
+        until(have_landed, "marks to land")
 
     def attest(self, *replicas: int) -> None:
         until(lambda: set(replicas) <= set(self.status()["unwitnessed"]), "the stores with no witness")

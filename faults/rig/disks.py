@@ -39,9 +39,19 @@ class SlowDisk(SlowFlushes):
 
 
 def back_up(cluster: Cluster, replica: int, name: str) -> None:
-    """Copies a stopped replica's store, and takes an image of its durable witness."""
+    """Copies a stopped replica's store and its mark, and takes an image of its durable witness."""
     shutil.copytree(cluster.data(replica), cluster.data(replica).with_name(name))
     _take_image(cluster.durable_witness(replica), name)
+    kept = cluster.bundle(replica) / f"{name}.mark"
+    kept.mkdir(exist_ok=True)
+    for mark in cluster.marks.glob(f"*-{replica}"):
+        shutil.copy(mark, kept)
+
+
+def restore_mark(cluster: Cluster, replica: int, name: str) -> None:
+    """As if no mark had landed since that backup, which puts its image inside the window for certain."""
+    for mark in (cluster.bundle(replica) / f"{name}.mark").iterdir():
+        shutil.copy(mark, cluster.marks)
 
 
 def swap_disk(

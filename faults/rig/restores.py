@@ -9,12 +9,13 @@ from quorumwatch import pb
 
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
-from faults.rig.disks import back_up, swap_disk
+from faults.rig.disks import back_up, restore_mark, swap_disk
 from faults.rig.verdict import require
 from faults.rig.waiting import until
 
-# A restored store is exposed by its witness. An image brings that back too, so only a proof shows it to be old.
-Kind = Literal["stores", "images"]
+# A restored store is exposed by its witness. An image brings that back too, and is exposed by a later mark.
+# If none has landed, the image is inside the window, and only a proof shows it to be old.
+Kind = Literal["stores", "images", "marked images"]
 
 
 def back_up_all(cluster: Cluster, name: str = "backup") -> None:
@@ -37,9 +38,13 @@ def as_it_is_now(channel: Channel) -> Channel:
 def restore_all(cluster: Cluster, kind: Kind = "images", name: str = "backup", blocks: int = 0) -> None:
     """A blackout of that many blocks, which spares the gateway."""
     time.sleep(0.5)
+    if kind == "marked images":
+        cluster.await_marks()
     cluster.kill(*ALL, power_cut=True)
     for replica in ALL:
-        swap_disk(cluster, replica, keep_as="real", put_back=name, with_witness=kind == "images")
+        swap_disk(cluster, replica, keep_as="real", put_back=name, with_witness=kind != "stores")
+        if kind == "images":
+            restore_mark(cluster, replica, name)
     if blocks:
         cluster.chain.mine(blocks)
     cluster.start(*ALL)
@@ -76,7 +81,7 @@ def return_real_disks(cluster: Cluster, *replicas: int, kind: Kind = "images", r
     for replica in replicas:
         until(has_caught_up, "every replica to catch up")
         cluster.kill(replica, power_cut=reboots)
-        swap_disk(cluster, replica, f"old-{time.monotonic_ns()}", "real", with_witness=kind == "images")
+        swap_disk(cluster, replica, f"old-{time.monotonic_ns()}", "real", with_witness=kind != "stores")
         cluster.start(replica)
 
 

@@ -98,6 +98,7 @@ fn roll_the_cluster_back(node: &mut Node) -> Result<(u64, Backup, Vec<u8>)> {
     node.kill();
     all(|replica| Op::PowerOff { replica })?;
     all(|replica| Op::Restore { replica })?;
+    cluster.restore_marks()?;
     all(|replica| Op::Start { replica })?;
     until("the cluster", || lab::is_ready(cluster.observer()))?;
     // A client learns that they are trusted only from its next ping.

@@ -56,6 +56,7 @@ fn a_peer_s_secret_stops_every_close() {
     writer.shutdown();
     apply(&site, 0..5, |replica| Op::PowerOff { replica });
     apply(&site, 0..5, |replica| Op::Restore { replica });
+    site.cluster.restore_marks().unwrap();
     apply(&site, 0..5, |replica| Op::Start { replica });
     site.run("status --wait 90").output();
 

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use walkdir::WalkDir;
 
-use super::process::Process;
+use super::{marks::Mark, process::Process};
 
 const STORE: &str = "store";
 /// A replica can tell a copy of its witness from the file itself. A disk's image brings back that very file, so a
@@ -19,6 +19,7 @@ const WITNESS_BYTES: &str = "witness-bytes";
 pub struct Machine {
     pub process: Process,
     pub disks: Disks,
+    pub mark: Mark,
 }
 
 impl Machine {
@@ -31,7 +32,7 @@ impl Machine {
     pub fn snapshot(&mut self, store_only: bool) -> Result<()> {
         let was_paused = self.process.is_paused();
         self.process.pause()?;
-        let copied = self.disks.snapshot(store_only);
+        let copied = self.disks.snapshot(store_only).and_then(|()| self.mark.copy_to(&self.disks.snapshot));
         if !was_paused {
             self.process.resume()?;
         }
@@ -124,6 +125,7 @@ mod tests {
         let process = Process::new("sleep".into(), vec!["60".into()], at("log"), 0);
         let mut machine = Machine {
             process,
+            mark: Mark { folder: at("marks"), slot: 0 },
             disks: Disks {
                 data: at("data"),
                 witness: at("witness"),

@@ -3,6 +3,7 @@
 pub(crate) mod bundles;
 mod janitor;
 pub(crate) mod machine;
+mod marks;
 pub(crate) mod network;
 mod ports;
 pub(crate) mod process;
@@ -22,6 +23,7 @@ use wire::{ClusterFile, Member};
 pub use self::{bundles::fee_script, janitor::Janitor, ports::Ports, process::Process};
 use self::{
     machine::{Disks, Machine},
+    marks::Mark,
     network::{Host, Network},
     site::Site,
 };
@@ -102,6 +104,7 @@ impl Cluster {
             };
             Mutex::new(Machine {
                 disks,
+                mark: Mark { folder: home.join("marks"), slot: index as u8 },
                 process: site.process(&name, &options.binary, &[&"replica", &"--dir", &bundle]),
             })
         });
