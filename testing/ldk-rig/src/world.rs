@@ -56,6 +56,7 @@ pub struct Books {
     /// Why B has closed a channel for a message of its peer's.
     pub objections_of_b: HashMap<ChannelId, String>,
     pub takes_zero_conf: bool,
+    pub failed_splices: usize,
     /// What LDK has called spendable for B, with each channel.
     pub outputs_of_b: Vec<(ChannelId, SpendableOutputDescriptor)>,
 }
@@ -377,6 +378,7 @@ fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &C
             Some(has_arrived) => *has_arrived = true,
             None => node.claim(purpose.preimage().context("the payment has no preimage")?),
         },
+        Event::SpliceFailed { .. } => books.failed_splices += 1,
         Event::HTLCIntercepted { payment_hash, .. } => drop(books.intercepted.insert(payment_hash)),
         Event::PaymentPathFailed {
             failure:

@@ -3,6 +3,7 @@
 mod closes;
 #[macro_use]
 mod pass_on;
+mod splices;
 mod stale_offers;
 mod unheard;
 
@@ -91,6 +92,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         let take = || self.manager.get_cm().get_and_clear_pending_msg_events();
         let mut messages =
             self.desk.commits.as_ref().map_or_else(take, |commits| commits.completions.ask(take));
+        splices::drop_acks(&mut messages);
         self.desk.end_keyless_openings(&mut messages, self.manager.get_cm());
         self.desk.limiting.terms.lower_our_slots(&mut messages, self.manager.get_cm());
         for message in &messages {
@@ -286,6 +288,18 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
             (accept.clone(), self.manager.get_cm().list_channels_with_counterparty(&peer));
         self.desk.limiting.terms.lower_slots_in_accept(&mut accept, Side::Counterparty, &channels);
         self.ldk().handle_accept_channel(peer, &accept);
+    }
+
+    fn handle_splice_init(&self, peer: PublicKey, init: &msgs::SpliceInit) {
+        let _exclusive = self.holding_cells.write();
+        splices::take_and_abort(self.manager.get_cm(), peer, init);
+        self.has_cells_to_free.store(true, Ordering::Relaxed);
+    }
+
+    fn handle_splice_ack(&self, peer: PublicKey, ack: &msgs::SpliceAck) {
+        let _shared = self.holding_cells.read_recursive();
+        splices::abort(self.manager.get_cm(), peer, ack.channel_id);
+        self.has_cells_to_free.store(true, Ordering::Relaxed);
     }
 
     fn handle_revoke_and_ack(&self, peer: PublicKey, revocation: &msgs::RevokeAndACK) {

@@ -19,8 +19,8 @@ macro_rules! pass_on {
     };
 }
 
-/// All that can neither open or close a channel, show a secret of ours, nor add, sign for or free an HTLC. Dual funding and
-/// splices could, and LDK refuses both unless it is told otherwise.
+/// All that can neither open or close a channel, show a secret of ours, nor add, sign for or free an HTLC. Dual funding
+/// could, and LDK refuses that unless it is told otherwise.
 macro_rules! pass_on_all_but_updates {
     ($inner:ident) => {
         pass_on! { $inner:
@@ -32,8 +32,7 @@ macro_rules! pass_on_all_but_updates {
             handle_peer_storage(msgs::PeerStorage),
             handle_peer_storage_retrieval(msgs::PeerStorageRetrieval),
             handle_stfu(&msgs::Stfu),
-            handle_splice_init(&msgs::SpliceInit),
-            handle_splice_ack(&msgs::SpliceAck),
+
             handle_splice_locked(&msgs::SpliceLocked),
             handle_tx_add_input(&msgs::TxAddInput),
             handle_tx_add_output(&msgs::TxAddOutput),

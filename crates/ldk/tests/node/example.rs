@@ -32,7 +32,6 @@ use lightning::{
     sign::KeysManager,
 };
 use lightning_block_sync::BlockSource;
-use wire::Member;
 
 const SAT: u64 = 100_000;
 const PUSHED_SAT: u64 = CHANNEL_SAT / 2;
@@ -71,7 +70,7 @@ fn start(world: &mut World<KeysManager>, folder: &Path) -> Result<(Router, Publi
         "--bitcoind",
         bitcoind,
     ]);
-    command.arg("--bundle").arg(world.cluster.bundle(Member::Node)).current_dir(folder);
+    command.arg("--bundle").arg(world.cluster.node_bundle()).current_dir(folder);
     let log = if world.b_identity.verbose { Stdio::inherit() } else { Stdio::null() };
     let mut router = Router { process: command.stdout(Stdio::piped()).stderr(log).spawn()? };
     let mut line = String::new();

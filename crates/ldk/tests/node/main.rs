@@ -1,5 +1,5 @@
 //! A guarded LDK node between two stock ones, on five replica processes. A pays C through B.
-//! `LDK_LOG=1` prints their logs.
+//! `LDK_LOG=1` prints their logs, and `LDK_ADDED_NODE=1` gives B a bundle from `node add` in every scene.
 
 mod adopted_backups;
 mod block_sources;
@@ -25,11 +25,12 @@ mod refunds;
 mod repeats;
 mod restores;
 mod spikes;
+mod splices;
 mod store;
 mod unordered_closes;
 mod waiting_closes;
 
-use std::{num::NonZero, sync::Arc, thread};
+use std::{env, num::NonZero, sync::Arc, thread};
 
 use anyhow::Result;
 use clap::Parser;
@@ -49,10 +50,13 @@ enum Role {
 }
 
 fn trial(name: &str, test: fn(&Arc<Cluster>) -> Result<()>, limits: Limits) -> Trial {
+    // A third of the scenes, whatever their subject.
+    let is_added = name.len().is_multiple_of(3) || env::var_os("LDK_ADDED_NODE").is_some();
     Trial::test(name, move || {
         let adjust = |options: &mut lab::ClusterOptions| {
             (options.partitions, options.chain_cuts) = (true, true);
             (options.channels, options.limits) = (0, limits);
+            options.added_node = is_added.then(|| "paris".parse().expect("it is a valid name"));
         };
         local_cluster::run(adjust, |cluster, _| test(cluster)).map_err(|cause| format!("{cause:#}").into())
     })
@@ -266,6 +270,8 @@ fn main() -> Result<()> {
         full_disks::an_adopted_channel_is_closed_and_no_successor_resumes_it,
         restores::the_real_disks_end_the_doubt_of_an_adopted_proof,
         example::forwards_is_replaced_and_closes,
+        splices::the_nodes_own_is_aborted,
+        splices::a_peers_is_aborted_whatever_the_nodes_setting,
     ];
     libtest_mimic::run(&arguments, trials).exit()
 }

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use quorum::Trust;
 use simchain::Control;
 use trace::{Op, REPLICAS, record::Usage};
-use wire::{ClusterFile, Member};
+use wire::{ClusterFile, Member, NodeName};
 
 pub use self::{bundles::fee_script, janitor::Janitor, ports::Ports, process::Process};
 use self::{
@@ -44,6 +44,8 @@ pub struct ClusterOptions {
     /// For the cluster file.
     pub exclude_after: Option<Duration>,
     pub limits: policy::Limits,
+    /// [`Cluster::node`] is then added under this name, and the observer looks at its channels.
+    pub added_node: Option<NodeName>,
     /// Leaves `cluster/` behind.
     pub keep: bool,
 }
@@ -59,6 +61,7 @@ impl ClusterOptions {
             chain_cuts: false,
             exclude_after: None,
             limits: policy::Limits::default(),
+            added_node: None,
             keep: false,
         }
     }
@@ -93,6 +96,12 @@ impl Cluster {
             bundles::route(home, &layout, site.chain_address, network, options)?;
         }
 
+        let mut observer = Operator::start(&observer)?;
+        if let Some(name) = options.added_node {
+            wire::add_node(home, name)?;
+            observer = observer.of_node(name.id());
+        }
+
         let machines = std::array::from_fn(|index| {
             let name = Member::Replica(index as u8).to_string();
             let bundle = home.join(&name);
@@ -114,7 +123,7 @@ impl Cluster {
             _ports: ports,
             options: options.clone(),
             fee_script: bundles::fee_script(home)?,
-            observer: Operator::start(&observer)?,
+            observer,
             site,
             layout,
         };
@@ -143,7 +152,12 @@ impl Cluster {
 
     /// What a [`client::Writer`] connects with.
     pub fn node(&self) -> Result<ClientConfig> {
-        Ok(ClientConfig::load(&self.bundle(Member::Node))?)
+        Ok(ClientConfig::load(&self.node_bundle())?)
+    }
+
+    pub fn node_bundle(&self) -> PathBuf {
+        let added = self.options.added_node.map(|name| self.site.home.join(name.as_str()));
+        added.unwrap_or_else(|| self.bundle(Member::Node))
     }
 
     /// An operator that no partition cuts off.

@@ -107,6 +107,8 @@ impl ChannelMessageHandler for Unruly {
     }
 
     pass_on! { stock:
+        handle_splice_init(&msgs::SpliceInit),
+        handle_splice_ack(&msgs::SpliceAck),
         handle_update_add_htlc(&msgs::UpdateAddHTLC),
         handle_update_fulfill_htlc(msgs::UpdateFulfillHTLC),
         handle_update_fail_htlc(&msgs::UpdateFailHTLC),

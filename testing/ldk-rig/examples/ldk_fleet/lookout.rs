@@ -32,6 +32,8 @@ impl ChannelMessageHandler for Lookout {
     }
 
     pass_on! { ldk:
+        handle_splice_init(&msgs::SpliceInit),
+        handle_splice_ack(&msgs::SpliceAck),
         handle_channel_reestablish(&msgs::ChannelReestablish),
         handle_commitment_signed(&msgs::CommitmentSigned),
         handle_revoke_and_ack(&msgs::RevokeAndACK),
