@@ -72,6 +72,11 @@ class Writer:
         self._stub.MayForward(pb.MayForwardRequest(htlcs=htlcs), self._timeout)
 
     @typed_errors()
+    def may_settle(self, htlcs: Iterable[pb.Htlc] = ()) -> None:
+        """Raises `Refused` if the cluster could not collect these received HTLCs of a payment on chain."""
+        self._stub.MaySettle(pb.MaySettleRequest(htlcs=htlcs), self._timeout)
+
+    @typed_errors()
     def save_facts(
         self, channel: int, preimages: Iterable[bytes] = (), revocations: Iterable[pb.Revocation] = ()
     ) -> pb.SaveFactsResponse:

@@ -73,6 +73,10 @@ class Writer:
         """Raises `Refused` if the cluster could not defend these offered HTLCs on chain."""
         await _call(self._stub.MayForward(pb.MayForwardRequest(htlcs=htlcs), timeout=self._timeout))
 
+    async def may_settle(self, htlcs: Iterable[pb.Htlc] = ()) -> None:
+        """Raises `Refused` if the cluster could not collect these received HTLCs of a payment on chain."""
+        await _call(self._stub.MaySettle(pb.MaySettleRequest(htlcs=htlcs), timeout=self._timeout))
+
     async def save_facts(
         self, channel: int, preimages: Iterable[bytes] = (), revocations: Iterable[pb.Revocation] = ()
     ) -> pb.SaveFactsResponse:

@@ -161,13 +161,15 @@ def test_a_failure_that_the_gateway_did_not_report_is_unknown(cluster: Cluster) 
     assert failure.value.code == grpc.StatusCode.UNAVAILABLE
 
 
-def test_a_forward_is_declined_while_the_fee_wallet_is_empty(cluster: Cluster) -> None:
+@pytest.mark.parametrize("direction", [pb.Htlc.DIRECTION_OFFERED, pb.Htlc.DIRECTION_RECEIVED])
+def test_a_forward_or_a_payment_is_declined_while_the_fee_wallet_is_empty(
+    cluster: Cluster, direction: "pb.Htlc.Direction.ValueType"
+) -> None:
     writer = Writer(cluster.start_gateway())
-    htlc = pb.Htlc(
-        direction=pb.Htlc.DIRECTION_OFFERED, amount_msat=50_000_000, payment_hash=bytes(32), cltv_expiry=900
-    )
+    htlc = pb.Htlc(direction=direction, amount_msat=50_000_000, payment_hash=bytes(32), cltv_expiry=900)
+    ask = writer.may_forward if direction == pb.Htlc.DIRECTION_OFFERED else writer.may_settle
     with pytest.raises(quorumwatch.Refused) as refusal:
-        writer.may_forward([htlc])
+        ask([htlc])
     # Replicas that have only just started may not have read the chain yet.
     assert refusal.value.cause in (pb.CAUSE_FORWARD_FEE_WALLET, pb.CAUSE_FORWARD_CHAIN_UNKNOWN)
 

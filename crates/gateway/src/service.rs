@@ -110,6 +110,13 @@ fn read_out<T: prost::Message>(call: &Call, answer: T) -> Answer<T> {
     Ok(answer.into())
 }
 
+fn asked_htlcs(htlcs: Vec<pb::Htlc>) -> Result<Vec<channel::Htlc>, tonic::Status> {
+    if htlcs.len() > MAX_HTLCS {
+        return Err(refused(Refusal::BadRequest(format!("a call may have up to {MAX_HTLCS} HTLCs"))));
+    }
+    Ok(field("htlcs", htlcs)?)
+}
+
 #[tonic::async_trait]
 impl pb::gateway_server::Gateway for Service {
     type BatchStream = batch::Results;
@@ -165,13 +172,15 @@ impl pb::gateway_server::Gateway for Service {
     }
 
     async fn may_forward(&self, request: Request<pb::MayForwardRequest>) -> Answer<pb::MayForwardResponse> {
-        let htlcs: Vec<_> = field("htlcs", request.into_inner().htlcs)?;
-        if htlcs.len() > MAX_HTLCS {
-            return Err(refused(Refusal::BadRequest(format!("a call may have up to {MAX_HTLCS} HTLCs"))));
-        }
-        let writer = self.writer()?;
+        let (htlcs, writer) = (asked_htlcs(request.into_inner().htlcs)?, self.writer()?);
         self.turns.forwards.pass(|| writer.may_forward(htlcs)).await?;
         Ok(pb::MayForwardResponse {}.into())
+    }
+
+    async fn may_settle(&self, request: Request<pb::MaySettleRequest>) -> Answer<pb::MaySettleResponse> {
+        let (htlcs, writer) = (asked_htlcs(request.into_inner().htlcs)?, self.writer()?);
+        self.turns.forwards.pass(|| writer.may_settle(htlcs)).await?;
+        Ok(pb::MaySettleResponse {}.into())
     }
 
     async fn save_facts(&self, request: Request<pb::SaveFactsRequest>) -> Answer<pb::SaveFactsResponse> {

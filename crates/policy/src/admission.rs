@@ -66,7 +66,7 @@ pub enum OverLimit {
     LimitsTooHigh { fee_sat: u64, limit_sat: u64 },
 }
 
-/// Why the holder may not offer an HTLC now. It fails the incoming one back, and nothing closes.
+/// Why the holder may not offer an HTLC now, or settle a payment. It fails the incoming one back, and nothing closes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Undefended {
     #[error("the fee wallet holds {held_sat} sat, and would need {needed_sat} sat to defend it")]
@@ -83,7 +83,9 @@ pub enum Undefended {
         "the holder would offer more small HTLCs on the onward channel than its balance there can confirm"
     )]
     OnwardPadded,
-    #[error("it has expired at the cluster's height, so the node's view of the chain is behind")]
+    #[error(
+        "it has expired at the cluster's height, or is about to, so the node's view of the chain is behind"
+    )]
     Expired,
 }
 

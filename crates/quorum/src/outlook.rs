@@ -106,6 +106,12 @@ impl Cover {
         2 * (close_sat + outputs * self.prices.output_sat()) + self.prices.claims_sat(offers.into_iter())
     }
 
+    /// Of a payment to the node with these parts. Each may have come on a channel of its own.
+    pub fn cost_of_payment(&self, parts_sat: impl Iterator<Item = u64>) -> u64 {
+        let listed = parts_sat.filter(|sat| *sat >= DUST_SAT);
+        listed.map(|sat| self.close_sat + self.prices.output_sat() + self.prices.claim_sat(sat, true)).sum()
+    }
+
     /// What the wallet must hold to take on this much more.
     pub fn wanted_sat(&self, more_sat: u64) -> u64 {
         Self::with_margin(self.needed_sat.saturating_add(more_sat))

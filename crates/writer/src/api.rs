@@ -54,6 +54,8 @@ pub enum Operation {
     },
     /// Succeeds if the cluster could defend these offered HTLCs on chain, and books what that would cost.
     MayForward(Vec<Htlc>),
+    /// The same for the received HTLCs of a payment whose preimage the node is about to release.
+    MaySettle(Vec<Htlc>),
     /// From now on no step is refused for its forwards, since the node asks beforehand.
     AskBeforeForwarding,
     /// Begins a takeover that was held.

@@ -1,4 +1,4 @@
-//! Whether the cluster could defend more forwards on chain.
+//! Whether the cluster could defend more forwards, or payments to the node, on chain.
 //!
 //! The replicas measure the fee wallet's need about twice a second, and a flood is quicker than that. So the
 //! writer adds what it has admitted since. That may count a forward twice, so it only ever makes one wait.
@@ -29,6 +29,9 @@ const PROMISE_LASTS: Duration = Duration::from_secs(2);
 /// A smaller HTLC may be trimmed, so that no step ever lists it.
 const SURELY_LISTED_SAT: u64 = 1_000;
 
+/// One for the close, and one for the claim.
+const BLOCKS_TO_CLAIM: u32 = 2;
+
 /// As many as steps may wait.
 const MAX_QUESTIONS: usize = 16_384;
 
@@ -37,6 +40,15 @@ pub(super) enum Verdict {
     Defended(u64),
     Wait,
     Refused(Undefended),
+}
+
+/// What a caller has asked beforehand.
+struct Question {
+    ticket: Ticket,
+    /// Forwards are offered, and a payment's parts are received.
+    direction: Direction,
+    htlcs: Vec<Htlc>,
+    since: Time,
 }
 
 /// Costs, each until the time from which a measure counts it.
@@ -61,8 +73,7 @@ pub(super) struct Forwards {
     refusing_until: Time,
     /// When this writer's epoch began. What an earlier one admitted shows only in a later measure.
     pub took_over_at: Time,
-    /// The callers that have asked beforehand, and when.
-    questions: VecDeque<(Ticket, Vec<Htlc>, Time)>,
+    questions: VecDeque<Question>,
 }
 
 impl Bookings {
@@ -94,18 +105,32 @@ impl Forwards {
     ) -> Verdict {
         self.grants.end_lapsed(now);
         let new = self.grants.lacking(htlcs);
-        if new.is_empty() { Verdict::Defended(0) } else { self.judge(now, since, &new, onward) }
+        if new.is_empty() {
+            Verdict::Defended(0)
+        } else {
+            self.judge(now, since, Direction::Offered, &new, onward)
+        }
     }
 
     /// Judges HTLCs that were first put to it at `since`. Only a step has the `onward` commitment that lists them.
     ///
-    /// None stand for any one forward, and book nothing. That question is asked again and again while forwards go on,
+    /// None stand for any one, and book nothing. That question is asked again and again while forwards go on,
     /// so it does not wait for a newer measure to bear the last one out.
-    fn judge(&self, now: Time, since: Time, htlcs: &[Htlc], onward: Option<&Commitment>) -> Verdict {
-        if htlcs.iter().any(|htlc| self.outlooks.is_closed(prefix(&htlc.payment_hash))) {
+    fn judge(
+        &self,
+        now: Time,
+        since: Time,
+        direction: Direction,
+        htlcs: &[Htlc],
+        onward: Option<&Commitment>,
+    ) -> Verdict {
+        let is_forward = direction == Direction::Offered;
+        // A payment's hash may be on a closed channel from an attempt that failed, and no refund depends on that.
+        if is_forward && htlcs.iter().any(|htlc| self.outlooks.is_closed(prefix(&htlc.payment_hash))) {
             return Verdict::Refused(Undefended::IncomingClosed);
         }
-        if htlcs.iter().any(|htlc| Some(htlc.cltv_expiry) <= self.height) {
+        let too_late = self.height.map(|height| if is_forward { height } else { height + BLOCKS_TO_CLAIM });
+        if htlcs.iter().any(|htlc| Some(htlc.cltv_expiry) <= too_late) {
             return Verdict::Refused(Undefended::Expired);
         }
         let may_wait = now < since + LONGEST_WAIT;
@@ -123,9 +148,15 @@ impl Forwards {
         if onward.is_some_and(|onward| padding::offers_too_many_small(onward, output_sat)) {
             return Verdict::Refused(Undefended::OnwardPadded);
         }
-        let booked_sat = cover.cost_of_offers(htlcs);
-        let cost_sat =
-            if htlcs.is_empty() { cover.cost_of_forwards([u64::MAX].into_iter()) } else { booked_sat };
+        let (booked_sat, any_one_sat) = if is_forward {
+            (cover.cost_of_offers(htlcs), cover.cost_of_forwards([u64::MAX].into_iter()))
+        } else {
+            (
+                cover.cost_of_payment(htlcs.iter().map(Htlc::amount_sat)),
+                cover.cost_of_payment([u64::MAX].into_iter()),
+            )
+        };
+        let cost_sat = if htlcs.is_empty() { any_one_sat } else { booked_sat };
         let uncounted_sat = self.in_flight_sat
             + self.grants.booked_sat
             + self.saved.since(as_of)
@@ -184,10 +215,11 @@ impl Forwards {
         cost_sat
     }
 
-    /// The steps of a node that always asks first are not judged, so it needs no grants.
-    fn grant(&mut self, now: Time, htlcs: &[Htlc], mut cost_sat: u64) {
+    /// Nothing that settles a payment is judged, nor any step of a node that always asks first. Those need no grants.
+    fn grant(&mut self, now: Time, Question { direction, htlcs, .. }: &Question, mut cost_sat: u64) {
         let each_sat = cost_sat / htlcs.len().max(1) as u64;
-        for htlc in htlcs.iter().filter(|_| self.node == Node::TakesBack) {
+        for htlc in htlcs.iter().filter(|_| self.node == Node::TakesBack && *direction == Direction::Offered)
+        {
             let booked_sat = if htlc.amount_sat() < SURELY_LISTED_SAT { 0 } else { each_sat };
             self.grants.add(now, *htlc, booked_sat);
             cost_sat -= booked_sat;
@@ -203,10 +235,17 @@ impl Forwards {
         }
     }
 
-    pub fn ask_beforehand(&mut self, link: &mut Link, ticket: Ticket, htlcs: Vec<Htlc>) -> Result<(), Error> {
+    pub fn ask_beforehand(
+        &mut self,
+        link: &mut Link,
+        ticket: Ticket,
+        direction: Direction,
+        htlcs: Vec<Htlc>,
+    ) -> Result<(), Error> {
         link::admit(link.has_majority(), self.questions.len(), MAX_QUESTIONS)?;
-        if !self.try_answer(link, ticket, &htlcs, link.now) {
-            self.questions.push_back((ticket, htlcs, link.now));
+        let question = Question { ticket, direction, htlcs, since: link.now };
+        if !self.try_answer(link, &question) {
+            self.questions.push_back(question);
         }
         Ok(())
     }
@@ -218,21 +257,21 @@ impl Forwards {
     pub fn tick(&mut self, link: &mut Link) {
         self.height.take_if(|_| !link.has_majority());
         let mut questions = std::mem::take(&mut self.questions);
-        questions.retain(|(ticket, htlcs, since)| !self.try_answer(link, *ticket, htlcs, *since));
+        questions.retain(|question| !self.try_answer(link, question));
         self.questions = questions;
     }
 
     pub fn fence(&mut self, link: &mut Link) {
-        self.questions.drain(..).for_each(|(ticket, ..)| link.finish(ticket, Err(Error::Fenced)));
+        self.questions.drain(..).for_each(|question| link.finish(question.ticket, Err(Error::Fenced)));
     }
 
-    fn try_answer(&mut self, link: &mut Link, ticket: Ticket, htlcs: &[Htlc], since: Time) -> bool {
+    fn try_answer(&mut self, link: &mut Link, question: &Question) -> bool {
         self.grants.end_lapsed(link.now);
-        let result = match self.judge(link.now, since, htlcs, None) {
+        let result = match self.judge(link.now, question.since, question.direction, &question.htlcs, None) {
             Verdict::Wait if link.has_majority() => return false,
             Verdict::Wait => Err(Refusal::NoMajority.into()),
             Verdict::Defended(cost_sat) => {
-                self.grant(link.now, htlcs, cost_sat);
+                self.grant(link.now, question, cost_sat);
                 let View::Known { cover, as_of } = self.outlooks.view(link.now) else {
                     unreachable!("nothing is defended without a cover")
                 };
@@ -243,7 +282,7 @@ impl Forwards {
             }
             Verdict::Refused(cause) => Err(self.refuse(link.now, cause).into()),
         };
-        link.finish(ticket, result);
+        link.finish(question.ticket, result);
         true
     }
 }
