@@ -1,6 +1,6 @@
 # With two blocks left and one fee coin, a close that pays for itself takes that coin, and other channels' HTLCs expire
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of the operator's tools
 - Test: `closes_that_need_no_child_leave_the_only_coin_to_be_split` in `crates/claims/tests/chain/large_coins.rs`
@@ -9,4 +9,6 @@
 
 **Cause, by reading.** [The rehearsal](../last-blocks.md) takes a coin for every close, and never tries a split in the first block.
 
-**Left to try.** Nothing was tried. Rehearse also with no child for the closes that pay their own way, and a split beside them. A rise in that block would then lose all three.
+**Fix.** [Coins follow obligations](../insured-rate.md): the coin is split when the HTLCs come, and not when they fall due. Each close then has its own, whether or not it needs a child.
+
+**What stays.** An outage that begins before the HTLCs come leaves the coin whole. No payment or forward is admitted during it.

@@ -1,6 +1,6 @@
 # In a short fee wallet, a batch that went out under the going rate can keep its coins from the HTLCs that they could still win
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: the developers
 - Test: `a_batch_that_went_out_too_cheap_is_replaced_by_the_part_that_the_wallet_can_pay_for` in `crates/claims/tests/chain/last_blocks.rs`
@@ -9,4 +9,4 @@
 
 **Cause, from a trace of a like scene.** The coins of a divided batch stay with the part that has its first input (`is_heir` in `broadcaster/attempts.rs`), but the richest part is the one that replaces it (`replaces_batch`). Here the first was the thirteenth HTLC, which took the old fee for its own and rested.
 
-**Left to try.** Giving the coins to the part that replaces the batch, or not sending a claim under the going rate while it has blocks to spare. No fix has been tried.
+**Fix.** The coins go to the part that replaces the batch: one that is funded, and of those the richest.

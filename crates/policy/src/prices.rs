@@ -16,7 +16,8 @@ impl HtlcBatch {
     pub fn of(direction: Direction, expiry: u32, sat: u64) -> Self {
         Self {
             lock_time: (direction == Direction::Offered).then_some(expiry),
-            size_class: Self::size_class(sat),
+            // No peer can pin a claim by preimage before the expiry, so no small HTLC climbs at a large one's cost.
+            size_class: if direction == Direction::Received { 0 } else { Self::size_class(sat) },
         }
     }
 

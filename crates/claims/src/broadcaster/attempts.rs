@@ -416,6 +416,11 @@ impl Engine {
     /// Brings the claim's entry up to date with the mempool.
     fn take_sighting(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Draft> {
         let split = self.pending.split().map(|split| (split.outpoints.clone(), split.weight));
+        let heir = claim.key.channel.and_then(|id| {
+            let parts =
+                self.pending.of_channel(id).filter(|part| sighting.inputs.contains(&part.claim.outpoints[0]));
+            parts.max_by_key(|part| (part.funded, part.claim.stake.value())).map(|part| part.claim.key)
+        });
         let entry = self.pending.current(claim)?;
         let rate_before = entry.rate_paid();
         // A replica that lost a race with another has not been outbid.
@@ -453,9 +458,8 @@ impl Engine {
         let is_worth_it = waited <= most_misses || !claim.is_penalty && !claim.stake.contested.is_empty();
         let is_due = draft.was_skipped && is_worth_it || paid.is_some() && paid == entry.to_echo;
         draft.standing.needs_announcing = is_due && is_whole && !sighting.inputs.is_empty();
-        // The coins of a transaction that is being split stay with one part, or the parts would conflict.
-        let is_heir = claim.is_commitment()
-            || sighting.inputs.first().is_some_and(|first| claim.outpoints.contains(first));
+        // The coins of a transaction that is being split stay with the part that replaces it, or the parts would conflict.
+        let is_heir = claim.is_commitment() || heir == Some(claim.key);
         let inputs = sighting.inputs.iter().filter(|_| claim.takes_coins() && is_heir);
         let claimed = if claim.is_commitment() { 1 } else { claim.outpoints.len() };
         entry.coins_seen = inputs.clone().count().saturating_sub(claimed);

@@ -1,13 +1,14 @@
 //! Every channel's obligations, with running sums, so that a change costs only the channel that it touches.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bitcoin::FeeRate;
 use channel::{ChannelName, NodeId};
 use policy::Prices;
 use quorum::Cover;
 
-use crate::plan::obligations::{Close, Obligations, Title, value_sat};
+use crate::plan::obligations::{Close, Obligations, Title, count_batches, value_sat};
 use crate::resolver::rush::Crowd;
 
 /// A reservation allows for a claim's premium, or for a rise in fees.
@@ -49,6 +50,8 @@ pub(crate) struct Sums {
     pub stress_sat: u64,
     /// How many closes that includes.
     pub closes: u64,
+    /// The transactions that they may need in one block, each of which takes a coin.
+    pub transactions: u64,
     /// What the ledger reserves if the wallet has enough.
     pub reserved_sat: u64,
     /// The closes that are not worth their HTLCs of ours, and would be worth a received one whose preimage may come.
@@ -98,6 +101,7 @@ impl Sums {
             worst_sat: channel.cost_sat(rates.stress(), htlcs()),
             stress_sat: channel.admitted_cost_sat(rates.stress()),
             closes: u64::from(ours().next().is_some() && matches!(channel.close, Close::Unconfirmed { .. })),
+            transactions: count_batches(worthwhile.clone()),
             reserved_sat,
             incoming_sat: if may_be_incoming { close_sat } else { 0 },
             against_pins_sat: value_sat(worthwhile.filter(|htlc| htlc.is_overdue)),
@@ -112,6 +116,7 @@ impl Sums {
             worst_sat: change(self.worst_sat, other.worst_sat),
             stress_sat: change(self.stress_sat, other.stress_sat),
             closes: change(self.closes, other.closes),
+            transactions: change(self.transactions, other.transactions),
             reserved_sat: change(self.reserved_sat, other.reserved_sat),
             incoming_sat: change(self.incoming_sat, other.incoming_sat),
             against_pins_sat: change(self.against_pins_sat, other.against_pins_sat),
@@ -144,6 +149,13 @@ impl Exposure {
     pub fn nearly_expired(&self, height: u32) -> BTreeSet<(ChannelName, u32)> {
         let near = self.last_blocks.range((height + 1, ChannelName::MIN)..(height + 4, ChannelName::MIN));
         near.map(|(last, id)| (*id, *last)).collect()
+    }
+
+    pub fn has_last_block_in(&self, heights: Range<u32>) -> bool {
+        self.last_blocks
+            .range((heights.start, ChannelName::MIN)..(heights.end, ChannelName::MIN))
+            .next()
+            .is_some()
     }
 
     /// Those that may have claims, or are about to.

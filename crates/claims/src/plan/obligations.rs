@@ -260,3 +260,9 @@ impl Obligations {
 pub(crate) fn value_sat<'a>(htlcs: impl Iterator<Item = &'a Obligation>) -> u64 {
     htlcs.map(|htlc| htlc.sat).sum()
 }
+
+/// The transactions that these HTLCs take, given batch by batch.
+pub(crate) fn count_batches<'a>(htlcs: impl Iterator<Item = &'a Obligation>) -> u64 {
+    let mut last = None;
+    htlcs.filter(|htlc| last.replace(htlc.batch()) != last).count() as u64
+}

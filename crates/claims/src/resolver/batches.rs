@@ -282,9 +282,15 @@ impl Grouping<'_> {
     }
 
     fn likeness(&self, output: &Claimable, worth: Worth) -> Bond {
-        // A penalty pays little more than the going rate, so the sizes matter only among those that wait.
-        let size_class =
-            if self.is_penalty && worth != Worth::TooLittle { 0 } else { size_class(output.swept.value) };
+        // A penalty pays little more than the going rate, so the sizes matter only among those that wait. So does a
+        // claim by preimage on our commitment, until the peer can pin it.
+        let is_by_preimage = output.path == Path::HtlcTransaction { lock_time: 0 }
+            && output.due.is_some_and(|due| due + PREIMAGE_MARGIN > self.height);
+        let size_class = if (self.is_penalty || is_by_preimage) && worth != Worth::TooLittle {
+            0
+        } else {
+            size_class(output.swept.value)
+        };
         let span = if matches!(output.path, Path::HtlcTransaction { .. }) {
             HTLC_TRANSACTION_SPAN
         } else {

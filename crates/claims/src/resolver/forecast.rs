@@ -19,7 +19,7 @@ use crate::resolver::case::Case;
 use crate::resolver::cover::CoverReport;
 use crate::resolver::reserve::{Reserve, prices_at};
 use crate::resolver::rush::Rush;
-use crate::tracker::deadlines::BURIED;
+use crate::tracker::deadlines::{BURIED, RECEIVED_LEAD};
 
 /// Open channels that have changed are counted in rounds, since most HTLCs are gone again by the next.
 const ROUND_EVERY: Duration = Duration::from_millis(500);
@@ -36,6 +36,8 @@ pub(crate) struct Forecast {
     pub ledger: Ledger,
     is_ledger_outdated: bool,
     pub rush: Option<Rush>,
+    /// The coins that the HTLCs lacked when the last round ended.
+    coins_missing: u64,
     pub cover: CoverReport,
     /// The exposure counts every record that had come by then.
     pub as_of: Option<Time>,
@@ -86,6 +88,11 @@ impl Engine {
     }
 
     fn end_round(&mut self, began: Time) {
+        let missing =
+            self.coins_for_htlcs().map_or(0, |(wanted, least)| self.wallet.coins_missing(wanted, least));
+        if std::mem::replace(&mut self.forecast.coins_missing, missing) < missing {
+            self.attempts.wallet_changed();
+        }
         let forecast = &mut self.forecast;
         (forecast.as_of, forecast.next_step) = (Some(began), began + ROUND_EVERY);
         forecast.cover.report_at_once();
@@ -177,6 +184,18 @@ impl Engine {
             needed_sat,
         )
         .coins
+    }
+
+    /// A coin serves one transaction a block, and an outage may leave no block for a split. So the wallet keeps one for
+    /// each transaction that our HTLCs could need at once, and a spare, each large enough for a claim at the insured
+    /// rate. `None` once an HTLC calls for its close: the plan then splits for the claims themselves.
+    pub(crate) fn coins_for_htlcs(&self) -> Option<(u64, Amount)> {
+        let Forecast { exposure, mass_close, .. } = &self.forecast;
+        let (transactions, height) = (exposure.sums().transactions, self.tracker.height());
+        let is_calm = !exposure.has_last_block_in(height + 1..height + RECEIVED_LEAD + 2);
+        let claim_sat = Prices::at_sat_vb(mass_close.feerate_sat_vb.into()).claim_sat(u64::MAX, true);
+        let least = Amount::from_sat(claim_sat.max(2 * exposure.rates().going.close_sat(0)));
+        (self.keeps_reserve && transactions > 0 && is_calm).then_some((transactions + 1, least))
     }
 
     /// No withdrawal leaves less.

@@ -189,8 +189,10 @@ fn a_split_is_replaced_when_more_claims_wait_for_it() {
 #[test]
 fn with_no_block_left_for_a_split_the_only_coin_wins_one_htlc() {
     let mut world = world_at(20, &[700_000]);
+    world.set_chain_outage(true);
     let debts = Debts::new(&mut world, 2, 900_000, 30);
     world.wait(6_000);
+    world.set_chain_outage(false);
     world.leap(28);
     assert_eq!(debts.won(&mut world), 1);
 }
@@ -199,8 +201,10 @@ fn with_no_block_left_for_a_split_the_only_coin_wins_one_htlc() {
 fn in_their_last_block_closes_leave_change_that_pays_for_their_claims() {
     // At the going rate a close takes 9,400 sat, and its claim 5,600.
     let mut world = world_at(20, &[vec![20_000; 15], vec![300_000]].concat());
+    world.set_chain_outage(true);
     let debts = Debts::new(&mut world, 16, 900_000, 30);
     world.wait(6_000);
+    world.set_chain_outage(false);
     world.leap(28);
     assert_eq!(debts.won(&mut world), 16);
 }
@@ -274,5 +278,5 @@ fn closes_that_need_no_child_leave_the_only_coin_to_be_split() {
     world.wait(15_000);
     world.mine_slowly_to(expiry);
     let claimed: usize = ids.into_iter().map(|id| won(&mut world, id, 500_000, expiry)).sum();
-    open_bug::expect_failure!("needless-child-takes-the-split", claimed, right: 3, today: 1);
+    assert_eq!(claimed, 3);
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use channel::ChannelName;
-use quorum::replicas;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -16,6 +15,22 @@ use crate::shortages::{owing, owing_until, won};
 const CLOSE_VB: u64 = 461 + 112;
 const HTLC_VB: u64 = 43 + 166;
 
+/// When it begins.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Outage {
+    /// No coin is split for them.
+    BeforeTheHtlcs,
+    AfterTheHtlcs,
+}
+use Outage::{AfterTheHtlcs, BeforeTheHtlcs};
+
+impl Outage {
+    /// For the measurements.
+    fn chosen() -> Self {
+        if std::env::var_os("EARLY_OUTAGE").is_some() { BeforeTheHtlcs } else { AfterTheHtlcs }
+    }
+}
+
 #[derive(Debug)]
 struct Scene {
     sat_vb: u64,
@@ -25,6 +40,7 @@ struct Scene {
     debts: Vec<(u64, u64, u32)>,
     coins: Vec<u64>,
     restarts: bool,
+    outage: Outage,
 }
 
 impl Scene {
@@ -46,13 +62,14 @@ impl Scene {
             (0..count).map(|_| sat / count as u64 * dice.random_range(100 - spread..=100 + spread) / 100);
         let coins = coins.collect();
         let rise = *[100, 100, 100, 105, 112, 125].choose(dice).unwrap();
-        Self { sat_vb, rise, debts, coins, restarts: dice.random() }
+        Self { sat_vb, rise, debts, coins, restarts: dice.random(), outage: Outage::chosen() }
     }
 
     /// What expires, and the fees.
     fn play(&self) -> (u64, u64) {
         let mut world = world_at(self.sat_vb as u32, &self.coins);
         let end = world.height() + 30;
+        world.set_chain_outage(self.outage == BeforeTheHtlcs);
         let open = |&(count, sat, blocks): &(u64, u64, u32)| -> (u32, ChannelName, u64, u64) {
             (end + blocks, owing(&mut world, count as usize, sat, end + blocks), count, sat)
         };
@@ -60,6 +77,7 @@ impl Scene {
         debts.sort();
         world.wait(1_000);
         (0..30).for_each(|_| _ = world.chain.mine());
+        world.set_chain_outage(false);
         if self.restarts {
             world.restart_all();
         }
@@ -71,6 +89,7 @@ impl Scene {
             world.mine_slowly_to(expiry);
             lost_sat += (count - won(&mut world, id, sat, expiry) as u64) * sat;
         }
+        world.trace();
         (lost_sat, world.fees_and_anchors().0)
     }
 }
@@ -78,8 +97,8 @@ impl Scene {
 /// One channel froze before the outage, so its close is ready while slow disks hold up the others' freezes.
 fn won_when_one_claim_is_first(coins: &[u64], count: usize, blocks_left: u32) -> usize {
     let mut world = world_at(20, coins);
+    world.set_chain_outage(true);
     let debts = Debts::new(&mut world, count, 1_000_000, 30);
-    replicas().for_each(|replica| world.machine(replica).reaches_chain = false);
     world.close(&debts.ids[..1], 6);
     world.wait(1_000);
     (blocks_left..30).for_each(|_| _ = world.chain.mine());
@@ -107,8 +126,16 @@ fn the_first_close_in_its_last_chance_leaves_enough_for_those_that_have_yet_to_f
 fn with_two_blocks_left_no_split_takes_the_only_coin() {
     let debts = vec![(2, 49_800, 2), (1, 167_160, 2), (8, 159_560, 2), (1, 402_500, 2)];
     for restarts in [false, true] {
-        let scene = Scene { sat_vb: 20, rise: 100, debts: debts.clone(), coins: vec![300_000], restarts };
+        let scene = Scene {
+            sat_vb: 20,
+            rise: 100,
+            debts: debts.clone(),
+            coins: vec![300_000],
+            restarts,
+            outage: BeforeTheHtlcs,
+        };
         assert_eq!(scene.play().0, 2 * 49_800 + 167_160 + 402_500, "{scene:?}");
+        assert_eq!(Scene { outage: AfterTheHtlcs, ..scene }.play().0, 0, "the coin is split in good time");
     }
 }
 
@@ -124,11 +151,18 @@ fn a_top_up_with_two_blocks_left_is_not_split_for_the_reserve() {
 
 /// What expires in the first blocks after an outage, at a flat 50 sat/vB. Each HTLC has a value and the blocks left to it.
 fn lost_of_mixed_expiries(coins: &[u64], debts: &[&[(u64, u32)]], blocks: u32) -> u64 {
-    lost_after_a_rise(coins, debts, blocks, 50)
+    lost_after_a_rise(coins, debts, blocks, 50, BeforeTheHtlcs)
 }
 
-fn lost_after_a_rise(coins: &[u64], debts: &[&[(u64, u32)]], blocks: u32, sat_vb: u32) -> u64 {
+fn lost_after_a_rise(
+    coins: &[u64],
+    debts: &[&[(u64, u32)]],
+    blocks: u32,
+    sat_vb: u32,
+    outage: Outage,
+) -> u64 {
     let mut world = world_at(50, coins);
+    world.set_chain_outage(outage == BeforeTheHtlcs);
     let end = world.height() + 40;
     let open = |debts: &&[(u64, u32)]| {
         let htlcs = Vec::from_iter(debts.iter().map(|(sat, left)| (*sat, end + left)));
@@ -137,6 +171,7 @@ fn lost_after_a_rise(coins: &[u64], debts: &[&[(u64, u32)]], blocks: u32, sat_vb
     let ids = Vec::from_iter(debts.iter().map(open));
     world.wait(1_000);
     (0..40).for_each(|_| _ = world.chain.mine());
+    world.set_chain_outage(false);
     world.restart_all();
     world.wait(15_000);
     world.set_fees(sat_vb, 1);
@@ -152,14 +187,14 @@ fn lost_after_a_rise(coins: &[u64], debts: &[&[(u64, u32)]], blocks: u32, sat_vb
             }
         }
     }
+    world.trace();
     lost.into_iter().map(|((_, sat), count)| sat * count).sum()
 }
 
 #[test]
 fn the_only_coin_pays_for_two_last_htlcs_of_any_sizes() {
-    assert_eq!(lost_of_mixed_expiries(&[600_000], &[&[(400_000, 2), (400_000, 2)]], 2), 0);
-    let lost_sat = lost_of_mixed_expiries(&[600_000], &[&[(400_000, 2), (100_000, 2)]], 2);
-    open_bug::expect_failure!("unequal-last-htlcs-need-a-coin-each", lost_sat, right: 0, today: 100_000);
+    let lost = |sat| lost_of_mixed_expiries(&[600_000], &[&[(400_000, 2), (sat, 2)]], 2);
+    assert_eq!([400_000, 100_000].map(lost), [0; 2]);
 }
 
 #[test]
@@ -220,7 +255,7 @@ fn a_late_htlc_gets_the_coins_that_those_in_their_last_chance_leave() {
 /// A transaction of its own for the later HTLC would be more than the coin has.
 #[test]
 fn htlcs_that_can_wait_stay_in_a_last_batch_unless_leaving_saves_more() {
-    assert_eq!(lost_after_a_rise(&[69_224], &[&[(861_645, 2), (1_652_229, 10)]], 10, 62), 0);
+    assert_eq!(lost_after_a_rise(&[69_224], &[&[(861_645, 2), (1_652_229, 10)]], 10, 62, BeforeTheHtlcs), 0);
 }
 
 /// The wallet cannot pay for the twelve small HTLCs, and perhaps not for that of 400,727 sat.
@@ -231,7 +266,7 @@ fn a_batch_that_went_out_too_cheap_is_replaced_by_the_part_that_the_wallet_can_p
     let second = [vec![(400_727, 4)], vec![(482_352, 10); 12]].concat();
     let third = [vec![(927_768, 2)], vec![(1_082_911, 5); 12], vec![(64_468, 3); 12]].concat();
     let lost = lost_of_mixed_expiries(&coins, &[&first, &second, &third], 10);
-    open_bug::expect_failure!("underpaid-batch-keeps-its-coins", lost, right: 0..=1_174_343, today: 6_962_567);
+    assert!(lost <= 1_174_343, "{lost}");
 }
 
 /// From the one in `FIRST_SEED`, so that several measurements can run side by side.
@@ -272,8 +307,13 @@ fn what_is_lost_over_many_mixed_expiries() {
         let coins =
             Vec::from_iter((0..count).map(|_| sat / count as u64 * dice.random_range(70..=130) / 100));
         let sat_vb = *[50, 50, 50, 53, 56, 62].choose(dice).unwrap();
-        let lost_sat =
-            lost_after_a_rise(&coins, &Vec::from_iter(debts.iter().map(Vec::as_slice)), 10, sat_vb);
+        let lost_sat = lost_after_a_rise(
+            &coins,
+            &Vec::from_iter(debts.iter().map(Vec::as_slice)),
+            10,
+            sat_vb,
+            Outage::chosen(),
+        );
         println!("seed {seed} lost {lost_sat} at {sat_vb} with {coins:?} of {debts:?}");
     }
 }

@@ -33,6 +33,7 @@ fn forwarding(world: &mut World, sat: u64, last_block: u32) -> ChannelName {
 /// Whether each is ours by its last block. They are listed in that order. The outage's last block asks `sat_vb`.
 fn wins(world: &mut World, stakes: &[Stake], sat_vb: u32) -> Vec<bool> {
     let back = world.height() + OUTAGE;
+    world.set_chain_outage(true);
     let stakes = Vec::from_iter(stakes.iter().map(|stake| match *stake {
         Forward(sat, blocks) => (forwarding(world, sat, back + blocks), sat, back + blocks),
         Earned(sat, blocks) => (owing(world, 1, sat, back + blocks), sat, back + blocks),
@@ -41,6 +42,7 @@ fn wins(world: &mut World, stakes: &[Stake], sat_vb: u32) -> Vec<bool> {
     (1..OUTAGE).for_each(|_| _ = world.chain.mine());
     world.set_fees(sat_vb, 1);
     world.chain.mine();
+    world.set_chain_outage(false);
     world.restart_all();
     world.wait(15_000);
     let is_won = |(id, sat, last_block)| {

@@ -10,8 +10,10 @@ use crate::shortages::won;
 /// Of 20 HTLCs with two blocks left at 280 sat/vB, if those blocks ask these rates.
 fn won_in_the_last_chance(coins: &[u64], rates: [u32; 2]) -> usize {
     let mut world = world_at(280, coins);
+    world.set_chain_outage(true);
     let debts = Debts::new(&mut world, 20, 1_000_000, 30);
     world.wait(6_000);
+    world.set_chain_outage(false);
     world.leap(28);
     world.wait(8_000);
     world.set_fees(rates[0], 1);
@@ -53,8 +55,10 @@ fn closes_in_their_last_chance_keep_nine_tenths_of_what_a_short_wallet_could() {
 fn claims_in_their_last_chance_share_spare_coins_and_change() {
     let won = [7, 8, 9, 10, 11].map(|coins| {
         let mut world = world_at(100, &vec![675_000 / coins as u64; coins]);
+        world.set_chain_outage(true);
         let debts = Debts::new(&mut world, 6, 600_000, 40);
         world.wait(1_000);
+        world.set_chain_outage(false);
         (0..38).for_each(|_| _ = world.chain.mine());
         world.restart_all();
         world.wait(15_000);

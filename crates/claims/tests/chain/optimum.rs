@@ -101,6 +101,7 @@ impl Scene {
             };
             won_sat += outputs.filter(is_won).map(|(_, sat)| sat).sum::<u64>();
         }
+        world.trace();
         won_sat as i64 - world.fees_and_anchors().0 as i64
     }
 }

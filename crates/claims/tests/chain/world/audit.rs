@@ -15,6 +15,25 @@ impl World {
         blocks.flat_map(|block| block.txdata.clone()).map(|tx| (tx.compute_txid(), tx)).collect()
     }
 
+    /// With `TRACE` set, prints each mined transaction's height, fee and amounts, to explain a drawn scene.
+    pub fn trace(&self) {
+        if std::env::var_os("TRACE").is_none() {
+            return;
+        }
+        let mut sats = BTreeMap::from_iter(self.minted.iter().map(|(at, out)| (*at, out.value.to_sat())));
+        for height in simchain::START_HEIGHT..=self.height() {
+            for mined in self.chain.block_at(height).iter().flat_map(|block| &block.txdata[1..]) {
+                let spent = mined.input.iter().map(|input| sats.get(&input.previous_output).unwrap_or(&0));
+                let spent = Vec::from_iter(spent.copied());
+                let made = Vec::from_iter(mined.output.iter().map(|output| output.value.to_sat()));
+                let fee = spent.iter().sum::<u64>().saturating_sub(made.iter().sum());
+                println!("{height}: {fee} sat for {} vB, {spent:?} -> {made:?}", mined.vsize());
+                let txid = mined.compute_txid();
+                sats.extend((0..).map(|vout| OutPoint::new(txid, vout)).zip(made));
+            }
+        }
+    }
+
     pub fn held_by(&self, script: &Script) -> u64 {
         let coins = self.chain.coins().filter(|(_, coin)| *coin.script_pubkey == *script);
         coins.map(|(_, coin)| coin.value.to_sat()).sum()

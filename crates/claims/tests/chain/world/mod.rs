@@ -145,6 +145,11 @@ impl World {
         self.machine(index).running = None;
     }
 
+    /// An outage that begins before the HTLCs come leaves the wallet's coins as they are.
+    pub fn set_chain_outage(&mut self, is_out: bool) {
+        self.machines.iter_mut().for_each(|machine| machine.reaches_chain = !is_out);
+    }
+
     pub fn heal(&mut self) {
         self.connected = replicas().collect();
     }
