@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the connectors
-- Test: `only_a_forward_waits_for_a_cluster_without_the_chain` in `crates/cln/tests/scripted/unguarded.rs`
+- Test: `offers_go_by_the_age_of_the_nodes_tip_beside_a_cluster_without_the_chain` in `crates/cln/tests/scripted/unguarded.rs`
 
 **How it showed.** A router was cut off between a forward's grant and its commitment, and the payer was refunded on chain. It came back with a lagging Bitcoin node while the replicas' were loading, and the payee collected 900,000 sat.
 
@@ -14,3 +14,5 @@
 **Cost.** Each offer on a guarded channel asks the writer's thread once, and no replica. What follows a held commitment on its channel waits too.
 
 **Not covered.** A forward between two unguarded channels goes as on a stock node. One onto an unguarded channel that was let out once [is sent again unchecked](cln-resent-forward-mutes-unguarded.md).
+
+The guess at an own payment has since given way to [the age of the last height](../heights.md).

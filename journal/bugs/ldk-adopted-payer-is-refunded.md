@@ -13,3 +13,5 @@
 The first height wakes the node's loop. A forced close does not wait.
 
 **Cost.** Such a forward holds its onward channel until there is a height, as one from a guarded channel does. Each batch of messages with an offer takes two more locks. With no height, each offer also lists LDK's payments and channels.
+
+The guess at an own payment has since given way to [the age of the last height](../heights.md), so a forward waits only if it may be stale.

@@ -9,7 +9,7 @@
 
 **Cause.** [The check](ldk-blind-router.md) gave LDK 5 to 10 s to read any number of blocks, from when the node first heard of them.
 
-**Fix.** Before each revocation that frees an HTLC, a lag of over 18 blocks declines forwards at once. The height is asked for anew if it is a second old. After ten minutes with no height they are declined too, so no HTLC can overtake the first news.
+**Fix.** Before each revocation that frees an HTLC, a lag of over 18 blocks declines forwards at once. The height is asked for anew if it is a second old.
 
-**Cost.** After such an outage forwards resume 5 s late. Those between adopted channels also stop when no replica has had a Bitcoin node for ten minutes.
+**Cost.** After such an outage forwards resume 5 s late.
 An HTLC that was already waiting for its forward when the process was paused can still get ahead of the guard's thread, and so can a new one for 50 ms if the machine's clock stood still. If it has expired, it [gets no signature](waiting-forward-outlives-its-refund.md).

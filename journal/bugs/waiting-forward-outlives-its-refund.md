@@ -9,10 +9,10 @@
 
 **Cause.** A forward was judged once, however long its step then waited.
 
-**Fix.** The writer hands out no signatures for an offer that the holder's commitment lacks, once half of the node's delta has passed since its expiry. After an outage it first waits for a height. Core Lightning holds a forward over an unguarded channel by the same rule. Judging the step again would not do: one that has gone out has to be seen through, and may be saved already. So the answer is `Unknown`, which stays true.
+**Fix.** The writer hands out no signatures for an offer that the holder's commitment lacks, once half of the node's delta has passed since its expiry. With no current height it goes by [the age of the last](../heights.md). Core Lightning holds a forward over an unguarded channel by the same rule. Judging the step again would not do: one that has gone out has to be seen through, and may be saved already. So the answer is `Unknown`, which stays true.
 
 **The first fix** withheld from the expiry on, and took an unknown height for 0. A tester showed that a node which lagged by four blocks then lost a channel to any payer, and that the signatures left whenever the height was unknown.
 
-**Cost.** That channel takes no more steps, and closes. After a start or an outage with no Bitcoin node, the node's own payments wait.
+**Cost.** That channel takes no more steps, and closes.
 
-**Not covered.** A node that is paused with the signatures in hand, which the cluster cannot take back.
+**Not covered.** A node that is [paused with the signatures in hand](paused-node-sends-a-stale-forward.md).

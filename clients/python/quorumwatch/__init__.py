@@ -77,6 +77,11 @@ class Writer:
         self._stub.MaySettle(pb.MaySettleRequest(htlcs=htlcs), self._timeout)
 
     @typed_errors()
+    def set_tip(self, height: int, block_time: int) -> None:
+        """Tells the node's best block and its header's time. Offers go by it while no replica has the chain."""
+        self._stub.SetTip(pb.SetTipRequest(height=height, block_time=block_time), self._timeout)
+
+    @typed_errors()
     def save_facts(
         self, channel: int, preimages: Iterable[bytes] = (), revocations: Iterable[pb.Revocation] = ()
     ) -> pb.SaveFactsResponse:

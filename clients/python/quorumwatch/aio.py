@@ -77,6 +77,11 @@ class Writer:
         """Raises `Refused` if the cluster could not collect these received HTLCs of a payment on chain."""
         await _call(self._stub.MaySettle(pb.MaySettleRequest(htlcs=htlcs), timeout=self._timeout))
 
+    async def set_tip(self, height: int, block_time: int) -> None:
+        """Tells the node's best block and its header's time. Offers go by it while no replica has the chain."""
+        request = pb.SetTipRequest(height=height, block_time=block_time)
+        await _call(self._stub.SetTip(request, timeout=self._timeout))
+
     async def save_facts(
         self, channel: int, preimages: Iterable[bytes] = (), revocations: Iterable[pb.Revocation] = ()
     ) -> pb.SaveFactsResponse:

@@ -97,6 +97,16 @@ impl Connecting {
         self.writer.thread.submit(writer::Operation::Scatter { channel, fact }, |_| Some(Ok(())))
     }
 
+    /// See [`Writer::set_tip`].
+    pub fn set_tip(&self, height: u32, block_time: u32) -> Pending<()> {
+        self.writer.set_tip(height, block_time)
+    }
+
+    /// See [`Writer::tidings`].
+    pub fn tidings(&self) -> Pending<crate::Tidings> {
+        self.writer.tidings()
+    }
+
     /// See [`Writer::save_facts`].
     pub fn save_facts(&self, channel: ChannelId, facts: Vec<Fact>) -> Pending<()> {
         self.writer.save_facts(channel, facts)

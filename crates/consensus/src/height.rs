@@ -2,26 +2,43 @@
 
 use std::time::Duration;
 
-use quorum::{ChainStatus, MAJORITY, REPLICAS, Time};
+use quorum::{AgedHeight, ChainStatus, MAJORITY, REPLICAS, Time};
 
 /// Ten pings.
 const REPORT_KEEPS: Duration = Duration::from_millis(500);
 /// Every height is doubted for a moment after a reorg or a burst of blocks.
 const PASSING_DOUBT: Duration = Duration::from_secs(1);
+/// A longer gap between two ticks is a pause, in which the replica has seen no block.
+const PAUSE: Duration = Duration::from_secs(3);
 
 /// Each replica reports only its own node's height, so a wrong one is forgotten once it is withdrawn.
 #[derive(Default)]
 pub(super) struct Height {
     /// 0 while this replica has no node that it believes.
     pub own: u32,
+    /// The last that it believed, and until when.
+    last_own: Option<(u32, Time)>,
     reports: [Option<(u32, Time)>; REPLICAS],
     /// When any replica last stood by a height.
     last_known: Option<Time>,
 }
 
 impl Height {
-    pub fn set_own(&mut self, chain: &ChainStatus) {
+    pub fn set_own(&mut self, chain: &ChainStatus, now: Time) {
         self.own = chain.height.filter(|_| !chain.is_height_doubted).unwrap_or(0);
+        if self.own > 0 {
+            self.last_own = Some((self.own, now));
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        if let Some((_, until)) = self.last_own.as_mut().filter(|(_, at)| self.own > 0 && now < *at + PAUSE) {
+            *until = now;
+        }
+    }
+
+    pub fn last_own(&self, now: Time) -> Option<AgedHeight> {
+        self.last_own.map(|(height, until)| AgedHeight::new(height, now.saturating_sub(until)))
     }
 
     pub fn reported(&mut self, replica: u8, height: u32, now: Time) {

@@ -181,6 +181,7 @@ impl Replica {
                 serving,
                 has_room,
                 height,
+                last_height: self.core.height.last_own(self.core.now),
                 events,
                 promised,
                 endorsement,

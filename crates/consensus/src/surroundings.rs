@@ -39,7 +39,7 @@ impl Replica {
     }
 
     pub fn set_chain(&mut self, chain: ChainStatus) {
-        self.core.height.set_own(&chain);
+        self.core.height.set_own(&chain, self.core.now);
         self.chain = chain;
     }
 

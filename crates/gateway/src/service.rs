@@ -183,6 +183,15 @@ impl pb::gateway_server::Gateway for Service {
         Ok(pb::MaySettleResponse {}.into())
     }
 
+    async fn set_tip(&self, request: Request<pb::SetTipRequest>) -> Answer<pb::SetTipResponse> {
+        let pb::SetTipRequest { height, block_time } = request.into_inner();
+        if block_time == 0 {
+            return Err(refused(Refusal::BadRequest("block_time: is missing".to_owned())));
+        }
+        self.turns.forwards.pass(|| self.connecting.set_tip(height, block_time)).await?;
+        Ok(pb::SetTipResponse {}.into())
+    }
+
     async fn save_facts(&self, request: Request<pb::SaveFactsRequest>) -> Answer<pb::SaveFactsResponse> {
         Ok(self.save_fact_set(request.into_inner()).await?.into())
     }

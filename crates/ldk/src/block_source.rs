@@ -47,6 +47,9 @@ impl<S> GuardedSource<S> {
     fn keep(&self, hash: BlockHash, new: BlockHeaderData) {
         let mut headers = self.headers.lock();
         let top = headers.values().map(|kept| kept.height).fold(new.height, u32::max);
+        if new.height == top {
+            drop(self.desk.cluster.writer.set_tip(new.height, new.header.time));
+        }
         if top - new.height >= KEPT_BLOCKS || headers.insert(hash, new).is_some() {
             return;
         }

@@ -77,10 +77,6 @@ impl Bursts {
         !self.free.is_empty()
     }
 
-    pub fn has_looked(&self) -> bool {
-        self.looked_at.is_some()
-    }
-
     pub fn end_revocation(&mut self, link: Link) {
         self.revoking.remove(&link);
     }

@@ -39,8 +39,6 @@ const TIME_TO_CATCH_UP: Duration = Duration::from_secs(5);
 const MOST_BLOCKS_IN_A_BURST: u32 = 18;
 /// The cluster's height is asked for again before it decides on an HTLC, if it is older than this.
 const FRESH: Duration = Duration::from_secs(1);
-/// After this long without that height, the first HTLCs could overtake the news of many blocks.
-const LONGEST_BLINDNESS: Duration = Duration::from_secs(600);
 
 /// LDK forwards no HTLC that expires later than this.
 const LONGEST_DELTA: u16 = 2016;
@@ -93,15 +91,6 @@ impl Forwarding {
             }
         }
         self.due_height.min(cluster_height).checked_sub(ldk_height).filter(|lag| *lag > MOST_BLOCKS_BEHIND)
-    }
-
-    /// Returns whether the height had been unknown for too long.
-    fn hear_of_height(&mut self, is_known: bool, now: Instant) -> bool {
-        let was_blind = self.height_heard_at.is_some_and(|then| now > then + LONGEST_BLINDNESS);
-        if is_known {
-            self.height_heard_at = Some(now);
-        }
-        was_blind
     }
 
     pub fn note_new_channels(&mut self) {
@@ -172,24 +161,9 @@ impl Desk {
         lag.flatten().into_iter().for_each(|lag| self.object_to_lag(lag));
         let mut bursts = self.bursts.lock();
         if bursts.is_look_due(Instant::now()) {
-            let is_first = !bursts.has_looked();
             self.weigh(&mut bursts, manager);
-            if is_first && bursts.has_free() {
-                self.object_if_offers_wait();
-            }
         }
         apply(&self.forwarding, manager);
-    }
-
-    /// With no height the handler would hold a forward on an adopted channel, and all that follows it. For a node
-    /// with a guarded channel the cluster objects itself.
-    fn wait_of_offers(&self) -> Option<String> {
-        let has_no_height = self.tidings.lock().is_stale_offer(u32::MAX);
-        (has_no_height && !self.has_channels()).then(|| "no replica has told the chain's height".to_owned())
-    }
-
-    fn object_if_offers_wait(&self) {
-        self.wait_of_offers().into_iter().for_each(|cause| self.hear_objection(Some(cause)));
     }
 
     fn object_to_lag(&self, lag: u32) {
@@ -200,7 +174,7 @@ impl Desk {
 
     /// The last ones may be from before a pause. It asks only the writer.
     pub fn fresh_tidings(self: &Arc<Self>) -> Tidings {
-        if self.forwarding.lock().height_heard_at.is_some_and(|then| then.elapsed() > FRESH) {
+        if self.forwarding.lock().height_heard_at.is_none_or(|then| then.elapsed() > FRESH) {
             let desk = self.clone();
             drop(self.cluster.block_on_within(FRESH, async move { desk.hear_tidings().await }));
         }
@@ -208,8 +182,8 @@ impl Desk {
     }
 
     pub fn hear_of_height(&self, is_known: bool) {
-        if self.forwarding.lock().hear_of_height(is_known, Instant::now()) {
-            self.hear_objection(Some("no replica has told the chain's height for ten minutes".to_owned()));
+        if is_known {
+            self.forwarding.lock().height_heard_at = Some(Instant::now());
         }
     }
 
@@ -225,7 +199,6 @@ impl Desk {
         if lag > MOST_BLOCKS_IN_A_BURST {
             self.object_to_lag(lag);
         }
-        self.object_if_offers_wait();
         let measure = self.forwarding.lock().measure;
         if measure.is_some_and(|measure| bursts.uncovered_need_sat(&measure.cover).is_some()) {
             self.weigh(&mut bursts, manager);
@@ -261,10 +234,8 @@ impl Desk {
         let room = self.commits.as_ref().map(|commits| commits.appender.room());
         let objection = match room.filter(|room| !room.fits_forwards()) {
             Some(room) => Some(room.describe()),
-            // The cluster has no part in a forward between adopted channels, so only an HTLC begins a decline.
-            None if !self.has_channels() => {
-                self.wait_of_offers().filter(|_| self.forwarding.lock().is_open == Some(false))
-            }
+            // The cluster has no part in a forward between adopted channels.
+            None if !self.has_channels() => None,
             None => {
                 let asked_at = Instant::now();
                 let (cover, objection) = match self.cluster.writer.cover().await {
@@ -308,17 +279,6 @@ mod tests {
         for own_block in [u16::MAX, 0x4000 + 72, 3000] {
             assert!(changes(own_block, true).is_empty() && changes(own_block, false).is_empty());
         }
-    }
-
-    #[test]
-    fn the_first_height_after_a_long_pause_or_outage_is_an_objection() {
-        let (mut forwarding, start) = (Forwarding::default(), Instant::now());
-        let times =
-            [(true, 0), (false, 599), (true, 600), (false, 1201), (true, 1202), (true, 1203), (true, 9000)];
-        let objections = times.map(|(is_known, seconds)| {
-            forwarding.hear_of_height(is_known, start + Duration::from_secs(seconds))
-        });
-        assert_eq!(objections, [false, false, false, true, true, false, true]);
     }
 
     #[test]

@@ -22,7 +22,7 @@ impl Desk {
         if !has_height {
             new.height = tidings.height;
         }
-        let frees_offers = tidings.is_stale_offer(u32::MAX) && !new.is_stale_offer(u32::MAX);
+        let frees_offers = new.frees_offers_since(&tidings);
         *tidings = new;
         drop(tidings);
         if frees_offers {

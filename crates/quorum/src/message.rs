@@ -240,7 +240,10 @@ pub enum Answer {
         serving: bool,
         /// Its disk has room for new updates.
         has_room: bool,
+        /// 0 while it believes no Bitcoin node.
         height: u32,
+        /// The last that it has believed since its start.
+        last_height: Option<crate::AgedHeight>,
         events: Cursor,
         promised: Epoch,
         /// Of the vector in this message's head.

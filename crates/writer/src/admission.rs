@@ -8,8 +8,7 @@ use std::cmp::Reverse;
 use channel::{ChannelLimits, ChannelName, Direction, Htlc, Invalid, Side, Step, Update};
 use policy::{EndedOffers, Ledger, Limits, Node, OverLimit, Undefended};
 use quorum::{
-    Advice, Answer, Fact, HashPrefix, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time,
-    ValueQuota, prefix,
+    Advice, Answer, Fact, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time, ValueQuota, prefix,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -50,8 +49,8 @@ pub(super) struct Case {
     forwards: Option<Vec<Htlc>>,
     /// It is judged only once, or a later attempt could refuse what an earlier one has stored.
     is_admitted: bool,
-    /// Its unanswered offers that no incoming HTLC pays for, once that has been asked for want of a height.
-    own_payments: Option<Vec<HashPrefix>>,
+    /// It is saved, and is sent again for its answer once the writer has listened for a height.
+    pub awaits_height: bool,
 }
 
 impl Case {
@@ -71,8 +70,8 @@ pub(super) enum Next {
 pub(super) enum Clearance {
     Given,
     Withheld,
-    /// A majority must answer this, and the step is then saved again.
-    Ask(Request),
+    /// A height may be about to come.
+    Wait,
 }
 
 /// The limits allow what three replicas allow, so no minority can loosen them. Until three have been heard, the
@@ -182,11 +181,6 @@ impl Admission {
                 matches!(answer, Answer::Insight(Insight::Incoming(found)) if found.get(place) == Some(&true))
             })
         };
-        if let Some(own) = &mut case.own_payments {
-            own.extend(
-                asked.iter().enumerate().filter(|(place, _)| !is_incoming(*place)).map(|(_, hash)| hash),
-            );
-        }
         if offered.iter().map(|htlc| prefix(&htlc.payment_hash)).eq(asked.iter().copied()) {
             let forwards = offered.into_iter().enumerate().filter(|(place, _)| is_incoming(*place));
             case.forwards = Some(forwards.map(|(_, htlc)| htlc).collect());
@@ -242,30 +236,17 @@ impl Admission {
 
     /// Judges a saved step's signatures, however long ago it was admitted. They would let the peer claim an HTLC that it
     /// has yet to answer, when the one that we were to be paid by may have been taken back.
-    pub fn clear(&self, link: &Link, channel: ChannelName, step: &Step, case: &mut Case) -> Clearance {
+    pub fn clear(&self, link: &Link, channel: ChannelName, step: &Step) -> Clearance {
         let saved = || self.ledger(channel).and_then(Ledger::holder_commitment);
         let Some(ours) = step.commitment(Side::Holder).or_else(saved) else { return Clearance::Given };
-        let stale = self.stale_offers(link, step);
-        let offers = if stale.is_empty() { stale } else { channel::added(&ours.htlcs, &stale) };
-        let is_own = |own: &[_]| offers.iter().all(|htlc| own.contains(&prefix(&htlc.payment_hash)));
-        // All that follows on the channel waits too, so the mere lack of a height holds only a forward.
-        match &case.own_payments {
-            _ if offers.is_empty() => Clearance::Given,
-            _ if self.forwards.height.is_some() => Clearance::Withheld,
-            Some(own) if is_own(own) => Clearance::Given,
-            Some(_) => Clearance::Withheld,
-            None => {
-                case.own_payments = Some(Vec::new());
-                Clearance::Ask(which_are_forwards(&offers))
-            }
+        let stale = stale_offers(link, step);
+        if stale.is_empty() || channel::added(&ours.htlcs, &stale).is_empty() {
+            Clearance::Given
+        } else if link.heights.is_listening(link.now) {
+            Clearance::Wait
+        } else {
+            Clearance::Withheld
         }
-    }
-
-    pub fn stale_offers(&self, link: &Link, step: &Step) -> Vec<Htlc> {
-        let expired_by = self.forwards.stale_expiry(link);
-        let theirs = step.commitment(Side::Counterparty).into_iter().flat_map(|one| one.htlcs.iter());
-        let is_stale = |htlc: &&Htlc| htlc.direction == Direction::Offered && htlc.cltv_expiry <= expired_by;
-        theirs.filter(is_stale).copied().collect()
     }
 
     pub fn found_sealed(&mut self, now: Time, channel: ChannelName) {
@@ -375,6 +356,13 @@ impl Admission {
     fn third_highest<T: Copy + Ord>(&self, value: impl Fn(&Heard) -> T) -> Option<T> {
         Some(self.third_lowest(|one| Reverse(value(one)))?.0)
     }
+}
+
+pub(super) fn stale_offers(link: &Link, step: &Step) -> Vec<Htlc> {
+    let expired_by = link.stale_expiry();
+    let theirs = step.commitment(Side::Counterparty).into_iter().flat_map(|one| one.htlcs.iter());
+    let is_stale = |htlc: &&Htlc| htlc.direction == Direction::Offered && htlc.cltv_expiry <= expired_by;
+    theirs.filter(is_stale).copied().collect()
 }
 
 fn which_are_forwards(offered: &[Htlc]) -> Request {

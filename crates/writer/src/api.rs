@@ -8,8 +8,8 @@ use channel::{
 };
 use policy::Limits;
 use quorum::{
-    Birth, ChannelBrief, Cover, Decision, Epoch, Fact, Lineage, NodeReport, OnChain, Refusal, Status,
-    ValueId, Vector, Verdict,
+    AgedHeight, Birth, ChannelBrief, Cover, Decision, Epoch, Fact, Lineage, NodeReport, OnChain, Refusal,
+    Status, ValueId, Vector, Verdict,
 };
 
 use crate::View;
@@ -58,6 +58,8 @@ pub enum Operation {
     MaySettle(Vec<Htlc>),
     /// From now on no step is refused for its forwards, since the node asks beforehand.
     AskBeforeForwarding,
+    /// The node's own tip, by which offers are judged while no replica has a Bitcoin node.
+    SetTip(AgedHeight),
     /// Begins a takeover that was held.
     TakeOver(crate::Succession),
     /// Succeeds once one replica has this fact. While too few are live to save it, it goes to all that are.

@@ -90,11 +90,6 @@ impl Bookings {
 }
 
 impl Forwards {
-    /// An offer that expires by this height has used up half of the node's delta, or may have.
-    pub fn stale_expiry(&self, link: &Link) -> u32 {
-        self.height.map_or(u32::MAX, |height| height.saturating_sub(u32::from(link.expiry_delta) / 2))
-    }
-
     /// Judges the HTLCs of a step, but for those that were granted beforehand.
     pub fn judge_step(
         &mut self,

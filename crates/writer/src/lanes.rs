@@ -454,6 +454,9 @@ impl Lanes {
                 let next = self.admission.review(link.now, &update, &mut first.case);
                 (next, Some((update, Purpose::NewStep)))
             }
+            Placed::Repeat(_) if first.case.awaits_height && link.heights.is_listening(link.now) => {
+                (Next::Wait, None)
+            }
             Placed::Repeat(update) => (Next::Send, Some((update, Purpose::Repeat))),
             Placed::OutOfOrder => (Next::Refuse(Invalid::OutOfOrder.into()), None),
         };
@@ -555,16 +558,14 @@ impl Lanes {
                 next_number.into_iter().for_each(|number| self.points.keep(channel, number, next_point));
                 let first = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut());
                 let Some(first) = first.filter(|_| for_caller) else { return };
-                match self.admission.clear(link, channel, &update.step, &mut first.case) {
+                match self.admission.clear(link, channel, &update.step) {
                     Clearance::Given => {
                         let saved =
                             Saved { seq: update.seq, secret, secret_point: None, signatures, next_point };
                         self.answer_first(link, channel, Ok(saved));
                     }
                     Clearance::Withheld => self.answer_first(link, channel, Err(Error::Unknown)),
-                    Clearance::Ask(request) => {
-                        self.begin_task(link, channel, Task::Ask(Box::new(Call::new(link, request))))
-                    }
+                    Clearance::Wait => first.case.awaits_height = true,
                 }
             }
             SaveEnding::Refused(refusal) => {

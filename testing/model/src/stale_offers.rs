@@ -1,6 +1,8 @@
-//! One forward whose step waits through outages, a freeze and new writers, while the payer takes its HTLC back.
+//! One offer whose step waits through outages, a freeze and restarts, while its payer takes the incoming HTLC back.
 //!
-//! It is assumed that a writer with a majority hears of a block, and that its node uses an answer, within half a delta.
+//! Each party knows a tip and counts its age. It is assumed that no half delta of blocks comes without its time
+//! passing, that a replica with a Bitcoin node is level with the chain, and that the node uses an answer within half
+//! a delta. The writer's own clock may stand still while it is cut off, if a replica has a Bitcoin node afterwards.
 
 use std::fmt::Arguments;
 
@@ -16,10 +18,16 @@ pub enum OfferRule {
     JudgeTheRecall,
     /// That goes by our frozen commitment, which a new writer has to look up.
     LookAtFrozenState,
-    /// An outage voids the writer's height.
-    ForgetHeight,
-    /// With no height, every forward is stale. The incoming HTLC shows it to be one.
-    NoHeightIsStale,
+    /// After an outage the writer first hears the replicas.
+    AwaitPongs,
+    /// A replica's tip counts for more blocks as it ages.
+    ReplicasTipAges,
+    /// The node dates its tip by the block's time, since its Bitcoin node may lag.
+    NodesTipIsDated,
+    /// The writer goes on counting the age of what it has heard.
+    HeardTipAges,
+    /// With no tip at all, every new offer is stale.
+    NoTipIsStale,
     /// An offer is stale half a delta before the payer can have its HTLC back.
     KeepAMargin,
 }
@@ -32,22 +40,47 @@ struct StaleOffers {
     without: Option<OfferRule>,
 }
 
-/// Heights count half deltas from the offer's expiry.
+/// Heights and ages count half deltas, the heights from the offer's expiry.
 const STALE: u8 = 1;
 const REFUNDED: u8 = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Tip {
+    height: u8,
+    age: u8,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+enum Contact {
+    #[default]
+    Level,
+    CutOff,
+    /// The writer's clock has stood still in this outage.
+    Suspended,
+    /// It has a majority again, and no pong since it was suspended.
+    Woken,
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct State {
     height: u8,
-    writers_height: Option<u8>,
-    is_cut_off: bool,
+    /// The last that the replicas believed. A restart forgets it.
+    replicas_tip: Option<Tip>,
+    /// What the writer has from them, and from its node.
+    heard: Option<Tip>,
+    told: Option<Tip>,
+    contact: Contact,
     is_admitted: bool,
     is_saved: bool,
     is_frozen: bool,
     /// The writer has read the channel, which it cannot once that is frozen.
     knows_ours: bool,
-    /// The height at which the signatures first left.
+    /// The height by which the peer has the signatures.
     signed_at: Option<u8>,
+}
+
+fn aged(tip: Option<Tip>, does_age: bool) -> Option<Tip> {
+    tip.map(|tip| Tip { age: tip.age + u8::from(does_age), ..tip })
 }
 
 impl StaleOffers {
@@ -57,12 +90,25 @@ impl StaleOffers {
 
     fn withholds(&self, state: State) -> bool {
         let limit = if self.has(KeepAMargin) { STALE } else { REFUNDED };
-        let is_stale = state.writers_height.map_or(self.has(NoHeightIsStale), |height| height >= limit);
+        let highest = state.heard.into_iter().chain(state.told).max_by_key(|tip| (tip.height, !tip.age));
+        let is_stale = highest.map_or(self.has(NoTipIsStale), |tip| tip.height + tip.age >= limit)
+            || (state.contact == Contact::Woken && self.has(AwaitPongs));
         let is_judged = match state.is_frozen {
             true => self.has(JudgeTheRecall) && (state.knows_ours || self.has(LookAtFrozenState)),
             false => self.has(JudgeTheAnswer),
         };
         is_stale && is_judged
+    }
+
+    fn pass_half_a_delta(&self, state: State) -> State {
+        let does_age = self.has(HeardTipAges) && state.contact != Contact::Suspended;
+        State {
+            height: state.height + 1,
+            replicas_tip: aged(state.replicas_tip, self.has(ReplicasTipAges)),
+            heard: aged(state.heard, does_age),
+            told: aged(state.told, does_age),
+            ..state
+        }
     }
 }
 
@@ -74,37 +120,52 @@ impl Model for StaleOffers {
     }
 
     fn successors(&self, &state: &State, visit: &mut dyn FnMut(State, Arguments)) {
-        let is_level = state.writers_height.is_none_or(|known| known == state.height);
-        if state.height < REFUNDED && (state.is_cut_off || is_level) {
-            visit(State { height: state.height + 1, ..state }, format_args!("half a delta passes"));
+        if state.height < REFUNDED {
+            visit(self.pass_half_a_delta(state), format_args!("half a delta passes"));
         }
         visit(State { is_frozen: true, ..state }, format_args!("the channel is frozen"));
-        visit(
-            State { writers_height: None, knows_ours: false, ..state },
-            format_args!("a new writer starts"),
-        );
-        if state.is_cut_off {
-            return visit(State { is_cut_off: false, ..state }, format_args!("the outage ends"));
+        let level = Some(Tip { height: state.height, age: 0 });
+        visit(State { replicas_tip: level, ..state }, format_args!("a replica reads the chain"));
+        visit(State { replicas_tip: None, ..state }, format_args!("all replicas restart"));
+        let new_writer = State { heard: None, told: None, knows_ours: false, ..state };
+        visit(new_writer, format_args!("a new writer starts"));
+        for height in 0..=state.height {
+            let age = if self.has(NodesTipIsDated) { state.height - height } else { 0 };
+            visit(
+                State { told: Some(Tip { height, age }), ..state },
+                format_args!("the node tells {height}"),
+            );
         }
-        let writers_height = state.writers_height.filter(|_| !self.has(ForgetHeight));
-        visit(State { is_cut_off: true, writers_height, ..state }, format_args!("the writer is cut off"));
-        visit(State { writers_height: Some(state.height), ..state }, format_args!("it hears the height"));
+        let with = |contact| State { contact, ..state };
+        match state.contact {
+            Contact::CutOff => return visit(with(Contact::Level), format_args!("the outage ends")),
+            Contact::Suspended => return visit(with(Contact::Woken), format_args!("the writer wakes")),
+            Contact::Level => visit(with(Contact::CutOff), format_args!("the writer is cut off")),
+            Contact::Woken => {}
+        }
+        visit(with(Contact::Suspended), format_args!("the writer's machine is suspended"));
+        if state.contact == Contact::Level || state.replicas_tip == level {
+            let heard = state.replicas_tip.or(state.heard);
+            visit(State { heard, ..with(Contact::Level) }, format_args!("it hears pongs"));
+        }
         if !state.is_frozen {
-            let is_admitted = state.is_admitted || state.writers_height == Some(0);
+            let is_admitted = state.is_admitted || state.height == 0;
             visit(State { is_admitted, knows_ours: true, ..state }, format_args!("the node sends the step"));
             visit(State { is_saved: state.is_admitted, ..state }, format_args!("three replicas flush it"));
         }
         if state.is_saved && (state.knows_ours || state.is_frozen) && !self.withholds(state) {
-            let signed_at = state.signed_at.or(Some(state.height));
+            // The node may take half a delta to use them.
+            let signed_at = state.signed_at.or(Some(state.height + 1));
             visit(State { signed_at, ..state }, format_args!("the node gets the signatures"));
         }
     }
 
     fn broken_property(&self, state: &State) -> Option<Property> {
-        (state.signed_at == Some(REFUNDED)).then_some(Property::ForwardIsBacked)
+        (state.signed_at >= Some(REFUNDED)).then_some(Property::ForwardIsBacked)
     }
 
+    /// An offer that is in time is signed, though no replica has a tip.
     fn is_complete(&self, state: &State) -> bool {
-        state.signed_at.is_some() && state.is_frozen
+        state.signed_at.is_some() && state.is_frozen && state.replicas_tip.is_none() && state.heard.is_none()
     }
 }

@@ -13,9 +13,17 @@ fn no_offer_is_signed_after_its_refund() {
 
 #[test]
 fn every_rule_of_withholding_is_needed() {
-    for rule in
-        [JudgeTheAnswer, JudgeTheRecall, LookAtFrozenState, ForgetHeight, NoHeightIsStale, KeepAMargin]
-    {
+    for rule in [
+        JudgeTheAnswer,
+        JudgeTheRecall,
+        LookAtFrozenState,
+        AwaitPongs,
+        ReplicasTipAges,
+        NodesTipIsDated,
+        HeardTipAges,
+        NoTipIsStale,
+        KeepAMargin,
+    ] {
         assert!(explore_stale_offers(Some(rule)).violation.is_some(), "nothing goes wrong without {rule:?}");
     }
 }

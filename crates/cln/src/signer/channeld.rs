@@ -203,10 +203,11 @@ impl Relay {
                 offers.push(htlc);
             }
             if peer::is_commitment(frame.bytes()) && !offers.is_empty() {
-                match self.guarded {
-                    Some(_) => channeld.unless_closed(self.node.await_fresh(&offers)).await?,
-                    None => channeld.unless_closed(self.node.save_offers(self.id, &offers)).await?,
+                if self.guarded.is_none() {
+                    channeld.unless_closed(self.node.save_offers(self.id)).await?;
                 }
+                // Also for one that went out before: the peer may never have had it.
+                channeld.unless_closed(self.node.await_fresh(&offers)).await?;
                 offers.clear();
             }
             peer.send(frame).await;

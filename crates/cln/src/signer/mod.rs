@@ -20,6 +20,7 @@ mod payments;
 mod preimages;
 mod rpc;
 mod search;
+mod stale_offers;
 mod start;
 mod unguarded;
 

@@ -90,31 +90,8 @@ impl Node {
         sources.iter().any(|source| self.guarded(source.channel).is_some())
     }
 
-    /// Returns once none of these offers is a forward that may be stale, as all may while there is no height.
-    /// The writer cannot tell a forward from the node's own payment unless the cluster holds its incoming channel.
-    pub async fn await_fresh(&'static self, offers: &[Htlc]) {
-        for offer in offers {
-            let is_stale = |tidings: client::Tidings| tidings.is_stale_offer(offer.cltv_expiry);
-            while self.insist(client::Writer::tidings).await.map_or(true, is_stale)
-                && !self.is_own_payment(offer.payment_hash).await
-            {
-                tokio::time::sleep(LOOK_AGAIN_AFTER).await;
-            }
-        }
-    }
-
-    /// The lack of a source proves nothing, since its channel may be forgotten.
-    async fn is_own_payment(&self, hash: PaymentHash) -> bool {
-        if !self.payments.lock().with_hash(hash).is_empty() {
-            return false;
-        }
-        let filter = json!({ "payment_hash": hex::encode(hash.0), "status": "pending" });
-        self.rpc().await.list("listsendpays", filter, "payments").await.is_ok_and(|parts| !parts.is_empty())
-    }
-
     /// Returns once the cluster can tell any database that lacks an offer which this unguarded channel has by now.
-    /// That may take an outage, after which an offer must not go out if it is stale.
-    pub async fn save_offers(&'static self, channel: BoltId, offers: &[Htlc]) {
+    pub async fn save_offers(&'static self, channel: BoltId) {
         let save = || async {
             let listed = self.rpc().await.channel(channel).await?;
             let count = listed.out_payments_offered;
@@ -128,7 +105,6 @@ impl Node {
                 writer.put_value(id, bytes.into())
             });
             put.await?;
-            self.await_fresh(offers).await;
             self.journal(move |journal| journal.note_saved_offers(channel, count)).await;
             anyhow::Ok(())
         };

@@ -3,6 +3,7 @@
 use std::{collections::HashMap, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use bitcoin::{Block, consensus::encode::deserialize_hex};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{io::BufReader, net::UnixStream};
@@ -30,6 +31,11 @@ impl Rpc {
     pub async fn height(&self) -> Result<u32> {
         u32::deserialize(&self.call("getinfo", json!({})).await?["blockheight"])
             .context("getinfo has no height")
+    }
+
+    pub async fn block(&self, height: u32) -> Result<Block> {
+        let reply = self.call("getrawblockbyheight", json!({ "height": height })).await?;
+        Ok(deserialize_hex(reply["block"].as_str().context("a block is missing")?)?)
     }
 
     /// The array under `key` in the result.

@@ -2,10 +2,9 @@
 
 use std::{collections::HashSet, time::Duration};
 
-use anyhow::{Context, Result};
-use bitcoin::{Block, BlockHash, Txid, consensus::encode::deserialize_hex};
+use anyhow::Result;
+use bitcoin::{BlockHash, Txid};
 use channel::Preimage;
-use serde_json::json;
 use tokio::sync::watch;
 
 use super::node::Node;
@@ -46,8 +45,7 @@ impl Node {
             return Ok(());
         }
         for height in (0..=tip).rev().take(MOST_BLOCKS) {
-            let reply = rpc.call("getrawblockbyheight", json!({ "height": height })).await?;
-            let block: Block = deserialize_hex(reply["block"].as_str().context("a block is missing")?)?;
+            let block = rpc.block(height).await?;
             if searched.contains(&block.block_hash()) {
                 break;
             }

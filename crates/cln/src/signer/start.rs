@@ -94,6 +94,7 @@ impl Node {
         _ = self.started.set(());
         tokio::spawn(self.save_missed_preimages());
         tokio::spawn(self.do_chores());
+        tokio::spawn(self.tell_tips());
         Ok(())
     }
 

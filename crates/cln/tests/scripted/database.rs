@@ -1,6 +1,9 @@
 //! The node's database, and the commands that show it.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bitcoin::{Network, Psbt, Transaction, consensus::encode::serialize_hex, constants::genesis_block};
@@ -16,12 +19,13 @@ pub struct Database {
     pub forwards: Vec<Value>,
     pub coins: Vec<Value>,
     pub invoices: Vec<Value>,
-    pub payments: Vec<Value>,
     pub datastore: Option<Value>,
     /// What the wallet was last asked to sign.
     pub to_sign: Option<Psbt>,
     pub closed: Vec<Value>,
     pub height: u32,
+    /// How long ago that block was mined.
+    pub tip_age: Duration,
     /// The transactions of the block at that height, as the node's backend gives it.
     pub tip: Vec<Transaction>,
     /// What the node's configuration has after the connector's lines.
@@ -157,11 +161,11 @@ impl Database {
             }
             "listforwards" => json!({ "forwards": matching(self.forwards.clone(), "in_channel") }),
             "listinvoices" => json!({ "invoices": matching(self.invoices.clone(), "payment_hash") }),
-            "listsendpays" => json!({ "payments": matching(self.payments.clone(), "payment_hash") }),
             "listclosedchannels" => json!({ "closedchannels": self.closed }),
             "getrawblockbyheight" => {
                 let mut block = genesis_block(Network::Regtest);
                 block.header.nonce = params["height"].as_u64().expect("it has a height") as u32;
+                block.header.time = (UNIX_EPOCH.elapsed().unwrap() - self.tip_age).as_secs() as u32;
                 block.txdata.extend(self.tip.iter().filter(|_| params["height"] == self.height).cloned());
                 json!({ "block": serialize_hex(&block) })
             }

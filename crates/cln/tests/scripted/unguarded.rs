@@ -1,6 +1,6 @@
 //! Forwards between a guarded channel and one that the node had before.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use anyhow::{Result, ensure};
 use channel::Side;
@@ -11,7 +11,7 @@ use crate::{
     channels::{EXPIRY, ONWARD_EXPIRY, missing, offer, signed_offer},
     lightningd::{Backup, Node},
     losses::{PREIMAGE, restart_without_the_chain},
-    wire::{A_WHILE, until},
+    wire::{A_WHILE, PATIENCE, until},
 };
 
 pub fn recover(node: &mut Node, backup: &Backup) -> Result<()> {
@@ -251,29 +251,58 @@ pub fn a_forward_that_is_stale_once_it_is_saved_is_not_signed(node: &mut Node) -
     Ok(())
 }
 
-pub fn only_a_forward_waits_for_a_cluster_without_the_chain(node: &mut Node) -> Result<()> {
+/// Whether the peer gets the commitment of an offer with this expiry.
+fn lets_out(
+    node: &mut Node,
+    onward: u64,
+    preimage: channel::Preimage,
+    expiry: u32,
+    wait: Duration,
+) -> Result<bool> {
+    let peer = &mut node.channeld(onward).peer;
+    signed_offer(preimage, expiry).into_iter().for_each(|sent| peer.daemon.send(sent));
+    peer.outer.hear()?;
+    Ok(peer.outer.hear_within(wait).is_some())
+}
+
+pub fn offers_go_by_the_age_of_the_nodes_tip_beside_a_cluster_without_the_chain(
+    node: &mut Node,
+) -> Result<()> {
     let (up, [down, beside]) = (node.add_unguarded()?, node.start_with()?);
     let [own, sourceless] = [8, 9].map(|byte| channel::Preimage([byte; 32]));
     node.connect(up)?;
     node.receive(up, PREIMAGE)?;
-    // The node also pays the forward's hash itself, which must not excuse the forward.
-    node.database.lock().payments =
-        [own, PREIMAGE].map(|paid| json!({ "payment_hash": hex::encode(paid.hash().0) })).into();
+    // The chain is at 200, but by that block's age it may be at 296.
+    node.database.lock().tip_age = Duration::from_secs(6 * 3600);
     restart_without_the_chain(node)?;
     for (onward, preimage) in [(down, PREIMAGE), (beside, sourceless)] {
         node.connect(onward)?;
-        node.send_offer(onward, own)?;
+        ensure!(lets_out(node, onward, own, 296, PATIENCE)?, "an offer that is in time waits");
         let peer = &mut node.channeld(onward).peer;
         for settlement in [message(130, &[&[0; 40], &own.0]), message(132, &[&[0; 32]])] {
             peer.daemon.send(settlement);
             peer.outer.hear()?;
         }
-        signed_offer(preimage, ONWARD_EXPIRY).into_iter().for_each(|sent| peer.daemon.send(sent));
-        peer.outer.hear()?;
-        ensure!(peer.outer.hear_within(A_WHILE).is_none(), "the peer has the commitment");
+        ensure!(!lets_out(node, onward, preimage, 246, A_WHILE)?, "the peer has the commitment");
     }
     (0..5).try_for_each(|replica| node.cluster.apply(&trace::Op::ChainOn { replica }))?;
     [down, beside].into_iter().try_for_each(|onward| node.channeld(onward).peer.outer.hear().map(drop))
+}
+
+/// The node's own Bitcoin node lags, so it sends the offer again.
+pub fn a_forward_that_went_out_once_is_not_repeated_when_it_is_stale(node: &mut Node) -> Result<()> {
+    let (down, [up]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(down)?;
+    node.forward(up, down, PREIMAGE)?;
+    let height = node.cluster.chain().mine(EXPIRY + 6 - 200)?.height;
+    let status = |replica| node.cluster.observer().status_of(replica).wait();
+    until("the blocks", || {
+        (0..5).all(|replica| status(replica).is_ok_and(|it| it.chain.height == Some(height)))
+    })?;
+    node.start()?;
+    node.connect(down)?;
+    ensure!(!lets_out(node, down, PREIMAGE, ONWARD_EXPIRY, 5 * A_WHILE)?, "the peer has the commitment");
+    Ok(())
 }
 
 pub fn a_saved_forward_is_sent_again_in_an_outage(node: &mut Node) -> Result<()> {

@@ -22,10 +22,7 @@ use channel::Side;
 use lightning::{
     ln::{
         channel_state::{ChannelDetails, ChannelShutdownState},
-        channelmanager::{
-            AChannelManager,
-            RecentPaymentDetails::{Abandoned, Pending},
-        },
+        channelmanager::AChannelManager,
         msgs::{self, BaseMessageHandler, ChannelMessageHandler, MessageSendEvent},
     },
     types::features::{InitFeatures, NodeFeatures},
@@ -134,15 +131,6 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         }
         self.desk.take_commitment(link, self.manager.get_cm(), take);
         self.desk.bursts.lock().signed(link);
-    }
-
-    /// A forward can have the hash of one.
-    fn is_own_payment(&self, htlc: &msgs::UpdateAddHTLC) -> bool {
-        let (manager, hash) = (self.manager.get_cm(), htlc.payment_hash);
-        let is_it = |payment: &_| matches!(payment, Pending { payment_hash, .. } | Abandoned { payment_hash, .. } if *payment_hash == hash);
-        let receives_it =
-            |ldk: &ChannelDetails| ldk.pending_inbound_htlcs.iter().any(|it| it.payment_hash == hash);
-        manager.list_recent_payments().iter().any(is_it) && !manager.list_channels().iter().any(receives_it)
     }
 
     fn is_stalled(&self, peer: PublicKey, id: LdkChannelId) -> bool {
@@ -339,10 +327,7 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         closes.sift(&mut messages, channels_with, || self.desk.commits.as_ref().map(|it| it.save_next()));
         let mut tidings = None;
         self.stale_offers.lock().sift(&mut messages, |htlc| {
-            let tidings = tidings.get_or_insert_with(|| self.desk.fresh_tidings());
-            // Only a forward waits for a height. The node's own payment has no payer to be refunded.
-            let has_no_height = tidings.is_stale_offer(u32::MAX);
-            tidings.is_stale_offer(htlc.cltv_expiry) && !(has_no_height && self.is_own_payment(htlc))
+            tidings.get_or_insert_with(|| self.desk.fresh_tidings()).is_stale_offer(htlc.cltv_expiry)
         });
         messages.extend(self.unheard.hang_ups(&self.desk));
         // A peer would close on an old greeting or an error, and then never greet again.

@@ -1,8 +1,8 @@
 //! Offers that may have outlived the HTLCs which were to pay for them. It does no I/O.
 //!
-//! The writer cannot withhold them all: the node signs for an adopted channel itself, and a forward from one looks like
-//! the node's own payment there. They wait here, with whatever follows on their channels, until the cluster's height
-//! clears them or LDK catches up and closes the channel.
+//! The writer cannot withhold them all: the node signs for an adopted channel itself, and LDK may send a signature
+//! long after it got it. They wait here, with whatever follows on their channels, until a height clears them or LDK
+//! catches up and closes the channel.
 
 use std::{collections::HashSet, mem};
 

@@ -245,7 +245,7 @@ fn main() -> Result<()> {
         full_disks::a_claims_preimage_does_not_wait_for_room,
         full_disks::a_node_that_lives_closes_for_such_a_claim,
         full_disks::a_removal_frees_room_after_a_blackout,
-        mishaps::beside_blind_replicas_an_adopted_channel_declines_forwards_and_pays,
+        mishaps::beside_blind_replicas_an_adopted_channel_forwards_and_pays,
         mishaps::so_it_does_one_that_came_before_the_start,
         mishaps::a_forward_from_an_adopted_channel_waits_for_a_height,
         mishaps::that_forward_holds_up_no_close,

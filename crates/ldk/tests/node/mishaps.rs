@@ -86,21 +86,27 @@ fn restart_beside_blind_replicas(world: &mut Guarded) -> Result<()> {
     world.start_b(image)
 }
 
-pub fn beside_blind_replicas_an_adopted_channel_declines_forwards_and_pays(
-    cluster: &Arc<Cluster>,
-) -> Result<()> {
+/// The replicas have then never had one either.
+fn restart_with_no_tip(world: &mut Guarded) -> Result<()> {
+    let image = world.crash_b();
+    world.on(0..5, |replica| Op::Kill { replica })?;
+    world.on(0..5, |replica| Op::ChainOff { replica })?;
+    world.on(0..5, |replica| Op::Start { replica })?;
+    world.run_until("trust", |world| {
+        let status = |replica| world.cluster.observer().status_of(replica).wait();
+        (0..5).all(|replica| status(replica).is_ok_and(|it| it.lag_ms.is_some()))
+    })?;
+    world.start_b(image)
+}
+
+pub fn beside_blind_replicas_an_adopted_channel_forwards_and_pays(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, path) = crate::adopted_backups::adopt(cluster)?;
     world.pay_c(&path.bc, 5_000)?;
     restart_beside_blind_replicas(&mut world)?;
     world.connect_b()?;
     let forward = payments::send(&world, &path, 50_000)?;
-    world.run_until("the forward to end", |world| world.has_ended(&forward))?;
-    ensure!(world.has_alarm("forwards are declined"), "B has forwarded with no height");
-    world.pay_c(&path.bc, 5_000)?;
-    world.on(0..5, |replica| Op::ChainOn { replica })?;
-    await_forwarding(&mut world)?;
-    let forward = payments::send(&world, &path, 50_000)?;
-    world.run_until("a forward", |world| world.books.sent.contains(&forward.hash))
+    world.run_until("a forward", |world| world.books.sent.contains(&forward.hash))?;
+    world.pay_c(&path.bc, 5_000)
 }
 
 pub fn so_it_does_one_that_came_before_the_start(cluster: &Arc<Cluster>) -> Result<()> {
@@ -109,10 +115,10 @@ pub fn so_it_does_one_that_came_before_the_start(cluster: &Arc<Cluster>) -> Resu
     world.run_to_an_unopened_onion()?;
     restart_beside_blind_replicas(&mut world)?;
     world.connect_b()?;
-    world.run_until("the refund", |world| world.books.failed.contains(&forward.hash))
+    world.run_until("the forward", |world| world.books.sent.contains(&forward.hash))
 }
 
-/// The cluster knows of no HTLC that pays for this offer. C has not read it by the restart.
+/// The cluster knows of no HTLC that pays for this offer. C has not read it by the restart, after which nobody has a tip.
 fn hold_a_forward_onto_a_guarded_channel(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment)> {
     let (mut world, adopted) = crate::adopted_backups::adopt(cluster)?;
     // LDK forwards over the smaller of two channels.
@@ -130,9 +136,11 @@ fn hold_a_forward_onto_a_guarded_channel(cluster: &Arc<Cluster>) -> Result<(Guar
     world.b().manager.process_pending_htlc_forwards();
     ensure!(!world.b().channel(guarded.id)?.pending_outbound_htlcs.is_empty(), "B has made no offer");
     world.run_b_until("the offer", |world| world.c.has_mail())?;
-    restart_beside_blind_replicas(&mut world)?;
+    restart_with_no_tip(&mut world)?;
     world.connect_b()?;
-    world.pay_c(&adopted.bc, 5_000)?;
+    world.run_until("the channels", |world| world.c.manager.list_usable_channels().len() == 2)?;
+    // Longer than the writer listens for a current height.
+    world.run_for(std::time::Duration::from_secs(5))?;
     ensure!(
         !world.has_ended(&forward) && world.c.channel(guarded.id)?.pending_inbound_htlcs.is_empty(),
         "C has been offered an HTLC whose payer may have been refunded"
@@ -159,7 +167,11 @@ pub fn an_own_payment_over_a_guarded_channel_waits_for_no_height(cluster: &Arc<C
     let mut world: Guarded = scene::start(cluster, Store::Own)?;
     let bc = world.open_path()?.bc;
     world.save_b()?;
-    restart_beside_blind_replicas(&mut world)?;
+    restart_with_no_tip(&mut world)?;
+    let rpc = ldk_rig::chain::block_source(&cluster.layout().chain.url)?;
+    let source = world.b().signing.block_source(&rpc)?;
+    let first_poll = lightning_block_sync::init::validate_best_block_header(&source);
+    cluster.chain().node(async |_| first_poll.await).map_err(scene::refused)?;
     world.connect_b()?;
     world.pay_c(&bc, 5_000)
 }
