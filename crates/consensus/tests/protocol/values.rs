@@ -244,8 +244,21 @@ fn a_shrinking_put_that_ended_as_unknown_can_be_sent_again_on_full_disks() {
     assert_eq!(put(&mut bench, 0, 0, b"small"), Err(Error::Unknown));
     bench.held.clear();
     bench.pass_only(|_, _, _| true);
-    let again = put(&mut bench, 0, 0, b"small");
-    open_bug::expect_failure!("unknown-shrink-is-refused-for-good", again, right: Ok(()), today: Err(Error::Refused(Refusal::DisksFull)));
+    assert_eq!(put(&mut bench, 0, 0, b"small"), Ok(()));
+}
+
+#[test]
+fn a_shrinking_put_that_is_sent_again_after_another_outranks_it() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 0, &[1; 100_000]).unwrap();
+    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::ValuesSaved)));
+    assert_eq!(put(&mut bench, 0, 0, b"small"), Err(Error::Unknown));
+    bench.held.clear();
+    bench.pass_only(|_, _, _| true);
+    put(&mut bench, 0, 0, b"other").unwrap();
+    put(&mut bench, 0, 0, b"small").unwrap();
+    bench.wait(100);
+    assert!(replicas().all(|index| held(&bench, index, 0) == Some(b"small")));
 }
 
 #[test]

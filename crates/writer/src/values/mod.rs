@@ -28,6 +28,8 @@ struct Put {
     bytes: Arc<[u8]>,
     /// By how much it shortens the value.
     frees: usize,
+    /// An earlier try's, which it keeps for as long as that epoch lasts.
+    stamp: Option<Stamp>,
     ticket: Ticket,
     since: Time,
     /// `None` while the writer has no epoch, and for a put that only waits for a later one.
@@ -37,11 +39,14 @@ struct Put {
 #[derive(Default)]
 pub(super) struct ValueCalls {
     epoch: Option<Epoch>,
-    /// By request id, which is also the attempt in the stamp. A writer's request ids only rise.
+    /// By request id, which is also the attempt in a new stamp. A writer's request ids only rise.
     puts: BTreeMap<u64, Put>,
     bytes_in_flight: usize,
     /// The lengths that this writer has read or put.
     lengths: FxHashMap<ValueId, usize>,
+    /// Each id's last put, if that shortened it and ended as unknown. A full disk that has it would take no second
+    /// one, which frees nothing, but confirms the same one again.
+    unconfirmed_shrinks: FxHashMap<ValueId, Put>,
     known: Known,
     /// By the puts that were confirmed since this was last taken.
     pub freed_bytes: u64,
@@ -62,7 +67,9 @@ impl ValueCalls {
         if self.bytes_in_flight + bytes.len() > MAX_BYTES_IN_FLIGHT {
             return Err(Refusal::Overloaded.into());
         }
-        let held = self.lengths.get(&id).copied().unwrap_or(0);
+        let first_try = self.unconfirmed_shrinks.get(&id).filter(|put| put.bytes == bytes);
+        let held = self.lengths.get(&id).copied().unwrap_or(0) + first_try.map_or(0, |put| put.frees);
+        let stamp = first_try.and_then(|put| put.stamp);
         if bytes.len() > FLAG_BYTES.max(held / 2) && !link.has_majority_with_room() {
             return Err(Refusal::DisksFull.into());
         }
@@ -70,8 +77,9 @@ impl ValueCalls {
             return Err(Refusal::ValuesFull.into());
         }
         self.lengths.insert(id, bytes.len());
+        self.unconfirmed_shrinks.remove(&id);
         let frees = held.saturating_sub(bytes.len());
-        self.begin(link, Put { id, bytes, frees, ticket, since: link.now, call: None });
+        self.begin(link, Put { id, bytes, frees, stamp, ticket, since: link.now, call: None });
         Ok(())
     }
 
@@ -141,13 +149,12 @@ impl ValueCalls {
 
     fn begin(&mut self, link: &mut Link, mut put: Put) {
         let request = link.next_id();
-        put.call = self.epoch.map(|epoch| {
-            let value = Value {
-                id: put.id.into(),
-                stamp: Stamp { epoch, attempt: request },
-                bytes: put.bytes.clone(),
-            };
-            Call::new(link, Request::PutValues { epoch, values: vec![value] })
+        put.stamp = self.epoch.map(|epoch| {
+            put.stamp.filter(|stamp| stamp.epoch == epoch).unwrap_or(Stamp { epoch, attempt: request })
+        });
+        put.call = put.stamp.map(|stamp| {
+            let value = Value { id: put.id.into(), stamp, bytes: put.bytes.clone() };
+            Call::new(link, Request::PutValues { epoch: stamp.epoch, values: vec![value] })
         });
         self.bytes_in_flight += put.bytes.len();
         self.puts.insert(request, put);
@@ -166,14 +173,17 @@ impl ValueCalls {
         };
         // The id's earlier puts end with it, or a new epoch could stamp one of them above it.
         let id = put.id;
-        if let Some(epoch) = self.epoch.filter(|_| result.is_ok()) {
-            let stamp = Stamp { epoch, attempt: request };
+        if let Some(stamp) = put.stamp.filter(|_| result.is_ok()) {
             self.known.merge(ValueSummary { id: id.into(), stamp, len: put.bytes.len() as u32 });
             self.freed_bytes += put.frees as u64;
         }
-        for (_, put) in self.puts.extract_if(..=request, |_, put| put.id == id) {
+        let is_last_unknown = result.is_err() && !self.puts.range(request + 1..).any(|(_, put)| put.id == id);
+        for (its_request, put) in self.puts.extract_if(..=request, |_, put| put.id == id) {
             self.bytes_in_flight -= put.bytes.len();
             link.finish(put.ticket, result.clone());
+            if is_last_unknown && its_request == request && put.frees > 0 {
+                self.unconfirmed_shrinks.insert(id, Put { call: None, ..put });
+            }
         }
     }
 
