@@ -5,6 +5,8 @@ from pathlib import Path
 import grpc
 
 _OPTIONS = [
+    # The gateway runs beside the node, where the host's web proxy does not reach.
+    ("grpc.enable_http_proxy", 0),
     # The default back-off would keep a node waiting long after its gateway has restarted.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 500),

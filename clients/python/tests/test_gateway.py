@@ -211,3 +211,15 @@ def test_reflection_and_status(cluster: Cluster) -> None:
     services = ProtoReflectionDescriptorDatabase(channel).get_services()
     assert {"quorumwatch.v1.Gateway", "grpc.health.v1.Health"} <= set(services)
     assert sum(replica.trusted for replica in Writer(channel).status().replicas) >= 3
+
+
+def test_the_hosts_web_proxy_is_not_used(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster.start_gateway()
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        monkeypatch.setenv("grpc_proxy", f"http://127.0.0.1:{deaf.getsockname()[1]}")
+        for name in ("no_proxy", "no_grpc_proxy"):
+            monkeypatch.delenv(name, raising=False)
+        with quorumwatch.connect(cluster.gateway_address, cluster.folder / "node") as channel:
+            grpc.channel_ready_future(channel).result(PATIENCE)
+            assert channel.unary_unary("/grpc.health.v1.Health/Check")(b"")
