@@ -94,3 +94,11 @@ def test_a_silent_replica_keeps_the_wallet_while_others_salvage(cluster: Cluster
     ruin.recover("--backup", backup_of(cluster), "--leave-open")
     require(ruin.process.wait(PATIENCE) != 0, "it gave the wallet up")
     assert "replica 4 gave no status" in cluster.log("recover")
+
+
+def test_replicas_that_are_only_down_keep_the_wallet(cluster: Cluster) -> None:
+    Channel(cluster).update(4_000_000, [Htlc(IN, 1_000_000, 300)])
+    Ruin(cluster, survivors=[3, 4])
+    said = cluster.must("recover", "--replica", cluster.bundle(0), "--seed-only", "--yes")
+    require(len(wallet(cluster)) == 130, "it gave the wallet up")
+    assert "--replicas-gone" in said

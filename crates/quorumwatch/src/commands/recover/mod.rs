@@ -57,6 +57,9 @@ pub struct Args {
     /// Finish without waiting for peers that have not closed, or for fees to fall
     #[arg(long)]
     leave_open: bool,
+    /// No replica will ever start again, so the fee wallet may be emptied although none answers
+    #[arg(long)]
+    replicas_gone: bool,
     /// For emptying the fee wallet. A higher rate replaces an earlier try [default: the estimate for 6 blocks]
     #[arg(long, value_name = "SAT/VB")]
     feerate: Option<u32>,

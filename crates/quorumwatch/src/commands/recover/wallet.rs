@@ -20,7 +20,7 @@ use super::Args;
 use crate::{
     commands::fee_wallet::{describe, is_confirmed, scan, send},
     operator::Bundle,
-    output,
+    output::{self, say},
     text::named,
 };
 
@@ -28,9 +28,26 @@ use crate::{
 const MAX_UNASKED_FEE_PERCENT: u64 = 1;
 const DIAL_PATIENCE: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_millis(250);
+const SILENCE: &str = "No replica answers, and one that starts again may need it to claim HTLCs. \
+    If none ever will, run this again with --replicas-gone.";
+
+/// What the replicas say of the wallet, unless one needs it.
+enum Need {
+    None,
+    /// Silence cannot tell replicas that are gone from ones that are down.
+    Unknown,
+}
+
+impl Need {
+    fn keeps_wallet(&self, args: &Args) -> bool {
+        matches!(self, Self::Unknown) && !args.replicas_gone
+    }
+}
 
 pub fn empty(args: &Args, signer: &Signer, node: &dyn Node, runtime: &Runtime) -> anyhow::Result<()> {
-    runtime.block_on(ensure_unneeded(&args.bundle))?;
+    if runtime.block_on(need(&args.bundle))?.keeps_wallet(args) {
+        return Ok(say!("The fee wallet is kept. {SILENCE}").map(drop)?);
+    }
     let (coins, asked) = (scan(node, signer)?, args.feerate.map(FeeRate::from_sat_per_vb_u32));
     let withdrawal = Withdrawal::plan(node, signer, &coins, Amount::ZERO, FeeRate::MAX, asked)?;
     output::print(describe(&withdrawal, &args.bundle.load()?.cluster.sweep_address))?;
@@ -46,12 +63,12 @@ pub fn empty(args: &Args, signer: &Signer, node: &dyn Node, runtime: &Runtime) -
     );
     ensure!(args.yes || is_confirmed("Type yes to send this.")?, "it was not confirmed");
     // The answer may have taken hours.
-    runtime.block_on(ensure_unneeded(&args.bundle))?;
+    ensure!(!runtime.block_on(need(&args.bundle))?.keeps_wallet(args), "{SILENCE}");
     send(&withdrawal, signer, node)
 }
 
 /// Only a channel's claims take fee coins. A replica may be a moment behind this command in reading a block.
-async fn ensure_unneeded(bundle: &Bundle) -> anyhow::Result<()> {
+async fn need(bundle: &Bundle) -> anyhow::Result<Need> {
     let needs_coins = |status: &Status| {
         status.open + status.sealed + status.frozen > 0 && status.chain.prospect != Prospect::Finished
     };
@@ -59,12 +76,14 @@ async fn ensure_unneeded(bundle: &Bundle) -> anyhow::Result<()> {
     loop {
         let statuses = ensure_no_cluster(bundle).await?;
         let silent = Vec::from_iter((0..statuses.len()).filter(|replica| statuses[*replica].is_none()));
-        // While some salvage, one that is paused or down may have the only record of a channel.
-        let are_all_known = silent.is_empty() || silent.len() == statuses.len();
+        if silent.len() == statuses.len() {
+            return Ok(Need::Unknown);
+        }
         let needy =
             Vec::from_iter(statuses.into_iter().flatten().filter(needs_coins).map(|status| status.replica));
-        if needy.is_empty() && are_all_known {
-            return Ok(());
+        // While some salvage, one that is paused or down may have the only record of a channel.
+        if needy.is_empty() && silent.is_empty() {
+            return Ok(Need::None);
         }
         let has_time = Instant::now() < give_up;
         ensure!(
