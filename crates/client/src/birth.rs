@@ -1,8 +1,7 @@
 //! Founding a cluster, and a bundle's memory of the one that it belongs to.
 
 use std::{
-    fs,
-    io::{self, Write},
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -90,16 +89,7 @@ pub(crate) fn recall(path: &Path) -> Result<Option<Birth>, ConnectError> {
 
 /// A client that forgets is still safe: another birth has other keys, and an unused one frees no fee coin.
 pub(crate) fn remember(path: &Path, birth: Birth) {
-    if let Err(cause) = write(path, birth) {
+    if let Err(cause) = wire::write_private(path, &format!("{birth}\n")) {
         tracing::warn!(?path, %birth, %cause, "cannot remember the cluster's birth, so write it there");
     }
-}
-
-fn write(path: &Path, birth: Birth) -> io::Result<()> {
-    let folder = path.parent().unwrap_or(path);
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    writeln!(file, "{birth}")?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    fs::File::open(folder)?.sync_all()
 }

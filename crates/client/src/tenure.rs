@@ -150,12 +150,7 @@ impl Tenure {
             let mut roll = recall(&path)?;
             let result = change(&mut roll);
             let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
-            // Root's `--allow-takeover` must leave a file that the service's user can still read.
-            let new = file.as_file().metadata()?;
-            let old = fs::metadata(&path).or_else(|_| folder.metadata())?;
-            if new.uid() == 0 && old.uid() != 0 {
-                std::os::unix::fs::fchown(file.as_file(), Some(old.uid()), Some(old.gid()))?;
-            }
+            wire::inherit_owner(file.as_file(), Some(&path))?;
             let memory = Memory { file: identity(&file.as_file().metadata()?), roll };
             file.write_all(&serde_json::to_vec_pretty(&memory)?)?;
             file.as_file().sync_all()?;

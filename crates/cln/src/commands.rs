@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    os::unix::fs::{DirBuilderExt, symlink},
+    os::unix::fs::symlink,
     path::{Path, PathBuf},
 };
 
@@ -62,8 +62,7 @@ fn setup(folder: &Path, bundle: &Path, lightningd: Option<PathBuf>) -> Result<()
     let config = ClientConfig::load(bundle).context("cannot read the bundle that --dir names")?;
     let stock = find_stock(lightningd)?;
     Daemon::Hsmd.tested_version(&stock)?;
-    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
-    made.with_context(|| format!("cannot make {folder:?}"))?;
+    wire::create_private_folder(folder)?;
 
     let link = |name: &str, target: &Path| {
         let (path, new) = (folder.join(name), folder.join("new"));

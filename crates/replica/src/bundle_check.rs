@@ -44,6 +44,7 @@ fn obstacle_in(bundle: &Path, cluster_file: &Path) -> Option<String> {
 
 /// Checks where the witnesses lie, and writes nothing.
 fn check_places(config: &ReplicaConfig) -> store::Result<()> {
+    store::require_stores_user(&config.data)?;
     store::require_in_memory(&config.witness)?;
     store::require_well_placed(&store_config(config))
 }

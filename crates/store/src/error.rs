@@ -38,8 +38,14 @@ pub enum Error {
     WitnessMisplaced(PathBuf, &'static str),
     #[error("the durable witness has failed: {0}")]
     WitnessFailed(String),
-    #[error("{} is a link or belongs to another user; remove it, or give it to the replica's user", .0.display())]
+    /// Only for the witness in memory, which can go without a loss.
+    #[error("{} is a link or belongs to another user; remove it, or run the replica as that user", .0.display())]
     Foreign(PathBuf),
+    #[error(
+        "{} belongs to user {owner}, and this is user {user}; run the replica as its owner, or `chown -R` it",
+        path.display()
+    )]
+    OtherOwner { path: PathBuf, owner: u32, user: u32 },
     #[error("{} is shared by the whole host; name a folder of the replica's own under it", .0.display())]
     Shared(PathBuf),
     /// Bytes were read and fail their check, or a file or a sector is gone. Opening never returns this for old

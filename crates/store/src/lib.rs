@@ -47,7 +47,7 @@ pub use flusher::{FlushReport, Flusher};
 pub use health::Lag;
 pub use history::HistoryReader;
 pub use identity::{FORMAT_VERSION, Owner};
-pub use machine::{require_in_memory, require_well_placed, require_writable};
+pub use machine::{require_in_memory, require_stores_user, require_well_placed, require_writable};
 pub use recovery::Opened;
 pub use store::{Sizes, Store};
 pub use survivor::Survivor;

@@ -3,8 +3,11 @@
 use std::{
     fmt::Display,
     fs::{self, DirBuilder, File},
-    io::Write,
-    os::unix::fs::DirBuilderExt,
+    io::{self, Write},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{DirBuilderExt, MetadataExt, fchown},
+    },
     path::{Path, PathBuf},
 };
 
@@ -53,8 +56,29 @@ pub fn at_line(text: &str, offset: usize, cause: &str) -> String {
     format!("line {line}: {printable}")
 }
 
+/// Gives what root has just made to the owner of the file that it replaces, or else of its folder. The service could
+/// not read it otherwise.
+pub fn inherit_owner(new: &File, replaces: Option<&Path>) -> io::Result<()> {
+    if new.metadata()?.uid() != 0 {
+        return Ok(());
+    }
+    // Where it really lies, so that a link wins nobody a file of root's.
+    let real = fs::read_link(format!("/proc/self/fd/{}", new.as_raw_fd()))?;
+    let model = fs::metadata(replaces.filter(|old| old.exists()).or(real.parent()).unwrap_or(&real))?;
+    if model.uid() != 0 {
+        fchown(new, Some(model.uid()), Some(model.gid()))?;
+    }
+    Ok(())
+}
+
 pub fn create_private_folder(path: &Path) -> Result<(), ConfigError> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path).in_file(path)
+    let create = || {
+        let absolute = std::path::absolute(path)?;
+        let missing = Vec::from_iter(absolute.ancestors().take_while(|folder| !folder.exists()));
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        missing.iter().rev().try_for_each(|new| inherit_owner(&File::open(new)?, None))
+    };
+    create().in_file(path)
 }
 
 /// Writes a file with mode 0600, durably and in one step, so that a running process never reads half of it.
@@ -63,6 +87,7 @@ pub fn write_private(path: &Path, contents: &str) -> Result<(), ConfigError> {
         let absolute = std::path::absolute(path)?;
         let folder = absolute.parent().unwrap_or(&absolute);
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        inherit_owner(file.as_file(), Some(path))?;
         file.write_all(contents.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(path)?;

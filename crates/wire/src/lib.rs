@@ -48,7 +48,7 @@ pub use directory::{
     AWAIT_DRAIN_FILE, DRAIN_FILE, Directory, EXIT_REFUSED, EXIT_SUPERSEDED, Greeter, ROSTER_FILE, Referee,
     store_roster, stored_roster,
 };
-pub use files::{ConfigError, at_line, create_private_folder, read_text, write_private};
+pub use files::{ConfigError, at_line, create_private_folder, inherit_owner, read_text, write_private};
 pub use frame::{Deframer, FrameError, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, encode_frame};
 pub use handshake::accept;
 pub use identity::{ClusterId, IDENTITY_FILE, Identity, Member, TRUSTED_FILE};

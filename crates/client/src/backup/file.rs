@@ -175,6 +175,7 @@ impl BackupFile {
         let mut draft = BufWriter::new(
             OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&name)?,
         );
+        wire::inherit_owner(draft.get_ref(), None)?;
         writeln!(draft, "{}", Line::Origin(self.origin.clone()))?;
         let mut wanted = self.held.clone();
         format::read(&self.path, |_, line| {
@@ -198,6 +199,7 @@ fn create_folder(folder: &Path) -> io::Result<()> {
         }
         _ => cause,
     })?;
+    wire::inherit_owner(&File::open(folder)?, None)?;
     File::open(folder.join(".."))?.sync_all()
 }
 

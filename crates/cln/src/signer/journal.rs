@@ -42,6 +42,7 @@ impl Journal {
             let new = path.with_extension("new");
             _ = std::fs::remove_file(&new);
             let database = Database::create(&new)?;
+            wire::inherit_owner(&std::fs::File::open(&new)?, None)?;
             let change = database.begin_write()?;
             change.open_table(HEADER)?.insert((), &borsh::to_vec(&Header::default())?[..])?;
             change.open_table(CHANNELS)?;

@@ -59,6 +59,7 @@ pub(crate) struct Folder {
 
 impl Folder {
     pub fn open(path: &Path) -> Result<Self> {
+        super::require_stores_user(path)?;
         create_folder(path)?;
         super::private::make_private(path)?;
         let lock = lock_folder(path)?;

@@ -26,6 +26,7 @@ use std::{
 };
 
 pub(crate) use folder::Folder;
+pub use private::require_stores_user;
 pub(crate) use tmpfs::Tmpfs;
 pub use tmpfs::require_in_memory;
 pub(crate) use witness_folder::DurableFolder;

@@ -6,6 +6,8 @@ use std::{
     path::Path,
 };
 
+use rustix::process::geteuid;
+
 use crate::{Error, Result, error::Doing};
 
 const OWNERS_RIGHTS: u32 = 0o700;
@@ -14,7 +16,7 @@ const OTHERS_RIGHTS: u32 = 0o077;
 /// Closes a folder that was there already, such as a mount point, whatever the umask gave it or gives its files.
 pub(super) fn make_private(folder: &Path) -> Result<()> {
     let found = fs::metadata(folder).doing("inspect", folder)?;
-    require_trusted_owner(folder, &found)?;
+    require_own(folder, &found)?;
     if found.mode() & OTHERS_RIGHTS == 0 {
         return Ok(());
     }
@@ -52,7 +54,22 @@ fn is_the_hosts(folder: &Path) -> bool {
     shared.iter().any(|shared| folder == Path::new(shared))
 }
 
+/// Comes before anything is made, since the service could not use a witness or a store that root had left.
+pub fn require_stores_user(data: &Path) -> Result<()> {
+    let data = std::path::absolute(data).doing("resolve", data)?;
+    let nearest = data.ancestors().find_map(|folder| Some((folder, fs::metadata(folder).ok()?)));
+    nearest.filter(|_| geteuid().is_root()).map_or(Ok(()), |(folder, found)| require_own(folder, &found))
+}
+
+fn require_own(path: &Path, found: &Metadata) -> Result<()> {
+    let (owner, user) = (found.uid(), geteuid().as_raw());
+    if [0, user].contains(&owner) {
+        Ok(())
+    } else {
+        Err(Error::OtherOwner { path: path.to_owned(), owner, user })
+    }
+}
+
 fn require_trusted_owner(path: &Path, found: &Metadata) -> Result<()> {
-    let is_trusted = [0, rustix::process::geteuid().as_raw()].contains(&found.uid());
-    if is_trusted { Ok(()) } else { Err(Error::Foreign(path.to_owned())) }
+    require_own(path, found).map_err(|_| Error::Foreign(path.to_owned()))
 }

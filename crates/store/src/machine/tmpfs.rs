@@ -52,7 +52,8 @@ pub(super) fn is_in_memory(folder: &Path) -> Result<bool> {
 fn take_folder(folder: &Path) -> Result<FolderLock> {
     create_folder(folder)?;
     require_in_memory(folder)?;
-    // In this order, nobody can add anything after the check.
+    // A stranger's folder is not to be taken over. Once it is private, nobody can add anything after the check.
+    require_untouched(folder)?;
     make_private(folder)?;
     require_untouched(folder)?;
     lock_folder(folder)
