@@ -9,4 +9,4 @@
 
 **Cause.** With the lock gone, the agent kept starting a second process, and credited its inputs to the first.
 
-**Fix.** Where there is no lock, the agent looks for the process by its arguments.
+**Fix.** Where there is no lock, the agent [tests the lock on the store](agent-cannot-see-its-replica.md).

@@ -155,6 +155,7 @@ impl Replica {
             is_hung: self.core.disk.is_hung,
             is_lost: self.core.is_lost(),
             copied: self.progress.copied,
+            process: None,
         }
     }
 

@@ -18,7 +18,7 @@ use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 use tracing::warn;
 use wire::{HostPort, IDENTITY_FILE, TRUSTED_FILE};
 
-use crate::{Layout, Map, Name, Orders, Report};
+use crate::{Layout, Map, Name, Orders, Report, Upgrade};
 
 /// In every member's certificate, so that it can be dialled at any address.
 pub(crate) const SERVER_NAME: &str = "etcd.quorumwatch";
@@ -41,8 +41,8 @@ pub struct Snapshot {
     pub orders: Orders,
     pub reports: BTreeMap<Name, Report>,
     pub placer: Option<Name>,
-    /// By cell, the slot that `pool upgrade` lets restart.
-    pub upgrades: BTreeMap<Name, usize>,
+    /// By cell, what `pool upgrade` lets restart.
+    pub upgrades: BTreeMap<Name, Upgrade>,
     pub revisions: BTreeMap<String, Revision>,
 }
 
@@ -112,10 +112,10 @@ impl Etcd {
         }
     }
 
-    /// Lets the placer restart one slot of each cell, so nothing further restarts once the caller has ended.
-    pub async fn grant_upgrades(&mut self, slots: &BTreeMap<Name, usize>) -> Result<()> {
+    /// Lets the placer restart just these, so nothing further restarts once the caller has ended.
+    pub async fn grant_upgrades(&mut self, upgrades: &BTreeMap<Name, Upgrade>) -> Result<()> {
         let lease = self.lease().await?;
-        self.put(UPGRADE, slots, Some(lease), Vec::new).await.map(drop)
+        self.put(UPGRADE, upgrades, Some(lease), Vec::new).await.map(drop)
     }
 
     pub(crate) async fn map(&mut self) -> Result<Map> {

@@ -21,7 +21,8 @@ pub use etcd::{Etcd, Snapshot};
 pub use folder::{CELLS, Folder, OPERATOR, is_born, make_siblings, put, standbys};
 pub use layout::{Cell, Control, Host, LAYOUT_FILE, Layout, Slot};
 pub use map::{
-    CellMap, Freshness, HostState, Map, Move, Orders, Pin, Place, Reason, Report, Running, Wait, Work,
+    CellMap, Freshness, HostState, Map, Move, Orders, Pin, Place, Reason, Report, Running, Upgrade, Wait,
+    Work,
 };
 pub use name::Name;
 pub use overview::{CellView, HostView, MoveView, Overview, SlotView};

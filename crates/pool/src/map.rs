@@ -46,7 +46,11 @@ pub struct Place {
 #[serde(rename_all = "snake_case")]
 pub enum Work {
     Move(Move),
-    Restart { slot: usize },
+    Restart {
+        slot: usize,
+    },
+    /// A new wire version cannot roll.
+    RestartAll,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,6 +127,9 @@ impl CellMap {
 pub struct Report {
     /// Differs each time. A report counts only while it changes, which a restored one does not.
     pub beat: u32,
+    /// The agent's own, and 0 from one before 0.7.0.
+    #[serde(default)]
+    pub wire_version: u8,
     /// The cells whose bundles it has.
     pub bundles: BTreeSet<Name>,
     /// By cell.
@@ -152,6 +159,16 @@ pub enum Freshness {
     LacksSibling,
     /// Another program or other settings are installed, or may be, which only `pool upgrade` puts to use.
     Outdated,
+    /// It speaks another wire version than its agent, and would be alone if it restarted by itself.
+    OtherWire,
+}
+
+/// What `pool upgrade` lets restart in one cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Upgrade {
+    Slot(usize),
+    All,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wire::{HostPort, REPLICAS};
 
 use crate::{
-    Cell, CellMap, Freshness, Host, HostState, Layout, Name, Reason, Snapshot, Wait,
+    Cell, CellMap, Freshness, Host, HostState, Layout, Name, Reason, Snapshot, Upgrade, Wait,
     placer::{attempts::Attempts, rules::next_map},
     seating::Seating,
     view::{Silences, View, zones_down},
@@ -33,6 +33,8 @@ pub struct HostView {
     pub zone: Name,
     pub state: HostState,
     pub draining: bool,
+    /// Its agent is of a release with another wire version than this program.
+    pub other_wire: bool,
     pub replicas: usize,
     pub old_stores: usize,
 }
@@ -47,6 +49,8 @@ pub struct CellView {
     /// The zones in which it has none, and `pool renew` would give it one.
     pub lacks_standby: Vec<Name>,
     pub waits: Option<Wait>,
+    /// Each replica is known to start again on the new wire version.
+    pub may_restart_all: bool,
     #[serde(rename = "move")]
     pub moving: Option<MoveView>,
 }
@@ -62,6 +66,8 @@ pub struct SlotView {
     pub pinned: bool,
     pub pid: Option<u32>,
     pub outdated: bool,
+    /// It speaks another wire version than its agent.
+    pub other_wire: bool,
     /// The cell could do without it during a restart.
     pub spare: bool,
     /// What would stop its next start.
@@ -102,6 +108,7 @@ impl Overview {
             zone: host.zone.clone(),
             state: state(host),
             draining: snapshot.orders.draining.contains(&host.name),
+            other_wire: view.report(&host.name).is_some_and(|it| it.wire_version != wire::WIRE_VERSION),
             replicas: seating.load(host),
             old_stores: view.report(&host.name).map_or(0, |report| report.old_stores),
         }));
@@ -143,17 +150,32 @@ impl Overview {
         self.hosts.iter().any(|host| self.hears(&host.name))
     }
 
-    /// By cell, the outdated slot that may restart now. One with a fault goes last, since it may never do so.
-    pub fn next_upgrades(&self) -> BTreeMap<Name, usize> {
+    /// What may restart now. A slot with a fault goes last, since it may never do so.
+    pub fn next_upgrades(&self) -> BTreeMap<Name, Upgrade> {
         let next = |cell: &CellView| {
             let due = (0..REPLICAS).filter(|slot| cell.slots[*slot].outdated && cell.slots[*slot].spare);
-            due.min_by_key(|slot| cell.slots[*slot].fault.is_some())
+            due.min_by_key(|slot| cell.slots[*slot].fault.is_some()).map(Upgrade::Slot)
         };
-        self.cells.iter().filter_map(|cell| Some((cell.name.clone(), next(cell)?))).collect()
+        let (old, rolling): (Vec<_>, Vec<_>) = self.cells.iter().partition(|cell| cell.has_other_wire());
+        let mut upgrades =
+            BTreeMap::from_iter(rolling.iter().filter_map(|cell| Some((cell.name.clone(), next(cell)?))));
+        // One cell stops at a time, and only while those before it serve.
+        if rolling.iter().all(|cell| cell.ready >= quorum::MAJORITY) {
+            let first =
+                old.iter().min_by_key(|cell| cell.slots.iter().filter(|slot| slot.other_wire).count());
+            upgrades.extend(
+                first.filter(|cell| cell.may_restart_all).map(|cell| (cell.name.clone(), Upgrade::All)),
+            );
+        }
+        upgrades
     }
 }
 
 impl CellView {
+    pub fn has_other_wire(&self) -> bool {
+        self.slots.iter().any(|slot| slot.other_wire)
+    }
+
     fn of(cell: &Cell, view: &View, seating: &Seating, waits: Option<Wait>) -> Self {
         let (name, standing) = (&cell.name, &view.cells[&cell.name]);
         let slots = std::array::from_fn(|slot| {
@@ -166,7 +188,10 @@ impl CellView {
                 ready: holder.is_ready,
                 pinned: view.pin(name, slot).is_some(),
                 pid: holder.running.and_then(|running| running.pid),
-                outdated: holder.running.is_some_and(|running| running.freshness == Freshness::Outdated),
+                outdated: holder.running.is_some_and(|running| {
+                    matches!(running.freshness, Freshness::Outdated | Freshness::OtherWire)
+                }),
+                other_wire: holder.speaks_other_wire(),
                 spare: standing.may_restart(slot),
                 fault: holder.running.and_then(|running| running.fault.clone()),
                 siblings: holder.running.map_or(0, |running| running.siblings),
@@ -195,6 +220,15 @@ impl CellView {
             seating.standbys(name, zone).next().is_none() && seating.spare(name, zone).next().is_some()
         });
         let (standbys, lacks_standby) = (standbys.collect(), lacking.cloned().collect());
-        Self { name: name.clone(), ready: standing.ready(), slots, standbys, lacks_standby, waits, moving }
+        Self {
+            name: name.clone(),
+            ready: standing.ready(),
+            slots,
+            standbys,
+            lacks_standby,
+            waits,
+            may_restart_all: view.may_restart_all(name),
+            moving,
+        }
     }
 }

@@ -8,7 +8,7 @@ use std::{
 use quorum::{Service, SlotReport, Tenancy};
 use wire::REPLICAS;
 
-use crate::{Cell, Host, Layout, Name, Place, Report, Running, Snapshot, seating::Seating};
+use crate::{Cell, Freshness, Host, Layout, Name, Place, Report, Running, Snapshot, seating::Seating};
 
 /// For how long each host that is not up has been silent.
 pub(crate) type Silences = BTreeMap<Name, Duration>;
@@ -39,6 +39,10 @@ pub(crate) struct Holder<'a> {
 impl Holder<'_> {
     pub fn place(&self) -> Place {
         Place { host: self.host.name.clone(), generation: self.generation }
+    }
+
+    pub fn speaks_other_wire(&self) -> bool {
+        self.running.is_some_and(|running| running.freshness == Freshness::OtherWire)
     }
 
     /// Whether it is rejoining, on a disk that lets it.
@@ -79,6 +83,21 @@ impl<'a> View<'a> {
 
     pub fn is_given_up(&self, host: &Name) -> bool {
         self.silences.get(host).is_some_and(|silence| *silence >= self.layout.repair_after())
+    }
+
+    pub fn needs_repair(&self, holder: &Holder) -> bool {
+        self.is_given_up(&holder.host.name) && !holder.is_ready
+    }
+
+    /// Each of the five that is not dead anyway answers, and is known to start again on the new wire version.
+    pub fn may_restart_all(&self, cell: &Name) -> bool {
+        let would_start = |holder: &Holder| {
+            self.report(&holder.host.name).is_some_and(|report| report.wire_version == wire::WIRE_VERSION)
+                && holder.running.is_some_and(|running| running.says.is_some() && running.fault.is_none())
+        };
+        let slots = &self.cells[cell].slots;
+        slots.iter().all(|holder| would_start(holder) || self.needs_repair(holder))
+            && slots.iter().filter(|holder| would_start(holder)).count() >= quorum::MAJORITY
     }
 
     pub fn takes_replicas(&self, host: &Name) -> bool {

@@ -132,6 +132,15 @@ pub struct SlotReport {
     /// Rises while a successor copies ahead of its votes.
     #[serde(default)]
     pub copied: u64,
+    /// `None` from a release before 0.7.0.
+    #[serde(default)]
+    pub process: Option<ServerProcess>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerProcess {
+    pub pid: u32,
+    pub wire_version: u8,
 }
 
 impl SlotReport {

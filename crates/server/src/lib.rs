@@ -23,6 +23,9 @@ pub struct Args {
     /// Only check the bundle, the witnesses' folders and the bucket, as the replica's user. The replica may be running
     #[arg(long)]
     check: bool,
+    /// With --check, also fail unless this program speaks that wire version
+    #[arg(long, value_name = "N", requires = "check")]
+    wire_version: Option<u8>,
 }
 
 /// A core dump would hold keys. The limit on its size does not bind a handler that takes it through a pipe, as
@@ -37,6 +40,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster_file = args.cluster_file.unwrap_or_else(|| args.dir.join(wire::CLUSTER_FILE));
     let config = wire::ReplicaConfig::load_with(&args.dir, &cluster_file)?;
     if args.check {
+        let own = wire::WIRE_VERSION;
+        anyhow::ensure!(args.wire_version.is_none_or(|it| it == own), "this program speaks wire {own}");
         replica::check_host(&config)?;
         tracing::info!(durable_witness = %config.durable_witness.display(), "the bundle and the folders are fit");
         return Ok(());
@@ -54,7 +59,8 @@ mod tests {
             run(Args {
                 dir: tempfile::tempdir().unwrap().path().to_owned(),
                 cluster_file: None,
-                check: false
+                check: false,
+                wire_version: None,
             })
             .is_err()
         );

@@ -24,8 +24,10 @@ use crate::{
     files::{ConfigError, InFile},
 };
 
-/// The wire version. Peers that share none fail the handshake and never misread each other.
+/// Peers that differ in it fail the handshake and never misread each other.
+pub const WIRE_VERSION: u8 = 5;
 pub const ALPN: &[u8] = b"quorumwatch/5";
+const _: () = assert!(ALPN[ALPN.len() - 1] == b'0' + WIRE_VERSION);
 
 /// The certificates of one renewal end within this of each other.
 const ISSUED_TOGETHER: Duration = Duration::from_secs(24 * 60 * 60);

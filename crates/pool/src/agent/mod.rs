@@ -10,7 +10,7 @@ mod replica;
 mod tests;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     fs::File,
     net::{IpAddr, SocketAddr},
@@ -47,7 +47,7 @@ pub async fn run(bundle: &Path, cgroup: Option<PathBuf>) -> Result<()> {
     let (mut etcd, host) = (Etcd::through(bundle, members), site.host.name.clone());
     let layout = site.layout.clone();
     let http = reqwest::Client::builder().no_proxy().timeout(ANSWER_WITHIN).build()?;
-    let mut agent = Agent { site, cgroup, http, processes: BTreeMap::new() };
+    let mut agent = Agent { site, cgroup, http, processes: BTreeMap::new(), other_wire: BTreeSet::new() };
     // What ran here before does not wait for etcd.
     agent.tend_all(&Map::default()).await;
     let map = watch::Sender::new(etcd.map().await.unwrap_or_default().without_repairs());
@@ -108,6 +108,8 @@ struct Agent {
     cgroup: Option<PathBuf>,
     http: reqwest::Client,
     processes: BTreeMap<Id, Process>,
+    /// Those that spoke another wire version at the last report.
+    other_wire: BTreeSet<Id>,
 }
 
 impl Agent {
@@ -128,7 +130,12 @@ impl Agent {
         self.site.reload();
         self.add_replicas(map);
         self.tend_all(map).await;
-        self.report().await
+        let report = self.report().await?;
+        let foreign = report.replicas.iter().filter(|(_, running)| running.freshness == Freshness::OtherWire);
+        self.other_wire = foreign
+            .map(|(cell, at)| Id { cell: cell.clone(), slot: at.slot, generation: at.generation })
+            .collect();
+        Some(report)
     }
 
     fn add_replicas(&self, map: &Map) {
@@ -156,8 +163,11 @@ impl Agent {
                 && moving.reason != Reason::Repair
                 && moving.to.generation > replica.id.generation);
             complain(&replica, replica.set_draining(is_leaving));
-            let is_due = async || needs_restart(&self.http, &replica, map).await;
-            complain(&replica, process.restart_if(&replica, is_due).await);
+            if self.other_wire.contains(&replica.id) {
+                complain(&replica, process.check_ahead(&replica).await);
+            }
+            let due = async || due_for_restart(&self.http, &replica, map).await;
+            complain(&replica, process.restart_if(&replica, due).await);
         }
     }
 
@@ -166,15 +176,20 @@ impl Agent {
         self.site.probe_disk().inspect_err(|cause| error!("the disk has failed: {cause:#}")).ok()?;
         let replicas = self.site.live().map(async |replica| {
             // In this order, what a stopped process said is never credited to its replacement.
-            let ((freshness, siblings), pid) = (process::freshness(&replica), process::pid(&replica));
+            let ((freshness, siblings), pid) = (process::freshness(&replica), process::pid(&replica, None));
             let says = ask_own(&self.http, &replica).await;
-            let fault = self.processes.get(&replica.id).and_then(|process| process.fault(&replica));
+            let pid = pid.or_else(|| process::pid(&replica, says.as_ref()));
+            let is_foreign = says.as_ref().is_some_and(process::speaks_other_wire);
+            let freshness = if is_foreign { Freshness::OtherWire } else { freshness };
+            let fault =
+                self.processes.get(&replica.id).and_then(|process| process.fault(&replica, freshness));
             let fault = self.site.fault.clone().or(fault).or_else(|| says.as_ref()?.start_obstacle.clone());
             let Id { cell, slot, generation } = replica.id;
             (cell, Running { slot, generation, pid, freshness, fault, siblings, says })
         });
         Some(Report {
             beat: 0,
+            wire_version: wire::WIRE_VERSION,
             bundles: self.site.bundles(),
             replicas: join_all(replicas).await.into_iter().collect(),
             old_stores: self.site.known().filter(|replica| replica.stage() == Stage::Retired).count(),
@@ -220,19 +235,25 @@ fn keep_running(replica: &Replica, process: &mut Process, cgroup: Option<&Path>)
     started.zip(cgroup).map_or(Ok(()), |(pid, parent)| cgroup::enter(parent, &replica.id, pid))
 }
 
-/// The map alone is never a reason: something must have changed on this host, and the replica must be spare.
-async fn needs_restart(http: &reqwest::Client, replica: &Replica<'_>, map: &Map) -> bool {
-    let Some(mapped) = map.cells.get(&replica.id.cell) else { return false };
+/// The map alone is never a reason: something must have changed on this host, and the replica must be spare. But one
+/// that speaks another wire version can only restart with its whole cell.
+async fn due_for_restart(http: &reqwest::Client, replica: &Replica<'_>, map: &Map) -> Option<SlotReport> {
+    let mapped = map.cells.get(&replica.id.cell)?;
     if mapped.slots[replica.id.slot].generation > replica.id.generation {
         // Its peers may all have left for hosts that it has not heard of, so that none can tell it of its successor.
-        return process::has_new_candidates(replica)
-            && ask_own(http, replica).await.is_some_and(|says| says.ready.is_empty());
+        let says = process::has_new_candidates(replica).then(|| ask_own(http, replica))?.await?;
+        return says.ready.is_empty().then_some(says);
     }
-    mapped.work == Some(Work::Restart { slot: replica.id.slot })
-        && process::freshness(replica).0 != Freshness::Current
-        && services(http, replica, mapped)
-            .await
-            .is_some_and(|cell| Service::may_restart(cell, replica.id.slot))
+    match *mapped.work.as_ref()? {
+        Work::RestartAll => ask_own(http, replica).await.filter(process::speaks_other_wire),
+        Work::Restart { slot }
+            if slot == replica.id.slot && process::freshness(replica).0 != Freshness::Current =>
+        {
+            let says = ask_own(http, replica).await.filter(|says| !process::speaks_other_wire(says))?;
+            Service::may_restart(services(http, replica, mapped, &says).await?, slot).then_some(says)
+        }
+        _ => None,
+    }
 }
 
 /// The replica tells which of the five are ready, and the others whether they are trusted.
@@ -240,8 +261,8 @@ async fn services(
     http: &reqwest::Client,
     replica: &Replica<'_>,
     mapped: &CellMap,
+    own: &SlotReport,
 ) -> Option<[Service; REPLICAS]> {
-    let own = ask_own(http, replica).await?;
     let unready = async |slot: usize| {
         if slot == replica.id.slot {
             return Some(own.service(false));

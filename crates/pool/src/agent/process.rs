@@ -11,10 +11,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
+use quorum::SlotReport;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tracing::info;
-use wire::{CLUSTER_FILE, SIBLINGS_FILE};
+use wire::{CLUSTER_FILE, SIBLINGS_FILE, WIRE_VERSION};
 
 use super::Replica;
 use crate::{Freshness, put};
@@ -30,7 +31,20 @@ pub(super) struct Process {
     /// `None` also if an earlier agent started it. One that was superseded says so again at its next start.
     child: Option<Child>,
     last_restart: Option<Instant>,
-    fails_check: bool,
+    check: Check,
+}
+
+/// How the installed program's `--check` last ended.
+#[derive(Default)]
+enum Check {
+    #[default]
+    NotRun,
+    Passed {
+        build: String,
+    },
+    Failed {
+        at: Instant,
+    },
 }
 
 impl Process {
@@ -41,7 +55,7 @@ impl Process {
     /// Returns the new process's id, unless it runs already.
     pub fn start(&mut self, replica: &Replica) -> Result<Option<u32>> {
         let run = replica.run_folder();
-        if self.child.is_some() || without_lock(replica).is_some() {
+        if self.child.is_some() || is_orphan(replica) {
             return Ok(None);
         }
         wire::create_private_folder(&run)?;
@@ -58,66 +72,91 @@ impl Process {
             .insert(child.with_context(|| format!("cannot start {:?}", command.get_program()))?)
             .id();
         info!(replica = %replica.id, pid, "started");
-        self.fails_check = false;
+        self.check = Check::NotRun;
         put(&run.join(STARTED_WITH), &inputs)?;
         put(&run.join(PID), &pid.to_string()).map(|_| Some(pid))
     }
 
-    /// Stops it, if what is installed now would start.
-    pub async fn restart_if(&mut self, replica: &Replica<'_>, is_due: impl AsyncFn() -> bool) -> Result<()> {
-        if !is_due().await || self.last_restart.is_some_and(|at| at.elapsed() < RESTART_EVERY) {
+    /// Stops it, if what is installed now would start. `due` gives what the replica says, if it is to restart.
+    pub async fn restart_if(
+        &mut self,
+        replica: &Replica<'_>,
+        due: impl AsyncFn() -> Option<SlotReport>,
+    ) -> Result<()> {
+        if due().await.is_none() || self.last_restart.is_some_and(|at| at.elapsed() < RESTART_EVERY) {
             return Ok(());
         }
-        wire::create_private_folder(&replica.run_folder())?;
-        let mut check =
-            tokio::process::Command::from(command(replica, &replica.run_folder().join("next.toml"))?);
-        let checked = check.arg("--check").stdin(Stdio::null()).kill_on_drop(true).status();
-        let checked = tokio::time::timeout(CHECK_WITHIN, checked).await;
+        let checked = self.check(replica).await;
         self.last_restart = Some(Instant::now());
-        self.fails_check = !matches!(checked, Ok(Ok(status)) if status.success());
-        ensure!(!self.fails_check, "it is not restarted, since --check fails");
+        checked.context("it is not restarted")?;
         // A peer may have stopped during the check.
-        if !is_due().await {
-            return Ok(());
-        }
-        let pid = self.child.as_ref().map(Child::id).or_else(|| pid(replica));
+        let Some(says) = due().await else { return Ok(()) };
+        let pid = self.child.as_ref().map(Child::id).or_else(|| pid(replica, Some(&says)));
         let pid = pid.and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
         info!(replica = %replica.id, "restarting");
-        Ok(kill_process(pid.context("its process is unknown")?, Signal::TERM)?)
+        Ok(kill_process(pid.context("its process is unknown, so stop it by hand")?, Signal::TERM)?)
+    }
+
+    /// Five that restart together must all be known to start again before the first one stops.
+    pub async fn check_ahead(&mut self, replica: &Replica<'_>) -> Result<()> {
+        match &self.check {
+            Check::Failed { at } if at.elapsed() < RESTART_EVERY => Ok(()),
+            _ if self.has_passed(replica) => Ok(()),
+            _ => self.check(replica).await,
+        }
+    }
+
+    async fn check(&mut self, replica: &Replica<'_>) -> Result<()> {
+        wire::create_private_folder(&replica.run_folder())?;
+        let build = Inputs::of(replica)?.build;
+        let mut check =
+            tokio::process::Command::from(command(replica, &replica.run_folder().join("next.toml"))?);
+        check.args(["--wire-version", &WIRE_VERSION.to_string(), "--check"]);
+        let checked = check.stdin(Stdio::null()).kill_on_drop(true).status();
+        let checked = tokio::time::timeout(CHECK_WITHIN, checked).await;
+        let has_passed = matches!(checked, Ok(Ok(status)) if status.success());
+        self.check = if has_passed { Check::Passed { build } } else { Check::Failed { at: Instant::now() } };
+        ensure!(has_passed, "--check fails");
+        Ok(())
+    }
+
+    fn has_passed(&self, replica: &Replica) -> bool {
+        matches!((&self.check, Inputs::of(replica)), (Check::Passed { build }, Ok(now)) if *build == now.build)
     }
 
     /// What is known to stand in the way of its next start.
-    pub fn fault(&self, replica: &Replica) -> Option<String> {
-        match Inputs::of(replica) {
-            Err(cause) => Some(format!("{cause:#}")),
-            Ok(_) => (self.fails_check && freshness(replica).0 != Freshness::Current)
-                .then(|| "--check fails, and its log says why".to_owned()),
+    pub fn fault(&self, replica: &Replica, freshness: Freshness) -> Option<String> {
+        match (Inputs::of(replica), &self.check, freshness) {
+            (Err(cause), ..) => Some(format!("{cause:#}")),
+            (_, _, Freshness::Current) => None,
+            (_, Check::Failed { .. }, _) => Some("--check fails, and its log says why".to_owned()),
+            (_, _, Freshness::OtherWire) if !self.has_passed(replica) => {
+                Some("the installed program has yet to be checked".to_owned())
+            }
+            _ => None,
         }
     }
 }
 
-pub(super) fn pid(replica: &Replica) -> Option<u32> {
-    with_lock(replica).or_else(|| without_lock(replica))
+pub(super) fn pid(replica: &Replica, says: Option<&SlotReport>) -> Option<u32> {
+    with_lock(replica).or_else(|| Some(says?.process?.pid))
 }
 
-/// One whose folder in memory has been emptied is known only by its arguments.
-fn without_lock(replica: &Replica) -> Option<u32> {
-    let run = replica.run_folder();
-    if run.join(LOCK).exists() {
-        return None;
-    }
-    let last_arguments =
-        [b"\0--cluster-file\0", run.join(CLUSTER_FILE).as_os_str().as_encoded_bytes(), b"\0"].concat();
-    let mut pids =
-        fs::read_dir("/proc").ok()?.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    pids.find(|pid| {
-        fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(&last_arguments))
-    })
+/// One whose folder in memory has been emptied still locks its store. Under the agent's unit, /proc would not show it.
+fn is_orphan(replica: &Replica) -> bool {
+    let is_locked = |store| {
+        File::open(store).is_ok_and(|store| store.try_lock_shared().is_err() || store.unlock().is_err())
+    };
+    !replica.run_folder().join(LOCK).exists() && replica.store().is_ok_and(is_locked)
 }
 
 fn with_lock(replica: &Replica) -> Option<u32> {
     File::open(replica.run_folder().join(LOCK)).ok()?.try_lock().err()?;
     fs::read_to_string(replica.run_folder().join(PID)).ok()?.parse().ok()
+}
+
+pub(super) fn speaks_other_wire(says: &SlotReport) -> bool {
+    says.process.is_none_or(|process| process.wire_version != WIRE_VERSION)
 }
 
 /// With the number of siblings that it knows.

@@ -283,9 +283,13 @@ impl Replica<'_> {
         self.home().join(KEPT).exists()
     }
 
+    /// An adopted replica's lies outside its home.
+    pub fn store(&self) -> Result<PathBuf> {
+        Ok(self.cluster_file()?.replicas[self.id.slot].data_in(&self.bundle()))
+    }
+
     pub fn set_draining(&self, is_draining: bool) -> Result<()> {
-        let path = self.cluster_file()?.replicas[self.id.slot].data_in(&self.bundle()).join(DRAIN_FILE);
-        set_mark(&path, is_draining)
+        set_mark(&self.store()?.join(DRAIN_FILE), is_draining)
     }
 
     /// Before its start, so that a move of mere convenience never turns into an early repair.

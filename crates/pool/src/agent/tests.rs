@@ -11,6 +11,9 @@ use tokio::{
 use super::*;
 use crate::{Folder, LAYOUT_FILE, Move, Place, layout::NAME_FILE};
 
+/// Above the kernel's limit, so that it is nobody's.
+const PID: u32 = 1 << 23;
+
 /// The agent of host0, which runs slot 0 of the only cell.
 struct Scene {
     agent: Agent,
@@ -48,7 +51,8 @@ impl Scene {
         folder.save(None).unwrap();
         let site = Site::load(&folder.host(&"host0".parse().unwrap())).unwrap();
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        let agent = Agent { site, cgroup: None, http, processes: BTreeMap::new() };
+        let agent =
+            Agent { site, cgroup: None, http, processes: BTreeMap::new(), other_wire: BTreeSet::new() };
         let mut scene = Self { agent, folder, _dir: dir };
         assert_eq!(scene.turn().await.fault, None);
         scene.replica().keep().unwrap();
@@ -81,6 +85,7 @@ impl Scene {
             is_hung: false,
             is_lost: false,
             copied: 0,
+            process: Some(quorum::ServerProcess { pid: PID, wire_version: wire::WIRE_VERSION }),
         });
         tokio::spawn(async move {
             let mut request = BufReader::new(listener.accept().await.unwrap().0).lines();
@@ -130,13 +135,15 @@ async fn folders_that_are_not_yet_in_use_are_a_fault_until_the_agent_restarts() 
 async fn a_process_whose_folder_in_memory_is_gone_gets_no_twin_and_does_not_pass_for_current() {
     let mut scene = Scene::new().await;
     scene.agent.processes.clear();
-    let arguments = format!("/proc/{}/cmdline", scene.turn().await.pid.unwrap());
-    while !fs::read_to_string(&arguments).unwrap().contains("--cluster-file") {
-        sleep(Duration::from_millis(10)).await;
-    }
+    let store = scene.replica().store().unwrap();
+    fs::create_dir_all(&store).unwrap();
+    let as_the_server = File::open(store).unwrap();
+    as_the_server.lock().unwrap();
     fs::remove_dir_all(scene.replica().run_folder()).unwrap();
+    scene.answer_once(None).await;
     let Running { pid, freshness, .. } = scene.turn().await;
-    assert!(pid.is_some() && freshness != Freshness::Current);
+    assert!(pid == Some(PID) && freshness != Freshness::Current);
+    assert!(!scene.replica().run_folder().exists(), "a twin was started");
 }
 
 #[tokio::test]

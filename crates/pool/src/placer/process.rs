@@ -93,6 +93,7 @@ fn log_changes(old: &Map, new: &Map) {
                 info!(replica = %format!("{cell}.{slot}.{}", to.generation), %from, to = %to.host, ?reason, "moving");
             }
             Some(Work::Restart { slot }) => info!(replica = %format!("{cell}.{slot}"), "restarting"),
+            Some(Work::RestartAll) => info!(%cell, "restarting all five"),
             None => {}
         }
         if let Some(wait) =

@@ -7,13 +7,14 @@ use wire::REPLICAS;
 
 use super::attempts::Attempts;
 use crate::{
-    CellMap, Freshness, Host, HostState, Map, Move, Name, Place, Reason, Wait, Work,
+    CellMap, Freshness, Host, HostState, Map, Move, Name, Place, Reason, Upgrade, Wait, Work,
     seating::{Seating, Step},
     view::{Holder, View, zones_down},
 };
 
 pub(crate) fn next_map(view: &View, attempts: &Attempts) -> Map {
     let mut plan = Plan::new(view, attempts);
+    plan.change_wire();
     plan.keep_unfinished_moves();
     plan.vacate();
     if plan.halt().is_none() {
@@ -76,13 +77,32 @@ impl<'a> Plan<'a> {
     }
 
     fn needs_repair(&self, cell: &Name, slot: usize) -> bool {
-        let holder = &self.view.cells[cell].slots[slot];
-        self.view.is_given_up(&holder.host.name) && !holder.is_ready
+        self.view.needs_repair(&self.view.cells[cell].slots[slot])
+    }
+
+    /// Comes before any move, since no successor could join the old wire version. Once it has begun it goes on
+    /// whatever the orders, because half a cell serves nobody.
+    fn change_wire(&mut self) {
+        for (&cell, standing) in &self.view.cells {
+            let is_granted = self.view.snapshot.upgrades.get(cell) == Some(&Upgrade::All)
+                && self.halt().is_none()
+                && self.view.may_restart_all(cell);
+            let has_begun = self.last_work(cell) == Some(&Work::RestartAll);
+            let may_be_left = |holder: &Holder| {
+                let is_unheard = holder.running.is_none_or(|running| running.says.is_none());
+                holder.speaks_other_wire()
+                    || (has_begun && is_unheard && !self.view.is_given_up(&holder.host.name))
+            };
+            if (is_granted || has_begun) && standing.slots.iter().any(may_be_left) {
+                self.cell(cell).work = Some(Work::RestartAll);
+            }
+        }
     }
 
     fn keep_unfinished_moves(&mut self) {
         for &cell in self.view.cells.keys() {
             if let Some(Work::Move(moving)) = self.last_work(cell)
+                && self.map.cells[cell].work.is_none()
                 && let Some(to) = self.target_if_unfinished(cell, moving)
             {
                 self.seating.take(Step { cell, slot: moving.slot, to });
@@ -235,9 +255,9 @@ impl<'a> Plan<'a> {
     fn wants_restart(&self, cell: &Name, slot: usize) -> bool {
         let Some(holder) = self.view.cells[cell].slots.get(slot) else { return false };
         holder.running.is_some_and(|running| match running.freshness {
-            Freshness::Current => false,
+            Freshness::Current | Freshness::OtherWire => false,
             Freshness::LacksSibling => !holder.is_copying(),
-            Freshness::Outdated => self.view.snapshot.upgrades.get(cell) == Some(&slot),
+            Freshness::Outdated => self.view.snapshot.upgrades.get(cell) == Some(&Upgrade::Slot(slot)),
         })
     }
 

@@ -233,3 +233,53 @@ fn spreading_leaves_a_host_that_has_just_fallen_silent_its_whole_wait() {
         assert_eq!(world.load(&host(0)), held);
     }
 }
+
+#[test]
+fn a_new_wire_version_restarts_whole_cells_one_at_a_time() {
+    let mut world = World::new(5, 3);
+    outdate(&mut world, Freshness::OtherWire);
+    world.run(LONG);
+    assert_eq!(current(&world), 0);
+    world.is_upgrading = true;
+    for _ in 0..LONG {
+        world.run(1);
+        assert_eq!(current(&world) % 5, 0);
+        assert!(world.cells.keys().filter(|cell| world.ready(cell).len() < 5).count() <= 1);
+    }
+    assert!(current(&world) == 15 && world.overview().settled);
+}
+
+#[test]
+fn no_replica_leaves_its_wire_version_while_one_would_not_start() {
+    let mut world = World::new(5, 1);
+    outdate(&mut world, Freshness::OtherWire);
+    world.broken.insert(host(3), Default::default());
+    world.is_upgrading = true;
+    world.run(LONG);
+    assert_eq!(current(&world), 0);
+}
+
+#[test]
+fn a_cell_that_has_begun_to_change_its_wire_version_finishes_without_the_command() {
+    let mut world = World::new(5, 2);
+    outdate(&mut world, Freshness::OtherWire);
+    world.is_upgrading = true;
+    world.run(1);
+    (world.is_upgrading, world.etcd.upgrades) = Default::default();
+    world.mute.insert(host(0));
+    world.run(5);
+    assert_eq!(current(&world), 4);
+    world.mute.clear();
+    world.run(LONG);
+    assert_eq!(current(&world), 5);
+}
+
+#[test]
+fn a_dead_host_does_not_keep_its_cell_on_the_old_wire_version() {
+    let mut world = World::new(5, 1);
+    outdate(&mut world, Freshness::OtherWire);
+    world.down.insert(host(0));
+    world.is_upgrading = true;
+    world.run(LONG);
+    assert_eq!(current(&world), 4);
+}

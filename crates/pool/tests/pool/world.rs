@@ -274,6 +274,7 @@ impl World {
                 let own = || self.layout.cells.iter().filter(|cell| cell.hosts.contains(&host.name));
                 let report = Report {
                     beat: self.now as u32,
+                    wire_version: wire::WIRE_VERSION,
                     bundles: own().map(|cell| cell.name.clone()).collect(),
                     replicas: own()
                         .filter_map(|cell| Some((cell.name.clone(), self.running(cell, host)?)))
@@ -336,6 +337,7 @@ impl World {
             is_hung: ailment == Some(Ailment::Hung),
             is_lost: self.own_level(&replicas[slot]) == Level::Lost,
             copied: 0,
+            process: None,
         };
         if let Some(Successor { of, copied, .. }) = successor.filter(|_| holds.is_none()) {
             let (generation, is_full) = (of.to.generation, self.cramped.contains(&host.name));
@@ -414,6 +416,14 @@ impl World {
                     replica.is_new = levels[*slot] == Level::Lost;
                     (replica.ready_at, replica.freshness, replica.ailment) =
                         (self.now + RESTART, Freshness::Current, None);
+                }
+                Some(Work::RestartAll) => {
+                    let is_reached = |host: &Name| !self.down.contains(host) && !self.mute.contains(host);
+                    for replica in replicas.iter_mut() {
+                        if replica.freshness == Freshness::OtherWire && is_reached(&replica.place.host) {
+                            (replica.ready_at, replica.freshness) = (self.now + RESTART, Freshness::Current);
+                        }
+                    }
                 }
                 _ => {}
             }
@@ -508,6 +518,12 @@ impl World {
         }
         let Move { slot, from, to, reason } = match work {
             Work::Move(moving) => moving,
+            Work::RestartAll => {
+                return assert!(
+                    replicas.iter().all(|at| !self.broken.contains_key(&at.place.host)),
+                    "{work:?} would not start"
+                );
+            }
             Work::Restart { slot } => {
                 let is_ailing = self.have_ailed.contains(cell);
                 assert!(

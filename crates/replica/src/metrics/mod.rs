@@ -7,6 +7,7 @@ mod timings;
 
 use std::{path::PathBuf, time::Duration};
 
+use quorum::{ServerProcess, SlotReport};
 use wire::monitoring::Page;
 
 use crate::Handle;
@@ -34,7 +35,13 @@ impl Sources {
                 ),
             },
             ("/slot", _) => match self.replica.drive(|machine, now| machine.slot_report(now)) {
-                Some(report) => Page::Json(serde_json::to_string(&report).expect("it has no map")),
+                Some(report) => {
+                    let process =
+                        Some(ServerProcess { pid: std::process::id(), wire_version: wire::WIRE_VERSION });
+                    Page::Json(
+                        serde_json::to_string(&SlotReport { process, ..report }).expect("it has no map"),
+                    )
+                }
                 None => Page::Unavailable("stopping\n".to_owned()),
             },
             ("/metrics", Some(status)) => {

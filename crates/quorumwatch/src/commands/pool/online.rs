@@ -75,8 +75,12 @@ pub enum Action {
         #[command(flatten)]
         at: At,
     },
-    /// Restart the replicas whose program or settings have changed, one of each cell at a time
+    /// Restart the replicas whose program or settings have changed, one of each cell at a time. For a new wire
+    /// version all five restart together, one cell at a time
     Upgrade {
+        /// Only this cell, so that its nodes can be upgraded with it
+        #[arg(long)]
+        cell: Option<Name>,
         /// Give up once no replica has been restarted for this long
         #[arg(long, value_name = "SECONDS", default_value_t = 600)]
         wait: u32,
@@ -106,7 +110,7 @@ pub async fn run(action: Action) -> Result<()> {
             )?;
             Ok(())
         }
-        Action::Upgrade { wait, at } => Pool::at(&at.dir)?.upgrade(wait).await,
+        Action::Upgrade { cell, wait, at } => Pool::at(&at.dir)?.upgrade(cell, wait).await,
     }
 }
 
@@ -263,24 +267,37 @@ impl Pool {
     }
 
     /// It goes on only while this command runs.
-    async fn upgrade(&mut self, wait: u32) -> Result<()> {
+    async fn upgrade(&mut self, only: Option<Name>, wait: u32) -> Result<()> {
+        only.as_ref().map(|cell| self.layout.cell(cell)).transpose()?;
         sleep(NOTICE_WITHIN).await;
         let (mut left, mut progress_at) = (0, Instant::now());
         loop {
             let grant = async |pool: &mut Self| {
-                let overview = pool.overview().await?;
-                pool.etcd.grant_upgrades(&overview.next_upgrades()).await.map(|()| overview)
+                let mut overview = pool.overview().await?;
+                overview.cells.retain(|cell| only.as_ref().is_none_or(|only| *only == cell.name));
+                // An agent of another release would roll its replica out of its cell.
+                let is_safe = overview.hosts.iter().all(|host| !host.other_wire);
+                let upgrades = if is_safe { overview.next_upgrades() } else { Default::default() };
+                pool.etcd.grant_upgrades(&upgrades).await.map(|()| overview)
             };
             let overview = self.insist(CONTROL_WITHIN_S, grant, |_| true).await?;
             ensure!(!overview.paused, "the pool is paused");
+            let foreign =
+                Vec::from_iter(overview.hosts.iter().filter(|host| host.other_wire).map(|host| &host.name));
+            ensure!(
+                foreign.is_empty(),
+                "the agent is of another release on {}. Install this one there, and restart the agent",
+                named("host", &foreign)
+            );
             let slots = || overview.cells.iter().flat_map(|cell| &cell.slots);
-            let cells = overview.cells.len();
+            let cells = self.layout.cells.len();
             let outdated =
                 slots().filter(|slot| slot.outdated || slot.pid.is_some() && slot.siblings < cells).count();
             let all_report =
                 overview.hosts.iter().all(|host| overview.hears(&host.name) || host.replicas == 0);
             if outdated == 0 && all_report && slots().all(|slot| slot.ready && slot.fault.is_none()) {
-                return Ok(say!("Every replica runs what is installed on its host.").map(drop)?);
+                let whose = only.map(|cell| format!(" of {cell}")).unwrap_or_default();
+                return Ok(say!("Every replica{whose} runs what is installed on its host.").map(drop)?);
             }
             if std::mem::replace(&mut left, outdated) != outdated {
                 progress_at = Instant::now();
