@@ -35,7 +35,9 @@ class Ruin:
             "--dir",
             self.cluster.bundle("operator"),
         ]
-        self.process = self.cluster.spawn("recover", "recover", *bundles, "--yes", "--replicas-gone", *remains)
+        self.process = self.cluster.spawn(
+            "recover", "recover", *bundles, "--yes", "--replicas-gone", *remains
+        )
 
     def require_swept(self, outpoints: Sequence[Outpoint], blocks: int = 1) -> None:
         def unspent() -> list[Outpoint]:

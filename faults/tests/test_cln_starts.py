@@ -6,7 +6,7 @@ from faults.rig.cln.network import BareCluster, Network, needs_lightningd
 from faults.rig.cln.node import Node
 from faults.rig.cluster import NODE
 from faults.rig.verdict import require
-from faults.rig.waiting import within
+from faults.rig.waiting import until, within
 
 pytestmark = needs_lightningd
 
@@ -66,3 +66,17 @@ def test_a_node_with_another_nodes_bundle_does_not_start(cln: Network) -> None:
     router.start()
     cln.resume(cln.payer, cln.payee)
     cln.pay(cln.path, 1_000_000)
+
+
+def test_an_added_nodes_restart_closes_no_channel(cleanup: ExitStack) -> None:
+    cln = Network(BareCluster(cleanup), is_guarded=False)
+    cln.cluster.node_command("add", "second").check_returncode()
+    cln.router.guard("second")
+    cln.open_both()
+    cln.router.rpc("stop")
+    until(lambda: not cln.router.is_running(), "a clean stop")
+    cln.router.kill()
+    cln.router.start()
+    cln.resume(cln.payer, cln.payee)
+    cln.pay(cln.path, 5_000_000)
+    require([it["state"] for it in cln.router.channels()] == ["CHANNELD_NORMAL"] * 2, "a channel is closed")

@@ -1,9 +1,6 @@
 //! Founding a cluster, and a bundle's memory of the one that it belongs to.
 
-use std::{
-    fs, io,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use quorum::{Birth, Bootstrap, Lineage, NotEmpty, REPLICAS, replicas};
 use wire::{BIRTH_FILE, NO_BIRTH_YET};

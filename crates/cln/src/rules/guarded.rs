@@ -321,7 +321,9 @@ impl Guarded {
     }
 
     fn after(&self, step: &Step) -> Result<ChannelState> {
-        let update = Update::after(NodeId::FIRST.channel(self.entry.id), self.state.as_ref(), step.clone());
+        // This never leaves the signer, so the name only has to be that of the state before.
+        let name = self.state.as_ref().map_or(NodeId::FIRST.channel(self.entry.id), |state| state.id);
+        let update = Update::after(name, self.state.as_ref(), step.clone());
         Ok(ChannelState::apply(self.state.as_ref(), &update, Digest::NONE)?)
     }
 }

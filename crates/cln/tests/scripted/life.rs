@@ -70,7 +70,7 @@ pub fn an_opening_that_a_crash_has_ended_leaves_its_row_free(node: &mut Node) ->
     let id = node.cluster_id(first)?;
     node.database.lock().rows.clear();
     ensure!(node.start_with()? == [first]);
-    until("its close", || node.cluster.observer().read(id).wait().is_ok_and(|record| record.is_closing()))?;
+    until("its close", || node.operator.read(id).wait().is_ok_and(|record| record.is_closing()))?;
     node.start()?;
     node.connect(first)?;
     node.receive(first, PREIMAGE).map(drop)

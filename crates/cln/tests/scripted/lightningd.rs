@@ -17,7 +17,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bitcoin::Transaction;
 use channel::Preimage;
-use client::ChannelId;
+use client::{ChannelId, Operator};
 use lab::Cluster;
 use ldk_rig::scene::resent;
 use parking_lot::Mutex;
@@ -33,6 +33,10 @@ use crate::{
 
 pub struct Node {
     pub cluster: Arc<Cluster>,
+    /// An added node's, since whatever takes the node for the first passes on that one.
+    pub bundle: PathBuf,
+    /// Its ids name this node's channels.
+    pub operator: Operator,
     pub home: PathBuf,
     pub database: Arc<Mutex<Database>>,
     pub daemons: HashMap<u64, Channeld>,
@@ -74,15 +78,22 @@ impl Node {
 
         let database =
             Arc::new(Mutex::new(Database { height: cluster.chain().tip()?.height, ..Database::default() }));
+        let name: ::wire::NodeName = "router".parse().map_err(anyhow::Error::msg)?;
+        let bundle = cluster.bundle(::wire::Member::AddedNode(name));
+        if !bundle.exists() {
+            ::wire::add_node(bundle.parent().context("a bundle lies in a folder")?, name)?;
+        }
         let node = Self {
             cluster: cluster.clone(),
+            bundle,
+            operator: cluster.observer().of_node(name.id()),
             home,
             database,
             daemons: HashMap::new(),
             mined: Vec::new(),
             run: None,
         };
-        let bundle = format!("--dir={}", cluster.node()?.bundle.display());
+        let bundle = format!("--dir={}", node.bundle.display());
         let config = node.command(&["setup", &bundle, &format!("--lightningd={}", lightningd.display())])?;
         let (listener, database) = (UnixListener::bind(node.home.join("rpc"))?, node.database.clone());
         std::thread::spawn(move || {
@@ -190,7 +201,7 @@ impl Node {
 
     pub fn cluster_id(&self, dbid: u64) -> Result<ChannelId> {
         let (all, funding) =
-            (resent(|| self.cluster.observer().list(ChannelId(0), 100))?, self.row(dbid).params.funding);
+            (resent(|| self.operator.list(ChannelId(0), 100))?, self.row(dbid).params.funding);
         Ok(all
             .iter()
             .find(|brief| brief.funding == Some(funding))
@@ -200,13 +211,13 @@ impl Node {
 
     pub fn record(&self, dbid: u64) -> Result<Arc<client::Channel>> {
         let id = self.cluster_id(dbid)?;
-        Ok(resent(|| self.cluster.observer().read(id))?)
+        Ok(resent(|| self.operator.read(id))?)
     }
 
     /// As the operator.
     pub fn order_close(&self, dbid: u64) -> Result<()> {
         let id = self.cluster_id(dbid)?;
-        Ok(resent(|| self.cluster.observer().close(id, 6)).map(drop)?)
+        Ok(resent(|| self.operator.close(id, 6)).map(drop)?)
     }
 
     pub fn stop_replicas(&self, count: u8) -> Result<()> {
@@ -220,7 +231,7 @@ impl Node {
 
     pub fn await_freeze(&self, dbid: u64) -> Result<Arc<client::Channel>> {
         let id = self.cluster_id(dbid)?;
-        let read = || self.cluster.observer().read(id);
+        let read = || self.operator.read(id);
         until("a freeze", || read().wait().is_ok_and(|record| record.frozen().is_some()))?;
         Ok(resent(read)?)
     }

@@ -108,7 +108,7 @@ fn roll_the_cluster_back(node: &mut Node) -> Result<(u64, Backup, Vec<u8>)> {
 
 fn only_the_peer_closes(node: &mut Node, dbid: u64, id: client::ChannelId) -> Result<()> {
     let asked = node.channeld(dbid).peer.outer.hear_within(20 * A_WHILE);
-    _ = node.cluster.observer().close(id, 1).wait();
+    _ = node.operator.close(id, 1).wait();
     node.force_close(dbid, "user")?;
     std::thread::sleep(2 * A_WHILE);
     node.cluster.chain().mine(1)?;

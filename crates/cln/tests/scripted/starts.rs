@@ -17,7 +17,7 @@ pub fn a_later_line_for_a_daemon_is_refused(node: &mut Node) -> Result<()> {
 }
 
 pub fn a_first_start_fences_no_other_program(node: &mut Node) -> Result<()> {
-    let other = Writer::connect_blocking(&node.cluster.node()?)?;
+    let other = Writer::connect_blocking(&::wire::ClientConfig::load(&node.bundle)?)?;
     other.confirm().wait()?;
     let is_refused = node.refuses_to_start("the cluster has another writer").is_ok();
     ensure!(
