@@ -13,12 +13,15 @@ use crate::{Folder, LAYOUT_FILE, Move, Place, layout::NAME_FILE};
 
 /// Above the kernel's limit, so that it is nobody's.
 const PID: u32 = 1 << 23;
+/// It ends with the test, and passes its check unless the test's folder has a file `unfit`.
+const SERVER: &str =
+    "case $* in *--check) [ ! -e $0/unfit ];; *) while [ -d $0 ]; do sleep 0.05; done;; esac";
 
 /// The agent of host0, which runs slot 0 of the only cell.
 struct Scene {
     agent: Agent,
     folder: Folder,
-    _dir: tempfile::TempDir,
+    dir: tempfile::TempDir,
 }
 
 impl Scene {
@@ -34,8 +37,7 @@ impl Scene {
                 "data": dir.path().join("data"),
                 "witness": dir.path().join("memory"),
                 "durable_witness": dir.path().join("slow-disk"),
-                // It ends with the test.
-                "command": ["/bin/sh", "-c", "while [ -d $0 ]; do sleep 0.05; done", dir.path()],
+                "command": ["/bin/sh", "-c", SERVER, dir.path()],
             })
         };
         let layout = json!({
@@ -53,7 +55,7 @@ impl Scene {
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
         let agent =
             Agent { site, cgroup: None, http, processes: BTreeMap::new(), other_wire: BTreeSet::new() };
-        let mut scene = Self { agent, folder, _dir: dir };
+        let mut scene = Self { agent, folder, dir };
         assert_eq!(scene.turn().await.fault, None);
         scene.replica().keep().unwrap();
         scene
@@ -69,6 +71,10 @@ impl Scene {
 
     /// As a trusted replica would.
     async fn answer_once(&self, start_obstacle: Option<&str>) {
+        self.answer(1, wire::WIRE_VERSION, start_obstacle).await
+    }
+
+    async fn answer(&self, times: usize, wire_version: u8, start_obstacle: Option<&str>) {
         let listener = TcpListener::bind(self.replica().metrics()).await.unwrap();
         let says = json!(SlotReport {
             replica: 0,
@@ -85,12 +91,18 @@ impl Scene {
             is_hung: false,
             is_lost: false,
             copied: 0,
-            process: Some(quorum::ServerProcess { pid: PID, wire_version: wire::WIRE_VERSION }),
+            process: Some(quorum::ServerProcess { pid: PID, wire_version }),
         });
         tokio::spawn(async move {
-            let mut request = BufReader::new(listener.accept().await.unwrap().0).lines();
-            while request.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
-            request.get_mut().write_all(format!("HTTP/1.0 200 OK\r\n\r\n{says}").as_bytes()).await.unwrap();
+            for _ in 0..times {
+                let mut request = BufReader::new(listener.accept().await.unwrap().0).lines();
+                while request.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+                request
+                    .get_mut()
+                    .write_all(format!("HTTP/1.0 200 OK\r\n\r\n{says}").as_bytes())
+                    .await
+                    .unwrap();
+            }
         });
     }
 
@@ -204,4 +216,18 @@ async fn a_change_to_a_siblings_line_outdates_the_replica() {
     let file = scene.replica().bundle().join(wire::SIBLINGS_FILE);
     fs::write(&file, fs::read_to_string(&file).unwrap().replace("#sweep=bcrt1q", "#sweep=bcrt1p")).unwrap();
     assert_eq!(scene.turn().await.freshness, Freshness::Outdated);
+}
+
+#[tokio::test]
+async fn a_replica_on_another_wire_version_has_a_fault_until_the_installed_program_passes() {
+    for (is_fit, fault) in [(true, None), (false, Some("--check fails, and its log says why"))] {
+        let mut scene = Scene::new().await;
+        if !is_fit {
+            fs::write(scene.dir.path().join("unfit"), "").unwrap();
+        }
+        scene.answer(2, wire::WIRE_VERSION - 1, None).await;
+        assert!(scene.turn().await.fault.unwrap().contains("yet to be checked"));
+        let running = scene.turn().await;
+        assert_eq!((running.freshness, running.fault.as_deref()), (Freshness::OtherWire, fault));
+    }
 }
