@@ -183,7 +183,9 @@ impl Agent {
             let freshness = if is_foreign { Freshness::OtherWire } else { freshness };
             let fault =
                 self.processes.get(&replica.id).and_then(|process| process.fault(&replica, freshness));
-            let fault = self.site.fault.clone().or(fault).or_else(|| says.as_ref()?.start_obstacle.clone());
+            // Another release's word is about its own next start, which will not come.
+            let obstacle = says.as_ref().filter(|_| !is_foreign).and_then(|says| says.start_obstacle.clone());
+            let fault = self.site.fault.clone().or(fault).or(obstacle);
             let Id { cell, slot, generation } = replica.id;
             (cell, Running { slot, generation, pid, freshness, fault, siblings, says })
         });
