@@ -18,3 +18,19 @@ So [both can be told](bugs/failure-and-preimage-both-told.md) only if they come 
 An HTLC that the close lacks [still yields](bugs/paid-htlc-told-failed.md) to a preimage. So does one whose preimage its own close shows after a deep reorg, and one that full disks had no reserve to store.
 
 Release 0.5.0 cannot read the new facts. Its replicas are sent none, and clients get them at the end of the answer, which that release ignores.
+
+## A preimage stays with its node
+
+Up to 0.6.0 a preimage went to every channel that had received its hash, at any node. That defended the other part of an invoice that two nodes share, and spared a hop on chain. It bred six bugs:
+[a needless close](bugs/neighbours-preimage-closes-channel.md), [the same after a forward](bugs/failed-forward-closes-for-a-neighbour.md) and [after a restart](bugs/restart-forgets-whose-preimage.md), [a half-added HTLC](bugs/half-added-htlc-passes-for-failed.md), and a preimage on one disk, [twice](bugs/retried-part-hides-a-lagging-zone.md).
+
+| option | verdict |
+| --- | --- |
+| Remember in memory whose it is | Built, in 0.6.0. A restart forgets. |
+| A second kind of fact, which the node's own save replaces | Every merge would need a rule, and each save would still wait for its neighbours. |
+| **Share nothing** | Chosen. It deletes about 170 lines, and a save waits for no neighbour. |
+
+**What it can lose.** A route through two of our nodes loses nothing, since each hop has its own delta and learns the preimage from its own onward channel, as between strangers.
+An invoice whose parts end at two nodes does: if one node settles and the other saves nothing, the other's part is refunded. So each must save the preimage.
+
+Two uses of another node's preimage remain, and neither is stored on an open channel. One that the chain has shown claims any node's output that is there to take. And the payer's end of a channel between two of our nodes [reads it from the payee's](bugs/payers-end-pruned-early.md).

@@ -10,3 +10,5 @@
 **Cause.** [A neighbour's preimage](neighbours-preimage-closes-channel.md) counts as the node's own if the node has offered that hash. An offer in a commitment whose revocation came as a fact passed for one.
 
 **Fix.** Only an offer in an unrevoked commitment counts, or one that is new.
+
+That fix has gone with its cause: [a preimage now stays with its node](../outcomes.md#a-preimage-stays-with-its-node).

@@ -13,3 +13,5 @@
 The first try made it late at once. That could lose a part of an invoice that two nodes share, so a pending one is still defended.
 
 **Cost.** Lateness is [kept in memory](../forwards.md#late-htlcs-and-outages), so such an HTLC counts again once three replicas have restarted or missed it.
+
+That fix has gone with its cause: [a preimage now stays with its node](../outcomes.md#a-preimage-stays-with-its-node).

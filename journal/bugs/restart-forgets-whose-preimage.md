@@ -1,6 +1,6 @@
 # After three replicas restart, a neighbour's preimage closes a channel for an HTLC that its node has failed
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: a developer, by reading
 - Test: `a_neighbours_preimage_closes_no_channel_for_a_failed_htlc_after_a_restart` in `crates/claims/tests/chain/crossings.rs`
@@ -9,5 +9,6 @@
 
 **Cause.** Only [memory](neighbours-preimage-closes-channel.md) says that the preimage was another node's. A replica that does not know defends the HTLC.
 
-**What a fix needs.** No code was tried. The record must say whose preimage it is, and the node's own save must outrank that in every merge.
-A mark beside the preimage is unsafe: three replicas that took the node's own save as the first word would copy the mark from a fourth, and give up an HTLC that is paid. So a neighbour's preimage has to be a fact of another kind, which the node's save or forward replaces on all of its channels.
+**Fix.** [A preimage stays with its node](../outcomes.md#a-preimage-stays-with-its-node), so no record has another's.
+
+**Cost.** Each node must save the preimage of its own part of a shared invoice. One that 0.6.0 has shared counts as the node's own, so it can still close such a channel.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: lost data
 - Found by: an independent tester of the core and the store
-- Test: `nor_do_two_that_lack_the_retry_of_its_part_at_another_node` in `crates/consensus/tests/protocol/preimages.rs`
+- Test: `a_neighbours_part_neither_gets_a_preimage_nor_holds_it_up` in `crates/consensus/tests/protocol/preimages.rs`
 
 **How it showed.** A part at another node failed, and was tried again over the same channel while a zone was away. That zone and one more replica saved the preimage, that replica was lost, and 2,000,000 sat expired.
 
@@ -12,3 +12,5 @@
 **Fix.** The digest is taken after the sharing, and names the channels that really hold the preimage. While such a node's sharing is unfinished, no two digests agree.
 
 **Cost.** One catch-up, about 0.1 s, beside such a backlog.
+
+That fix has gone with its cause: [a preimage now stays with its node](../outcomes.md#a-preimage-stays-with-its-node).

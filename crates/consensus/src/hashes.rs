@@ -1,7 +1,6 @@
 //! Payment hashes across channels: who has received or offered each, and which have a saved preimage.
 //!
-//! One payment may cross several of our nodes. Its preimage goes to every channel that has received its hash, and to
-//! the offered HTLCs of each node that holds it. All else goes by node and hash.
+//! Everything goes by node and hash. A payment that crosses two of our nodes is defended hop by hop, as between strangers.
 //!
 //! None of this is stored. A restart finds the hashes and preimages in the records again, and forgets only
 //! which HTLCs came late, so that they all count.
@@ -28,25 +27,10 @@ struct Known {
     preimage: Preimage,
     /// Or when the node last saved it again, or a copy last showed a forward, whose incoming HTLC may be among the copies still to come.
     learned_at: Time,
-    nodes: SmallVec<[KnownTo; 1]>,
-}
-
-struct KnownTo {
-    node: NodeId,
-    /// Its records that hold the preimage, tombstones aside.
+    /// The node's records that hold the preimage, tombstones aside.
     channels: u32,
     /// The node has offered an HTLC with this hash since. Its incoming one may not have reached us yet.
     is_forwarded_again: bool,
-}
-
-impl Known {
-    fn to(&mut self, node: NodeId) -> &mut KnownTo {
-        let place = self.nodes.iter().position(|one| one.node == node).unwrap_or_else(|| {
-            self.nodes.push(KnownTo { node, channels: 0, is_forwarded_again: false });
-            self.nodes.len() - 1
-        });
-        &mut self.nodes[place]
-    }
 }
 
 #[derive(Default)]
@@ -56,15 +40,11 @@ pub(super) struct Hashes {
     order: Order,
     /// As of the last change or tick.
     now: Time,
-    known: BTreeMap<PaymentHash, Known>,
+    known: BTreeMap<(NodeId, PaymentHash), Known>,
     /// Received HTLCs that came after their preimage, and that we have neither paid onward nor settled. Any
     /// payer can send those, and giving them up costs us nothing, so they set no deadline.
     late: BTreeMap<ChannelName, Vec<Htlc>>,
     late_by_hash: HashIndex,
-    /// The preimages that a node holds only because another has shown them. An HTLC that it fails is then late too.
-    borrowed: BTreeSet<(PaymentHash, NodeId)>,
-    /// The HTLCs that are late for that reason alone.
-    late_as_failed: BTreeMap<ChannelName, FxHashSet<Htlc>>,
     /// The channels whose late HTLCs the watcher has yet to be told.
     retold: BTreeSet<ChannelName>,
     /// Preimages that a channel with their hash may lack.
@@ -92,8 +72,7 @@ impl Hashes {
     }
 
     pub fn has_preimage(&self, node: NodeId, hash: &PaymentHash) -> bool {
-        let mut nodes = self.known.get(hash).into_iter().flat_map(|known| &known.nodes);
-        nodes.any(|one| one.node == node && one.channels > 0)
+        self.known.contains_key(&(node, *hash))
     }
 
     /// Follows a change to a record. No HTLC is late unless the replica `is_trusted` for every channel.
@@ -119,7 +98,6 @@ impl Hashes {
         if before.pruned != after.pruned || before.preimages().ne(after.preimages()) {
             self.note_preimages(before, after);
         }
-        self.make_failed_htlcs_late(after);
         if after.is_closing() {
             self.note_paid_htlcs(before, after);
         }
@@ -142,7 +120,7 @@ impl Hashes {
     fn note_missed_forwards(&mut self, node: NodeId, history: &[HistoryRow]) {
         let htlcs = history.iter().flat_map(|row| &row.htlcs);
         for htlc in htlcs.filter(|htlc| htlc.direction == Direction::Offered) {
-            if let Some(known) = self.known.get_mut(&htlc.payment_hash) {
+            if let Some(known) = self.known.get_mut(&(node, htlc.payment_hash)) {
                 known.learned_at = self.now;
                 self.count_in(node, &htlc.payment_hash);
             }
@@ -153,7 +131,7 @@ impl Hashes {
         let (id, pending) = (record.id, OnceCell::new());
         let [old, new] = [old, new].map(|lists| {
             let htlcs = lists.iter().copied().flatten();
-            count_each(lists, htlcs.filter(|htlc| self.known.contains_key(&htlc.payment_hash)))
+            count_each(lists, htlcs.filter(|htlc| self.has_preimage(id.node, &htlc.payment_hash)))
         });
         let mut late = self.late.remove(&id).unwrap_or_default();
         let told = late.clone();
@@ -161,14 +139,13 @@ impl Hashes {
         let mut forwarded = Vec::new();
         for (key, (htlc, count)) in &new {
             let had = old.get(key).map_or(0, |(_, count)| *count);
-            let Some(known) = self.known.get_mut(&htlc.payment_hash) else { continue };
-            let is_for_it = htlc.direction == Direction::Received || known.to(id.node).channels > 0;
-            self.to_share.extend((had == 0 && is_for_it).then_some((id, known.preimage)));
+            let Some(known) = self.known.get_mut(&(id.node, htlc.payment_hash)) else { continue };
+            self.to_share.extend((had == 0).then_some((id, known.preimage)));
             match htlc.direction {
                 // Even one that was there before may be a new forward, in the place of a twin that has just gone.
                 Direction::Offered => {
                     if *count > had && self.order.is_whole_until(self.now) {
-                        known.to(id.node).is_forwarded_again = true;
+                        known.is_forwarded_again = true;
                     } else if *count > had {
                         known.learned_at = self.now;
                         self.order.break_at(self.now);
@@ -179,7 +156,7 @@ impl Hashes {
                 // A twin of an HTLC that came in time cannot be told from it.
                 Direction::Received if had == 0 => {
                     let in_order = may_be_late && self.order.is_whole_until(known.learned_at);
-                    late.extend((in_order && !known.to(id.node).is_forwarded_again).then_some(*htlc));
+                    late.extend((in_order && !known.is_forwarded_again).then_some(*htlc));
                 }
                 Direction::Received => {}
             }
@@ -198,17 +175,18 @@ impl Hashes {
             }
             // Tombstones stay for ever, so theirs are not counted.
             if !after.pruned {
-                let new = Known { preimage, learned_at: self.now, nodes: SmallVec::new() };
-                self.known.entry(hash).or_insert(new).to(after.id.node).channels += 1;
+                let new = Known { preimage, learned_at: self.now, channels: 0, is_forwarded_again: false };
+                self.known.entry((after.id.node, hash)).or_insert(new).channels += 1;
             }
         }
         let is_gone = |preimage: &Preimage| !before.pruned && (after.pruned || lacks(after, *preimage));
         for hash in before.preimages().filter(is_gone).map(|gone| gone.hash()) {
-            let known = self.known.get_mut(&hash).expect("every record's preimages are counted");
-            known.to(after.id.node).channels -= 1;
-            if known.nodes.iter().all(|one| one.channels == 0) {
-                self.known.remove(&hash);
-                self.count_in_everywhere(&hash);
+            let known =
+                self.known.get_mut(&(after.id.node, hash)).expect("every record's preimages are counted");
+            known.channels -= 1;
+            if known.channels == 0 {
+                self.known.remove(&(after.id.node, hash));
+                self.count_in(after.id.node, &hash);
             }
         }
     }
@@ -222,7 +200,7 @@ impl Hashes {
         }
         self.count_in(id.node, &hash);
         // It may have overtaken its HTLC, which is then among the copies still to come. It has if there is none.
-        self.known.entry(hash).and_modify(|known| known.learned_at = self.now);
+        self.known.entry((id.node, hash)).and_modify(|known| known.learned_at = self.now);
         if !self.received.has(&hash, id) && !self.offered.has(&hash, id) {
             self.order.break_at(self.now);
         }

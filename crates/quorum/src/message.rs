@@ -495,19 +495,9 @@ pub struct Standing {
     pub newest: u64,
 }
 
-/// Which other channels had received a preimage's hash when a replica took it, and so got it too.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Receivers {
-    /// A digest of the node's own, with those that have offered it.
-    pub own: u64,
-    /// A digest of other nodes'.
-    pub neighbours: u64,
-    /// The run of the replica, by whose clock the times below are, in microseconds.
-    pub run: u64,
-    pub taken_at: u64,
-    /// It then held all that had been saved by this time.
-    pub current_as_of: Option<u64>,
-}
+/// A digest of the node's other channels that had a preimage's hash when a replica took it, and so got it too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receivers(pub u64);
 
 /// The costly work that a writer gives to this replica, beside flushing the update.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

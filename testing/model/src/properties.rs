@@ -33,6 +33,10 @@ pub enum Property {
     HeldCloseIsKept,
     /// No offer is first signed after the HTLC that was to pay for it has been taken back.
     ForwardIsBacked,
+    /// No HTLC that the peer was paid for is told as failed.
+    PaidNeverFails,
+    /// No HTLC is told both as paid and as failed.
+    OneOutcome,
     /// Whatever has run in their place, the cluster can go on once the real disks are back.
     RealDisksResume,
     /// A replica that answers and does not drain keeps its slot, and no earlier process wins that back.

@@ -1,4 +1,4 @@
-//! One payment crosses two of our nodes. They share its preimage, and each has its own HTLCs' fates.
+//! One payment crosses two of our nodes. Each keeps its own preimages, and has its own HTLCs' fates.
 
 use channel::Direction::{Offered, Received};
 use channel::{ChannelName, Direction, NodeId};
@@ -32,43 +32,67 @@ fn holds_no_preimage(world: &World, id: ChannelName) -> bool {
     is_saved_everywhere(world, id, 0)
 }
 
-#[test]
-fn a_preimage_that_one_node_saves_defends_the_htlc_of_another() {
-    let mut world = World::new();
-    let [paris, rome, oslo] = [(PARIS, 0), (ROME, 0), (OSLO, 1)].map(|(node, payment)| {
-        world.act_as(node);
-        let id = world.open();
-        world.carry(id, &[world.htlc(Received, payment, 2_000_000, 40)]).unwrap();
-        id
-    });
-    world.act_as(PARIS);
-    world.save_preimages(paris, [0]);
-    world.mine(30);
-    let close = world.chain.spender(world.funding(rome)).unwrap().transaction;
-    let vout = close.output.iter().position(|output| output.value.to_sat() == 2_000_000).unwrap() as u32;
-    let claim = world.chain.spender(bitcoin::OutPoint::new(close.compute_txid(), vout)).unwrap();
-    assert!(
+fn is_claimed_by_preimage(world: &World, id: ChannelName, sat: u64) -> bool {
+    let Some(close) = world.chain.spender(world.funding(id)).map(|spender| spender.transaction) else {
+        return false;
+    };
+    let vout = close.output.iter().position(|output| output.value.to_sat() == sat).unwrap() as u32;
+    world.chain.spender(bitcoin::OutPoint::new(close.compute_txid(), vout)).is_some_and(|claim| {
         claim.block.is_some() && claim.transaction.input[0].witness.iter().any(|item| item == preimage(0).0)
-    );
-    assert!(holds_no_preimage(&world, oslo) && !world.is_closed(oslo));
-    assert!(!world.told.iter().any(|(node, event)| *node == OSLO && matches!(event, Event::Preimage { .. })));
+    })
 }
 
 #[test]
-fn a_preimage_in_the_mempool_reaches_only_the_nodes_that_have_its_hash() {
+fn each_node_saves_the_preimage_of_its_own_part() {
+    for has_rome_saved in [false, true] {
+        let mut world = World::new();
+        let [paris, rome] = [PARIS, ROME].map(|node| carrying(&mut world, node, Received, 40));
+        if has_rome_saved {
+            world.save_preimages(rome, [0]);
+        }
+        world.act_as(PARIS);
+        world.save_preimages(paris, [0]);
+        world.mine(30);
+        assert!(is_claimed_by_preimage(&world, paris, 1_000_000));
+        assert_eq!(is_claimed_by_preimage(&world, rome, 1_000_000), has_rome_saved);
+        assert_eq!(holds_no_preimage(&world, rome), !has_rome_saved);
+    }
+}
+
+/// It left a plain fact on the neighbour's channel, on any number of replicas.
+#[test]
+fn a_preimage_that_release_0_6_has_shared_still_defends_its_htlc() {
+    let mut world = World::new();
+    let rome = carrying(&mut world, ROME, Received, 40);
+    settle(&mut world, PARIS);
+    world.wait(1000);
+    quorum::replicas().for_each(|replica| world.kill(replica));
+    let facts = vec![quorum::Fact::Preimage(preimage(0))];
+    world.machine(3).disk.image.apply(quorum::Change::Facts { channel: rome, facts });
+    world.restart_all();
+    world.wait(3000);
+    world.mine(30);
+    assert!(is_claimed_by_preimage(&world, rome, 1_000_000));
+}
+
+#[test]
+fn a_preimage_in_the_mempool_reaches_only_the_node_whose_close_shows_it() {
     let mut world = World::on(Chain::without_script_checks(), &[Reserve::COIN_SAT; 60]);
-    let [rome, oslo] = [(ROME, 0), (OSLO, 1)].map(|(node, number)| {
+    let receive = |world: &mut World, node| {
         world.act_as(node);
         let id = world.open();
-        world.carry(id, &[crate::budgets::htlc(Received, number, 2_000_000, world.height() + 90)]).unwrap();
+        world.carry(id, &[crate::budgets::htlc(Received, 0, 2_000_000, world.height() + 90)]).unwrap();
         id
-    });
-    world.act_as(PARIS);
+    };
+    let [rome, paris] = [ROME, PARIS].map(|node| receive(&mut world, node));
     let closed = closed(&mut world, Close::Ours, Offered, &[2_000_000]);
     let theirs = rival::claim(&mut world, &closed.targets, 1_000, 1);
     world.chain.broadcast(&[theirs]).unwrap();
     world.wait(2000);
-    assert!(is_saved_everywhere(&world, rome, 1) && holds_no_preimage(&world, oslo));
+    let later = receive(&mut world, OSLO);
+    world.wait(1000);
+    assert!(is_saved_everywhere(&world, paris, 1));
+    assert!(holds_no_preimage(&world, rome) && holds_no_preimage(&world, later));
     let told = world.told.iter().filter(|(_, event)| matches!(event, Event::Preimage { .. }));
     assert_eq!(Vec::from_iter(told.map(|(node, _)| *node)), [PARIS]);
 }
@@ -136,15 +160,31 @@ fn a_node_cannot_read_anothers_preimage_by_offering_its_hash() {
     assert!(holds_no_preimage(&world, id));
 }
 
+/// A stranger stands between them, and claims from Paris on chain. Neither node is there to pass the preimage on.
 #[test]
-fn a_forwarder_is_told_the_preimage_that_a_later_node_has_saved() {
-    let mut world = World::new();
-    carrying(&mut world, PARIS, Received, 90);
-    let channel = carrying(&mut world, PARIS, Offered, 50);
-    world.close(&[channel], 6);
-    settle(&mut world, ROME);
-    world.wait(1000);
-    assert!(world.told.contains(&(PARIS, Event::Preimage { channel, preimage: preimage(0) })));
+fn a_payment_through_two_nodes_is_defended_hop_by_hop() {
+    let mut world = rival::world();
+    let preimage = crate::budgets::preimage(0);
+    let incoming = [(ROME, 20), (PARIS, 70)].map(|(node, blocks)| {
+        world.act_as(node);
+        let id = world.open();
+        world.carry(id, &[crate::budgets::htlc(Received, 0, 2_000_000, world.height() + blocks)]).unwrap();
+        id
+    });
+    let onward = closed(&mut world, Close::Ours, Offered, &[2_000_000]);
+    world.act_as(ROME);
+    world.save_facts(incoming[0], vec![quorum::Fact::Preimage(preimage)]);
+    world.mine(10);
+    assert!(world.is_closed(incoming[0]) && holds_no_preimage(&world, incoming[1]));
+    let theirs = rival::claim(&mut world, &onward.targets, 10_000, 1);
+    world.give_to_miner([theirs]);
+    world.mine(50);
+    assert!(world.told.contains(&(PARIS, Event::Preimage { channel: onward.id, preimage })));
+    for id in incoming {
+        let close = world.chain.spender(world.funding(id)).unwrap().transaction;
+        let vout = close.output.iter().position(|output| output.value.to_sat() == 2_000_000).unwrap() as u32;
+        assert!(world.chain.confirmed_spender(bitcoin::OutPoint::new(close.compute_txid(), vout)).is_some());
+    }
 }
 
 #[test]
@@ -152,7 +192,7 @@ fn an_htlc_that_came_after_its_preimage_sets_a_deadline_only_once_its_own_node_p
     let deeds: [fn(&mut World, NodeId); 2] = [settle, |world, node| _ = carrying(world, node, Offered, 100)];
     for deed in deeds {
         let mut world = World::new();
-        settle(&mut world, OSLO);
+        settle(&mut world, PARIS);
         deed(&mut world, ROME);
         world.wait(1000);
         let late = carrying(&mut world, PARIS, Received, 15);
@@ -178,7 +218,7 @@ fn a_neighbours_preimage_closes_no_channel_for_an_htlc_that_its_node_has_failed(
         (&[save, remove, neighbour], true),
         (&[neighbour, save, remove], true),
         (&[neighbour, remove, save], true),
-        (&[forward, neighbour, remove], true),
+        (&[forward, neighbour, remove], false),
     ];
     for (case, (acts, is_owed)) in cases.into_iter().enumerate() {
         let mut world = World::new();
@@ -211,7 +251,7 @@ fn nor_for_one_whose_forward_has_failed() {
             world.save(onward, channel::Step { holder: step.holder, ..Default::default() }).unwrap();
         }
         world.mine(14);
-        assert_eq!(world.is_sealed_anywhere(id), !has_failed, "{steps_on}");
+        assert!(!world.is_sealed_anywhere(id), "{has_failed} {steps_on}");
     }
 }
 
@@ -230,23 +270,7 @@ fn a_neighbours_preimage_closes_no_channel_for_a_failed_htlc_after_a_restart() {
     world.restart_all();
     world.wait(3000);
     world.mine(14);
-    let closes = u8::from(world.is_sealed_anywhere(id));
-    open_bug::expect_failure!("restart-forgets-whose-preimage", closes, right: 0, today: 1);
-}
-
-#[test]
-fn a_neighbours_preimage_defends_an_htlc_that_was_half_added_when_it_came() {
-    let mut world = World::new();
-    world.act_as(ROME);
-    let id = world.open();
-    let step = world.step_carrying(id, &[world.htlc(Received, 0, 1_000_000, 30)]);
-    world.save(id, channel::Step { counterparty: None, ..step.clone() }).unwrap();
-    settle(&mut world, PARIS);
-    world.wait(1000);
-    world.act_as(ROME);
-    world.save(id, channel::Step { holder: None, ..step }).unwrap();
-    world.mine(14);
-    assert!(world.is_sealed_anywhere(id));
+    assert!(!world.is_sealed_anywhere(id));
 }
 
 /// Or the next HTLC in its place would be judged as a new offer at every step.

@@ -1,6 +1,6 @@
 //! The channels that have an HTLC with a given hash, in one direction.
 
-use std::{collections::BTreeSet, iter, ops::Bound};
+use std::collections::BTreeSet;
 
 use channel::{ChannelId, ChannelName, Direction, Htlc, NodeId, PaymentHash};
 use quorum::{HashPrefix, prefix};
@@ -26,21 +26,6 @@ impl HashIndex {
     pub fn channels(&self, hash: &PaymentHash, from: ChannelName) -> impl Iterator<Item = ChannelName> {
         let [first, last] = [from, *from.node.channels().end()].map(|name| entry(split(hash), name));
         self.0.range(first..=last).map(|(_, node, _, id)| node.channel(*id))
-    }
-
-    /// Each node that has a hash with this prefix, once.
-    pub fn nodes(&self, start: HashPrefix) -> impl Iterator<Item = NodeId> {
-        let first_from = move |bound| {
-            self.0
-                .range((bound, Bound::Unbounded))
-                .next()
-                .filter(|found| found.0 == start)
-                .map(|found| found.1)
-        };
-        let first = first_from(Bound::Included(entry((start, [0; 3]), ChannelName::MIN)));
-        iter::successors(first, move |node| {
-            first_from(Bound::Excluded(entry((start, [u64::MAX; 3]), *node.channels().end())))
-        })
     }
 
     pub fn has_prefix(&self, start: HashPrefix, node: NodeId) -> bool {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use channel::{ChannelName, Direction, Htlc, NodeId, PaymentHash, Preimage};
-use quorum::{Channel, Event, Fact, MAX_FACTS, Receivers, prefix};
+use quorum::{Channel, Event, Fact, MAX_FACTS, Receivers};
 use rustc_hash::FxHashSet;
 
 use super::{Hashes, lacks, lists};
@@ -22,16 +22,11 @@ const SEARCH_WORK: usize = 8;
 const PREIMAGE_WORK: usize = 16;
 const RECORD_WORK: usize = 64;
 
-/// Of one payment's onward channels only so many are read. With more, it is taken to be pending.
-const MOST_TRIES: usize = 16;
-
 /// What is left to do for one node's channels.
 #[derive(Default)]
 pub(super) struct Backlog {
     /// Each with the first channel that may lack it.
     to_spread: BTreeMap<PaymentHash, (Preimage, ChannelName)>,
-    /// Other nodes' preimages, each with the first channel that may need it. One that none needs is not spread.
-    to_offer: BTreeMap<PaymentHash, (Preimage, ChannelName)>,
     /// No HTLC with one of these hashes stays late.
     to_count: BTreeSet<PaymentHash>,
 }
@@ -48,70 +43,21 @@ impl Hashes {
 
     pub(super) fn share(&mut self, from: ChannelName, preimage: Preimage) {
         let hash = preimage.hash();
-        // The other nodes were given it when it first became known.
-        let others = (!self.known.contains_key(&hash)).then(|| self.received.nodes(prefix(&hash)));
-        let others =
-            others.into_iter().flatten().filter(|node| *node != from.node).map(|node| (node, &self.received));
-        for (node, index) in others.chain([(from.node, &self.received), (from.node, &self.offered)]) {
-            let first = *node.channels().start();
-            if index.channels(&hash, first).any(|id| id != from) {
-                let Backlog { to_spread, to_offer, .. } = self.backlogs.entry(node).or_default();
-                if node == from.node { to_spread } else { to_offer }.insert(hash, (preimage, first));
-            }
+        let first = *from.node.channels().start();
+        if self
+            .received
+            .channels(&hash, first)
+            .chain(self.offered.channels(&hash, first))
+            .any(|id| id != from)
+        {
+            self.backlogs.entry(from.node).or_default().to_spread.insert(hash, (preimage, first));
         }
     }
 
     /// Has every HTLC of the node's with this hash set its deadline: we may have paid for any of them.
     pub(super) fn count_in(&mut self, node: NodeId, hash: &PaymentHash) {
-        self.borrowed.remove(&(*hash, node));
         if self.late_by_hash.channels(hash, *node.channels().start()).next().is_some() {
             self.backlogs.entry(node).or_default().to_count.insert(*hash);
-        }
-    }
-
-    /// For another node's preimage, unless this one may have saved it too.
-    fn borrow(&mut self, node: NodeId, hash: &PaymentHash) {
-        if self.known.contains_key(hash)
-            && !self.has_preimage(node, hash)
-            && self.order.is_whole_until(self.now)
-        {
-            self.borrowed.insert((*hash, node));
-        }
-    }
-
-    /// An HTLC that the peer's commitment has dropped without the node saving its preimage has been failed.
-    /// One that is still being added looks the same, so each is judged anew at every change.
-    pub(super) fn make_failed_htlcs_late(&mut self, record: &Channel) {
-        let marked = self.late_as_failed.remove(&record.id).unwrap_or_default();
-        if marked.is_empty() && (self.borrowed.is_empty() || record.preimages().next().is_none()) {
-            return;
-        }
-        let is_borrowed = |htlc: &&Htlc| {
-            htlc.direction == Direction::Received
-                && self.borrowed.contains(&(htlc.payment_hash, record.id.node))
-        };
-        let mut failed = FxHashSet::from_iter(lists(record).into_iter().flatten().filter(is_borrowed));
-        let theirs = record.states().filter_map(|state| state.counterparty.last());
-        theirs.flat_map(|newest| newest.commitment.htlcs.iter()).for_each(|htlc| _ = failed.remove(htlc));
-        let before = self.late.remove(&record.id).unwrap_or_default();
-        let mut late = Vec::from_iter(before.iter().filter(|htlc| !marked.contains(htlc)).copied());
-        late.iter().for_each(|htlc| _ = failed.remove(htlc));
-        let failed = FxHashSet::from_iter(failed.into_iter().copied());
-        late.extend(&failed);
-        if late != before {
-            self.late_by_hash.replace(record.id, Direction::Received, &[&before], &[&late]);
-            self.retold.insert(record.id);
-        }
-        self.late.extend((!late.is_empty()).then_some((record.id, late)));
-        self.late_as_failed.extend((!failed.is_empty()).then_some((record.id, failed)));
-    }
-
-    pub(super) fn count_in_everywhere(&mut self, hash: &PaymentHash) {
-        self.borrowed
-            .extract_if((*hash, ChannelName::MIN.node)..=(*hash, ChannelName::MAX.node), |_| true)
-            .for_each(drop);
-        for node in Vec::from_iter(self.late_by_hash.nodes(prefix(hash))) {
-            self.count_in(node, hash);
         }
     }
 }
@@ -130,26 +76,6 @@ impl Backlog {
         hashes.late.extend((!late.is_empty()).then_some((id, late)));
         hashes.retold.insert(id);
         Some(RECORD_WORK + before.len() * SEARCH_WORK)
-    }
-
-    fn offer_next(&mut self, core: &mut Core) -> Option<usize> {
-        let (&hash, &(_, next)) = self.to_offer.first_key_value()?;
-        let mut receivers = core.hashes.received.channels(&hash, next);
-        let record = core.record(receivers.next().unwrap_or(next));
-        let after = { receivers }.next();
-        for htlc in unrefunded(&record) {
-            if let Some((preimage, _)) = self.to_offer.remove(&htlc.payment_hash) {
-                let own = self.to_spread.insert(htlc.payment_hash, (preimage, *next.node.channels().start()));
-                if own.is_none() && core.trusted.every_channel() && !may_pay_onward(core, next.node, htlc) {
-                    core.hashes.borrow(next.node, &htlc.payment_hash);
-                }
-            }
-        }
-        match after {
-            Some(after) => _ = self.to_offer.entry(hash).and_modify(|(_, next)| *next = after),
-            None => _ = self.to_offer.remove(&hash),
-        }
-        Some(SEARCH_WORK + lists(&record).iter().map(|list| list.len()).sum::<usize>())
     }
 
     fn spread_next(&mut self, core: &mut Core) -> Option<usize> {
@@ -177,41 +103,13 @@ impl Backlog {
 
 /// Of three replicas, one has every saved HTLC. So if they agree on this, all three keep the preimages where they count.
 pub(crate) fn other_receivers(core: &Core, from: ChannelName, preimages: &[Preimage]) -> Receivers {
-    let index = &core.hashes.received;
-    let shown = Vec::from_iter(preimages.iter().map(|preimage| (*preimage, preimage.hash())));
-    let of_node = |hash, node: NodeId| index.channels(hash, *node.channels().start());
-    let offering = |hash| core.hashes.offered.channels(hash, *from.node.channels().start());
-    let own = shown.iter().flat_map(|(_, hash)| of_node(hash, from.node).chain(offering(hash)));
-    let mut theirs = shown.iter().flat_map(|(preimage, hash)| {
-        let nodes = index.nodes(prefix(hash)).filter(|node| *node != from.node);
-        nodes.flat_map(move |node| of_node(hash, node)).map(|id| (id, *preimage))
-    });
-    let first = Vec::from_iter(theirs.by_ref().take(MAX_FACTS));
-    // One neighbour's many channels must not hide another's, nor its backlog its own. No two replicas agree then.
-    let is_open = theirs.next().is_some() || first.iter().any(|(id, _)| core.hashes.is_sharing(id.node));
-    // The index also has tries that have failed, and those get no neighbour's preimage.
-    let keepers = first.into_iter().filter(|(id, preimage)| !lacks(&core.record(*id), *preimage));
-    let neighbours = if is_open { core.run } else { digest_of_first(&mut keepers.map(|(id, _)| id)) };
-    Receivers {
-        own: digest_of_first(&mut own.filter(|id| *id != from)),
-        neighbours,
-        run: core.run,
-        taken_at: core.now.as_micros() as u64,
-        current_as_of: core.hashes.order.current_as_of.map(|time| time.as_micros() as u64),
-    }
-}
-
-fn digest_of_first(channels: &mut impl Iterator<Item = ChannelName>) -> u64 {
-    channels.take(MAX_FACTS).fold(0, |digest, id| {
+    let (Hashes { received, offered, .. }, first) = (&core.hashes, *from.node.channels().start());
+    let hashes = Vec::from_iter(preimages.iter().map(Preimage::hash));
+    let all =
+        hashes.iter().flat_map(|hash| received.channels(hash, first).chain(offered.channels(hash, first)));
+    Receivers(all.filter(|id| *id != from).take(MAX_FACTS).fold(0, |digest, id| {
         (digest ^ id.folded()).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
-    })
-}
-
-/// The index also has forwards that have ended, until a step revokes their commitment.
-fn may_pay_onward(core: &Core, node: NodeId, Htlc { payment_hash, .. }: &Htlc) -> bool {
-    let is_pending = |id| core.record(id).pending_offers().any(|offer| offer.payment_hash == *payment_hash);
-    let mut onward = core.hashes.offered.channels(payment_hash, *node.channels().start());
-    onward.by_ref().take(MOST_TRIES).any(is_pending) || onward.next().is_some()
+    }))
 }
 
 /// The received HTLCs that a preimage can still claim. One that only a revoked commitment lists is over, and its preimage
@@ -240,10 +138,7 @@ pub(crate) fn share_preimages(core: &mut Core) {
     let mut backlogs = mem::take(&mut core.hashes.backlogs);
     backlogs.retain(|node, backlog| {
         while core.hashes.spent.get(node).is_none_or(|spent| *spent < ALLOWANCE) {
-            let work = backlog
-                .count_next(&mut core.hashes, *node)
-                .or_else(|| backlog.offer_next(core))
-                .or_else(|| backlog.spread_next(core));
+            let work = backlog.count_next(&mut core.hashes, *node).or_else(|| backlog.spread_next(core));
             let Some(work) = work else { return false };
             *core.hashes.spent.entry(*node).or_default() += work;
         }

@@ -281,7 +281,7 @@ fn neighbours_part(bench: &mut Bench, is_trimmed_on_a: bool) -> (usize, channel:
 }
 
 #[test]
-fn nor_do_two_that_lack_its_part_at_another_node() {
+fn a_neighbours_part_neither_gets_a_preimage_nor_holds_it_up() {
     for is_trimmed in [false, true] {
         let mut bench = Bench::new();
         let (writer, other, part, fact) = neighbours_part(&mut bench, is_trimmed);
@@ -289,71 +289,12 @@ fn nor_do_two_that_lack_its_part_at_another_node() {
         bench.save(writer, other, part).unwrap();
         bench.pass_only(|from, to, message| !is_copying(message) && avoids(from, to, &[0, 1]));
         let ticket = bench.submit(0, Operation::Facts { channel: A, facts: vec![fact] });
-        bench.wait(200);
-        assert!(!bench.has_ended(ticket));
-        for _ in 0..300 {
-            bench.wait(10);
-            let has_it = |index| bench.record(index, other).facts.contains(&fact);
-            assert!(!bench.has_ended(ticket) || (2..5).all(has_it));
-        }
-        bench.connect_only(&[2, 3, 4]);
+        bench.wait(2);
+        assert!(bench.has_ended(ticket));
         assert_eq!(bench.result(ticket).is_ok(), !is_trimmed);
-        assert!((2..5).all(|index| bench.record(index, other).facts.contains(&fact)));
-    }
-}
-
-/// The two have only a failed try, which a commitment that the peer has revoked still lists.
-#[test]
-fn nor_do_two_that_lack_the_retry_of_its_part_at_another_node() {
-    let mut bench = Bench::new();
-    let (writer, other, part, fact) = neighbours_part(&mut bench, false);
-    bench.save(writer, other, part.clone()).unwrap();
-    let revocation = Fact::Revocation(bench.peers[&other].state().revocation());
-    let failure = bench.next_step(other, 0);
-    bench.save(writer, other, failure).unwrap();
-    bench.run(writer, Operation::Facts { channel: other, facts: vec![revocation] }).unwrap();
-    bench.wait(100);
-    assert!(bench.record(2, other).has_htlc_for(&fact.preimage().unwrap()));
-
-    bench.connect_only(&[0, 1, 4]);
-    let retry = theirs_on(&mut bench, other, &part);
-    bench.save(writer, other, retry).unwrap();
-    bench.pass_only(|from, to, message| !is_copying(message) && avoids(from, to, &[0, 1]));
-    let ticket = bench.submit(0, Operation::Facts { channel: A, facts: vec![fact] });
-    bench.wait(200);
-    assert!(!bench.has_ended(ticket));
-    bench.connect_only(&[2, 3, 4]);
-    bench.result(ticket).unwrap();
-    assert!((2..5).all(|index| bench.record(index, other).facts.contains(&fact)));
-}
-
-/// A neighbour that adds and fails HTLCs without a pause can have each replica name other channels.
-#[test]
-fn a_neighbour_holds_a_preimage_up_only_until_the_replicas_have_caught_up() {
-    for is_trimmed in [false, true] {
-        let mut bench = Bench::new();
-        let (.., fact) = neighbours_part(&mut bench, is_trimmed);
-        bench.pass_only(|_, _, message| {
-            !matches!(
-                message.body,
-                Body::Answer(Answer::SharedWith(_) | Answer::FactsSaved(_) | Answer::Refused(_))
-            )
-        });
-        let (ticket, mut waited_ms) =
-            (bench.submit(0, Operation::Facts { channel: A, facts: vec![fact] }), 0);
-        while !bench.has_ended(ticket) {
-            for (from, _, mut message) in std::mem::take(&mut bench.held) {
-                let Address::Replica(from) = from else { unreachable!("only replicas answer") };
-                if let Body::Answer(Answer::SharedWith(named)) = &mut message.body {
-                    named.neighbours = from.into();
-                }
-                bench.writers[0].receive(bench.now, from, message);
-            }
-            bench.wait(1);
-            waited_ms += 1;
-        }
-        assert!((10..400).contains(&waited_ms), "{waited_ms} ms");
-        assert_eq!(bench.result(ticket).is_ok(), !is_trimmed);
+        bench.connect_only(&[0, 1, 2, 3, 4]);
+        bench.wait(1000);
+        assert!(replicas().all(|index| !bench.record(index, other).facts.contains(&fact)));
     }
 }
 

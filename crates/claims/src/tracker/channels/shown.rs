@@ -25,16 +25,16 @@ impl Shown {
         self.of_ours.is_empty()
     }
 
+    /// It is public, so it claims any node's output that is there to take. But it closes only its own node's channels.
     pub fn by_any_channel(&self, hash: PaymentHash) -> Option<&Preimage> {
         self.by(ChannelName::MIN..=ChannelName::MAX, hash).or(self.of_strangers.get(&hash))
     }
 
-    /// Any node's preimage defends a received HTLC, but says nothing of what became of an offered one.
+    /// One that the node's own closes have shown, or for a received HTLC, one that a search has found.
     pub fn for_htlc(&self, node: NodeId, htlc: &Htlc) -> Option<&Preimage> {
-        match htlc.direction {
-            Direction::Received => self.by_any_channel(htlc.payment_hash),
-            Direction::Offered => self.by(node.channels(), htlc.payment_hash),
-        }
+        let found =
+            || self.of_strangers.get(&htlc.payment_hash).filter(|_| htlc.direction == Direction::Received);
+        self.by(node.channels(), htlc.payment_hash).or_else(found)
     }
 
     fn by(&self, names: RangeInclusive<ChannelName>, hash: PaymentHash) -> Option<&Preimage> {
