@@ -1,6 +1,6 @@
 //! What the truth about a channel calls for on the chain.
 
-use channel::{ChannelName, Direction, Htlc, PaymentHash, Preimage};
+use channel::{ChannelName, Direction, Htlc, NodeId, PaymentHash, Preimage};
 use counterparty::State;
 use quorum::{Channel, Fact, Time};
 use rustc_hash::FxHashSet;
@@ -16,10 +16,10 @@ fn due(htlc: &Htlc, has_preimage: impl Fn(PaymentHash) -> bool) -> Option<u32> {
 }
 
 impl Oracle {
-    pub fn preimage_shown(&mut self, preimage: Preimage) {
+    pub fn preimage_shown(&mut self, node: NodeId, preimage: Preimage) {
         let hash = preimage.hash();
-        if self.shown_preimages.insert(hash) {
-            for truth in self.channels.values_mut() {
+        if self.shown_preimages.insert((node, hash)) {
+            for (_, truth) in self.channels.iter_mut().filter(|(id, _)| id.node == node) {
                 let htlcs = truth.saved.iter().flat_map(|state| state.live_htlcs());
                 truth.before_preimage.extend(htlcs.filter(|htlc| htlc.payment_hash == hash));
             }
@@ -43,7 +43,7 @@ impl Oracle {
     }
 
     pub fn was_shown(&self, preimage: Preimage) -> bool {
-        self.shown_preimages.contains(&preimage.hash())
+        self.shown_preimages.iter().any(|(_, hash)| *hash == preimage.hash())
     }
 
     /// The channel may now be pruned.
@@ -112,23 +112,16 @@ impl Oracle {
         let unrevoked = theirs.filter(|theirs| !self.shown_revocations.contains(&(id, theirs.number)));
         let htlcs = unrevoked.chain([&state.holder.as_ref()?.commitment]).flat_map(|any| any.htlcs.iter());
         let has_preimage = |hash| self.holds_preimage(id, hash);
-        let is_elsewhere = |hash| {
-            let others =
-                self.channels.iter().filter(|(other, _)| **other != id).flat_map(|(_, other)| &other.saved);
-            others.flat_map(|state| state.live_htlcs()).any(|htlc| htlc.payment_hash == hash)
-        };
-        // A node that has forgotten a step signs its payments again with other expiries, and a retry comes on any
-        // channel. Such an HTLC sets no deadline if it came after its preimage, or any payer could close the channel,
-        // unless the node has forwarded it all the same.
+        // A node that has forgotten a step signs its payments again with other expiries. Such an HTLC sets no deadline
+        // if it came after its preimage, or any payer could close the channel, unless the node has forwarded it all the same.
         let came_late = |htlc: &Htlc| {
             let mut earlier = truth.saved.iter().flat_map(|state| state.live_htlcs());
             htlc.direction == Direction::Received
                 && !truth.before_preimage.contains(htlc)
                 && !truth.forwarded.contains(htlc)
-                && (is_elsewhere(htlc.payment_hash)
-                    || earlier
-                        .find(|first| first.payment_hash == htlc.payment_hash)
-                        .is_some_and(|first| first != htlc))
+                && earlier
+                    .find(|first| first.payment_hash == htlc.payment_hash)
+                    .is_some_and(|first| first != htlc)
         };
         htlcs.filter(|htlc| !came_late(htlc)).filter_map(|htlc| due(htlc, has_preimage)).min()
     }
@@ -156,7 +149,7 @@ impl Oracle {
         });
         let saved = truth.saved.iter().skip(from as usize).flat_map(|state| state.live_htlcs());
         let mut htlcs = saved.chain(commitments.flat_map(|commitment| commitment.htlcs.iter()));
-        let has_preimage = |hash| self.shown_preimages.contains(&hash);
+        let has_preimage = |hash| self.shown_preimages.contains(&(id.node, hash));
         truth.sealed || htlcs.any(|htlc| due(htlc, has_preimage).is_some_and(|due| due <= height))
     }
 }

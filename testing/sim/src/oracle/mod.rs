@@ -68,7 +68,7 @@ pub struct Oracle {
     /// When each replica's look was first sent, and who has answered it.
     looks_sent: FxHashMap<(Address, u64), (Time, ReplicaSet)>,
     last_majority: [Option<(Time, Time)>; REPLICAS],
-    shown_preimages: FxHashSet<PaymentHash>,
+    shown_preimages: FxHashSet<(channel::NodeId, PaymentHash)>,
     /// Their commitments whose revocations have been sent as facts.
     shown_revocations: FxHashSet<(ChannelName, u64)>,
 }

@@ -89,7 +89,7 @@ impl Oracle {
         if let Operation::Facts { channel, facts } = &operation {
             for fact in facts {
                 match fact {
-                    Fact::Preimage(preimage) => self.preimage_shown(*preimage),
+                    Fact::Preimage(preimage) => self.preimage_shown(channel.node, *preimage),
                     Fact::Fee(_)
                     | Fact::KeepUntil(_)
                     | Fact::HeldClose(_)
