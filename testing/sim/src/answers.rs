@@ -1,6 +1,6 @@
 //! Storms that try to make an answer untrue: an HTLC's outcome by a retry, or a read by a copy that comes late.
 
-use channel::Direction;
+use channel::{Direction, NodeId};
 use counterparty::Routed;
 use quorum::Address;
 use writer::Operation;
@@ -28,21 +28,22 @@ impl World {
     fn forward_and_retry(&mut self) {
         let chain = &mut self.chain.as_mut().expect("it has a chain").plan;
         (chain.block_gap, chain.expiries) = (ms(500), 4);
-        (self.plan.storm, self.plan.deed_gap, self.plan.open_channels) = (ms(16_000), ms(150), 2);
+        (self.plan.storm, self.plan.deed_gap, self.plan.open_channels) = (ms(20_000), ms(150), 2);
         self.plan.fault_gap = self.plan.fault_gap.max(ms(1_000));
         self.plan.deeds = Mix(vec![(Deed::Update, 8), (Deed::Facts, 2), (Deed::Read, 1), (Deed::Close, 1)]);
         self.plan.routes_payments = true;
         self.run();
     }
 
-    /// A new payment, a forward of an earlier one, or a retry of one that has failed.
-    pub fn draw_routed(&mut self, expiry: u32) -> Routed {
+    /// A new payment, a forward of an earlier one, or a retry of one that has failed, most often at the same node.
+    pub fn draw_routed(&mut self, node: NodeId, expiry: u32) -> Routed {
         let any = |payment| Routed { payment, direction: Direction::Received, amount_sat: 100_000, expiry };
-        let failed =
-            Vec::from_iter((0..PAYMENTS).filter(|payment| self.has_failed(any(*payment).preimage().hash())));
+        let at = self.dice.percent(80).then_some(node);
+        let has_failed = |payment: &u32| self.was_taken_back(at, any(*payment).preimage().hash());
+        let failed = Vec::from_iter((0..PAYMENTS).filter(has_failed));
         let is_retry = !failed.is_empty() && self.dice.percent(60);
         let payment = if is_retry { self.dice.pick(&failed) } else { self.dice.within(0..PAYMENTS) };
-        match self.dice.percent(35) {
+        match self.dice.percent(if is_retry { 10 } else { 50 }) {
             true => Routed { direction: Direction::Offered, ..any(payment) },
             false => Routed { expiry: expiry + EXPIRY_DELTA, ..any(payment) },
         }

@@ -182,8 +182,10 @@ impl World {
         let (height, ahead) = self.chain.as_ref().map_or((1000, 100), |on| (on.height(), on.plan.expiries));
         let (htlcs, expiry) =
             (self.dice.below(self.plan.most_htlcs + 1), height + self.dice.within(0..ahead));
-        let routed =
-            self.plan.routes_payments.then(|| [self.draw_routed(expiry), self.draw_routed(expiry + 1)]);
+        let routed = self
+            .plan
+            .routes_payments
+            .then(|| [expiry, expiry + 1].map(|expiry| self.draw_routed(first.name().node, expiry)));
         let book = self.book(node, first.name());
         let last = book.planned.back().and_then(|(_, state)| state.as_ref()).or(book.saved.as_ref());
         last.map_or(first, |last| {

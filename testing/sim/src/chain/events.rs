@@ -87,8 +87,9 @@ impl World {
         }
     }
 
-    pub fn has_failed(&self, hash: PaymentHash) -> bool {
-        self.truth().told.failed.iter().any(|(_, failed, _)| *failed == hash)
+    pub fn was_taken_back(&self, node: Option<NodeId>, hash: PaymentHash) -> bool {
+        let mut all = self.truth().told.taken_back.iter();
+        all.any(|(id, failed, _)| *failed == hash && node.is_none_or(|node| node == id.node))
     }
 
     /// Whether the node has been told that of each of the channel's HTLCs with this hash.

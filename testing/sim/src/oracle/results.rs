@@ -246,7 +246,11 @@ impl Oracle {
     }
 
     pub(super) fn covers(&self, view: &Channel, before: &Known) -> bool {
-        let still_needed = |fact: &&Fact| self.channels[&view.id].facts.contains(fact);
+        // A read hides the preimage of an HTLC that was taken back.
+        let is_hidden = |preimage: channel::Preimage| view.taken_back().contains(&preimage.hash());
+        let still_needed = |fact: &&Fact| {
+            self.channels[&view.id].facts.contains(fact) && !fact.preimage().is_some_and(is_hidden)
+        };
         before.state.as_ref().is_none_or(|state| holds_state(view, state))
             && before.facts.iter().filter(still_needed).all(|fact| holds_fact(view, fact))
             && (!before.frozen || view.is_closing())
