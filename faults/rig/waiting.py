@@ -26,6 +26,11 @@ def within(seconds: float, probe: Callable[[], Found | None]) -> Found | None:
         time.sleep(0.05)
 
 
+def never(seconds: float, probe: Callable[[], object]) -> bool:
+    """Whether the probe stays false. It must still answer at the end, since a dead process shows nothing."""
+    return not within(seconds, probe) and not until(lambda: [probe()], "the probe to answer")[0]
+
+
 def until(probe: Callable[[], Found | None], what: str, seconds: float = PATIENCE) -> Found:
     """As `within`, for what the scene needs."""
     found = within(seconds, probe)

@@ -9,7 +9,7 @@ from faults.rig.cluster import ALL, NODE, Cluster
 from faults.rig.disks import HUNG_MS, SlowDisk, SlowFlushes
 from faults.rig.moves import REFUSED, SUPERSEDED, Host, Load, first_hosts, list_candidates
 from faults.rig.verdict import expect_failure, require
-from faults.rig.waiting import PATIENCE, until, within
+from faults.rig.waiting import PATIENCE, never, until, within
 
 
 def black_out(*hosts: Host) -> None:
@@ -64,7 +64,7 @@ def test_all_five_move_by_hand_and_their_old_stores_stay_out(cluster: Cluster) -
     for host in old:
         (host.bundle / "data" / "roster").unlink()
         until(host.start().slot, "an old store")
-    require(not within(3, lambda: len(old[4].slot()["ready"]) >= 3), "the old stores made a majority")
+    require(never(3, lambda: len(old[4].slot()["ready"]) >= 3), "the old stores made a majority")
     for host in old:
         host.kill()
     for host in old:
@@ -192,7 +192,7 @@ def test_an_old_store_returns_under_a_new_generation_only_on_the_operators_word(
     require("a successor starts empty" in cluster.command(*move).stderr, "a store moved unasked")
     cluster.must(*move, "--old-store")
     old.start()
-    require(not within(6, lambda: old.slot()["tenancy"] != "waiting"), "the peers voted for an old store")
+    require(never(6, lambda: old.slot()["tenancy"] != "waiting"), "the peers voted for an old store")
     black_out(old, *others)
     refusal = cluster.command("admit", "0", "--at", old.address).stderr
     require("--yes" in refusal, f"it does not ask first: {refusal}")
@@ -210,7 +210,7 @@ def test_a_move_with_no_majority_waits_for_the_operators_word(cluster: Cluster) 
     old.kill()
     black_out(*others)
     new = old.move_by_hand().start()
-    require(not within(6, lambda: new.slot()["tenancy"] != "waiting"), "doubted replicas voted")
+    require(never(6, lambda: new.slot()["tenancy"] != "waiting"), "doubted replicas voted")
     new.admit()
     until(lambda: cluster.status()["awaiting_replace"] == [0], "the call for `replace`")
     cluster.must("replace", "0", "--yes")

@@ -12,7 +12,7 @@ import pytest
 from faults.rig.cluster import ALL, PROGRAM, Cluster
 from faults.rig.node_proxy import Forward, Json, failure
 from faults.rig.verdict import require
-from faults.rig.waiting import until, within
+from faults.rig.waiting import never, until, within
 
 OWN_ADDRESS = "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4"
 
@@ -129,7 +129,7 @@ def test_a_replica_never_speaks_with_another_ones_certificate(cluster: Cluster) 
     shutil.copy(cluster.bundle(1) / "identity.pem", cluster.bundle(0))
     cluster.kill(1)
     cluster.start(1)
-    assert not within(10, is_excluded)
+    assert never(10, is_excluded)
     until(lambda: "is replica1's, and this is replica0" in cluster.log("replica0"), "the slip to be named")
     (cluster.bundle(0) / "identity.pem").write_bytes(own)
     cluster.wait_until_ready()
