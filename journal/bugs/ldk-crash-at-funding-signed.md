@@ -3,10 +3,12 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the clients
-- Test: `a_crash_while_the_first_record_is_written_leaves_a_node_that_starts` in `crates/ldk/tests/node/openings.rs`
+- Test: `ldk_routing --safety killed-opening`
 
 **How it showed.** A kill just after `funding_signed` was followed by `StartError::Behind`.
 
 **Cause.** Our first commitment set out for the cluster before its record was written, and a store that lacks such a channel counts as an old backup.
 
 **Fix.** That step waits for the write.
+
+That mode [is gone](../ldk-one-store.md). On the cluster's store the step waits for the commit with the monitor and the record.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a tester of the fixes
-- Test: `a_declined_payer_forgets_no_channel_and_can_still_pay_the_node` in `crates/ldk/tests/node/declines.rs`
+- Test: `a_declined_payer_stops_no_other_and_can_still_pay_the_node` in `crates/ldk/tests/node/declines.rs`
 
 **How it showed.** With a tight fee wallet, one channel's 36th forward failed as `unknown_next_peer`, which is permanent. A stock payer forgot the onward channel for a week. No release had this.
 

@@ -1,9 +1,9 @@
-# An LDK node on its own store that ends just after `PaymentClaimed`, with the payer away, loses the payment unless it starts again in time
+# An LDK node on its own store that ended just after `PaymentClaimed`, with the payer away, lost the payment unless it started again in time
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: a developer, by reading
-- Test: `one_that_is_reported_just_before_a_kill_is_collected` in `crates/ldk/tests/node/claims.rs`
+- Test: `none_is_reported_while_the_cluster_is_away` and `a_start_saves_the_preimage_of_one_that_ldk_has_taken` in `crates/ldk/tests/node/claims.rs`
 
 **How it showed.** LDK reported the claim, and the node was killed before its request had reached the replicas. The cluster got the preimage only at the next start. Release 0.5.0 has the same gap of one trip, or of a whole outage. [Asking LDK first](ldk-claim-then-stop-is-lost.md) adds a few milliseconds.
 
@@ -20,3 +20,5 @@ So one of the two stays wrong. It could be the second, which loses no money: `sa
 Wrapping the persister or the event handler would mend both, and changes every node's code. The cluster's store does that, and has no such gap.
 
 A second reader accepts the argument.
+
+**Fix.** That mode [is gone](../ldk-one-store.md). On the cluster's store the event waits until a majority has the preimage, also after a start.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester of the fixes
-- Test: `a_declined_payer_forgets_no_channel_and_can_still_pay_the_node` in `crates/ldk/tests/node/declines.rs`
+- Test: `a_declined_payer_stops_no_other_and_can_still_pay_the_node` in `crates/ldk/tests/node/declines.rs`
 
 **How it showed.** The node was killed before it had opened the HTLC's onion. No release had this.
 

@@ -1,6 +1,6 @@
-# A restart makes an LDK node claim a second payment of a paid invoice, if that came over another channel
+# A restart made an LDK node claim a second payment of a paid invoice, if that came over another channel
 
-- State: open
+- State: fixed
 - Harm: wrong answer
 - Found by: a tester of the fixes
 - Test: `nor_one_that_came_over_another_channel` in `crates/ldk/tests/node/claims.rs`
@@ -15,4 +15,4 @@
 - A mark in the node's store. An unsaved claim leaves none, and a list of all settled hashes grows without end.
 - Undoing the repeat. The cluster would again collect payments that the node reports as failed, which is worse.
 
-Left to try: skipping the HTLCs that [came after their preimage](../../docs/on-chain.md#closes-that-nobody-asked-for). No client can read that today, and a replica forgets it at a restart.
+**Fix.** A claim [is saved before LDK makes it](../ldk-claims.md), so a start repeats its records and infers nothing.

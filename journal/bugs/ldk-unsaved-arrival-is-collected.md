@@ -1,9 +1,9 @@
-# If an LDK node's store missed both a payment's arrival and its claim, a late standby never reports what the cluster has collected
+# If an LDK node's store missed both a payment's arrival and its claim, a late standby never reported what the cluster had collected
 
-- State: open
+- State: fixed
 - Harm: wrong answer
 - Found by: a developer, by reading
-- Test: `so_does_a_late_one_that_has_yet_to_see_the_payment` in `crates/ldk/tests/node/full_disks.rs`
+- Test: `a_payment_whose_arrival_is_not_saved_is_not_collected` and `a_start_after_the_pruning_names_the_claim_in_an_alarm` in `crates/ldk/tests/node/full_disks.rs`
 
 **How it showed.** The disks filled after an HTLC was committed, and before LDK opened its onion. The node claimed it with the payer away, and was killed. The standby started ten blocks before the expiry. The cluster closed the channel for the 500,000 sat, and no node got `PaymentClaimed`.
 
@@ -11,4 +11,7 @@
 By reading, a start also misses the unsaved claim of a second payment with a known hash, and one whose channel has been pruned. So does a late start if a part is on an adopted channel.
 
 **Tried.** Only on paper. Holding the preimage until the arrival is saved [loses the payment](ldk-claim-waits-for-its-commit.md) on full disks. Only LDK can open the onion, and it makes no `PaymentClaimed` for an HTLC that it has failed.
-Left to try: a new `Notice` for each collected HTLC that LDK has not claimed, which every node's books would have to take up.
+
+**Fix.** A claim [is saved before LDK makes it](../ldk-claims.md), in a commit that has the arrival. Holding the whole claim back loses nothing, since LDK then reports none and the payer is refunded.
+
+**Cost.** A node takes no payment on full disks. If it dies between a claim and its commit, and no node starts until the channel is pruned, the start can only name the payment in an alarm.

@@ -20,7 +20,7 @@ use bitcoin::{BlockHash, Transaction, consensus::encode::serialize_hex};
 use clap::Parser;
 use lightning::{
     chain::{
-        Filter, Listen,
+        Filter,
         chaininterface::{BroadcasterInterface, ConfirmationTarget, FEERATE_FLOOR_SATS_PER_KW, FeeEstimator},
         chainmonitor::ChainMonitor,
     },
@@ -186,36 +186,39 @@ pub async fn run(options: Options) -> Result<()> {
     config.channel_handshake_config.announce_for_forwarding = true;
     let scorer = leak(std::sync::Mutex::new(FixedPenaltyScorer::with_penalty(0)));
     let router = leak(DefaultRouter::new(leak(NetworkGraph::new(network, host)), host, keys, scorer, ()));
-    let (fees, onions) = (leak(guard.fee_estimator(host)), &NullMessageRouter {});
+    let (fees, watch, onions) =
+        (leak(guard.fee_estimator(host)), guard.watch(monitors), &NullMessageRouter {});
     let manager = leak(match store.read("", "", CHANNEL_MANAGER_PERSISTENCE_KEY) {
         Err(cause) if cause.kind() == ErrorKind::NotFound => {
             let at = ChainParameters { network, best_block };
             ChannelManager::new(
-                fees, monitors, host, router, onions, host, keys, keys, guard, config, at, seconds,
+                fees, watch, host, router, onions, host, keys, keys, guard, config, at, seconds,
             )
         }
         bytes => {
-            let all = saved.iter().map(|(_, monitor)| monitor).collect();
-            let args =
-                ReadArgs::new(keys, keys, guard, fees, monitors, host, router, onions, host, config, all);
+            let args = ReadArgs::new(
+                keys,
+                keys,
+                guard,
+                fees,
+                watch,
+                host,
+                router,
+                onions,
+                host,
+                config,
+                saved.all(),
+            );
             let read = <(BlockHash, ChannelManager<_, _, _, _, _, _, _, _, _>)>::read(&mut &bytes?[..], args);
             read.map_err(|cause| anyhow!("reading the manager: {cause}"))?.1
         }
     });
 
-    // The manager and each monitor catch up from their own last blocks.
-    let saved = Vec::from_iter(saved.into_iter().map(|(at, monitor)| (at, (monitor, host, host, host))));
-    let mut listeners = vec![(manager.current_best_block().block_hash, manager as &dyn Listen)];
-    listeners.extend(saved.iter().map(|(at, monitor)| (*at, monitor as &dyn Listen)));
     let mut headers = UnboundedCache::new();
-    let tip =
-        init::synchronize_listeners(blocks, network, &mut headers, listeners).await.map_err(no_chain)?;
-    for (_, (monitor, ..)) in saved {
-        monitors.load_existing_monitor(monitor.channel_id(), monitor).ok().context("a monitor came twice")?;
-    }
+    let tip = guard.catch_up(saved, manager, monitors, blocks, &mut headers).await.map_err(no_chain)?;
 
     let handlers = MessageHandler {
-        chan_handler: leak(guard.channel_handler(manager)),
+        chan_handler: leak(guard.channel_handler(manager, keys)),
         route_handler: Ignore {},
         onion_message_handler: Ignore {},
         custom_message_handler: Ignore {},

@@ -39,6 +39,8 @@ use crate::{
 const CLOSING_NAMESPACE: &str = "quorumwatch_closing";
 /// After this LDK gets no signature for now. It asks again at each block, and twice a minute.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(1);
+/// After this the ballast is taken to be of no help.
+const BALLAST_PATIENCE: Duration = Duration::from_secs(10);
 
 type Secp = Secp256k1<All>;
 /// What made the node's earlier channels, which is usually its `KeysManager`.
@@ -148,9 +150,9 @@ impl Adoption {
             Some(StandIn { key, note: encode_note(&convert::name_of(ldk)?) })
         };
         if *desk.may_sign.borrow() {
-            desk.cluster
-                .runtime
-                .spawn(self.store.commits.clone().lay_tokens(open.iter().filter_map(stand_in).collect()));
+            let stand_ins = Vec::from_iter(open.iter().filter_map(stand_in));
+            desk.cluster.runtime.spawn(desk.commits.clone().keep_ballast(!stand_ins.is_empty()));
+            desk.cluster.runtime.spawn(desk.commits.clone().lay_tokens(stand_ins));
         }
     }
 
@@ -195,7 +197,14 @@ impl Adoption {
             monitor.or_else(|| Some(MonitorName::V1Channel(params.funding_outpoint?).to_string()))?;
         let (commitment, mut patience) = (Some(tx.counterparty_sig), Duration::ZERO);
         let signature = channel::Signature(tx.counterparty_sig.serialize_compact());
-        if desk.is_store_full() && desk.is_store_stuck() && !self.store.has_holder(&monitor, &signature, true)
+        let ballast = &desk.commits.ballast;
+        let has_holder = |is_saved| {
+            ballast.has_holder(&monitor, &signature) || self.store.has_holder(&monitor, &signature, is_saved)
+        };
+        if desk.is_store_full()
+            && !has_holder(true)
+            && ballast.spend_on(&monitor) > BALLAST_PATIENCE
+            && desk.is_store_stuck()
         {
             // The saved one is not revoked, but only a monitor that is read again would ask for it.
             desk.ask_for_a_restart(format!(
@@ -207,7 +216,7 @@ impl Adoption {
         }
         let mut closing = self.closing.lock();
         if closing.get(&key).is_none_or(|note| note.commitment != commitment) {
-            if !self.store.has_holder(&monitor, &signature, false) {
+            if !has_holder(false) {
                 return None;
             }
             patience = CLOSING_PATIENCE;
@@ -218,7 +227,7 @@ impl Adoption {
         let ticket = closing[&key].ticket;
         drop(closing);
         let is_noted = self.store.is_saved_within(ticket, patience)
-            || self.store.has_holder(&monitor, &signature, true) && self.store.commits.spend_token(&key);
+            || has_holder(true) && self.store.commits.spend_token(&key);
         is_noted.then_some(())
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, ops::Deref, sync::Arc};
 
 use bitcoin::{BlockHash, Work, consensus};
-use lightning::util::persist::CHANNEL_MANAGER_PERSISTENCE_KEY as MANAGER;
+use lightning::util::persist::{CHANNEL_MANAGER_PERSISTENCE_KEY as MANAGER, KVStoreSync};
 use lightning_block_sync::{
     AsyncBlockSourceResult as Answer, BlockData, BlockHeaderData, BlockSource, BlockSourceError,
     poll::Validate,
@@ -29,7 +29,7 @@ pub struct GuardedSource<S> {
 }
 
 impl Guard {
-    /// For `synchronize_listeners` and the `ChainPoller`, in place of `source`. While that lags behind the saved
+    /// For [`catch_up`](Self::catch_up) and the `ChainPoller`, in place of `source`. While that lags behind the saved
     /// manager, `get_best_block` fails with a transient error.
     pub fn block_source<S>(&self, source: S) -> Result<GuardedSource<S>, StartError> {
         let headers = self.desk.store.read_all(NAMESPACE, |_, bytes| {
@@ -110,13 +110,11 @@ impl Desk {
         old_manager::height(&self.store.0.read("", "", MANAGER).ok()?)
     }
 
-    /// For a node that reads its blocks past [`GuardedSource`]. The cluster's store has yet to hear of those closes.
+    /// For a node that reads its blocks past [`GuardedSource`]. The store has yet to hear of those closes.
     pub fn stop_for_old_chain(&self) {
-        if self.commits.is_some() {
-            let text = "the node's block source has taken LDK back to before a channel's funding: start the node \
-                        again once that has caught up";
-            self.ask_for_a_restart(text.to_owned());
-        }
+        let text = "the node's block source has taken LDK back to before a channel's funding: start the node again \
+                    once that has caught up";
+        self.ask_for_a_restart(text.to_owned());
     }
 
     pub fn ask_for_a_restart(&self, text: String) {

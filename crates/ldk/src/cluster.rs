@@ -2,17 +2,14 @@
 
 use std::{sync::mpsc, time::Duration};
 
-use client::{ChannelId, ClientConfig, Connecting, Error, Fact, Pending, Refusal, Writer};
-use futures_util::{StreamExt, stream};
+use client::{ChannelId, ClientConfig, Connecting, Error, Pending, Refusal, Writer};
+
 use tokio::runtime::{Handle, Runtime};
 
 use crate::StartError;
 
 /// That lasts until the operator has mounted the newer disks.
 const RETRY_WHILE_BEHIND: Duration = Duration::from_secs(1);
-/// A start that gets further sends the facts itself.
-const SLOW_TAKEOVER: Duration = Duration::from_secs(1);
-const FACTS_AT_ONCE: usize = 256;
 
 #[derive(Clone)]
 pub(crate) struct Cluster {
@@ -29,17 +26,12 @@ pub(crate) struct Connection {
 impl Connection {
     /// Fences any earlier node.
     pub fn open(config: &ClientConfig) -> Result<Self, StartError> {
-        Self::open_saving(config, Vec::new())
-    }
-
-    /// The same, and if that takes long or fails, the replicas get these facts meanwhile.
-    pub fn open_saving(config: &ClientConfig, facts: Vec<(ChannelId, Fact)>) -> Result<Self, StartError> {
         let connecting = Connecting::start(config, None)?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).thread_name("quorum-ldk").enable_time().build()?;
-        let saving = runtime.spawn(save_meanwhile(connecting.clone(), facts));
+
         let connected = pollster::block_on(tokio::task::unconstrained(connecting.connected()));
-        saving.abort();
+
         match connected {
             Ok(writer) => Ok(Self {
                 cluster: Cluster { writer, runtime: runtime.handle().clone() },
@@ -52,12 +44,6 @@ impl Connection {
             }
         }
     }
-}
-
-async fn save_meanwhile(connecting: Connecting, facts: Vec<(ChannelId, Fact)>) {
-    tokio::time::sleep(SLOW_TAKEOVER).await;
-    let save = async |(id, fact)| _ = client::insist(|| connecting.save_facts(id, vec![fact])).await;
-    stream::iter(facts).for_each_concurrent(FACTS_AT_ONCE, save).await;
 }
 
 impl Drop for Connection {

@@ -25,13 +25,12 @@ use crate::{
     backup::BackupAlarm,
     bursts::Bursts,
     chain_scan::ChainScan,
-    claimed::Claims,
+    claims::Claims,
     cluster::Cluster,
     comparison::Findings,
     connections::Connections,
     convert::LdkChannelId,
     directory::Directory,
-    durability::Persister,
     earned::Earned,
     facts::Barrier,
     forwarding::Forwarding,
@@ -41,28 +40,25 @@ use crate::{
     news::News,
     node_store::Store,
     outbox::Outbox,
+    peers_claims::PeersClaims,
     proofs,
     stalls::Stalls,
     store::Commits,
     subscription,
     unknown_payments::UnknownPayments,
-    unsaved_claims::UnsavedClaim,
     worker,
 };
 
 pub(crate) struct Desk {
     pub cluster: Cluster,
     pub store: Store,
-    pub persister: Persister,
-    /// `None` if the node has a store of its own.
-    pub commits: Option<Arc<Commits>>,
+    pub commits: Arc<Commits>,
     pub stalls: Stalls,
     pub tidings: Mutex<Tidings>,
-    pub claims: Mutex<Claims>,
-    /// Until the first `process`.
-    pub unsaved_claims: Mutex<Vec<UnsavedClaim>>,
+    pub claims: Claims,
+    pub peers_claims: PeersClaims,
     pub findings: Mutex<Findings>,
-    /// Those that have a note in the cluster's store, or on its way there.
+    /// Those that have a note in the store, or on its way there.
     pub held_fundings: Mutex<HashSet<Txid>>,
     pub inbound: Mutex<Inbound>,
     pub barrier: Barrier,
@@ -80,6 +76,8 @@ pub(crate) struct Desk {
     pub connections: Connections,
     /// A peer has connected through the guard's channel handler.
     pub has_handler: AtomicBool,
+    /// The manager has called the guard's `Watch`.
+    pub has_watch: AtomicBool,
     pub announcing: Announcing,
     pub forwarding: Mutex<Forwarding>,
     /// Held across calls to LDK, so the guard's own thread must not take it.
@@ -130,22 +128,22 @@ impl Drop for Lease {
 }
 
 impl Desk {
-    pub fn new(cluster: Cluster, news: Arc<News>, store: Store, commits: Option<Arc<Commits>>) -> Arc<Self> {
+    pub fn new(cluster: Cluster, news: Arc<News>, store: Store, commits: Arc<Commits>) -> Arc<Self> {
         let (inbound, barrier, may_sign, adopted, channels, by_funding) = Default::default();
         let (connections, announcing, forwarding, directory) = Default::default();
         Arc::new(Self {
             backup_alarm: BackupAlarm::default(),
             cluster,
             store,
-            persister: if commits.is_some() { Persister::Guards } else { Persister::Nodes },
+
             has_stopped: AtomicBool::new(false),
             is_hearing: AtomicBool::new(false),
             proof_turns: Semaphore::new(proofs::AT_ONCE),
             commits,
             stalls: Stalls::default(),
             tidings: Mutex::default(),
-            claims: Mutex::default(),
-            unsaved_claims: Mutex::default(),
+            claims: Claims::default(),
+            peers_claims: PeersClaims::default(),
             findings: Mutex::default(),
             held_fundings: Mutex::default(),
             inbound,
@@ -158,6 +156,7 @@ impl Desk {
             chain_scan: ChainScan::default(),
             connections,
             has_handler: AtomicBool::new(false),
+            has_watch: AtomicBool::new(false),
             announcing,
             forwarding,
             bursts: Mutex::default(),
@@ -215,14 +214,17 @@ impl Desk {
     }
 
     /// Only the handler sees a peer's proof that the cluster is behind. A node that lacks it would find that out only
-    /// when the proof is lost, so it gets no peer and no signature from the start.
+    /// when the proof is lost, so it gets no peer and no signature from the start. The same goes for the `Watch`.
     pub fn require_handler(&self) -> Result<(), ()> {
-        if self.has_handler.load(Ordering::Relaxed) {
+        let lacking = if !self.has_handler.load(Ordering::Relaxed) {
+            "its PeerManager guard.channel_handler(manager, keys) as the chan_handler"
+        } else if !self.has_watch.load(Ordering::Relaxed) {
+            "its ChannelManager guard.watch(chain_monitor) as the Watch"
+        } else {
             return Ok(());
-        }
-        let text = "the node is not guarded, so nothing is signed: give its PeerManager \
-                    guard.channel_handler(manager) as the chan_handler";
-        self.news.tell(Notice::Alarm { text: text.to_owned() });
+        };
+        let text = format!("the node is not guarded, so nothing is signed: give {lacking}");
+        self.news.tell(Notice::Alarm { text });
         Err(())
     }
 
@@ -321,6 +323,7 @@ impl Desk {
                 if let Some((channel, _)) = self.with_ledger(channel, |ledger| ledger.ldk_name()) {
                     self.news.tell(Notice::Preimage { channel, preimage: PaymentPreimage(preimage.0) });
                 }
+                self.cluster.runtime.spawn(self.clone().follow_peers_claim(channel, preimage));
             }
             Event::Resolved { channel } => {
                 // Its funding must stay unsent.
@@ -330,8 +333,7 @@ impl Desk {
                 self.remove(channel);
                 self.earned.lock().forget(channel);
                 self.inbound.lock().follow(channel, None);
-                let store = self.store.clone();
-                tokio::task::spawn_blocking(move || Outbox::retire(&store, channel));
+                Outbox::retire(&self.store, channel);
             }
             Event::Alarm { text, .. } => self.news.tell(Notice::Alarm { text }),
             Event::HtlcUnclaimed { htlc, .. } => {

@@ -25,28 +25,15 @@ pub(crate) fn retrying_for() -> Option<PublicKey> {
     RETRYING_FOR.get()
 }
 
-/// Who persists the node's monitors.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Persister {
-    /// It tells each ledger what it has saved.
-    Guards,
-    /// It reports to LDK alone. Apart from its retries, LDK asks for a secret or a signature only when the persister
-    /// has reported every update of the channel as complete, so such a call passes that report on.
-    Nodes,
-}
-
 /// A call for a secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Call {
     Retry,
-    /// With the persister whose reports LDK has waited for.
-    First(Persister),
+    First,
 }
 
-impl Persister {
-    pub fn this_call(self) -> Call {
-        if retrying_for().is_some() { Call::Retry } else { Call::First(self) }
-    }
+pub(crate) fn this_call() -> Call {
+    if retrying_for().is_some() { Call::Retry } else { Call::First }
 }
 
 /// LDK has no deferred call after a start, so until the peer moves a commitment on, every retry repeats a call
@@ -91,7 +78,7 @@ impl Durability {
     /// LDK wants the secret that our newest commitment replaces.
     pub fn secret_asked(&mut self, call: Call) {
         self.awaits_first_call &= call == Call::Retry;
-        if call == Call::First(Persister::Nodes) || !self.holder_has_moved {
+        if !self.holder_has_moved {
             self.holder_saved();
         }
     }
@@ -100,10 +87,9 @@ impl Durability {
         self.has_holder && !self.awaits_first_call
     }
 
-    /// LDK wants a signature on that commitment of theirs, which is not the first. Here even a retry passes the
-    /// persister's report on, because LDK takes no revocation, and so builds no commitment, while it owes a signature.
-    pub fn signature_asked(&mut self, number: u64, persister: Persister) {
-        if persister == Persister::Nodes || !self.theirs_has_moved {
+    /// LDK wants a signature on that commitment of theirs, which is not the first.
+    pub fn signature_asked(&mut self, number: u64) {
+        if !self.theirs_has_moved {
             self.theirs_saved(number);
         }
     }
@@ -114,12 +100,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_guards_persister_alone_vouches_for_a_commitment_that_follows_a_revocation() {
+    fn the_persister_alone_vouches_for_a_commitment_that_follows_a_revocation() {
         let mut durability = Durability::default();
-        durability.signature_asked(7, Persister::Guards);
+        durability.signature_asked(7);
         assert!(durability.has_theirs(7));
         durability.revocation_shown();
-        durability.signature_asked(8, Persister::Guards);
+        durability.signature_asked(8);
         assert!(!durability.has_theirs(8));
         durability.theirs_saved(8);
         assert!(durability.has_theirs(8));

@@ -7,7 +7,7 @@ use lightning::ln::{
     channelmanager::{AChannelManager, MIN_CLTV_EXPIRY_DELTA},
 };
 
-use crate::{desk::Desk, forwarding::own_delta};
+use crate::desk::Desk;
 
 /// LDK honours a channel's last delta for five minutes, and a forward that it has accepted may wait some more.
 const HONOURED_FOR: Duration = Duration::from_secs(600);
@@ -31,10 +31,9 @@ impl Desk {
         manager: &impl AChannelManager,
     ) {
         let config = manager.get_cm().get_current_config();
-        let deltas = channels.iter().filter_map(|channel| own_delta(channel.config?.cltv_expiry_delta));
+        let deltas = channels.iter().filter_map(|channel| Some(channel.config?.cltv_expiry_delta));
         // Of an HTLC that the node forwards by hand, LDK asks only its own minimum.
-        let by_hand = config.accept_intercept_htlcs || self.forwarding.lock().intercepts;
-        let deltas = deltas.chain(by_hand.then_some(MIN_CLTV_EXPIRY_DELTA));
+        let deltas = deltas.chain(config.accept_intercept_htlcs.then_some(MIN_CLTV_EXPIRY_DELTA));
         let delta = deltas.fold(config.channel_config.cltv_expiry_delta, u16::min);
         self.cluster
             .writer

@@ -1,10 +1,12 @@
 //! Funding transactions that the node holds until the cluster could close their channels.
 //!
-//! LDK takes one for sent. The cluster's store keeps it, for the next node's broadcaster. On a node's own store the
-//! guard meets no broadcaster, so a start ends the opening.
+//! LDK takes one for sent. The store keeps it, for the next node's broadcaster.
 
 use bitcoin::{Transaction, consensus, hashes::Hash};
-use lightning::{chain::chaininterface::BroadcasterInterface, ln::channel_state::ChannelDetails};
+use lightning::{
+    chain::chaininterface::BroadcasterInterface, ln::channel_state::ChannelDetails,
+    util::persist::KVStoreSync,
+};
 
 use crate::{
     Notice, convert,
@@ -13,8 +15,8 @@ use crate::{
     node_store::Store,
 };
 
-/// Its keys are the ids of the transactions that are being held. In the cluster's store each has the number of its
-/// guarded channels, and the transaction.
+/// Its keys are the ids of the transactions that are being held. Each has the number of its guarded channels, and
+/// the transaction. One from a store that was moved in may have neither.
 const NAMESPACE: &str = "quorumwatch_held_fundings";
 
 impl Desk {
@@ -33,23 +35,15 @@ impl Desk {
         let (txid, are_closable) =
             (tx.compute_txid(), self.ask_funded(tx, |ledger| ledger.is_closable && !ledger.is_undecided));
         let Some(&may_go) = are_closable.iter().min() else { return true };
-        if self.commits.is_some() {
-            let mut held = self.held_fundings.lock();
-            if !may_go && held.insert(txid) {
-                let note = consensus::serialize(&(are_closable.len() as u32, tx.clone()));
-                self.store.write(NAMESPACE, &txid.to_string(), note);
-            } else if may_go && held.remove(&txid) {
-                self.store.remove(NAMESPACE, &txid.to_string());
-            }
-            return may_go;
+
+        let mut held = self.held_fundings.lock();
+        if !may_go && held.insert(txid) {
+            let note = consensus::serialize(&(are_closable.len() as u32, tx.clone()));
+            self.store.write(NAMESPACE, &txid.to_string(), note);
+        } else if may_go && held.remove(&txid) {
+            self.store.remove(NAMESPACE, &txid.to_string());
         }
-        let key = txid.to_string();
-        match (may_go, self.store.0.read(NAMESPACE, "", &key).is_ok()) {
-            (false, false) => self.store.write(NAMESPACE, &key, Vec::new()),
-            // A note that stayed would end a funded channel.
-            (true, true) => return self.store.0.remove(NAMESPACE, "", &key, false).is_ok(),
-            _ => {}
-        }
+
         may_go
     }
 

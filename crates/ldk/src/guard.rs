@@ -1,13 +1,12 @@
 //! The node's handle: LDK's signer provider, and the way back from the cluster to LDK.
 
 use std::{
-    mem,
     ops::Deref,
     sync::{Arc, Once, OnceLock, atomic::Ordering},
     time::Duration,
 };
 
-use bitcoin::{ScriptBuf, Transaction, secp256k1::PublicKey};
+use bitcoin::{Network, ScriptBuf, Transaction, secp256k1::PublicKey};
 use channel::Preimage;
 use client::{ClientConfig, Writer};
 use lightning::{
@@ -16,15 +15,16 @@ use lightning::{
         msgs::{BaseMessageHandler, ChannelMessageHandler, TxRemoveInput},
         script::ShutdownScript,
     },
-    sign::{SignerProvider, SpendableOutputDescriptor},
+    sign::{NodeSigner, SignerProvider, SpendableOutputDescriptor},
     types::payment::{PaymentHash, PaymentPreimage},
     util::{errors::APIError, wakers::Future},
 };
 
 use crate::{
-    CappedFees, ChannelHandler, ClusterStore, EarlierSigner, GuardedSigner, Notice, PeerGate, StartError,
+    AChainMonitor, CappedFees, ChannelHandler, ClusterStore, EarlierSigner, GuardedSigner, GuardedWatch,
+    Notice, PeerGate, StartError,
     adopted::{Adoption, Keeper},
-    claimed,
+    claims::Turn,
     cluster::Connection,
     convert::{self, LdkChannelId},
     desk::Desk,
@@ -40,7 +40,6 @@ use crate::{
     signer::ClusterSigner,
     standing::Standing,
     start::Loaded,
-    unsaved_claims::UnsavedClaim,
 };
 
 /// `process` has to notice new blocks, of which LDK does not tell the guard.
@@ -57,45 +56,40 @@ pub struct Guard {
     /// `None` if the node has another cluster's guard.
     home: OnceLock<Option<Home>>,
     compared: Once,
-    /// `None` if the node has a store of its own.
-    adoption: Option<Arc<Adoption>>,
+    adoption: Arc<Adoption>,
+    pub(crate) network: Network,
     _connection: Connection,
 }
 
 impl Guard {
-    /// `earlier` is for a store in the cluster.
     pub(crate) fn start(
         config: &ClientConfig,
         Loaded { connection, news, store, commits }: Loaded,
-        earlier: Option<EarlierSigner>,
-    ) -> Result<Self, StartError> {
+        earlier: EarlierSigner,
+    ) -> Result<(Self, ClusterStore), StartError> {
         let sweep = config.cluster.sweep_script().try_into().map_err(|_| StartError::SweepAddress)?;
         let standing = Standing::read(&store)?;
-        standing.allow_start(commits.is_some())?;
-        if commits.as_ref().is_some_and(|commits| commits.is_forked()) {
+        standing.allow_start()?;
+        if commits.is_forked() {
             return Err(StartError::Forked);
         }
-        let given_up = migration::given_up(&store, commits.as_deref())?;
+        let given_up = migration::given_up(&store, &commits)?;
         let desk = Desk::new(connection.cluster.clone(), news, store, commits.clone());
         desk.cluster.block_on(async |cluster| cluster.insist(Writer::ask_before_forwarding).await)?;
         resume::resume(&desk, &given_up, home::place_of(config))?;
-        let adopt = |(earlier, commits)| {
-            Adoption::new(earlier, ClusterStore { desk: desk.clone(), commits }, standing, given_up)
-        };
-        let adoption = earlier.zip(commits).map(adopt).transpose()?;
-        if let (Standing::Hearing(channel), Some(adoption)) = (standing, &adoption) {
+        let store = ClusterStore { desk: desk.clone(), commits };
+        let adoption = Adoption::new(earlier, store.clone(), standing, given_up)?;
+        if let Standing::Hearing(channel) = standing {
             desk.stop_signing();
             hearing::begin(&adoption.store, LdkChannelId::from_bytes(channel));
         }
-        // So the first `process` declines forwards, if it must, before a peer can ask for one.
+        // So the first HTLC is judged too.
         let asker = desk.clone();
         desk.cluster.block_on(async move |cluster| {
             cluster.insist(|_| asker.ask_admission()).await?;
             asker.hear_tidings().await
         })?;
-        if desk.commits.is_none() {
-            desk.amend_manager_in_own_store()?;
-        }
+
         desk.hold_writes_after_a_blackout();
         desk.cluster.runtime.spawn(desk.clone().end_after_a_rollback());
         desk.cluster.runtime.spawn(desk.clone().follow_admission());
@@ -109,7 +103,7 @@ impl Guard {
         desk.cluster.runtime.spawn(desk.clone().follow_events());
         desk.cluster.runtime.spawn(desk.clone().await_successor());
         let keys = KeyPool::start(desk.cluster.clone());
-        Ok(Self {
+        let guard = Self {
             desk,
             keys,
             sweep,
@@ -117,8 +111,10 @@ impl Guard {
             home: OnceLock::new(),
             compared: Once::new(),
             adoption,
+            network: config.cluster.network,
             _connection: connection,
-        })
+        };
+        Ok((guard, store))
     }
 
     /// For the node's `PeerManager`.
@@ -127,8 +123,18 @@ impl Guard {
     }
 
     /// For the node's `PeerManager`, in place of the manager itself. Without it the guard signs nothing.
-    pub fn channel_handler<M: Deref<Target: AChannelManager>>(&self, manager: M) -> ChannelHandler<M> {
-        ChannelHandler::new(manager, self.desk.clone(), self.adoption.clone())
+    /// With `keys` it tells a payment to the node from a forward that has to be declined.
+    pub fn channel_handler<M, K>(&self, manager: M, keys: K) -> ChannelHandler<M, K>
+    where
+        M: Deref<Target: AChannelManager>,
+        K: Deref<Target: NodeSigner>,
+    {
+        ChannelHandler::new(manager, keys, self.desk.clone(), self.adoption.clone())
+    }
+
+    /// For the node's `ChannelManager`, in place of its `ChainMonitor`. Without it the guard signs nothing.
+    pub fn watch<M: Deref<Target: AChainMonitor>>(&self, monitors: M) -> GuardedWatch<M> {
+        GuardedWatch { monitors, desk: self.desk.clone() }
     }
 
     /// For the node's `ChannelManager`, in place of `estimator`. It holds the commitments of channels that the node
@@ -158,16 +164,15 @@ impl Guard {
         self.compared.call_once(|| {
             let channels = cm.list_channels();
             self.desk.compare_with(manager, &channels);
-            self.adoption.iter().for_each(|adoption| adoption.expect_peers(&channels));
+            self.adoption.expect_peers(&channels);
+            migration::lower_raised_deltas(manager, &channels);
             self.desk.set_directory(Directory::of(&channels));
             // No peer has connected, so no secret or signature is owed, but an opening may lack a point.
             cm.signer_unblocked(None);
-            if let Some(commits) = &self.desk.commits {
-                // The first commit marks the store as one that a node has run on.
-                commits.staged.lock().is_urgent = true;
-                // LDK collects what `read_monitors` has reported as saved. No peer is there to get a message yet.
-                drop(cm.get_and_clear_pending_msg_events());
-            }
+            // The first commit marks the store as one that a node has run on.
+            self.desk.commits.staged.lock().is_urgent = true;
+            // LDK collects what `read_monitors` has reported as saved. No peer is there to get a message yet.
+            drop(cm.get_and_clear_pending_msg_events());
         });
         for ldk in self.desk.stalled_closes(manager) {
             hang_up(cm, ldk.counterparty.node_id, ldk.channel_id);
@@ -176,23 +181,17 @@ impl Guard {
             // An old manager must close nothing.
             return self.desk.news.take().notices.into_iter().map(|(notice, _)| notice).collect();
         }
-        let unsaved = mem::take(&mut *self.desk.unsaved_claims.lock());
-        for UnsavedClaim { preimage, .. } in unsaved {
-            self.save_preimage(PaymentPreimage(preimage.0));
-            cm.claim_funds_with_known_custom_tlvs(PaymentPreimage(preimage.0));
-        }
+        self.desk.make_claims(manager, Turn::Declined);
         let notices = self.pass_on(self.desk.news.take(), manager);
-        self.desk.follow_claims(manager);
+
         self.desk.follow_forwarding(manager);
         self.desk.keep_within_limits(manager);
         self.desk.prepare_announcements(manager);
         self.desk.backup_alarm.follow(&self.desk);
-        if let Some(commits) = &self.desk.commits {
-            if cm.get_and_clear_needs_persistence() {
-                commits.commit_soon();
-            }
-            commits.commit_if_due(&self.desk, cm);
+        if cm.get_and_clear_needs_persistence() {
+            self.desk.commits.commit_soon();
         }
+        self.desk.commits.commit_if_due(&self.desk, cm);
         notices
     }
 
@@ -203,7 +202,7 @@ impl Guard {
         let mut named = unread.answered.iter().chain(&unread.closed).chain(to_close);
         if named.any(|name| peer_of(name).is_none()) {
             self.desk.set_directory(Directory::of(&manager.list_channels()));
-            self.desk.forwarding.lock().note_new_channels();
+
             self.desk.limiting.state.lock().note_new_channels();
         }
         for name in &unread.answered {
@@ -262,26 +261,38 @@ impl Guard {
         Ok(())
     }
 
-    /// Gives the cluster a preimage, so that it can collect the HTLC on chain even if the node is off.
-    /// Call it just before `claim_funds`. The preimages of forwarded payments need no call.
+    /// In place of the manager's `claim_funds`. It does not wait: [`process`](Self::process) calls LDK once the store has
+    /// the claim, and after a crash the next start does. `PaymentClaimed` comes only once the cluster has the preimage,
+    /// and so can collect the payment on chain.
     ///
-    /// It does not wait. The preimage is in the node's store until LDK has taken the claim and the cluster has saved
-    /// it, or LDK has failed the payment.
-    pub fn save_preimage(&self, preimage: PaymentPreimage) {
-        claimed::write(&self.desk.store, Preimage(preimage.0));
-        self.desk.expect_claim(Preimage(preimage.0));
+    /// If the cluster could not collect it, the guard fails the payment instead, and raises an [`Alarm`](Notice::Alarm).
+    /// No claim is made while the store cannot be written, and LDK fails the payment at its `claim_deadline`.
+    pub fn claim(&self, preimage: PaymentPreimage) {
+        self.desk.ask_to_claim(Preimage(preimage.0), false);
+    }
+
+    /// [`claim`](Self::claim), in place of the manager's `claim_funds_with_known_custom_tlvs`.
+    pub fn claim_with_known_custom_tlvs(&self, preimage: PaymentPreimage) {
+        self.desk.ask_to_claim(Preimage(preimage.0), true);
+    }
+
+    /// Gives the cluster a preimage at once, also on full disks. It then collects each HTLC with that hash on chain,
+    /// **even one that LDK reports as failed**. Call it before [`claim`](Self::claim) if the node has already paid for
+    /// the preimage, as in a swap.
+    pub fn collect(&self, preimage: PaymentPreimage) {
+        self.desk.collect(Preimage(preimage.0));
     }
 
     /// Whether a payment for which LDK gives `PaymentFailed` may have been paid all the same, because the node has
     /// lost state since it began. Only its payee can tell. Ask before you report the failure, or pay again.
     ///
-    /// With the cluster's store it blocks until the failure is saved, for at most 5 s. It is true for as long as that
+    /// It blocks until the failure is saved, for at most 5 s. It is true for as long as that
     /// fails, because a standby may still send the payment.
     pub fn may_have_been_paid(&self, id: PaymentId, hash: Option<PaymentHash>) -> bool {
         let is_unknown = self.desk.unknown_payments.lock().contains(id.0, hash.map(|hash| hash.0));
         is_unknown
             || self.desk.has_stopped.load(Ordering::SeqCst)
-            || self.desk.commits.iter().any(|commits| !commits.is_current_within(FAILURE_PATIENCE))
+            || !self.desk.commits.is_current_within(FAILURE_PATIENCE)
     }
 
     /// Whether the channel's keys are in the node, which must then handle its `BumpTransaction` and
@@ -301,6 +312,11 @@ impl Guard {
     /// first block or reconnect after it has come.
     pub fn awaits_announcement_signature(&self) -> bool {
         self.desk.announcing.is_fetching()
+    }
+
+    /// Why the node would decline every forward now, if it would. One channel's may also find no room in the fee wallet.
+    pub fn objection_to_forwards(&self, manager: &impl AChannelManager) -> Option<String> {
+        self.desk.objection_to_forwards(manager)
     }
 
     /// For tests.
@@ -333,24 +349,20 @@ impl SignerProvider for Guard {
         convert::keys_id(keys.id)
     }
 
-    /// # Panics
-    /// If another signer made the channel, and the node has a store of its own.
     fn derive_channel_signer(&self, keys_id: [u8; 32]) -> GuardedSigner {
-        GuardedSigner(match (convert::channel_of(&keys_id), &self.adoption) {
-            (Some(id), _) => Keeper::Cluster(ClusterSigner::new(self.desk.lease(id))),
-            (None, Some(adoption)) => {
-                Keeper::Node(Arc::new(adoption.provider.derive_channel_signer(keys_id)), adoption.clone())
-            }
-            (None, None) => {
-                panic!("another signer opened this channel: use Guard::move_in, and then Guard::open")
-            }
+        GuardedSigner(match convert::channel_of(&keys_id) {
+            Some(id) => Keeper::Cluster(ClusterSigner::new(self.desk.lease(id))),
+            None => Keeper::Node(
+                Arc::new(self.adoption.provider.derive_channel_signer(keys_id)),
+                self.adoption.clone(),
+            ),
         })
     }
 
     fn get_destination_script(&self, keys_id: [u8; 32]) -> Result<ScriptBuf, ()> {
-        match (convert::channel_of(&keys_id), &self.adoption) {
-            (None, Some(adoption)) => adoption.provider.get_destination_script(keys_id),
-            _ => Ok(self.sweep.clone().into_inner()),
+        match convert::channel_of(&keys_id) {
+            None => self.adoption.provider.get_destination_script(keys_id),
+            Some(_) => Ok(self.sweep.clone().into_inner()),
         }
     }
 

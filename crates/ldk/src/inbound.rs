@@ -42,6 +42,16 @@ impl Inbound {
         self.by_hash.get(hash).into_iter().flat_map(HashMap::keys)
     }
 
+    /// Those that have yet to be sent the preimage.
+    pub fn waiting_for(&self, hash: &PaymentHash) -> Vec<ChannelId> {
+        self.by_hash
+            .get(hash)
+            .into_iter()
+            .flatten()
+            .filter_map(|(id, is_waiting)| is_waiting.then_some(*id))
+            .collect()
+    }
+
     /// LDK repeats preimages with every retry, so each channel is returned only once.
     pub fn take_waiting(&mut self, hash: &PaymentHash) -> HashSet<ChannelId> {
         let channels = self.by_hash.get_mut(hash).into_iter().flatten();

@@ -100,8 +100,7 @@ pub(crate) struct Ledger {
     /// When LDK last asked for a secret or a signature, other than in a retry.
     pub first_call_at: Moment,
     /// Once our first commitment is saved, LDK sends `funding_signed` or `channel_ready` without waiting for the
-    /// monitor, and the peer may use the channel. So that step waits until a standby would find the monitor, or with
-    /// the node's own persister, until a start would find the record.
+    /// monitor, and the peer may use the channel. So that step waits until a standby would find the monitor.
     pub awaits_first_monitor: bool,
     pub secret: Option<(u64, Secret)>,
     /// The secret in the peer's last greeting, which may be false.
@@ -214,7 +213,7 @@ impl Ledger {
         })
     }
 
-    /// The first has no HTLCs, so it can go without a report from the node's own persister.
+    /// The first has no HTLCs, and waits only for its monitor.
     fn unsaved_holder(&self) -> Option<Arc<HolderCommitment>> {
         let may_go = self.durability.has_holder() || self.outbox.holder_number() == Some(0);
         let holder = self.outbox.holder.as_ref().filter(|_| self.holder_is_unsaved && may_go)?;
@@ -280,7 +279,11 @@ mod tests {
     use super::*;
     use crate::samples::{POINT, holder, params, theirs};
 
-    const REPORTED: Call = Call::First(crate::durability::Persister::Nodes);
+    /// As LDK asks once the persister has saved our newest commitment.
+    fn ask_when_saved(ledger: &mut Ledger, number: u64) -> Option<Secret> {
+        ledger.monitor_saved(Some(number + 1), None, None);
+        ledger.ask_for_secret(number, Call::First)
+    }
 
     fn show_holder(ledger: &mut Ledger, number: u64, signature: u8) {
         ledger.show_holder(holder(number, signature));
@@ -301,7 +304,7 @@ mod tests {
         let mut ledger = Ledger { greeting: Some(greeting), ..open() };
         assert!(ledger.newest_secrets().contains(&Some(greeting)));
         show_holder(&mut ledger, 5, 1);
-        ledger.ask_for_secret(4, REPORTED);
+        ask_when_saved(&mut ledger, 4);
         ledger.saved(&ledger.next_step().unwrap(), revoking(4));
         assert_eq!(Vec::from_iter(ledger.newest_secrets().iter().flatten().map(|it| it.number)), [4]);
     }
@@ -310,25 +313,25 @@ mod tests {
     fn a_secret_waits_for_the_very_commitment_that_ldk_holds() {
         let mut ledger = open();
         show_holder(&mut ledger, 5, 1);
-        assert_eq!(ledger.ask_for_secret(4, REPORTED), None);
+        assert_eq!(ask_when_saved(&mut ledger, 4), None);
         let from_before_the_crash = ledger.next_step().unwrap();
         show_holder(&mut ledger, 5, 2);
         ledger.saved(&from_before_the_crash, revoking(4));
-        assert_eq!(ledger.ask_for_secret(4, REPORTED), None);
+        assert_eq!(ask_when_saved(&mut ledger, 4), None);
         ledger.saved(&ledger.next_step().unwrap(), revoking(4));
-        assert_eq!(ledger.ask_for_secret(4, REPORTED), Some(Secret([1; 32])));
-        assert_eq!(ledger.ask_for_secret(5, REPORTED), None);
+        assert_eq!(ask_when_saved(&mut ledger, 4), Some(Secret([1; 32])));
+        assert_eq!(ask_when_saved(&mut ledger, 5), None);
     }
 
     #[test]
     fn a_commitment_stays_in_the_node_until_ldk_has_persisted_it() {
         let mut ledger = open();
         show_holder(&mut ledger, 5, 1);
-        ledger.ask_for_secret(3, REPORTED);
+        ask_when_saved(&mut ledger, 3);
         assert!(ledger.next_work().is_none());
         ledger.close_wish = CloseWish::Ldks;
         assert!(matches!(ledger.next_work(), Some(Work::ForceClose)));
-        ledger.ask_for_secret(4, REPORTED);
+        ask_when_saved(&mut ledger, 4);
         assert!(ledger.next_step().unwrap().holder.is_some());
         show_holder(&mut ledger, 6, 2);
         assert!(ledger.next_step().is_none());
@@ -343,12 +346,12 @@ mod tests {
         ledger.monitor_saved(Some(5), None, None);
         ledger.saved(&ledger.next_step().unwrap(), revoking(4));
         assert_eq!(ledger.ask_for_secret(4, Call::Retry), None);
-        assert_eq!(ledger.ask_for_secret(4, REPORTED), Some(Secret([1; 32])));
+        assert_eq!(ask_when_saved(&mut ledger, 4), Some(Secret([1; 32])));
     }
 
     #[test]
-    fn with_the_guards_persister_no_call_is_taken_for_its_report() {
-        let (mut ledger, first) = (open(), Call::First(crate::durability::Persister::Guards));
+    fn no_call_is_taken_for_the_persisters_report() {
+        let (mut ledger, first) = (open(), Call::First);
         show_holder(&mut ledger, 5, 1);
         assert_eq!(ledger.ask_for_secret(4, first), None);
         assert!(ledger.next_work().is_none());
@@ -362,7 +365,7 @@ mod tests {
     fn a_force_close_follows_the_last_commitment_and_is_not_repeated() {
         let mut ledger = Ledger { close_wish: CloseWish::Ldks, ..open() };
         show_holder(&mut ledger, 5, 1);
-        assert_eq!(ledger.ask_for_secret(4, REPORTED), None);
+        assert_eq!(ask_when_saved(&mut ledger, 4), None);
         let Some(Work::Save(step)) = ledger.next_work() else { panic!("the commitment comes first") };
         ledger.saved(&step, revoking(4));
         assert!(matches!(ledger.next_work(), Some(Work::ForceClose)));

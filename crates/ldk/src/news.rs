@@ -21,9 +21,10 @@ pub enum Notice {
     /// The cluster refused the channel for good. LDK has been told to close it.
     Refused { channel: ChannelId, cause: String },
     /// The node's state is an old backup. It gets no signature on any channel, and must stop. Start from the
-    /// right state, or with [`Guard::recover`](crate::Guard::recover). With a channel of zeros, a plain start tells.
+    /// right state, or with [`Guard::open_to_recover`](crate::Guard::open_to_recover). With a channel of zeros, a
+    /// plain start tells.
     Behind { channel: ChannelId },
-    /// The peer claimed an HTLC on chain. The cluster uses the preimage on every other channel.
+    /// The peer claimed an HTLC on chain. LDK and the cluster use the preimage on every other channel.
     Preimage { channel: ChannelId, preimage: PaymentPreimage },
     /// The cluster needs its operator.
     Alarm { text: String },

@@ -1,26 +1,26 @@
-//! The node's own key-value store, in which the signer keeps what a crash must not lose.
+//! The node's store as the guard's own records see it. A write joins the next commit, and no read shows it before.
 
-use std::sync::Arc;
-
+use borsh::BorshDeserialize;
 use lightning::util::persist::KVStoreSync;
 
+use crate::store::Staging;
+
 #[derive(Clone)]
-pub(crate) struct Store(pub Arc<dyn KVStoreSync + Send + Sync>);
+pub(crate) struct Store(pub Staging);
 
 impl Store {
-    /// # Panics
-    /// If the write fails, as LDK does for a monitor. An error would make LDK close the channel.
     pub fn write(&self, namespace: &str, key: &str, value: Vec<u8>) {
-        if let Err(cause) = self.0.write(namespace, "", key, value) {
-            panic!("cannot write {namespace}/{key} to the node's store, so the node must stop: {cause}");
-        }
+        self.0.stage(namespace, "", key, Some(value));
     }
 
-    /// A record that stays behind does no harm.
     pub fn remove(&self, namespace: &str, key: &str) {
-        if let Err(cause) = self.0.remove(namespace, "", key, true) {
-            tracing::warn!(namespace, key, %cause, "cannot remove a record from the node's store");
-        }
+        self.0.stage(namespace, "", key, None);
+    }
+
+    pub fn remove_all(&self, namespace: &str) -> Result<(), String> {
+        let keys = self.0.list(namespace, "").map_err(|cause| cause.to_string())?;
+        keys.iter().for_each(|key| self.remove(namespace, key));
+        Ok(())
     }
 
     pub fn read_all<T>(
@@ -32,5 +32,9 @@ impl Store {
             |key: &str| decode(key, &self.0.read(namespace, "", key).map_err(|cause| cause.to_string())?);
         let keys = self.0.list(namespace, "").map_err(|cause| cause.to_string())?;
         keys.iter().map(|key| read(key).map_err(|cause| format!("{namespace}/{key}: {cause}"))).collect()
+    }
+
+    pub fn read_decoded<T: BorshDeserialize>(&self, namespace: &str) -> Result<Vec<T>, String> {
+        self.read_all(namespace, |_, bytes| borsh::from_slice(bytes).map_err(|cause| cause.to_string()))
     }
 }

@@ -7,7 +7,7 @@ use lightning::{
         ARCHIVED_CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as ARCHIVE,
         CHANNEL_MANAGER_PERSISTENCE_KEY as MANAGER,
         CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as MONITORS,
-        CHANNEL_MONITOR_UPDATE_PERSISTENCE_PRIMARY_NAMESPACE as UPDATES,
+        CHANNEL_MONITOR_UPDATE_PERSISTENCE_PRIMARY_NAMESPACE as UPDATES, KVStoreSync,
     },
 };
 use xxhash_rust::xxh3::xxh3_128;
@@ -23,16 +23,16 @@ const HEADER_BYTES: usize = 70;
 /// Six empty lists, two times, two more lists and no optional field. Every release of LDK has to read that.
 const EMPTY_BODY: [u8; 73] = [0; 73];
 
-/// Only its monitor sweeps an adopted channel, and LDK takes monitors only with a manager that it reads. So a store
-/// that may have such channels keeps its monitors, and gets a manager with nothing in it.
-pub(crate) fn put_aside(Store(store): &Store, may_have_adopted: bool) -> io::Result<()> {
+/// Only its monitor sweeps an adopted channel, and LDK takes monitors only with a manager that it reads. So the store
+/// keeps its monitors, and gets a manager with nothing in it.
+pub(crate) fn put_aside(Store(store): &Store) -> io::Result<()> {
     let manager = match store.read("", "", MANAGER) {
         Err(cause) if cause.kind() == ErrorKind::NotFound => Vec::new(),
         manager => manager?,
     };
     let empty = manager.get(..HEADER_BYTES).map(|header| [header, &EMPTY_BODY].concat());
     store.write(NAMESPACE, "", &format!("{:032x}", xxh3_128(&manager)), manager)?;
-    if let Some(empty) = empty.filter(|_| may_have_adopted) {
+    if let Some(empty) = empty {
         return store.write("", "", MANAGER, empty);
     }
     for name in store.list(MONITORS, "")? {

@@ -16,8 +16,7 @@ const KEY_BYTES: usize = 33;
 const MOST_OF_BOLT_2: u16 = 483;
 
 impl Desk {
-    /// Returns whether that has changed anything.
-    pub fn lower_old_slots(&self, manager: &mut [u8]) -> bool {
+    pub fn lower_old_slots(&self, manager: &mut [u8]) {
         let scripts = self.from_before_start.get().into_iter().flat_map(|all| all.values().flatten());
         let pushes = scripts.flat_map(|script| script.instructions().flatten());
         let keys: HashSet<_> =
@@ -30,7 +29,6 @@ impl Desk {
         for place in &places {
             manager[*place..][..2].copy_from_slice(&ChannelLimits::USUAL.htlcs_each_way.to_be_bytes());
         }
-        !places.is_empty()
     }
 }
 

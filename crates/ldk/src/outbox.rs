@@ -1,4 +1,4 @@
-//! What LDK tells its signer only once, kept in the node's own store.
+//! What LDK tells its signer only once, kept in the node's store.
 //!
 //! LDK persists a commitment or a revocation right after showing it to the signer, and never shows it again.
 //! If the node crashed before the cluster had it, the channel could never move on. So it is written here
@@ -8,6 +8,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, CounterpartyCommitment, Digest, HolderCommitment, Htlc, Preimage, Revocation};
+use lightning::util::persist::KVStoreSync;
 
 use crate::{migration, node_store::Store};
 

@@ -10,7 +10,8 @@ use client::{Channel, Doubt, Error, Fact};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    StartError, claimed,
+    StartError,
+    claims::Records,
     cluster::Cluster,
     doubts, htlcs, migration,
     node_store::Store,
@@ -24,21 +25,17 @@ use crate::{
 };
 
 /// It can be run again after an interruption at any point.
-pub(crate) fn recover(
-    cluster: &Cluster,
-    store: &Store,
-    commits: Option<&Arc<Commits>>,
-) -> Result<(), StartError> {
-    let Survey { channels, .. } = Survey::take(cluster, store, commits.is_some_and(|it| it.has_run()))?;
+pub(crate) fn recover(cluster: &Cluster, store: &Store, commits: &Arc<Commits>) -> Result<(), StartError> {
+    let Survey { channels, .. } = Survey::take(cluster, store, commits.has_run())?;
     let channels: Vec<_> = channels.into_iter().map(|(record, ledger)| (record, ledger.outbox)).collect();
-    let preimages = claimed::known(store, channels.iter().map(|(_, outbox)| outbox))?;
+    let preimages = Records::read(store)?.preimages(channels.iter().map(|(_, outbox)| outbox));
     let open = channels.iter().map(|(record, _)| record).filter(|record| needs_close(record));
     let open: Vec<_> = open.map(|record| record.id.id).collect();
     let was_told = channels.iter().any(|(record, _)| record.is_in_doubt());
     // A fork shows that the real disks are back, and that the doubt was about their images.
-    let mut is_in_doubt =
-        !commits.is_some_and(|it| it.is_forked()) && Standing::doubts_cluster(store, was_told)?;
-    if let Some(commits) = commits.filter(|_| is_in_doubt).cloned() {
+    let mut is_in_doubt = !commits.is_forked() && Standing::doubts_cluster(store, was_told)?;
+    if is_in_doubt {
+        let commits = commits.clone();
         is_in_doubt = cluster.block_on(async move |_| commits.may_be_rolled_back().await)?;
     }
     if is_in_doubt || was_told {
@@ -69,11 +66,11 @@ pub(crate) fn recover(
             Outbox::remove(store, record.id.id);
         }
     }
-    migration::forget(cluster, store, commits.map(Arc::as_ref))?;
-    old_manager::put_aside(store, commits.is_some()).map_err(|cause| StartError::Store(cause.to_string()))?;
+    migration::forget(cluster, store, commits)?;
+    old_manager::put_aside(store).map_err(|cause| StartError::Store(cause.to_string()))?;
     Standing::remove_proof(store);
     Standing::Current.write(store);
-    let Some(commits) = commits else { return Ok(()) };
+
     commits.save_staged()?;
     // Or the next start would still find a fork.
     let appender = commits.appender.clone();

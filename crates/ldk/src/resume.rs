@@ -7,12 +7,11 @@ use std::{
 
 use channel::{ChannelId, ChannelState, Direction, PaymentHash};
 use client::{Channel, Fact};
-use lightning::util::persist::CHANNEL_MANAGER_PERSISTENCE_KEY as MANAGER;
 
 use crate::{
     Notice, StartError,
     behind::{self, Age},
-    claimed,
+    claims::Records,
     comparison::Findings,
     convert::{self, KeysId, LdkChannelId},
     desk::Desk,
@@ -24,14 +23,13 @@ use crate::{
     standing::Standing,
     survey::Survey,
     unknown_payments::UnknownPayments,
-    unsaved_claims,
 };
 
 /// Fails unless the store is level with the cluster on every channel but those that are `given_up`.
 pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>, place: Place) -> Result<(), StartError> {
-    // The cluster's own store has been checked before.
-    let is_current = desk.commits.as_ref().is_some_and(|commits| commits.has_run());
-    let claimed = claimed::read_all(&desk.store).map_err(StartError::Store)?;
+    // Only one that has just moved in can be a backup.
+    let is_current = desk.commits.has_run();
+    let Records { claims, owed } = Records::read(&desk.store)?;
     *desk.unknown_payments.lock() = UnknownPayments::read(&desk.store).map_err(StartError::Store)?;
     let mut survey = Survey::take(&desk.cluster, &desk.store, is_current)?;
     for (record, ledger) in &mut survey.channels {
@@ -46,13 +44,16 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>, place: Place)
     let name = |state: &Arc<ChannelState>| convert::ldk_name(&state.params).0;
     let behind: Vec<_> =
         behind.map(|(record, _)| record.current().map_or(LdkChannelId::new_zero(), name)).collect();
+    if !behind.is_empty() && !is_current && desk.saved_height().is_none() {
+        return Err(StartError::NotMovedIn(behind.len()));
+    }
     if !behind.is_empty() {
         return Err(StartError::Behind(behind));
     }
 
-    let is_at_home = is_current || home::read(&*desk.store.0)? == Some(home::name(place));
+    let is_at_home = is_current || home::read(&desk.store.0)? == Some(home::name(place));
     let missed_prunes = allow_for_a_backup(desk, &survey, is_current)?;
-    *desk.unsaved_claims.lock() = unsaved_claims::find(&desk.store, &survey);
+    let claims = desk.judge_saved_claims(claims, &survey);
     let (mut ledgers, mut lost_openings) = (Vec::new(), Vec::new());
     for (record, mut ledger) in survey.channels {
         let id = record.id.id;
@@ -110,28 +111,10 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>, place: Place)
     }
     // Every fact is on its way before the first step, which must wait for them all.
     desk.send_preimages(preimages);
-    claimed.into_iter().for_each(|preimage| desk.expect_claim(preimage));
+
     desk.from_before_start.get_or_init(|| by_ldk_id);
     ledgers.into_iter().for_each(|(id, ledger)| desk.insert(id, ledger));
-    Ok(())
-}
-
-impl Desk {
-    /// For the saved manager, before LDK reads it. Returns whether that has changed anything.
-    pub fn amend_manager(&self, manager: &mut [u8]) -> bool {
-        let height = self.tidings.lock().height;
-        self.lower_old_slots(manager)
-            | unsaved_claims::put_off_expiries(&self.unsaved_claims.lock(), manager, height)
-    }
-
-    pub fn amend_manager_in_own_store(&self) -> Result<(), StartError> {
-        let Ok(mut manager) = self.store.0.read("", "", MANAGER) else { return Ok(()) };
-        if self.amend_manager(&mut manager) {
-            let written = self.store.0.write("", "", MANAGER, manager);
-            written.map_err(|cause| StartError::Store(cause.to_string()))?;
-        }
-        Ok(())
-    }
+    desk.resume_claims(claims, owed)
 }
 
 /// With both first commitments the channel may be funded, and only an old backup would lack it.

@@ -16,7 +16,7 @@ const TIME_TO_GREET: Duration = Duration::from_secs(5);
 impl Desk {
     pub async fn hear_tidings(&self) -> Result<(), Error> {
         let mut new = self.cluster.insist(client::Writer::tidings).await?;
-        self.commits.iter().for_each(|commits| commits.appender.hear_of_room(&new));
+        self.commits.appender.hear_of_room(&new);
         let (mut tidings, has_height) = (self.tidings.lock(), new.height != 0);
         // Every height is doubted for a moment after a burst of blocks.
         if !has_height {
@@ -34,8 +34,10 @@ impl Desk {
 
     /// A page that is written on images outranks the real disks' for good, so the peers get their say first.
     pub fn hold_writes_after_a_blackout(self: &Arc<Self>) {
-        let Some(commits) = self.commits.clone().filter(|_| self.tidings.lock().awaits_proof) else { return };
-        commits.appender.is_held.send_replace(true);
+        if !self.tidings.lock().awaits_proof {
+            return;
+        }
+        self.commits.appender.is_held.send_replace(true);
         let (desk, began) = (self.clone(), Instant::now());
         self.cluster.runtime.spawn(async move {
             let is_held = || match desk.has_stopped.load(Ordering::SeqCst) {
@@ -46,7 +48,7 @@ impl Desk {
             while desk.awaits_greeting() && is_held() {
                 tokio::time::sleep(LOOK_EVERY).await;
             }
-            commits.appender.is_held.send_replace(false);
+            desk.commits.appender.is_held.send_replace(false);
         });
     }
 
@@ -54,7 +56,7 @@ impl Desk {
     /// It stays up until they are back, since each has to answer for its proofs too.
     pub async fn end_after_a_rollback(self: Arc<Self>) -> Result<(), Error> {
         while !self.tidings.lock().is_behind {
-            if self.commits.as_ref().is_some_and(|commits| commits.is_forked()) {
+            if self.commits.is_forked() {
                 self.stop_signing();
                 self.news.tell(Notice::Alarm { text: StartError::Forked.to_string() });
                 self.news.tell(Notice::Behind { channel: LdkChannelId::new_zero() });

@@ -28,7 +28,8 @@ pub(crate) struct Stalls {
     /// Those whose work waits for the cluster, and whether each has been hung up on.
     channels: Mutex<HashMap<ChannelId, bool>>,
     /// One task asks for all. A thousand closes that each asked would keep the cluster from signing any.
-    pub no_majority: Notify,
+    no_majority: Notify,
+    no_majority_at: Mutex<Option<Instant>>,
     looked_at: Mutex<Option<Instant>>,
     /// When the closes that wait for the store were last hung up on.
     store_stall_at: Mutex<Option<Instant>>,
@@ -45,6 +46,11 @@ fn take_turn(last: &Mutex<Option<Instant>>, every: Duration) -> bool {
 }
 
 impl Stalls {
+    pub fn hear_of_no_majority(&self) {
+        *self.no_majority_at.lock() = Some(Instant::now());
+        self.no_majority.notify_waiters();
+    }
+
     pub fn contains(&self, id: ChannelId) -> bool {
         self.channels.lock().contains_key(&id)
     }
@@ -88,15 +94,16 @@ pub(crate) fn may_time_out(channel: &ChannelDetails) -> bool {
 }
 
 impl Desk {
-    /// Full disks do that with a majority up.
+    /// Whether the commit in flight has met an outage, or has waited long with a majority up, as it does on full disks.
     pub fn is_store_stuck(&self) -> bool {
-        self.commits.as_ref().is_some_and(|commits| commits.unsaved_for() > CLOSING_PATIENCE)
+        let (unsaved_for, no_majority_at) = (self.commits.unsaved_for(), *self.stalls.no_majority_at.lock());
+        unsaved_for > no_majority_at.map_or(CLOSING_PATIENCE, |then| then.elapsed().min(CLOSING_PATIENCE))
     }
 
     /// Only the operator can end that.
     pub fn is_store_full(&self) -> bool {
         let are_disks_full = self.tidings.lock().are_disks_full;
-        are_disks_full || self.is_store_stuck() && self.commits.iter().any(|it| it.appender.room().is_refused)
+        are_disks_full || self.is_store_stuck() && self.commits.appender.room().is_refused
     }
 
     /// The closes to hang up on now. The timers run also while LDK asks for no signature, as when a monitor update,
@@ -128,7 +135,7 @@ mod tests {
         let answers = Notify::new();
         let mut all = Box::pin(join_all(ids.clone().map(|id| stalls.watch(id, answers.notified(), || ()))));
         assert!((&mut all).now_or_never().is_none() && stalls.is_empty());
-        stalls.no_majority.notify_waiters();
+        stalls.hear_of_no_majority();
         assert!((&mut all).now_or_never().is_none());
         assert!(ids.into_iter().all(|id| stalls.take_hang_up(id) && !stalls.take_hang_up(id)));
         answers.notify_waiters();

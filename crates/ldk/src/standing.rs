@@ -1,6 +1,6 @@
 //! What a store says of itself: whether a node may start on it, and whether a recovery has anything to do.
 
-use lightning::io::ErrorKind;
+use lightning::{io::ErrorKind, util::persist::KVStoreSync};
 
 use crate::{ClusterStore, StartError, convert::LdkChannelId, node_store::Store, store::Ticket};
 
@@ -14,8 +14,7 @@ pub(crate) enum Standing {
     /// It may be a backup.
     #[default]
     Unknown,
-    /// A recovery has made it and no plain start has followed. Or it is the cluster's, and the peer of each adopted
-    /// channel has resumed that since the move.
+    /// A recovery has made it, or the peer of each adopted channel has resumed that since the move.
     Current,
     /// A recovery has begun to take it apart.
     Recovering,
@@ -58,15 +57,11 @@ impl Standing {
         Ok(Self::Unknown)
     }
 
-    /// Only a store in the cluster can go on with a hearing.
-    pub fn allow_start(self, is_in_cluster: bool) -> Result<(), StartError> {
+    pub fn allow_start(self) -> Result<(), StartError> {
         match self {
-            Self::Unknown | Self::Current => Ok(()),
-            Self::Hearing(_) if is_in_cluster => Ok(()),
+            Self::Unknown | Self::Current | Self::Hearing(_) => Ok(()),
             Self::Recovering => Err(StartError::RecoveryUnfinished),
-            Self::ProvenOld(channel) | Self::Hearing(channel) => {
-                Err(StartError::Behind(vec![LdkChannelId::from_bytes(channel)]))
-            }
+            Self::ProvenOld(channel) => Err(StartError::Behind(vec![LdkChannelId::from_bytes(channel)])),
         }
     }
 

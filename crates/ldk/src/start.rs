@@ -4,21 +4,19 @@ use std::sync::Arc;
 
 use channel::ChannelId;
 use client::{ClientConfig, ConnectError, Error};
-use lightning::util::persist::{KVStoreSync, MigratableKVStore};
+use lightning::util::persist::MigratableKVStore;
 
 use crate::{
     ClusterStore, EarlierSigner, Guard, Notice,
     cluster::Connection,
     convert::LdkChannelId,
-    early_facts, home,
+    home,
     news::News,
     node_store::Store,
     recovery,
     standing::Standing,
     store::{self, Commits, Move, Staging},
 };
-
-type OwnStore = Arc<dyn KVStoreSync + Send + Sync>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -39,6 +37,11 @@ pub enum StartError {
          state, or if that is lost, ask the guard to recover, which closes every channel", .0.len(), .0[0]
     )]
     Behind(Vec<LdkChannelId>),
+    #[error(
+        "the cluster has {0} channels of this node, and no store for it: call Guard::move_in once with the node's own \
+         store, or if that is lost, ask the guard to recover, which closes every channel"
+    )]
+    NotMovedIn(usize),
     #[error(
         "a peer has proved the node's state old, and the cluster may be as old, so a recovery could publish revoked \
          commitments of {} channels, such as {}: bring the replicas' real disks back, or have the peers close \
@@ -74,8 +77,7 @@ pub(crate) struct Loaded {
     pub connection: Connection,
     pub news: Arc<News>,
     pub store: Store,
-    /// `None` if the node has a store of its own.
-    pub commits: Option<Arc<Commits>>,
+    pub commits: Arc<Commits>,
 }
 
 impl Loaded {
@@ -85,22 +87,7 @@ impl Loaded {
         if commits.is_moving() {
             return Err(StartError::MoveUnfinished);
         }
-        Ok(Self {
-            connection,
-            news,
-            store: Store(Arc::new(Staging(commits.clone()))),
-            commits: Some(commits),
-        })
-    }
-
-    fn from_own(config: &ClientConfig, store: OwnStore) -> Result<Self, StartError> {
-        let (store, news) = (Store(store), Arc::new(News::new()));
-        home::check(&*store.0, home::place_of(config))?;
-        let connection = Connection::open_saving(config, early_facts::read(&store)?)?;
-        if store::load(&connection.cluster, &news)?.is_in_use() {
-            return Err(StartError::Moved);
-        }
-        Ok(Self { connection, news, store, commits: None })
+        Ok(Self { connection, news, store: Store(Staging(commits.clone())), commits })
     }
 }
 
@@ -110,36 +97,15 @@ impl Guard {
     ///
     /// `earlier` goes on signing for any channel that it opened. Every new one is guarded.
     pub fn open(config: &ClientConfig, earlier: EarlierSigner) -> Result<(Self, ClusterStore), StartError> {
-        Self::start(config, Loaded::from_cluster(config)?, Some(earlier)).map(Self::with_store)
+        Self::start(config, Loaded::from_cluster(config)?, earlier)
     }
 
-    /// Like [`open`](Self::open), for a node that keeps its own store. One that is behind the cluster gets
-    /// [`StartError::Behind`] here, or [`Notice::Behind`] from its first [`process`](Self::process).
+    /// In place of [`open`](Self::open), for a node whose newest state is lost. **It force-closes every channel**, waits
+    /// until the cluster has frozen them, and gives the store a manager with no channel. If it is interrupted, call it
+    /// again. The store may be empty, or a backup of any age that has been [moved in](Self::move_in).
     ///
-    /// `store` is the one that holds the monitors. A write to it must be durable no later than any monitor
-    /// or manager written after it, or a crash can leave a channel that has to be force-closed. As LDK requires,
-    /// a monitor update must not be reported complete before it is durable, or a crash can lose an HTLC.
-    pub fn connect(config: &ClientConfig, store: OwnStore) -> Result<Self, StartError> {
-        let loaded = Loaded::from_own(config, store)?;
-        if Standing::read(&loaded.store)? == Standing::Current {
-            Standing::Unknown.write(&loaded.store);
-        }
-        Self::start(config, loaded, None)
-    }
-
-    /// In place of [`connect`](Self::connect), for a node whose newest state is lost. **It force-closes every
-    /// channel**, waits until the cluster has frozen them, and puts the manager and the monitors in `store` aside.
-    /// The node then starts with a new manager. If it is interrupted, call it again.
-    ///
-    /// `store` may be a backup of any age, or empty. If no `connect` has followed the last recovery and the store is
-    /// level with the cluster, it closes nothing, so a restart with the same options does no harm.
-    pub fn recover(config: &ClientConfig, store: OwnStore) -> Result<Self, StartError> {
-        Self::recover_unless_current(config, || Loaded::from_own(config, store.clone()), None)
-    }
-
-    /// [`recover`](Self::recover), for an old backup that has been [moved in](Self::move_in). The store keeps its
-    /// monitors, and gets a manager with no channel. No commitment of an adopted channel is signed again, so its peer
-    /// has to close it, which LDK asks of each that connects.
+    /// The store keeps its monitors. No commitment of an adopted channel is signed again, so its peer has to close it,
+    /// which LDK asks of each that connects.
     ///
     /// It is a plain [`open`](Self::open) if the store is known to be current: a node has run on it, every adopted
     /// channel has been resumed with its peer, and no peer has proved it old.
@@ -147,8 +113,29 @@ impl Guard {
         config: &ClientConfig,
         earlier: EarlierSigner,
     ) -> Result<(Self, ClusterStore), StartError> {
-        Self::recover_unless_current(config, || Loaded::from_cluster(config), Some(earlier))
-            .map(Self::with_store)
+        let with_alarm = |(guard, store): (Self, _), text: &str| {
+            guard.desk.news.tell(Notice::Alarm { text: text.to_owned() });
+            Ok((guard, store))
+        };
+        let mut loaded = Loaded::from_cluster(config)?;
+        if Standing::read(&loaded.store)? == Standing::Current && loaded.commits.has_run() {
+            match Self::start(config, loaded, earlier.clone()) {
+                Err(StartError::Behind(_) | StartError::Forked) => loaded = Loaded::from_cluster(config)?,
+                started => {
+                    return with_alarm(
+                        started?,
+                        "the node's store is current, so the recovery has closed nothing",
+                    );
+                }
+            }
+        }
+        recovery::recover(&loaded.connection.cluster, &loaded.store, &loaded.commits)?;
+        drop(loaded);
+        with_alarm(
+            Self::open(config, earlier)?,
+            "the recovery has closed every channel. Each payment that was pending at the backup, or began after it, \
+             may have been paid: ask its payee",
+        )
     }
 
     /// Copies a stopped node's whole store into the cluster, and returns the number of keys. It takes a few seconds,
@@ -165,40 +152,5 @@ impl Guard {
         let stopped = Move::of(source)?;
         let connection = Connection::open(config)?;
         stopped.carry_out(&*store::load(&connection.cluster, &Arc::new(News::new()))?)
-    }
-
-    fn recover_unless_current(
-        config: &ClientConfig,
-        load: impl Fn() -> Result<Loaded, StartError>,
-        earlier: Option<EarlierSigner>,
-    ) -> Result<Self, StartError> {
-        let mut loaded = load()?;
-        let has_just_moved = loaded.commits.as_ref().is_some_and(|commits| !commits.has_run());
-        if Standing::read(&loaded.store)? == Standing::Current && !has_just_moved {
-            match Self::start(config, loaded, earlier.clone()) {
-                Err(StartError::Behind(_) | StartError::Forked) => loaded = load()?,
-                started => {
-                    return Ok(started?
-                        .with_alarm("the node's store is current, so the recovery has closed nothing"));
-                }
-            }
-        }
-        recovery::recover(&loaded.connection.cluster, &loaded.store, loaded.commits.as_ref())?;
-        drop(loaded);
-        Ok(Self::start(config, load()?, earlier)?.with_alarm(
-            "the recovery has closed every channel. Each payment that was pending at the backup, or began after it, \
-             may have been paid: ask its payee",
-        ))
-    }
-
-    fn with_alarm(self, text: &str) -> Self {
-        self.desk.news.tell(Notice::Alarm { text: text.to_owned() });
-        self
-    }
-
-    fn with_store(self) -> (Self, ClusterStore) {
-        let commits = self.desk.commits.clone().expect("the store was loaded from the cluster");
-        let store = ClusterStore { desk: self.desk.clone(), commits };
-        (self, store)
     }
 }

@@ -19,7 +19,7 @@ pub(crate) struct Survey {
 }
 
 impl Survey {
-    /// `is_current` if the store is the cluster's own, and so cannot be another cluster's.
+    /// `is_current` if a node has run on the store since it was moved in, so that it cannot be another cluster's.
     pub fn take(cluster: &Cluster, store: &Store, is_current: bool) -> Result<Self, StartError> {
         let mut outboxes = Outbox::read_all(store).map_err(StartError::Store)?;
         let mut in_store: HashSet<_> = Outbox::list_retired(store).map_err(StartError::Store)?;

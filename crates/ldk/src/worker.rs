@@ -148,9 +148,8 @@ async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
 
 async fn sign_closing(desk: &Desk, channel: &Guarded, closing: Closing) -> Result<(), Error> {
     // A standby must find the shutdown in the manager, or it would take the frozen channel for usable.
-    let is_first = channel.ledger.lock().stage == Stage::Open;
-    if let Some(commits) = desk.commits.as_ref().filter(|_| is_first) {
-        commits.next_is_saved().await?;
+    if channel.ledger.lock().stage == Stage::Open {
+        desk.commits.next_is_saved().await?;
     }
     channel.ledger.lock().reach(Stage::Cooperating);
     // A revocation still in the node would leave the peer an old commitment to race the close with.

@@ -1,12 +1,12 @@
 //! The simulated chain, as the nodes and the checks see it.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use bitcoin::{
     Amount, Block, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness, absolute::LockTime,
     hashes::Hash, opcodes::OP_TRUE, script::Builder, transaction::Version,
 };
 use lightning::chain::BestBlock;
-use lightning_block_sync::{http::HttpEndpoint, rpc::RpcClient};
+use lightning_block_sync::{BlockSourceError, http::HttpEndpoint, rpc::RpcClient};
 use simchain::Control;
 
 const FUNDING_FEE_SAT: u64 = 5_000;
@@ -17,6 +17,10 @@ pub fn block_source(url: &str) -> Result<RpcClient> {
     let (host, port) =
         url.trim_start_matches("http://").trim_end_matches('/').split_once(':').context("no port")?;
     Ok(RpcClient::new(CREDENTIALS, HttpEndpoint::for_host(host.to_owned()).with_port(port.parse()?)))
+}
+
+pub fn failed(cause: BlockSourceError) -> anyhow::Error {
+    anyhow!("reading the chain: {}", cause.into_inner())
 }
 
 pub fn tip(chain: &Control) -> Result<BestBlock> {

@@ -12,7 +12,7 @@ use lightning::{
 use quorumwatch_ldk::{Guard, Notice, PREIMAGE_NAMESPACE};
 
 use crate::{
-    chain,
+    backups, chain,
     crashes::{self, Ahead},
     disk::Image,
     node::Node,
@@ -218,28 +218,30 @@ fn close_after_a_lost_commitment(world: &mut World<Guard>, path: &mut Path, owed
     owed.collect(world, "A close after B crashed with HTLCs pending")
 }
 
-/// B claims a payment of its own and crashes before the cluster has heard. A never comes back.
+/// B saves the claim of a payment of its own, and crashes before LDK has made it. A never comes back.
 fn collect_after_a_crash(world: &mut World<Guard>, hop: &Hop, owed: &mut Owed) -> Result<()> {
     let payment = payments::send_to_b(world, hop, LARGE_SAT)?;
     hold(world, &payment)?;
-    let image = crashes::crash_cut_off(world, |b| b.claim(payment.preimage))?;
-    world.start_b(image)?;
+    world.save_b()?;
+    world.b().claim(payment.preimage);
+    world.commit_b()?;
+    world.replace_b()?;
     owed.less_fees(A, CHANNEL_SAT - hop.paid_sat - payment.sat);
     owed.less_fees(B, hop.paid_sat + payment.sat);
     owed.collect(world, "B claims a payment, and crashes at once")?;
-    let has_preimages = world.b().disk.image().keys().any(|(namespace, _)| namespace == PREIMAGE_NAMESPACE);
-    ensure!(!has_preimages, "B has kept a preimage that the cluster has saved");
+    world.run_until("B to drop the preimage", |world| world.keys_of_b(PREIMAGE_NAMESPACE).is_empty())?;
     world.connect_b()
 }
 
 fn close_from_backup(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed) -> Result<()> {
     pay(world, path)?;
-    let backup = world.b().disk.image();
+    let backup = world.back_up_b()?;
     pay(world, path)?;
     pay(world, path)?;
     world.crash_b();
     ensure!(!world.try_start_b(backup.clone())?, "B started from an old backup");
-    ensure!(!world.try_start_b(Image::new())?, "B started from an empty disk");
+    backups::empty_the_store(&world.cluster)?;
+    ensure!(world.start_b(Image::new()).is_err(), "B started from an empty store");
     world.recover_b(backup)?;
     ensure!(world.b().manager.list_channels().is_empty(), "B has kept a channel");
     owed.less_fees(A, CHANNEL_SAT - path.ab.paid_sat);

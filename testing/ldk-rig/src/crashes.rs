@@ -1,4 +1,4 @@
-//! B crashes at each message of a payment, with its disk behind the cluster, level with it and ahead.
+//! B crashes at each message of a payment, before the cluster has heard of it and after.
 
 use std::time::{Duration, Instant};
 
@@ -19,12 +19,11 @@ const HEAD_START: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Ahead {
-    /// The cluster saves what the message led to, and B's disk goes back on having written it. B may refuse to
-    /// start from that, and is then given its newest state.
+    /// The cluster saves what the message led to, and B never hears so.
     Cluster,
     /// B takes the message in, and loses it before it is written.
     Neither,
-    /// B persists the message, and the cluster never hears of it.
+    /// B takes a whole turn, and the cluster never hears of it.
     Node,
 }
 
@@ -62,13 +61,8 @@ fn pay_with_crash(world: &mut World<Guard>, path: &mut Path, mut spared: u32, ah
         world.nap_if_idle();
     };
     if is_due {
-        let disk = world.b().disk.clone();
         let image = crash(world, ahead)?;
-        if !world.try_start_b(image)? {
-            ensure!(matches!(ahead, Ahead::Cluster), "B took a plain crash for an old backup");
-            world.start_b(disk.image())?;
-        }
-        world.connect_b()?;
+        world.restart_b(image)?;
     }
     complete(world, path, &payment)?;
     Ok(is_due)
@@ -83,22 +77,17 @@ pub fn complete(world: &mut World<Guard>, path: &mut Path, payment: &Payment) ->
     await_revocations(world, &path.bc)
 }
 
-/// Stops B as it deals with its mail, and returns what its disk holds.
+/// Stops B as it deals with its mail.
 pub fn crash(world: &mut World<Guard>, ahead: Ahead) -> Result<Image> {
     let b = world.b.as_mut().context("B is off")?;
-    let before = b.disk.image();
     match ahead {
-        Ahead::Cluster => {
-            b.handle()?;
-            b.commit()?;
-        }
-        Ahead::Neither => {}
+        // Its events stay in the saved manager.
+        Ahead::Cluster => b.read_mail().map(|()| drop(b.signing.process(&*b.manager)))?,
+        Ahead::Neither => b.read_mail()?,
         Ahead::Node => return crash_cut_off(world, |_| ()),
     }
-    b.handle()?;
     std::thread::sleep(HEAD_START);
-    world.crash_b();
-    Ok(before)
+    Ok(world.crash_b())
 }
 
 /// Has B act and take a turn with the cluster out of its reach, and then stops it.

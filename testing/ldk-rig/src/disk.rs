@@ -1,6 +1,6 @@
 //! A node's store, in memory. A crash loses whatever was written since the last commit.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use lightning::{
     chain::{
@@ -15,19 +15,17 @@ use lightning::{
 };
 use parking_lot::Mutex;
 
-/// Values by namespace and key.
+/// Values by namespace and key. A secondary namespace follows the primary one after a slash.
 pub type Image = BTreeMap<(String, String), Arc<Vec<u8>>>;
 
 pub struct Disk {
     written: Mutex<Image>,
     committed: Mutex<Image>,
-    /// How long each write takes.
-    pub delay: Mutex<Duration>,
 }
 
 impl Disk {
     pub fn holding(image: Image) -> Self {
-        Self { written: Mutex::new(image.clone()), committed: Mutex::new(image), delay: Mutex::default() }
+        Self { written: Mutex::new(image.clone()), committed: Mutex::new(image) }
     }
 
     pub fn commit(&self) {
@@ -40,32 +38,39 @@ impl Disk {
     }
 }
 
+pub fn namespace_of(primary: &str, secondary: &str) -> String {
+    if secondary.is_empty() { primary.to_owned() } else { format!("{primary}/{secondary}") }
+}
+
 impl KVStoreSync for Disk {
-    fn read(&self, namespace: &str, _: &str, key: &str) -> io::Result<Vec<u8>> {
-        let value = self.written.lock().get(&(namespace.to_owned(), key.to_owned())).cloned();
+    fn read(&self, primary: &str, secondary: &str, key: &str) -> io::Result<Vec<u8>> {
+        let value = self.written.lock().get(&(namespace_of(primary, secondary), key.to_owned())).cloned();
         value.map(|value| value.to_vec()).ok_or(io::ErrorKind::NotFound.into())
     }
 
-    fn write(&self, namespace: &str, _: &str, key: &str, value: Vec<u8>) -> io::Result<()> {
-        std::thread::sleep(*self.delay.lock());
-        self.written.lock().insert((namespace.to_owned(), key.to_owned()), Arc::new(value));
+    fn write(&self, primary: &str, secondary: &str, key: &str, value: Vec<u8>) -> io::Result<()> {
+        self.written.lock().insert((namespace_of(primary, secondary), key.to_owned()), Arc::new(value));
         Ok(())
     }
 
-    fn remove(&self, namespace: &str, _: &str, key: &str, _: bool) -> io::Result<()> {
-        self.written.lock().remove(&(namespace.to_owned(), key.to_owned()));
+    fn remove(&self, primary: &str, secondary: &str, key: &str, _: bool) -> io::Result<()> {
+        self.written.lock().remove(&(namespace_of(primary, secondary), key.to_owned()));
         Ok(())
     }
 
-    fn list(&self, namespace: &str, _: &str) -> io::Result<Vec<String>> {
-        let written = self.written.lock();
+    fn list(&self, primary: &str, secondary: &str) -> io::Result<Vec<String>> {
+        let (written, namespace) = (self.written.lock(), &namespace_of(primary, secondary));
         Ok(written.keys().filter(|(within, _)| within == namespace).map(|(_, key)| key.clone()).collect())
     }
 }
 
 impl MigratableKVStore for Disk {
     fn list_all_keys(&self) -> io::Result<Vec<(String, String, String)>> {
-        Ok(self.written.lock().keys().cloned().map(|(within, key)| (within, String::new(), key)).collect())
+        let split = |(namespace, key): &(String, String)| {
+            let (primary, secondary) = namespace.split_once('/').unwrap_or((namespace, ""));
+            (primary.to_owned(), secondary.to_owned(), key.clone())
+        };
+        Ok(self.written.lock().keys().map(split).collect())
     }
 }
 

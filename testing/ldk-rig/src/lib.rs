@@ -3,6 +3,7 @@
 //! In a [`world`], three nodes take turns on one thread, so a test can stop one at any message. Those of [`tcp`] run
 //! freely, as real ones do.
 
+pub mod backups;
 pub mod by_hand;
 pub mod chain;
 pub mod closes;

@@ -31,6 +31,7 @@ use lightning::{
         ser::{ReadableArgs, Writeable},
     },
 };
+use lightning_block_sync::UnboundedCache;
 use quorumwatch_ldk::{ClusterStore, Notice};
 
 use crate::{
@@ -38,12 +39,12 @@ use crate::{
     disk::{ChangedMonitors, Disk, Image},
     link::Socket,
     services::{self, Fees, Services},
-    signing::{Handler, OldBackup, Parts, Persister, Signing, Started, Store},
+    signing::{Handler, OldBackup, Parts, Persister, Signing, Started, Watcher},
 };
 
-type Host = Arc<Services>;
-type Keys = Arc<KeysManager>;
-type Monitors<S> = ChainMonitor<
+pub type Host = Arc<Services>;
+pub type Keys = Arc<KeysManager>;
+pub type Monitors<S> = ChainMonitor<
     <S as SignerProvider>::EcdsaSigner,
     Arc<dyn Filter + Send + Sync>,
     Host,
@@ -52,8 +53,8 @@ type Monitors<S> = ChainMonitor<
     Persister<S>,
     Keys,
 >;
-type Manager<S> =
-    ChannelManager<Arc<Monitors<S>>, Host, Keys, Keys, Arc<S>, Fees, Host, Arc<NullMessageRouter>, Host>;
+pub type Manager<S> =
+    ChannelManager<Watcher<S>, Host, Keys, Keys, Arc<S>, Fees, Host, Arc<NullMessageRouter>, Host>;
 type Gossip = P2PGossipSync<Arc<NetworkGraph<Host>>, Arc<dyn UtxoLookup + Send + Sync>, Host>;
 type Ignore = IgnoringMessageHandler;
 type Peers = PeerManager<Socket, Handler, Arc<Gossip>, Ignore, Host, Ignore, Keys, Ignore>;
@@ -63,9 +64,11 @@ pub struct Identity {
     pub name: char,
     pub seed: [u8; 32],
     pub verbose: bool,
-    pub store: Store,
+    pub recovers: bool,
     /// A guarded node that lacks it is a mistake.
     pub has_handler: bool,
+    /// The same.
+    pub has_watch: bool,
     pub caps_fees: bool,
     /// Where a Bitcoin node that lags takes the manager back to, as the node starts.
     pub first_tip: Option<BestBlock>,
@@ -75,11 +78,12 @@ pub struct Identity {
 
 pub struct Node<S: Signing> {
     pub identity: Identity,
+    pub keys: Keys,
     pub signing: Arc<S>,
     pub manager: Arc<Manager<S>>,
     pub monitors: Arc<Monitors<S>>,
     pub graph: Arc<NetworkGraph<Host>>,
-    pub disk: Arc<Disk>,
+    pub disk: Disk,
     pub store: Option<ClusterStore>,
     pub notices: Vec<Notice>,
     pub host: Host,
@@ -101,18 +105,19 @@ impl<S: Signing> Node<S> {
         let seconds = now.as_secs() as u32;
         let keys = Arc::new(KeysManager::new(&identity.seed, now.as_secs(), now.subsec_nanos(), true));
         let host = Arc::new(Services::new(identity.name, identity.verbose));
-        let (disk, changed) = (Arc::new(Disk::holding(image)), Arc::<ChangedMonitors>::default());
-        let parts = Parts { keys: &keys, host: &host, disk: &disk, changed: &changed };
-        let Started { signing, persister, monitors: saved, manager, store } =
-            S::start(&parts, cluster, identity.store)?;
+        let changed = Arc::<ChangedMonitors>::default();
+        let parts = Parts { keys: &keys, host: &host, changed: &changed, recovers: identity.recovers };
+        let Started { signing, persister, monitors: saved, manager, disk, store } =
+            S::start(&parts, image, cluster)?;
         let (h, k) = (|| host.clone(), || keys.clone());
         let monitors =
             Arc::new(ChainMonitor::new(None, h(), h(), h(), persister, k(), keys.get_peer_storage_key()));
 
         let (router, config) = (Arc::new(NullMessageRouter {}), services::config());
         let fees = if identity.caps_fees { signing.fees(h()) } else { h() };
+        let watch = if identity.has_watch { signing.watch(monitors.clone()) } else { monitors.clone() };
         let manager = Arc::new(if let Some(bytes) = manager {
-            let (signer, watch, all) = (signing.clone(), monitors.clone(), saved.iter().collect());
+            let (signer, all) = (signing.clone(), S::all(&saved));
             let args = ChannelManagerReadArgs::new(
                 k(),
                 k(),
@@ -128,29 +133,35 @@ impl<S: Signing> Node<S> {
             );
             let (_, manager) = <(BlockHash, Manager<S>)>::read(&mut &bytes[..], args)
                 .map_err(|cause| anyhow!("reading the manager: {cause}"))?;
-            for monitor in saved {
-                // The cluster's store has each monitor as of the block at which LDK last wrote it.
-                for height in monitor.current_best_block().height + 1..=manager.current_best_block().height {
-                    let block = chain::block(miner.chain(), height)?;
-                    let txs: Vec<_> = block.txdata.iter().enumerate().collect();
-                    monitor.block_connected(&block.header, &txs, height, h(), h(), &host);
-                }
-                let loaded = monitors.load_existing_monitor(monitor.channel_id(), monitor);
-                loaded.ok().context("a monitor came twice")?;
-            }
             if identity.syncs_first {
-                connect_blocks(&manager, &monitors, miner)?;
+                let (source, mut headers) =
+                    (chain::block_source(&miner.layout().chain.url)?, UnboundedCache::new());
+                let node = (&manager, &*monitors, &host);
+                miner.chain().node(async |_| signing.catch_up(saved, node, &source, &mut headers).await)?;
+            } else {
+                // The cluster's store has each monitor as of the block at which LDK last wrote it.
+                for monitor in S::all(&saved) {
+                    for height in
+                        monitor.current_best_block().height + 1..=manager.current_best_block().height
+                    {
+                        let block = chain::block(miner.chain(), height)?;
+                        let txs: Vec<_> = block.txdata.iter().enumerate().collect();
+                        monitor.block_connected(&block.header, &txs, height, h(), h(), &host);
+                    }
+                }
+                signing.load(saved, &manager, &monitors)?;
             }
             identity.first_tip.into_iter().for_each(|tip| manager.blocks_disconnected(tip));
             manager
         } else {
             let chain = ChainParameters { network: Network::Regtest, best_block: chain::tip(miner.chain())? };
-            let (signer, watch) = (signing.clone(), monitors.clone());
+            let signer = signing.clone();
             ChannelManager::new(fees, watch, h(), h(), router, h(), k(), k(), signer, config, chain, seconds)
         });
 
         let graph = Arc::new(NetworkGraph::new(Network::Regtest, h()));
-        let handler = if identity.has_handler { signing.handler(manager.clone()) } else { manager.clone() };
+        let handler =
+            if identity.has_handler { signing.handler(manager.clone(), k()) } else { manager.clone() };
         let handlers = MessageHandler {
             chan_handler: handler.clone(),
             route_handler: Arc::new(P2PGossipSync::new(graph.clone(), None, h())),
@@ -165,6 +176,7 @@ impl<S: Signing> Node<S> {
         }
         Ok(Self {
             identity,
+            keys,
             signing,
             manager,
             monitors,
@@ -272,8 +284,7 @@ impl<S: Signing> Node<S> {
     }
 
     pub fn claim(&self, preimage: PaymentPreimage) {
-        self.signing.save_preimage(preimage);
-        self.manager.claim_funds(preimage);
+        self.signing.claim(&self.manager, preimage);
     }
 
     /// Writes the manager and the changed monitors at once, since LDK closes a channel on which they differ.
@@ -313,20 +324,15 @@ impl<S: Signing> Node<S> {
     }
 
     pub fn connect_blocks(&self, cluster: &Cluster) -> Result<()> {
-        connect_blocks(&self.manager, &self.monitors, cluster)?;
+        for height in self.manager.current_best_block().height + 1..=cluster.chain().tip()?.height {
+            let block = chain::block(cluster.chain(), height)?;
+            self.monitors.block_connected(&block, height);
+            self.manager.block_connected(&block, height);
+        }
         // LDK persists only some monitors at each block, and a restart here resumes all from one height.
         for id in self.monitors.list_monitors() {
             self.changed.0.lock().entry(id).or_default();
         }
         Ok(())
     }
-}
-
-fn connect_blocks<S: Signing>(manager: &Manager<S>, monitors: &Monitors<S>, cluster: &Cluster) -> Result<()> {
-    for height in manager.current_best_block().height + 1..=cluster.chain().tip()?.height {
-        let block = chain::block(cluster.chain(), height)?;
-        monitors.block_connected(&block, height);
-        manager.block_connected(&block, height);
-    }
-    Ok(())
 }

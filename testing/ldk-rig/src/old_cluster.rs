@@ -31,11 +31,12 @@ pub fn black_out(world: &mut World<Guard>) -> Result<()> {
     await_readiness(world)
 }
 
-/// The replicas are off afterwards.
+/// The replicas are off afterwards. No mark has landed since the images, so nothing can tell.
 pub fn restore_images(world: &mut World<Guard>) -> Result<()> {
     world.books.expects_closes = true;
     on_all(world, |replica| Op::PowerOff { replica })?;
-    on_all(world, |replica| Op::Restore { replica })
+    on_all(world, |replica| Op::Restore { replica })?;
+    world.cluster.restore_marks()
 }
 
 /// Runs the replicas on the images, and keeps their real disks for [`bring_real_disks_back`].
@@ -77,7 +78,7 @@ pub fn await_readiness(world: &mut World<Guard>) -> Result<()> {
     world.run_until("the replicas to be ready", |world| lab::is_ready(world.cluster.observer()))
 }
 
-/// The cluster forgets B's last two payments. B is off, and this returns its disk.
+/// The cluster forgets B's last two payments. B is off, and this returns a copy of its newest store.
 pub fn go_back(world: &mut World<Guard>) -> Result<(Path, Image)> {
     let mut path = world.open_path()?;
     closes::pay(world, &mut path)?;
@@ -85,7 +86,7 @@ pub fn go_back(world: &mut World<Guard>) -> Result<(Path, Image)> {
     back_up(world)?;
     closes::pay(world, &mut path)?;
     closes::pay(world, &mut path)?;
-    let image = world.crash_b();
+    let image = world.back_up_and_crash_b()?;
     restore_images(world)?;
     on_all(world, |replica| Op::Start { replica })?;
     world.run_until("the replicas to be trusted", |world| {
@@ -133,14 +134,14 @@ pub fn shown_by_the_node(world: &mut World<Guard>) -> Result<()> {
         "the start ended with {error:?}"
     );
     expect_no_broadcast(world, id, &path.bc)?;
-    println!("B's own store showed the cluster to be behind, and the cluster broadcast nothing.");
+    println!("B's newest store showed the cluster to be behind, and the cluster broadcast nothing.");
     Ok(())
 }
 
 pub fn shown_by_a_peer(world: &mut World<Guard>) -> Result<()> {
-    let (path, image) = go_back(world)?;
+    let (path, _) = go_back(world)?;
     let id = world.cluster_id(&path.bc)?;
-    world.start_b(image)?;
+    world.start_b(Image::new())?;
     let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
     by_hand::greet(b, &world.c)?;
     b.handler.handle_channel_reestablish(world.c.id(), &greeting);

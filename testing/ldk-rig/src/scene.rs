@@ -24,14 +24,14 @@ use crate::{
     chain, closes,
     disk::Image,
     payments::{self, Hop, Path, Payment},
-    signing::{Signing, Store},
+    signing::Signing,
     world::{PATIENCE, World},
 };
 
 pub type Guarded = World<quorumwatch_ldk::Guard>;
 
-pub fn start<S: Signing>(cluster: &Arc<Cluster>, store: Store) -> Result<World<S>> {
-    World::with_store(cluster, store, env::var_os("LDK_LOG").is_some())
+pub fn start<S: Signing>(cluster: &Arc<Cluster>) -> Result<World<S>> {
+    World::start(cluster, env::var_os("LDK_LOG").is_some())
 }
 
 /// LDK's errors are no `Error`s.
@@ -120,6 +120,10 @@ impl Guarded {
 
     pub fn has_alarm(&self, about: &str) -> bool {
         self.b().notices.iter().any(|notice| matches!(notice, Notice::Alarm { text } if text.contains(about)))
+    }
+
+    pub fn declines_forwards(&self) -> bool {
+        self.b().signing.objection_to_forwards(&*self.b().manager).is_some()
     }
 
     pub fn refusal(&self) -> Option<&Notice> {
@@ -217,6 +221,16 @@ impl Guarded {
         Ok(())
     }
 
+    /// B's LDK takes up no finished write meanwhile, and sends nothing.
+    pub fn run_guard_until(&self, what: &str, is_done: impl Fn(&Self) -> bool) -> Result<()> {
+        let started = Instant::now();
+        while !is_done(self) {
+            ensure!(started.elapsed() < PATIENCE, "waited {} s for {what}", PATIENCE.as_secs());
+            self.let_the_guard_work(Duration::from_micros(100));
+        }
+        Ok(())
+    }
+
     /// Stops before B has read what its peers sent as they got there.
     pub fn run_peers_to(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) -> Result<()> {
         self.turn_of_a_and_c()?;
@@ -244,7 +258,7 @@ impl Guarded {
         Ok(())
     }
 
-    /// Returns once the cluster's store has all that B has done, and B's own store has too.
+    /// Returns once the store has all that B has done.
     pub fn save_b(&mut self) -> Result<()> {
         self.run_until("the nodes to fall idle", |world| {
             world.b().monitors.list_pending_monitor_updates().values().all(Vec::is_empty)

@@ -24,7 +24,7 @@ use crate::{
     node::{Identity, Node},
     payments::{Hop, Path},
     scene::resent,
-    signing::{OldBackup, Signing, Store},
+    signing::{OldBackup, Signing},
 };
 
 pub const CHANNEL_SAT: u64 = 16_000_000;
@@ -39,6 +39,8 @@ pub struct Books {
     pub failed: HashSet<PaymentHash>,
     /// The payee has had `PaymentClaimed`.
     pub claimed: HashSet<PaymentHash>,
+    /// The hash of each `PaymentClaimed` that B has had, and `None` for each `PaymentForwarded`.
+    pub reports_of_b: Vec<Option<PaymentHash>>,
     /// A failure has had a payer delete these channels from its graph.
     pub erased_channels: HashSet<u64>,
     /// LDK has failed these, and the guard says that they may have been paid.
@@ -74,16 +76,13 @@ pub struct World<S: Signing> {
 
 impl<S: Signing> World<S> {
     pub fn start(cluster: &Arc<Cluster>, verbose: bool) -> Result<Self> {
-        Self::with_store(cluster, Store::Own, verbose)
-    }
-
-    pub fn with_store(cluster: &Arc<Cluster>, store: Store, verbose: bool) -> Result<Self> {
         let identity = |name| Identity {
             name,
             seed: rand::random(),
             verbose,
-            store: Store::Own,
+            recovers: false,
             has_handler: true,
+            has_watch: true,
             caps_fees: true,
             first_tip: None,
             syncs_first: false,
@@ -94,7 +93,7 @@ impl<S: Signing> World<S> {
             b: None,
             c: Node::start(identity('C'), Image::new(), cluster)?,
             books: Books::default(),
-            b_identity: Identity { store, ..identity('B') },
+            b_identity: identity('B'),
         };
         world.restart_b(Image::new())?;
         Ok(world)
@@ -104,7 +103,7 @@ impl<S: Signing> World<S> {
         self.b.as_ref().expect("B is on")
     }
 
-    /// Stops B with no warning, and returns what its disk holds.
+    /// Stops B with no warning, and returns what its disk holds, which is nothing if it is guarded.
     pub fn crash_b(&mut self) -> Image {
         self.a.disconnect();
         self.c.disconnect();
@@ -124,8 +123,7 @@ impl<S: Signing> World<S> {
     }
 
     pub fn recover_b(&mut self, image: Image) -> Result<()> {
-        let store = if self.b_identity.store == Store::Own { Store::Backup } else { Store::ClusterBackup };
-        let identity = Identity { store, ..self.b_identity };
+        let identity = Identity { recovers: true, ..self.b_identity };
         self.b.insert(Node::start(identity, image, &self.cluster)?).follow_chain(&self.cluster)
     }
 
@@ -323,7 +321,7 @@ impl World<KeysManager> {
     pub fn move_image_in(self, image: Image) -> Result<World<Guard>> {
         Guard::move_in(&self.cluster.node()?, &Disk::holding(image))?;
         let Self { cluster, a, c, books, b_identity, .. } = self;
-        let b_identity = Identity { store: Store::Cluster, ..b_identity };
+
         Ok(World { cluster, a, b: None, c, books, b_identity })
     }
 }
@@ -388,7 +386,11 @@ fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &C
                 },
             ..
         } => drop(books.erased_channels.insert(short_channel_id)),
-        Event::PaymentClaimed { payment_hash, .. } => drop(books.claimed.insert(payment_hash)),
+        Event::PaymentClaimed { payment_hash, .. } => {
+            books.claimed.insert(payment_hash);
+            books.reports_of_b.extend((name == 'B').then_some(Some(payment_hash)));
+        }
+        Event::PaymentForwarded { .. } if name == 'B' => books.reports_of_b.push(None),
         Event::PaymentSent { payment_hash, .. } => drop(books.sent.insert(payment_hash)),
         Event::PaymentFailed { payment_id, payment_hash, .. }
             if node.signing.may_have_been_paid(payment_id, payment_hash) =>

@@ -217,20 +217,6 @@ fn admitted_forwards_are_won_at_any_rate_at_which_they_are_worth_claiming() {
     open_bug::expect_failure!("fees-outgrow-wallet", lost, right: 0, today: 1..=15);
 }
 
-/// As the LDK connector does, which can only decline all forwards or none.
-#[test]
-fn a_payer_leaves_room_for_another_although_the_node_asks_about_no_htlc() {
-    let mut world = world_at(2, &[Reserve::COIN_SAT; 4]);
-    world.run(Operation::AskBeforeForwarding).unwrap();
-    let (onward, offers) = (world.open(), burst(&mut world, 12_000));
-    let may_forward = (1..=50).all(|count| {
-        world.carry(onward, &offers[..count]).unwrap();
-        world.wait(1_500);
-        world.ask(0..0).is_none()
-    });
-    open_bug::expect_failure!("ldk-one-payer-stops-all-forwards", u8::from(may_forward), right: 1, today: 0);
-}
-
 #[test]
 fn the_htlcs_of_a_close_that_is_not_worth_its_fee_lapse() {
     let mut world = world_at(20, &[Reserve::COIN_SAT; 4]);

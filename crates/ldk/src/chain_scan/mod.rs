@@ -12,7 +12,7 @@ use std::{
 
 use bitcoin::Block;
 use channel::{PaymentHash, Preimage};
-use lightning::{chain::Watch, types::payment::PaymentPreimage};
+use lightning::chain::Watch;
 use lightning_block_sync::BlockSource;
 use parking_lot::Mutex;
 
@@ -83,7 +83,7 @@ impl Guard {
             let Some(adopted) = self.desk.chain_scan.awaited.lock().remove(&preimage.hash()) else {
                 continue;
             };
-            self.save_preimage(PaymentPreimage(preimage.0));
+            self.desk.collect(preimage);
             for channel in adopted {
                 // If a crash comes before this is saved, the next start reads the block again.
                 let _ = monitors.update_channel(channel, &update_bytes::preimage(channel, preimage));

@@ -85,7 +85,7 @@ impl HeldBack {
         &mut self,
         messages: &mut Vec<MessageSendEvent>,
         channels_with: impl Fn(&PublicKey) -> Vec<ChannelDetails>,
-        save: impl Fn() -> Option<Saving>,
+        save: impl Fn() -> Saving,
     ) {
         let mut channels = HashMap::new();
         let mut is_adding = |peer: &PublicKey, shutdown: &Shutdown| {
@@ -104,7 +104,7 @@ impl HeldBack {
         for message in messages.drain(..) {
             match message {
                 MessageSendEvent::SendShutdown { node_id: peer, msg: shutdown } => {
-                    let mut held = HeldShutdown { peer, shutdown, saving: save(), behind: Vec::new() };
+                    let mut held = HeldShutdown { peer, shutdown, saving: Some(save()), behind: Vec::new() };
                     if is_due(&mut held) { sifted.extend(held.release()) } else { self.shutdowns.push(held) }
                 }
                 MessageSendEvent::SendClosingSigned { node_id, ref msg } => {

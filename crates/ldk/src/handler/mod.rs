@@ -1,6 +1,7 @@
 //! Stands between the `PeerManager` and the `ChannelManager`, for what LDK shows neither its signer nor its store.
 
 mod closes;
+mod declines;
 #[macro_use]
 mod pass_on;
 mod splices;
@@ -25,6 +26,7 @@ use lightning::{
         channelmanager::AChannelManager,
         msgs::{self, BaseMessageHandler, ChannelMessageHandler, MessageSendEvent},
     },
+    sign::NodeSigner,
     types::features::{InitFeatures, NodeFeatures},
 };
 use parking_lot::{Mutex, RwLock};
@@ -36,12 +38,13 @@ use crate::{adopted::Adoption, convert::LdkChannelId, desk::Desk, proofs, stalls
 ///
 /// It shows the cluster a peer's proof that the node is behind, on which LDK would panic. And it keeps a repeated
 /// fulfil from reaching a channel whose holding cell is due to be freed, on which LDK 0.2 would panic too. It
-/// also holds back the messages that would turn a cooperative close into a forced one, and has forwards
-/// declined before LDK can make more than the fee wallet covers.
-pub struct ChannelHandler<M> {
+/// also holds back the messages that would turn a cooperative close into a forced one, aborts splices, and has
+/// LDK fail each forward that the cluster could not defend.
+pub struct ChannelHandler<M, K> {
     manager: M,
+    keys: K,
     desk: Arc<Desk>,
-    adoption: Option<Arc<Adoption>>,
+    adoption: Arc<Adoption>,
     /// The number of our commitment on each adopted channel that LDK has greeted the peer on, until it resumes.
     adopted_numbers: Mutex<HashMap<(PublicKey, LdkChannelId), u64>>,
     closes: Mutex<HeldBack>,
@@ -61,12 +64,13 @@ struct Early {
     gone: HashSet<PublicKey>,
 }
 
-impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
-    pub(crate) fn new(manager: M, desk: Arc<Desk>, adoption: Option<Arc<Adoption>>) -> Self {
-        desk.commits.iter().for_each(|commits| commits.completions.hand_out_only_when_asked(true));
+impl<M: Deref<Target: AChannelManager>, K> ChannelHandler<M, K> {
+    pub(crate) fn new(manager: M, keys: K, desk: Arc<Desk>, adoption: Arc<Adoption>) -> Self {
+        desk.commits.completions.hand_out_only_when_asked(true);
         let (adopted_numbers, closes, holding_cells, has_cells_to_free, early, unheard) = Default::default();
         Self {
             manager,
+            keys,
             desk,
             adoption,
             adopted_numbers,
@@ -87,8 +91,8 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
     fn take_messages(&self) -> Vec<MessageSendEvent> {
         self.has_cells_to_free.store(false, Ordering::Relaxed);
         let take = || self.manager.get_cm().get_and_clear_pending_msg_events();
-        let mut messages =
-            self.desk.commits.as_ref().map_or_else(take, |commits| commits.completions.ask(take));
+        let mut messages = self.desk.commits.completions.ask(take);
+        declines::drop_release_paths(&mut messages);
         splices::drop_acks(&mut messages);
         self.desk.end_keyless_openings(&mut messages, self.manager.get_cm());
         self.desk.limiting.terms.lower_our_slots(&mut messages, self.manager.get_cm());
@@ -118,10 +122,8 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         self.ldk().handle_channel_reestablish(peer, greeting);
         self.has_cells_to_free.store(true, Ordering::Relaxed);
         // LDK closes if the peer has a commitment that it has not built.
-        if let Some(adoption) = self.adoption.as_ref().filter(|it| is_in_step && it.awaits_peer(id))
-            && self.open_channel(peer, id).is_some()
-        {
-            adoption.note_resumed(id);
+        if is_in_step && self.adoption.awaits_peer(id) && self.open_channel(peer, id).is_some() {
+            self.adoption.note_resumed(id);
         }
     }
 
@@ -166,9 +168,9 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         let (id, secret) = (greeting.channel_id, proofs::secret_in(greeting));
         let adopted = self.desk.adopted.lock().keys_of(id);
         let ours = adopted.and_then(|_| self.adopted_number(peer, id));
-        if let Some(((adoption, keys_id), secret)) = self.adoption.as_ref().zip(adopted).zip(secret)
-            && !adoption.is_written_off(keys_id)
-            && !adoption.hear_secret(id, keys_id, secret, ours)
+        if let Some((keys_id, secret)) = adopted.zip(secret)
+            && !self.adoption.is_written_off(keys_id)
+            && !self.adoption.hear_secret(id, keys_id, secret, ours)
         {
             return false;
         }
@@ -183,13 +185,15 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
     }
 }
 
-impl<M> Drop for ChannelHandler<M> {
+impl<M, K> Drop for ChannelHandler<M, K> {
     fn drop(&mut self) {
-        self.desk.commits.iter().for_each(|commits| commits.completions.hand_out_only_when_asked(false));
+        self.desk.commits.completions.hand_out_only_when_asked(false);
     }
 }
 
-impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler<M> {
+impl<M: Deref<Target: AChannelManager>, K: Deref<Target: NodeSigner>> ChannelMessageHandler
+    for ChannelHandler<M, K>
+{
     fn handle_channel_reestablish(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) {
         let is_admitted = self.admits(peer, greeting);
         // The peer's next greeting may be the one that stops the cluster.
@@ -219,8 +223,15 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
         if self.unheard.contains((peer, htlc.channel_id)) {
             return;
         }
-        self.desk.bursts.lock().added((peer, htlc.channel_id), htlc.amount_msat);
-        self.ldk().handle_update_add_htlc(peer, htlc);
+        let (link, manager) = ((peer, htlc.channel_id), self.manager.get_cm());
+        let pays_node = || declines::pays_node(htlc, &self.keys, manager.current_best_block().height);
+        if !self.desk.declines(link, htlc, manager, pays_node) {
+            self.ldk().handle_update_add_htlc(peer, htlc);
+        } else if self.desk.refuse_htlc_hold(manager).is_ok() {
+            self.ldk().handle_update_add_htlc(peer, &declines::marked(htlc));
+        } else {
+            self.unheard.insert(link);
+        }
     }
 
     fn handle_commitment_signed(&self, peer: PublicKey, commitment: &msgs::CommitmentSigned) {
@@ -295,9 +306,8 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
         if self.unheard.drops_revocation(link, &self.desk) {
             return;
         }
-        self.desk.prepare_for_revocation(link, self.manager.get_cm());
+
         self.ldk().handle_revoke_and_ack(peer, revocation);
-        self.desk.bursts.lock().end_revocation(link);
     }
 
     pass_on! { ldk:
@@ -308,7 +318,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     pass_on_all_but_updates!(ldk);
 }
 
-impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M> {
+impl<M: Deref<Target: AChannelManager>, K> BaseMessageHandler for ChannelHandler<M, K> {
     fn get_and_clear_pending_msg_events(&self) -> Vec<MessageSendEvent> {
         let _shared = self.holding_cells.read_recursive();
         let mut messages = mem::take(&mut *self.early.lock()).messages;
@@ -324,7 +334,7 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         }
         messages.extend(self.take_messages());
         let channels_with = |peer: &_| self.manager.get_cm().list_channels_with_counterparty(peer);
-        closes.sift(&mut messages, channels_with, || self.desk.commits.as_ref().map(|it| it.save_next()));
+        closes.sift(&mut messages, channels_with, || self.desk.commits.save_next());
         let mut tidings = None;
         self.stale_offers.lock().sift(&mut messages, |htlc| {
             tidings.get_or_insert_with(|| self.desk.fresh_tidings()).is_stale_offer(htlc.cltv_expiry)
@@ -340,6 +350,7 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
     fn peer_connected(&self, peer: PublicKey, init: &msgs::Init, inbound: bool) -> Result<(), ()> {
         self.desk.has_handler.store(true, Ordering::Relaxed);
         self.desk.require_block_source()?;
+        self.desk.refuse_htlc_hold(self.manager.get_cm())?;
         if self.early.lock().gone.contains(&peer) {
             return Err(());
         }

@@ -31,6 +31,10 @@ impl Unheard {
         self.contains(link)
     }
 
+    pub fn insert(&self, link: Link) {
+        self.0.lock().insert(link);
+    }
+
     pub fn contains(&self, link: Link) -> bool {
         self.0.lock().contains(&link)
     }

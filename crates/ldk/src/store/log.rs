@@ -265,6 +265,17 @@ impl Log {
         self.values.values().filter_map(|value| Some(value.blob.as_ref()?.sheets(&value.bytes))).flatten()
     }
 
+    /// The epoch that has written the newest entry.
+    pub fn last_writer(&self) -> Option<u64> {
+        self.newest_entry().map(|name| name.epoch)
+    }
+
+    /// Makes a change that is saved elsewhere. The next entry has it, whatever else that is for.
+    pub fn make_ahead(&mut self, change: Change) {
+        let op = self.make(change);
+        self.unwritten.extend(op);
+    }
+
     fn newest_entry(&self) -> Option<Name> {
         self.entries.back().map(|(blob, _)| blob.name)
     }

@@ -1,6 +1,7 @@
 //! The node's store, kept in the cluster.
 
 mod appender;
+mod ballast;
 mod caches;
 mod commits;
 mod completions;
@@ -162,7 +163,7 @@ impl KVStoreSync for ClusterStore {
     fn read(&self, primary: &str, secondary: &str, key: &str) -> io::Result<Vec<u8>> {
         let mut bytes = self.commits.read(primary, secondary, key)?;
         if keys::join(primary, secondary, key) == keys::manager() {
-            self.desk.amend_manager(&mut bytes);
+            self.desk.lower_old_slots(&mut bytes);
         }
         Ok(bytes)
     }
@@ -211,14 +212,14 @@ impl MigratableKVStore for ClusterStore {
     }
 }
 
-/// The store as the guard's own records see it: a write joins the next commit, and nothing waits for it.
+/// A write joins the next commit, and nothing waits for it.
+#[derive(Clone)]
 pub(crate) struct Staging(pub Arc<Commits>);
 
 impl Staging {
-    fn stage(&self, primary: &str, secondary: &str, key: &str, value: Option<Vec<u8>>) -> io::Result<()> {
+    pub fn stage(&self, primary: &str, secondary: &str, key: &str, value: Option<Vec<u8>>) {
         self.0.staged.lock().writes.insert(keys::join(primary, secondary, key), value.map(Arc::new));
         self.0.commit_soon();
-        Ok(())
     }
 }
 
@@ -228,11 +229,13 @@ impl KVStoreSync for Staging {
     }
 
     fn write(&self, primary: &str, secondary: &str, key: &str, value: Vec<u8>) -> io::Result<()> {
-        self.stage(primary, secondary, key, Some(value))
+        self.stage(primary, secondary, key, Some(value));
+        Ok(())
     }
 
     fn remove(&self, primary: &str, secondary: &str, key: &str, _: bool) -> io::Result<()> {
-        self.stage(primary, secondary, key, None)
+        self.stage(primary, secondary, key, None);
+        Ok(())
     }
 
     fn list(&self, primary: &str, secondary: &str) -> io::Result<Vec<String>> {
@@ -248,7 +251,8 @@ pub(crate) fn load(cluster: &Cluster, news: &Arc<News>) -> Result<Arc<Commits>, 
     let tokens = tokens::Tokens::among(&found);
     let mut log = Log::load(found.values.clone(), found.epoch).map_err(StartError::Store)?;
     log.follow_lives(lives, true);
+    let ballast = ballast::Ballast::among(&found, &mut log).map_err(StartError::Store)?;
     let confirmed = Confirmed::of(found.values.into_iter().map(Sheet::from).chain(log.large_sheets()));
     let appender = Appender::start(cluster.clone(), news.clone(), log, Putting::new(lives, confirmed));
-    Ok(Arc::new(Commits::new(appender, old_proofs, tokens)))
+    Ok(Arc::new(Commits::new(appender, old_proofs, tokens, ballast)))
 }

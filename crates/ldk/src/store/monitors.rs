@@ -112,10 +112,15 @@ impl MonitorPersister {
         let whole =
             is_whole_due.then(|| [MONITOR_UPDATING_PERSISTER_PREPEND_SENTINEL, &monitor.encode()].concat());
 
+        let is_adopted = self.desk.adopted.lock().contains(monitor.channel_id());
         let mut staged = self.commits.staged.lock();
-        if let Some((update, encoded)) = update.zip(encoded) {
+        if let Some((update, encoded)) = update.zip(encoded.map(Arc::new)) {
+            if is_adopted {
+                self.commits.ballast.note_staged((text.clone(), update.update_id), encoded.clone());
+                staged.adopted_updates.push((text.clone(), update.update_id));
+            }
             let key = keys::join(UPDATES, &text, &update.update_id.to_string());
-            staged.writes.insert(key.clone(), Some(Arc::new(encoded)));
+            staged.writes.insert(key.clone(), Some(encoded));
             stored.updates.push(key);
         }
         if let Some(whole) = whole {
@@ -187,7 +192,7 @@ impl MonitorPersister {
     /// A preimage that an adopted channel learns on chain reaches no signer, and the cluster does not watch there.
     /// LDK shows it only in the bytes of the incoming channel's update.
     fn pass_on_new_preimages(&self, update: &[u8]) {
-        self.desk.note_taken_claims(update_bytes::possible_preimages(update));
+        self.desk.note_taken_claim(update);
         if !self.desk.adopted.lock().is_empty() {
             self.desk.send_preimages_of_claims(update_bytes::possible_preimages(update));
         }

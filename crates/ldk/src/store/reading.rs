@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, sync::OnceLock};
 
-use bitcoin::{BlockHash, ScriptBuf};
+use bitcoin::ScriptBuf;
 use channel::{PaymentHash, Signature};
 use lightning::{
     chain::{
@@ -24,8 +24,8 @@ use lightning::{
 use memchr::memmem;
 use rayon::prelude::*;
 
-use super::{ClusterStore, keys, update_bytes};
-use crate::{Guard, GuardedSigner, convert};
+use super::{ClusterStore, Commits, keys, update_bytes};
+use crate::{Guard, GuardedSigner, SavedMonitors, convert};
 
 impl ClusterStore {
     /// Reads every monitor and replays its updates, on all cores.
@@ -36,7 +36,7 @@ impl ClusterStore {
         broadcaster: B,
         fees: F,
         logger: L,
-    ) -> io::Result<Vec<(BlockHash, ChannelMonitor<GuardedSigner>)>>
+    ) -> io::Result<SavedMonitors<B, F, L>>
     where
         ES: Deref<Target: EntropySource + Sized> + Send + Sync,
         B: Deref<Target: BroadcasterInterface> + Send + Sync,
@@ -67,7 +67,9 @@ impl ClusterStore {
             Ok((block, monitor))
         };
         self.desk.offer_held_fundings(&*broadcaster);
-        KVStoreSync::list(self, MONITORS, "")?.par_iter().map(read).collect()
+        let monitors =
+            KVStoreSync::list(self, MONITORS, "")?.par_iter().map(read).collect::<io::Result<_>>()?;
+        Ok(SavedMonitors { monitors, broadcaster, fees, logger })
     }
 
     fn await_preimages(&self, monitor: &ChannelMonitor<GuardedSigner>) {
@@ -100,6 +102,13 @@ impl ClusterStore {
             || under(&keys::join(MONITORS, "", monitor))
                 .iter()
                 .any(|whole| memmem::find(whole, &signature.0).is_some())
+    }
+}
+
+impl Commits {
+    pub fn is_in_a_monitor(&self, bytes: &[u8]) -> bool {
+        let values = [MONITORS, UPDATES].map(|it| self.appender.values_under(&format!("{it}/"), false));
+        values.iter().flatten().any(|value| memmem::find(value, bytes).is_some())
     }
 }
 

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use bitcoin::Transaction;
 use lab::Cluster;
 use ldk_rig::{
     by_hand, chain, closes,
@@ -15,7 +16,6 @@ use ldk_rig::{
     node::{Identity, Node},
     payments::{self, Hop, Path, Payment},
     scene::{self, Guarded},
-    signing::Store,
     world::{CHANNEL_SAT, PATIENCE, World},
 };
 use lightning::{
@@ -34,14 +34,14 @@ const SAT: u64 = 1_000_000;
 const SAVE: Duration = Duration::from_secs(1);
 
 pub fn adopt(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
-    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let mut stock = scene::start::<KeysManager>(cluster)?;
     let adopted = stock.open_path()?;
     Ok((stock.move_in()?, adopted))
 }
 
 /// In the backup B's payment to C is pending, and it has been settled since. B is off.
 fn move_a_backup_in(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment)> {
-    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let mut stock = scene::start::<KeysManager>(cluster)?;
     let bc = stock.open_path()?.bc;
     let payment = payments::send_over(stock.b(), &[(stock.c.id(), &bc, SAT * 1000)], &stock.c, SAT)?;
     stock.books.held.insert(payment.hash, false);
@@ -58,17 +58,25 @@ fn move_a_backup_in(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment)> {
 
 /// Has LDK ask for its commitment until that is signed.
 pub fn signs_the_close_within(world: &mut Guarded, hop: &Hop, patience: Duration) -> Result<bool> {
+    Ok(signed_close_within(world, hop, patience)?.is_some())
+}
+
+pub fn signed_close_within(
+    world: &mut Guarded,
+    hop: &Hop,
+    patience: Duration,
+) -> Result<Option<Transaction>> {
     let started = Instant::now();
     while started.elapsed() < patience {
         world.b().monitors.rebroadcast_pending_claims();
         let events = world.b.as_mut().context("B is off")?.handle()?;
         let mut signed = events.into_iter().filter_map(scene::commitment_of).chain(world.b().send()?);
-        if signed.any(|tx| tx.input[0].previous_output == hop.funding) {
-            return Ok(true);
+        if let Some(tx) = signed.find(|tx| tx.input[0].previous_output == hop.funding) {
+            return Ok(Some(tx));
         }
         thread::sleep(Duration::from_millis(100));
     }
-    Ok(false)
+    Ok(None)
 }
 
 fn expect_no_later_start(world: &mut Guarded, bc: &Hop) -> Result<()> {
@@ -167,7 +175,7 @@ fn move_an_htlc_in(
     send: fn(&World<KeysManager>, &Path, u64) -> Result<Payment>,
     has_paid_c_since: bool,
 ) -> Result<(Guarded, Path, Payment)> {
-    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let mut stock = scene::start::<KeysManager>(cluster)?;
     let path = stock.open_path()?;
     let payment = send(&stock, &path, SAT)?;
     stock.books.held.insert(payment.hash, false);
@@ -234,7 +242,7 @@ pub fn a_forward_is_collected_though_its_onward_channel_has_moved(cluster: &Arc<
 pub fn a_claim_from_before_the_recovery_is_found_by_a_later_start(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, path, payment) = move_an_htlc_in(cluster, payments::send, true)?;
     confirm_the_claim_of_c(&mut world, &path.bc, &payment)?;
-    let identity = Identity { store: Store::ClusterBackup, ..world.b_identity };
+    let identity = Identity { recovers: true, ..world.b_identity };
     world.b.insert(Node::start(identity, Image::new(), cluster)?).connect_blocks(cluster)?;
     ensure!(by_hand::greet(world.b(), &world.a).is_err(), "B takes a peer, and would miss its claims");
     world.run_until("the alarm", |world| world.has_alarm("scan_chain"))?;

@@ -9,7 +9,6 @@ use ldk_rig::{
     chain,
     disk::Image,
     scene::{self, Guarded},
-    signing::Store,
 };
 use lightning::{chain::BestBlock, util::persist::KVStoreSync};
 use lightning_block_sync::{
@@ -36,7 +35,7 @@ impl BlockSource for Ignorant {
 pub fn a_standby_gets_no_older_tip_and_the_header_that_its_source_lacks(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let before = chain::tip(cluster.chain())?;
     let bc = world.open_path()?.bc;
     let (tip, rpc) = (chain::tip(cluster.chain())?, chain::block_source(&cluster.layout().chain.url)?);
@@ -61,7 +60,7 @@ pub fn a_standby_gets_no_older_tip_and_the_header_that_its_source_lacks(
 }
 
 pub fn a_node_that_is_taken_back_at_its_start_closes_nothing(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     world.b_identity.first_tip = Some(chain::tip(cluster.chain())?);
     let bc = world.open_path()?.bc;
     world.pay_c(&bc, 5_000)?;
@@ -73,7 +72,7 @@ pub fn a_node_that_is_taken_back_at_its_start_closes_nothing(cluster: &Arc<Clust
 }
 
 pub fn a_standby_that_starts_a_day_later_keeps_its_managers_header(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     world.open_path()?;
     let (old, rpc) = (chain::tip(cluster.chain())?, chain::block_source(&cluster.layout().chain.url)?);
     cluster.chain().mine(150)?;
@@ -85,7 +84,7 @@ pub fn a_standby_that_starts_a_day_later_keeps_its_managers_header(cluster: &Arc
             .node(async |_| source.get_header(&tip.block_hash, None).await)
             .map_err(scene::refused)?;
     }
-    let store = world.b().store.clone().expect("B's store is in the cluster");
+    let store = world.store_of_b();
     let newest = chain::tip(cluster.chain())?.block_hash.to_string();
     world.run_until("the headers", |_| store.read("quorumwatch_headers", "", &newest).is_ok())?;
     let ignorant = world.b().signing.block_source(Box::new(Ignorant(old)))?;
@@ -95,7 +94,7 @@ pub fn a_standby_that_starts_a_day_later_keeps_its_managers_header(cluster: &Arc
 
 /// The manager is far past it, but a monitor need not have been saved since.
 pub fn a_stale_header_outlives_the_buried_ones(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let rpc = chain::block_source(&cluster.layout().chain.url)?;
     let source = world.b().signing.block_source(&rpc)?;
     let read =
@@ -109,7 +108,8 @@ pub fn a_stale_header_outlives_the_buried_ones(cluster: &Arc<Cluster>) -> Result
     for height in stale.height..=chain::tip(cluster.chain())?.height {
         read(chain::block(cluster.chain(), height)?.block_hash())?;
     }
-    let kept = world.b().disk.list("quorumwatch_headers", "")?;
+    world.commit_b()?;
+    let kept = world.keys_of_b("quorumwatch_headers");
     ensure!(kept.contains(&stale.block_hash.to_string()), "the header is lost");
     ensure!(kept.len() == 145, "{} headers are kept", kept.len());
     Ok(())

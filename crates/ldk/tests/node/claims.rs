@@ -10,13 +10,17 @@ use anyhow::{Context, Result, ensure};
 use lab::Cluster;
 use ldk_rig::{
     closes,
+    disk::Image,
     payments::{self, Hop, Payment},
     scene::{self, Guarded},
-    signing::Store,
     world::PATIENCE,
 };
-use lightning::{chain::channelmonitor::HTLC_FAIL_BACK_BUFFER, events::Event, util::persist::KVStoreSync};
+use lightning::{
+    chain::channelmonitor::HTLC_FAIL_BACK_BUFFER, events::Event,
+    ln::channel_state::InboundHTLCStateDetails::AwaitingRemoteRevokeToRemoveFulfill,
+};
 use quorumwatch_ldk::PREIMAGE_NAMESPACE;
+use trace::Op;
 
 fn hold_one(world: &mut Guarded, ab: &Hop) -> Result<Payment> {
     let payment = payments::send_to_b(world, ab, 500_000)?;
@@ -24,8 +28,8 @@ fn hold_one(world: &mut Guarded, ab: &Hop) -> Result<Payment> {
     Ok(payment)
 }
 
-fn hold_for_an_absent_payer(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, Hop, Payment)> {
-    let mut world: Guarded = scene::start(cluster, store)?;
+fn hold_for_an_absent_payer(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment)> {
+    let mut world: Guarded = scene::start(cluster)?;
     let ab = world.open_path()?.ab;
     let payment = hold_one(&mut world, &ab)?;
     world.a.hang_up();
@@ -45,11 +49,9 @@ fn expect_preimage(world: &Guarded, ab: &Hop) -> Result<()> {
 }
 
 pub fn one_that_ldk_has_reported_outlives_a_kill(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, ab, payment) = hold_for_an_absent_payer(cluster, Store::Cluster)?;
+    let (mut world, ab, payment) = hold_for_an_absent_payer(cluster)?;
     let (b, started) = (world.b.as_mut().context("B is off")?, Instant::now());
-    b.signing.save_preimage(payment.preimage);
-    b.handle()?;
-    b.manager.claim_funds(payment.preimage);
+    b.claim(payment.preimage);
     while !b.handle()?.iter().any(|event| matches!(event, Event::PaymentClaimed { .. })) {
         ensure!(started.elapsed() < PATIENCE, "LDK reports no claim");
         b.send()?;
@@ -58,52 +60,119 @@ pub fn one_that_ldk_has_reported_outlives_a_kill(cluster: &Arc<Cluster>) -> Resu
     expect_preimage(&world, &ab)
 }
 
-/// As in a shutdown that handles LDK's last events.
-pub fn one_that_follows_the_last_process_is_collected(cluster: &Arc<Cluster>) -> Result<()> {
-    let (world, ab, payment) = hold_for_an_absent_payer(cluster, Store::Own)?;
+pub fn none_is_reported_while_the_cluster_is_away(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, payment) = hold_for_an_absent_payer(cluster)?;
     world.b().claim(payment.preimage);
-    // LDK reports no claim before this.
-    world.b().commit()?;
-    expect_preimage(&world, &ab)
-}
-
-/// The cluster cannot be reached in the moment that B has left.
-pub fn one_that_is_reported_just_before_a_kill_is_collected(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, ab, payment) = hold_for_an_absent_payer(cluster, Store::Own)?;
+    world.commit_b()?;
     world.begin_outage()?;
-    world.b().claim(payment.preimage);
-    let (b, started) = (world.b.as_mut().context("B is off")?, Instant::now());
-    while !b.handle()?.iter().any(|event| matches!(event, Event::PaymentClaimed { .. })) {
-        ensure!(started.elapsed() < PATIENCE, "LDK reports no claim");
-        b.send()?;
-    }
-    let image = world.crash_b();
+    world.run_b_until("LDK to take the claim", |world| is_taken(world, &ab))?;
+    world.run_b_for(Duration::from_secs(1))?;
+    ensure!(world.books.claimed.is_empty(), "B has reported a payment whose preimage the cluster lacks");
+    world.crash_b();
     world.end_outage()?;
-    let mut saved = None;
-    world.run_until("a read", |world| {
-        saved = world.record(&ab).ok().map(|record| record.preimages().count());
-        saved.is_some()
-    })?;
-    open_bug::expect_race!("ldk-exit-at-a-claim", saved, right: Some(1), today: Some(0));
-    world.start_b(image)?;
-    world.run_until("the preimage", |world| world.record(&ab).is_ok_and(|it| it.preimages().count() == 1))
+    world.start_b(Image::new())?;
+    world.run_until("B's report", |world| world.books.claimed.contains(&payment.hash))?;
+    ensure!(world.record(&ab)?.preimages().count() == 1, "the cluster lacks the preimage");
+    Ok(())
 }
 
-/// Its persister is slow, and LDK is past its deadline for the payment by the first `process`.
-pub fn a_start_repeats_one_that_the_nodes_own_store_has_missed(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, ab, payment) = hold_for_an_absent_payer(cluster, Store::Own)?;
+fn is_taken(world: &Guarded, ab: &Hop) -> bool {
+    world
+        .b()
+        .channel(ab.id)
+        .is_ok_and(|it| it.pending_inbound_htlcs[0].state == Some(AwaitingRemoteRevokeToRemoveFulfill))
+}
+
+/// Returns B's store with a claim that LDK has taken, of which the cluster knows nothing.
+fn take_one_in_an_outage(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment, Image)> {
+    let (mut world, ab, payment) = hold_for_an_absent_payer(cluster)?;
+    world.b().claim(payment.preimage);
+    world.commit_b()?;
+    world.begin_outage()?;
+    world.run_b_until("the claim's commit", |world| !world.keys_of_b(PREIMAGE_NAMESPACE).is_empty())?;
+    let image = world.read_out_b();
+    world.crash_b();
+    world.end_outage()?;
+    Ok((world, ab, payment, image))
+}
+
+/// B gets no turn after its start.
+fn expect_saved_at_the_start(world: &mut Guarded, ab: &Hop, image: Image) -> Result<()> {
+    world.start_b(image)?;
+    world.crash_b();
+    ensure!(world.record(ab)?.preimages().count() == 1, "LDK would report a payment that A can take back");
+    Ok(())
+}
+
+pub fn a_start_saves_the_preimage_of_one_that_ldk_has_taken(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, _, image) = take_one_in_an_outage(cluster)?;
+    expect_saved_at_the_start(&mut world, &ab, image)
+}
+
+/// As 0.6.0 wrote it, just before it called LDK.
+fn announce(image: &mut Image, payment: &Payment) {
+    image.retain(|(namespace, _), _| namespace != PREIMAGE_NAMESPACE);
+    let key = ("quorumwatch_preimages".to_owned(), payment.hash.to_string());
+    image.insert(key, Arc::new(payment.preimage.0.to_vec()));
+}
+
+pub fn so_it_does_from_an_earlier_releases_record(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, payment, mut image) = take_one_in_an_outage(cluster)?;
+    announce(&mut image, &payment);
+    expect_saved_at_the_start(&mut world, &ab, image)
+}
+
+pub fn an_earlier_releases_record_is_claimed_only_if_ldk_takes_it(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
+    let ab = world.open_path()?.ab;
+    let (cancelled, waiting) = (hold_one(&mut world, &ab)?, hold_one(&mut world, &ab)?);
+    world.a.hang_up();
+    world.turn()?;
+    world.b().manager.fail_htlc_backwards(&cancelled.hash);
+    world.save_b()?;
+    let mut image = world.back_up_and_crash_b()?;
+    [&cancelled, &waiting].into_iter().for_each(|payment| announce(&mut image, payment));
+    world.start_b(image)?;
+    world.await_claims_of_b()?;
+    let saved = Vec::from_iter(world.record(&ab)?.preimages().map(|preimage| preimage.0));
+    ensure!(saved == [waiting.preimage.0], "the cluster has {} preimages", saved.len());
+    ensure!(world.keys_of_b("quorumwatch_preimages").is_empty(), "the next start would claim them again");
+    Ok(())
+}
+
+/// Its payer may have taken it back by then.
+pub fn a_late_start_fails_one_that_the_cluster_is_not_collecting(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, payment) = hold_for_an_absent_payer(cluster)?;
     let expiry = world.b().channel(ab.id)?.pending_inbound_htlcs[0].cltv_expiry;
     world.b().claim(payment.preimage);
-    world.b().signing.process(&*world.b().manager);
-    expect_preimage(&world, &ab)?;
-    let image = world.crash_b();
+    world.commit_b()?;
+    world.crash_b();
     world.mine(expiry - HTLC_FAIL_BACK_BUFFER - cluster.chain().tip()?.height)?;
     world.b_identity.syncs_first = true;
-    world.start_b(image)?;
-    world.connect_a()?;
+    world.restart_b(Image::new())?;
     world.run_until("the payment to end", |world| world.has_ended(&payment))?;
-    ensure!(world.books.sent.contains(&payment.hash), "B has failed the payment");
-    world.run_until("B's report", |world| world.books.claimed.contains(&payment.hash))
+    world.await_claims_of_b()?;
+    ensure!(
+        world.books.failed.contains(&payment.hash) && world.books.claimed.is_empty(),
+        "A is not refunded"
+    );
+    ensure!(world.record(&ab)?.preimages().next().is_none(), "the cluster has the preimage");
+    Ok(())
+}
+
+/// Unless the node has handed its preimage over. No replica sees the chain.
+pub fn one_that_the_cluster_could_not_collect_is_failed(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
+    let ab = world.open_path()?.ab;
+    let (plain, swap) = (hold_one(&mut world, &ab)?, hold_one(&mut world, &ab)?);
+    world.on(0..5, |replica| Op::ChainOff { replica })?;
+    world.run_until("the cluster to be blind", |world| world.declines_forwards())?;
+    world.b().signing.collect(swap.preimage);
+    [&plain, &swap].into_iter().for_each(|payment| world.b().claim(payment.preimage));
+    world.run_until("the payments", |world| world.has_ended(&plain) && world.has_ended(&swap))?;
+    ensure!(world.books.sent == [swap.hash].into(), "B has claimed {} payments", world.books.sent.len());
+    ensure!(world.has_alarm(&plain.hash.to_string()), "B was told only {:?}", world.b().notices);
+    Ok(())
 }
 
 pub fn a_start_claims_no_second_payment_with_a_known_hash(cluster: &Arc<Cluster>) -> Result<()> {
@@ -116,7 +185,7 @@ pub fn a_start_claims_no_second_payment_with_a_known_hash(cluster: &Arc<Cluster>
 }
 
 pub fn nor_one_that_came_over_another_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let (first, second) = (world.open_path()?.ab, world.open_path()?.ab);
     let payment = hold_one(&mut world, &first)?;
     world.b().claim(payment.preimage);
@@ -135,13 +204,12 @@ pub fn nor_one_that_came_over_another_channel(cluster: &Arc<Cluster>) -> Result<
     world.connect_b()?;
     world.b().manager.fail_htlc_backwards(&payment.hash);
     world.run_until("the second payment to end", |world| world.has_ended(&payment))?;
-    let end = if world.books.sent.contains(&payment.hash) { "paid" } else { "refunded" };
-    open_bug::expect_race!("ldk-start-claims-a-second-payment", end, right: "refunded", today: "paid");
+    ensure!(!world.books.sent.contains(&payment.hash), "the start has claimed the second payment");
     Ok(())
 }
 
 pub fn on_a_closed_channel_only_one_before_ldks_deadline_is_collected(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let ab = world.open_path()?.ab;
     let late = hold_one(&mut world, &ab)?;
     let deadline = world.b().channel(ab.id)?.pending_inbound_htlcs[0].cltv_expiry - HTLC_FAIL_BACK_BUFFER;
@@ -152,17 +220,17 @@ pub fn on_a_closed_channel_only_one_before_ldks_deadline_is_collected(cluster: &
     world.run_until("the close", |world| world.record(&ab).is_ok_and(|record| record.is_closing()))?;
     world.mine(deadline - world.b().manager.current_best_block().height)?;
     [&late, &timely].into_iter().for_each(|payment| world.b().claim(payment.preimage));
-    world.run_until("the guard to decide", |world| {
-        world.b().disk.list(PREIMAGE_NAMESPACE, "").is_ok_and(|keys| keys.is_empty())
-    })?;
+    world.await_claims_of_b()?;
     let saved = Vec::from_iter(world.record(&ab)?.preimages().map(|preimage| preimage.0));
     ensure!(saved == [timely.preimage.0], "the cluster has {} preimages", saved.len());
     Ok(())
 }
 
 /// A later one, which LDK takes, shows that the guard has had its time.
-fn claim_a_cancelled_one(cluster: &Arc<Cluster>, store: Store) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, store)?;
+pub fn on_a_closed_channel_one_that_the_node_has_cancelled_is_not_collected(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
     let ab = world.open_path()?.ab;
     let (cancelled, taken) = (hold_one(&mut world, &ab)?, hold_one(&mut world, &ab)?);
     world.books.expects_closes = true;
@@ -179,14 +247,4 @@ fn claim_a_cancelled_one(cluster: &Arc<Cluster>, store: Store) -> Result<()> {
     world.run_until("the preimage", |world| saved(world).is_ok_and(|all| all.contains(&taken.preimage.0)))?;
     ensure!(saved(&world)? == [taken.preimage.0], "the cluster collects a payment that LDK has refused");
     Ok(())
-}
-
-pub fn on_a_closed_channel_one_that_the_node_has_cancelled_is_not_collected(
-    cluster: &Arc<Cluster>,
-) -> Result<()> {
-    claim_a_cancelled_one(cluster, Store::Own)
-}
-
-pub fn nor_is_it_on_the_clusters_store(cluster: &Arc<Cluster>) -> Result<()> {
-    claim_a_cancelled_one(cluster, Store::Cluster)
 }

@@ -10,11 +10,12 @@ use anyhow::{Context, Result, ensure};
 use client::Closing;
 use lab::Cluster;
 use ldk_rig::{
-    by_hand, closes, faults,
+    by_hand, closes,
+    disk::Image,
+    faults,
     payments::Hop,
     scene::{self, Guarded, refused},
     services,
-    signing::Store,
     world::CHANNEL_SAT,
 };
 use lightning::{
@@ -40,7 +41,7 @@ fn run_b_until_sealed(world: &mut Guarded, bc: &Hop) -> Result<()> {
 }
 
 pub fn a_standby_sends_the_last_secret_of_a_frozen_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
     let payment = world.pay_from_c(&path.bc, 5_000)?;
@@ -60,12 +61,12 @@ pub fn a_standby_sends_the_last_secret_of_a_frozen_channel(cluster: &Arc<Cluster
 }
 
 /// B is killed as soon as the cluster has frozen a channel that C asked to close.
-fn kill_at_the_freeze(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, Hop)> {
-    let mut world: Guarded = scene::start(cluster, store)?;
+fn kill_at_the_freeze(cluster: &Arc<Cluster>, goes_back: bool) -> Result<(Guarded, Hop)> {
+    let mut world: Guarded = scene::start(cluster)?;
     let bc = world.open_path()?.bc;
     world.save_b()?;
     world.books.expects_closes = true;
-    let image = world.b().disk.image();
+    let image = if goes_back { world.back_up_b()? } else { Image::new() };
     world.c.manager.close_channel(&bc.id, &world.b().id()).map_err(refused)?;
     world.turn_of_a_and_c()?;
     run_b_until_sealed(&mut world, &bc)?;
@@ -75,7 +76,7 @@ fn kill_at_the_freeze(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, 
 }
 
 pub fn a_standby_knows_of_the_shutdown_of_a_frozen_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, bc) = kill_at_the_freeze(cluster, Store::Cluster)?;
+    let (mut world, bc) = kill_at_the_freeze(cluster, false)?;
     let state = world.b().channel(bc.id)?.channel_shutdown_state;
     ensure!(state != Some(NotShuttingDown), "the standby takes a frozen channel for usable");
     world.b.as_mut().expect("B is on").connect(&mut world.c)?;
@@ -114,7 +115,7 @@ fn seal_on_a_minority(world: &Guarded, bc: &Hop) -> Result<()> {
 pub fn a_cooperative_freeze_that_ends_after_the_takeover_forces_nothing(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let bc = world.open_path()?.bc;
     world.save_b()?;
     world.books.expects_closes = true;
@@ -133,9 +134,9 @@ pub fn a_cooperative_freeze_that_ends_after_the_takeover_forces_nothing(
     Ok(())
 }
 
-/// A node with its own store saves its manager when it likes.
+/// A store that is moved in may lack it.
 pub fn a_payment_on_a_channel_whose_shutdown_is_forgotten_closes_it(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, bc) = kill_at_the_freeze(cluster, Store::Own)?;
+    let (mut world, bc) = kill_at_the_freeze(cluster, true)?;
     let greeting = by_hand::connect(&world.c, world.b())?;
     world.b().manager.handle_channel_reestablish(world.c.id(), &greeting);
     let payment = world.pay_from_b(&bc, 5_000)?;
@@ -148,7 +149,7 @@ pub fn a_payment_on_a_channel_whose_shutdown_is_forgotten_closes_it(cluster: &Ar
 }
 
 pub fn a_shutdown_does_not_overtake_an_htlc(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let bc = world.open_path()?.bc;
     world.save_b()?;
     world.books.expects_closes = true;
@@ -164,7 +165,7 @@ pub fn a_shutdown_does_not_overtake_an_htlc(cluster: &Arc<Cluster>) -> Result<()
 }
 
 pub fn a_close_that_waits_for_the_chain_holds_up_no_other_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let (closing, other) = (world.open_path()?.bc, world.open_path()?.bc);
     world.books.expects_closes = true;
     world.on(0..5, |replica| Op::ChainOff { replica })?;
@@ -213,7 +214,7 @@ pub fn a_close_that_waits_for_the_chain_holds_up_no_other_channel(cluster: &Arc<
 pub fn an_adopted_channels_close_is_signed_only_once_its_shutdown_is_saved(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
-    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let mut stock = scene::start::<KeysManager>(cluster)?;
     let bc = stock.open_path()?.bc;
     let mut world = stock.move_in()?;
     close_in_an_outage(&mut world, &bc)?;
@@ -241,7 +242,7 @@ fn finish_after_the_outage(world: &mut Guarded, bc: &Hop) -> Result<()> {
 
 /// With no upfront script, LDK asks for no signature until the monitor has the one in its `shutdown`.
 pub fn a_close_that_waits_for_a_monitor_is_hung_up_on(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut config = services::config();
     config.channel_handshake_config.commit_upfront_shutdown_pubkey = false;
     world.b().manager.set_current_config(config);
@@ -253,7 +254,7 @@ pub fn a_close_that_waits_for_a_monitor_is_hung_up_on(cluster: &Arc<Cluster>) ->
 
 /// A standby that lacks it would add an HTLC, on which a peer that has it closes by force.
 pub fn a_shutdown_goes_out_only_once_it_is_saved(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let bc = world.open_path()?.bc;
     close_in_an_outage(&mut world, &bc)?;
     world.run_until("B to hang up", |world| !world.c.is_connected())?;

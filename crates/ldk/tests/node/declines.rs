@@ -9,17 +9,16 @@ use anyhow::{Context, Result, ensure};
 use bitcoin::FeeRate;
 use lab::Cluster;
 use ldk_rig::{
-    closes,
+    by_hand, closes,
     payments::{self, Hop, Path},
     scene::{self, Guarded},
-    signing::Store,
     world::{CHANNEL_SAT, PATIENCE},
 };
 use lightning::{ln::msgs::MessageSendEvent, sign::KeysManager, util::config::UserConfig};
 use trace::Op;
 
 pub fn the_first_forward_after_a_start_is_declined(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     world.save_b()?;
     let image = world.crash_b();
@@ -63,7 +62,7 @@ fn sign_in_batches(world: &mut Guarded) -> Result<()> {
 
 fn send_a_burst(cluster: &Arc<Cluster>, before_each_turn: fn(&mut Guarded) -> Result<()>) -> Result<()> {
     const SAT: u64 = 500_000;
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut config = world.b().manager.get_current_config();
     config.channel_handshake_config.max_inbound_htlc_value_in_flight_percent_of_channel = 100;
     world.b().manager.set_current_config(config.clone());
@@ -97,12 +96,12 @@ fn send_a_burst(cluster: &Arc<Cluster>, before_each_turn: fn(&mut Guarded) -> Re
     let forwarded = forward(&mut world, 29)?;
     ensure!(forwarded <= 8, "B forwarded {forwarded} payments");
     let own = payments::send_to_b(&world, &path.ab, SAT)?;
-    world.run_until("a payment to B", |world| world.books.sent.contains(&own.hash))
+    closes::hold(&mut world, &own)
 }
 
-pub fn a_declined_payer_forgets_no_channel_and_can_still_pay_the_node(cluster: &Arc<Cluster>) -> Result<()> {
+pub fn a_declined_payer_stops_no_other_and_can_still_pay_the_node(cluster: &Arc<Cluster>) -> Result<()> {
     const SAT: u64 = 250_000;
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut config = world.b().manager.get_current_config();
     config.channel_handshake_config.max_inbound_htlc_value_in_flight_percent_of_channel = 100;
     world.b().manager.set_current_config(config.clone());
@@ -128,15 +127,27 @@ pub fn a_declined_payer_forgets_no_channel_and_can_still_pay_the_node(cluster: &
     world.replace_b()?;
     world.connect_b()?;
     let forwarded = forward(&mut world, &paths[0], 48)?;
-    open_bug::expect_race!("ldk-one-payer-stops-all-forwards", forwarded, right: 5..48, today: 0..5);
+    ensure!((5..48).contains(&forwarded), "B forwarded {forwarded} payments of the first payer's");
+    // The replicas count them meanwhile, and the first payer takes whatever that leaves.
+    for _ in 0..3 {
+        world.run_for(Duration::from_secs(1))?;
+        forward(&mut world, &paths[0], 4)?;
+    }
+    ensure!(world.has_alarm("forwards are declined"), "B was told only {:?}", world.b().notices);
+    ensure!(forward(&mut world, &paths[1], 1)? == 1, "B has declined another payer: {:?}", world.b().notices);
+    let deltas =
+        world.b().manager.list_channels().into_iter().filter_map(|it| Some(it.config?.cltv_expiry_delta));
+    ensure!(deltas.max() == Some(72), "B has raised a delta");
     ensure!(world.books.erased_channels.is_empty(), "a decline was a permanent failure");
     let own = (0..10).map(|_| payments::send_to_b(&world, &paths[0].ab, SAT)).collect::<Result<Vec<_>>>()?;
-    world.run_until("the payments to B", |world| own.iter().all(|it| world.books.sent.contains(&it.hash)))
+    // Whether B may claim them is the cluster's to say.
+    world.books.held.extend(own.iter().map(|payment| (payment.hash, false)));
+    world.run_until("the payments to reach B", |world| own.iter().all(|it| world.books.held[&it.hash]))
 }
 
 /// The replicas count neither end of these, until the preimage comes.
 pub fn forwards_onto_an_adopted_channel_count_against_the_wallet(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let mut stock = scene::start::<KeysManager>(cluster)?;
     let mut config = stock.c.manager.get_current_config();
     config.channel_handshake_config.max_inbound_htlc_value_in_flight_percent_of_channel = 100;
     stock.c.manager.set_current_config(config.clone());
@@ -170,25 +181,59 @@ pub fn forwards_onto_an_adopted_channel_count_against_the_wallet(cluster: &Arc<C
 }
 
 pub fn no_htlc_is_intercepted_while_forwards_are_declined(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     let config = UserConfig { accept_intercept_htlcs: true, ..world.b().manager.get_current_config() };
     world.b().manager.set_current_config(config);
     let mut by_hand = path;
     by_hand.bc.short_id = world.b().manager.get_intercept_scid();
     world.on(0..5, |replica| Op::ChainOff { replica })?;
-    world.run_until("the decline", |world| world.has_alarm("forwards are declined"))?;
+    world.run_until("the decline", |world| world.declines_forwards())?;
     ensure!(!is_intercepted(&mut world, &by_hand)?, "B may forward though no replica sees the chain");
 
     world.on(0..5, |replica| Op::ChainOn { replica })?;
-    world.run_until("forwards to resume", |world| {
-        world
-            .b()
-            .channel(path.bc.id)
-            .is_ok_and(|end| end.config.is_some_and(|it| it.cltv_expiry_delta < 2016))
-    })?;
+    world.run_until("forwards to resume", |world| !world.declines_forwards())?;
     ensure!(is_intercepted(&mut world, &by_hand)?, "B no longer intercepts");
     Ok(())
+}
+
+/// The paths that LDK would give for so many do not fit into one message.
+pub fn a_channel_full_of_declined_htlcs_goes_on(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut stock = scene::start::<KeysManager>(cluster)?;
+    let mut config = stock.b().manager.get_current_config();
+    config.channel_handshake_config.our_max_accepted_htlcs = 483;
+    stock.b().manager.set_current_config(config);
+    let path = stock.open_path()?;
+    let mut world = stock.move_in()?;
+    world.store_of_b().set_quota(1);
+    world.run_until("the decline", |world| world.declines_forwards())?;
+    let all = (0..480).map(|_| payments::send(&world, &path, 1_000)).collect::<Result<Vec<_>>>()?;
+    let own = payments::send_to_b(&world, &path.ab, 1_000)?;
+    world.run_until("the payments", |world| all.iter().chain([&own]).all(|it| world.has_ended(it)))?;
+    ensure!(world.books.sent == [own.hash].into(), "{} payments have arrived", world.books.sent.len());
+    Ok(())
+}
+
+/// LDK would park a declined HTLC.
+pub fn a_node_that_holds_htlcs_takes_no_peer(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
+    let path = world.open_path()?;
+    let set = |world: &Guarded, enable_htlc_hold| {
+        world
+            .b()
+            .manager
+            .set_current_config(UserConfig { enable_htlc_hold, ..world.b().manager.get_current_config() });
+    };
+    set(&world, true);
+    world.on(0..5, |replica| Op::ChainOff { replica })?;
+    world.run_until("the decline", |world| world.declines_forwards())?;
+    let payment = payments::send(&world, &path, 200_000)?;
+    world
+        .run_until("B to hang up", |world| world.has_alarm("enable_htlc_hold") && !world.a.is_connected())?;
+    ensure!(by_hand::greet(world.b(), &world.a).is_err(), "B takes a peer");
+    set(&world, false);
+    world.connect_a()?;
+    world.run_until("the refund", |world| world.books.failed.contains(&payment.hash))
 }
 
 fn is_intercepted(world: &mut Guarded, path: &Path) -> Result<bool> {

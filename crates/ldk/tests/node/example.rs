@@ -23,7 +23,6 @@ use ldk_rig::{
     link::Socket,
     payments::{self, Hop},
     scene::{self, refused},
-    signing::Store,
     world::{CHANNEL_SAT, World},
 };
 use lightning::{
@@ -98,7 +97,7 @@ fn pay(world: &mut World<KeysManager>, router: PublicKey) -> Result<[Hop; 2]> {
 }
 
 pub fn forwards_is_replaced_and_closes(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, folder) = (scene::start::<KeysManager>(cluster, Store::Own)?, tempfile::tempdir()?);
+    let (mut world, folder) = (scene::start::<KeysManager>(cluster)?, tempfile::tempdir()?);
     world.crash_b();
     fs::write(folder.path().join("seed"), [7; 32])?;
     fs::write(folder.path().join("cookie"), "node:\n")?;

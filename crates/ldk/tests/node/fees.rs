@@ -10,7 +10,6 @@ use ldk_rig::{
     payments::{self, Hop, Path},
     scene::{self, Guarded, refused},
     services,
-    signing::Store,
 };
 use lightning::{
     ln::msgs::{BaseMessageHandler, MessageSendEvent},
@@ -24,7 +23,7 @@ const FUNDED_SLOTS: usize = FUNDED.htlcs_each_way as usize;
 
 /// At 20 sat/vB. Every node would take 483 HTLCs.
 fn start(cluster: &Arc<Cluster>, caps_fees: bool) -> Result<Guarded> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     if !caps_fees {
         world.save_b()?;
         world.b_identity.caps_fees = false;
@@ -164,7 +163,7 @@ pub fn a_peers_new_fee_is_judged_by_the_nodes_own_fixed_limit(cluster: &Arc<Clus
 /// The new fee is over that channel's limit, and 39,000 sat over B's estimate.
 fn take_a_new_fee(cluster: &Arc<Cluster>, config_of_b: UserConfig) -> Result<()> {
     const FEERATE: u32 = 55_000;
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     world.b().manager.set_current_config(config_of_b);
     world.a.manager.create_channel(world.b().id(), 160_000, 0, 0, None, None).map_err(refused)?;
     await_channels(&mut world, 1)?;
@@ -181,7 +180,7 @@ fn take_a_new_fee(cluster: &Arc<Cluster>, config_of_b: UserConfig) -> Result<()>
 
 /// Under a fee limit of 2,000 sat the channel has no limits of its own. The new fee is 3,372 sat over B's estimate.
 pub fn a_peers_new_fee_is_not_judged_by_the_guards_cap_on_dust(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     (*world.a.host.feerate.lock(), *world.b().host.feerate.lock()) = (253, 253);
     world.a.manager.create_channel(world.b().id(), 160_000, 0, 0, None, None).map_err(refused)?;
     await_channels(&mut world, 1)?;
@@ -201,7 +200,7 @@ pub fn a_peers_new_fee_is_not_judged_by_the_guards_cap_on_dust(cluster: &Arc<Clu
 
 /// The estimates rise to 1,000 sat/vB.
 pub fn a_fee_update_of_the_nodes_own_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     world.books.expects_closes = true;
     (*world.b().host.feerate.lock(), *world.c.host.feerate.lock()) = (250_000, 250_000);

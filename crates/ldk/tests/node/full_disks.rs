@@ -1,35 +1,43 @@
 //! All five replicas are up, and their disks take no update and no value.
 
-use std::{fs, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs, mem,
+    ops::Range,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
+use bitcoin::Transaction;
 use channel::Step;
 use futures_util::FutureExt;
 use lab::Cluster;
 use ldk_rig::{
-    closes,
+    by_hand, chain, closes,
     disk::Image,
     faults, old_cluster,
     payments::{self, Hop, Path, Payment},
     scene::{self, Guarded},
-    signing::Store,
     world::PATIENCE,
 };
 use lightning::{
     ln::channel_state::{
         ChannelShutdownState::NotShuttingDown, InboundHTLCStateDetails::AwaitingRemoteRevokeToRemoveFulfill,
     },
+    ln::msgs::ChannelMessageHandler,
     sign::KeysManager,
+    sign::SpendableOutputDescriptor::DelayedPaymentOutput,
     util::persist::{KVStore, KVStoreSync, OUTPUT_SWEEPER_PERSISTENCE_KEY as SWEEPER},
 };
-use quorumwatch_ldk::{ClusterStore, Notice};
+use quorumwatch_ldk::ClusterStore;
 use rustix::fs::{FallocateFlags, fallocate};
 use trace::{Op, Party};
 use wire::Member;
 
 use crate::{
-    adopted_backups::{adopt, signs_the_close_within},
-    images::open_a_guarded_channel,
+    adopted_backups::{adopt, signed_close_within, signs_the_close_within},
+    images::{is_told_to_stop, open_a_guarded_channel},
 };
 
 const BUDGET_MIB: u64 = 128;
@@ -91,7 +99,7 @@ pub fn an_adopted_channel_is_closed_and_no_successor_resumes_it(cluster: &Arc<Cl
 
 /// As for a store of 0.5.0, which has no tokens either.
 pub fn so_is_one_whose_node_has_never_had_room(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let mut stock = scene::start::<KeysManager>(cluster)?;
     let path = stock.open_path()?;
     let image = stock.crash_b();
     let mut world = on_small_disks(stock.move_image_in(image)?)?;
@@ -149,35 +157,113 @@ pub fn that_payment_arrives_once_there_is_room(cluster: &Arc<Cluster>) -> Result
     world.keep_c_connected_until("the payment", |world| world.books.sent.contains(&payment.hash))
 }
 
-pub fn a_commitment_that_was_not_saved_in_time_has_the_node_start_again(
+/// B reads a payment on each channel just before the disks fill, and then has to close C's.
+fn take_commitments_as_the_disks_fill(
     cluster: &Arc<Cluster>,
-) -> Result<()> {
+) -> Result<(Guarded, Path, Payment, Vec<PathBuf>)> {
     let (mut world, path) = adopt_on_small_disks(cluster)?;
     world.pay_c(&path.bc, OVER_THE_RESERVE_SAT)?;
+    world.run_until("the ballast", |_| {
+        (0..5).all(|replica| {
+            cluster.observer().status_of(replica).wait().is_ok_and(|it| it.value_bytes > 256 << 10)
+        })
+    })?;
     world.pay_from_c(&path.bc, 5_000)?;
+    let from_a = payments::send_to_b(&world, &path.ab, 5_000)?;
     world.turn_of_a_and_c()?;
     world.b.as_mut().context("B is off")?.read_mail()?;
-    fill(&mut world)?;
+    let fillers = fill(&mut world)?;
     world.books.expects_closes = true;
     world.c.hang_up();
     world.turn()?;
     closes::force_close(world.b(), &path.bc)?;
-    world.run_until("B to be told", |world| {
-        world.b().monitors.rebroadcast_pending_claims();
-        world.b().notices.iter().any(|it| matches!(it, Notice::Behind { channel } if channel.is_zero()))
-    })?;
-    let is_signed = signs_the_close_within(&mut world, &path.bc, Duration::from_secs(1))?;
-    let outcome = if is_signed { "signed" } else { "withheld" };
-    open_bug::expect_failure!("ldk-filling-disks-need-a-restart", outcome, right: "signed", today: "withheld");
+    Ok((world, path, from_a, fillers))
+}
+
+fn signed_close(world: &mut Guarded, hop: &Hop) -> Result<Transaction> {
+    let commitment = signed_close_within(world, hop, PATIENCE)?.context("B withholds its commitment")?;
+    ensure!(commitment.output.iter().any(|it| it.value.to_sat() == 5_000), "it lacks the last payment");
+    ensure!(!is_told_to_stop(world), "B has to start again");
+    Ok(commitment)
+}
+
+/// Its successor signs the same on full disks, and a third sweeps it. A's channel goes on meanwhile.
+pub fn a_commitment_that_came_as_the_disks_filled_is_signed_and_swept(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, from_a, fillers) = take_commitments_as_the_disks_fill(cluster)?;
+    let commitment = signed_close(&mut world, &path.bc)?;
     world.crash_b();
+    restart(&mut world)?;
     world.start_b(Image::new())?;
+    ensure!(
+        signed_close(&mut world, &path.bc)?.compute_txid() == commitment.compute_txid(),
+        "it has signed another"
+    );
+    kill_on_full_disks(&mut world, &fillers)?;
+    chain::broadcast(cluster.chain(), &commitment)?;
+    world.mine(1)?;
+    world.start_b(Image::new())?;
+    mem::swap(&mut world.a, &mut world.c);
+    world.keep_c_connected_until("A's payment", |world| world.books.sent.contains(&from_a.hash))?;
+    world.save_b()?;
+    // This one has only the log to go by.
+    world.replace_b()?;
+    world.mine(200)?;
+    world.run_until("B's balance", |world| {
+        world.books.outputs_of_b.iter().any(|(_, output)| {
+            matches!(output, DelayedPaymentOutput(ours) if ours.output.value.to_sat() > 15_000_000)
+        })
+    })
+}
+
+pub fn so_is_a_second_channels(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, _, fillers) = take_commitments_as_the_disks_fill(cluster)?;
+    let first = signed_close(&mut world, &path.bc)?;
+    closes::force_close(world.b(), &path.ab)?;
+    let second = signed_close(&mut world, &path.ab)?;
+    kill_on_full_disks(&mut world, &fillers)?;
+    world.start_b(Image::new())?;
+    for (hop, commitment) in [(path.bc, first), (path.ab, second)] {
+        ensure!(
+            signed_close(&mut world, &hop)?.compute_txid() == commitment.compute_txid(),
+            "it has signed another"
+        );
+    }
+    Ok(())
+}
+
+/// B has saved nothing since its start, so it cannot use the ballast. The commitment goes past the handler, as if B had
+/// yet to hear of the disks.
+pub fn without_the_ballast_such_a_commitment_has_the_node_start_again(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = adopt_on_small_disks(cluster)?;
+    world.pay_c(&path.bc, OVER_THE_RESERVE_SAT)?;
+    fill(&mut world)?;
+    world.replace_b()?;
+    let (b, c) = (world.b().manager.clone(), world.c.id());
+    b.handle_channel_reestablish(c, &by_hand::connect(&world.c, world.b())?);
+    world.pay_from_c(&path.bc, 5_000)?;
+    let update = by_hand::collect(&world.c)?.updates.pop().context("C has sent nothing")?;
+    b.handle_update_add_htlc(c, &update.update_add_htlcs[0]);
+    b.handle_commitment_signed(c, &update.commitment_signed[0]);
+    by_hand::hang_up(&world.c, world.b());
+    drop(b);
+    world.books.expects_closes = true;
+    closes::force_close(world.b(), &path.bc)?;
+    let started = Instant::now();
+    while !is_told_to_stop(&world) {
+        ensure!(started.elapsed() < PATIENCE, "B is not told to start again");
+        ensure!(
+            !signs_the_close_within(&mut world, &path.bc, Duration::from_millis(500))?,
+            "no node could sweep that"
+        );
+    }
+    world.replace_b()?;
     closes::force_close(world.b(), &path.bc)?;
     ensure!(signs_the_close_within(&mut world, &path.bc, PATIENCE)?, "B withholds its commitment");
     Ok(())
 }
 
 pub fn a_cooperative_close_that_waits_for_room_can_be_forced(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
+    let mut world = on_small_disks(scene::start(cluster)?)?;
     let bc = world.open_path()?.bc;
     world.books.expects_closes = true;
     world.b().manager.close_channel(&bc.id, &world.c.id()).map_err(scene::refused)?;
@@ -269,7 +355,7 @@ fn leave_a_step_on_two(world: &mut Guarded, bc: &Hop) -> Result<Vec<PathBuf>> {
 }
 
 pub fn a_node_starts_though_its_last_step_is_undecided(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
+    let mut world = on_small_disks(scene::start(cluster)?)?;
     let bc = world.open_path()?.bc;
     let fillers = leave_a_step_on_two(&mut world, &bc)?;
     world.start_b(Image::new())?;
@@ -283,36 +369,48 @@ pub fn a_node_starts_though_its_last_step_is_undecided(cluster: &Arc<Cluster>) -
 
 /// LDK's sweeper writes on the thread that handles the event for a close.
 pub fn the_sweepers_write_does_not_wait_and_no_commit_overtakes_it(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
-    let (store, outputs) = (world.b().store.clone().context("B has its own store")?, vec![7; 100_000]);
+    let mut world = on_small_disks(scene::start(cluster)?)?;
+    let (store, outputs) = (world.store_of_b(), vec![7; 100_000]);
     let fillers = fill(&mut world)?;
     KVStore::write(&store, "", "", SWEEPER, outputs.clone()).now_or_never().context("the write waits")??;
     fillers.iter().try_for_each(fs::remove_file)?;
     KVStoreSync::write(&store, "app", "", "later", vec![1])?;
     world.replace_b()?;
-    let store = world.b().store.clone().context("B has its own store")?;
+    let store = world.store_of_b();
     ensure!(KVStoreSync::read(&store, "", "", SWEEPER)? == outputs, "the write is lost");
     Ok(())
 }
 
-/// B claims a payment whose payer is away.
-fn claim_on_full_disks(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment, Vec<PathBuf>)> {
-    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
+/// The payer is away.
+fn hold_on_small_disks(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment)> {
+    let mut world = on_small_disks(scene::start(cluster)?)?;
     let ab = world.open_path()?.ab;
     let payment = payments::send_to_b(&world, &ab, 500_000)?;
     closes::hold(&mut world, &payment)?;
     world.a.hang_up();
     world.turn()?;
     world.save_b()?;
-    let fillers = fill(&mut world)?;
+    Ok((world, ab, payment))
+}
+
+/// The disks fill once they have B's claim, and before LDK makes it.
+fn claim_on_full_disks(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment, Vec<PathBuf>)> {
+    let (mut world, ab, payment) = hold_on_small_disks(cluster)?;
     world.b().claim(payment.preimage);
+    world.commit_b()?;
+    let fillers = fill(&mut world)?;
     world.run_for(Duration::from_secs(1))?;
+    ensure!(world.books.claimed.is_empty(), "the scene is not set");
     Ok((world, ab, payment, fillers))
 }
 
 /// Only the cluster has heard of B's claim.
 fn lose_the_claim(world: &mut Guarded, ab: &Hop, fillers: &[PathBuf]) -> Result<()> {
     world.run_until("the preimage", |world| world.record(ab).is_ok_and(|it| it.preimages().count() == 1))?;
+    kill_on_full_disks(world, fillers)
+}
+
+fn kill_on_full_disks(world: &mut Guarded, fillers: &[PathBuf]) -> Result<()> {
     world.crash_b();
     // It drops the puts that are still on their way.
     restart(world)?;
@@ -343,24 +441,49 @@ pub fn so_does_one_that_starts_after_the_cluster_has_closed(cluster: &Arc<Cluste
     world.run_until("B's report", |world| world.books.claimed.contains(&payment.hash))
 }
 
-/// The disks fill before LDK has opened the payment's onion, so the saved manager has nothing to claim.
-pub fn so_does_a_late_one_that_has_yet_to_see_the_payment(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
+/// The disks fill before LDK has opened the payment's onion, so no standby could report it.
+pub fn a_payment_whose_arrival_is_not_saved_is_not_collected(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = on_small_disks(scene::start(cluster)?)?;
     let ab = world.open_path()?.ab;
     let payment = payments::send_to_b(&world, &ab, 500_000)?;
     world.run_to_an_unopened_onion()?;
     let fillers = fill(&mut world)?;
     world.b().manager.process_pending_htlc_forwards();
     world.a.hang_up();
-    lose_the_claim(&mut world, &ab, &fillers)?;
+    world.run_for(Duration::from_secs(2))?;
+    kill_on_full_disks(&mut world, &fillers)?;
+    world.mine(payments::EXPIRY_BLOCKS - 10)?;
+    world.start_b(Image::new())?;
+    world.connect_b()?;
+    world.run_until("the payment to end", |world| world.has_ended(&payment))?;
+    ensure!(
+        world.books.failed.contains(&payment.hash) && world.books.claimed.is_empty(),
+        "A is not refunded"
+    );
+    ensure!(world.record(&ab)?.preimages().next().is_none(), "the cluster has the preimage");
+    Ok(())
+}
+
+/// As in a swap, for which the node has paid already.
+pub fn a_preimage_that_the_node_hands_over_is_collected(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, payment) = hold_on_small_disks(cluster)?;
+    fill(&mut world)?;
+    world.b().signing.collect(payment.preimage);
+    world.run_until("the preimage", |world| world.record(&ab).is_ok_and(|it| it.preimages().count() == 1))?;
+    world.crash_b();
     world.books.expects_closes = true;
     world.mine(payments::EXPIRY_BLOCKS - 10)?;
     world.run_until("the close", |world| world.record(&ab).is_ok_and(|record| record.is_closing()))?;
+    closes::mine_until(&mut world, "A to pay", |world| Ok(world.books.sent.contains(&payment.hash)))
+}
+
+pub fn a_start_after_the_pruning_names_the_claim_in_an_alarm(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, payment, fillers) = claim_on_full_disks(cluster)?;
+    lose_the_claim(&mut world, &ab, &fillers)?;
+    crate::refunds::order_close(&mut world, &ab)?;
+    crate::refunds::await_pruning(&mut world, &ab)?;
     world.start_b(Image::new())?;
-    world.turn()?;
-    world.save_b()?;
-    let outcome = if world.books.claimed.contains(&payment.hash) { "claimed" } else { "unknown" };
-    open_bug::expect_failure!("ldk-unsaved-arrival-is-collected", outcome, right: "claimed", today: "unknown");
+    ensure!(world.has_alarm(&payment.hash.to_string()), "B was told only {:?}", world.b().notices);
     Ok(())
 }
 
@@ -386,7 +509,7 @@ pub fn a_node_that_lives_closes_for_such_a_claim(cluster: &Arc<Cluster>) -> Resu
 
 /// The quota is 31 to 36 MiB, and at least 18 after the removal, since the log keeps the room that it has taken.
 pub fn a_removal_frees_room_after_a_blackout(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = on_small_disks(scene::start(cluster, Store::Cluster)?)?;
+    let mut world = on_small_disks(scene::start(cluster)?)?;
     let store = |world: &Guarded| world.b().store.clone().context("B has its own store");
     let write = |store: &ClusterStore, mut keys: Range<u8>| {
         keys.try_for_each(|key| KVStoreSync::write(store, "app", "", &key.to_string(), vec![1; 1 << 20]))

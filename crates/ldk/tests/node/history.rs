@@ -7,7 +7,6 @@ use lab::Cluster;
 use ldk_rig::{
     payments,
     scene::{self, Guarded, refused},
-    signing::Store,
     world::{CHANNEL_SAT, PATIENCE},
 };
 
@@ -18,7 +17,7 @@ const LATE_HTLC: &str = "Got add HTLC message when channel was not";
 
 /// A full channel takes 1,932 more HTLCs before the cluster refuses one.
 pub fn the_history_limit_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     world.books.expects_closes = true;
     let (mut under_way, started) = (Vec::new(), Instant::now());
@@ -51,7 +50,7 @@ pub fn the_history_limit_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
 /// C is a stock LDK, and answers B's `shutdown` while its HTLC waits for its disk. BOLT 2 forbids that order.
 pub fn an_htlc_after_the_peers_shutdown_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
     const SAT: u64 = 1_000_000;
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     world.pay_c(&path.bc, SAT)?;
     world.books.expects_closes = true;

@@ -12,7 +12,6 @@ use ldk_rig::{
     old_cluster::{self, is_proven_behind},
     payments::{self, Hop, Path},
     scene::{self, Guarded},
-    signing::Store,
     world::CHANNEL_SAT,
 };
 use lightning::{
@@ -24,8 +23,8 @@ use quorumwatch_ldk::{Guard, Notice, StartError};
 use crate::{adopted_backups::adopt, proofs::roll_back};
 
 /// B restarts after the payments that the images lack, and saves no step before the machines go back under it.
-fn roll_back_under_an_idle_node(cluster: &Arc<Cluster>, store: Store, has_peers: bool) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, store)?;
+fn roll_back_under_an_idle_node(cluster: &Arc<Cluster>, has_peers: bool) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     closes::pay(&mut world, &mut path)?;
     world.save_b()?;
@@ -43,16 +42,12 @@ fn roll_back_under_an_idle_node(cluster: &Arc<Cluster>, store: Store, has_peers:
     old_cluster::expect_no_broadcast(&mut world, id, &path.bc)
 }
 
-pub fn an_idle_node_stops_them_with_its_own_store(cluster: &Arc<Cluster>) -> Result<()> {
-    roll_back_under_an_idle_node(cluster, Store::Own, false)
-}
-
 pub fn an_idle_standby_stops_them_with_no_peer(cluster: &Arc<Cluster>) -> Result<()> {
-    roll_back_under_an_idle_node(cluster, Store::Cluster, false)
+    roll_back_under_an_idle_node(cluster, false)
 }
 
 pub fn an_idle_standby_stops_them_beside_its_peers(cluster: &Arc<Cluster>) -> Result<()> {
-    roll_back_under_an_idle_node(cluster, Store::Cluster, true)
+    roll_back_under_an_idle_node(cluster, true)
 }
 
 pub fn open_a_guarded_channel(world: &mut Guarded, adopted: &Path) -> Result<Hop> {
@@ -132,8 +127,7 @@ pub fn no_greeting_clears_a_cluster_whose_current_store_is_proven_old(cluster: &
 
 pub fn a_copy_of_a_current_store_is_a_backup(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, path) = adopt(cluster)?;
-    let (mut store, mut copy) =
-        (world.b().store.clone().context("B has no store")?, Disk::holding(Image::new()));
+    let (mut store, mut copy) = (world.store_of_b(), Disk::holding(Image::new()));
     world.run_until("a current store", |_| store.read("quorumwatch_standing", "", "standing").is_ok())?;
     migrate_kv_store_data(&mut store, &mut copy)?;
     world.pay_c(&path.bc, 50_000)?;
@@ -144,14 +138,14 @@ pub fn a_copy_of_a_current_store_is_a_backup(cluster: &Arc<Cluster>) -> Result<(
         |new, _| {
             Guard::move_in(&new.node()?, &copy)?;
             // The nodes stay on the first cluster's chain.
-            let start = |world: &Guarded, store| {
-                let identity = Identity { store, ..world.b_identity };
+            let start = |world: &Guarded, recovers| {
+                let identity = Identity { recovers, ..world.b_identity };
                 Node::start_on(identity, Image::new(), new, cluster)
             };
-            world.b = Some(start(&world, Store::Cluster)?);
+            world.b = Some(start(&world, false)?);
             world.run_for(Duration::from_secs(1))?;
             world.crash_b();
-            world.b = Some(start(&world, Store::ClusterBackup)?);
+            world.b = Some(start(&world, true)?);
             ensure!(world.b().manager.list_channels().is_empty(), "the recovery has resumed an old manager");
             Ok(())
         },

@@ -12,7 +12,6 @@ use lab::Cluster;
 use ldk_rig::{
     by_hand, closes, faults,
     scene::{self, Guarded},
-    signing::Store,
     world::PATIENCE,
 };
 use lightning::{
@@ -36,7 +35,7 @@ fn expect_no_block(cluster: &Cluster, call: impl FnOnce() + Send + 'static) -> R
 }
 
 pub fn a_new_channel_does_not_block_while_the_cluster_is_away(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let (manager, c) = (world.b().manager.clone(), world.c.id());
     expect_no_block(cluster, move || {
         (0..100).for_each(|_| drop(manager.create_channel(c, 1_000_000, 0, 0, None, None)));
@@ -48,7 +47,7 @@ pub fn a_new_channel_does_not_block_while_the_cluster_is_away(cluster: &Arc<Clus
     world.books.expects_closes = true;
     world.run_until("the alarm", |world| world.has_alarm("no keys"))?;
     // It returns once B has reached the cluster again.
-    world.b().store.as_ref().context("B has its own store")?.write("app", "", "key", Vec::new())?;
+    world.store_of_b().write("app", "", "key", Vec::new())?;
     world.save_b()?;
     let mut path = world.open_path()?;
     world.replace_b()?;
@@ -60,7 +59,7 @@ pub fn a_new_channel_does_not_block_while_the_cluster_is_away(cluster: &Arc<Clus
 pub fn a_greeting_from_long_ago_does_not_block_while_the_cluster_is_away(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     (0..4).try_for_each(|_| closes::pay(&mut world, &mut path))?;
     world.save_b()?;
@@ -68,7 +67,7 @@ pub fn a_greeting_from_long_ago_does_not_block_while_the_cluster_is_away(
     let (b, c) = (world.b(), world.c.id());
     let mut greeting = by_hand::rehearse(&world.c, b)?;
     greeting.next_remote_commitment_number = 1;
-    let handler = Arc::new(b.signing.channel_handler(b.manager.clone()));
+    let handler = Arc::new(b.signing.channel_handler(b.manager.clone(), b.keys.clone()));
     handler.peer_connected(c, &by_hand::init_of(&world.c), true).map_err(scene::refused)?;
     let greet = move || handler.handle_channel_reestablish(c, &greeting);
     expect_no_block(cluster, greet.clone())?;
@@ -82,7 +81,7 @@ pub fn a_greeting_from_long_ago_does_not_block_while_the_cluster_is_away(
 
 /// The opening holds LDK's lock of the peer while it waits for a key, and `process` meets that lock.
 pub fn openings_that_wait_for_keys_go_on_once_the_cluster_is_back(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     world.save_b()?;
     let (manager, guard, c) = (world.b().manager.clone(), world.b().signing.clone(), world.c.id());
     cluster.apply(&faults::partition(&[Party::Client]))?;

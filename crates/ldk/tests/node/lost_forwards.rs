@@ -13,7 +13,6 @@ use ldk_rig::{
     old_cluster,
     payments::{self, Hop, Path, Payment},
     scene::{self, Guarded},
-    signing::Store,
     world::CHANNEL_SAT,
 };
 use lightning::sign::KeysManager;
@@ -36,13 +35,19 @@ struct Lost {
     balance_sat: u64,
 }
 
-/// Of B's disk, and of the replicas'.
-fn back_up(world: &Guarded) -> Result<Image> {
+/// Without a copy, B starts on the store that the cluster has.
+fn copy_of_b(world: &Guarded, has_copies: bool) -> Result<Image> {
+    if has_copies { world.back_up_b() } else { Ok(Image::new()) }
+}
+
+/// Of B's store, and of the replicas' disks.
+fn back_up(world: &Guarded, has_copies: bool) -> Result<Image> {
+    let copy = copy_of_b(world, has_copies)?;
     let at = |name| world.cluster.bundle(Member::Node).with_file_name(name);
     old_cluster::back_up(world)?;
     fs::rename(at("snapshots"), at("whole"))?;
     world.on(0..5, |replica| Op::Snapshot { replica, store_only: true })?;
-    Ok(world.b().disk.image())
+    Ok(copy)
 }
 
 fn forward(
@@ -56,11 +61,11 @@ fn forward(
     closes::hold(&mut world, &payment)?;
     ensure!(!world.c.channel(over.id)?.pending_inbound_htlcs.is_empty(), "B has used another channel");
     world.save_b()?;
-    Ok(Lost::at_a_crash(world, payment, backup, balance_sat))
+    Lost::at_a_crash(world, payment, backup, balance_sat)
 }
 
 /// LDK forwards over the smallest channel with a peer, whichever the payer has named.
-fn open_another_channel(world: &mut Guarded, first: &Hop, sat: u64) -> Result<Hop> {
+pub fn open_another_channel(world: &mut Guarded, first: &Hop, sat: u64) -> Result<Hop> {
     world.offer_c_a_channel(sat, 0)?;
     closes::mine_until(world, "the channel", |world| {
         let ends = [
@@ -80,8 +85,8 @@ fn swap_in(world: &mut Guarded, other: &mut Peer) -> Result<()> {
 }
 
 /// Returns with C in its place, D, and D's channel with B.
-fn start_with_d(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, Path, Peer, Hop)> {
-    let mut world: Guarded = scene::start(cluster, store)?;
+fn start_with_d(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Peer, Hop)> {
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     let identity = Identity { name: 'D', seed: rand::random(), ..world.c.identity };
     let mut other = Node::start(identity, Image::new(), cluster)?;
@@ -100,23 +105,23 @@ fn start_with_d(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, Path, 
     Ok((world, path, other, bd))
 }
 
-fn over_a_newer_channel(cluster: &Arc<Cluster>, store: Store) -> Result<Lost> {
+fn over_a_newer_channel(cluster: &Arc<Cluster>, has_copies: bool) -> Result<Lost> {
     const SMALLER_SAT: u64 = CHANNEL_SAT - 700_000;
-    let mut world: Guarded = scene::start(cluster, store)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     let payment = world.leave_a_forward_waiting(&path, SAT)?;
-    let backup = back_up(&world)?;
+    let backup = back_up(&world, has_copies)?;
     let newer = open_another_channel(&mut world, &path.bc, SMALLER_SAT)?;
     forward(world, payment, &newer, backup, CHANNEL_SAT + SMALLER_SAT)
 }
 
-fn over_a_channel_that_has_closed(cluster: &Arc<Cluster>, store: Store) -> Result<Lost> {
+fn over_a_channel_that_has_closed(cluster: &Arc<Cluster>, has_copies: bool) -> Result<Lost> {
     const LARGER_SAT: u64 = CHANNEL_SAT + 700_000;
-    let mut world: Guarded = scene::start(cluster, store)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let first = world.open_path()?;
     let path = Path { ab: first.ab, bc: open_another_channel(&mut world, &first.bc, LARGER_SAT)? };
     let payment = world.leave_a_forward_waiting(&path, SAT)?;
-    let backup = back_up(&world)?;
+    let backup = back_up(&world, has_copies)?;
     let mut lost = forward(world, payment, &first.bc, backup, CHANNEL_SAT + LARGER_SAT)?;
     scene::publish_the_close_of_c(&mut lost.world, &first.bc)?;
     lost.world.mine(refunds::BURIED_BLOCKS)?;
@@ -124,22 +129,22 @@ fn over_a_channel_that_has_closed(cluster: &Arc<Cluster>, store: Store) -> Resul
 }
 
 /// The replicas' backups have a later state of C's channel than B's has.
-fn after_two_backups(cluster: &Arc<Cluster>, store: Store) -> Result<Lost> {
-    let mut world: Guarded = scene::start(cluster, store)?;
+fn after_two_backups(cluster: &Arc<Cluster>, has_copies: bool) -> Result<Lost> {
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     let payment = world.leave_a_forward_waiting(&path, SAT)?;
-    let backup = world.b().disk.image();
+    let backup = copy_of_b(&world, has_copies)?;
     world.pay_c(&path.bc, 5_000)?;
-    back_up(&world)?;
+    back_up(&world, has_copies)?;
     forward(world, payment, &path.bc, backup, CHANNEL_SAT - 5_000)
 }
 
 /// The forward goes to D, and B has paid C since the backup.
-fn to_a_third_peer(cluster: &Arc<Cluster>, store: Store) -> Result<Lost> {
-    let (mut world, path, mut other, bd) = start_with_d(cluster, store)?;
+fn to_a_third_peer(cluster: &Arc<Cluster>, has_copies: bool) -> Result<Lost> {
+    let (mut world, path, mut other, bd) = start_with_d(cluster)?;
     swap_in(&mut world, &mut other)?;
     let payment = world.leave_a_forward_waiting(&Path { ab: path.ab, bc: bd }, SAT)?;
-    let backup = back_up(&world)?;
+    let backup = back_up(&world, has_copies)?;
     swap_in(&mut world, &mut other)?;
     world.pay_c(&path.bc, 5_000)?;
     swap_in(&mut world, &mut other)?;
@@ -147,8 +152,8 @@ fn to_a_third_peer(cluster: &Arc<Cluster>, store: Store) -> Result<Lost> {
 }
 
 /// A pays one hash to D over a channel that then closes, and to C over another.
-fn beside_an_orphaned_offer(cluster: &Arc<Cluster>, store: Store) -> Result<Lost> {
-    let (mut world, path, d, bd) = start_with_d(cluster, store)?;
+fn beside_an_orphaned_offer(cluster: &Arc<Cluster>, has_copies: bool) -> Result<Lost> {
+    let (mut world, path, d, bd) = start_with_d(cluster)?;
     world.a.manager.create_channel(world.b().id(), CHANNEL_SAT, 0, 0, None, None).map_err(scene::refused)?;
     closes::mine_until(&mut world, "the channel", |world| {
         Ok(world.a.manager.list_usable_channels().len() == 2
@@ -176,21 +181,22 @@ fn beside_an_orphaned_offer(cluster: &Arc<Cluster>, store: Store) -> Result<Lost
     over(&world, &path.ab, world.c.id(), &path.bc, payment.sat)?;
     world.run_until("the HTLC", |world| world.b().manager.needs_pending_htlc_processing())?;
     world.run_for(Duration::from_secs(1))?;
-    let backup = back_up(&world)?;
+    let backup = back_up(&world, has_copies)?;
     world.books.held.insert(payment.hash, false);
     world.connect_c()?;
     world.run_until("C to get it", |world| {
         world.b().manager.process_pending_htlc_forwards();
         world.books.held[&payment.hash]
     })?;
-    Ok(Lost::at_a_crash(world, payment, backup, 2 * CHANNEL_SAT - 5_000))
+    Lost::at_a_crash(world, payment, backup, 2 * CHANNEL_SAT - 5_000)
 }
 
 impl Lost {
-    fn at_a_crash(mut world: Guarded, payment: Payment, backup: Image, balance_sat: u64) -> Self {
+    fn at_a_crash(mut world: Guarded, payment: Payment, backup: Image, balance_sat: u64) -> Result<Self> {
         world.books.expects_closes = true;
-        let newest = world.crash_b();
-        Self { world, payment, backup, newest, balance_sat }
+        let newest = copy_of_b(&world, !backup.is_empty())?;
+        world.crash_b();
+        Ok(Self { world, payment, backup, newest, balance_sat })
     }
 
     fn recover(mut self) -> Result<Self> {
@@ -298,71 +304,70 @@ impl Lost {
 }
 
 pub fn a_recovery_repeats_none_over_a_newer_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    over_a_newer_channel(cluster, Store::Own)?.recover()?.claim()
+    over_a_newer_channel(cluster, true)?.recover()?.claim()
 }
 
 pub fn a_recovery_repeats_none_over_a_channel_that_has_closed(cluster: &Arc<Cluster>) -> Result<()> {
-    over_a_channel_that_has_closed(cluster, Store::Own)?.recover()?.claim()
+    over_a_channel_that_has_closed(cluster, true)?.recover()?.claim()
 }
 
 pub fn a_recovery_refunds_none_over_a_channel_that_has_moved(cluster: &Arc<Cluster>) -> Result<()> {
-    after_two_backups(cluster, Store::Own)?.recover()?.claim()
+    after_two_backups(cluster, true)?.recover()?.claim()
 }
 
 pub fn a_recovery_refunds_none_beside_an_orphaned_offer(cluster: &Arc<Cluster>) -> Result<()> {
-    beside_an_orphaned_offer(cluster, Store::Own)?.recover()?.claim()
+    beside_an_orphaned_offer(cluster, true)?.recover()?.claim()
 }
 
 pub fn a_recovery_loses_none_that_a_third_peer_fails(cluster: &Arc<Cluster>) -> Result<()> {
-    to_a_third_peer(cluster, Store::Own)?.recover()?.fail()
+    to_a_third_peer(cluster, true)?.recover()?.fail()
 }
 
 pub fn restored_stores_repeat_none_over_a_newer_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    over_a_newer_channel(cluster, Store::Cluster)?.restore_the_cluster()?.claim()
+    over_a_newer_channel(cluster, false)?.restore_the_cluster()?.claim()
 }
 
 pub fn restored_stores_repeat_none_over_a_channel_that_has_closed(cluster: &Arc<Cluster>) -> Result<()> {
-    over_a_channel_that_has_closed(cluster, Store::Cluster)?.restore_the_cluster()?.claim()
+    over_a_channel_that_has_closed(cluster, false)?.restore_the_cluster()?.claim()
 }
 
 pub fn restored_stores_refund_none_that_is_newer_than_both_backups(cluster: &Arc<Cluster>) -> Result<()> {
-    after_two_backups(cluster, Store::Own)?.restore_the_cluster()?.claim()
+    after_two_backups(cluster, true)?.restore_the_cluster()?.claim()
 }
 
 pub fn restored_stores_refund_none_beside_an_orphaned_offer(cluster: &Arc<Cluster>) -> Result<()> {
-    beside_an_orphaned_offer(cluster, Store::Cluster)?.restore_the_cluster()?.claim()
+    beside_an_orphaned_offer(cluster, false)?.restore_the_cluster()?.claim()
 }
 
 pub fn restored_stores_lose_none_that_a_third_peer_fails(cluster: &Arc<Cluster>) -> Result<()> {
-    to_a_third_peer(cluster, Store::Cluster)?.restore_the_cluster()?.fail()
+    to_a_third_peer(cluster, false)?.restore_the_cluster()?.fail()
 }
 
 pub fn whole_images_refund_none_that_is_newer_than_both_backups(cluster: &Arc<Cluster>) -> Result<()> {
-    after_two_backups(cluster, Store::Own)?.start_on_images()?.stop_the_images()?.claim()
+    after_two_backups(cluster, true)?.start_on_images()?.stop_the_images()?.claim()
 }
 
 pub fn whole_images_refund_none_over_a_channel_that_has_moved(cluster: &Arc<Cluster>) -> Result<()> {
-    after_two_backups(cluster, Store::Cluster)?.start_on_images()?.stop_the_images()?.claim()
+    after_two_backups(cluster, false)?.start_on_images()?.stop_the_images()?.claim()
 }
 
 pub fn whole_images_refund_none_beside_an_orphaned_offer(cluster: &Arc<Cluster>) -> Result<()> {
-    beside_an_orphaned_offer(cluster, Store::Cluster)?.start_on_images()?.stop_the_images()?.claim()
+    beside_an_orphaned_offer(cluster, false)?.start_on_images()?.stop_the_images()?.claim()
 }
 
 pub fn whole_images_lose_none_that_a_third_peer_fails(cluster: &Arc<Cluster>) -> Result<()> {
-    to_a_third_peer(cluster, Store::Cluster)?.start_on_images()?.stop_the_images()?.fail()
+    to_a_third_peer(cluster, false)?.start_on_images()?.stop_the_images()?.fail()
 }
 
 pub fn whole_images_repeat_none_over_a_newer_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    let is_lost = over_a_newer_channel(cluster, Store::Cluster)?.start_on_images()?.loses_the_forward()?;
+    let is_lost = over_a_newer_channel(cluster, false)?.start_on_images()?.loses_the_forward()?;
     let outcome = if is_lost { "lost" } else { "kept" };
     open_bug::expect_failure!("ldk-images-repeat-a-forward", outcome, right: "kept", today: "lost");
     Ok(())
 }
 
 pub fn whole_images_repeat_none_over_a_channel_that_has_closed(cluster: &Arc<Cluster>) -> Result<()> {
-    let is_lost =
-        over_a_channel_that_has_closed(cluster, Store::Cluster)?.start_on_images()?.loses_the_forward()?;
+    let is_lost = over_a_channel_that_has_closed(cluster, false)?.start_on_images()?.loses_the_forward()?;
     let outcome = if is_lost { "lost" } else { "kept" };
     open_bug::expect_failure!("ldk-images-repeat-a-forward", outcome, right: "kept", today: "lost");
     Ok(())

@@ -11,18 +11,16 @@ use ldk_rig::{
     local_cluster,
     payments::{self, Hop, Payment},
     scene::{self, Guarded},
-    signing::Store,
     world::CHANNEL_SAT,
 };
-use lightning::{ln::channelmanager::PaymentId, util::persist::KVStoreSync};
+use lightning::{
+    ln::channelmanager::PaymentId, util::config::ChannelConfigUpdate, util::persist::KVStoreSync,
+};
 use quorumwatch_ldk::{Guard, StartError};
 use trace::Op;
 
 fn await_forwarding(world: &mut Guarded) -> Result<()> {
-    world.run_until("forwards to resume", |world| {
-        let channels = world.b().manager.list_channels();
-        channels.iter().all(|end| end.config.is_some_and(|it| it.cltv_expiry_delta < 2016))
-    })
+    world.run_until("forwards to resume", |world| !world.declines_forwards())
 }
 
 /// Its peers get no blocks either, and so choose an expiry that has passed.
@@ -36,7 +34,7 @@ pub fn nor_does_one_that_has_just_heard_of_them(cluster: &Arc<Cluster>) -> Resul
 }
 
 fn forward_while_blind(cluster: &Arc<Cluster>, is_time: fn(&Guarded, u32) -> bool) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     let height = cluster.chain().mine(200)?.height;
     world.run_until("B to hear of the blocks", |world| is_time(world, height))?;
@@ -164,7 +162,7 @@ pub fn that_forward_holds_up_no_close(cluster: &Arc<Cluster>) -> Result<()> {
 }
 
 pub fn an_own_payment_over_a_guarded_channel_waits_for_no_height(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let bc = world.open_path()?.bc;
     world.save_b()?;
     restart_with_no_tip(&mut world)?;
@@ -176,21 +174,32 @@ pub fn an_own_payment_over_a_guarded_channel_waits_for_no_height(cluster: &Arc<C
     world.pay_c(&bc, 5_000)
 }
 
-pub fn a_delta_under_ldks_minimum_comes_back_after_a_decline(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
-    let mut config = world.b().manager.get_current_config();
-    config.channel_config.cltv_expiry_delta = 40;
-    world.b().manager.set_current_config(config);
+/// One of them was under LDK's minimum.
+pub fn a_start_lowers_the_deltas_that_an_earlier_release_has_raised(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
-    world.on(0..5, |replica| Op::ChainOff { replica })?;
-    world.run_until("the decline", |world| world.has_alarm("forwards are declined"))?;
-    world.on(0..5, |replica| Op::ChainOn { replica })?;
-    await_forwarding(&mut world)?;
+    for (hop, peer, own) in [(path.ab, world.a.id(), 72), (path.bc, world.c.id(), 40)] {
+        for raised in [0xc000 + own, 0x8000 + own] {
+            let update =
+                ChannelConfigUpdate { cltv_expiry_delta: Some(raised), ..ChannelConfigUpdate::default() };
+            world
+                .b()
+                .manager
+                .update_partial_channel_config(&peer, &[hop.id], &update)
+                .map_err(scene::refused)?;
+        }
+    }
+    world.commit_b()?;
+    world.replace_b()?;
+    world.connect_b()?;
+    let deltas =
+        [path.ab, path.bc].map(|hop| Some(world.b().channel(hop.id).ok()?.config?.cltv_expiry_delta));
+    ensure!(deltas == [Some(72), Some(48)], "B's deltas are {deltas:?}");
     closes::pay(&mut world, &mut path)
 }
 
 pub fn a_full_channel_whose_peer_is_away_leaves_the_node_idle(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let bc = world.open_path()?.bc;
     (0..15).try_for_each(|_| world.pay_c(&bc, 5_000))?;
     // The guard gets no turn to look until C has gone.
@@ -211,44 +220,45 @@ pub fn a_full_channel_whose_peer_is_away_leaves_the_node_idle(cluster: &Arc<Clus
 
 /// No channel has had an update, so another cluster would take both for openings that it never got.
 pub fn another_clusters_bundle_changes_nothing(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     world.save_b()?;
-    let image = world.crash_b();
+    let image = world.back_up_and_crash_b()?;
     let of_0_5_0: Image =
         image.clone().into_iter().filter(|((namespace, _), _)| namespace != "quorumwatch_home").collect();
-    let [marked, unmarked] = [image, of_0_5_0].map(|image| Arc::new(Disk::holding(image)));
-    local_cluster::run(
+    let unmarked = local_cluster::run(
         |options| options.channels = 0,
         |other, _| {
-            let error = Guard::move_in(&other.node()?, &*marked).err();
+            let error = Guard::move_in(&other.node()?, &Disk::holding(image)).err();
             ensure!(matches!(error, Some(StartError::OtherBundle { .. })), "the move ended with {error:?}");
-            let error = Guard::connect(&other.node()?, marked).err();
-            ensure!(matches!(error, Some(StartError::OtherBundle { .. })), "the start ended with {error:?}");
-            Ok(Guard::connect(&other.node()?, unmarked.clone()).map(drop)?)
+            let source = Disk::holding(of_0_5_0);
+            Guard::move_in(&other.node()?, &source)?;
+            Guard::open(&other.node()?, world.a.keys.clone())?;
+            source.commit();
+            Ok(source.image())
         },
     )?;
-    unmarked.commit();
-    world.restart_b(unmarked.image())?;
+    world.restart_b(unmarked)?;
     closes::pay(&mut world, &mut path)
 }
 
 /// B has yet to read C's `funding_signed`.
 fn open_halfway(cluster: &Arc<Cluster>) -> Result<Guarded> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     world.books.expects_closes = true;
     world.offer_c_a_channel(CHANNEL_SAT, 0)?;
     world.run_peers_to("funding_signed", |world| !world.c.monitors.list_monitors().is_empty())?;
     Ok(world)
 }
 
+/// A node's own store had only a note of it.
 pub fn an_opening_whose_held_funding_is_lost_ends(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world = open_halfway(cluster)?;
-    world.begin_outage()?;
-    world.run_b_until("the funding to be held", |world| !world.b().host.outgoing.lock().is_empty())?;
-    world.b().disk.commit();
-    let image = world.crash_b();
-    world.end_outage()?;
+    world.run_b_until("the funding", |world| !world.books.broadcast_by_b.is_empty())?;
+    world.save_b()?;
+    let mut image = world.back_up_and_crash_b()?;
+    let txid = world.books.broadcast_by_b[0].compute_txid().to_string();
+    image.insert(("quorumwatch_held_fundings".to_owned(), txid), Arc::default());
     world.start_b(image)?;
     world.run_until("the opening to end", |world| world.b().manager.list_channels().is_empty())?;
     ensure!(world.has_alarm("free its coins"), "B was told only {:?}", world.b().notices);
@@ -266,9 +276,9 @@ fn take_held_funding(world: &mut Guarded) -> Result<Option<Transaction>> {
 }
 
 pub fn a_standby_sends_the_funding_that_was_held(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let held = (0..20).find_map(|_| take_held_funding(&mut world).transpose()).context("none was held")??;
-    let store = world.b().store.clone().context("B's store is its own")?;
+    let store = world.store_of_b();
     let key = held.compute_txid().to_string();
     world.run_until("the funding to be stored", |_| {
         store.read("quorumwatch_held_fundings", "", &key).is_ok()
@@ -305,13 +315,16 @@ pub fn an_opening_that_fails_is_not_listed_as_open(cluster: &Arc<Cluster>) -> Re
 
 /// As in a copy of a running node's folder. No HTLC is pending at either moment.
 pub fn an_old_manager_beside_the_newest_records_is_refused(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let bc = world.open_path()?.bc;
     world.pay_c(&bc, 5_000)?;
-    let mut copy = world.b().disk.image();
+    let mut copy = world.back_up_b()?;
     world.pay_c(&bc, 5_000)?;
     copy.extend(
-        world.crash_b().into_iter().filter(|((namespace, _), _)| namespace == quorumwatch_ldk::NAMESPACE),
+        world
+            .back_up_and_crash_b()?
+            .into_iter()
+            .filter(|((namespace, _), _)| namespace == quorumwatch_ldk::NAMESPACE),
     );
     ensure!(!world.try_start_b(copy)?, "B has resumed an old manager");
     Ok(())

@@ -9,7 +9,6 @@ use ldk_rig::{
     by_hand, closes,
     scene::{self, refused},
     services,
-    signing::Store,
 };
 use lightning::{
     ln::msgs::BaseMessageHandler,
@@ -36,7 +35,7 @@ pub fn a_move_that_cannot_retire_the_old_store_leaves_it_as_it_was(cluster: &Arc
 }
 
 pub fn the_node_can_sign_for_every_output_that_is_its_to_sweep(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let mut stock = scene::start::<KeysManager>(cluster)?;
     let with_upfront_script = stock.open_path()?.bc;
     let mut config = services::config();
     config.channel_handshake_config.commit_upfront_shutdown_pubkey = false;
@@ -61,7 +60,7 @@ pub fn the_node_can_sign_for_every_output_that_is_its_to_sweep(cluster: &Arc<Clu
 }
 
 pub fn a_second_greeting_on_an_adopted_channel_proves_nothing(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let mut stock = scene::start::<KeysManager>(cluster)?;
     let unused = stock.open_path()?.bc;
     let mut world = stock.move_in()?;
     let payment = world.pay_from_b(&unused, 5_000)?;

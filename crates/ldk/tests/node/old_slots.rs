@@ -9,13 +9,12 @@ use ldk_rig::{
     closes,
     payments::Hop,
     scene::{self, Guarded},
-    signing::Store,
     world::CHANNEL_SAT,
 };
 use lightning::ln::msgs::{BaseMessageHandler, ChannelMessageHandler, MessageSendEvent};
 
-fn offers_no_more_than_the_slots(cluster: &Arc<Cluster>, store: Store) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, store)?;
+pub fn a_start_gives_an_old_channel_its_slots(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
     let mut config = world.c.manager.get_current_config();
     config.channel_handshake_config.our_max_accepted_htlcs = 483;
     world
@@ -39,12 +38,4 @@ fn offers_no_more_than_the_slots(cluster: &Arc<Cluster>, store: Store) -> Result
     let offered = world.b().channel(hop.id)?.pending_outbound_htlcs.len();
     ensure!(offered == usize::from(ChannelLimits::USUAL.htlcs_each_way), "B offers {offered} HTLCs");
     Ok(())
-}
-
-pub fn a_start_gives_an_old_channel_its_slots(cluster: &Arc<Cluster>) -> Result<()> {
-    offers_no_more_than_the_slots(cluster, Store::Cluster)
-}
-
-pub fn a_start_on_the_nodes_own_store_does_too(cluster: &Arc<Cluster>) -> Result<()> {
-    offers_no_more_than_the_slots(cluster, Store::Own)
 }

@@ -1,11 +1,7 @@
 //! A channel that the node and the cluster do not both have yet.
 
 use std::{
-    iter,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -16,40 +12,44 @@ use ldk_rig::{
     chain,
     payments::Hop,
     scene::{self, Guarded, refused},
-    signing::Store,
     world::{CHANNEL_SAT, PATIENCE},
 };
-use lightning::util::persist::KVStoreSync;
 
 /// A reconnect has LDK say `channel_ready` early, and C sends a commitment on that.
 pub fn no_funding_goes_out_before_the_cluster_has_a_commitment(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     (world.books.takes_zero_conf, world.books.expects_closes) = (true, true);
     world.offer_c_a_channel(CHANNEL_SAT, 1_000_000)?;
     world.run_peers_to("funding_signed", |world| !world.c.monitors.list_monitors().is_empty())?;
     world.begin_outage()?;
     world.run_until("B's monitor", |world| !world.b().monitors.list_monitors().is_empty())?;
+    // As if the outage had come between the monitor's commit and the step.
+    let monitors = &world.b().monitors;
+    monitors.channel_monitor_updated(monitors.list_monitors()[0], 0).map_err(refused)?;
     world.c.disconnect();
     world.b.as_mut().expect("B is on").lose_peer(1);
     world.connect_c()?;
     world.pay_from_c(&Hop::of(&world.c.manager.list_channels()[0])?, 1_000)?;
     world.run_for(Duration::from_millis(300))?;
     ensure!(world.books.broadcast_by_b.is_empty(), "B has funded a channel that the cluster cannot close");
-
-    let image = world.crash_b();
+    let image = world.read_out_b();
+    world.crash_b();
     world.end_outage()?;
     world.start_b(image)
 }
 
 pub fn an_opening_that_never_reached_the_cluster_is_closed(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     world.books.expects_closes = true;
     world.a.manager.create_channel(world.b().id(), CHANNEL_SAT, 0, 0, None, None).map_err(refused)?;
     world
         .run_peers_to("funding_created", |world| world.a.manager.list_channels()[0].funding_txo.is_some())?;
+    world.let_the_guard_work(Duration::from_millis(300));
+    world.await_writes_of_b()?;
     world.begin_outage()?;
-    world.run_until("B's monitor", |world| !world.b().monitors.list_monitors().is_empty())?;
-    let image = world.crash_b();
+    world.run_until("B's monitor", |world| !world.keys_of_b("monitors").is_empty())?;
+    let image = world.read_out_b();
+    world.crash_b();
     world.end_outage()?;
     world.start_b(image)?;
     ensure!(world.b().manager.list_channels().is_empty(), "B has a channel that the cluster does not");
@@ -58,10 +58,10 @@ pub fn an_opening_that_never_reached_the_cluster_is_closed(cluster: &Arc<Cluster
 }
 
 pub fn a_backup_that_lacks_an_unused_channel_is_refused(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let kept = world.open_path()?;
     world.save_b()?;
-    let backup = world.b().disk.image();
+    let backup = world.back_up_b()?;
     let lost = world.open_path()?;
     world.crash_b();
     ensure!(!world.try_start_b(backup.clone())?, "B has started without two funded channels");
@@ -73,33 +73,8 @@ pub fn a_backup_that_lacks_an_unused_channel_is_refused(cluster: &Arc<Cluster>) 
     Ok(())
 }
 
-pub fn a_crash_while_the_first_record_is_written_leaves_a_node_that_starts(
-    cluster: &Arc<Cluster>,
-) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
-    world.offer_c_a_channel(CHANNEL_SAT, 0)?;
-    world.run_peers_to("funding_signed", |world| !world.c.monitors.list_monitors().is_empty())?;
-    let disk = world.b().disk.clone();
-    *disk.delay.lock() = Duration::from_secs(2);
-    // What a start would find at each moment. The cluster is asked first, so the record is never the older.
-    let is_behind = || {
-        let listed = cluster.observer().list(client::ChannelId(0), 1).wait().unwrap_or_default();
-        listed.iter().any(|channel| channel.holder_number.is_some())
-            && disk.list(quorumwatch_ldk::NAMESPACE, "").is_ok_and(|records| records.is_empty())
-    };
-    let is_written = AtomicBool::new(false);
-    thread::scope(|scope| {
-        let watcher = scope.spawn(|| iter::repeat_with(is_behind).find(|is| *is || is_written.load(Relaxed)));
-        let outcome =
-            world.run_b_until("B's monitor", |world| !world.b().monitors.list_monitors().is_empty());
-        is_written.store(true, Relaxed);
-        ensure!(watcher.join().ok() == Some(Some(false)), "the cluster had the commitment before the store");
-        outcome
-    })
-}
-
 pub fn the_static_backup_names_each_peer_also_on_a_new_host(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, folder): (Guarded, _) = (scene::start(cluster, Store::Cluster)?, cluster.node()?.backup);
+    let (mut world, folder): (Guarded, _) = (scene::start(cluster)?, cluster.node()?.backup);
     world.open_path()?;
     let peers = std::collections::BTreeSet::from([world.a.id(), world.c.id()].map(|id| id.to_string()));
     let is_complete = |_: &Guarded| {
@@ -117,7 +92,7 @@ pub fn the_static_backup_names_each_peer_also_on_a_new_host(cluster: &Arc<Cluste
 pub fn a_channel_is_announced_at_the_first_block_after_a_late_signature(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let label = world.offer_path()?;
     world.save_b()?;
     cluster.apply(&ldk_rig::faults::partition(&[trace::Party::Client]))?;
@@ -132,11 +107,13 @@ pub fn a_channel_is_announced_at_the_first_block_after_a_late_signature(
 
 /// A peer ignores an announcement's signatures until it has `channel_ready`, and LDK sends them only once.
 pub fn an_announcement_does_not_overtake_channel_ready(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     world.offer_c_a_channel(CHANNEL_SAT, 0)?;
     world.run_peers_to("funding_signed", |world| !world.c.monitors.list_monitors().is_empty())?;
-    // LDK hears none of the cluster's answers from here, and so lacks the point that its `channel_ready` needs.
+    world.commit_b()?;
     world.b.as_mut().expect("B is on").read_mail()?;
+    world.run_guard_until("B's monitor", |world| !world.keys_of_b("monitors").is_empty())?;
+    // LDK hears none of the cluster's answers from here, and so lacks the point that its `channel_ready` needs.
     let started = Instant::now();
     let funding = loop {
         ensure!(started.elapsed() < PATIENCE, "the funding was never released");

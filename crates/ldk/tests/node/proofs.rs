@@ -10,9 +10,8 @@ use ldk_rig::{
     old_cluster::{self, is_proven_behind},
     payments::Path,
     scene::{self, Guarded},
-    signing::Store,
 };
-use lightning::{ln::msgs::BaseMessageHandler, util::persist::KVStoreSync};
+use lightning::ln::msgs::BaseMessageHandler;
 use quorumwatch_ldk::Notice;
 use trace::Op;
 
@@ -25,9 +24,9 @@ pub fn roll_back(world: &mut Guarded) -> Result<()> {
 
 /// B runs on the old store, and the replicas cannot broadcast.
 fn close_in_ldk(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
-    let (path, image) = old_cluster::go_back(&mut world)?;
-    world.start_b(image)?;
+    let mut world: Guarded = scene::start(cluster)?;
+    let (path, _) = old_cluster::go_back(&mut world)?;
+    world.start_b(Image::new())?;
     world.on(0..5, |replica| Op::ChainOff { replica })?;
     closes::force_close(world.b(), &path.bc)?;
     world.save_b()?;
@@ -60,9 +59,9 @@ pub fn a_proof_that_meets_an_outage_is_not_lost(cluster: &Arc<Cluster>) -> Resul
     await_the_stop(&mut world, &path)
 }
 
-/// The cluster loses the settlement of one payment. B is off, and its own store is current.
+/// The cluster loses the settlement of one payment. B is off, and the copy of its store is current.
 fn lose_one_commitment(cluster: &Arc<Cluster>, is_b_the_payee: bool) -> Result<(Guarded, Path, Image)> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
     let payment = if is_b_the_payee {
@@ -80,8 +79,9 @@ fn lose_one_commitment(cluster: &Arc<Cluster>, is_b_the_payee: bool) -> Result<(
     }
     world.run_until("the settlement", |world| world.has_ended(&payment) && !world.has_htlcs(path.bc.id))?;
     world.save_b()?;
-    let image = world.crash_b();
+    let image = world.back_up_and_crash_b()?;
     roll_back(&mut world)?;
+    old_cluster::await_readiness(&mut world)?;
     Ok((world, path, image))
 }
 
@@ -128,7 +128,7 @@ pub fn an_idle_standby_gets_no_revoked_commitment_closed(cluster: &Arc<Cluster>)
 }
 
 fn close_across_a_restore(cluster: &Arc<Cluster>, before: fn(&mut Guarded) -> Result<()>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     closes::pay(&mut world, &mut path)?;
     world.save_b()?;
@@ -149,7 +149,7 @@ fn close_across_a_restore(cluster: &Arc<Cluster>, before: fn(&mut Guarded) -> Re
 
 /// Only the handler can pass a proof on, so a node must find out that it lacks one long before there is any.
 pub fn a_node_without_the_handler_gets_no_peer_and_no_signature(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     world.save_b()?;
     world.b_identity.has_handler = false;
@@ -172,20 +172,32 @@ pub fn a_node_without_the_handler_gets_no_peer_and_no_signature(cluster: &Arc<Cl
     world.run_until("the payment", |world| world.books.sent.contains(&payment.hash))
 }
 
+pub fn nor_does_one_without_the_watch(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
+    let path = world.open_path()?;
+    world.save_b()?;
+    world.b_identity.has_watch = false;
+    world.replace_b()?;
+    world.connect_b()?;
+    let payment = world.pay_from_b(&path.bc, 5_000)?;
+    world.run_until("an alarm", |world| world.has_alarm("guard.watch") || world.has_ended(&payment))?;
+    world.save_b()?;
+    ensure!(!world.has_ended(&payment), "B has paid");
+    Ok(())
+}
+
 /// One replica's word tells the node of a prune. Here the others are put back to before they had it.
 pub fn a_start_that_does_not_meet_a_prune_is_not_behind(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     closes::pay(&mut world, &mut path)?;
     refunds::order_close(&mut world, &path.bc)?;
     closes::mine_until(&mut world, "the close", |world| world.is_spent(&path.bc))?;
     old_cluster::back_up(&world)?;
     refunds::await_pruning(&mut world, &path.bc)?;
-    world.run_until("B to drop its record", |world| {
-        world.b().disk.list(quorumwatch_ldk::NAMESPACE, "").is_ok_and(|records| records.len() == 1)
-    })?;
-    world.b().disk.commit();
-    let image = world.crash_b();
+    world
+        .run_until("B to drop its record", |world| world.keys_of_b(quorumwatch_ldk::NAMESPACE).len() == 1)?;
+    let image = world.back_up_and_crash_b()?;
     world.on(0..5, |replica| Op::ChainOff { replica })?;
     roll_back(&mut world)?;
     world.start_b(image)?;

@@ -9,7 +9,6 @@ use ldk_rig::{
     disk::Image,
     payments::{self, Hop, Path, Payment},
     scene::{self, Guarded},
-    signing::Store,
 };
 use trace::Op;
 
@@ -84,7 +83,7 @@ pub fn expect_collected(world: &mut Guarded, payment: &Payment) -> Result<()> {
 }
 
 pub fn a_standby_refunds_nothing_that_a_cut_off_node_has_settled(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     let payment = closes::send_held(&mut world, &path, SAT)?;
     world.save_b()?;
@@ -96,7 +95,7 @@ pub fn a_standby_refunds_nothing_that_a_cut_off_node_has_settled(cluster: &Arc<C
 }
 
 pub fn a_standby_does_not_fail_its_own_payment_that_can_be_claimed(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
     let payment = world.pay_from_b(&path.bc, SAT)?;
@@ -121,15 +120,15 @@ fn lose_a_settlement_since(
     cluster: &Arc<Cluster>,
     until_backup: impl FnOnce(&mut Guarded, &Path, &Payment) -> Result<()>,
 ) -> Result<(Guarded, Path, Payment, Image)> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     // Far enough for the payment to outlast C's channel.
     let hops = [(world.b().id(), &path.ab, 1_000), (world.c.id(), &path.bc, SAT * 1000)];
     let payment = payments::send_expiring(&world.a, &hops, &world.c, SAT, 500)?;
     world.books.held.insert(payment.hash, false);
     until_backup(&mut world, &path, &payment)?;
-    let backup = world.crash_b();
-    world.start_b(backup.clone())?;
+    let backup = world.back_up_and_crash_b()?;
+    world.start_b(Image::new())?;
     world.connect_c()?;
     world.run_until("the payment to arrive", |world| world.books.held[&payment.hash])?;
     world.c.claim(payment.preimage);
@@ -181,7 +180,7 @@ pub fn a_backup_from_the_middle_of_a_forward_refunds_nothing(cluster: &Arc<Clust
 pub fn a_backup_from_before_a_forward_does_not_repeat_it_after_the_prune(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     world.offer_c_a_channel(12_000_000, 0)?;
     closes::mine_until(&mut world, "the channel", |world| {
@@ -199,7 +198,7 @@ pub fn a_backup_from_before_a_forward_does_not_repeat_it_after_the_prune(
     world.books.held.insert(payment.hash, false);
     world.run_until("the HTLC", |world| world.b().manager.needs_pending_htlc_processing())?;
     world.run_for(Duration::from_secs(1))?;
-    let backup = world.crash_b();
+    let backup = world.back_up_and_crash_b()?;
     let forward = |world: &mut Guarded| {
         world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
         world.run_until("C to reconnect", |world| {
@@ -212,7 +211,7 @@ pub fn a_backup_from_before_a_forward_does_not_repeat_it_after_the_prune(
         })
     };
 
-    world.start_b(backup.clone())?;
+    world.start_b(Image::new())?;
     forward(&mut world)?;
     ensure!(has_reached_c(&world, &small), "LDK has chosen the larger channel");
     world.run_until("the payment to arrive", |world| world.books.held[&payment.hash])?;
@@ -234,13 +233,13 @@ fn has_reached_c(world: &Guarded, hop: &Hop) -> bool {
 
 /// A is away as B claims, so the channel does not move on, and nothing shows the backup to be old.
 pub fn a_backup_refunds_nothing_that_the_node_has_claimed_since(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     let payment = payments::send_to_b(&world, &path.ab, SAT)?;
     closes::hold(&mut world, &payment)?;
     world.save_b()?;
-    let backup = world.crash_b();
-    world.start_b(backup.clone())?;
+    let backup = world.back_up_and_crash_b()?;
+    world.start_b(Image::new())?;
     world.b().claim(payment.preimage);
     world.run_until("the preimage to be saved", |world| {
         world.record(&path.ab).is_ok_and(|record| record.preimages().next().is_some())
@@ -258,12 +257,12 @@ pub fn a_backup_refunds_nothing_that_the_node_has_claimed_since(cluster: &Arc<Cl
 pub fn a_backup_does_not_fail_an_own_payment_that_a_pruned_channel_has_paid(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     let payment = world.pay_from_b(&path.bc, SAT)?;
     closes::hold(&mut world, &payment)?;
     world.save_b()?;
-    let backup = world.b().disk.image();
+    let backup = world.back_up_b()?;
     world.c.claim(payment.preimage);
     world.run_until("C to be paid", |world| world.has_ended(&payment) && !world.has_htlcs(path.bc.id))?;
     world.crash_b();
@@ -284,7 +283,7 @@ pub fn a_backup_does_not_fail_an_own_payment_that_a_pruned_channel_has_paid(
 
 /// No crash leaves the cluster with a step whose commit is lost. Here the commit is taken away.
 pub fn the_clusters_own_store_is_refused_if_it_lacks_a_step(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     let payment = closes::send_held(&mut world, &path, SAT)?;
     world.save_b()?;

@@ -10,13 +10,12 @@ use lab::Cluster;
 use ldk_rig::{
     by_hand, closes,
     scene::{self, Guarded},
-    signing::Store,
     world::PATIENCE,
 };
 use lightning::ln::msgs::{ChannelMessageHandler, MessageSendEvent, UpdateFulfillHTLC};
 
 pub fn a_fulfil_that_is_repeated_late_is_claimed_once(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
     let payment = closes::send_held(&mut world, &path, 10_000)?;

@@ -11,10 +11,8 @@ use ldk_rig::{
     old_cluster::{self, is_proven_behind},
     payments::{self, Hop, Path},
     scene::{self, Guarded},
-    signing::Store,
 };
 use lightning::{chain::channelmonitor::Balance, ln::channelmanager::PaymentId, util::persist::KVStoreSync};
-use quorumwatch_ldk::ClusterStore;
 use trace::Op;
 
 use crate::{
@@ -22,12 +20,8 @@ use crate::{
     images::{hear_an_adopted_proof, is_told_to_stop},
 };
 
-fn store_of_b(world: &Guarded) -> Result<ClusterStore> {
-    world.b().store.clone().context("B has its own store")
-}
-
-fn guarded(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, Path)> {
-    let mut world: Guarded = scene::start(cluster, store)?;
+fn guarded(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     Ok((world, path))
 }
@@ -37,7 +31,7 @@ fn start_on_images((mut world, path): (Guarded, Path)) -> Result<(Guarded, Path)
     world.save_b()?;
     old_cluster::back_up(&world)?;
     (0..5).try_for_each(|_| world.pay_c(&path.bc, 5_000))?;
-    store_of_b(&world)?.write("app", "", "invoice", vec![1])?;
+    world.store_of_b().write("app", "", "invoice", vec![1])?;
     world.crash_b();
     old_cluster::swap_in_images(&mut world)?;
     old_cluster::await_readiness(&mut world)?;
@@ -49,7 +43,7 @@ fn start_on_images((mut world, path): (Guarded, Path)) -> Result<(Guarded, Path)
 pub fn a_node_that_has_read_an_image_stops_and_closes_nothing_on_the_real_disks(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
-    let (mut world, path) = start_on_images(guarded(cluster, Store::Cluster)?)?;
+    let (mut world, path) = start_on_images(guarded(cluster)?)?;
     let greeting = by_hand::rehearse(&world.c, world.b())?;
     world.b().handler.handle_channel_reestablish(world.c.id(), &greeting);
     world.run_until("the alarm", |world| world.has_alarm("is proven to be behind"))?;
@@ -58,18 +52,18 @@ pub fn a_node_that_has_read_an_image_stops_and_closes_nothing_on_the_real_disks(
     world.b.as_mut().context("B is off")?.notices.clear();
     old_cluster::bring_real_disks_back(&mut world)?;
     world.run_until("B to stop", is_told_to_stop)?;
-    ensure!(store_of_b(&world)?.write("app", "", "later", vec![2]).is_err(), "B writes on top of the image");
+    ensure!(world.store_of_b().write("app", "", "later", vec![2]).is_err(), "B writes on top of the image");
     world.run_for(Duration::from_secs(2))?;
     ensure!(!world.record(&path.bc)?.is_closing(), "B has closed a healthy channel");
     let image = world.crash_b();
     world.start_b(image.clone())?;
-    ensure!(store_of_b(&world)?.read("app", "", "invoice").is_ok(), "B has lost a confirmed write");
+    ensure!(world.store_of_b().read("app", "", "invoice").is_ok(), "B has lost a confirmed write");
     world.connect_b()?;
     world.pay_c(&path.bc, 5_000)
 }
 
 pub fn a_current_node_starts_again_after_a_rollback_under_it(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, path) = guarded(cluster, Store::Own)?;
+    let (mut world, path) = guarded(cluster)?;
     old_cluster::back_up(&world)?;
     world.pay_c(&path.bc, 5_000)?;
     old_cluster::swap_in_images(&mut world)?;
@@ -87,7 +81,7 @@ pub fn a_node_that_has_run_on_images_signs_no_old_commitment_on_the_real_disks(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
     let (mut world, path) = start_on_images(adopt(cluster)?)?;
-    store_of_b(&world)?.write("app", "", "started", vec![1])?;
+    world.store_of_b().write("app", "", "started", vec![1])?;
     world.crash_b();
     old_cluster::bring_real_disks_back(&mut world)?;
     world.start_b(Image::new())?;
@@ -120,11 +114,11 @@ pub fn an_adopted_channel_waits_for_its_peers_proof(cluster: &Arc<Cluster>) -> R
 }
 
 pub fn a_channel_that_the_images_lack_stops_them(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, _) = guarded(cluster, Store::Own)?;
+    let (mut world, _) = guarded(cluster)?;
     old_cluster::back_up(&world)?;
     let new = world.open_path()?;
     world.pay_c(&new.bc, 5_000)?;
-    let image = world.crash_b();
+    let image = world.back_up_and_crash_b()?;
     old_cluster::swap_in_images(&mut world)?;
     old_cluster::await_readiness(&mut world)?;
     ensure!(world.start_b(image).is_err(), "B has started on a cluster that is behind");
@@ -133,20 +127,20 @@ pub fn a_channel_that_the_images_lack_stops_them(cluster: &Arc<Cluster>) -> Resu
 
 /// No channel has moved, so no proof exists.
 pub fn a_rollback_under_a_node_takes_nothing_from_its_store(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, _) = guarded(cluster, Store::Cluster)?;
+    let (mut world, _) = guarded(cluster)?;
     world.save_b()?;
     old_cluster::back_up(&world)?;
-    store_of_b(&world)?.write("app", "", "invoice", vec![1])?;
+    world.store_of_b().write("app", "", "invoice", vec![1])?;
     old_cluster::swap_in_images(&mut world)?;
-    store_of_b(&world)?.write("app", "", "later", vec![2])?;
+    world.store_of_b().write("app", "", "later", vec![2])?;
     world.replace_b()?;
     expect_keys(&world, &["invoice", "later"])
 }
 
 pub fn rolling_reboots_have_the_node_fetch_no_large_value(cluster: &Arc<Cluster>) -> Result<()> {
     const BYTES: usize = 1 << 20;
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
-    let store = store_of_b(&world)?;
+    let mut world: Guarded = scene::start(cluster)?;
+    let store = world.store_of_b();
     store.write("app", "", "large", rand::random_iter().take(BYTES).collect())?;
     for replica in 0..3 {
         [Op::PowerOff { replica }, Op::Start { replica }].iter().try_for_each(|op| cluster.apply(op))?;
@@ -158,13 +152,13 @@ pub fn rolling_reboots_have_the_node_fetch_no_large_value(cluster: &Arc<Cluster>
 }
 
 fn expect_keys(world: &Guarded, keys: &[&str]) -> Result<()> {
-    let store = store_of_b(world)?;
+    let store = world.store_of_b();
     keys.iter().try_for_each(|key| store.read("app", "", key).map(drop).context(format!("B has lost {key}")))
 }
 
 /// Enough for a snapshot, after which the ids of all earlier pages are used again.
 fn write_much(world: &Guarded) -> Result<()> {
-    let store = store_of_b(world)?;
+    let store = world.store_of_b();
     for _ in 0..160 {
         store.write("app", "", "noise", rand::random_iter().take(30_000).collect())?;
     }
@@ -180,7 +174,7 @@ pub fn an_idle_node_puts_its_store_back_and_the_real_disks_may_return(cluster: &
     old_cluster::swap_in_images(&mut world)?;
     world.run_until("the alarm", |world| world.has_alarm("puts its store back"))?;
     world.pay_c(&path.bc, 5_000)?;
-    store_of_b(&world)?.write("app", "", "later", vec![2])?;
+    world.store_of_b().write("app", "", "later", vec![2])?;
     old_cluster::bring_real_disks_back(&mut world)?;
     world.save_b()?;
     world.replace_b()?;
@@ -246,7 +240,7 @@ pub fn a_long_run_on_images_hides_no_fork(cluster: &Arc<Cluster>) -> Result<()> 
 
 fn outlast_the_trial_on_images(cluster: &Arc<Cluster>) -> Result<Guarded> {
     let (world, _) = run_long_on_images(cluster)?;
-    let store = store_of_b(&world)?;
+    let store = world.store_of_b();
     (0..512).try_for_each(|_| store.write("app", "", "noise", Vec::new()))?;
     write_much(&world)?;
     Ok(world)
@@ -290,15 +284,15 @@ pub fn the_real_disks_end_the_doubt_of_an_adopted_proof(cluster: &Arc<Cluster>) 
 /// No channel moves, so nothing else ends the trial.
 pub fn removals_free_room_after_a_blackout(cluster: &Arc<Cluster>) -> Result<()> {
     const QUOTA: usize = 16 << 20;
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let noise = || rand::random_iter().take(QUOTA / 5).collect::<Vec<u8>>();
     (0..4).try_for_each(|key| {
-        store_of_b(&world)?.write("app", "", &format!("old{key}"), noise()).context("a write")
+        world.store_of_b().write("app", "", &format!("old{key}"), noise()).context("a write")
     })?;
     world.crash_b();
     old_cluster::black_out(&mut world)?;
     world.start_b(Image::new())?;
-    let store = store_of_b(&world)?;
+    let store = world.store_of_b();
     store.set_quota(QUOTA as u64);
     (0..4).try_for_each(|key| store.remove("app", "", &format!("old{key}"), false))?;
     for key in 0..4 {

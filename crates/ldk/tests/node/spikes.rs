@@ -4,10 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use lab::Cluster;
-use ldk_rig::{
-    scene::{self, Guarded},
-    signing::Store,
-};
+use ldk_rig::scene::{self, Guarded};
 
 use crate::{adopted_backups::adopt, images::open_a_guarded_channel};
 
@@ -32,7 +29,7 @@ pub fn an_adopted_channels_commitment_pays_its_way(cluster: &Arc<Cluster>) -> Re
 }
 
 pub fn a_guarded_channel_follows_its_peers_floor(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let bc = world.open_path()?.bc;
     raise_fees(&mut world, SPIKE)?;
     world.pay_c(&bc, 50_000)?;

@@ -10,7 +10,7 @@ use ldk_rig::{
     node::Node,
     payments::{Hop, Path},
     scene::{self, Guarded, refused},
-    signing::{Signing, Store},
+    signing::Signing,
 };
 use lightning::{ln::funding::SpliceContribution, util::config::UserConfig};
 
@@ -27,7 +27,7 @@ fn splice_out(cluster: &Cluster, node: &Node<impl Signing>, hop: &Hop) -> Result
 }
 
 fn start(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     closes::pay(&mut world, &mut path)?;
     Ok((world, path))

@@ -9,7 +9,6 @@ use ldk_rig::{
     closes, faults,
     payments::{self, Path},
     scene::{self, Guarded},
-    signing::Store,
 };
 use lightning::util::{persist::KVStore, ser::Writeable};
 use trace::{Op, Party};
@@ -23,13 +22,13 @@ fn monitor_bytes(world: &Guarded, path: &Path) -> Result<usize> {
 }
 
 pub fn blocks_during_an_outage_do_not_fill_the_store(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     route(&mut world, &mut path, 200)?;
     world.save_b()?;
     // Each monitor and its updates count five times its size at most, and the two have the same.
     let quota = 40 * monitor_bytes(&world, &path)?;
-    world.b().store.as_ref().context("B has its own store")?.set_quota(quota as u64);
+    world.store_of_b().set_quota(quota as u64);
     cluster.apply(&faults::partition(&[Party::Client]))?;
     world.mine(1)?;
     world.mine(200)?;
@@ -43,8 +42,8 @@ pub fn blocks_during_an_outage_do_not_fill_the_store(cluster: &Arc<Cluster>) -> 
 }
 
 pub fn writes_that_wait_count_as_much_as_saved_ones(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
-    let store = world.b().store.clone().context("B has its own store")?;
+    let mut world: Guarded = scene::start(cluster)?;
+    let store = world.store_of_b();
     store.set_quota(16 << 20);
     cluster.apply(&faults::partition(&[Party::Client]))?;
     let writes: Vec<_> =
@@ -58,7 +57,7 @@ pub fn writes_that_wait_count_as_much_as_saved_ones(cluster: &Arc<Cluster>) -> R
 }
 
 pub fn a_monitor_grows_by_at_most_169_bytes_for_a_lone_payment(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let mut path = world.open_path()?;
     (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
     let before = monitor_bytes(&world, &path)?;
@@ -77,12 +76,12 @@ pub fn a_monitor_grows_by_at_most_169_bytes_for_a_lone_payment(cluster: &Arc<Clu
 
 /// B's commit follows writes that take the cluster far longer to save than a step does.
 pub fn no_step_sets_out_before_its_commit_is_saved(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     world.save_b()?;
     let number = |world: &Guarded| world.record(&path.bc).ok()?.newest()?.counterparty_number();
     let before = number(&world).context("the cluster has no commitment")?;
-    let store = world.b().store.clone().context("B has its own store")?;
+    let store = world.store_of_b();
     let noise = || rand::random_iter().take(30_000).collect::<Vec<u8>>();
     let values: Vec<_> = (0..2_000).map(|_| noise()).collect();
     let mut writes: Vec<_> = values
@@ -99,7 +98,7 @@ pub fn no_step_sets_out_before_its_commit_is_saved(cluster: &Arc<Cluster>) -> Re
 
 /// LDK fails a payment that is waiting for its turn as soon as the channel closes. A standby would still send it.
 pub fn a_failure_that_is_not_saved_is_in_doubt(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let bc = world.open_path()?.bc;
     world.pay_from_b(&bc, 5_000)?;
     let waiting = world.pay_from_b(&bc, 6_000)?;

@@ -8,7 +8,6 @@ use ldk_rig::{
     closes,
     payments::{Hop, Path},
     scene::{self, Guarded},
-    signing::Store,
 };
 use trace::Op;
 
@@ -16,8 +15,8 @@ fn is_unasked(world: &Guarded, hop: &Hop) -> Option<bool> {
     Some(world.record(hop).ok()?.seal.as_ref()?.intent.is_unasked())
 }
 
-fn start(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, Path)> {
-    let mut world: Guarded = scene::start(cluster, store)?;
+fn start(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     world.save_b()?;
     world.books.expects_closes = true;
@@ -26,7 +25,7 @@ fn start(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, Path)> {
 
 /// C never answers an HTLC that is too small for an output.
 pub fn a_close_that_ldk_begins_at_a_block_is_no_order(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, path) = start(cluster, Store::Cluster)?;
+    let (mut world, path) = start(cluster)?;
     let payment = world.pay_from_b(&path.bc, 100)?;
     closes::hold(&mut world, &payment)?;
     world.save_b()?;
@@ -43,14 +42,15 @@ pub fn a_close_that_ldk_begins_at_a_block_is_no_order(cluster: &Arc<Cluster>) ->
 }
 
 pub fn a_peers_error_is_no_order_after_a_crash(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, path) = start(cluster, Store::Own)?;
+    let (mut world, path) = start(cluster)?;
     world.begin_outage()?;
     closes::force_close(&world.a, &path.ab)?;
     // A's own commitment stays out of the mempool.
     world.a.send()?;
     world.run_b_until("A's error", |world| world.b().channel(path.ab.id).is_err())?;
     world.run_b_for(Duration::from_millis(300))?;
-    let image = world.crash_b();
+    let image = world.read_out_b();
+    world.crash_b();
     world.end_outage()?;
     world.start_b(image)?;
     world.run_until("the freeze", |world| {
@@ -62,7 +62,7 @@ pub fn a_peers_error_is_no_order_after_a_crash(cluster: &Arc<Cluster>) -> Result
 }
 
 pub fn a_peers_error_is_no_order_though_no_replica_knows_the_height(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, path) = start(cluster, Store::Cluster)?;
+    let (mut world, path) = start(cluster)?;
     world.on(0..5, |replica| Op::Kill { replica })?;
     world.on(0..5, |replica| Op::ChainOff { replica })?;
     world.on(0..5, |replica| Op::Start { replica })?;
@@ -78,7 +78,7 @@ pub fn a_peers_error_is_no_order_though_no_replica_knows_the_height(cluster: &Ar
 
 /// A funded the channel, so it has to propose the fee.
 pub fn a_close_that_a_peer_stalls_is_no_order(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, path) = start(cluster, Store::Cluster)?;
+    let (mut world, path) = start(cluster)?;
     world.a.manager.close_channel(&path.ab.id, &world.b().id()).map_err(scene::refused)?;
     world.a.send()?;
     world.run_b_until("B's shutdown", |world| world.a.has_mail())?;
@@ -91,7 +91,7 @@ pub fn a_close_that_a_peer_stalls_is_no_order(cluster: &Arc<Cluster>) -> Result<
 }
 
 pub fn only_a_close_that_the_node_orders_is_paid_for_at_any_price(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
     world.save_b()?;
     world.books.expects_closes = true;
@@ -107,11 +107,12 @@ pub fn only_a_close_that_the_node_orders_is_paid_for_at_any_price(cluster: &Arc<
 }
 
 pub fn an_order_outlives_a_crash(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, path) = start(cluster, Store::Own)?;
+    let (mut world, path) = start(cluster)?;
     world.begin_outage()?;
     closes::force_close(world.b(), &path.bc)?;
-    world.b().commit()?;
-    let image = world.crash_b();
+    world.run_b_for(Duration::from_millis(300))?;
+    let image = world.read_out_b();
+    world.crash_b();
     world.end_outage()?;
     world.start_b(image)?;
     world.run_until("the order", |world| is_unasked(world, &path.bc) == Some(false))

@@ -8,7 +8,6 @@ use ldk_rig::{
     closes, faults,
     payments::Hop,
     scene::{self, Guarded, refused},
-    signing::Store,
     world::World,
 };
 use lightning::{
@@ -55,7 +54,7 @@ fn agree(world: &mut Guarded, bc: &Hop) -> Result<()> {
 }
 
 pub fn a_close_outlasts_an_outage_that_holds_its_last_update(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let bc = world.open_path()?.bc;
     let payment = world.pay_from_b(&bc, 5_000)?;
     closes::hold(&mut world, &payment)?;
@@ -72,9 +71,9 @@ pub fn a_close_outlasts_an_outage_that_holds_its_last_update(cluster: &Arc<Clust
     close_after_the_outage(&mut world, &bc)
 }
 
-/// The monitor is saved, so B's timer runs while its last revocation waits for the cluster.
+/// B is the payee, and its last revocation waits for the cluster.
 pub fn a_close_outlasts_an_outage_that_holds_its_last_step(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let funded_by_peer = world.open_path()?.ab;
     mem::swap(&mut world.a, &mut world.c);
     let payment = world.pay_from_c(&funded_by_peer, 5_000)?;
@@ -94,14 +93,14 @@ pub fn a_close_outlasts_an_outage_that_holds_its_last_step(cluster: &Arc<Cluster
 }
 
 pub fn an_adopted_channels_close_outlasts_an_outage(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut stock: World<KeysManager> = scene::start(cluster, Store::Own)?;
+    let mut stock: World<KeysManager> = scene::start(cluster)?;
     let bc = stock.open_path()?.bc;
     close_in_an_outage(&mut stock.move_in()?, &bc)
 }
 
 /// The peer is the funder, so B is asked for no signature.
 pub fn a_close_outlasts_an_outage_that_holds_its_shutdown(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut world: Guarded = scene::start(cluster)?;
     let funded_by_peer = world.open_path()?.ab;
     mem::swap(&mut world.a, &mut world.c);
     close_in_an_outage(&mut world, &funded_by_peer)

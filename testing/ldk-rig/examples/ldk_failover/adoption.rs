@@ -55,11 +55,7 @@ pub fn check(cluster: &Arc<Cluster>, scratch: &Path, verbose: bool) -> Result<()
     network.router = None;
     let again = Guard::move_in(&cluster.node()?, &*files).err();
     ensure!(matches!(again, Some(StartError::Moved)), "moving in again ended with {again:?}");
-    let from_files = Guard::connect(&cluster.node()?, files).err();
-    ensure!(
-        matches!(from_files, Some(StartError::Moved)),
-        "starting from the files ended with {from_files:?}"
-    );
+
     println!(
         "A stock node moved in. Its {CHANNELS} channels went on under its own keys, and {CHANNELS} new ones are guarded. Both kinds close."
     );

@@ -125,8 +125,7 @@ impl<S: Signer> App<S> {
                     Report::Held.send();
                     return Ok(());
                 }
-                guard.inspect(|guard| guard.save_preimage(preimage));
-                manager.claim_funds(preimage);
+                self.claim(preimage);
             }
             Event::PaymentClaimed { payment_hash, .. } => Report::Claimed(payment_hash.0).send(),
             Event::PaymentSent { payment_hash, .. } => Report::Sent(payment_hash.0).send(),
@@ -157,6 +156,13 @@ impl<S: Signer> App<S> {
             _ => {}
         }
         Ok(())
+    }
+
+    fn claim(&self, preimage: PaymentPreimage) {
+        match &self.node.guard {
+            Some(guard) => guard.claim(preimage),
+            None => self.node.manager.claim_funds(preimage),
+        }
     }
 
     fn offer_next(&self, peer: PublicKey) -> Result<()> {
@@ -218,7 +224,7 @@ impl<S: Signer> App<S> {
             Command::Hold => *self.held.lock() = Some(Vec::new()),
             Command::ClaimHeld => {
                 let held = self.held.lock().take();
-                held.into_iter().flatten().for_each(|preimage| manager.claim_funds(preimage));
+                held.into_iter().flatten().for_each(|preimage| self.claim(preimage));
             }
             Command::Close { is_adopted, is_forced } => self.close(is_adopted, is_forced)?,
             Command::WriteLargeValues { bytes } => {

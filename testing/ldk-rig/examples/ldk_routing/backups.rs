@@ -1,4 +1,4 @@
-//! B's store goes back to just before a forward, as after a failover to a database replica that lags.
+//! B's store goes back to just before a forward, as when an old backup is moved in.
 
 use std::time::Duration;
 
@@ -37,7 +37,7 @@ pub fn of_ldk_alone(world: &mut World<Guard>) -> Result<()> {
 fn crash_after_forwarding(world: &mut World<Guard>, path: &Path) -> Result<(Payment, Image, Image)> {
     let payment = payments::send(world, path, SAT)?;
     world.run_until("the HTLC to be locked in", |world| world.b().manager.needs_pending_htlc_processing())?;
-    let backup = world.b().disk.image();
+    let backup = world.back_up_b()?;
     // C's mail alone may be gossip.
     world.run_b_until("B to sign for the forward", |world| {
         let record = world.record(&path.bc);
@@ -45,7 +45,7 @@ fn crash_after_forwarding(world: &mut World<Guard>, path: &Path) -> Result<(Paym
             record.is_ok_and(|it| it.newest().is_some_and(|it| it.counterparty_number() > Some(0)));
         is_signed && world.c.has_mail()
     })?;
-    Ok((payment, backup, world.crash_b()))
+    Ok((payment, backup, world.back_up_and_crash_b()?))
 }
 
 fn refuse_and_recover(world: &mut World<Guard>, path: &Path, payment: &Payment, backup: Image) -> Result<()> {

@@ -52,6 +52,7 @@ pub fn across_an_outage(world: &mut World<Guard>) -> Result<()> {
 fn open_and_pay(world: &mut World<Guard>) -> Result<Path> {
     let mut path = world.open_path()?;
     closes::pay(world, &mut path)?;
+    world.save_b()?;
     world.books.expects_closes = true;
     Ok(path)
 }

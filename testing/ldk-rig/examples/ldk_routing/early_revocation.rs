@@ -5,9 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use bitcoin::secp256k1::{PublicKey, Secp256k1};
 use ldk_rig::{
-    chain, closes,
+    chain, closes, faults,
     node::Node,
     payments::{self, Hop, Path},
+    scene::refused,
     signing::Signing,
     world::World,
 };
@@ -19,6 +20,7 @@ use lightning::{
     sign::{ChannelSigner, KeysManager, SignerProvider},
 };
 use quorumwatch_ldk::{Guard, Notice};
+use trace::{Op, Party};
 
 const SAT: u64 = 1_000_000;
 const FIRST_INDEX: u64 = (1 << 48) - 1;
@@ -62,7 +64,7 @@ impl Lie {
     /// LDK asks its signer for nothing while a monitor is being written, nor once the peer has hung up.
     pub fn tell_during_a_write(&self, b: &Node<impl Signing>) -> Result<()> {
         self.tell_to(&*b.manager)?;
-        b.commit()
+        finish_writes(b)
     }
 
     pub fn tell_to(&self, b: &dyn ChannelMessageHandler) -> Result<()> {
@@ -72,6 +74,18 @@ impl Lie {
         b.peer_disconnected(self.liar);
         Ok(())
     }
+}
+
+/// A guarded B is cut off meanwhile. To LDK it is as if that had come just after each commit, and before its step.
+fn finish_writes(b: &Node<impl Signing>) -> Result<()> {
+    b.commit()?;
+    for (id, updates) in b.monitors.list_pending_monitor_updates() {
+        updates
+            .into_iter()
+            .try_for_each(|update| b.monitors.channel_monitor_updated(id, update))
+            .map_err(refused)?;
+    }
+    Ok(())
 }
 
 /// B takes in its next mail, and starts to write its monitor.
@@ -92,10 +106,11 @@ fn ask_for_a_forward<S: Signing>(world: &mut World<S>, path: &Path) -> Result<bo
     world.forward_for(TO_SETTLE)?;
     let c_had = world.c.channel(path.bc.id)?.inbound_capacity_msat / 1000;
 
+    world.cluster.apply(&faults::partition(&[Party::Client]))?;
     payments::send(world, path, SAT)?;
     let b = deliver_to_b(world)?;
     b.lose_peer(0);
-    b.commit()?;
+    finish_writes(b)?;
     world.a.disconnect();
     world.turn_of_b()?;
 
@@ -103,6 +118,7 @@ fn ask_for_a_forward<S: Signing>(world: &mut World<S>, path: &Path) -> Result<bo
     let lie = Lie::by(&world.a, &path.ab)?;
     world.c.claim(small.preimage);
     lie.tell_during_a_write(deliver_to_b(world)?)?;
+    world.cluster.apply(&Op::Heal)?;
 
     world.books.expects_closes = true;
     world.forward_for(Duration::from_secs(2))?;
@@ -124,10 +140,11 @@ pub fn for_refund(world: &mut World<Guard>) -> Result<()> {
     let path = world.open_path()?;
     let payment = closes::send_held(world, &path, SAT)?;
     world.forward_for(TO_SETTLE)?;
+    world.cluster.apply(&faults::partition(&[Party::Client]))?;
     world.c.manager.fail_htlc_backwards(&payment.hash);
     let b = deliver_to_b(world)?;
     b.lose_peer(1);
-    b.commit()?;
+    finish_writes(b)?;
     world.c.disconnect();
     world.turn_of_b()?;
 
@@ -135,6 +152,7 @@ pub fn for_refund(world: &mut World<Guard>) -> Result<()> {
     let lie = Lie::by(&world.c, &path.bc)?;
     world.books.expects_closes = true;
     lie.tell_during_a_write(world.b())?;
+    world.cluster.apply(&Op::Heal)?;
     world.forward_for(Duration::from_secs(2))?;
     ensure!(!world.books.failed.contains(&payment.hash), "B refunded on a commitment that it never signed");
     expect_close(world, &path.bc)?;

@@ -2,28 +2,26 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use ldk_rig::{
     closes, faults,
     payments::{self, EXPIRY_BLOCKS, Path},
     world::World,
 };
 use lightning::util::persist::{KVStoreSync, NETWORK_GRAPH_PERSISTENCE_KEY as GRAPH};
-use quorumwatch_ldk::{ClusterStore, Guard, Notice};
+use quorumwatch_ldk::{Guard, Notice};
 use trace::{Op, Party};
 
 const QUOTA_BYTES: u64 = 8 << 20;
-
-fn store_of_b(world: &World<Guard>) -> Result<ClusterStore> {
-    world.b().store.clone().context("B has a store of its own")
-}
 
 fn has_alarm(world: &World<Guard>, about: &str) -> bool {
     world.b().notices.iter().any(|notice| matches!(notice, Notice::Alarm { text } if text.contains(about)))
 }
 
 fn expect_a_declined_forward(world: &mut World<Guard>, path: &Path) -> Result<()> {
-    world.run_until("B to decline forwards", |world| has_alarm(world, "forwards are declined"))?;
+    world.run_until("B to decline forwards", |world| {
+        world.declines_forwards() && has_alarm(world, "forwards are declined")
+    })?;
     let hash = payments::send(world, path, 10_000)?.hash;
     world.run_until("the payment", |world| {
         world.books.failed.contains(&hash) || world.books.sent.contains(&hash)
@@ -33,10 +31,7 @@ fn expect_a_declined_forward(world: &mut World<Guard>, path: &Path) -> Result<()
 }
 
 fn expect_forwards_again(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
-    world.run_until("B to ask its own delta again", |world| {
-        let delta = world.b().channel(path.bc.id).ok().and_then(|channel| channel.config);
-        delta.is_some_and(|config| u32::from(config.cltv_expiry_delta) == EXPIRY_BLOCKS)
-    })?;
+    world.run_until("B to forward again", |world| !world.declines_forwards())?;
     closes::pay(world, path)?;
     let onward = world.cluster.observer().read(world.cluster_id(&path.bc)?).wait()?;
     let delta = onward.expiry_deltas.of(channel::PaymentHash([0; 32]), 0);
@@ -46,7 +41,7 @@ fn expect_forwards_again(world: &mut World<Guard>, path: &mut Path) -> Result<()
 
 pub fn full_store(world: &mut World<Guard>) -> Result<()> {
     let mut path = world.open_path()?;
-    let store = store_of_b(world)?;
+    let store = world.store_of_b();
     store.set_quota(QUOTA_BYTES);
     let mut keys = Vec::new();
     let mut fill = |bytes, most| {
@@ -70,7 +65,6 @@ pub fn full_store(world: &mut World<Guard>) -> Result<()> {
     Ok(())
 }
 
-/// A standby has to undo what the node before it did.
 pub fn blind_cluster(world: &mut World<Guard>) -> Result<()> {
     let mut path = world.open_path()?;
     (0..5).try_for_each(|replica| world.cluster.apply(&Op::ChainOff { replica }))?;
@@ -97,8 +91,8 @@ pub fn without_waiting(world: &mut World<Guard>) -> Result<()> {
     world.cluster.apply(&faults::partition(&[Party::Client]))?;
     std::thread::sleep(faults::OUTAGE);
     let graph = vec![7; 4 << 20];
-    store_of_b(world)?.write("", "", GRAPH, graph.clone())?;
-    ensure!(store_of_b(world)?.read("", "", GRAPH)? == graph, "B does not read the graph that it wrote");
+    world.store_of_b().write("", "", GRAPH, graph.clone())?;
+    ensure!(world.store_of_b().read("", "", GRAPH)? == graph, "B does not read the graph that it wrote");
     world.mine(5)?;
     world.await_announcement(channels)?;
 

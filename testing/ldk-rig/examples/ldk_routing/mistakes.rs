@@ -1,7 +1,5 @@
 //! What an operator or a peer can get wrong, and what B does about it.
 
-use std::sync::Arc;
-
 use anyhow::{Context, Result, anyhow, ensure};
 use ldk_rig::{
     crashes,
@@ -16,7 +14,7 @@ use lightning::{
     types::features::InitFeatures,
     util::config::UserConfig,
 };
-use quorumwatch_ldk::{Guard, NAMESPACE, Notice, StartError};
+use quorumwatch_ldk::{Guard, Notice, StartError};
 
 pub fn all(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
     channel_without_anchors(world).context("opening a channel without anchors")?;
@@ -58,11 +56,11 @@ fn borrowed_funding(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
     (world.books.false_funding, world.books.expects_closes) = (Some(funding), true);
     let opened = world.c.manager.create_channel(world.b().id(), CHANNEL_SAT, 0, 0, None, None);
     opened.map_err(|cause| anyhow!("{cause:?}"))?;
-    world.run_until("the offer to be saved", |world| {
-        world.cluster_ids(&path.ab).is_ok_and(|ids| ids.len() == 2)
+    world.run_until("B to refuse the offer", |world| {
+        world.books.false_funding.is_none() && world.b().manager.list_channels().len() == 2
     })?;
-    world.cluster.observer().close(world.cluster_ids(&path.ab)?[0], 6).wait()?;
-    world.turn()?;
+    world.save_b()?;
+    ensure!(world.cluster_ids(&path.ab)?.len() == 1, "the cluster has a channel that LDK has refused");
     let image = world.crash_b();
     world.start_b(image)?;
     world.b().channel(path.ab.id)?;
@@ -88,7 +86,7 @@ fn second_cluster(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
     local_cluster::run(
         |_| (),
         |cluster, _| {
-            let second = Guard::connect(&cluster.node()?, Arc::new(Disk::holding(<_>::default())))?;
+            let (second, _) = Guard::open(&cluster.node()?, world.b().keys.clone())?;
             let notices = second.process(&*world.b().manager);
             let is_it =
                 |notice: &Notice| matches!(notice, Notice::Alarm { text } if text.contains("two clusters"));
@@ -101,12 +99,17 @@ fn second_cluster(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
     )
 }
 
+/// It is from before stores named their clusters.
 fn store_of_another_cluster(world: &mut World<Guard>) -> Result<()> {
-    let image = world.crash_b();
-    let (_, record) =
-        image.iter().find(|((namespace, _), _)| namespace == NAMESPACE).context("no channel")?;
-    let foreign = Disk::holding([((NAMESPACE.to_owned(), "1".to_owned()), record.clone())].into());
-    let error = Guard::connect(&world.cluster.node()?, Arc::new(foreign)).err();
-    ensure!(matches!(error, Some(StartError::UnknownChannel(_))), "the start ended with {error:?}");
-    world.restart_b(image)
+    let mut image = world.back_up_b()?;
+    image.retain(|(namespace, _), _| namespace != "quorumwatch_home");
+    local_cluster::run(
+        |_| (),
+        |cluster, _| {
+            Guard::move_in(&cluster.node()?, &Disk::holding(image))?;
+            let error = Guard::open(&cluster.node()?, world.b().keys.clone()).err();
+            ensure!(matches!(error, Some(StartError::UnknownChannel(_))), "the start ended with {error:?}");
+            Ok(())
+        },
+    )
 }

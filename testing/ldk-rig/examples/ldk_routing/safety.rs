@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use lab::Cluster;
-use ldk_rig::{old_cluster, signing::Store, world::World};
+use ldk_rig::{old_cluster, world::World};
 
 use crate::{adopted, backups, cooperation, early_revocation, limits, races, retries};
 
@@ -25,8 +25,7 @@ pub enum Check {
     EarlyRevocationForRefund,
     /// C asks for B's last secret again, and sends its next commitment meanwhile
     RetriedSecret,
-    /// The same, with B's store in the cluster
-    RetriedSecretInCluster,
+
     /// C asks for B's last signature again, and revokes meanwhile
     RetriedSignature,
     /// B closes an adopted channel just after an update, and is killed
@@ -45,9 +44,9 @@ pub enum Check {
     BlindCluster,
     /// B writes its graph and announces channels with the cluster out of reach
     WithoutWaiting,
-    /// Every replica has an old disk, and B has its own store
+    /// Every replica has an old disk, and B's newest store is moved in
     OldCluster,
-    /// The same, with B's store in the cluster
+    /// The same, with B's store as old as they are
     OldClusterAndStore,
     /// B restarts before a cooperative close has confirmed
     CooperativeRestart,
@@ -57,26 +56,26 @@ pub enum Check {
 
 pub fn run(cluster: &Arc<Cluster>, check: Check, verbose: bool) -> Result<()> {
     let guarded = || World::start(cluster, verbose);
-    let in_cluster = || World::with_store(cluster, Store::Cluster, verbose);
+
     let stock = || World::start(cluster, verbose);
     match check {
         Check::EarlyRevocation => early_revocation::for_forward(&mut guarded()?),
         Check::ControlEarlyRevocation => early_revocation::control(&mut stock()?),
         Check::EarlyRevocationForRefund => early_revocation::for_refund(&mut guarded()?),
         Check::RetriedSecret => retries::for_a_secret(&mut guarded()?),
-        Check::RetriedSecretInCluster => retries::for_a_secret(&mut in_cluster()?),
+
         Check::RetriedSignature => retries::for_a_signature(&mut guarded()?),
         Check::AdoptedClose => adopted::closing_at_a_new_commitment(stock()?),
         Check::AdoptedBesidePruned => adopted::beside_a_pruned_channel(stock()?),
-        Check::RepeatedFulfil => races::repeated_fulfil_and_takeover(&mut in_cluster()?),
-        Check::RepeatedFulfilHandled => races::repeated_fulfil_through_the_handler(&mut in_cluster()?),
-        Check::SignatureOwed => races::reconnect_with_a_signature_owed(&mut in_cluster()?),
-        Check::KilledOpening => races::kill_as_a_channel_opens(&mut in_cluster()?),
-        Check::FullStore => limits::full_store(&mut in_cluster()?),
-        Check::BlindCluster => limits::blind_cluster(&mut in_cluster()?),
-        Check::WithoutWaiting => limits::without_waiting(&mut in_cluster()?),
+        Check::RepeatedFulfil => races::repeated_fulfil_and_takeover(&mut guarded()?),
+        Check::RepeatedFulfilHandled => races::repeated_fulfil_through_the_handler(&mut guarded()?),
+        Check::SignatureOwed => races::reconnect_with_a_signature_owed(&mut guarded()?),
+        Check::KilledOpening => races::kill_as_a_channel_opens(&mut guarded()?),
+        Check::FullStore => limits::full_store(&mut guarded()?),
+        Check::BlindCluster => limits::blind_cluster(&mut guarded()?),
+        Check::WithoutWaiting => limits::without_waiting(&mut guarded()?),
         Check::OldCluster => old_cluster::shown_by_the_node(&mut guarded()?),
-        Check::OldClusterAndStore => old_cluster::shown_by_a_peer(&mut in_cluster()?),
+        Check::OldClusterAndStore => old_cluster::shown_by_a_peer(&mut guarded()?),
         Check::BackupOneWriteOld => backups::one_write_old(&mut guarded()?),
         Check::BackupOfLdkAlone => backups::of_ldk_alone(&mut guarded()?),
         Check::CooperativeRestart => cooperation::across_a_restart(&mut guarded()?),

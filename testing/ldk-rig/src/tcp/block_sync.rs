@@ -2,30 +2,23 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::Result;
 use bitcoin::Network;
-use lightning::chain::{BestBlock, Listen};
+use lightning::chain::BestBlock;
 use lightning_block_sync::{
-    BlockSourceError, SpvClient, UnboundedCache,
-    init::{synchronize_listeners, validate_best_block_header},
+    SpvClient, UnboundedCache,
+    init::validate_best_block_header,
     poll::{ChainPoller, Poll, ValidatedBlockHeader},
     rpc::RpcClient,
 };
 
-use super::{
-    node::{Host, Manager, Monitors, Node, Signer},
-    storage::Saved,
-};
-use crate::chain;
+use super::node::{Host, Manager, Monitors, Node, Signer};
+use crate::chain::{self, failed};
 
 pub struct Chain {
     source: RpcClient,
     headers: UnboundedCache,
     poll_every: Duration,
-}
-
-fn failed(cause: BlockSourceError) -> anyhow::Error {
-    anyhow!("reading the chain: {}", cause.into_inner())
 }
 
 impl Chain {
@@ -37,28 +30,14 @@ impl Chain {
         Ok(validate_best_block_header(&self.source).await.map_err(failed)?.to_best_block())
     }
 
-    /// Brings the manager and each monitor from its own last block to the tip, and hands the monitors over.
     pub async fn catch_up<S: Signer>(
         &mut self,
-        manager: &Manager<S>,
-        monitors: &Monitors<S>,
-        saved: Saved<S>,
-        host: &Host,
+        signer: &S,
+        saved: S::Saved,
+        node: (&Manager<S>, &Monitors<S>, &Host),
     ) -> Result<ValidatedBlockHeader> {
-        self.fetch_headers_from(saved.iter().map(|(_, monitor)| monitor.current_best_block().height).min())
-            .await?;
-        let saved: Vec<_> =
-            saved.into_iter().map(|(at, monitor)| (at, (monitor, &**host, &**host, &**host))).collect();
-        let mut listeners = vec![(manager.current_best_block().block_hash, manager as &dyn Listen)];
-        listeners.extend(saved.iter().map(|(at, listener)| (*at, listener as &dyn Listen)));
-        let tip = synchronize_listeners(&self.source, Network::Regtest, &mut self.headers, listeners).await;
-        for (_, (monitor, ..)) in saved {
-            monitors
-                .load_existing_monitor(monitor.channel_id(), monitor)
-                .ok()
-                .context("a monitor came twice")?;
-        }
-        tip.map_err(failed)
+        self.fetch_headers_from(S::all(&saved).iter().map(|it| it.current_best_block().height).min()).await?;
+        signer.catch_up(saved, node, &self.source, &mut self.headers).await
     }
 
     /// Otherwise each monitor would fetch them for itself.
@@ -83,7 +62,7 @@ impl Chain {
                 tracing::warn!("{}", failed(cause));
             }
             if let Some(guard) = &node.guard {
-                S::scan_chain(guard, &self.source, monitors).await;
+                S::scan_blocks(guard, &self.source, monitors).await;
             }
             tokio::time::sleep(self.poll_every).await;
         }

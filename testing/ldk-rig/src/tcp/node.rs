@@ -13,7 +13,7 @@ use lightning::{
     events::{Event, EventsProvider, ReplayEvent},
     ln::{
         channelmanager::{ChainParameters, ChannelManager, ChannelManagerReadArgs},
-        msgs::{ChannelMessageHandler, SendOnlyMessageHandler},
+        msgs::SendOnlyMessageHandler,
         peer_handler::{IgnoringMessageHandler as Ignore, MessageHandler, PeerManager},
     },
     onion_message::messenger::NullMessageRouter,
@@ -21,7 +21,7 @@ use lightning::{
         gossip::{NetworkGraph, P2PGossipSync},
         utxo::UtxoLookup,
     },
-    sign::{KeysManager, NodeSigner, Recipient, SignerProvider},
+    sign::{KeysManager, NodeSigner, Recipient},
     util::{
         config::UserConfig,
         persist::{KVStore, NETWORK_GRAPH_PERSISTENCE_KEY},
@@ -33,11 +33,12 @@ use lightning_net_tokio::SocketDescriptor;
 use quorumwatch_ldk::Guard;
 use tokio::{net::TcpListener, time::sleep};
 
-use super::{
-    block_sync::Chain,
-    storage::{Persister, Stored},
+use super::{block_sync::Chain, storage::Stored};
+pub use crate::{
+    node::{Host, Keys, Manager, Monitors},
+    signing::Handler,
 };
-use crate::services::{Fees, Services};
+use crate::{services::Fees, signing::Signing};
 
 /// LDK fails a payment whose next peer is away, so after a start they get this long to come back.
 const PEERS_PATIENCE: Duration = Duration::from_secs(30);
@@ -45,22 +46,16 @@ const REDIAL_AFTER: Duration = Duration::from_millis(20);
 
 /// A node is named by the byte that its seed repeats.
 pub type Name = u8;
-pub type Host = Arc<Services>;
-pub type Keys = Arc<KeysManager>;
+
 pub type NoFilter = Arc<dyn Filter + Send + Sync>;
 pub type Store = Arc<dyn KVStore + Send + Sync>;
 pub type Gate = Arc<dyn SendOnlyMessageHandler + Send + Sync>;
-pub type Monitors<S> =
-    ChainMonitor<<S as SignerProvider>::EcdsaSigner, NoFilter, Host, Host, Host, Persister<S>, Keys>;
-pub type Manager<S> =
-    ChannelManager<Arc<Monitors<S>>, Host, Keys, Keys, Arc<S>, Fees, Host, Arc<NullMessageRouter>, Host>;
-pub type Handler = Arc<dyn ChannelMessageHandler + Send + Sync>;
 pub type Graph = NetworkGraph<Host>;
 type Gossip = P2PGossipSync<Arc<Graph>, Arc<dyn UtxoLookup + Send + Sync>, Host>;
 type Peers = PeerManager<SocketDescriptor, Handler, Arc<Gossip>, Ignore, Host, Ignore, Keys, Gate>;
 
-pub trait Signer: SignerProvider<EcdsaSigner: Send + Sync> + Send + Sync + Sized + 'static {
-    fn scan_chain(_: &Guard, _: &RpcClient, _: &Monitors<Self>) -> impl Future<Output = ()> + Send {
+pub trait Signer: Signing {
+    fn scan_blocks(_: &Guard, _: &RpcClient, _: &Monitors<Self>) -> impl Future<Output = ()> + Send {
         async {}
     }
 }
@@ -68,7 +63,7 @@ pub trait Signer: SignerProvider<EcdsaSigner: Send + Sync> + Send + Sync + Sized
 impl Signer for KeysManager {}
 
 impl Signer for Guard {
-    async fn scan_chain(guard: &Guard, source: &RpcClient, monitors: &Monitors<Self>) {
+    async fn scan_blocks(guard: &Guard, source: &RpcClient, monitors: &Monitors<Self>) {
         guard.scan_chain(source, monitors).await;
     }
 }
@@ -132,13 +127,10 @@ impl<S: Signer> Node<S> {
         let (h, k, seconds) = (|| host.clone(), || keys.clone(), UNIX_EPOCH.elapsed()?.as_secs() as u32);
         let monitors =
             Arc::new(ChainMonitor::new(None, h(), h(), h(), persister, k(), keys.get_peer_storage_key()));
-        let (router, watch) = (Arc::new(NullMessageRouter {}), monitors.clone());
-        let fees: Fees = match &guard {
-            Some(guard) => Arc::new(guard.fee_estimator(h())),
-            None => h(),
-        };
+        let (router, watch) = (Arc::new(NullMessageRouter {}), signer.watch(monitors.clone()));
+        let (fees, signing): (Fees, _) = (signer.fees(h()), signer.clone());
         let manager = Arc::new(if let Some(bytes) = manager {
-            let all = saved.iter().map(|(_, monitor)| monitor).collect();
+            let all = S::all(&saved);
             let args = ChannelManagerReadArgs::new(
                 k(),
                 k(),
@@ -159,17 +151,14 @@ impl<S: Signer> Node<S> {
             ChannelManager::new(fees, watch, h(), h(), router, h(), k(), k(), signer, config, start, seconds)
         });
         stages.end("reading the manager");
-        let tip = chain.catch_up(&manager, &monitors, saved, &host).await?;
+        let tip = chain.catch_up(&*signing, saved, (&manager, &monitors, &host)).await?;
         stages.end("catching up with the chain");
 
         let graph = read_cache(store.as_ref(), NETWORK_GRAPH_PERSISTENCE_KEY, h()).await;
         let graph = Arc::new(graph.unwrap_or_else(|| Graph::new(Network::Regtest, h())));
         let gossip = Arc::new(Gossip::new(graph, None, h()));
         let handlers = MessageHandler {
-            chan_handler: wrap(match &guard {
-                Some(guard) => Arc::new(guard.channel_handler(manager.clone())),
-                None => manager.clone(),
-            }),
+            chan_handler: wrap(signing.handler(manager.clone(), k())),
             route_handler: gossip.clone(),
             onion_message_handler: Ignore {},
             custom_message_handler: Ignore {},

@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::Result;
-use bitcoin::BlockHash;
+
 use lightning::{
     chain::{
         ChannelMonitorUpdateStatus::{self, Completed},
@@ -12,21 +12,19 @@ use lightning::{
     },
     io::ErrorKind,
     ln::peer_handler::IgnoringMessageHandler,
-    sign::{InMemorySigner, KeysManager, SignerProvider},
+    sign::{InMemorySigner, KeysManager},
     util::persist::{CHANNEL_MANAGER_PERSISTENCE_KEY, KVStoreSync, MonitorName, read_channel_monitors},
 };
 use lightning_persister::fs_store::FilesystemStore;
 use quorumwatch_ldk::{ClientConfig, Guard};
 
 use super::node::{Gate, Host, Stages, Store};
+use crate::signing::{Persister, Signing};
 
-pub type Persister<S> = Arc<dyn Persist<<S as SignerProvider>::EcdsaSigner> + Send + Sync>;
-pub type Saved<S> = Vec<(BlockHash, ChannelMonitor<<S as SignerProvider>::EcdsaSigner>)>;
-
-pub struct Stored<S: SignerProvider> {
+pub struct Stored<S: Signing> {
     pub signer: Arc<S>,
     pub persister: Persister<S>,
-    pub monitors: Saved<S>,
+    pub monitors: S::Saved,
     pub manager: Option<Vec<u8>>,
     pub store: Option<Store>,
     pub guard: Option<Arc<Guard>>,
@@ -41,7 +39,7 @@ pub fn cluster(
 ) -> Result<Stored<Guard>> {
     let (guard, store) = Guard::open(&ClientConfig::load(bundle)?, keys.clone())?;
     stages.end("reading from the cluster");
-    let monitors = store.read_monitors(&guard, &**keys, &**host, &**host, &**host)?;
+    let monitors = store.read_monitors(&guard, &**keys, host.clone(), host.clone(), host.clone())?;
     stages.end("reading the monitors");
     let guard = Arc::new(guard);
     Ok(Stored {
