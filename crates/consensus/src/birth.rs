@@ -2,10 +2,15 @@
 
 use quorum::{
     Address, Answer, Birth, Body, Change, Condition, FOUNDER, Head, Incarnation, Lineage, Lives, MAJORITY,
-    Message, Meta, REPLICAS, Request, Trust, Vector,
+    Message, Meta, REPLICAS, Request, Tokens, Trust, Vector, Vouching,
 };
 
-use super::{Replica, core::Core, kinship, trusted::Trusted};
+use super::{
+    Replica,
+    core::Core,
+    kinship,
+    trusted::{Evidence, Trusted},
+};
 use crate::job::ReplyTo;
 
 /// A replica whose store has no birth. It gives no vote, copies nothing and uses no channel's keys.
@@ -17,7 +22,7 @@ pub(super) struct Unborn {
 impl Unborn {
     /// Gives the store a name, by which a founding tells it from any other that is empty.
     pub fn begin(core: &mut Core, condition: Condition) -> Self {
-        core.trusted = Trusted::default();
+        core.trusted.enter(Trusted::Unborn);
         let mut meta = if condition == Condition::Blank { core.image.meta.lost() } else { core.image.meta };
         if meta.rejoined == Vector::default() {
             // Every life of the replica ranks above it.
@@ -165,6 +170,8 @@ impl Replica {
 
     /// A founding store has lost nothing.
     fn join_as_founder(&mut self, birth: Birth, founders: Vector) {
+        self.core.trusted.set_evidence(Evidence::Vouched(Vouching::Memory));
+        self.core.commit(Change::Tokens(Tokens::OF_FOUNDER));
         self.join(Meta { birth: Some(birth), blank: false, rejoined: founders, ..self.core.image.meta });
     }
 

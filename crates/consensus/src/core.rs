@@ -25,12 +25,12 @@ use super::{
     height::Height,
     late_tails::LateTails,
     lone_tails::DoubtedTails,
+    marks::{self, Marks},
     missed::Missed,
-    rejoin_quorum::Lack,
     reserve::{self, NoRoom, Reserve, Room},
     shipping::Shipping,
     suspicions::Suspicions,
-    trusted::Trusted,
+    trusted::{Evidence, Trusted},
     turn::Turn,
     unsettled::Unsettled,
     value_mender::ValueMender,
@@ -61,6 +61,7 @@ pub(super) struct Core {
     pub image: Image,
     pub effects: Effects,
     pub trusted: Trusted,
+    pub marks: Marks,
     pub announced_to_peers: FxHashMap<NodeId, Epoch>,
     pub epochs: FxHashMap<NodeId, EpochAllowance>,
     pub node_in_pings: NodeId,
@@ -73,17 +74,9 @@ pub(super) struct Core {
     pub tripped_replicas: ReplicaSet,
     /// Whom each replica does not hear, by its last pong.
     pub unheard_by: [ReplicaSet; REPLICAS],
-    /// The operator's word for a lost store. It is not stored, so no copy of the disk can bring it back.
-    pub is_replaced: bool,
-    /// Never stored either, so the store is whole again once its witness is found.
-    pub is_unwitnessed: bool,
-    /// False while a lost store waits to take its own incarnation. The one in its vector is then another store's.
-    pub has_life: bool,
     /// The store was known to be lost as it opened, so no life that it takes continues an earlier one.
     pub opened_blank: bool,
     pub vector_at_start: Vector,
-    /// What this replica's rejoin waits for, if that is more than answers.
-    pub lack: Option<Lack>,
     pub suspicions: Suspicions,
     /// The [wait for a proof](crate::proof_wait) lasts.
     pub awaits_proof: bool,
@@ -137,10 +130,11 @@ impl Core {
             awaits_slot: false,
             value_quotas: FxHashMap::default(),
             opened_blank: false,
+            marks: Marks::new(&image.tokens, now),
             vector_at_start: image.meta.vector,
             image,
             effects: Effects::default(),
-            trusted: Trusted::all(),
+            trusted: Trusted::ALL,
             announced_to_peers: FxHashMap::default(),
             epochs: FxHashMap::default(),
             node_in_pings: NodeId::FIRST,
@@ -149,10 +143,6 @@ impl Core {
             full_replicas: ReplicaSet::default(),
             tripped_replicas: ReplicaSet::default(),
             unheard_by: Default::default(),
-            is_replaced: false,
-            is_unwitnessed: false,
-            has_life: true,
-            lack: None,
             suspicions: Suspicions::default(),
             awaits_proof: true,
             spent: Default::default(),
@@ -187,13 +177,13 @@ impl Core {
     }
 
     pub fn is_lost(&self) -> bool {
-        self.image.meta.blank || self.is_unwitnessed
+        self.image.meta.blank || self.trusted.has(Evidence::Unwitnessed)
     }
 
     /// For messages by which peers would take this store for the one that lives in its replica's incarnation.
     pub fn vector_with_own_life(&self) -> Vector {
         let mut vector = self.vector();
-        if !self.has_life {
+        if !self.trusted.has_life() {
             vector.0[usize::from(self.index)] = Default::default();
         }
         vector
@@ -284,6 +274,9 @@ impl Core {
     }
 
     pub fn commit_with(&mut self, change: Change, state: Option<Arc<ChannelState>>) {
+        if change.is_vote() {
+            marks::keep_time(self);
+        }
         if change.needs_flush() {
             self.unflushed_receipt = None;
         } else if matches!(change, Change::Settle(_)) {

@@ -3,7 +3,7 @@
 use channel::NodeId;
 use quorum::{Answer, Decision, Doubt, Fact, Promises};
 
-use super::Replica;
+use super::{Replica, marks};
 use crate::job::ReplyTo;
 
 impl Replica {
@@ -11,9 +11,11 @@ impl Replica {
     pub(super) fn decide(&mut self, reply: ReplyTo, decision: Decision) {
         let core = &mut self.core;
         match decision {
-            Decision::Replace { run } => core.is_replaced |= run == core.run && core.is_lost(),
+            Decision::Replace { run } | Decision::Attest { run } if run != core.run => {}
+            Decision::Replace { .. } if !core.is_lost() => {}
+            Decision::Replace { .. } => core.trusted.change_doubt(|doubt| doubt.is_replaced = true),
+            Decision::Attest { .. } => marks::attest(core),
             Decision::Drain { generation } => self.moves.drain(generation),
-            Decision::Attest { run } => core.is_unwitnessed &= run != core.run,
             Decision::Exclude(absent) => self.exclusion.order(absent, core.now),
             Decision::RemoveNode(node) if node == NodeId::FIRST || self.unborn.is_some() => {}
             Decision::RemoveNode(node) => core.raise_promises(node, Promises::REMOVED),

@@ -87,13 +87,14 @@ use self::{
     proof_wait::ProofWait,
     rejoin::{Herald, Rejoin},
     rounds::{Phase, Purpose, Rounds},
+    trusted::{Evidence, Trusted},
     twins::Twins,
 };
 pub use self::{
     effects::{Action, Effects, Notice},
     exclusion::EXCLUDE_AFTER,
     job::{Job, Outcome},
-    marks::{MARK_EVERY, MarkCall, MarkReply, MarkRequest, ObjectVersion},
+    marks::{MarkCall, MarkReply, MarkRequest, ObjectVersion},
     moves::{Fitness, REVIEW_MOVES_EVERY},
     pages::SCAN_CHANNELS,
     shipping::LeastShipped,
@@ -147,6 +148,8 @@ impl Replica {
     ) -> Self {
         // Release 0.3.0 could leave a store trusted in a life that its peers exclude.
         let is_retired = image.meta.vector.of(index).is_retired();
+        let condition =
+            if condition == Condition::Exact && is_retired { Condition::Unproven } else { condition };
         let proven = condition == Condition::Witnessed && image.meta.trusted && !is_retired;
         let closing: Vec<_> =
             image.channels.unordered().filter(|record| record.seal.is_some()).cloned().collect();
@@ -156,7 +159,9 @@ impl Replica {
         if matches!(condition, Condition::Unproven | Condition::Unwitnessed) {
             core.started_on = date;
         }
-        core.is_unwitnessed = condition == Condition::Unwitnessed;
+        if !proven {
+            core.trusted = Trusted::waiting(condition);
+        }
         core.opened_blank = condition == Condition::Blank;
         let mut replica = Self {
             rounds: Rounds::default(),
@@ -169,7 +174,7 @@ impl Replica {
             herald: Herald::default(),
             origins: kinship::Origins::default(),
             exclusion: Exclusion::new(now),
-            proof_wait: ProofWait::new(&core, proven),
+            proof_wait: ProofWait::new(&core, proven, condition),
             twins: Twins::default(),
             moves: moves::Moves::new(now),
             progress: successor::Progress::new(now),
@@ -193,13 +198,13 @@ impl Replica {
         if replica.core.image.meta.birth.is_some() {
             birth::take_up_birth(&mut replica.core);
             if !proven {
-                replica.doubt(condition == Condition::Blank);
+                replica.rejoin = Some(Rejoin::begin(&mut replica.core, condition == Condition::Blank));
             }
         } else {
             replica.unborn = Some(Unborn::begin(&mut replica.core, condition));
         }
         replica.core.seal_changes.extend(closing.into_iter().map(|record| (record.id, false)));
-        replica.tick(now);
+        replica.tick_roles(now);
         replica
     }
 
@@ -254,6 +259,12 @@ impl Replica {
 
     /// To be called every few milliseconds.
     pub fn tick(&mut self, now: Time) {
+        self.core.now = now;
+        self.tend_marks();
+        self.tick_roles(now);
+    }
+
+    fn tick_roles(&mut self, now: Time) {
         let core = &mut self.core;
         core.now = now;
         core.height.tick(now);
@@ -429,6 +440,9 @@ impl Replica {
     }
 
     fn doubt(&mut self, blank: bool) {
+        if self.core.trusted.has(Evidence::Exact) {
+            self.core.trusted.set_evidence(Evidence::Unvouched);
+        }
         self.rejoin = Some(Rejoin::begin(&mut self.core, blank));
     }
 

@@ -207,7 +207,7 @@ impl Mender {
     fn leave_open(&mut self, core: &mut Core, repair: Repair) {
         let final_answers = repair.poll.answers().filter(|(_, (_, is_provisional))| !is_provisional).count();
         // An empty disk may be standing in for one that is only unmounted.
-        let may_have_more = self.is_provisional || core.is_lost() || core.lack.is_some();
+        let may_have_more = self.is_provisional || core.is_lost() || core.trusted.lack().is_some();
         let record = core.record(repair.wanted.first.0);
         let is_final =
             final_answers == REPLICAS - 1 && !may_have_more && !self.counts.may_prove_whole(&record);

@@ -166,7 +166,8 @@ impl Replica {
         if current == self.findings.current_as_of || !self.core.trusted.every_channel() {
             return;
         }
-        if !std::mem::replace(&mut self.core.trusted.has_caught_up, true) {
+        if !self.core.trusted.has_caught_up() {
+            self.core.trusted.note_caught_up();
             self.events.note_caught_up(&self.core.census);
         }
         self.findings.current_as_of = current;

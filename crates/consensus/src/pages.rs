@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use quorum::{Answer, Meta, Page, RecordId, RecordSummary, Scope};
 
-use super::{core::Core, source};
+use super::{core::Core, marks, source};
 use crate::job::ReplyTo;
 
 /// A rejoin's page. Each one waits for a flush and its turn behind the updates, so with shorter pages a returning
@@ -39,7 +39,7 @@ struct Draft {
 impl Pages {
     pub fn begin(&mut self, core: &mut Core, reply: ReplyTo, scope: Scope) {
         let mut page = heading(core);
-        match if core.has_life { scope } else { Scope::Heading } {
+        match if core.trusted.has_life() { scope } else { Scope::Heading } {
             Scope::Heading => core.answer(reply, Answer::Page(Page { is_heading: true, ..page })),
             Scope::Only(ids) => {
                 core.turn.charge(ids.len());
@@ -109,6 +109,7 @@ fn heading(core: &Core) -> Page {
         blank: core.is_lost(),
         damage: core.image.damage.clone(),
         rejoined: Box::new(rejoined),
-        is_replaced: core.is_replaced,
+        is_replaced: core.trusted.is_replaced(),
+        vouching: marks::vouching(core),
     }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use channel::ChannelName;
-use quorum::{Change, Channel, Fact, Intent, Meta, PROOF_WAIT, Time};
+use quorum::{Change, Channel, Condition, Fact, Intent, Meta, PROOF_WAIT, Time};
 
 use super::{core::Core, facts, freezer};
 use crate::{Action, Notice};
@@ -50,9 +50,10 @@ pub(super) struct ProofWait {
 }
 
 impl ProofWait {
-    pub fn new(core: &Core, is_witnessed: bool) -> Self {
+    pub fn new(core: &Core, is_proven: bool, condition: Condition) -> Self {
         let logged = Duration::from_secs(core.image.meta.proof_wait_s.into());
-        Self { left: Some(if is_witnessed { logged } else { PROOF_WAIT }), ticked: core.now, is_witnessed }
+        let is_witnessed = is_proven || condition == Condition::Exact;
+        Self { left: Some(if is_proven { logged } else { PROOF_WAIT }), ticked: core.now, is_witnessed }
     }
 
     pub fn left(&self) -> Option<Duration> {

@@ -2,19 +2,23 @@
 
 use std::time::Duration;
 
-use quorum::{Change, Extent, Meta, Page, RecordId, ReplicaSet, Request, Scope, Time, Trust, Vector};
+use quorum::{
+    Change, Extent, Meta, Page, RecordId, ReplicaSet, Request, Scope, Time, Trust, Vector, doubled,
+};
 
 use super::{
     core::Core,
     late_tails::LateTails,
     lone_tails::{self, DoubtedTails},
+    marks,
     merge::{Merge, Step},
     rejoin_quorum::{Lack, Quorum, Store, Voucher, quorum},
     tripwire,
-    trusted::Trusted,
+    trusted::{Evidence, Records, Trusted},
 };
 
 const STUCK_AFTER: Duration = Duration::from_millis(500);
+const AWAIT_MARKS: Duration = Duration::from_millis(10);
 const HEADINGS_EVERY: Duration = Duration::from_millis(100);
 /// Once updates flow, every page has to copy what they changed. So a rejoin that is getting on has this long
 /// to finish before it invites a backlog in.
@@ -53,6 +57,7 @@ pub(super) struct Rejoin {
     /// The sweep's pages were asked for once it was this replica's turn to be readmitted.
     has_fresh_pages: bool,
     channels_trusted: u64,
+    unvouched_rounds: u8,
 }
 
 impl Rejoin {
@@ -61,11 +66,12 @@ impl Rejoin {
         let meta = if blank { core.image.meta.lost() } else { core.image.meta };
         // An old disk may remember an exclusion that has ended.
         core.commit(Change::Meta(Meta { trusted: false, excluded: ReplicaSet::default(), ..meta }));
-        core.has_life = false;
-        core.trusted = Trusted::default();
+        core.trusted.enter(Trusted::Waiting);
         core.late_tails = LateTails::all_in(&core.image);
         core.doubted_tails = DoubtedTails::all_in(&core.image);
-        let sweep = if core.is_lost() { Merge::new(core, Scope::Heading) } else { new_life(core) };
+        // A new life would hide from an exact store that its last one was retired.
+        let waits = core.is_lost() || core.trusted.has(Evidence::Exact);
+        let sweep = if waits { Merge::new(core, Scope::Heading) } else { new_life(core) };
         Self {
             sweep,
             busy: None,
@@ -74,6 +80,7 @@ impl Rejoin {
             gave_way_at: None,
             has_fresh_pages: false,
             channels_trusted: 0,
+            unvouched_rounds: 0,
         }
     }
 
@@ -90,24 +97,28 @@ impl Rejoin {
         let awaited = |peer: &u8| !answered.contains(*peer) || !core.liveness.is_live(*peer, core.now);
         let mut awaiting: Vec<_> = core.peers().filter(awaited).collect();
         awaiting.sort_unstable();
-        let (channels_trusted, too_many_lost) = (self.channels_trusted, core.lack == Some(Lack::Stores));
+        let (channels_trusted, too_many_lost) =
+            (self.channels_trusted, core.trusted.lack() == Some(Lack::Stores));
         Trust::Doubted { blank: core.is_lost(), awaiting, channels_trusted, too_many_lost }
     }
 
     pub fn tick(&mut self, core: &mut Core) {
-        if core.peers().any(|peer| core.liveness.is_sending(peer, core.now)) && core.lack.is_none() {
+        if core.peers().any(|peer| core.liveness.is_sending(peer, core.now)) && core.trusted.lack().is_none()
+        {
             self.progress_at = core.now;
         }
-        if !core.has_life {
+        if core.trusted.has(Evidence::Exact) {
+            return;
+        }
+        if !core.trusted.has_life() {
             return self.await_life(core);
         }
         match step(core, &mut self.sweep) {
             Ok(Step::Waiting) if !self.sweep.is_copying() => self.seek_readmission(core),
             Ok(Step::Waiting) => {}
             Ok(Step::Merged { end: None, .. }) => {
-                core.trusted.extend_to(None);
+                core.trusted = Trusted::ALL;
                 lone_tails::list_the_rest(core);
-                (core.is_replaced, core.is_unwitnessed) = (false, false);
                 let tripwire = tripwire::reset(core);
                 return core.commit(Change::Meta(Meta {
                     trusted: true,
@@ -117,7 +128,7 @@ impl Rejoin {
                     ..with_this_rejoin(core)
                 }));
             }
-            Ok(Step::Merged { end, channels }) => {
+            Ok(Step::Merged { end: Some(end), channels }) => {
                 core.trusted.extend_to(end);
                 self.channels_trusted += channels;
                 self.progress_at = core.now;
@@ -125,14 +136,24 @@ impl Rejoin {
             }
             Ok(Step::Void) => self.sweep = Merge::new(core, Scope::From(core.trusted.frontier())),
             Err(lack) => {
-                core.lack = Some(lack);
-                self.sweep.start_again(core, core.now + STUCK_AFTER);
+                core.trusted.set_lack(Some(lack));
+                let pause = self.pause_for(lack);
+                self.sweep.start_again(core, core.now + pause);
             }
         }
         self.tick_busy(core);
         if core.trusted.anything() {
             self.first_page_at.get_or_insert(core.now);
         }
+    }
+
+    /// After a plain blackout the marks are read and claimed within moments.
+    fn pause_for(&mut self, lack: Lack) -> Duration {
+        if !matches!(lack, Lack::Vouchers | Lack::Claims) {
+            return STUCK_AFTER;
+        }
+        self.unvouched_rounds = self.unvouched_rounds.saturating_add(1);
+        doubled(AWAIT_MARKS, self.unvouched_rounds - 1, STUCK_AFTER)
     }
 
     pub fn merges(&mut self) -> impl Iterator<Item = &mut Merge> {
@@ -143,11 +164,15 @@ impl Rejoin {
         self.sweep.is_listing(core);
         // After `replace` no real disk is awaited, and its peers' rejoins need its pages.
         let lack = self.quorum_once_readmitted(core).err();
-        match tripwire::is_behind(core).then_some(Lack::Stores).or(lack).filter(|_| !core.is_replaced) {
+        match tripwire::is_behind(core)
+            .then_some(Lack::Stores)
+            .or(lack)
+            .filter(|_| !core.trusted.is_replaced())
+        {
             None => (self.progress_at, self.sweep) = (core.now, new_life(core)),
             Some(Lack::Pages) => await_pages(core, &mut self.sweep),
             Some(lack) => {
-                core.lack = Some(lack);
+                core.trusted.set_lack(Some(lack));
                 self.sweep.start_again(core, core.now + HEADINGS_EVERY);
             }
         }
@@ -180,7 +205,7 @@ impl Rejoin {
             }
             Ok(_) => true,
             Err(lack) => {
-                core.lack = Some(lack).filter(|lack| *lack != Lack::Pages).or(core.lack);
+                core.trusted.set_lack(Some(lack).filter(|lack| *lack != Lack::Pages).or(core.trusted.lack()));
                 false
             }
         };
@@ -230,7 +255,7 @@ fn step(core: &mut Core, merge: &mut Merge) -> Result<Step, Lack> {
                 Err(lack) => Err(lack),
             };
         }
-        core.lack = None;
+        core.trusted.set_lack(None);
         admit(core);
         // Before a store votes in another's place, a quorum must be able to expose that one if it returns.
         let (me, meta) = (core.index, with_this_rejoin(core));
@@ -254,7 +279,7 @@ fn await_pages(core: &mut Core, merge: &mut Merge) {
     let has_all = core.peers().all(|peer| answered.contains(peer) || !core.liveness.is_live(peer, core.now));
     // Only the sweep goes on to find what a readmission would lack.
     if has_all && !matches!(merge.scope, Scope::Only(_)) {
-        core.lack = None;
+        core.trusted.set_lack(None);
     }
 }
 
@@ -262,14 +287,14 @@ fn await_pages(core: &mut Core, merge: &mut Merge) {
 fn new_life(core: &mut Core) -> Merge {
     let mut meta = core.image.meta;
     let (newest, random) = (meta.vector.of(core.index), core.random());
-    let life = if core.opened_blank || core.is_unwitnessed {
+    let life = if core.opened_blank || core.trusted.has(Evidence::Unwitnessed) {
         newest.next(random)
     } else {
         newest.next_inheriting(meta.admitted, random)
     };
     meta.vector.0[usize::from(core.index)] = core.started_on.stamp(life);
     core.commit(Change::Meta(meta));
-    core.has_life = true;
+    core.trusted.enter(|doubt| Trusted::Rejoining(doubt, Records::default()));
     Merge::new(core, Scope::From(RecordId::default()))
 }
 
@@ -282,7 +307,12 @@ fn admit(core: &mut Core) {
 }
 
 fn own_store(core: &Core) -> Store {
-    Store { is_lost: core.is_lost(), damage: core.image.damage.clone(), is_replaced: core.is_replaced }
+    Store {
+        is_lost: core.is_lost(),
+        damage: core.image.damage.clone(),
+        is_replaced: core.trusted.is_replaced(),
+        vouching: marks::vouching(core),
+    }
 }
 
 fn store_of(core: &Core, peer: u8, page: &Page) -> Store {
@@ -290,7 +320,7 @@ fn store_of(core: &Core, peer: u8, page: &Page) -> Store {
     // A rejoin in the life that gave the page may only have ended since.
     let is_old = page.rejoined.of(peer) < rejoined.of(peer) && rejoined.of(peer) != vector.of(peer);
     let damage = page.damage.clone().filter(|_| !is_old);
-    Store { is_lost: page.blank || is_old, damage, is_replaced: page.is_replaced }
+    Store { is_lost: page.blank || is_old, damage, is_replaced: page.is_replaced, vouching: page.vouching }
 }
 
 fn with_this_rejoin(core: &Core) -> Meta {

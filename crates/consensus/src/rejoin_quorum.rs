@@ -2,7 +2,7 @@
 //!
 //! The pages must all have been given under one vector.
 
-use quorum::{Damage, MAJORITY, REPLICAS, RecordId, ReplicaSet};
+use quorum::{Damage, MAJORITY, REPLICAS, RecordId, ReplicaSet, Vouching};
 
 /// The most disks that may have lost a record at one time.
 const BAD_DISKS: usize = REPLICAS - MAJORITY;
@@ -23,6 +23,7 @@ pub(super) struct Store {
     pub damage: Option<Damage>,
     /// The operator has said that the disk which it stands in for is gone for good.
     pub is_replaced: bool,
+    pub vouching: Vouching,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,10 +43,15 @@ pub(super) enum Lack {
     Replacement,
     /// Three are lost for one record, so a saved update may be on none.
     Stores,
+    /// For some record, fewer than three are vouched for or pass their marks. The others may be images.
+    Vouchers,
+    /// Only the claims of those that pass.
+    Claims,
 }
 
-/// Comparing all five takes the whole stores at their word, though one may be silently old. That is harmless only
-/// while it is not the last holder of an update, so a lost store, which may just be unmounted, needs the operator's word.
+/// Comparing all five takes three stores that are vouched for, since those meet every majority that saved an update.
+/// One of them may yet be an image from just before its last mark. That is harmless only while it is not the last holder
+/// of an update, so a lost store, which may just be unmounted, needs the operator's word.
 ///
 /// A lost store always needs a full quorum, so that three peers can expose the disk that it replaces.
 pub(super) fn quorum(
@@ -57,12 +63,19 @@ pub(super) fn quorum(
     let pages = pages.filter(|page| !page.excluded.contains(me));
     let trusted = pages.clone().filter(|page| page.is_trusted);
     let doubted = pages.clone().filter(|page| !page.is_trusted).map(|page| page.store).chain([mine.clone()]);
-    let lost = doubted.filter(|store| store.is_lost);
+    let lost = doubted.clone().filter(|store| store.is_lost);
+    let lacks_three = |counts: fn(Vouching) -> bool| {
+        let (counted, others): (Vec<_>, Vec<_>) = doubted.clone().partition(|store| counts(store.vouching));
+        others.len() + most_lost_for_one_record(counted.into_iter().filter(|store| store.is_lost).collect())
+            > BAD_DISKS
+    };
     let lack = match () {
         () if trusted.clone().count() >= MAJORITY => return Ok(Quorum::Full),
         () if most_lost_for_one_record(lost.clone().collect()) > BAD_DISKS => Lack::Stores,
         () if pages.count() < REPLICAS - 1 => Lack::Pages,
+        () if lacks_three(|vouching| vouching != Vouching::Nothing) => Lack::Vouchers,
         () if lost.clone().any(|store| !store.is_replaced) => Lack::Replacement,
+        () if lacks_three(Vouching::is_vouched) => Lack::Claims,
         () => return Ok(Quorum::Full),
     };
     let excluders = |absent: u8| trusted.clone().filter(|page| page.excluded.contains(absent)).count();

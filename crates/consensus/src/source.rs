@@ -23,7 +23,7 @@ pub(super) fn keys(core: &mut Core, reply: ReplyTo, channel: ChannelName, first:
     }
     let named = core.record(channel).payment_basepoint();
     // A channel that an earlier release opened has other keys, and this replica may have missed its opening.
-    if named.is_none() && (core.is_lost() || !core.trusted.has_caught_up) {
+    if named.is_none() && (core.is_lost() || !core.trusted.has_caught_up()) {
         return core.answer_now(reply, Answer::Doubted);
     }
     core.work_now(reply, Work::Keys { channel, named, first, count });

@@ -3,7 +3,7 @@
 use channel::{ChannelName, NodeId};
 use quorum::{RecoveryStatus, Status, Time, Trust};
 
-use super::{Replica, census::Counts, rejoin_quorum::Lack};
+use super::{Replica, census::Counts, marks, rejoin_quorum::Lack, trusted::Evidence};
 
 const FORKS_NAMED: usize = 10;
 
@@ -109,12 +109,14 @@ impl Replica {
         };
         RecoveryStatus {
             run: Some(core.run),
-            awaits_replace: core.lack == Some(Lack::Replacement) && core.is_lost() && !core.is_replaced,
-            is_replaced: core.is_replaced,
+            awaits_replace: core.trusted.lack() == Some(Lack::Replacement)
+                && core.is_lost()
+                && !core.trusted.is_replaced(),
+            is_replaced: core.trusted.is_replaced(),
             is_draining: self.moves.is_draining(),
-            is_unwitnessed: core.is_unwitnessed && !core.image.meta.blank,
-            awaits_attest: false,
-            marks: Default::default(),
+            is_unwitnessed: core.trusted.has(Evidence::Unwitnessed) && !core.image.meta.blank,
+            awaits_attest: marks::awaits_attest(core),
+            marks: marks::status(core, now),
             twins: self.twins.known(core, now),
             strangers: self.strangers.iter().collect(),
             behind: core.image.meta.tripwire.tripped().map(|loss| shown(loss.channel)),

@@ -2,13 +2,14 @@
 
 use std::{fmt, mem};
 
-use super::{Replica, core::Core, rejoin_quorum::Lack};
+use super::{Replica, core::Core, marks, rejoin_quorum::Lack, trusted::Evidence};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrustState {
     Trusted,
     Unborn,
     Unproven,
+    AwaitsAttest,
     Unwitnessed,
     Lost,
     AwaitsReplace,
@@ -18,13 +19,17 @@ pub enum TrustState {
 
 impl TrustState {
     fn of(core: &Core) -> Self {
-        match core.lack {
+        let is_replaced = core.trusted.is_replaced();
+        match core.trusted.lack() {
             _ if core.trusted.everything() => Self::Trusted,
             _ if core.image.meta.birth.is_none() => Self::Unborn,
-            _ if core.is_unwitnessed && !core.image.meta.blank && !core.is_replaced => Self::Unwitnessed,
+            _ if core.trusted.has(Evidence::Unwitnessed) && !core.image.meta.blank && !is_replaced => {
+                Self::Unwitnessed
+            }
             Some(Lack::Stores) => Self::TooManyLost,
+            _ if marks::awaits_attest(core) => Self::AwaitsAttest,
             _ if !core.is_lost() => Self::Unproven,
-            _ if core.is_replaced => Self::Replaced,
+            _ if is_replaced => Self::Replaced,
             Some(Lack::Replacement) => Self::AwaitsReplace,
             _ => Self::Lost,
         }
@@ -37,6 +42,9 @@ impl fmt::Display for TrustState {
             Self::Trusted => "trusted",
             Self::Unborn => "doubted: its store is empty, and has joined no cluster",
             Self::Unproven => "doubted until it has rejoined: its store is whole",
+            Self::AwaitsAttest => {
+                "doubted: no mark vouches for its store, which waits for the bucket, the real disk or `attest`"
+            }
             Self::Unwitnessed => "doubted: its store has no durable witness, and counts as lost",
             Self::Lost => "doubted: its store is empty, damaged or old, and counts as lost",
             Self::AwaitsReplace => "doubted: its store is lost, and waits for the real disk or for `replace`",

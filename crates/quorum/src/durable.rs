@@ -8,8 +8,8 @@ use signer::Certificate;
 
 use crate::{
     Birth, Breach, BrokenInvariant, Channel, Channels, Damage, Epoch, Extent, Fact, FirstBids, Gap,
-    Incarnation, Lives, Promises, PromisesByNode, Record, Registers, ReplicaSet, Seal, Setback, Stamp, Tail,
-    Tripwire, Value, ValueSummary, Vector, invariants, shares::AttemptId,
+    Incarnation, LastVote, Lives, Promises, PromisesByNode, Record, Registers, ReplicaSet, Seal, Setback,
+    Stamp, Tail, Tokens, Tripwire, Value, ValueSummary, Vector, invariants, shares::AttemptId,
 };
 
 /// After this many new HTLCs a channel's history row lists the older pending ones again. A penalty reads back only
@@ -42,9 +42,20 @@ pub struct Meta {
     pub origin: Lives,
     pub tripwire: Tripwire,
     pub setback: Setback,
+    /// Follows from the log's changes, so counting a vote takes no room.
+    pub last_vote: LastVote,
 }
 
 impl Meta {
+    /// What a change makes of it.
+    pub fn follow(&mut self, change: &Change) {
+        if let Change::Meta(meta) = change {
+            *self = Self { last_vote: self.last_vote.max(meta.last_vote), ..*meta };
+        } else if change.is_vote() {
+            self.last_vote = LastVote { life: self.admitted, count: self.last_vote.count + 1 };
+        }
+    }
+
     /// A store with no birth also gives up its name, so that no copy of a founding store founds again.
     pub fn lost(self) -> Self {
         let rejoined = if self.birth.is_some() { self.rejoined } else { Vector::default() };
@@ -57,6 +68,8 @@ impl Meta {
 pub enum Condition {
     /// It holds everything that the replica ever answered for.
     Witnessed,
+    /// It is whole after a reboot, and the operator has it trusted as soon as it has claimed its mark.
+    Exact,
     /// It passes through its durable witness, so it is old only if both were rolled back.
     Unproven,
     /// No witness speaks for it or against it. An original disk on a new machine is like that, and so is a backup.
@@ -131,6 +144,8 @@ pub enum Change {
     ForgetValue(ValueSummary) = 45,
     /// A put whose bytes no peer can give.
     DamagedValue(ValueSummary) = 46,
+    /// It goes to the durable witness and not to the log, so a full disk goes on marking.
+    Tokens(Tokens) = 47,
 }
 
 /// A change, with what it did to the image.
@@ -155,9 +170,16 @@ pub struct Image {
     pub values: Registers<ValueSummary>,
     /// Present while the store is lost only for some records.
     pub damage: Option<Damage>,
+    /// From the durable witness, if that shows the store to be whole.
+    pub tokens: Tokens,
 }
 
 impl Change {
+    /// Whether others may count on this store for it.
+    pub fn is_vote(&self) -> bool {
+        matches!(self, Self::Accept { .. } | Self::AcceptAgain(_) | Self::PutValue(_) | Self::Seal { .. })
+    }
+
     /// False for what can be learned again, and so may wait for a flush that something else needs.
     pub fn needs_flush(&self) -> bool {
         !matches!(self, Self::Settle(_) | Self::Judge { .. })
@@ -171,6 +193,7 @@ impl Change {
             | Self::CopyValue(_)
             | Self::ForgetValue(_)
             | Self::DamagedValue(_)
+            | Self::Tokens(_)
             | Self::Gap(_) => None,
             Self::Accept { update, .. } => Some(update.channel),
             Self::Merge { record, .. } => Some(record.id),
@@ -204,6 +227,7 @@ impl Change {
             | Self::CopyValue(_)
             | Self::ForgetValue(_)
             | Self::DamagedValue(_)
+            | Self::Tokens(_)
             | Self::Gap(_) => {}
             Self::Merge { record: theirs, .. } if record.pruned => record.merge(theirs),
             _ if record.pruned => {}
@@ -315,8 +339,11 @@ impl Image {
         if let Change::Promises(node, promises) = change {
             self.added_nodes.insert(node, promises);
         }
+        self.meta.follow(&change);
+        if let Change::Tokens(tokens) = change {
+            self.tokens = tokens;
+        }
         if let Change::Meta(meta) = change {
-            self.meta = meta;
             self.damage.take_if(|_| meta.extent == Extent::EveryRecord);
         }
         if let Change::DamagedValue(value) = change {

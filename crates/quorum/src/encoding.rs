@@ -6,7 +6,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::fixed_encoding;
 
-use crate::{Channel, Choice, Intent, Meta, Seal, Stamp, Tail, Value, migration};
+use crate::{Channel, Choice, Intent, LastVote, Meta, Seal, Stamp, Tail, Value, migration};
 
 fixed_encoding!(Tail { update, state, stamp, checked });
 fixed_encoding!(Seal { ballot, intent, choice });
@@ -14,8 +14,10 @@ fixed_encoding!(Choice { ballot, state, certificate });
 fixed_encoding!(Stamp { epoch, attempt });
 fixed_encoding!(Value { id, stamp, bytes });
 
-/// Of a [`Meta`] or a [`Channel`]. It follows the fields that every version begins with.
+/// Of a [`Channel`]. It follows the fields that every version begins with.
 const VERSION: u8 = 5;
+/// The same for a [`Meta`].
+const META_VERSION: u8 = 6;
 
 impl BorshSerialize for Meta {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -34,22 +36,26 @@ impl BorshSerialize for Meta {
             origin,
             tripwire,
             setback,
+            last_vote,
         } = self;
-        (vector, promised, announced, trusted, VERSION).serialize(writer)?;
+        (vector, promised, announced, trusted, META_VERSION).serialize(writer)?;
         (blank, extent, birth, rejoined, admitted, proof_wait_s, excluded, origin, tripwire, setback)
-            .serialize(writer)
+            .serialize(writer)?;
+        last_vote.serialize(writer)
     }
 }
 
 impl BorshDeserialize for Meta {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (vector, promised, announced, trusted, version) = BorshDeserialize::deserialize_reader(reader)?;
-        if is_earlier(version, "a replica's own record")? {
+        if version != META_VERSION && is_earlier(version, "a replica's own record")? {
             let meta = Self { vector, promised, announced, trusted, ..Self::default() };
             return migration::meta::read(meta, version, reader);
         }
         let (blank, extent, birth, rejoined, admitted, proof_wait_s, excluded, origin, tripwire, setback) =
             BorshDeserialize::deserialize_reader(reader)?;
+        let last_vote =
+            if version == META_VERSION { LastVote::deserialize_reader(reader)? } else { LastVote::default() };
         Ok(Self {
             vector,
             promised,
@@ -65,6 +71,7 @@ impl BorshDeserialize for Meta {
             origin,
             tripwire,
             setback,
+            last_vote,
         })
     }
 }

@@ -5,7 +5,41 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::Incarnation;
+
+/// A shorter period narrows the window in which an image passes, and costs as many more puts. See journal/marks.md.
 pub const MARK_EVERY: Duration = Duration::from_secs(1);
+
+/// Random, and drawn anew for each mark. The default stands for a bucket that has no mark of the slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Token(pub [u64; 2]);
+
+/// What the durable witness keeps of a store's marks. A token is flushed there before its put sets out, so the bucket
+/// holds one of the two whenever the power goes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Tokens {
+    pub old: Token,
+    pub new: Token,
+    /// False once the marks have lapsed, since an image of any age would then hold the same tokens.
+    pub is_proven: bool,
+    /// How long the store has been voting since it drew the last token that the bucket confirmed.
+    pub unconfirmed_ms: u32,
+}
+
+impl Tokens {
+    /// A founding store passes until the slot has its first mark.
+    pub const OF_FOUNDER: Self =
+        Self { old: Token([0; 2]), new: Token([0; 2]), is_proven: true, unconfirmed_ms: 0 };
+}
+
+/// Orders the shares, puts and seals of all the stores that have held one slot.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct LastVote {
+    pub life: Incarnation,
+    pub count: u64,
+}
 
 /// What speaks for a store being the one that last voted in its slot. It lasts for one run of the process.
 #[derive(
@@ -21,6 +55,12 @@ pub enum Vouching {
     Memory,
     /// By `attest`.
     Operator,
+}
+
+impl Vouching {
+    pub fn is_vouched(self) -> bool {
+        !matches!(self, Self::Nothing | Self::Passes)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]

@@ -585,6 +585,7 @@ pub struct Page {
     pub rejoined: Box<Vector>,
     /// The operator has given `replace` for the sender's store.
     pub is_replaced: bool,
+    pub vouching: crate::Vouching,
 }
 
 impl Message {

@@ -42,8 +42,8 @@ impl Backlog {
     }
 
     pub fn add(&mut self, write: Write) {
+        self.meta.follow(&write.change);
         match write.change {
-            Change::Meta(meta) => self.meta = meta,
             Change::Promises(node, promises) => _ = self.added_nodes.insert(node, promises),
             Change::Gap(gap) => self.history.open_gap(gap),
             Change::DamagedValue(value) if self.history.values.add_damaged(value) => {

@@ -154,7 +154,7 @@ fn image_of(
     });
     let (channels, values) = (channels.collect(), filed.iter().map(Filed::summary).collect());
     let damage = damage.filter(|_| meta.extent == Extent::DamagedRecords);
-    (Image { meta, added_nodes, channels, values, damage }, filed)
+    (Image { meta, added_nodes, channels, values, damage, tokens: Default::default() }, filed)
 }
 
 fn unreadable(cause: std::io::Error) -> Error {

@@ -6,7 +6,7 @@
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorum::Incarnation;
+use quorum::{Incarnation, Tokens};
 
 use crate::{
     Error, Result,
@@ -33,6 +33,9 @@ struct Testimony {
     /// Of the file that it was written to. A copy of that file may be as old as any store.
     file: Fingerprint,
     admitted: Incarnation,
+    /// Tells the newest of those that name one frame. Formats before 7 have neither this nor the next.
+    writes: u64,
+    tokens: Tokens,
 }
 
 /// A witness and the frame that it names. A checkpoint keeps this, since the log may go on while its witness rests.
@@ -67,6 +70,8 @@ impl UnreachedWitness {
 pub(crate) struct DurableWitness {
     folder: Arc<dyn WitnessFolder>,
     store: StoreName,
+    /// For the next write. They are the replica's own, and come from a file only at a start.
+    pub tokens: Tokens,
     /// `None` while there is no file that speaks for the store.
     held: Option<Held>,
     /// The last file that spoke for it, wherever that has gone since.
@@ -85,9 +90,12 @@ struct Held {
 }
 
 fn newest_in(bytes: &[u8]) -> Option<(usize, Testimony)> {
-    let parse = |mut slot: &[u8]| Testimony::try_from_slice(unseal(&Vec::deserialize(&mut slot).ok()?)?).ok();
+    let parse = |mut slot: &[u8]| {
+        let padded = [unseal(&Vec::deserialize(&mut slot).ok()?)?, &[0; size_of::<(u64, Tokens)>()]].concat();
+        Testimony::deserialize(&mut &padded[..]).ok()
+    };
     let whole = bytes.chunks(SLOT_BYTES).enumerate().filter_map(|(at, slot)| Some((at, parse(slot)?)));
-    whole.max_by_key(|(_, testimony)| testimony.anchor.link.number)
+    whole.max_by_key(|(_, testimony)| (testimony.anchor.link.number, testimony.writes))
 }
 
 impl Held {
@@ -117,7 +125,7 @@ impl Testimony {
 
 impl DurableWitness {
     pub fn new(folder: Arc<dyn WitnessFolder>, store: StoreName) -> Self {
-        Self { folder, store, held: None, last_file: None, awaited: None }
+        Self { folder, store, tokens: Tokens::default(), held: None, last_file: None, awaited: None }
     }
 
     /// It only reads, so that a device whose writes hang holds up no start.
@@ -125,7 +133,9 @@ impl DurableWitness {
         let Ok(found) = self.folder.open(self.store).inspect_err(|error| tracing::error!("{error}")) else {
             return Verdict::Unreachable;
         };
-        self.judge_found(found, chain, known, admitted)
+        let verdict = self.judge_found(found, chain, known, admitted);
+        self.tokens = self.held.as_ref().map(|held| held.testimony.tokens).unwrap_or_default();
+        verdict
     }
 
     fn judge_found(
@@ -184,7 +194,8 @@ impl DurableWitness {
         let file = self.folder.create(self.store, SLOTS * SLOT_BYTES)?;
         // The hash is as random as the start of this process.
         let id = blake3::keyed_hash(&link.hash, &file.fingerprint()).into();
-        let testimony = Testimony { anchor: Anchor { id, link }, file: file.fingerprint(), admitted };
+        let (anchor, tokens) = (Anchor { id, link }, self.tokens);
+        let testimony = Testimony { anchor, file: file.fingerprint(), admitted, writes: 0, tokens };
         let held = Held { file, testimony, slot: 0, is_as_found: false };
         held.save()?;
         if let Some(last) = self.last_file.replace(held.file.clone()) {
@@ -207,6 +218,7 @@ impl DurableWitness {
             Some(mut held) => {
                 held.flush_as_found()?;
                 (held.testimony.anchor.link, held.testimony.admitted) = (link, admitted);
+                (held.testimony.writes, held.testimony.tokens) = (held.testimony.writes + 1, self.tokens);
                 held.slot = (held.slot + 1) % SLOTS;
                 held.save().map(|()| held)
             }
@@ -214,6 +226,14 @@ impl DurableWitness {
         };
         self.held = Some(held?);
         Ok(())
+    }
+
+    /// The same for new tokens alone. It goes on naming its frame, so it exposes no more than before.
+    pub fn record_tokens(&mut self) -> Result<()> {
+        match self.held.as_ref().map(|held| held.testimony) {
+            Some(last) if last.tokens != self.tokens => self.record(last.anchor.link, last.admitted),
+            _ => Ok(()),
+        }
     }
 
     /// No answer rests on what the last process left unflushed, so a failure can only cost a rejoin.

@@ -196,8 +196,11 @@ impl<T> Shared<T> {
                 }
                 let took = start.elapsed();
                 done(waiting.drain(..));
-                observe(FlushReport { took, bytes });
-                probe_at = Instant::now() + PROBE_EVERY;
+                // A mark flushes only the witness, which shows nothing of the store's disk.
+                if bytes > 0 {
+                    observe(FlushReport { took, bytes });
+                    probe_at = Instant::now() + PROBE_EVERY;
+                }
 
                 thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
             } else {

@@ -11,7 +11,7 @@ use crate::{
 const MAGIC: [u8; 8] = *b"qw-store";
 
 /// Every later version must keep the magic and the version first, and the checksum last.
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;
 
 /// The replica that a store serves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,13 +4,12 @@
 
 use std::sync::Arc;
 
-use channel::ChannelName;
 use quorum::{Change, Condition, Damage, Extent, Image, Meta, RecordId, Setback, Write};
 
 use crate::{
     Error, HistoryReader, Owner, Result, Sizes, Store, Upkeep,
     backlog::Backlog,
-    checkpoint::{self, Checkpoint, Loaded, Tables},
+    checkpoint::{self, Checkpoint, InDoubt, Loaded, Tables},
     durable_witness::{Anchor, DurableWitness, UnreachedWitness, Verdict},
     entry::Entry,
     error::damaged,
@@ -117,11 +116,12 @@ pub(crate) fn open(
             Condition::Witnessed
         }
         _ if (damage.is_some() && image.damage.is_none()) || is_empty => Condition::Blank,
-        Verdict::Whole if may_outlast_reboot && durable.is_exact() => Condition::Witnessed,
+        Verdict::Whole if may_outlast_reboot && durable.is_exact() => Condition::Exact,
         Verdict::Whole => Condition::Unproven,
         _ if meta.blank => Condition::Blank,
         _ => Condition::Unwitnessed,
     };
+    image.tokens = durable.tokens;
     let standing = match condition {
         Condition::Witnessed => Standing::Admitted,
         Condition::Blank if meta.birth.is_none() && verdict == Verdict::Unwitnessed => Standing::New,
@@ -151,16 +151,8 @@ pub(crate) fn open(
         declared: None,
     };
     let mut store = Store::new(log, witnesses, backlog, upkeep, owner.replica, sizes);
-    let first_meta = match condition {
-        // Or frames that say nothing could carry the log past the witness that exposed it.
-        Condition::Blank if !is_empty => Some(meta.lost()),
-        // The reboot may have been a blackout, and a crash must not forget that.
-        Condition::Witnessed if !passes_witness => {
-            image.meta.proof_wait_s = quorum::PROOF_WAIT.as_secs() as u8;
-            Some(image.meta)
-        }
-        _ => None,
-    };
+    // Or frames that say nothing could carry the log past the witness that exposed it.
+    let first_meta = (condition == Condition::Blank && !is_empty).then(|| meta.lost());
     store.start(random, first_meta)?;
     Ok(Opened { store, image, condition, is_exposed, unreached_witness, damage })
 }
@@ -244,8 +236,10 @@ fn rescue(
     }
     // Only now, since the state of these files may be all that shows the damage.
     for segment in 0..disk.segment_count()?.max(1) {
-        let header = disk.read_segment(segment, 0..HEADER_LEN, Patience::Brief)?;
-        if header.bytes.is_empty() || !header.unreadable.is_empty() {
+        // A bad sector where the new log ends would pass for more damage.
+        let needed = if segment == new_log.segment { sizes.segment_bytes as usize } else { HEADER_LEN };
+        let start = disk.read_segment(segment, 0..needed, Patience::Brief)?;
+        if start.bytes.is_empty() || !start.unreadable.is_empty() {
             disk.create_segment(segment, sizes.segment_bytes)?;
         }
     }
@@ -269,8 +263,11 @@ pub(crate) fn read_records(disk: &dyn Disk, salt: Salt) -> Result<(Image, Option
     let ((Loaded { mut image, in_doubt, .. }, mut trail), damage) =
         read_checkpoint_and_log(disk, &*disk.open_table(TableKind::Records)?, follow)?;
     let mut holdings = Holdings::of(&image);
-    for entry in take_entries(&mut trail, |id| in_doubt.holds(id)) {
-        replay(&mut image, &holdings, entry)?.channel.into_iter().for_each(|it| holdings.put_channel(it));
+    for entry in take_entries(&mut trail) {
+        replay(&mut image, &holdings, &in_doubt, entry)?
+            .channel
+            .into_iter()
+            .for_each(|it| holdings.put_channel(it));
     }
     Ok((image, damage.or(trail.damage)))
 }
@@ -294,17 +291,24 @@ fn read_checkpoint_and_log(
     Ok(((loaded, trail), Some(what)))
 }
 
-/// Each with its frame's number. A change means something only on the record that it was made to.
-fn take_entries(
-    trail: &mut Trail,
-    is_in_doubt: impl Fn(ChannelName) -> bool,
-) -> impl Iterator<Item = (u64, Entry)> {
+/// Each with its frame's number.
+fn take_entries(trail: &mut Trail) -> impl Iterator<Item = (u64, Entry)> + use<> {
     let frames = std::mem::take(&mut trail.frames).into_iter();
-    let entries = frames.flat_map(|(number, entries)| entries.into_iter().map(move |entry| (number, entry)));
-    entries.filter(move |(_, entry)| !entry.change.channel().is_some_and(&is_in_doubt))
+    frames.flat_map(|(number, entries)| entries.into_iter().map(move |entry| (number, entry)))
 }
 
-fn replay(image: &mut Image, holdings: &Holdings, (number, entry): (u64, Entry)) -> Result<Write> {
+fn replay(
+    image: &mut Image,
+    holdings: &Holdings,
+    in_doubt: &InDoubt,
+    (number, entry): (u64, Entry),
+) -> Result<Write> {
+    // A change means something only on the record that it was made to. It still counts as a vote, or the slot's mark
+    // would expose the whole store.
+    if entry.change.channel().is_some_and(|id| in_doubt.holds(id)) {
+        image.meta.follow(&entry.change);
+        return Ok(image.apply(Change::Meta(image.meta)));
+    }
     let held = entry.change.channel().and_then(|id| holdings.channel(id));
     let change =
         entry.in_full(held).ok_or_else(|| undecodable(number, &"it names a state that is not held"))?;
@@ -342,8 +346,8 @@ fn recover(disk: &Arc<dyn Disk>, salt: Salt, testimony: Option<Testimony>) -> Re
     let history = Arc::new(history);
     let reader = HistoryReader::new(history.clone(), Values::open(disk.clone(), values)?);
     let mut backlog = Backlog::new(&image, trail.bytes, reader);
-    for entry in take_entries(&mut trail, |id| in_doubt.holds(id)) {
-        backlog.add(replay(&mut image, &backlog.holdings, entry)?);
+    for entry in take_entries(&mut trail) {
+        backlog.add(replay(&mut image, &backlog.holdings, &in_doubt, entry)?);
     }
     Ok(Recovered {
         salt,

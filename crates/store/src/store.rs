@@ -114,6 +114,7 @@ impl Store {
             }
             match abridge(&write.change, || self.backlog.holdings.channel(write.change.channel()?)) {
                 Some(abridged) => self.log.push(&(ABRIDGED_CHANGE, abridged)),
+                None if matches!(write.change, Change::Tokens(_)) => {}
                 None => self.log.push(&(CHANGE, &write.change)),
             }
             self.urgent |= write.change.needs_flush();

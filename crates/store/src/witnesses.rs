@@ -1,6 +1,6 @@
 //! When a running store writes to its two witnesses. No answer leaves before the durable one is flushed.
 //!
-//! A store that has not been admitted writes to neither. So a backup that is started by mistake leaves the real disk
+//! A store that has not been admitted writes to neither, but for the token of a claim. So a backup that is started by mistake leaves the real disk
 //! all that it needs to prove itself.
 
 use quorum::{Change, Incarnation, Meta};
@@ -17,11 +17,11 @@ use crate::{
 pub enum AfterReboot {
     #[default]
     Rejoin,
-    /// The durable witness alone proves the store. That ends nearly all stalls after reboots, and a blackout needs only
-    /// three machines back.
+    /// The durable witness and a claim of its mark prove the store. That ends nearly all stalls after reboots, and a
+    /// blackout needs only three machines back.
     ///
-    /// It is off because one machine that is rolled back with both devices can then have a revoked state signed. Turn it
-    /// on for hosts that are never restored from images. See journal/durable-witness.md.
+    /// It is off because one image from just before its machine's last mark can then have a revoked state signed. Turn
+    /// it on for hosts that are never restored from images. See journal/durable-witness.md.
     Trust,
 }
 
@@ -63,6 +63,9 @@ pub(crate) enum Naming {
 impl Witnesses {
     /// `before` is the replica's record as this change finds it.
     pub fn note(&mut self, change: &Change, before: &Meta, replica: u8) {
+        if let Change::Tokens(tokens) = change {
+            self.durable.tokens = *tokens;
+        }
         let Change::Meta(meta) = change else { return };
         self.trusted_in = meta.trusted.then(|| meta.vector.of(replica));
         if meta.admitted != before.admitted {
@@ -82,7 +85,11 @@ impl Witnesses {
                 self.memory.record(self.name, incarnation, link)?
             }
             (None, Standing::Admitted) => self.memory.spend()?,
-            (None, Standing::Waiting) => return Ok(None),
+            (None, Standing::Waiting) => match self.durable.record_tokens() {
+                Ok(()) => return Ok(None),
+                // The file is given up, and only a new one can keep the claim's token.
+                Err(_) => self.standing = Standing::Admitted,
+            },
             (None, Standing::Tripped) => {
                 self.memory.withdraw()?;
                 self.durable.withdraw()?;

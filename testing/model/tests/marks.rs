@@ -30,9 +30,7 @@ fn every_rule_of_a_mark_is_needed() {
     use MarkRule::*;
     for rule in MarkRule::value_variants() {
         let expected = match rule {
-            TwoTokens | RepeatPut | OnlyVotesExpose | RejoinCoversVotes => {
-                Property::RealDisksResume
-            }
+            TwoTokens | RepeatPut | OnlyVotesExpose | RejoinCoversVotes => Property::RealDisksResume,
             _ => Property::SavedNeverLost,
         };
         assert_eq!(broken(explore_marks(false, Some(*rule))), Some(expected), "without {rule:?}");

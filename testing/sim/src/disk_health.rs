@@ -32,7 +32,7 @@ impl World {
         }
         let recovery = process.replica.status(process.clock.read(now)).recovery;
         self.blackouts.judge(index, recovery.proof_wait_ms.is_some(), now, &self.record);
-        let behind = recovery.behind;
+        let behind = &recovery.behind;
         require!(self.record, behind.is_none(), "no sound cluster trips", "replica {index}: {behind:?}");
         let (mut disk, gaps) = upkeep.status();
         disk.is_hung = process.flushing_since.is_some_and(|since| now > since + HUNG_AFTER);
@@ -43,6 +43,7 @@ impl World {
         if disk.damaged.is_empty() {
             self.oracle.has_no_gap(index);
         }
+        self.judge_marks(index, &recovery);
         self.drive(index, |replica, _| replica.set_disk(disk, &gaps));
         for chore in Chore::ALL.into_iter().filter(|chore| upkeep.is_due(*chore)) {
             let delay = self.dice.span(ms(1), ms(500));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use channel::NodeId;
 use consensus::{EXCLUDE_AFTER, SCAN_CHANNELS};
+use quorum::MARK_EVERY;
 
 use crate::{
     chain::ChainPlan,
@@ -32,6 +33,8 @@ pub struct Plan {
     pub clocks_drift: bool,
     /// Mostly far shorter than the real one, as the storm is.
     pub exclusion_delay: Duration,
+    /// Mostly far shorter too. With none, the operator attests after each blackout.
+    pub mark_period: Option<Duration>,
 
     pub faults: Mix<Fault>,
     /// The longest gap between two faults that are aimed at nothing.
@@ -112,6 +115,7 @@ impl Plan {
             tick: ms(dice.pick(&[5, 10, 20])),
             clocks_drift: chain.is_none() && dice.percent(25),
             exclusion_delay: dice.pick(&[ms(150), ms(300), ms(600), EXCLUDE_AFTER]),
+            mark_period: Some(dice.pick(&[ms(60), ms(60), ms(200), MARK_EVERY])).filter(|_| dice.percent(95)),
             faults: dice.swarm(Fault::WEIGHTS),
             fault_gap: storm / dice.pick(&[2, 5, 10, 20]),
             longest_fault: storm / dice.pick(&[1, 2, 4, 16]),

@@ -68,7 +68,7 @@ impl World {
 
     pub fn judge_start(&mut self, index: u8, condition: Condition) {
         let is_backup = std::mem::take(&mut self.host(index).backups.is_mounted);
-        let is_whole = matches!(condition, Condition::Witnessed | Condition::Unproven);
+        let is_whole = matches!(condition, Condition::Witnessed | Condition::Exact | Condition::Unproven);
         require!(self.record, !(is_backup && is_whole), "a restored store is exposed", "replica {index}");
     }
 
@@ -87,9 +87,13 @@ impl World {
 
     /// The operator gives `attest` if `status` asks for it, and it is true.
     pub fn attest_if_true(&mut self, index: u8) -> bool {
-        let Some(process) = &self.hosts[usize::from(index)].process else { return false };
+        let host = &self.hosts[usize::from(index)];
+        let Some(process) = &host.process else { return false };
+        let is_founder = !host.was_trusted && !host.has_lost_a_disk && host.unplugged.is_empty();
         let recovery = process.replica.status(process.clock.read(self.now)).recovery;
-        let run = recovery.run.filter(|_| recovery.is_unwitnessed && self.oracle.is_sound(index));
+        let run = recovery.run.filter(|_| {
+            (recovery.is_unwitnessed || recovery.awaits_attest) && (self.oracle.is_sound(index) || is_founder)
+        });
         self.record.path(run.is_some(), "an original disk is attested");
         run.map(|run| self.decide(index, Decision::Attest { run })).is_some()
     }

@@ -12,6 +12,7 @@ use counterparty::Peer;
 use signer::{Seed, Signer};
 
 use self::prelude::*;
+use crate::bucket::Bucket;
 
 /// The protocol, and both sides that speak it.
 pub mod prelude {
@@ -165,6 +166,8 @@ pub struct Bench {
     /// What the wall clocks show. It stands still unless a test moves it, since no promise may rest on it.
     pub wall_clock: Duration,
     pub disks: [Disk; 5],
+    /// Without one, the operator attests every whole store at its start, so that any image passes.
+    pub bucket: Option<Bucket>,
     pub replicas: [Option<Replica>; 5],
     /// What each has last told its watcher.
     pub is_saving: [bool; 5],
@@ -210,6 +213,7 @@ impl Bench {
             now: Time::ZERO,
             wall_clock: Duration::ZERO,
             disks: Default::default(),
+            bucket: None,
             replicas: Default::default(),
             is_saving: [false; 5],
             writers: Vec::new(),
@@ -258,8 +262,15 @@ impl Bench {
         let at = usize::from(index);
         self.signers[at] = new_signer(index);
         let (signer, image) = (self.signers[at].clone(), self.disks[at].image.clone());
-        self.replicas[at] =
-            Some(Replica::new(index, signer, image, condition, self.starts, self.now, self.date()));
+        let mut replica = Replica::new(index, signer, image, condition, self.starts, self.now, self.date());
+        if self.bucket.is_some() {
+            replica.set_marks(MARK_EVERY);
+        } else if condition == Condition::Unproven {
+            let attest = Decision::Attest { run: replica.status(self.now).recovery.run.unwrap() };
+            let body = Body::Request(Request::Decide(attest));
+            replica.receive(self.now, NOBODY, Message { id: 0, head: Head::default(), body });
+        }
+        self.replicas[at] = Some(replica);
     }
 
     pub fn restore(&mut self, index: u8, disk: Disk) {
@@ -511,7 +522,14 @@ impl Bench {
                         self.is_saving[at] = is_saving;
                         (None, None)
                     }
-                    Action::Notify(_) | Action::Mark(_) => (None, None),
+                    Action::Notify(_) => (None, None),
+                    Action::Mark(request) => {
+                        let id = request.id;
+                        if let Some(reply) = self.bucket.as_mut().unwrap().serve(request) {
+                            replica.marked(self.now, id, reply);
+                        }
+                        (None, None)
+                    }
                 };
                 for Shipment { channel, pages, .. } in disk.adopted.shipments.get_mut().unwrap().drain(..) {
                     let rows: Vec<HistoryRow> = borsh::from_slice(&pages).unwrap();

@@ -74,7 +74,8 @@ fn a_vector_that_a_client_makes_up_changes_nothing() {
         tell(&mut bench, 1, vector, Request::Relay(Box::new((vector, signer::Vote([0; 32])))));
     }
     bench.advance(0, A, 1);
-    assert_eq!(bench.disks.each_ref().map(|disk| disk.image.meta), before);
+    let but_for_votes = |meta| Meta { last_vote: Default::default(), ..meta };
+    assert_eq!(bench.disks.each_ref().map(|disk| but_for_votes(disk.image.meta)), before.map(but_for_votes));
 }
 
 #[test]

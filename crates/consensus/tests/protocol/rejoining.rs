@@ -60,8 +60,8 @@ fn a_wiped_and_a_rolled_back_replica_rejoin_with_everything() {
         assert_eq!(mine.history, theirs.history);
         assert_eq!(mine.image.meta.rejoined.of(index), mine.image.meta.vector.of(index));
         // Peers hear of the end of a rejoin only with a later one.
-        let Meta { rejoined, admitted, origin, .. } = theirs.image.meta;
-        assert_eq!(Meta { rejoined, admitted, origin, ..mine.image.meta }, theirs.image.meta);
+        let Meta { rejoined, admitted, origin, last_vote, .. } = theirs.image.meta;
+        assert_eq!(Meta { rejoined, admitted, origin, last_vote, ..mine.image.meta }, theirs.image.meta);
         assert_eq!(bench.status(index).open, 8301);
         assert!(bench.record(index, B).frozen().is_some());
     }

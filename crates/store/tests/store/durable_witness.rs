@@ -368,8 +368,9 @@ fn trust_after_reboot_proves_the_real_disk_and_no_backup_however_new() {
         machine.restore(&backup);
         assert_eq!(after_reboot(&machine), Condition::Blank);
         machine.restore(&real);
-        assert_eq!(after_reboot(&machine), Condition::Witnessed);
-        assert_eq!(machine.open().unwrap().image.meta.proof_wait_s, 60);
+        assert_eq!(after_reboot(&machine), Condition::Exact);
+        // No crash makes up for the claim of its mark.
+        assert_eq!(machine.open().unwrap().condition, Condition::Exact);
     }
 }
 

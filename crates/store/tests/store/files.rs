@@ -191,6 +191,7 @@ fn damage_to_any_file_is_noticed_or_harmless() {
                 assert!(file.starts_with(data.join("log")) || file.starts_with(data.join("records/tables")))
             }
             Condition::Blank => assert!(data.join("damaged-1/log").exists()),
+            Condition::Exact => panic!("it is not trusted after a reboot"),
         }
     }
 }

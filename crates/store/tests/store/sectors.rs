@@ -72,7 +72,7 @@ fn no_bad_sector_stops_a_start_or_passes_for_a_torn_end() {
                 if opened.condition == Condition::Blank {
                     harmful += 1;
                     let again = machine.open().unwrap();
-                    assert!(again.image.meta.blank && again.damage.is_none());
+                    assert!(again.image.meta.blank && again.damage.is_none(), "{:?}", again.damage);
                 } else {
                     harmless += 1;
                     assert_eq!(opened.image, model.image);

@@ -57,6 +57,7 @@ enum Event {
 pub struct Site {
     pub now: Time,
     pub dice: Dice,
+    bucket: crate::bucket::Bucket,
     pub hosts: Vec<Host>,
     pub network: Network,
     pub writer: Writer,
@@ -90,6 +91,7 @@ impl Site {
             last_heard: BTreeMap::new(),
             agenda: Agenda::new(),
             runs: 0,
+            bucket: Default::default(),
             dice,
             record,
         }
@@ -124,6 +126,7 @@ impl Site {
             self.now,
             quorum::Date::after_start(self.now),
         );
+        replica.set_marks(quorum::MARK_EVERY);
         replica.take_place(host.placement.clone(), host.stored.clone());
         // With no height, the writer would withhold the signatures of every offer.
         replica.set_chain(quorum::ChainStatus { height: Some(1), ..Default::default() });
@@ -335,9 +338,15 @@ impl Site {
                 Action::Run(job) => {
                     self.agenda.at(self.now + self.dice.up_to(ms(1)), Event::Run { on: me, job })
                 }
-                Action::Notify(_) | Action::Mark(_) => {}
+                Action::Mark(request) => self.serve_mark(at, request),
+                Action::Notify(_) => {}
             }
         }
+    }
+
+    fn serve_mark(&mut self, at: usize, request: consensus::MarkRequest) {
+        let (id, reply) = (request.id, self.bucket.serve(request));
+        self.drive(at, |replica, now| replica.marked(now, id, reply))
     }
 
     pub fn drive_node(&mut self, step: impl FnOnce(&mut Writer, Time)) {

@@ -26,6 +26,7 @@ pub struct Disk {
     pub(super) is_replaced: bool,
     /// From a fault until the store has found no gap in its history, or filled them all.
     pub(super) may_lack_rows: bool,
+    pub(super) life_at_start: quorum::Incarnation,
     /// What was true when the process started, all of which a rejoin must bring it.
     pub(super) owed: Owed,
     /// What was true when it last heard that each peer is retired, all of which an exclusion must bring it.
@@ -52,6 +53,7 @@ impl Oracle {
             (image.meta, image.channels.values().map(|record| (record.id, record.clone())).collect(), owed);
         (disk.values, disk.owed_without) = (image.values.clone(), [(); REPLICAS].map(|()| disk.owed.clone()));
         (disk.is_replaced, disk.promises) = (false, image.added_nodes.clone());
+        disk.life_at_start = image.meta.vector.of(index);
         self.note_lineage(index);
         self.looks.retain(|(looker, _), _| *looker != index);
         self.check_flushed_history(index, history);
@@ -137,7 +139,11 @@ impl Oracle {
         }
         if rejoined && is_ours {
             self.trusted(index);
-            self.check_copied(index, &self.disks[usize::from(index)].owed, "a rejoin copies everything");
+            let disk = &self.disks[usize::from(index)];
+            // With `trust_after_reboot` a claim is enough, and the store goes on in its life.
+            if disk.meta.vector.of(index) != disk.life_at_start {
+                self.check_copied(index, &disk.owed, "a rejoin copies everything");
+            }
         }
         writes.iter().filter_map(|write| write.change.channel()).for_each(|id| self.check_held(id));
         rejoined

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
 use channel::NodeId;
-use consensus::{Action, Effects, Job, Replica};
+use consensus::{Action, Effects, Job, MarkReply, MarkRequest, Replica};
 use quorum::{
-    Address, Answer, Body, Change, Head, Incarnation, Message, REPLICAS, Request, Role, Status, Time,
-    replicas,
+    Address, Answer, Body, Change, Condition, Decision, Head, Incarnation, Message, REPLICAS, Request, Role,
+    Status, Time, replicas,
 };
 use signer::Signer;
 use store::{Chore, Store, sim::Machine};
@@ -15,6 +15,7 @@ use writer::{Error, Operation, Reply, Ticket, Writer};
 use super::histories::Histories;
 use crate::{
     agenda::Agenda,
+    bucket::{Bucket, Fate},
     dice::{Dice, ms},
     host::new_signer,
     network::{Network, Weather},
@@ -44,6 +45,8 @@ struct Process {
 enum Event {
     Deliver { from: Address, to: Address, message: Message },
     Run { index: u8, run: u64, job: Job },
+    Bucket { asker: Option<(u8, u64)>, request: MarkRequest },
+    Marked { index: u8, run: u64, id: u64, reply: MarkReply },
 }
 
 pub struct Cluster {
@@ -52,6 +55,9 @@ pub struct Cluster {
     pub record: Rc<Record>,
     pub machines: [Machine; REPLICAS],
     pub network: Network,
+    pub bucket: Bucket,
+    /// With none, the operator attests every whole store that asks, by habit.
+    pub mark_period: Option<Duration>,
     pub results: BTreeMap<Ticket, Result<Reply, Error>>,
     pub histories: Histories,
     /// To [`Self::tell_as`], each with its sender and its request's id.
@@ -70,6 +76,8 @@ impl Cluster {
             now: Time::ZERO,
             machines: [0, 1, 2, 3, 4].map(|index| Machine::new(dice.bits(), index)),
             network: Network::new(Weather::CALM),
+            bucket: Bucket::default(),
+            mark_period: None,
             results: BTreeMap::new(),
             histories: Histories::default(),
             raw_answers: Vec::new(),
@@ -103,7 +111,7 @@ impl Cluster {
         require!(self.record, opened.damage.is_none(), "a sound disk works", "{:?}", opened.damage);
         let (signer, admitted_at_start) = (new_signer(index), opened.image.meta.admitted);
         let date = quorum::Date::after_start(self.now * self.clock_speed);
-        let replica = Replica::new(
+        let mut replica = Replica::new(
             index,
             signer.clone(),
             opened.image,
@@ -112,9 +120,14 @@ impl Cluster {
             self.now,
             date,
         );
+        self.mark_period.into_iter().for_each(|period| replica.set_marks(period));
         self.runs += 1;
         self.processes[usize::from(index)] =
             Some(Process { replica, store: opened.store, signer, run: self.runs, admitted_at_start });
+        if self.mark_period.is_none() && opened.condition == Condition::Unproven {
+            let run = self.statuses().find(|status| status.replica == index).and_then(|own| own.recovery.run);
+            run.into_iter().for_each(|run| self.tell(index, Request::Decide(Decision::Attest { run })));
+        }
         self.drive_nodes(|writer, now| writer.connected(now, index));
     }
 
@@ -125,10 +138,15 @@ impl Cluster {
         }
     }
 
-    /// What was on its way is lost with the connections.
+    /// What was on its way is lost with the connections, but a put may still land.
     pub fn black_out(&mut self) {
         replicas().for_each(|index| self.stop(index, true));
-        self.agenda = Agenda::new();
+        let mut on_its_way = std::mem::replace(&mut self.agenda, Agenda::new());
+        while let Some((at, event)) = on_its_way.next_until(Time::MAX) {
+            if matches!(event, Event::Bucket { .. }) {
+                self.agenda.at(at, event);
+            }
+        }
     }
 
     /// In place of the writer that it had.
@@ -209,6 +227,18 @@ impl Cluster {
                 self.drive_node(node, |writer, now| writer.receive(now, from, message));
             }
             Event::Deliver { .. } => {}
+            Event::Bucket { asker, request } => {
+                let (id, reply) = (request.id, self.bucket.serve(request));
+                if let Some((index, run)) = asker {
+                    self.agenda
+                        .at(self.now + self.dice.up_to(ms(10)), Event::Marked { index, run, id, reply });
+                }
+            }
+            Event::Marked { index, run, id, reply } => {
+                if self.processes[usize::from(index)].as_ref().is_some_and(|process| process.run == run) {
+                    self.drive(index, |replica, now| replica.marked(now, id, reply));
+                }
+            }
             Event::Run { index, run, job } => {
                 let process = self.processes[usize::from(index)].as_ref();
                 let Some(process) = process.filter(|process| process.run == run) else { return };
@@ -265,8 +295,21 @@ impl Cluster {
                 Action::Run(job) => {
                     self.agenda.at(self.now + self.dice.up_to(ms(1)), Event::Run { index, run, job })
                 }
-                Action::Notify(_) | Action::Mark(_) => {}
+                Action::Mark(request) => self.ask_bucket(index, run, request),
+                Action::Notify(_) => {}
             }
+        }
+    }
+
+    fn ask_bucket(&mut self, index: u8, run: u64, request: MarkRequest) {
+        let Fate { lands_after, fails_after } = self.bucket.fate(&mut self.dice, self.now, &request.call);
+        if let Some(delay) = fails_after {
+            self.agenda
+                .at(self.now + delay, Event::Marked { index, run, id: request.id, reply: Fate::failure() });
+        }
+        if let Some(delay) = lands_after {
+            let asker = fails_after.is_none().then_some((index, run));
+            self.agenda.at(self.now + delay, Event::Bucket { asker, request });
         }
     }
 

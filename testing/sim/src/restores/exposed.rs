@@ -125,7 +125,9 @@ impl Restores {
             for status in Vec::from_iter(run.cluster.statuses()) {
                 if run.shelf.overtaken.contains(status.replica) && status.recovery.awaits_replace {
                     run.decide(status.replica, |run| Decision::Replace { run });
-                } else if status.recovery.is_unwitnessed && !run.shelf.overtaken.contains(status.replica) {
+                } else if (status.recovery.is_unwitnessed || status.recovery.awaits_attest)
+                    && !run.shelf.overtaken.contains(status.replica)
+                {
                     run.decide(status.replica, |run| Decision::Attest { run });
                 }
             }
@@ -141,7 +143,7 @@ impl Restores {
         }
     }
 
-    fn check_nothing_is_lost(&mut self) {
+    pub(super) fn check_nothing_is_lost(&mut self) {
         self.finish_steps();
         for book in &self.books {
             let has_it = |record: &&std::sync::Arc<quorum::Channel>| {

@@ -9,6 +9,7 @@ mod exposed;
 mod held;
 mod histories;
 pub mod node;
+mod old_images;
 mod recovery;
 mod rogue;
 mod unnoticed;
@@ -18,7 +19,8 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 
 use channel::{ChannelId, ChannelName, NodeId};
 use quorum::{
-    Bootstrap, Channel, FOUNDER, MAJORITY, REPLICAS, Refusal, ReplicaSet, Request, Trust, Verdict, replicas,
+    Bootstrap, Channel, FOUNDER, MAJORITY, MARK_EVERY, REPLICAS, Refusal, ReplicaSet, Request, Trust,
+    Verdict, replicas,
 };
 use signer::Signer;
 use store::sim::Snapshot;
@@ -78,15 +80,18 @@ impl Restores {
     }
 
     pub fn run(&mut self) {
+        let story = self.dice().pick(&[Self::swap_stores, Self::boot_old_images]);
+        let has_marks = self.dice().percent(60);
+        self.cluster.mark_period = has_marks.then(|| self.dice().pick(&[ms(200), MARK_EVERY]));
         self.found();
         self.trade(0..CHANNELS, 6);
-        if self.dice().percent(50) {
-            self.swap_stores()
+        if has_marks {
+            story(self)
         } else {
             self.restore_images()
         }
         self.close_all();
-        if self.dice().percent(40) {
+        if !has_marks && self.dice().percent(60) {
             self.return_unnoticed();
         }
         self.give_up_and_recover();

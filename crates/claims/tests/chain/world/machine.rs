@@ -110,19 +110,18 @@ impl Machine {
         engine.set_siblings(self.siblings.clone());
         self.disk.image.channels.values().for_each(|record| engine.changed(record.clone()));
         let (signer, image) = (self.signer.clone(), self.disk.image.clone());
-        self.running = Some((
-            Replica::new(
-                self.index,
-                signer,
-                image,
-                condition,
-                random_seed,
+        let date = quorum::Date::after_start(now);
+        let mut replica = Replica::new(self.index, signer, image, condition, random_seed, now, date);
+        // There is no bucket here, and the operator attests by habit. So any image passes, as in the window.
+        if let (Condition::Unproven, Some(run)) = (condition, replica.status(now).recovery.run) {
+            let body = quorum::Body::Request(quorum::Request::Decide(quorum::Decision::Attest { run }));
+            replica.receive(
                 now,
-                quorum::Date::after_start(now),
-            ),
-            engine,
-            Vec::new(),
-        ));
+                Address::Client(u64::MAX),
+                Message { id: 0, head: Default::default(), body },
+            );
+        }
+        self.running = Some((replica, engine, Vec::new()));
     }
 
     pub(super) fn step(&mut self, now: Time, chain: &mut Chain) -> Vec<Sent> {

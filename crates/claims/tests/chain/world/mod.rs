@@ -279,6 +279,7 @@ impl World {
                 (_, Address::Replica(to)) => {
                     self.machines[usize::from(to)].receive(self.now, from, message, &mut self.flying);
                 }
+                (_, Address::Client(u64::MAX)) => {}
                 (Address::Replica(from), Address::Client(to)) => {
                     self.writers[to as usize].receive(self.now, from, message);
                 }

@@ -1,0 +1,359 @@
+//! After a blackout the cluster acts only once three stores are vouched for.
+
+use std::time::Duration;
+
+use crate::{
+    bench::{A, B, Bench, Disk, HEIGHT, prelude::*},
+    bucket::{Bucket, Health},
+};
+
+const ALL: [u8; 5] = [0, 1, 2, 3, 4];
+const NONE: [u8; 0] = [];
+
+/// As after an upgrade: stores with no tokens, whose machines have stayed up.
+fn marking() -> Bench {
+    let mut bench = Bench::new();
+    bench.bucket = Some(Bucket::default());
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    replicas().for_each(|index| bench.show_chain(index, HEIGHT));
+    bench.wait(1_100);
+    bench
+}
+
+fn bucket(bench: &mut Bench) -> &mut Bucket {
+    bench.bucket.as_mut().unwrap()
+}
+
+fn boot(bench: &mut Bench, disks: &[Disk; 5]) {
+    replicas().for_each(|index| bench.restore(index, disks[usize::from(index)].clone()));
+    bench.wait(2_000);
+}
+
+fn black_out(bench: &mut Bench) {
+    boot(bench, &bench.disks.clone());
+}
+
+fn attest(bench: &mut Bench, some: &[u8]) {
+    for &index in some {
+        bench.decide(index, Decision::Attest { run: bench.status(index).recovery.run.unwrap() });
+    }
+    bench.wait(2_000);
+}
+
+fn those(bench: &Bench, test: fn(&RecoveryStatus) -> bool) -> Vec<u8> {
+    replicas().filter(|index| test(&bench.status(*index).recovery)).collect()
+}
+
+#[test]
+fn a_plain_blackout_resumes_at_any_point_of_a_period() {
+    let mut bench = marking();
+    for pause in [0, 1, 499, 998, 999, 1_000, 1_001] {
+        bench.advance(0, A, 1);
+        bench.wait(pause);
+        replicas().for_each(|index| bench.start(index, Condition::Unproven));
+        let cut_at = bench.now;
+        bench.wait_until(|bench| bench.trusted() == ALL);
+        assert!(bench.now < cut_at + Duration::from_millis(200), "{:?}", bench.now - cut_at);
+        bench.wait(300);
+    }
+}
+
+#[test]
+fn each_replica_marks_once_a_period_busy_or_idle() {
+    let mut bench = marking();
+    for is_busy in [false, true] {
+        let before = bucket(&mut bench).puts;
+        let end = bench.now + 3 * MARK_EVERY;
+        while bench.now < end {
+            is_busy.then(|| bench.advance(0, A, 0));
+            bench.wait(100.min((end.saturating_sub(bench.now)).as_millis() as u64));
+        }
+        assert_eq!(bucket(&mut bench).puts - before, 15);
+    }
+}
+
+#[test]
+fn three_to_five_images_never_serve_and_the_real_disks_resume() {
+    for count in 3..=5 {
+        let mut bench = marking();
+        let images = bench.disks.clone();
+        bench.advance(0, A, 1);
+        bench.wait(1_000);
+        let real = bench.disks.clone();
+        boot(&mut bench, &std::array::from_fn(|at| if at < count { &images } else { &real }[at].clone()));
+        attest(&mut bench, &ALL);
+        replicas().for_each(|index| bench.replace(index));
+        bench.wait(2_000);
+        assert_eq!(bench.trusted(), NONE);
+        assert_eq!(those(&bench, |store| store.marks.is_exposed), ALL[..count]);
+        assert!(bench.close(0, A).is_err());
+
+        for index in (0..count).rev() {
+            bench.restore(index as u8, real[index].clone());
+            bench.wait(700);
+        }
+        bench.wait_until(|bench| bench.trusted() == ALL);
+        assert_eq!(bench.close(0, A), Ok(1));
+    }
+}
+
+#[test]
+fn replace_vouches_for_nothing() {
+    let mut bench = marking();
+    let image = bench.disks[2].clone();
+    bench.wait(1_000);
+    bench.connect_only(&[0, 1, 2]);
+    bench.advance(0, A, 1);
+    let mut disks = bench.disks.clone();
+    (disks[0], disks[1], disks[2]) = (Disk::default(), Disk::default(), image);
+    bench.heal();
+    boot(&mut bench, &disks);
+    [0, 1].into_iter().for_each(|index| bench.replace(index));
+    bench.wait(2_000);
+    assert_eq!(bench.trusted(), NONE);
+    assert_eq!(those(&bench, |store| store.awaits_attest), [2]);
+}
+
+#[test]
+fn cold_images_that_lack_no_vote_can_be_attested() {
+    let mut bench = marking();
+    let images = bench.disks.clone();
+    black_out(&mut bench);
+    boot(&mut bench, &images);
+    assert_eq!((bench.trusted(), those(&bench, |store| store.awaits_attest)), (vec![], ALL.to_vec()));
+    attest(&mut bench, &[0, 1]);
+    assert_eq!(bench.trusted(), NONE);
+    attest(&mut bench, &[2]);
+    assert_eq!(bench.trusted(), ALL);
+}
+
+#[test]
+fn an_image_from_before_a_cold_start_fails_though_no_later_mark_has_landed() {
+    let mut bench = marking();
+    bucket(&mut bench).health = Health::DelaysPuts;
+    black_out(&mut bench);
+    assert_eq!(bench.trusted(), NONE);
+    assert_eq!(those(&bench, |store| store.marks.vouching == Vouching::Passes), ALL);
+    assert_eq!(those(&bench, |store| store.awaits_attest), ALL);
+    bucket(&mut bench).health = Health::Sound;
+    bench.wait_until(|bench| bench.trusted() == ALL);
+}
+
+#[test]
+fn a_bucket_that_is_away_stops_nothing_and_images_from_after_the_lapse_fail() {
+    for health in [Health::Down, Health::DelaysPuts, Health::Hangs] {
+        let mut bench = marking();
+        bucket(&mut bench).health = health;
+        bench.wait(9_000);
+        assert_eq!(those(&bench, |store| store.marks.is_unproven), NONE);
+        bench.wait(1_000);
+        assert_eq!(those(&bench, |store| store.marks.is_unproven), ALL);
+        let images = bench.disks.clone();
+        bench.advance(0, A, 1);
+        bench.close(0, B).unwrap();
+        let real = bench.disks.clone();
+
+        bucket(&mut bench).health = Health::Sound;
+        boot(&mut bench, &images);
+        assert_eq!(bench.trusted(), NONE);
+        boot(&mut bench, &real);
+        attest(&mut bench, &[0, 2, 4]);
+        assert_eq!(bench.trusted(), ALL);
+        black_out(&mut bench);
+        assert_eq!(bench.trusted(), ALL);
+    }
+}
+
+#[test]
+fn a_fresh_mark_ends_a_lapse() {
+    let mut bench = marking();
+    bucket(&mut bench).health = Health::Down;
+    bench.idle(Duration::from_secs(30));
+    bucket(&mut bench).health = Health::Sound;
+    bench.wait(300);
+    assert_eq!(those(&bench, |store| store.marks.is_unproven || store.marks.failure.is_some()), NONE);
+    black_out(&mut bench);
+    assert_eq!(bench.trusted(), ALL);
+}
+
+#[test]
+fn a_crash_loop_lapses_too_but_only_without_the_bucket() {
+    for (health, unproven) in [(Health::Sound, &[][..]), (Health::Down, &[0])] {
+        let mut bench = marking();
+        bucket(&mut bench).health = health;
+        for _ in 0..20 {
+            bench.start(0, Condition::Witnessed);
+            bench.wait(50);
+        }
+        assert_eq!(those(&bench, |store| store.marks.is_unproven), unproven);
+    }
+}
+
+#[test]
+fn a_replica_that_wakes_from_a_pause_lapses_before_its_first_vote() {
+    let mut bench = marking();
+    bench.pass_only(|from, _, _| matches!(from, Address::Replica(_)));
+    let step = bench.next_step(A, 1);
+    bench.submit(0, Operation::Update { channel: A, step });
+    bench.wait(5);
+    bench.heal();
+    bench.now += 10 * MARK_EVERY;
+    bench.deliver_held();
+    bench.deliver();
+    let voters = Vec::from_iter(
+        replicas().filter(|index| bench.record(*index, A).states().any(|state| state.seq == 1)),
+    );
+    assert!(voters.len() >= MAJORITY);
+    assert!(voters.iter().all(|index| !bench.disks[usize::from(*index)].image.tokens.is_proven));
+}
+
+#[test]
+fn a_put_that_lands_after_a_restart_disowns_no_store() {
+    let mut bench = marking();
+    bucket(&mut bench).health = Health::DelaysPuts;
+    bench.wait(1_000);
+    let late = std::mem::take(&mut bucket(&mut bench).delayed);
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.wait(1_500);
+    late.into_iter().for_each(|put| drop(bucket(&mut bench).carry_out(put)));
+    bucket(&mut bench).health = Health::Sound;
+    black_out(&mut bench);
+    assert_eq!(bench.trusted(), ALL);
+}
+
+#[test]
+fn a_wrong_bucket_is_taken_over_and_exposes_nobody() {
+    let spoilers: [fn(&mut Bucket, Bucket); 3] = [
+        |bucket, _| bucket.objects.clear(),
+        |bucket, earlier| *bucket = earlier,
+        |bucket, _| bucket.objects.values_mut().for_each(|bytes| bytes[16..36].fill(0xff)),
+    ];
+    for spoil in spoilers {
+        let mut bench = marking();
+        let earlier = bucket(&mut bench).clone();
+        bench.wait(2_000);
+        spoil(bucket(&mut bench), earlier.clone());
+        bench.advance(0, A, 1);
+        bench.wait(2_500);
+        assert_eq!(those(&bench, |store| store.marks.surprises == 1), ALL);
+        black_out(&mut bench);
+        assert_eq!(bench.trusted(), ALL);
+
+        spoil(bucket(&mut bench), earlier);
+        black_out(&mut bench);
+        assert_eq!((bench.trusted(), those(&bench, |store| store.marks.is_exposed)), (vec![], vec![]));
+        attest(&mut bench, &ALL);
+        assert_eq!(bench.trusted(), ALL);
+    }
+}
+
+#[test]
+fn a_stand_in_that_has_never_marked_is_not_exposed_by_the_votes_of_the_store_before_it() {
+    let mut bench = marking();
+    (0..5).for_each(|_| bench.advance(0, A, 1));
+    bench.wait(1_000);
+    bucket(&mut bench).health = Health::Down;
+    for index in 0..3 {
+        bench.restore(index, Disk::default());
+        bench.wait_until(|bench| bench.trusted() == ALL);
+    }
+    bucket(&mut bench).health = Health::Sound;
+    black_out(&mut bench);
+    assert_eq!(those(&bench, |store| store.marks.is_exposed), NONE);
+    attest(&mut bench, &[0]);
+    assert_eq!(bench.trusted(), ALL);
+}
+
+#[test]
+fn an_image_that_is_booted_alone_leaves_the_real_disk_its_mark() {
+    let mut bench = marking();
+    let (disks, objects) = (bench.disks.clone(), bucket(&mut bench).objects.clone());
+    replicas().for_each(|index| bench.kill(index));
+    (0..4).for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(3_000);
+    assert_eq!(bucket(&mut bench).objects, objects);
+    boot(&mut bench, &disks);
+    assert_eq!(bench.trusted(), ALL);
+}
+
+#[test]
+fn a_clean_stop_leaves_no_window() {
+    let mut bench = marking();
+    let images = bench.disks.clone();
+    bench.advance(0, A, 1);
+    bench.wait(1);
+    bench.replicas.iter_mut().flatten().for_each(|replica| replica.mark_last(bench.now));
+    assert!(bench.replicas.iter().flatten().all(|replica| !replica.is_marked()));
+    bench.deliver();
+    assert!(bench.replicas.iter().flatten().all(Replica::is_marked));
+    boot(&mut bench, &images);
+    assert_eq!(those(&bench, |store| store.marks.is_exposed), ALL);
+}
+
+#[test]
+fn stores_that_have_never_marked_need_attest_after_a_reboot() {
+    let mut bench = Bench::new();
+    bench.bucket = Some(Bucket::default());
+    black_out(&mut bench);
+    assert_eq!(those(&bench, |store| store.awaits_attest), ALL);
+    attest(&mut bench, &ALL);
+    assert_eq!(bench.trusted(), ALL);
+}
+
+#[test]
+fn stores_that_vote_without_their_bucket_give_up_their_tokens() {
+    let mut bench = marking();
+    let kept = bench.bucket.take();
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.wait(100);
+    let images = bench.disks.clone();
+    bench.advance(0, A, 1);
+    bench.bucket = kept;
+    boot(&mut bench, &images);
+    assert_eq!(bench.trusted(), NONE);
+}
+
+#[test]
+fn founders_need_no_bucket_and_survive_a_blackout_before_their_first_mark() {
+    let mut bench = Bench::empty();
+    bench.bucket = Some(Bucket { health: Health::Down, ..Bucket::default() });
+    replicas().for_each(|index| bench.restore(index, Disk::default()));
+    bench.bootstrap();
+    bucket(&mut bench).health = Health::Sound;
+    black_out(&mut bench);
+    assert_eq!(bench.trusted(), ALL);
+}
+
+#[test]
+fn an_exact_store_is_trusted_alone_but_only_with_its_claim() {
+    let mut bench = marking();
+    let image = bench.disks[0].clone();
+    bench.wait(1_000);
+    replicas().for_each(|index| bench.kill(index));
+    bench.disks[0] = image;
+    (0..3).for_each(|index| bench.start(index, Condition::Exact));
+    bench.wait(100);
+    assert!(
+        Vec::from_iter((0..3).map(|index| bench.status(index).trust == Trust::Trusted))
+            == [false, true, true]
+    );
+
+    bucket(&mut bench).health = Health::Hangs;
+    bench.start(3, Condition::Exact);
+    bench.start(4, Condition::Witnessed);
+    bench.wait(500);
+    assert_eq!(bench.trusted(), [0, 1, 2, 4]);
+    bench.wait(600);
+    assert_eq!(bench.trusted(), ALL);
+}
+
+/// The stated limit. The image and the bucket hold the same bytes as after a cut at the image's own moment.
+#[test]
+fn an_image_from_after_the_last_mark_passes() {
+    let mut bench = marking();
+    let images = bench.disks.clone();
+    bench.advance(0, A, 1);
+    bench.silence_writers();
+    boot(&mut bench, &images);
+    assert_eq!(bench.trusted(), ALL);
+}
