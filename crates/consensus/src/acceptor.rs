@@ -22,7 +22,6 @@ pub(super) fn may_raise_promise(core: &mut Core, node: NodeId, request: &Request
         _ => return true,
     };
     let free = core.image.promises(node).promised.counter;
-    let free = if epoch.counter > free { free.max(core.vector().least_epoch_counter()) } else { free };
     core.epochs.entry(node).or_default().take(free, epoch, core.now)
 }
 

@@ -6,7 +6,7 @@ use quorum::{Answer, Change, Head, Inspection, Meta, Put, Setback};
 
 use super::{
     Replica, exclusion::Exclusion, fetcher::Fetched, merge::Merge, missed, rejoin::Rejoin, shipping,
-    value_mender,
+    tripwire, value_mender,
 };
 
 impl Replica {
@@ -52,6 +52,7 @@ impl Replica {
                     self.hear_loss(*loss);
                 }
             }
+            Answer::Changes(_) | Answer::Copies { .. } if tripwire::keeps_apart(core) => {}
             Answer::Stance(stance) => self.hear_stance(peer, id, *stance),
             Answer::Roster(theirs) => self.moves.learn(core, *theirs),
             Answer::Lineage(theirs) => self.origins.hear(core, peer, &theirs),
@@ -97,7 +98,7 @@ impl Replica {
             Answer::Rows(_) => self.mender.hear(core, peer, id, answer),
             _ if self.mender.awaits(id) => self.mender.hear(core, peer, id, answer),
             Answer::Page(page) => {
-                self.merge_rejoined(peer, &page.rejoined);
+                self.merge_rejoined(&page.rejoined);
                 if let Some(merge) =
                     open_page(&mut self.rejoin, &mut self.exclusion, |merge| merge.awaits_page(id))
                 {

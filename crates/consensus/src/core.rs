@@ -30,6 +30,7 @@ use super::{
     reserve::{self, NoRoom, Reserve, Room},
     shipping::Shipping,
     suspicions::Suspicions,
+    tripwire,
     trusted::{Evidence, Trusted},
     turn::Turn,
     unsettled::Unsettled,
@@ -343,7 +344,11 @@ impl Core {
     pub fn take_copy(&mut self, copy: RecordCopy) -> Option<Want> {
         let is_spared =
             self.spares_reserve() && copy.record.saved_count() > self.record(copy.record.id).saved_count();
-        if is_spared { None } else { self.take_wanted_copy(copy, Room::OfChannel).ok()? }
+        if is_spared || tripwire::keeps_apart(self) {
+            None
+        } else {
+            self.take_wanted_copy(copy, Room::OfChannel).ok()?
+        }
     }
 
     /// Merges a peer's record, which must answer a [`Have`](quorum::Have) made from this replica's own

@@ -38,7 +38,6 @@ pub(super) fn meet_stand_in(core: &mut Core, its_life: Incarnation) {
     };
     let may_have_forgotten = 1 + core.peers().filter(is_in_new_life).count();
     if its_life.has_inherited_from(core.image.meta.admitted) && may_have_forgotten >= MAJORITY {
-        core.forget_writers();
         let given = core.image.channels.values().filter(|record| record.shares.has_own());
         for id in Vec::from_iter(given.map(|record| record.id)) {
             keep_as(core, id, Shares::to_orphan);

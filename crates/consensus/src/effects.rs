@@ -58,8 +58,8 @@ pub enum Notice {
         from: u8,
         bytes: Vec<u8>,
     },
-    /// While this holds, none of our commitments may be published.
-    ClusterBehind(bool),
+    /// From now on none of our commitments may be published.
+    ClusterBehind,
     /// Until this comes, no close may begin that nobody ordered. It comes at once unless all five had to rejoin.
     ProofWaitOver,
     /// Comes at least once in a run for each.

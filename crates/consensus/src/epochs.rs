@@ -6,7 +6,7 @@ use std::{
 };
 
 use channel::NodeId;
-use quorum::{Answer, Change, Epoch, MAJORITY, Meta, Promises, Refusal, Time};
+use quorum::{Answer, Epoch, Promises, Refusal, Time};
 
 use super::core::Core;
 use crate::{Action, Notice};
@@ -15,8 +15,6 @@ use crate::{Action, Notice};
 const PER_STEP: Duration = Duration::from_millis(100);
 /// The steps that can be taken at once. A node takes one or two for each start.
 const BURST: u32 = 1 << 16;
-/// More epochs than a node can have taken between a backup and its restore.
-const PAST_ANY_LOST: u32 = 1 << 20;
 
 /// The counter is finite, and a node at its end could have no new writer.
 #[derive(Default)]
@@ -25,12 +23,10 @@ pub(super) struct EpochAllowance {
     reached: u32,
     /// The steps taken so far are paid for at this time.
     paid_at: Time,
-    promised_by_peers: Epoch,
 }
 
 impl EpochAllowance {
     pub fn hear_peer(&mut self, promised: Epoch) {
-        self.promised_by_peers = self.promised_by_peers.max(promised);
         self.reached = self.reached.max(promised.counter);
     }
 
@@ -66,36 +62,8 @@ impl Core {
         *known = writer.max(*known);
         let is_new = node != NodeId::FIRST && !self.image.added_nodes.contains_key(&node);
         let is_news = (is_new || writer == Epoch::LAST) && self.trusted.anything();
-        // The stores that have upheld it may all be gone before any page is copied.
-        let is_upheld =
-            writer != Epoch::LAST && writer > self.promises(node).promised && !self.trusted.anything();
-        if (is_news || is_upheld) && self.disk.takes_updates() {
+        if is_news && self.disk.takes_updates() {
             self.raise_promises(node, Promises { promised: writer, announced: writer });
-        }
-    }
-
-    /// The last writer of stores that have tripped still runs, so it came after every writer of the real disks. But
-    /// both count their epochs on from the backup, and its own earlier runs would fence it.
-    pub fn uphold_writer(&mut self, node: NodeId, writer: Epoch) {
-        if self.tripped_replicas.len() >= MAJORITY && self.newest_writer(node).random == writer.random {
-            let (newest, heard) =
-                (self.newest_writer(node), self.epochs.entry(node).or_default().promised_by_peers);
-            let lifted = heard.counter.checked_add(PAST_ANY_LOST).filter(|_| newest.is_fenced_by(heard));
-            // Also with no new lift, since a doubted store tells only what it has heard since its start.
-            self.hear_of_writer(node, Epoch { counter: lifted.unwrap_or(newest.counter), ..writer });
-        }
-    }
-
-    /// For a store that returns after its image has served, perhaps a later writer. The rejoin brings the right ones.
-    pub fn forget_writers(&mut self) {
-        let announced = Epoch::default();
-        for (node, held) in
-            Vec::from_iter(self.image.nodes().filter(|(_, held)| held.announced != Epoch::LAST))
-        {
-            self.commit(match node {
-                NodeId::FIRST => Change::Meta(Meta { announced, ..self.image.meta }),
-                _ => Change::Promises(node, Promises { announced, ..held }),
-            });
         }
     }
 

@@ -1,5 +1,5 @@
-//! Updates that restored stores saved before any proof came. They start a second history, which cannot be merged
-//! with the first. Both have released secrets, so the channel is marked, and is left to its peer to close.
+//! Updates that images saved before any proof came. They start a second history, which meets the first if a real disk
+//! is started beside them. Both have released secrets, so the channel is marked, and is left to its peer to close.
 
 use std::sync::Arc;
 
@@ -10,21 +10,20 @@ use super::core::Core;
 
 /// Writes into each record how far it has come here. That outlasts any merge, and makes the records of two histories
 /// differ in their summaries, so that each side gets to see the other.
-pub(super) fn note_progress(core: &mut Core, may_have_met_the_other: fn(&Channel) -> bool) {
+pub(super) fn note_progress(core: &mut Core) {
     let open = Vec::from_iter(core.image.channels.values().filter(|record| !record.pruned).cloned());
     for record in open {
         // It may be saved, and its secret released.
         core.check_tail_now(record.id);
         let record = core.record(record.id);
-        let proven = progress_of(&record, may_have_met_the_other(&record));
+        let proven = progress_of(&record);
         mark(core, Channel { proven, displaced: record.accepted(), ..Channel::empty(record.id) });
     }
 }
 
-/// A tail that the other history has displaced may be saved. One that its own history dropped is not.
-fn progress_of(record: &Channel, counts_displaced: bool) -> Proven {
-    let accepted =
-        Some(record.accepted().revoked_count).filter(|count| counts_displaced && *count != u64::MAX);
+/// A tail that the other history has displaced may be saved.
+fn progress_of(record: &Channel) -> Proven {
+    let accepted = Some(record.accepted().revoked_count).filter(|count| *count != u64::MAX);
     Proven {
         saved_count: record.saved_count(),
         revoked_count: accepted.unwrap_or(record.held().revoked_count),

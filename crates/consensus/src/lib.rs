@@ -308,6 +308,9 @@ impl Replica {
         // A rejoin that is getting on copies everything anyway.
         let follow_peers = self.is_new_successor()
             || self.rejoin.as_ref().is_none_or(|rejoin| rejoin.is_stuck(self.core.now));
+        if tripwire::keeps_apart(&self.core) {
+            return;
+        }
         self.catch_up.is_successor = self.is_new_successor();
         self.catch_up.tick(&mut self.core, follow_peers);
     }
@@ -421,10 +424,10 @@ impl Replica {
     }
 
     /// A store that knows nothing of its replica's last rejoin is an old one, and counts as lost.
-    fn merge_rejoined(&mut self, peer: u8, theirs: &Vector) {
+    fn merge_rejoined(&mut self, theirs: &Vector) {
         let (meta, me) = (self.core.image.meta, self.core.index);
         let rejoined = meta.rejoined.merged(theirs);
-        if rejoined != meta.rejoined && !tripwire::disregards(&self.core, peer, theirs) {
+        if rejoined != meta.rejoined {
             if rejoined.of(me) != meta.rejoined.of(me) {
                 displaced_tails::meet_stand_in(&mut self.core, rejoined.of(me));
             }
@@ -492,7 +495,10 @@ impl Replica {
             }
             self.freezer.seal_changed(core, id);
         }
-        self.catch_up.fetch_urgent(core);
+        match tripwire::keeps_apart(core) {
+            true => core.lacking.clear(),
+            false => self.catch_up.fetch_urgent(core),
+        }
         self.proof_wait.follow(core);
         self.trust_log.follow(core);
         if core.trusted.everything() && self.rejoin.take().is_some() {

@@ -110,6 +110,9 @@ impl Rejoin {
         if core.trusted.has(Evidence::Exact) {
             return;
         }
+        if tripwire::keeps_apart(core) {
+            return core.trusted.set_lack(Some(Lack::Stores));
+        }
         if !core.trusted.has_life() {
             return self.await_life(core);
         }
@@ -119,12 +122,10 @@ impl Rejoin {
             Ok(Step::Merged { end: None, .. }) => {
                 core.trusted = Trusted::ALL;
                 lone_tails::list_the_rest(core);
-                let tripwire = tripwire::reset(core);
                 return core.commit(Change::Meta(Meta {
                     trusted: true,
                     blank: false,
                     extent: Extent::default(),
-                    tripwire,
                     ..with_this_rejoin(core)
                 }));
             }
@@ -164,11 +165,7 @@ impl Rejoin {
         self.sweep.is_listing(core);
         // After `replace` no real disk is awaited, and its peers' rejoins need its pages.
         let lack = self.quorum_once_readmitted(core).err();
-        match tripwire::is_behind(core)
-            .then_some(Lack::Stores)
-            .or(lack)
-            .filter(|_| !core.trusted.is_replaced())
-        {
+        match lack.filter(|_| !core.trusted.is_replaced()) {
             None => (self.progress_at, self.sweep) = (core.now, new_life(core)),
             Some(Lack::Pages) => await_pages(core, &mut self.sweep),
             Some(lack) => {
@@ -233,10 +230,6 @@ impl Rejoin {
 
 /// Takes a page as far as its answers allow. It fails if more answers would not help.
 fn step(core: &mut Core, merge: &mut Merge) -> Result<Step, Lack> {
-    // Peers that have yet to hear of the loss still count as trusted.
-    if tripwire::is_behind(core) && !merge.is_copying() {
-        return Err(Lack::Stores);
-    }
     if merge.is_listing(core) {
         // Its first page disowns the real disk, so a lost store must be able to get the last one too.
         let needs_every_page = core.is_lost() && core.image.meta.admitted != core.vector().of(core.index);

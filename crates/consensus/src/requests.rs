@@ -14,7 +14,6 @@ impl Replica {
         let core = &mut self.core;
         // Whoever fetches may be after what an earlier store listed in this incarnation.
         let as_this_store = |core: &Core| ReplyTo { vector: core.vector_with_own_life(), ..reply };
-        asker.node.zip(asker.writer).into_iter().for_each(|(node, writer)| core.uphold_writer(node, writer));
         match request {
             Request::Echo => core.answer_now(reply, Answer::Echo),
             _ if let Some(refusal) = core.refusal_if_removed(asker.node) => {
@@ -53,8 +52,8 @@ impl Replica {
             Request::Decide(decision) => self.decide(reply, decision),
             Request::Prove(_) => core.answer_now(reply, Answer::Behind),
             Request::Rejoined(theirs) => {
-                if let Address::Replica(peer) = reply.to {
-                    self.merge_rejoined(peer, &theirs);
+                if let Address::Replica(_) = reply.to {
+                    self.merge_rejoined(&theirs);
                 }
             }
             Request::Status => {
@@ -109,7 +108,7 @@ impl Replica {
                 if readmit {
                     exclusion::readmit(core, peer);
                 }
-                self.merge_rejoined(peer, &rejoined);
+                self.merge_rejoined(&rejoined);
                 self.pages.begin(&mut self.core, reply, scope);
             }
             Request::Lineage => self.tell_lineage(reply),

@@ -114,8 +114,8 @@ fn weigh(core: &mut Core, proof: &Proof) -> Option<Verdict> {
     if core.record(id).reaches(proven) {
         return Some(Verdict::Current);
     }
-    // No look can be made any more, and the stores that return must answer for this proof too.
-    if tripwire::is_behind(core) {
+    // No look can be made any more.
+    if tripwire::has_tripped(core) {
         forks::keep_proven(core, id, proven);
     }
     if core.record(id).proven.covers(proven) {

@@ -1,11 +1,12 @@
-//! The wall clock as a floor for incarnations and epochs.
+//! The wall clock as a floor for the incarnation of a store that may be an image.
 //!
-//! Whole images count both on from the backup, as the real disks did, so nothing but the date can tell which history
-//! came later. Any higher number is as good as the next one, so a wrong clock harms nothing else.
+//! An image counts on from its own moment, as the real disk did. With the date its life ranks higher, so a real disk that
+//! returns knows that it has been stood in for, and leaves its last update's predecessor unsigned. Any higher number is
+//! as good as the next one, so a wrong clock harms nothing else.
 
 use std::time::{Duration, SystemTime};
 
-use crate::{Incarnation, MAJORITY, REPLICAS, Vector};
+use crate::Incarnation;
 
 /// In seconds since 2025. The default is a clock that has lost the date.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,14 +27,5 @@ impl Date {
 
     pub fn stamp(self, life: Incarnation) -> Incarnation {
         Incarnation { counter: life.counter.max(self.0), ..life }
-    }
-}
-
-impl Vector {
-    /// When a majority had last begun new lives, as images must before they serve. A new writer counts on from there.
-    pub fn least_epoch_counter(&self) -> u32 {
-        let mut counters = self.0.map(|life| life.counter);
-        counters.sort_unstable();
-        counters[REPLICAS - MAJORITY].saturating_sub(1)
     }
 }

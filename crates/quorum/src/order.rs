@@ -55,15 +55,6 @@ impl Epoch {
     /// No writer can take or follow it. It marks a node that the operator has removed.
     pub const LAST: Self = Self { counter: u32::MAX, random: u64::MAX };
 
-    /// A later epoch that is no writer's. A replica that promises it makes the writer take a new one.
-    pub fn leap(self) -> Self {
-        Self { counter: self.counter.saturating_add(1), random: 0 }
-    }
-
-    pub fn is_leap(self) -> bool {
-        self.counter > 0 && self.random == 0
-    }
-
     /// Whether `announced` is a later writer's. All of one writer's epochs have the same random half.
     pub fn is_fenced_by(self, announced: Self) -> bool {
         announced > self && announced.random != self.random

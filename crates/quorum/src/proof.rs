@@ -64,9 +64,9 @@ pub struct Loss {
 pub enum Tripwire {
     #[default]
     Clear,
-    /// This store was in service at the time, and is lost until it has rejoined.
+    /// This store is lost for good.
     Tripped(Loss),
-    /// It was not, or has rejoined since.
+    /// Only releases up to 0.6.0 wrote this, on real disks that took the place of stores which had tripped.
     Heard(Loss),
 }
 
@@ -119,10 +119,6 @@ impl Proven {
 impl Tripwire {
     pub fn tripped(self) -> Option<Loss> {
         if let Self::Tripped(loss) = self { Some(loss) } else { None }
-    }
-
-    pub fn loss(self) -> Option<Loss> {
-        if let Self::Tripped(loss) | Self::Heard(loss) = self { Some(loss) } else { None }
     }
 }
 

@@ -217,7 +217,7 @@ pub struct Status {
 }
 
 impl Status {
-    /// Whether the cluster has lost data, and so saves no update and signs no commitment until the real disks return.
+    /// Whether the cluster has lost data, and so saves no update and signs no commitment.
     pub fn only_salvages(&self) -> bool {
         self.recovery.behind.is_some() || matches!(self.trust, Trust::Doubted { too_many_lost: true, .. })
     }

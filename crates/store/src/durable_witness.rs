@@ -205,12 +205,6 @@ impl DurableWitness {
         Ok(held)
     }
 
-    /// Leaves a file that says nothing.
-    pub fn withdraw(&mut self) -> Result<()> {
-        self.held = None;
-        self.folder.create(self.store, SLOTS * SLOT_BYTES).map(drop)
-    }
-
     /// Durable on return. A file that fails is given up, since the kernel then counts its pages as clean.
     pub fn record(&mut self, link: Link, admitted: Incarnation) -> Result<()> {
         self.judge_if_awaited()?;

@@ -125,7 +125,6 @@ pub(crate) fn open(
     let standing = match condition {
         Condition::Witnessed => Standing::Admitted,
         Condition::Blank if meta.birth.is_none() && verdict == Verdict::Unwitnessed => Standing::New,
-        _ if meta.tripwire.tripped().is_some() && verdict == Verdict::Whole => Standing::Tripped,
         _ => Standing::Waiting,
     };
     // A store that is not lost takes a new incarnation at once.

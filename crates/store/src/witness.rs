@@ -82,11 +82,6 @@ impl Witness {
         }
     }
 
-    pub fn withdraw(&mut self) -> Result<()> {
-        self.testimony = None;
-        self.memory.remove()
-    }
-
     /// Writes the last testimony again, if something has removed or changed it.
     pub fn restore(&mut self) -> Result<()> {
         self.testimony.map_or(Ok(()), |testimony| self.memory.restore(&seal(&testimony)))?;

@@ -33,8 +33,6 @@ pub(crate) enum Standing {
     Waiting,
     /// It has been proven, or its rejoin has had its first pages.
     Admitted,
-    /// It is proven to be behind, and has yet to withdraw its witnesses. They would expose the real disk.
-    Tripped,
 }
 
 pub(crate) struct Witnesses {
@@ -71,10 +69,6 @@ impl Witnesses {
         if meta.admitted != before.admitted {
             self.standing = Standing::Admitted;
         }
-        let are_its_own = self.standing == Standing::Admitted || self.durable.anchor().is_some();
-        if meta.tripwire != before.tripwire && meta.tripwire.tripped().is_some() && are_its_own {
-            self.standing = Standing::Tripped;
-        }
     }
 
     /// Brings both up to a flushed frame. If that takes a new file, its id must be logged and flushed before any answer.
@@ -90,12 +84,6 @@ impl Witnesses {
                 // The file is given up, and only a new one can keep the claim's token.
                 Err(_) => self.standing = Standing::Admitted,
             },
-            (None, Standing::Tripped) => {
-                self.memory.withdraw()?;
-                self.durable.withdraw()?;
-                self.standing = Standing::Waiting;
-                return Ok(None);
-            }
             (None, Standing::New) => {
                 self.durable.record(link, admitted)?;
                 self.standing = Standing::Waiting;

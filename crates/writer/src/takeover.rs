@@ -131,21 +131,10 @@ impl Takeover {
         }
     }
 
-    /// Even an idle writer follows a leap or its own lifted epoch, or a returning store's epochs would look like a successor's.
-    pub fn hear_promise(&mut self, link: &mut Link, promised: Epoch) {
-        if (promised.is_leap() || promised.random == self.epoch.random) && promised > self.epoch {
-            self.superseded(link, promised, Epoch::default());
-        }
-    }
-
     pub fn hear(&mut self, link: &mut Link, from: u8, vector: &Vector, answer: Answer) {
         if let Answer::Epochs { promised, announced } = answer {
             link.peers.set_serving(from, true);
             self.observe(link, promised, announced);
-            if link.epoch.is_none() && self.epoch.counter <= 1 {
-                let least = Epoch { counter: vector.least_epoch_counter(), random: 0 };
-                self.highest_seen = self.highest_seen.max(least);
-            }
         }
         if let Stage::Asking(_, call) = &mut self.stage {
             call.hear(link, from, vector, answer);
@@ -217,12 +206,7 @@ impl Takeover {
 
     fn times_outbid(&self) -> u8 {
         let (rival, times) = self.outbid;
-        if rival == self.highest_seen.random && self.highest_seen > self.epoch && !self.highest_seen.is_leap()
-        {
-            times
-        } else {
-            0
-        }
+        if rival == self.highest_seen.random && self.highest_seen > self.epoch { times } else { 0 }
     }
 
     fn ask(&mut self, link: &mut Link, request: Request) {

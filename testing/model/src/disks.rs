@@ -299,3 +299,8 @@ impl Disks<'_> {
                 || (site.rollbacks > 2 && self.rules.hold(Rule::NoThreeRollbacks) && has_three()))
     }
 }
+
+pub(crate) fn trios() -> impl Iterator<Item = [usize; 3]> {
+    let after = |one: usize| one + 1..REPLICAS;
+    (0..REPLICAS).flat_map(move |a| after(a).flat_map(move |b| after(b).map(move |c| [a, b, c])))
+}

@@ -5,7 +5,7 @@ use std::fmt::Arguments;
 
 use crate::{
     Outcome, Property,
-    restores::trios,
+    disks::trios,
     search::{Model, visit_all},
     state::REPLICAS,
 };

@@ -16,6 +16,14 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
     for wanted in [
         ("fault", "OldDisk"),
         ("fault", "Blackout"),
+        ("fault", "BucketAils"),
+        ("fault", "BucketEmptied"),
+        ("fault", "BucketRestored"),
+        ("fault", "BucketMixedUp"),
+        ("path", "a store claims its mark"),
+        ("path", "a mark exposes a store"),
+        ("path", "a mark is taken over"),
+        ("path", "marks lapse"),
         ("fault", "RestoredStore"),
         ("start", "trusted after a reboot"),
         ("fault", "MistakenRestore"),
@@ -134,7 +142,7 @@ fn no_retry_and_no_late_copy_changes_an_answer() {
 }
 
 #[test]
-fn the_first_restores_sign_nothing_revoked_and_end_by_the_runbook() {
+fn the_first_restores_sign_nothing_revoked_and_no_old_image_serves() {
     let mut met = Coverage::new();
     for seed in 0..200 {
         let outcome = restore(seed, false);
@@ -144,11 +152,13 @@ fn the_first_restores_sign_nothing_revoked_and_end_by_the_runbook() {
     let restores = ["three stores", "four stores", "five stores"].map(|name| ("restore", name));
     let paths = [
         "a channel has forked",
-        "a second loss",
         "several nodes",
         "real disks return with no proof",
-        "a tripped store comes back",
-        "a blackout on the way back",
+        "a blackout after a proof",
+        "a plain blackout",
+        "images from after a lapse",
+        "images from before a cold start",
+        "exposed images are attested",
         "three stores are exposed",
         "a backup on a new machine",
         "a recovery punishes",
@@ -157,7 +167,8 @@ fn the_first_restores_sign_nothing_revoked_and_end_by_the_runbook() {
         "a recovery reads an unlisted preimage",
     ]
     .map(|name| ("path", name));
-    for wanted in restores.iter().chain(&paths) {
+    let buckets = ["none", "ails", "emptied", "restored", "mixed up"].map(|name| ("bucket", name));
+    for wanted in restores.iter().chain(&paths).chain(&buckets) {
         assert!(met.contains_key(wanted), "no restore met {wanted:?}");
     }
 }
@@ -182,12 +193,6 @@ fn a_seed_replays_exactly() {
     let (first, second) = (runs(), std::thread::spawn(runs).join().unwrap());
     assert_eq!(first, second);
     assert!(first.windows(2).all(|pair| pair[0].fingerprint != pair[1].fingerprint));
-}
-
-#[test]
-fn three_givers_that_return_in_quick_succession_bring_their_update_back() {
-    let broken = restore(4694, false).violation.map_or("none", |violation| violation.rule);
-    open_bug::expect_race!("quick-return-strands-a-saved-update", broken, right: "none", today: "a channel with one history closes");
 }
 
 #[test]

@@ -157,8 +157,8 @@ impl Engine {
             }
             Notice::Missed(view) => self.take_missed(view),
             Notice::MissedHtlcs { id, htlcs } => self.take_missed_htlcs(id, htlcs),
-            Notice::ClusterBehind(is_behind) => {
-                self.is_cluster_behind = is_behind;
+            Notice::ClusterBehind => {
+                self.is_cluster_behind = true;
                 let frozen = self
                     .channels
                     .index

@@ -162,3 +162,25 @@ fn two_unfinished_rejoins_let_no_third_store_disown_its_real_disk() {
     bench.heal();
     bench.wait_until(|bench| bench.trusted().len() == 5);
 }
+
+#[test]
+fn real_disks_in_place_of_exposed_stores_need_no_proof_and_fence_no_writer() {
+    for is_one_down in [false, true] {
+        let mut bench = Bench::new();
+        let backups = bench.disks.clone();
+        for index in [1, 2, 1, 2] {
+            bench.start(index, Condition::Unproven);
+            bench.wait_until(|bench| bench.trusted().len() == 5);
+        }
+        bench.advance(0, A, 1);
+        (0..3).for_each(|_| _ = bench.new_writer());
+        bench.wait(500);
+        let newest = std::mem::replace(&mut bench.disks, backups);
+        replicas().for_each(|index| bench.start(index, Condition::Blank));
+        if is_one_down {
+            bench.kill(2);
+        }
+        crate::proofs::bring_back(&mut bench, &newest, [0, 3, 4, 1, 2]);
+        bench.advance(bench.writers.len() - 1, A, 2);
+    }
+}

@@ -357,3 +357,23 @@ fn an_image_from_after_the_last_mark_passes() {
     boot(&mut bench, &images);
     assert_eq!(bench.trusted(), ALL);
 }
+
+#[test]
+fn once_images_from_the_window_have_served_the_real_disks_refuse_and_keep_their_history() {
+    let put = |byte| Operation::PutValue { id: ValueId(1), bytes: vec![byte].into() };
+    let mut bench = marking();
+    let images = bench.disks.clone();
+    bench.advance(0, A, 1);
+    bench.run(0, put(1)).unwrap();
+    bench.silence_writers();
+    let real = bench.disks.clone();
+    boot(&mut bench, &images);
+    let writer = bench.new_writer();
+    bench.run(writer, put(2)).unwrap();
+    bench.wait(1_000);
+
+    boot(&mut bench, &real);
+    attest(&mut bench, &ALL);
+    assert_eq!((bench.trusted(), those(&bench, |store| store.marks.is_exposed)), (vec![], ALL.to_vec()));
+    assert!(bench.disks.iter().zip(&real).all(|(now, then)| now.values == then.values));
+}

@@ -32,7 +32,7 @@ pub fn roll_back(bench: &mut Bench, backups: &[Disk; 5]) {
     bench.wait_until(|bench| bench.trusted().len() == 5);
 }
 
-/// Starts each replica on its real disk, and lets it catch up, as the runbook says.
+/// Starts each replica on its real disk, and lets it catch up.
 pub fn bring_back(bench: &mut Bench, newest: &[Disk; 5], order: impl IntoIterator<Item = u8>) {
     bench.wait(1000);
     for index in order {

@@ -1,11 +1,11 @@
-//! Replicas, real disks and standbys that arrive late or slowly shut nobody out.
+//! Replicas and standbys that arrive late or slowly shut nobody out.
 
 use std::{collections::VecDeque, time::Duration};
 
 use channel::ChannelName;
 
 use crate::bench::prelude::*;
-use crate::{bench::*, proofs::*};
+use crate::bench::*;
 
 fn await_trust(bench: &mut Bench) {
     bench.wait_until(|bench| bench.trusted().len() == 5);
@@ -29,36 +29,6 @@ impl SlowLine {
                 _ => unreachable!(),
             }
         }
-    }
-}
-
-#[test]
-fn the_only_writer_is_not_fenced_by_its_earlier_runs_when_the_real_disks_return() {
-    for has_proof in [true, false] {
-        let mut bench = Bench::new();
-        let images = bench.disks.clone();
-        let secret = revoke(&mut bench, A);
-        (0..5).for_each(|_| _ = bench.new_writer());
-        let real = bench.disks.clone();
-        bench.silence_writers();
-        replicas().zip(images).for_each(|(index, image)| bench.restore(index, image));
-        await_trust(&mut bench);
-        let writer = bench.new_writer();
-        bench.advance(writer, B, 1);
-        if has_proof {
-            assert_eq!(check(&mut bench, writer, A, secret), Verdict::Behind);
-        }
-        for (index, disk) in replicas().zip(real) {
-            bench.wait(1000);
-            bench.restore(index, disk);
-        }
-        await_trust(&mut bench);
-        bench.wait(600);
-        [A, B].into_iter().for_each(|id| bench.advance(writer, id, 1));
-
-        let successor = bench.new_writer();
-        bench.advance(successor, A, 1);
-        assert_eq!(bench.close(writer, B), Err(Error::Fenced));
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
 
 use channel::ChannelName;
-use quorum::{Ballot, Change, Condition, Epoch, Intent, Loss, Meta, Seal, Tripwire};
+use quorum::{Ballot, Change, Condition, Epoch, Intent, Meta, Seal};
 use quorumwatch_store::{
     AfterReboot, Chore, Config, Error, Store, open, require_well_placed,
     sim::{Failure, Machine, Snapshot},
@@ -390,25 +390,4 @@ fn trust_after_reboot_proves_nothing_after_a_run_without_it_or_on_another_disk()
     store.flush().unwrap();
     machine.restore(&replaced);
     assert_eq!(after_reboot(&machine), Condition::Unproven);
-}
-
-#[test]
-fn an_image_that_has_tripped_no_longer_exposes_the_real_disk() {
-    let conditions = [false, true].map(|trips| {
-        let (machine, image, real) = backed_up(1);
-        machine.restore_image(&image);
-        let (mut store, mut model) = start(&machine);
-        store.append([model.apply(traffic::meta(1, true))]).unwrap();
-        (0..3).for_each(|_| save(&mut store, &mut model));
-        if trips {
-            let channel = ChannelName::of_first_node(1);
-            let loss = Loss { channel, proven: Default::default(), lives: Default::default() };
-            let meta = Meta { trusted: false, tripwire: Tripwire::Tripped(loss), ..model.image.meta };
-            store.append([model.apply(Change::Meta(meta))]).unwrap();
-            store.flush().unwrap();
-        }
-        machine.restore(&real);
-        after_reboot(&machine)
-    });
-    assert_eq!(conditions, [Condition::Blank, Condition::Unwitnessed]);
 }

@@ -155,10 +155,6 @@ impl Cluster {
         self.writers.insert(node, (self.runs, Writer::new(Role::Node(node), self.dice.bits(), self.now)));
     }
 
-    pub fn is_any_node_fenced(&self) -> bool {
-        self.writers.values().any(|(_, writer)| writer.is_fenced())
-    }
-
     pub fn stop_nodes(&mut self) {
         self.writers.clear();
     }

@@ -1,13 +1,8 @@
 //! Peers send errors while whole images wait for a proof.
 
-use quorum::{Channel, PROOF_WAIT};
 use writer::Operation;
 
 use super::{CHANNELS, Restores};
-
-fn is_forced(record: &Channel) -> bool {
-    record.seal.as_ref().is_some_and(|seal| !seal.intent.is_cooperative())
-}
 
 impl Restores {
     pub(super) fn hear_peers_errors(&mut self) {
@@ -21,22 +16,6 @@ impl Restores {
             require!(self.record, !is_sealed, "an unordered close waits for a proof", "{channel}");
             let is_held = self.records(channel).any(|record| record.held_close().is_some());
             self.record.path(is_held, "a peer's error is held");
-            self.failed.extend(is_held.then_some(channel));
-        }
-    }
-
-    /// Nobody asks again.
-    pub(super) fn await_held_closes(&mut self) {
-        let failed = std::mem::take(&mut self.failed);
-        if !failed.is_empty() {
-            self.wait(PROOF_WAIT);
-            self.wait_for("a held close is not lost", |run| {
-                failed
-                    .iter()
-                    .flat_map(|id| run.records(*id))
-                    .all(|record| is_forced(record) || record.is_outdated())
-            });
-            self.check_nothing_revoked_can_be_signed();
         }
     }
 }

@@ -12,8 +12,8 @@ pub mod node;
 mod old_images;
 mod recovery;
 mod rogue;
+mod tripped;
 mod unnoticed;
-mod way_back;
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
@@ -49,8 +49,6 @@ pub struct Restores {
     /// What is in flight, by the channel's place.
     asked: Vec<(usize, Ticket, Operation)>,
     shelf: exposed::Shelf,
-    /// The channels whose peers have sent an error on images.
-    failed: Vec<ChannelName>,
     /// The stores that were ever copied or taken out.
     old_stores: Stores,
 }
@@ -74,7 +72,6 @@ impl Restores {
             books: Vec::new(),
             asked: Vec::new(),
             shelf: Default::default(),
-            failed: Vec::new(),
             old_stores: Vec::new(),
         }
     }
@@ -86,31 +83,25 @@ impl Restores {
         self.found();
         self.trade(0..CHANNELS, 6);
         if has_marks {
-            story(self)
-        } else {
-            self.restore_images()
-        }
-        self.close_all();
-        if !has_marks && self.dice().percent(60) {
+            story(self);
+            self.close_all();
+        } else if self.dice().percent(50) {
             self.return_unnoticed();
+        } else {
+            return self.restore_images();
         }
-        self.give_up_and_recover();
+        let payments = self.open_payments();
+        self.give_up_and_recover(payments);
     }
 
+    /// These pass, as images from the window do, and serve until a proof comes.
     fn restore_images(&mut self) {
+        let payments = self.open_payments();
         let restored = self.dice().pick(&[3, 4, 5, 5, 5]);
         let restored = self.dice().replicas(restored..restored + 1);
         let backups = self.back_up(restored);
-        let tripped = self.lose_and_recover(&backups);
-        // The same backups again, which know nothing of the first loss.
-        if restored.len() == 5 && self.dice().percent(25) {
-            self.record.path(true, "a second loss");
-            self.renew_prover();
-            self.lose_and_recover(&backups);
-        }
-        if self.dice().percent(20) {
-            self.start_on_tripped_stores(tripped);
-        }
+        self.lose(&backups);
+        self.give_up_and_recover(payments);
     }
 
     fn dice(&mut self) -> &mut Dice {
@@ -142,13 +133,6 @@ impl Restores {
         require!(self.record, result.is_ok(), "a majority finishes all work", "an opening: {result:?}");
     }
 
-    /// A channel that is opened after the backup proves the loss, since the first may be past use.
-    fn renew_prover(&mut self) {
-        self.open();
-        let last = self.books.len() - 1;
-        self.books.swap(PROVER, last);
-    }
-
     /// Each is taken at its own moment. The other replicas stop meanwhile, so that they miss all that follows.
     fn back_up(&mut self, restored: ReplicaSet) -> Stores {
         let mut backups = Stores::new();
@@ -163,8 +147,7 @@ impl Restores {
         backups
     }
 
-    /// Returns the stores as they were once they had tripped.
-    fn lose_and_recover(&mut self, backups: &Stores) -> Stores {
+    fn lose(&mut self, backups: &Stores) {
         self.live_on(backups.len());
         let newer = self.restore(backups);
         self.hear_peers_errors();
@@ -172,19 +155,9 @@ impl Restores {
         let verdict = self.verdict(PROVER);
         require!(self.record, verdict == Some(Verdict::Behind), "a proof is heeded", "{verdict:?}");
         self.try_updates_while_behind();
-        self.await_catching_up();
         let tripped = self.snapshots(ReplicaSet::ALL);
         self.old_stores.extend([backups, &newer, &tripped].into_iter().flatten().cloned());
         self.bring_back(newer);
-        require!(
-            self.record,
-            !self.cluster.is_any_node_fenced(),
-            "a node's only writer is never fenced",
-            "by the real disks"
-        );
-        self.check_nothing_revoked_can_be_signed();
-        self.await_held_closes();
-        tripped
     }
 
     fn snapshots(&self, of: ReplicaSet) -> Stores {

@@ -43,7 +43,8 @@ struct Recovery {
 }
 
 impl Restores {
-    pub(super) fn give_up_and_recover(&mut self) {
+    /// Returns the places of a payee, of its payer, and of a payee that stays silent.
+    pub(super) fn open_payments(&mut self) -> [usize; 3] {
         let [payee, payer, silent] = [(); 3].map(|()| {
             self.open();
             self.books.len() - 1
@@ -53,8 +54,14 @@ impl Restores {
         self.carry(payer, INCOMING);
         self.carry(silent, Routed { payment: 2, ..ONWARD });
         self.wait(ms(600));
+        [payee, payer, silent]
+    }
+
+    pub(super) fn give_up_and_recover(&mut self, [payee, payer, silent]: [usize; 3]) {
         let mut recent = self.snapshots(ReplicaSet::ALL);
-        self.carry(payee, ONWARD);
+        if self.behind() == 0 {
+            self.carry(payee, ONWARD);
+        }
         self.cluster.black_out();
         recent.extend(self.snapshots(ReplicaSet::ALL));
         let mut left = vec![self.dice().pick(&recent)];

@@ -23,6 +23,7 @@ impl Restores {
         self.finish_steps();
         self.stop_nodes();
         let mut real = self.restore(&images);
+        self.old_stores.extend(images.into_iter().chain(real.clone()));
 
         self.restart_nodes();
         for place in places.clone() {
@@ -33,6 +34,7 @@ impl Restores {
         }
         self.idle(600);
         self.stop_nodes();
+        self.old_stores.extend(self.snapshots(ReplicaSet::ALL));
         let burnt = self.dice().pick(&[0, 0, 1, 2]);
         while real.len() > burnt {
             let (index, store) = real.swap_remove(self.cluster.dice.below(real.len()));
@@ -50,10 +52,15 @@ impl Restores {
         self.restart_nodes();
         places.for_each(|place| drop(self.close(place)));
         self.check_nothing_revoked_can_be_signed();
-        // Without all of its shares, an update can only leave its channel to the peer.
-        if burnt == 0 {
-            self.close_all();
-        }
         require!(self.record, self.behind() == 0, "no sound cluster trips", "{} have", self.behind());
+    }
+
+    /// Until `status` shows that each holds what its peers held at this moment.
+    fn await_catching_up(&mut self) {
+        let since = self.cluster.now;
+        self.wait_for("a lost store catches up", |run| {
+            let passed = run.cluster.now - since;
+            run.cluster.statuses().all(|status| status.lag_ms.is_some_and(|lag| ms(lag) < passed))
+        });
     }
 }

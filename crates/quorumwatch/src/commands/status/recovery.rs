@@ -9,8 +9,6 @@ use crate::{
     text::named,
 };
 
-const CAUGHT_UP_MS: u64 = 1000;
-
 pub fn awaiting_replace(answered: &[&Status]) -> Vec<u8> {
     answered.iter().filter(|status| status.recovery.awaits_replace).map(|status| status.replica).collect()
 }
@@ -48,26 +46,14 @@ pub fn advice_on_replacing(replicas: &[u8]) -> Vec<String> {
 
 /// Empty unless the cluster is proven to be behind.
 pub fn advice_when_behind(answered: &[&Status]) -> Vec<String> {
-    let behind = answered.iter().filter(|status| status.recovery.behind.is_some());
-    let behind = Vec::from_iter(behind.map(|status| status.replica));
     // With fewer, the advice for any lost store applies.
-    if behind.len() < MAJORITY {
+    if answered.iter().filter(|status| status.recovery.behind.is_some()).count() < MAJORITY {
         return Vec::new();
     }
-    // What the old stores saved before the proof is on no real disk, so it must be copied before they go.
-    let lagging = answered.iter().filter(|status| status.lag_ms.is_none_or(|lag| lag > CAUGHT_UP_MS));
-    let next = match Vec::from_iter(lagging.map(|status| status.replica)).as_slice() {
-        [] => format!(
-            "Start one replica on its real disk, and look here again before the next. Still to go: {}.",
-            named("replica", &behind)
-        ),
-        lagging => format!("Stop no replica yet. Still copying: {}.", named("replica", lagging)),
-    };
     vec![
-        "The stores are older than what the node or a peer has proven, so updates and closes have stopped. Penalties and sweeps go on."
+        "The stores are older than what the node or a peer has proven, so updates and closes have stopped for good. Penalties and sweeps go on."
             .to_owned(),
-        next,
-        "If those disks are gone, keep the replicas running, and see `quorumwatch recover`.".to_owned(),
+        "Keep the replicas running, and keep every disk that they have run on. Then see `quorumwatch recover`.".to_owned(),
     ]
 }
 
@@ -102,5 +88,12 @@ pub fn problems(replica: u8, status: Option<&Status>, answered: &[&Status]) -> i
             named("replica", strangers)
         )
     });
-    twin.into_iter().chain(apart)
+    let tripped = |status: &&&Status| status.recovery.behind.is_some();
+    let is_left_over =
+        status.iter().any(|own| tripped(&own)) && answered.iter().filter(tripped).count() < MAJORITY;
+    let left_over = is_left_over.then(|| {
+        "has a store that was proven to be behind, which never rejoins: keep it for `recover`, and start on an empty one"
+            .to_owned()
+    });
+    twin.into_iter().chain(apart).chain(left_over)
 }
