@@ -490,6 +490,7 @@ impl Replica {
         let core = &mut self.core;
         for (id, was_frozen) in mem::take(&mut core.seal_changes) {
             displaced_tails::keep_shares_if_frozen_short(core, id);
+            proof_wait::release_if_frozen(core, id);
             if let Some((state, _)) = core.record(id).frozen().filter(|_| !was_frozen) {
                 self.events.push(Event::Frozen { channel: id, holder_number: state.holder_number() });
             }

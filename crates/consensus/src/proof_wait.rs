@@ -31,6 +31,14 @@ pub(super) fn hold(core: &mut Core, record: &Channel, intent: Intent) -> bool {
     is_held
 }
 
+/// Our commitment may go out from here on, so a later wait could only make it late.
+pub(super) fn release_if_frozen(core: &mut Core, id: ChannelName) {
+    let record = core.record(id);
+    if !core.awaits_proof && record.has_held_seal() && record.frozen().is_some() {
+        facts::keep(core, id, vec![Fact::OutlastedWait]);
+    }
+}
+
 /// A channel that has closed and cannot be frozen yet must receive nothing more.
 pub(super) fn holds_updates(core: &Core, id: ChannelName) -> bool {
     core.spent.contains(&id)
@@ -98,7 +106,9 @@ impl ProofWait {
     fn end(&mut self, core: &mut Core) {
         if self.left.take().is_some() {
             (core.awaits_proof, core.spent) = (false, Default::default());
-            let held = core.image.channels.unordered().filter(|record| freezer::is_unfinished(core, record));
+            let records = core.image.channels.unordered();
+            let held =
+                records.filter(|record| freezer::is_unfinished(core, record) || record.has_held_seal());
             let held = Vec::from_iter(held.map(|record| (record.id, record.frozen().is_some())));
             core.seal_changes.extend(held);
             core.effects.now.push(Action::Notify(Notice::ProofWaitOver));

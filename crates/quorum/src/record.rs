@@ -79,8 +79,10 @@ pub enum Fact {
         holder_count: u64,
         payment: Point,
     },
-    /// One of the saved state's [`EndedOffers`]. It stays last in the order.
+    /// One of the saved state's [`EndedOffers`]. It and those below are in no summary.
     EndedOffer(u16),
+    /// The channel was frozen when this store's wait for a proof was over, so no later wait holds our commitment.
+    OutlastedWait,
 }
 
 /// Of two, the later one here wins.
@@ -290,7 +292,9 @@ impl Channel {
 
     /// Whether our commitment may go out only once a wait for a proof is over, even if the channel is frozen.
     pub fn has_held_seal(&self) -> bool {
-        self.close_ever_held().is_some() && self.seal.as_ref().is_some_and(|seal| seal.intent.is_unasked())
+        self.close_ever_held().is_some()
+            && self.seal.as_ref().is_some_and(|seal| seal.intent.is_unasked())
+            && self.facts.binary_search(&Fact::OutlastedWait).is_err()
     }
 
     /// A close that was held, and has yet to be sealed. It goes on waiting while its commitment would be revoked.
@@ -426,7 +430,8 @@ impl Channel {
 
     pub fn ended_offers(&self) -> EndedOffers {
         let place = |fact: &Fact| if let Fact::EndedOffer(place) = fact { Some(*place) } else { None };
-        EndedOffers(self.facts.iter().rev().map_while(place).collect())
+        let last = self.facts.iter().rev().take_while(|fact| **fact >= Fact::EndedOffer(0));
+        EndedOffers(last.filter_map(place).collect())
     }
 
     /// Keeps the highest of everything and the union of facts. It never lifts a seal.

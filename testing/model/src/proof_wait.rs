@@ -26,6 +26,10 @@ pub enum WaitRule {
     HoldCommitment,
     /// So does the tombstone, which would outrank the real disks' record.
     HoldPruning,
+    /// A close that is frozen once a wait is over is noted, and no later wait holds it.
+    ReleaseAfterWait,
+    /// No other is: a channel that is not frozen may go on.
+    ReleaseOnlyFrozen,
 }
 
 pub fn explore_proof_wait(without: Option<WaitRule>) -> Outcome {
@@ -61,6 +65,9 @@ struct State {
     is_forced: bool,
     is_frozen: bool,
     is_held: bool,
+    is_released: bool,
+    /// Only the judge knows this.
+    has_outlasted_a_wait: bool,
     was_asked: bool,
     funding: Funding,
     has_peer_closed: bool,
@@ -80,7 +87,7 @@ impl ProofWait {
     }
 
     fn holds(&self, state: State, by: WaitRule) -> bool {
-        state.phase == Phase::Waiting && state.is_held && self.without != Some(by)
+        state.phase == Phase::Waiting && state.is_held && !state.is_released && self.without != Some(by)
     }
 
     fn follow_chain(&self, state: State, visit: &mut dyn FnMut(State, Arguments)) {
@@ -123,7 +130,9 @@ impl Model for ProofWait {
         match state.phase {
             Phase::Tripped => return,
             Phase::Dark => {
-                visit(State { is_revoked: true, ..state }, format_args!("images take the stores' place"));
+                // A channel that three have sealed takes no update.
+                let is_revoked = state.is_revoked || !(state.is_forced && state.is_frozen);
+                visit(State { is_revoked, ..state }, format_args!("images take the stores' place"));
                 visit(State { is_forced: true, ..state }, format_args!("one store has a seal"));
                 return visit(State { phase: Phase::Waiting, ..state }, format_args!("all five start"));
             }
@@ -131,7 +140,16 @@ impl Model for ProofWait {
                 let phase = if state.is_revoked { Phase::Tripped } else { Phase::Over };
                 visit(State { phase, ..state }, format_args!("the proof comes, if there is one"));
             }
-            Phase::Over => {}
+            Phase::Over => {
+                let is_closed = state.is_forced && state.is_frozen;
+                let is_noted = is_closed || self.without == Some(WaitRule::ReleaseOnlyFrozen);
+                let is_released = is_noted && self.without != Some(WaitRule::ReleaseAfterWait);
+                let dark =
+                    State { phase: Phase::Dark, is_released, has_outlasted_a_wait: is_closed, ..state };
+                if is_closed || !state.is_frozen {
+                    visit(dark, format_args!("all five lose power again"));
+                }
+            }
         }
         let asked = self.force(State { was_asked: true, ..state }, WaitRule::HoldRequests);
         visit(asked, format_args!("a peer's error comes, or its held close is taken up"));
@@ -154,6 +172,9 @@ impl Model for ProofWait {
         }
         // That freeze is a fork, after which the real disks leave the channel to its peer.
         if state.is_revoked && state.is_forced && state.is_frozen && !state.has_peer_closed {
+            return Some(Property::SoundChannelCloses);
+        }
+        if state.has_outlasted_a_wait && self.holds(*state, WaitRule::HoldCommitment) {
             return Some(Property::SoundChannelCloses);
         }
         (state.was_asked && !state.is_held && !state.is_forced).then_some(Property::HeldCloseIsKept)

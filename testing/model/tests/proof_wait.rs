@@ -14,7 +14,8 @@ fn a_held_close_publishes_nothing_revoked_and_is_kept() {
 #[test]
 fn every_rule_of_the_wait_is_needed() {
     let of_spent_channels = [FreezeOnlyKnownCloses, VoteHoldsClose, HoldCommitment, HoldPruning];
-    for rule in [[HoldRequests, HoldForcing, HoldLoneSeals, StoreHeldClose], of_spent_channels].concat() {
+    let of_requests = [HoldRequests, HoldForcing, HoldLoneSeals, StoreHeldClose];
+    for rule in [&of_requests[..], &of_spent_channels, &[ReleaseAfterWait, ReleaseOnlyFrozen]].concat() {
         assert!(explore_proof_wait(Some(rule)).violation.is_some(), "nothing goes wrong without {rule:?}");
     }
 }

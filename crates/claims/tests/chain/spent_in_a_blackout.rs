@@ -143,9 +143,6 @@ fn a_close_that_has_outlasted_one_wait_goes_on_through_a_second_blackout() {
     world.set_fees(50, 50);
     black_out(&mut world);
     mine_empty_blocks(&mut world);
-    let outcome = if has_sent_ours(&world, id) { "sent" } else { "held" };
-    open_bug::expect_failure!("second-blackout-holds-a-frozen-close", outcome, right: "sent", today: "held");
-    world.wait(PROOF_WAIT_MS);
     assert!(has_sent_ours(&world, id));
 }
 

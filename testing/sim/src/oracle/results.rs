@@ -98,6 +98,7 @@ impl Oracle {
                     | Fact::Claimed(_)
                     | Fact::PartlyPaid(_)
                     | Fact::Ending { .. }
+                    | Fact::OutlastedWait
                     | Fact::EndedOffer(_) => {}
                     Fact::Revocation(revocation) => {
                         _ = self.shown_revocations.insert((*channel, revocation.number))
