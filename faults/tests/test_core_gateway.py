@@ -175,9 +175,7 @@ def test_an_image_that_is_first_to_reach_doubted_replicas_leaves_its_original_se
     original.send_signal(signal.SIGCONT)
     time.sleep(10)
     cluster.start(3, 4)
-    found = standing(copy, channel)
-    with expect_wrong("image-is-judged-by-doubted-replicas", today="the image has taken over", is_race=True):
-        require(found == "fenced", "the image has taken over")
+    require(standing(copy, channel) == "fenced", "the image has taken over")
 
 
 def test_an_image_on_another_machine_replaces_its_original_only_once_that_has_stopped(

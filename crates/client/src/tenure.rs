@@ -124,7 +124,9 @@ impl Tenure {
         }
         Ok(Connecting::start_after(cluster, |client| async move {
             let ask = || async {
-                client.status().await.iter().flatten().map(|it| it.vitals.hears_writer).collect()
+                // The takeover waits for the others anyway, and what they hear now would be old by then.
+                let vitals = client.status().await.into_iter().flatten().map(|it| it.vitals);
+                vitals.filter(|it| it.gives_promises).map(|it| it.hears_writer).collect()
             };
             if is_heard_for_long(ask).await {
                 succession.only_after = Some(vec![succession.mark]);

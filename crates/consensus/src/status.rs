@@ -87,6 +87,7 @@ impl Replica {
             history: core.adviser.history_report(sight.names),
             vitals: quorum::Vitals {
                 hears_writer: asker.is_some_and(|node| self.contacts.hears_writer(node, now)),
+                gives_promises: core.trusted.anything(),
                 ..self.pulses.report(now, self.contacts.standing(asker, now), self.freezer.stalled_since())
             },
             recovery,

@@ -37,6 +37,7 @@ impl Pulses {
             freezer_stalled_ms: ms_since(freezer_stalled_since),
             node,
             hears_writer: false,
+            gives_promises: false,
             clock: self.clock,
             start_obstacle: self.start_obstacle.clone(),
         }

@@ -252,6 +252,8 @@ pub struct Vitals {
     pub node: NodeContact,
     /// The asker's node has a running writer, which is more than a client that waits to become it.
     pub hears_writer: bool,
+    /// It is trusted far enough to take part in a takeover.
+    pub gives_promises: bool,
     /// Its machine's clock, in Unix seconds.
     pub clock: Option<u64>,
     /// Why its bundle, as it is now, would stop its next start.
