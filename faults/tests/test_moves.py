@@ -260,9 +260,6 @@ def test_a_zone_that_reboots_before_a_successor_has_rejoined_comes_back_by_itsel
         shown = cluster.status()
         return shown if shown["serving"] or shown["awaiting_replace"] else None
 
-    awaited = until(verdict, "the verdict")["awaiting_replace"]
-    if awaited:
-        cluster.must("replace", "0", "--yes")
+    require(not until(verdict, "the verdict")["awaiting_replace"], "the cluster waits for the operator")
     cluster.wait_until_ready()
     load.finish(may_fail=True)
-    expect_failure("zone-reboot-as-a-move-ends-needs-the-operator", awaited, right=[], today=[0])

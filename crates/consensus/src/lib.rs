@@ -160,7 +160,7 @@ impl Replica {
             core.started_on = date;
         }
         if !proven {
-            core.trusted = Trusted::waiting(condition);
+            core.trusted = Trusted::waiting(condition, &core.image.meta);
         }
         core.opened_blank = condition == Condition::Blank;
         let mut replica = Self {

@@ -7,8 +7,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorum::{
-    Answer, Claim, Greeting, MAJORITY, Placement, REPLICAS, Request, Roster, Service, SlotReport, Stance,
-    Successor, Tenancy, Time, Trust, Vacancy, replicas,
+    Answer, Change, Claim, Greeting, MAJORITY, Placement, REPLICAS, Request, Roster, Service, SlotReport,
+    Stance, Successor, Tenancy, Time, Trust, Vacancy, replicas,
 };
 
 use super::{Replica, core::Core};
@@ -172,7 +172,12 @@ impl Replica {
             && let Some((vacancy, successor)) = vote
             && (vacancy == Vacancy::Silent || (successor.slot == core.index && moves.gives_way(core.now)))
         {
+            let (slot, mut meta) = (successor.slot, core.image.meta);
             moves.learn(core, moves.roster.clone().with(successor, &core.signer));
+            if slot != core.index {
+                meta.vector.0[usize::from(slot)] = meta.vector.of(slot).vacated();
+                self.core.commit(Change::Meta(meta));
+            }
             self.pong_to_peers();
         }
     }

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use quorum::{Answer, Meta, Page, RecordId, RecordSummary, Scope};
+use quorum::{Address, Answer, Meta, Page, RecordId, RecordSummary, Scope};
 
 use super::{core::Core, marks, source};
 use crate::job::ReplyTo;
@@ -38,7 +38,7 @@ struct Draft {
 
 impl Pages {
     pub fn begin(&mut self, core: &mut Core, reply: ReplyTo, scope: Scope) {
-        let mut page = heading(core);
+        let mut page = heading(core, reply.to);
         match if core.trusted.has_life() { scope } else { Scope::Heading } {
             Scope::Heading => core.answer(reply, Answer::Page(Page { is_heading: true, ..page })),
             Scope::Only(ids) => {
@@ -96,7 +96,8 @@ impl Draft {
     }
 }
 
-fn heading(core: &Core) -> Page {
+fn heading(core: &Core, asker: Address) -> Page {
+    let trusted_under = core.trusted.doubt().map_or(core.vector(), |doubt| doubt.trusted_under);
     let Meta { rejoined, excluded, .. } = core.image.meta;
     Page {
         summaries: Vec::new(),
@@ -111,5 +112,10 @@ fn heading(core: &Core) -> Page {
         rejoined: Box::new(rejoined),
         is_replaced: core.trusted.is_replaced(),
         vouching: marks::vouching(core),
+        askers_life: if let Address::Replica(peer) = asker {
+            trusted_under.of(peer)
+        } else {
+            Default::default()
+        },
     }
 }

@@ -12,7 +12,7 @@ use super::{
     lone_tails::{self, DoubtedTails},
     marks,
     merge::{Merge, Step},
-    rejoin_quorum::{Lack, Quorum, Store, Voucher, quorum},
+    rejoin_quorum::{Lack, Quorum, Store, Voucher, needs_no_real_disk, quorum},
     tripwire,
     trusted::{Evidence, Records, Trusted},
 };
@@ -137,7 +137,7 @@ impl Rejoin {
             }
             Ok(Step::Void) => self.sweep = Merge::new(core, Scope::From(core.trusted.frontier())),
             Err(lack) => {
-                core.trusted.set_lack(Some(lack));
+                self.note(core, lack);
                 let pause = self.pause_for(lack);
                 self.sweep.start_again(core, core.now + pause);
             }
@@ -146,6 +146,16 @@ impl Rejoin {
         if core.trusted.anything() {
             self.first_page_at.get_or_insert(core.now);
         }
+    }
+
+    fn note(&self, core: &mut Core, lack: Lack) {
+        let (life, is_own) = (core.vector().of(core.index), core.trusted.has_life());
+        let pages = self.sweep.pages().map(|(_, page)| (page.askers_life, !page.is_rejoining));
+        let is_spared =
+            lack == Lack::Replacement && core.is_lost() && needs_no_real_disk(life, is_own, pages);
+        let is_news = is_spared && !core.trusted.is_replaced();
+        core.trusted.change_doubt(|doubt| doubt.is_replaced |= is_spared);
+        core.trusted.set_lack(Some(lack).filter(|_| !is_news));
     }
 
     /// After a plain blackout the marks are read and claimed within moments.
@@ -169,7 +179,7 @@ impl Rejoin {
             None => (self.progress_at, self.sweep) = (core.now, new_life(core)),
             Some(Lack::Pages) => await_pages(core, &mut self.sweep),
             Some(lack) => {
-                core.trusted.set_lack(Some(lack));
+                self.note(core, lack);
                 self.sweep.start_again(core, core.now + HEADINGS_EVERY);
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! The pages must all have been given under one vector.
 
-use quorum::{Damage, MAJORITY, REPLICAS, RecordId, ReplicaSet, Vouching};
+use quorum::{Damage, Incarnation, MAJORITY, REPLICAS, RecordId, ReplicaSet, Vouching};
 
 /// The most disks that may have lost a record at one time.
 const BAD_DISKS: usize = REPLICAS - MAJORITY;
@@ -81,6 +81,24 @@ pub(super) fn quorum(
     let excluders = |absent: u8| trusted.clone().filter(|page| page.excluded.contains(absent)).count();
     let absent = ReplicaSet::ALL.iter().filter(|absent| excluders(*absent) >= MAJORITY - 1).last();
     absent.filter(|_| !mine.is_lost).map(Quorum::Without).ok_or(lack)
+}
+
+/// Whether a lost store can do without `replace`. `life` is its slot's newest, which this process may have taken. Each
+/// peer gives the one that its store knew when it was last trusted, and says whether it is trusted now.
+///
+/// A store that was trusted once an earlier one's votes were void holds all that it saved beside that, even as an image.
+/// Any other majority has one of two trusted peers in it, or this very process.
+pub(super) fn needs_no_real_disk(
+    life: Incarnation,
+    is_own: bool,
+    peers: impl Iterator<Item = (Incarnation, bool)> + Clone,
+) -> bool {
+    let is_past_earlier_stores = |known: Incarnation| match known.is_unlived() {
+        true => known == life || (is_own && known.counter.checked_add(1) == Some(life.counter)),
+        false => known == life && is_own,
+    };
+    let past = peers.filter(|(known, _)| is_past_earlier_stores(*known));
+    past.clone().count() == REPLICAS - 1 && past.filter(|(_, is_trusted)| *is_trusted).count() >= MAJORITY - 1
 }
 
 /// Wherever most ranges overlap, one of them starts.

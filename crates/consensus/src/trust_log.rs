@@ -48,7 +48,7 @@ impl fmt::Display for TrustState {
             Self::Unwitnessed => "doubted: its store has no durable witness, and counts as lost",
             Self::Lost => "doubted: its store is empty, damaged or old, and counts as lost",
             Self::AwaitsReplace => "doubted: its store is lost, and waits for the real disk or for `replace`",
-            Self::Replaced => "doubted until it has rejoined: the operator has given `replace`",
+            Self::Replaced => "doubted until it has rejoined: it awaits no other disk, as after `replace`",
             Self::TooManyLost => "doubted: three stores are lost, so no rejoin is safe",
         })
     }

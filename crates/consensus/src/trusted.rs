@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, mem};
 
 use channel::ChannelName;
-use quorum::{Condition, RecordId, Vouching};
+use quorum::{Condition, Meta, RecordId, Vector, Vouching};
 
 use super::rejoin_quorum::Lack;
 
@@ -26,10 +26,12 @@ pub(super) enum Trusted {
 #[derive(Clone, Copy)]
 pub(super) struct Doubt {
     pub evidence: Evidence,
-    /// The operator's word for a lost store. It vouches for nothing.
+    /// A lost store awaits no real disk, as after the operator's word. That vouches for nothing.
     pub is_replaced: bool,
     /// What the rejoin waits for, if that is more than answers.
     pub lack: Option<Lack>,
+    /// The store's vector, if it was trusted when its last process ended.
+    pub trusted_under: Vector,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,7 +56,7 @@ pub(super) struct Records {
 
 impl Doubt {
     fn with(evidence: Evidence) -> Self {
-        Self { evidence, is_replaced: false, lack: None }
+        Self { evidence, is_replaced: false, lack: None, trusted_under: Vector::default() }
     }
 }
 
@@ -62,13 +64,14 @@ impl Trusted {
     pub const ALL: Self = Self::Everything { has_caught_up: false };
 
     /// For a store that has not proved itself at its start.
-    pub fn waiting(condition: Condition) -> Self {
-        Self::Waiting(Doubt::with(match condition {
+    pub fn waiting(condition: Condition, meta: &Meta) -> Self {
+        let doubt = Doubt::with(match condition {
             Condition::Witnessed => Evidence::Vouched(Vouching::Memory),
             Condition::Exact => Evidence::Exact,
             Condition::Unwitnessed => Evidence::Unwitnessed,
             Condition::Unproven | Condition::Blank => Evidence::Unvouched,
-        }))
+        });
+        Self::Waiting(if meta.trusted { Doubt { trusted_under: meta.vector, ..doubt } } else { doubt })
     }
 
     pub fn doubt(&self) -> Option<Doubt> {

@@ -586,6 +586,8 @@ pub struct Page {
     /// The operator has given `replace` for the sender's store.
     pub is_replaced: bool,
     pub vouching: crate::Vouching,
+    /// The asker's life, as the sender's store knew it when that was last trusted. The default if it cannot tell.
+    pub askers_life: crate::Incarnation,
 }
 
 impl Message {

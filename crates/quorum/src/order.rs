@@ -77,6 +77,15 @@ impl Incarnation {
         Self { random: u64::MAX, ..self }
     }
 
+    /// The next life, which nobody lives. It voids this one's votes in flight, and starts no exclusion.
+    pub fn vacated(self) -> Self {
+        if self.is_unlived() { self } else { self.next(0) }
+    }
+
+    pub fn is_unlived(self) -> bool {
+        self.is_retired() || (self.random == 0 && self.counter > 0)
+    }
+
     pub fn is_retired(self) -> bool {
         self == self.retired()
     }

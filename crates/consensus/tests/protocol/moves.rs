@@ -297,7 +297,7 @@ fn a_successor_may_only_read_and_only_while_its_incumbent_drains() {
     scene.fitness[0].is_draining = true;
     scene.pass(1000);
     assert!(scene.heeds(Request::Changes(Cursor::default())) && scene.heeds(Request::Ping));
-    assert!(!scene.heeds(Request::Promise(Epoch::default().leap())));
+    assert!(!scene.heeds(Request::Promise(Epoch::default().next(0))));
 }
 
 #[test]
@@ -412,5 +412,19 @@ fn a_successor_has_not_copied_while_only_the_incumbent_has_some_history() {
         let mends = |message: &Message| matches!(message.body, Body::Answer(Answer::Rows(_)));
         scene.bench.pass_only(move |_, to, message| to != LINK && !mends(message));
         assert_eq!(drain_for_a_real_successor(&mut scene, |_| {}).is_some(), has_copied);
+    }
+}
+
+#[test]
+fn two_machines_that_reboot_once_a_successor_is_accepted_need_no_word() {
+    for is_accepted in [false, true] {
+        let mut scene = Scene::new();
+        scene.bench.kill(0);
+        is_accepted.then(|| scene.claim(0, 1));
+        assert_eq!(scene.pass(4000)[0], u64::from(is_accepted));
+        [2, 3].into_iter().for_each(|index| scene.bench.start(index, Condition::Unproven));
+        scene.bench.restore(0, Default::default());
+        scene.bench.wait(3000);
+        assert_eq!(scene.bench.trusted().len(), if is_accepted { 5 } else { 2 });
     }
 }

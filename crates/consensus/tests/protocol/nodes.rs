@@ -318,7 +318,6 @@ fn one_nodes_proof_of_a_loss_stops_every_node_and_shows_the_others_no_channel() 
     bench.wait_until(|bench| {
         replicas().all(|index| bench.status(index).recovery.behind == Some(P.to_string()))
     });
-    assert!(bench.disks[0].image.nodes().all(|(_, promises)| promises.promised.is_leap()));
     bench.wait(300);
     assert_eq!(bench.close(0, A), Err(Refusal::ClusterBehind.into()));
     for request in [Request::Ping, Request::Status] {

@@ -99,3 +99,49 @@ fn an_excluded_replica_with_a_lost_store_asks_for_the_word_too() {
     bench.replace(0);
     bench.wait_until(|bench| bench.trusted().len() == 5);
 }
+
+/// Replica 0 is emptied and takes a life, but copies nothing. Returns images from before that.
+fn begin_a_rebuild(bench: &mut Bench) -> [Disk; 5] {
+    let images = bench.disks.clone();
+    bench.connect_only(&[0, 2, 3]);
+    bench.advance(0, A, 1);
+    bench.pass_only(|_, to, message| {
+        to != Address::Replica(0) || !matches!(message.body, Body::Answer(Answer::Copies { .. }))
+    });
+    bench.restore(0, Disk::default());
+    bench.wait(300);
+    images
+}
+
+#[test]
+fn two_machines_that_reboot_during_a_rebuild_need_no_word() {
+    let mut bench = Bench::new();
+    begin_a_rebuild(&mut bench);
+    [2, 3].into_iter().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.heal();
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+}
+
+#[test]
+fn they_do_if_one_is_an_image_from_before_it_or_a_third_has_restarted() {
+    let troubles: [fn(&mut Bench, Disk); 4] = [
+        |bench, image| bench.restore(2, image),
+        // It has heard of the new life in between, but not as a trusted store.
+        |bench, image| {
+            bench.restore(2, image);
+            bench.wait(300);
+            bench.start(2, Condition::Unproven)
+        },
+        |bench, _| bench.start(0, Condition::Unproven),
+        |bench, _| bench.start(4, Condition::Unproven),
+    ];
+    for (number, trouble) in troubles.into_iter().enumerate() {
+        let mut bench = Bench::new();
+        let [_, _, image, ..] = begin_a_rebuild(&mut bench);
+        [2, 3].into_iter().for_each(|index| bench.start(index, Condition::Unproven));
+        trouble(&mut bench, image);
+        bench.heal();
+        bench.wait(3000);
+        assert!(bench.status(0).recovery.awaits_replace, "{number}");
+    }
+}

@@ -16,6 +16,7 @@ mod scrub;
 mod sectors;
 mod shipping;
 mod threads;
+mod tokens;
 mod traffic;
 mod upgrades;
 mod values;
