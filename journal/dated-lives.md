@@ -16,3 +16,7 @@ A node that takes more than one epoch a second on average runs ahead of it, and 
 With dates in every protocol test, 492 of 500 passed. Seven of the others name absolute numbers, and one is the scene with no date.
 
 The first build fenced the only writer in 22 of 678 restores. A real disk stored a lifted epoch only if that was far above its own, and after a second loss the dates had put it just above. A doubted store now keeps any later writer that it hears of.
+
+## Since 0.7.0
+
+[Marks](marks.md) keep images from serving, so epochs no longer count on from the date: that only chose whose put won a merge. Lives still do. Without the date, a real disk whose machine had rebooted does not notice that its image has served, gives up its last share, and [a revoked state is signed](bugs/rebooted-disk-misses-its-image.md). A false `attest` still leads there.

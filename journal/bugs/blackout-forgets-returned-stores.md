@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the operator's tools
-- Test: `a_blackout_after_each_disk_forgets_none` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: none, since [the way back](../marks.md#the-way-back) is gone
 
 **How it showed.** One newer store returned, all five lost power, and two more returned. The cluster stayed behind. The last two stores end that, unless three were forgotten. `accept-loss` ends it too.
 

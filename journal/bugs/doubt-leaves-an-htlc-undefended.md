@@ -17,3 +17,5 @@ So lifting the doubt on a peer's greeting would serve only a peer that lies. One
 
 **A second reader** accepts the argument for a blackout, by reading. Opening no guarded channel until every adopted peer has greeted the node would not escape it, since a peer can greet as of the backup and show its proof later.
 Reboots one at a time can be mended in the node alone: while three of the noted lives last, it notes today's lives in their place. It must note none that has yet to rejoin, or two images and a later third would pass.
+
+**With marks** the second run needs images from [the window](../../docs/promises.md#the-window), in whose second both channels moved. Those images claim their marks like sound disks, so a claim is no evidence that lifts the doubt.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: the simulator, before any release had it
-- Test: `a_step_that_the_real_disks_had_dropped_as_unsaved_stops_no_channel` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: none, since [the way back](../marks.md#the-way-back) is gone
 
 **How it showed.** In one restore of 20,000, a channel with one history could not be closed after whole images had tripped and the real disks were back.
 

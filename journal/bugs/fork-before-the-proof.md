@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: an independent tester of the core protocol, and one of the operator's tools
-- Test: `a_channel_that_forked_before_the_proof_is_named_and_never_closed` in `crates/consensus/tests/protocol/forks.rs`
+- Test: `a_channel_that_forked_with_no_proof_is_named_and_never_closed` in `crates/consensus/tests/protocol/forks.rs`
 
 **How it showed.** The node restarted with the restored stores, and saved a step before any peer had proven the loss. After the newer stores had returned, `status` said SERVING with no alarm, and a close had a revoked commitment mined.
 

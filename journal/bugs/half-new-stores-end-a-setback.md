@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: a developer, reading how a setback ends
-- Test: `later_images_that_lack_another_proven_state_trip_too` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: none, since [the way back](../marks.md#the-way-back) is gone
 
 **How it showed.** Two channels were proven to have lost updates. Three stores came back that held the first one's, and not the second's. Closes resumed on every other channel, though those stores were old too.
 

@@ -1,6 +1,6 @@
-# After a blackout, a gateway's image fences its living original if it is the first to reach three replicas
+# After a blackout, a gateway's image fenced its living original if it was the first to reach three replicas
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: a tester of the fixes
 - Test: `test_an_image_that_is_first_to_reach_doubted_replicas_leaves_its_original_serving` in `faults/tests/test_core_gateway.py`
@@ -9,4 +9,4 @@
 
 **Cause.** The [check for images](image-asks-too-few.md) keeps its verdict, however long the takeover then waits.
 
-**Left to try.** Judge again until the takeover can succeed. Waiting for three wholly trusted replicas may hold a rebooted gateway up through a rebuild or a salvage, so the check belongs in the takeover's own retries.
+**Fix.** Only replicas that can give a promise count in the verdict. The takeover needs three of those anyway, and they need only the first page of a rejoin, so no gateway waits longer.

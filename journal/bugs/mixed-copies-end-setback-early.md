@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: a developer, by reading, and an independent tester of the fix
-- Test: `a_second_loss_on_the_same_images_ends_like_the_first` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: none, since [the way back](../marks.md#the-way-back) is gone
 
 **How it showed.** First in a test. All five were restored to copies that were made during a setback, one of them after a blackout had renamed it. One current store then ended the setback, though it need not hold every saved update. On real processes, the first fix still published a revoked commitment if only one copy held the setback, and rejoined after the proof had come.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the operator's tools
-- Test: `three_are_enough_however_often_their_machines_had_rebooted` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: none, since [the way back](../marks.md#the-way-back) is gone
 
 **How it showed.** The first newer store took the cluster from five trusted replicas to two. With all five back, `status` asked for `replace` for the real disks.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes
-- Test: `stores_that_once_tripped_are_no_more_than_lost_to_the_cluster_that_has_resumed` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: `stores_that_once_tripped_do_not_end_a_cluster_that_an_earlier_release_has_resumed` in `crates/consensus/tests/protocol/tripped.rs`
 
 **How it showed.** A loss was accepted, and a later setback ended with its stores back. One replica then started on a copy from the first. The four others saved no update until another `accept-loss`.
 

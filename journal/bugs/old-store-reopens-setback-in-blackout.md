@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: independent testers of the operator's tools and of the fixes
-- Test: `stores_that_once_tripped_are_no_more_than_lost_to_the_cluster_that_has_resumed` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: `stores_that_once_tripped_do_not_end_a_cluster_that_an_earlier_release_has_resumed` in `crates/consensus/tests/protocol/tripped.rs`
 
 **How it showed.** The cluster had been behind, and had recovered. After a later blackout, one replica started on a copy from that time. `status` asked for `replace` on the four others, which then forgot the last writer. A step that was never saved could be noted as a revocation, and an HTLC of 3,000,000 sat was lost. Two copies did the same.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the operator's tools
-- Test: `stores_that_once_tripped_are_no_more_than_lost_to_the_cluster_that_has_resumed` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: `stores_that_once_tripped_do_not_end_a_cluster_that_an_earlier_release_has_resumed` in `crates/consensus/tests/protocol/tripped.rs`
 
 **How it showed.** A cluster had been behind, lost power meanwhile, and recovered. Later one replica started on a copy of its store from that time. The four trusted replicas took up its setback, and refused every update and close.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a tester of the checks that had become weaker
-- Test: `the_only_writer_is_not_fenced_by_its_earlier_runs_when_the_real_disks_return` in `crates/consensus/tests/protocol/returns.rs`
+- Test: none, since [the way back](../marks.md#the-way-back) is gone
 
 **How it showed.** A gateway had restarted twice since the images were taken, and once on them. After the runbook's way back every update was answered `fenced`. Release 0.4.0 had [mended that](gateway-fenced-by-its-own-past.md).
 

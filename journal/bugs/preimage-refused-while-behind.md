@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the operator's tools
-- Test: `a_preimage_for_an_htlc_of_the_real_disks_can_be_sent_again` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: `it_keeps_a_good_fact_and_refuses_none_for_good` in `crates/consensus/tests/protocol/proofs.rs`
 
 **How it showed.** Only the newer stores held an incoming HTLC of 800,000 sat. Its preimage was refused as `UnknownPaymentHash`, which tells a node to go on. The HTLC then expired unclaimed.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: the simulator, in one of 200,000 restores
-- Test: `a_blackout_after_each_disk_forgets_none` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: none, since [the way back](../marks.md#the-way-back) is gone
 
 **How it showed.** In seed 460197456 a replica rebooted after the first newer store was back. As the second came back, it began the setback again, with no store counted. Four newer stores were then back, and the cluster was still behind with two counted.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes
-- Test: `three_that_start_together_may_restart_when_only_one_replica_has_rejoined` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: none, since [the way back](../marks.md#the-way-back) is gone
 
 **How it showed.** The cluster was behind, all five lost power, and one started on its newer store. In 4 of 16 runs one replica became trusted and the rest waited. With three such stores, no command ended it.
 

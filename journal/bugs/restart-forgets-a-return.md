@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer, following a lead from reading
-- Test: `three_that_start_together_may_restart_when_only_one_replica_has_rejoined` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: none, since [the way back](../marks.md#the-way-back) is gone
 
 **How it showed.** The cluster was behind, all five lost power, and three started on their newer stores. Another replica was trusted first, and the three restarted while they were still copying. They then counted as lost, and `replace` did not end that. With one or two such stores it does. No data is lost, and the test also plays the runbook's way out.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: the simulator
-- Test: `in_place_of_exposed_stores_they_need_no_proof_and_fence_no_writer` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: `real_disks_in_place_of_exposed_stores_need_no_proof_and_fence_no_writer` in `crates/consensus/tests/protocol/lost_stores.rs`
 
 **How it showed.** A loss was accepted, the same backups were restored again, and that loss was accepted too. When the stores from between the two were put back, every update was answered `fenced`. The node must connect again.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: the simulator's restores
-- Test: `stores_that_once_tripped_are_no_more_than_lost_to_the_cluster_that_has_resumed` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: `stores_that_once_tripped_do_not_end_a_cluster_that_an_earlier_release_has_resumed` in `crates/consensus/tests/protocol/tripped.rs`
 
 **How it showed.** A store was copied during a setback. The cluster later went back to backups from before that, and the loss was accepted. After a blackout one replica started on the copy, and the other four took its setback up. `accept-loss` ends that, unless the copy's incarnations also make three stores count as lost.
 

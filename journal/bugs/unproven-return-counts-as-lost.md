@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the operator's tools
-- Test: `in_place_of_exposed_stores_they_need_no_proof_and_fence_no_writer` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: `real_disks_in_place_of_exposed_stores_need_no_proof_and_fence_no_writer` in `crates/consensus/tests/protocol/lost_stores.rs`
 
 **How it showed.** Two machines had rebooted twice since the backups. All five started on those, with the node away, and the newer stores were put back one at a time. Three of them then counted as lost, and no command ended that. Penalties go on. The test also plays the runbook's way out.
 

@@ -23,3 +23,7 @@ Let a step be saved as power is cut. Four images and an empty disk run, a node r
 `a_real_disk_that_returns_in_a_blackout_keeps_the_update_that_images_have_denied`, beside the other tests, holds that run.
 
 **A second reader** accepts the argument.
+
+**With marks** the narrower rule is still unsafe. The images of that run are from just before the step was saved, so they lie in [the window](../../docs/promises.md#the-window) and pass.
+
+**Left to try.** Drop the tail only if three stores that lack it knew of the old disk's successor before this blackout, and have not rejoined since the old disk last saw them. All five would have to apply that alike, and copy the tail no earlier.

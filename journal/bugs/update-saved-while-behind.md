@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: an independent tester of the core protocol, and one of the operator's tools
-- Test: `a_cluster_that_is_behind_saves_no_update_until_its_stores_are_back` in `crates/consensus/tests/protocol/forks.rs`
+- Test: `a_cluster_that_is_behind_saves_no_update` in `crates/consensus/tests/protocol/forks.rs`
 
 **How it showed.** Five stores started on backups, and `status` said BEHIND. The node's next step was saved as a second update 3. The operator brought the newer stores back by the runbook, or gave `accept-loss`, and a close then had revoked commitment 1 mined.
 

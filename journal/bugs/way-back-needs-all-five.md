@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the operator's tools
-- Test: `in_place_of_exposed_stores_they_need_no_proof_and_fence_no_writer` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: `real_disks_in_place_of_exposed_stores_need_no_proof_and_fence_no_writer` in `crates/consensus/tests/protocol/lost_stores.rs`
 
 **How it showed.** Each machine had rebooted twice since the backups, and one was down. The first newer store left no replica trusted until that machine was back. An operator who went on swapping stores meanwhile was then asked for `replace` on all five. Beside replicas of 0.3.0, the way back meets that release's own bugs.
 

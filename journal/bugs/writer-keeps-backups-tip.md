@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer
-- Test: `all_five_need_no_word_and_the_writer_forgets_what_it_read_of_the_images` in `crates/consensus/tests/protocol/way_back.rs`
+- Test: none, since [the way back](../marks.md#the-way-back) is gone
 
 **How it showed.** Only in a test. Every step of the channel ended as unknown until the node connected again.
 
