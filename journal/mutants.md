@@ -22,7 +22,7 @@ A survivor did not meet every test, or the runner's 20,000 seeds, so some had a 
 | --- | --- | --- |
 | `ignore-a-choice-of-no-state` | The test's opening no longer reached any replica. | `rival_freezes_of_an_unsaved_opening_end_alike`, which now checks its scene |
 | `rejoin-keeps-no-shares` | Meeting its image also makes a real disk keep its shares. | `the_last_update_outlasts_images_that_empty_disks_have_replaced` |
-| `progress-not-noted` | Kept shares back the rule up. | `nor_does_one_whose_shares_are_not_on_record` |
+| `progress-not-noted` | Kept shares back the rule up. | `one_whose_shares_are_not_on_record_needs_a_proof` |
 | `doubted-tail-spreads` | No rejoin had a doubted peer's page among its first. | `a_rejoin_that_three_trusted_replicas_serve_copies_no_tail_from_a_doubted_one` |
 | `acceptances-ignore-the-vector` | No look outlasted a disk that had answered it. | `a_look_does_not_count_the_acceptance_of_a_disk_that_has_been_replaced` |
 | `polls-ignore-the-vector` | It had no directed test. | `an_answer_under_an_older_vector_does_not_count_and_is_asked_for_again` |

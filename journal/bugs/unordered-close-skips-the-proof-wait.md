@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: a tester of the core
-- Test: `a_peers_error_on_images_closes_only_once_the_real_disks_are_back` in `crates/consensus/tests/protocol/held_closes.rs`
+- Test: `a_peers_error_on_images_closes_nothing_before_the_proof_or_after` in `crates/consensus/tests/protocol/held_closes.rs`
 
 **How it showed.** Five whole images started. A peer sent an `error`, the node asked for an unordered close, and our revoked commitment went out ten seconds before another peer's proof.
 

@@ -69,14 +69,18 @@ fn prove_and_bring_back(
     let verdict = world.run(Operation::CheckSecret { channel, revocation });
     assert!(matches!(verdict, Ok(Reply::Verdict(Verdict::Behind))));
     world.wait(1000);
-    // One at a time, so that they meet what the images have done.
+    bring_back(world, real);
+    assert!(world.full_status(0).recovery.behind.is_some());
+}
+
+/// One at a time, so that they meet what the images have done.
+fn bring_back(world: &mut World, real: Vec<Disk>) {
     for (replica, disk) in replicas().zip(real) {
         world.machine(replica).disk = disk;
         world.start(replica, Condition::Unproven);
         world.wait(2000);
     }
     world.wait(PROOF_WAIT_MS + 20_000);
-    assert!(world.full_status(0).recovery.behind.is_none());
 }
 
 #[test]
@@ -195,7 +199,7 @@ fn images_neither_freeze_nor_take_a_step_after_a_close_that_they_do_not_know() {
     assert!(!world.has_succeeded(ticket) && !world.is_sealed_anywhere(id));
     let found = on_chain(&mut world, id);
     assert!(found.is_unknown && found.failed_htlcs.is_empty(), "{found:?}");
-    prove_and_bring_back(&mut world, other, later);
+    bring_back(&mut world, later.0);
     assert!(is_frozen(&world, id) && !world.machines[0].disk.image.channels[&id].is_outdated());
 }
 
@@ -208,7 +212,7 @@ fn the_real_disks_htlcs_get_their_outcomes_though_images_froze_an_earlier_state(
     let later = go_on(&mut world, id);
     close_in_a_blackout(&mut world, id, 0, images);
     assert!(is_frozen(&world, id));
-    prove_and_bring_back(&mut world, id, later);
+    bring_back(&mut world, later.0);
     assert!(world.machines[0].disk.image.channels[&id].is_outdated());
     let failed = on_chain(&mut world, id).failed_htlcs;
     assert_eq!(

@@ -84,8 +84,9 @@ fn a_channel_that_forked_with_no_proof_is_named_and_never_closed() {
     for (ours, theirs) in [(1, 1), (1, 2), (2, 1), (1, 4), (3, 3)] {
         let (ours, theirs) = (Branch::Ours(ours), Branch::Theirs(theirs));
         for (lost, second) in [(ours, theirs), (theirs, ours)] {
-            let (mut bench, writer, newest) = fork(lost, second);
+            let (mut bench, _, newest) = fork(lost, second);
             bring_back(&mut bench, &newest, [3, 0, 4, 2, 1]);
+            let writer = bench.new_writer();
             assert_only_a_is_left_to_its_peer(&mut bench, writer);
         }
     }
@@ -162,13 +163,16 @@ fn two_histories_of_one_length_meet_though_no_proof_ever_comes() {
 
 /// The stores are lost with `A`'s last update as a tail, though its secret is out.
 fn lose_a_tail(on_the_images: impl FnOnce(&mut Bench, usize)) -> (Bench, usize) {
-    lose_a_tail_from(|_| {}, on_the_images)
+    lose_a_tail_from(|_| {}, |bench, writer, _| on_the_images(bench, writer))
 }
 
-fn lose_a_tail_from(edit: fn(&mut Disk), on_the_images: impl FnOnce(&mut Bench, usize)) -> (Bench, usize) {
+fn lose_a_tail_from(
+    edit: fn(&mut Disk),
+    on_the_images: impl FnOnce(&mut Bench, usize, channel::Revocation),
+) -> (Bench, usize) {
     let mut bench = Bench::new();
     let backups = bench.disks.clone();
-    revoke(&mut bench, B);
+    let secret = revoke(&mut bench, B);
     bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Settle(_))));
     grow(&mut bench, 0, Branch::Ours(1));
     let mut newest = bench.disks.clone();
@@ -178,7 +182,7 @@ fn lose_a_tail_from(edit: fn(&mut Disk), on_the_images: impl FnOnce(&mut Bench, 
     bench.heal();
     roll_back(&mut bench, &backups);
     let writer = bench.new_writer();
-    on_the_images(&mut bench, writer);
+    on_the_images(&mut bench, writer, secret);
     bring_back(&mut bench, &newest, 0..5);
     (bench, writer)
 }
@@ -193,15 +197,17 @@ fn a_saved_tail_does_not_give_way_to_a_step_on_the_backups() {
 
 /// As in stores from before shares were kept.
 #[test]
-fn nor_does_one_whose_shares_are_not_on_record() {
+fn one_whose_shares_are_not_on_record_needs_a_proof() {
     let forget_shares = |disk: &mut Disk| {
         let bare = |record: &Channel| Channel { shares: Shares::default(), ..record.clone() };
         disk.image.channels =
             disk.image.channels.values().map(|record| (record.id, bare(record).into())).collect();
     };
-    let (mut bench, writer) =
-        lose_a_tail_from(forget_shares, |bench, writer| grow(bench, writer, Branch::Theirs(1)));
-    assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(1)]);
+    let (mut bench, writer) = lose_a_tail_from(forget_shares, |bench, writer, secret| {
+        grow(bench, writer, Branch::Theirs(1));
+        check(bench, writer, B, secret);
+    });
+    assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, BEHIND]);
 }
 
 #[test]

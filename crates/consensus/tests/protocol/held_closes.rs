@@ -41,7 +41,7 @@ fn seal(disk: &mut Disk, intent: Intent) {
 }
 
 #[test]
-fn a_peers_error_on_images_closes_only_once_the_real_disks_are_back() {
+fn a_peers_error_on_images_closes_nothing_before_the_proof_or_after() {
     for sealed in [None, Some(Intent::cooperative(HEIGHT + 6)), Some(Intent::unasked(HEIGHT + 6))] {
         let mut bench = Bench::new();
         let mut images = bench.disks.clone();
@@ -60,12 +60,7 @@ fn a_peers_error_on_images_closes_only_once_the_real_disks_are_back() {
             bench.restore(index, disk);
         }
         bench.idle(PROOF_WAIT);
-        // The images have frozen a cooperative close, which is a fork.
-        if sealed.is_some_and(Intent::is_cooperative) {
-            assert!(replicas().all(|index| bench.record(index, A).is_outdated()));
-        } else {
-            assert_eq!(published(&bench, A), [1; 5], "{sealed:?}");
-        }
+        assert_eq!((behind(&bench).len(), published(&bench, A)), (5, vec![]), "{sealed:?}");
     }
 }
 

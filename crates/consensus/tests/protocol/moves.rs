@@ -424,6 +424,8 @@ fn two_machines_that_reboot_once_a_successor_is_accepted_need_no_word() {
         assert_eq!(scene.pass(4000)[0], u64::from(is_accepted));
         [2, 3].into_iter().for_each(|index| scene.bench.start(index, Condition::Unproven));
         scene.bench.restore(0, Default::default());
+        let roster = scene.replica(1).roster().clone();
+        scene.replica(0).take_place(roster.placement(0).clone(), roster);
         scene.bench.wait(3000);
         assert_eq!(scene.bench.trusted().len(), if is_accepted { 5 } else { 2 });
     }

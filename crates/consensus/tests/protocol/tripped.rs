@@ -102,7 +102,10 @@ fn resumed_by_an_earlier_release() -> (Bench, [Disk; 5]) {
     let mut tripped = bench.disks.clone();
     tripped.iter_mut().for_each(|disk| disk.image.meta.rejoined = Vector::default());
     let loss = tripped[0].image.meta.tripwire.tripped().unwrap();
-    newest.iter_mut().for_each(|disk| disk.image.meta.tripwire = Tripwire::Heard(loss));
+    for Disk { image: Image { meta, .. }, .. } in &mut newest {
+        (meta.tripwire, meta.vector) =
+            (Tripwire::Heard(loss), meta.vector.merged(&tripped[0].image.meta.vector));
+    }
     bench.silence_writers();
     roll_back(&mut bench, &newest);
     (bench, tripped)

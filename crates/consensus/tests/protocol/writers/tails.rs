@@ -346,7 +346,7 @@ fn reads_and_refusals_start_no_second_history_on_restored_stores() {
 }
 
 fn read_on_restored_stores_after(time: Duration) {
-    let Rollback { mut bench, writer, newest, secrets } = rollback();
+    let Rollback { mut bench, writer, newest, .. } = rollback();
     bench.idle(time);
     bench.connect_only(&[0, 1, 2, 3]);
     assert_eq!(read(&mut bench, writer).seq, 0);
@@ -354,7 +354,6 @@ fn read_on_restored_stores_after(time: Duration) {
     assert!(save_after(&mut bench, writer, 1, &step).is_err());
     assert!(replicas().all(|index| bench.record(index, A).states().all(|state| state.seq == 0)));
     bench.heal();
-    assert_eq!(check(&mut bench, writer, A, secrets[0]), Verdict::Behind);
     bring_back(&mut bench, &newest, 0..5);
     assert_eq!(bench.close(writer, A), Ok(1));
 }
