@@ -19,7 +19,7 @@ from quorumwatch.v1.gateway_pb2_grpc import GatewayStub
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, NODE, PROGRAM, Cluster
 from faults.rig.links import Link
-from faults.rig.verdict import expect_wrong, require
+from faults.rig.verdict import require
 from faults.rig.waiting import PATIENCE, until
 
 

@@ -8,7 +8,7 @@ from faults.rig.chain import Parsed
 from faults.rig.cluster import ALL, NODE, Cluster
 from faults.rig.disks import HUNG_MS, SlowDisk, SlowFlushes
 from faults.rig.moves import REFUSED, SUPERSEDED, Host, Load, first_hosts, list_candidates
-from faults.rig.verdict import expect_failure, require
+from faults.rig.verdict import require
 from faults.rig.waiting import PATIENCE, never, until, within
 
 

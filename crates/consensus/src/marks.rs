@@ -36,7 +36,7 @@ pub(super) struct Marks {
     /// When this run drew its newest token, and the newest that the bucket has confirmed.
     drawn_at: Option<Time>,
     confirmed: Option<Time>,
-    /// A clean stop awaits a token that is drawn no earlier.
+    /// Its last token is to be drawn no earlier. One try is made for that.
     stopped_at: Option<Time>,
     started_at: Time,
     has_had_a_reply: bool,
@@ -132,7 +132,15 @@ fn may_mark(core: &Core) -> bool {
     let is_wanted = core.trusted.lack() == Some(Lack::Claims) || core.trusted.has(Evidence::Exact);
     let is_own = core.marks.passed == Some(true) && core.image.tokens.is_proven && !is_wholly_lost(core);
     core.trusted.everything()
+        || core.marks.stopped_at > core.marks.confirmed
         || (is_own && (core.trusted.anything() || (is_wanted && !vouching(core).is_vouched())))
+}
+
+/// For a store that will vote no more, so that its mark tells of every vote.
+pub(super) fn want_last(core: &mut Core) {
+    if core.trusted.anything() && may_mark(core) {
+        (core.marks.stopped_at, core.marks.read_at) = (Some(core.now), core.now);
+    }
 }
 
 /// Sends the next request, if one is due.
@@ -236,8 +244,8 @@ impl Replica {
 
     /// For a clean stop, once no more messages come in.
     pub fn mark_last(&mut self, now: Time) {
-        (self.core.now, self.core.marks.read_at) = (now, now);
-        self.core.marks.stopped_at = self.core.trusted.anything().then_some(now);
+        self.core.now = now;
+        want_last(&mut self.core);
         self.tend_marks();
     }
 

@@ -7,7 +7,7 @@
 use channel::ChannelName;
 use quorum::{Change, Incarnation, Lives, Loss, MAJORITY, Meta, Proven, Tripwire, Vector};
 
-use super::{Replica, core::Core, forks};
+use super::{Replica, core::Core, forks, marks};
 use crate::{Action, Notice};
 
 pub(super) fn has_tripped(core: &Core) -> bool {
@@ -65,6 +65,7 @@ impl Replica {
         let core = &mut self.core;
         forks::keep_proven(core, loss.channel, loss.proven);
         forks::note_progress(core);
+        marks::want_last(core);
         core.commit(Change::Meta(Meta { tripwire: Tripwire::Tripped(loss), ..core.image.meta.lost() }));
         tell_watcher(core);
         self.doubt(true);

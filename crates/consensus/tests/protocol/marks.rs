@@ -377,3 +377,20 @@ fn once_images_from_the_window_have_served_the_real_disks_refuse_and_keep_their_
     assert_eq!((bench.trusted(), those(&bench, |store| store.marks.is_exposed)), (vec![], ALL.to_vec()));
     assert!(bench.disks.iter().zip(&real).all(|(now, then)| now.values == then.values));
 }
+
+#[test]
+fn images_that_trip_mark_their_last_votes() {
+    let mut bench = marking();
+    let images = bench.disks.clone();
+    let secret = crate::proofs::revoke(&mut bench, A);
+    bench.silence_writers();
+    let real = bench.disks.clone();
+    boot(&mut bench, &images);
+    bench.wait(200);
+    let writer = bench.new_writer();
+    bench.advance(writer, B, 1);
+    assert_eq!(crate::proofs::check(&mut bench, writer, A, secret), Verdict::Behind);
+    bench.wait(100);
+    boot(&mut bench, &real);
+    assert_eq!(those(&bench, |store| store.marks.is_exposed), ALL);
+}

@@ -7,7 +7,7 @@ use channel::{ChannelName, ChannelState, Invalid, Step};
 use crate::bench::prelude::*;
 use crate::{
     bench::*,
-    proofs::{Rollback, bring_back, check, rollback},
+    proofs::{Rollback, bring_back, rollback},
 };
 
 const OUT_OF_ORDER: Error = Error::Refused(Refusal::Invalid(Invalid::OutOfOrder));
