@@ -26,3 +26,59 @@ With all three, 60 drawn scenes of mixed expiries lost 35.2 million sat instead 
 | 36 | 707,954 | After a rise to 56 sat/vB, one batch of ten takes all five coins, and another channel's claim has none. |
 
 Those wallets hold less than their HTLCs take at 75 sat/vB, so admission would have declined the HTLCs.
+
+## One insured rate
+
+An HTLC is admitted only if the wallet can win it at the highest of the promised closes' rate, 75 sat/vB, and 1.5 times the going rate. A node asks in the same way before it releases a payment's preimage.
+
+### What was measured before
+
+**Stricter admission, measured.** Admission goes by the higher of its floor and the going rate, so we measured a higher floor by raising the rate. The wallet was the 0.39 BTC that is recommended for 100 channels, and 200 forwards of 1,000,000 sat were offered.
+
+| safe up to, in sat/vB | 75, as in 0.6.0 | 200 | 500 | 1,500 | 2,000 |
+| --- | --- | --- | --- | --- | --- |
+| forwards admitted | 200 | 200 | 67 | 8 | 4 |
+
+Such a forward is worth its close and claim up to about 1,150 sat/vB. So the rule that loses nothing declines most forwards at all times, or takes a far larger wallet. A floor between the two only moves the rate at which this shows. None was adopted.
+
+**A floor that is safe to 200 sat/vB, built and measured.** Up to 200 forwards were offered at 2 sat/vB, ten to a channel. Fees then rose, and every payer fell silent. Each cell has the figure of 0.6.0, and then the floor's.
+
+| wallet | each forward | admitted | lost at 100 sat/vB | at 200 | at 500 |
+| --- | --- | --- | --- | --- | --- |
+| 1,000,000 sat | 100,000 | 40, 10 | 8, 0 | 24, 0 | 40, 10 |
+| 4,000,000 | 100,000 | 200, 70 | 56, 0 | 130, 0 | 200, 70 |
+| 4,000,000 | 1,000,000 | 200, 70 | 57, 0 | 130, 0 | 176, 46 |
+| 39,000,000, as recommended | 1,000,000 | 200, 200 | 0, 0 | 0, 0 | 0, 0 |
+
+So it saves a wallet that is run at its limit from such a rise, and declines about two thirds of its forwards in every calm. These figures do not show that it loses more than it saves.
+
+**Why it was not adopted then.** It was one number in `Rates::stress`, 134 for 50. With it, wallets that had to forward declined, and promised closes were late:
+
+| scene | what it requires | with the floor |
+| --- | --- | --- |
+| [a granted burst](bugs/booked-forward-is-refused.md), 1,000,000 sat | 24 forwards of 50,000 sat are admitted | declined |
+| one payer's flood, 1,000,000 sat | another channel still forwards | declined after 12 forwards of 12,000 sat |
+| no close pending, 980,168 sat | a forward is admitted | declined |
+| a neighbour that has spent nothing | 100 forwards are admitted | 40 |
+| the recommended wallet for four channels, 25,399,079 sat | 483 forwards of 11,000 sat beside 483 tiny ones | declined, for a need of 35,407,797 |
+| 100 promised closes beside far HTLCs, with their part of 14.08 BTC, at 50 sat/vB | all confirm in 6 blocks | 52 are late |
+
+No floor for 200 sat/vB can pass the first. Those 24 forwards each have an expiry of their own, so their timeouts and outputs take 24 × 321 vB, or 1,540,800 sat at that rate.
+29 of the 126 nearest chain tests fail too, one of them because this bug's scene turns right.
+
+### What is different now
+
+- **The closes were late because of the cushion.** That number also set what closes without HTLCs must leave in the wallet. The insured rate is now a figure of its own, which only admission and the recommended reserve read. The cushion stays at 50 sat/vB, and the promised closes are in time as before.
+- **Such wallets decline.** That is the decision. A forward takes 84,000 sat where it took 28,000, and 31 chain tests were staged again for it, most by insuring 75 sat/vB.
+- **Paying a rate is not winning at it.** The old margin of a half was exactly the rise, with nothing for a premium or a split. Admission now adds 15%, and values each coin less its input at the insured rate.
+- **Promised closes count at the same rate, within two thirds of the wallet.** At 75 they would leave each forward 140,000 sat to book for its two closes, and the recommended wallet would admit a third as many in a burst. At four fifths of the wallet, as before, a small one would admit almost nothing.
+- **A coin under 750,000 sat counted for at most 250,000,** since it was never split ahead of need. That rule is gone.
+
+### Padding
+
+Admission could also ask that an HTLC be worth its commitment with every slot full. At 200 sat/vB and 15 slots that declines every forward under 384,000 sat, which is most. So [padding stays a limit](bugs/padding-after-the-forward.md), which the slots bound.
+
+### The sieges
+
+`crates/claims/tests/chain/insured.rs` fills a drawn wallet with payments and forwards until admission declines, silences every peer, and raises fees, most often to exactly the insured rate. Three in ten also have an outage that leaves two to five blocks.
+The first thousand lost one HTLC. A close that only our balance paid for was not counted when premiums were sized, so three closes bid 1.7 times the rate and left their claims five crumbs.

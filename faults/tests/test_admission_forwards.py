@@ -33,7 +33,7 @@ def forward_all(incoming: list[Channel], onward: Channel) -> int:
     """Fills each channel with payments that the peer then leaves pending. Returns how many channels' were made."""
     made = 0
     for channel in incoming:
-        htlcs = [Htlc(IN, 100_000, channel.cluster.chain.height + 21) for _ in range(483)]
+        htlcs = [Htlc(IN, 100_000, channel.cluster.chain.height + 21) for _ in range(130)]
         channel.update(4_000_000, htlcs)
         if pay_onward(onward, htlcs, delta=5):
             channel.update(4_000_000)
@@ -53,20 +53,20 @@ def test_coins_that_are_being_withdrawn_back_no_forward(cleanup: ExitStack) -> N
     cluster.must("fee-wallet", "withdraw", "--replica", cluster.bundle(0), "--yes")
     until(lambda: cluster.chain.waiting(surplus), "the withdrawal")
     time.sleep(5)
-    # The coins that stay can claim the HTLCs of five channels, and have the margin for three.
+    # At the insured rate, the coins that stay win the HTLCs of three channels, and the whole wallet those of all.
     made = forward_all(incoming, onward)
     require(2 <= made <= 4, f"the forwards of {made} of 6 channels were admitted")
 
 
-def lost_in_a_rise(cleanup: ExitStack, coins: int, rate: int) -> tuple[int, int]:
+def lost_in_a_rise(cleanup: ExitStack, coins: int, rate: int, sat: int = 100_000) -> tuple[int, int]:
     """How many of 483 forwards are made in a calm, and how many of those are unclaimed at this rate."""
     cluster = Cluster(cleanup, coins=[250_000] * coins)
-    onward, incoming = channels(cluster, 2, 100_000_000)
+    onward, incoming = channels(cluster, 2, 300_000_000)
     cluster.mine()
     expiry = cluster.chain.height + 21
     made: list[Htlc] = []
     while len(made) < 483:
-        more = [Htlc(IN, 100_000, expiry) for _ in range(21)]
+        more = [Htlc(IN, sat, expiry) for _ in range(21)]
         incoming.update(4_000_000, made + more)
         if cause := pay_onward(onward, more, delta=5):
             assert cause == "CAUSE_FORWARD_FEE_WALLET", cause
@@ -81,17 +81,17 @@ def lost_in_a_rise(cleanup: ExitStack, coins: int, rate: int) -> tuple[int, int]
     return len(made), sum(not cluster.is_ours(incoming.ours[-1].outpoint(htlc)) for htlc in made)
 
 
-def test_forwards_of_a_calm_are_declined_or_claimed_in_an_ordinary_spike(cleanup: ExitStack) -> None:
-    made, lost = lost_in_a_rise(cleanup, 8, 50)
-    # The manual asks about 22,000 sat of the wallet for each.
-    require(made >= 84, f"a wallet of 2,000,000 sat admitted only {made} forwards")
-    require(not lost, f"{lost} HTLCs that are worth ten times their fee are unclaimed at their expiry")
+def test_forwards_of_a_calm_are_declined_or_claimed_at_the_insured_rate(cleanup: ExitStack) -> None:
+    made, lost = lost_in_a_rise(cleanup, 27, 200)
+    # The manual asks 58,000 sat of the wallet for each, and a payer leaves a quarter as much to others.
+    require(84 <= made < 483, f"a wallet of 6,750,000 sat admitted {made} forwards")
+    require(not lost, f"{lost} HTLCs that are worth their fee are unclaimed at their expiry")
 
 
 def test_a_wallet_that_fees_have_outgrown_loses_only_what_it_cannot_pay_for(cleanup: ExitStack) -> None:
-    coins, rate = 48, 150
-    made, lost = lost_in_a_rise(cleanup, coins, rate)
-    assert made == 483
+    coins, rate = 160, 450
+    made, lost = lost_in_a_rise(cleanup, coins, rate, sat=300_000)
+    assert made == 483 and lost
     # Each coin's input takes 68 vB, the close 461 and 43 for each HTLC, and each claim 166.
     payable = (coins * (250_000 // rate - 68) - 461 - made * 43) // 166
     require(

@@ -251,12 +251,13 @@ def test_a_coin_from_a_guarded_channel_is_never_spent_by_the_node(cln: Network) 
     require(within(5, lambda: router.invoice(1000)), "the node has died of the coin")
 
 
-def test_a_forward_that_the_cluster_could_not_defend_is_failed_back(cleanup: ExitStack) -> None:
+def test_a_forward_or_a_payment_that_the_cluster_could_not_defend_is_failed_back(cleanup: ExitStack) -> None:
     cln = Network(BareCluster(cleanup, coins=[5_000]))
     cln.open_both()
     with pytest.raises(CommandError, match="TEMPORARY_NODE_FAILURE"):
         cln.pay(cln.path, SAT * 1000)
-    cln.pay([cln.payer, cln.router], SAT * 1000)
+    with pytest.raises(CommandError, match="TEMPORARY_NODE_FAILURE"):
+        cln.pay([cln.payer, cln.router], SAT * 1000)
     cln.pay([cln.router, cln.payee], SAT * 1000)
 
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `a_coin_that_is_too_small_to_split_backs_no_more_forwards_than_it_has_blocks_for` in `crates/claims/tests/chain/forwards.rs`
+- Test: `one_coin_backs_no_more_forwards_than_it_has_blocks_for` in `crates/claims/tests/chain/forwards.rs`
 
 **How it showed.** Four coins of 720,000 sat admitted 50 forwards, each from its own channel. The node died, and 36 were lost with 2,492,250 sat left in the wallet. Release 0.3.0 loses some too.
 
@@ -12,3 +12,5 @@
 **Fix.** Such a coin counts for at most 250,000 sat, which backs about four forwards of different channels (`claims/src/resolver/wallet.rs`).
 
 **Cost.** A wallet of such coins admits as little as a third of the forwards that it did.
+
+**Since.** [Coins follow obligations](../insured-rate.md), so such a coin is split too, and counts in full.

@@ -11,4 +11,4 @@
 
 **Fix.** The bulkier the claim, the less it may pay from such a coin. At any rate that leaves it stuck, replacing it then adds at most 23,050 sat to a close.
 
-**Cost.** A bulky close on the last coins catches only cheaper blocks. [An HTLC with less than that to spare](lone-coin-is-too-dear-for-a-small-htlc.md) is still lost.
+**Cost.** A bulky close on the last coins catches only cheaper blocks. [An HTLC with less than that to spare](lone-coin-is-too-dear-for-a-small-htlc.md) is not admitted meanwhile.

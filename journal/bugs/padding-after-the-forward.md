@@ -1,9 +1,9 @@
 # A peer that pads our commitment after a forward can price it out and win the HTLC, unless the node accepts few HTLCs
 
-- State: open
+- State: limit
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `a_forward_is_declined_or_won_though_its_commitment_is_padded_afterwards` in `crates/claims/tests/chain/forwards.rs`
+- Test: `an_htlc_over_the_bound_is_claimed_though_its_commitment_is_padded_after_the_forward` in `crates/claims/tests/chain/forwards.rs`, and the two after it
 
 **How it showed.** At 50 sat/vB, 479 HTLCs of 354 sat came after a forward of 500,000 sat was paid. Our commitment then cost twice what it saves, and was unconfirmed at the expiry.
 
@@ -28,9 +28,10 @@ It priced that at 50 sat/vB or the going rate if that is more, which is the only
 
 The bounds are measured. The shares declined are computed from them, for sizes spread evenly on a log scale from 1,000 to 5,000,000 sat, which is an assumption.
 
-It declines the first forward of the test, but it does not stop a peer that means it. With a balance of 500,000 sat a forward of 100,000 was admitted. The payer then routed that balance to itself, padded, and won the HTLC.
+It does not stop a peer that means it. With a balance of 500,000 sat a forward of 100,000 was admitted. The payer then routed that balance to itself, padded, and won the HTLC.
 The same lost 200,000 sat beside a balance of 200,000, and a rise from 50 to 60 sat/vB lost an admitted 275,000.
 So it costs every channel that a peer has just opened three forwards in ten, even at 2 sat/vB, and costs the attacker one payment. It also indexes every received HTLC on each update's path.
-`a_forward_is_won_though_its_payer_routes_our_balance_away_and_then_pads` holds any later fix to that attack.
 
-**Left to try.** Ignoring the balance would stop that attack, and put the first column's shares on every channel. Holding the balance back while a forward counts on it needs `may_forward` to know the onward channel.
+**Why it stays.** Any node that has paid onward loses either the HTLC or a larger fee, so the only defence is to decline beforehand. Ignoring the balance would stop that attack, and put the first column's shares on every channel: at the insured 200 sat/vB and 15 slots, every forward under 384,000 sat. No forward is declined for that.
+
+**Bound.** With 50 slots each way, an HTLC of 5,500 sat for each sat/vB is won whatever the peer adds, if the wallet can pay for that close. Fewer slots lower it in proportion.

@@ -26,10 +26,11 @@ impl Covers {
         let with_channels = census.by_node.iter().filter(|(_, counts)| counts.open > 0).map(|(node, _)| node);
         let nodes = BTreeSet::from_iter(with_channels.chain(needs.keys()).copied());
         let need = |node: &NodeId| needs.get(node).copied().unwrap_or_default();
-        let demands = Vec::from_iter(nodes.iter().map(|node| Demand {
-            wanted_sat: Cover::with_margin(need(node).total_sat()),
-            open_channels: census.of(*node).open,
-        }));
+        let demands =
+            Vec::from_iter(nodes.iter().map(|node| Demand {
+                wanted_sat: need(node).total_sat(),
+                open_channels: census.of(*node).open,
+            }));
         let cover = |(node, part_sat): (&NodeId, u64)| {
             let (needed_sat, htlcs_sat) = (common.needed_sat + need(node).total_sat(), need(node).htlcs_sat);
             (*node, Cover { needed_sat, htlcs_sat, ..with_part(part_sat) })

@@ -44,6 +44,9 @@ impl Prices {
     /// An HTLC is claimed while that takes no more of it.
     pub const WORTHWHILE_PERCENT: u64 = 90;
 
+    /// Winning at a rate takes more than paying it: a premium over other bids, and the splits that make the coins.
+    pub const TO_WIN_PERCENT: u64 = 115;
+
     pub const fn at_sat_vb(rate: u64) -> Self {
         Self { sat_per_kwu: rate.saturating_mul(250) }
     }

@@ -75,15 +75,18 @@ pub struct Cover {
     pub htlcs_sat: u64,
     /// What a further close adds to it, which is nothing while every channel's is promised.
     pub close_sat: u64,
-    /// At the going rate, or at [`Cover::LEAST_SAT_VB`] if that is more.
+    /// What it takes to win at the insured rate. Every sum here goes by it.
     pub prices: Prices,
+    /// While stuck claims hold every coin, a smaller HTLC may be unable to pay for replacing one. Otherwise zero.
+    pub least_htlc_sat: u64,
+    /// The going rate, or [`Cover::LEAST_SAT_VB`] if that is more. A commitment's padding is judged by it.
+    pub padding_prices: Prices,
     /// The need counts every update that the replica held this long ago.
     pub age_ms: u64,
 }
 
 impl Cover {
-    /// From a calm of a few sat/vB, fees can rise many times over while an HTLC is pending. So the wallet must
-    /// always cover this rate.
+    /// In a calm, what depends on the going rate allows for this one.
     pub const LEAST_SAT_VB: u32 = 50;
 
     /// Of forwards whose onward expiries are not known, so that each may take a transaction of its own.
@@ -114,12 +117,7 @@ impl Cover {
 
     /// What the wallet must hold to take on this much more.
     pub fn wanted_sat(&self, more_sat: u64) -> u64 {
-        Self::with_margin(self.needed_sat.saturating_add(more_sat))
-    }
-
-    /// Enough for fees to rise by half.
-    pub fn with_margin(cost_sat: u64) -> u64 {
-        cost_sat.saturating_mul(3) / 2
+        self.needed_sat.saturating_add(more_sat)
     }
 
     pub fn age(&self) -> Duration {

@@ -452,8 +452,9 @@ pub struct ChainStatus {
     pub fee_reserve_needed_sat: u64,
     /// Those that are not resolved, on open channels and closed ones.
     pub pending_htlcs: u64,
-    /// What the fee wallet should hold for them.
+    /// What the fee wallet should hold for them, and the size of their closes and claims.
     pub htlc_cover_sat: u64,
+    pub htlc_cover_vb: u64,
     pub mass_close: policy::MassClose,
     /// The unpruned channels whose close has confirmed, or has no funding to spend.
     pub confirmed_closes: u64,

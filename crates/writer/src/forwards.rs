@@ -136,7 +136,7 @@ impl Forwards {
             View::Unknown { since } if may_wait && now < since + LONGEST_WAIT => return Verdict::Wait,
             View::Known { .. } | View::Unknown { .. } => return Verdict::Refused(Undefended::ChainUnknown),
         };
-        let output_sat = cover.prices.output_sat();
+        let output_sat = cover.padding_prices.output_sat();
         if htlcs.iter().any(|htlc| self.padding.prices_out(htlc, output_sat)) {
             return Verdict::Refused(Undefended::IncomingPadded);
         }
@@ -151,7 +151,12 @@ impl Forwards {
                 cover.cost_of_payment([u64::MAX].into_iter()),
             )
         };
-        let cost_sat = if htlcs.is_empty() { any_one_sat } else { booked_sat };
+        if htlcs.iter().any(|htlc| htlc.amount_sat() < cover.least_htlc_sat) {
+            return Verdict::Refused(Undefended::FeeWallet { needed_sat: booked_sat, held_sat: 0 });
+        }
+        // A measure may count the other outputs already, so they are weighed each time and never booked.
+        let others_sat = self.padding.cost_beside(htlcs, cover.prices.output_sat());
+        let cost_sat = if htlcs.is_empty() { any_one_sat } else { booked_sat + others_sat };
         let uncounted_sat = self.in_flight_sat
             + self.grants.booked_sat
             + self.saved.since(as_of)
@@ -175,7 +180,7 @@ impl Forwards {
     pub fn risks_an_htlc_of(&self, now: Time, onward: &Commitment) -> bool {
         padding::crowds_a_larger_htlc(onward) && {
             let prices = match self.outlooks.view(now) {
-                View::Known { cover, .. } => cover.prices,
+                View::Known { cover, .. } => cover.padding_prices,
                 View::Unknown { .. } => Prices::at_sat_vb(Cover::LEAST_SAT_VB.into()),
             };
             padding::offers_too_many_small(onward, prices.output_sat())

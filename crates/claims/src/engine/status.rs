@@ -73,6 +73,7 @@ impl Engine {
                 .map_or(self.reporter.last.fee_reserve_needed_sat, Amount::to_sat),
             pending_htlcs: self.forecast.exposure.sums().htlcs,
             htlc_cover_sat: self.htlc_cover_sat(),
+            htlc_cover_vb: self.forecast.exposure.sums().worst_vb,
             mass_close: self.forecast.mass_close,
             confirmed_closes: (self.channels.cases.len() + self.unfunded_closes()) as u64,
             dormant_channels: self.dormant_channels(),

@@ -20,6 +20,8 @@ pub(crate) struct Rates {
     pub going: Prices,
     /// What the last block took, if that was less. An estimate lags a fall in fees.
     pub least: Prices,
+    /// The highest that admission allows for.
+    pub insured: Prices,
 }
 
 impl Rates {
@@ -27,12 +29,17 @@ impl Rates {
         self.going.times_percent(RESERVED_PERCENT)
     }
 
-    /// The highest rate that admission allows for.
-    pub fn risen(self) -> FeeRate {
-        FeeRate::from_sat_per_kwu(Cover::with_margin(self.stress().sat_per_kwu))
+    /// What admission goes by.
+    pub fn to_win_insured(self) -> Prices {
+        self.insured.times_percent(Prices::TO_WIN_PERCENT)
     }
 
-    /// What admission goes by.
+    /// After a small rise.
+    pub fn risen(self) -> FeeRate {
+        FeeRate::from_sat_per_kwu(self.stress().times_percent(150).sat_per_kwu)
+    }
+
+    /// What closes without HTLCs must leave the HTLCs. At the insured rate, that would make promised closes late.
     pub fn stress(self) -> Prices {
         self.going.max(Prices::at_sat_vb(Cover::LEAST_SAT_VB.into()))
     }
@@ -44,9 +51,11 @@ pub(crate) struct Sums {
     pub offered: u64,
     /// At the going rate. Every HTLC counts, since a preimage may yet make it ours.
     pub need_sat: u64,
-    /// The same at the stress rate.
+    /// The same as admission counts it, and the virtual bytes that it is for.
     pub worst_sat: u64,
-    /// Of those that are ours, at the stress rate.
+    pub worst_vb: u64,
+    /// Of those that are ours, as admission counts it and at the stress rate.
+    pub insured_sat: u64,
     pub stress_sat: u64,
     /// How many closes that includes.
     pub closes: u64,
@@ -98,7 +107,9 @@ impl Sums {
             offered: htlcs().filter(|htlc| htlc.title == Title::Offered).count() as u64,
             // An HTLC of any size forces the close.
             need_sat: channel.cost_sat(rates.going, worth_claiming).max(channel.close_sat(rates.going)),
-            worst_sat: channel.cost_sat(rates.stress(), htlcs()),
+            worst_sat: channel.cost_sat(rates.to_win_insured(), htlcs()),
+            worst_vb: channel.size_vb(),
+            insured_sat: channel.admitted_cost_sat(rates.to_win_insured()),
             stress_sat: channel.admitted_cost_sat(rates.stress()),
             closes: u64::from(ours().next().is_some() && matches!(channel.close, Close::Unconfirmed { .. })),
             transactions: count_batches(worthwhile.clone()),
@@ -114,6 +125,8 @@ impl Sums {
             offered: change(self.offered, other.offered),
             need_sat: change(self.need_sat, other.need_sat),
             worst_sat: change(self.worst_sat, other.worst_sat),
+            worst_vb: change(self.worst_vb, other.worst_vb),
+            insured_sat: change(self.insured_sat, other.insured_sat),
             stress_sat: change(self.stress_sat, other.stress_sat),
             closes: change(self.closes, other.closes),
             transactions: change(self.transactions, other.transactions),

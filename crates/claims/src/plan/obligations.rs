@@ -206,6 +206,14 @@ impl Obligations {
         self.close_sat(prices) + prices.claims_sat(htlcs)
     }
 
+    /// Of the close and a claim on every HTLC.
+    pub fn size_vb(&self) -> u64 {
+        let unit = Prices::at_sat_vb(1);
+        let close_vb =
+            if let Close::Unconfirmed { outputs, .. } = self.close { unit.close_sat(outputs) } else { 0 };
+        close_vb + unit.claims_sat(self.htlcs.iter().map(|htlc| (htlc.batch(), u64::MAX)))
+    }
+
     pub fn last_blocks(&self) -> impl Iterator<Item = u32> {
         self.htlcs.iter().filter(|htlc| htlc.is_ours()).map(|htlc| htlc.last_block)
     }

@@ -1,23 +1,24 @@
-//! Measuring the fee wallet against each node's HTLCs and closes. The writers admit forwards by this.
+//! Measuring the fee wallet against each node's HTLCs and closes. The writers admit HTLCs by this.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bitcoin::Amount;
+use bitcoin::{Amount, FeeRate};
 use policy::{Prices, in_proportion};
 use quorum::{Cover, NodeNeed, Time, WalletMeasure};
+use signer::onchain::FeeCoin;
 
 use crate::Command;
 use crate::engine::Engine;
 use crate::plan::exposure::NodeExposure;
-use crate::resolver::wallet::backing;
+use crate::resolver::reserve::Reserve;
 
 /// A replica drops a report that is a few seconds old.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 
-/// Of the wallet, and four fifths of it with admission's margin. So a wallet that is too small for the promised closes
-/// anyway does not stop every forward, and one that covers them keeps their cost and a fifth more.
-const MOST_PROMISED_PERCENT: u64 = 53;
+/// Of the wallet. So one that is too small for the promised closes anyway does not stop every forward, and one of the
+/// recommended size keeps their cost at the promised rate.
+const MOST_PROMISED_PERCENT: u64 = 67;
 
 #[derive(Default)]
 pub(crate) struct CoverReport {
@@ -45,41 +46,51 @@ impl Engine {
 
     fn measure(&self, as_of: Time) -> WalletMeasure {
         let exposure = &self.forecast.exposure;
-        let (rate, stress) = (self.forecast.going_rate(), exposure.rates().stress());
+        let rate = FeeRate::from_sat_per_kwu(exposure.rates().insured.sat_per_kwu);
+        let prices = exposure.rates().to_win_insured();
         let (change, offered) = self.pending.draws(exposure.rates(), self.tracker.height());
+        let stuck = self.pending.stuck_coins(self.tracker.height());
+        let fee_for = |coin: FeeCoin| stuck.get(&coin.outpoint).copied().unwrap_or_default();
+        let for_a_coin = self.wallet.spendable(rate).map(fee_for).min().unwrap_or_default();
         let held = self.wallet.worth(rate, |coin| match change.get(&coin.outpoint) {
             _ if self.wallet.leaving.may_be_at_miners(coin.outpoint) => Amount::ZERO,
-            change => backing(change.copied().unwrap_or(coin.value)),
+            change => change.copied().unwrap_or(coin.value),
         });
         // What is offered has left the wallet, and so is needed no longer.
         let (held_sat, paid_sat) = (held.to_sat(), offered.values().map(|own| own.closes_sat).sum::<u64>());
         let counted = exposure.nodes().values().map(NodeExposure::closes).sum();
         let (mass_close, idle) = (self.forecast.mass_close, self.unclosed_channels().saturating_sub(counted));
-        let each_sat = stress.min(Prices::at_sat_vb(mass_close.feerate_sat_vb.into())).close_sat(0);
+        let each_sat = prices.close_sat(0).min(Reserve::for_a_promised_close_sat(mass_close));
         let promised_sat = |idle| {
             let most_sat = (held_sat + paid_sat) / 100 * MOST_PROMISED_PERCENT;
             (mass_close.closes(idle) * each_sat).min(most_sat).saturating_sub(paid_sat)
         };
         let unpaid =
             BTreeMap::from_iter(self.attempts.plan().idle_cost_by_node.iter().map(|(node, cost)| {
-                (*node, cost.to_sat().saturating_sub(offered.get(node).map_or(0, |own| own.closes_sat)))
+                let unpaid_sat =
+                    cost.to_sat().saturating_sub(offered.get(node).map_or(0, |own| own.closes_sat));
+                // They are due within blocks, which leaves time for a rise by half.
+                (*node, unpaid_sat * 3 / 2)
             }));
         let unpaid_sat = unpaid.values().sum();
         let closes_sat = |idle| promised_sat(idle).max(unpaid_sat);
         // A forward's close takes the place of an idle one's, if all of those count.
-        let close_sat = stress.close_sat(0) + closes_sat(idle) - closes_sat(idle + 1);
+        let close_sat = prices.close_sat(0) + closes_sat(idle) - closes_sat(idle + 1);
         let common = Cover {
             held_sat,
             needed_sat: promised_sat(idle),
             htlcs_sat: 0,
             close_sat,
-            prices: stress,
+            prices,
+            // That fee is over a close's own only at rates at which the claim and its sweep cost less again.
+            least_htlc_sat: 2 * for_a_coin.to_sat() * 100 / Prices::WORTHWHILE_PERCENT,
+            padding_prices: exposure.rates().stress(),
             age_ms: self.now.saturating_sub(as_of).as_millis() as u64,
         };
         let mut needs = BTreeMap::from_iter(exposure.nodes().iter().map(|(node, own)| {
             let unpaid_sat =
-                own.sums.stress_sat.saturating_sub(offered.get(node).map_or(0, |own| own.htlcs_sat));
-            (*node, NodeNeed { htlcs_sat: unpaid_sat + own.upstream_sat(stress), closes_sat: 0 })
+                own.sums.insured_sat.saturating_sub(offered.get(node).map_or(0, |own| own.htlcs_sat));
+            (*node, NodeNeed { htlcs_sat: unpaid_sat + own.upstream_sat(prices), closes_sat: 0 })
         }));
         let excess_sat = closes_sat(idle) - promised_sat(idle);
         for (node, own_sat) in unpaid.into_iter().filter(|_| excess_sat > 0) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bitcoin::{Amount, FeeRate};
 use channel::ChannelName;
 use policy::{MassClose, Prices};
-use quorum::{Cover, Time};
+use quorum::Time;
 
 use crate::engine::Engine;
 use crate::plan::charges::Charges;
@@ -62,7 +62,7 @@ impl Engine {
     pub(crate) fn advance_forecast(&mut self, market: &Market) {
         let (forecast, going) = (&mut self.forecast, prices_at(market.planning_rate()));
         let least = market.block_took.map_or(going, prices_at).min(going);
-        if forecast.exposure.set_rates(Rates { going, least }) {
+        if forecast.exposure.set_rates(Rates { going, least, insured: forecast.mass_close.insured(going) }) {
             forecast.is_ledger_outdated = true;
             forecast.cover.report_at_once();
         }
@@ -172,7 +172,7 @@ impl Engine {
     }
 
     pub(crate) fn htlc_cover_sat(&self) -> u64 {
-        Cover::with_margin(self.forecast.exposure.sums().worst_sat)
+        self.forecast.exposure.sums().worst_sat
     }
 
     pub(crate) fn coins_wanted(&self) -> usize {
@@ -190,10 +190,10 @@ impl Engine {
     /// each transaction that our HTLCs could need at once, and a spare, each large enough for a claim at the insured
     /// rate. `None` once an HTLC calls for its close: the plan then splits for the claims themselves.
     pub(crate) fn coins_for_htlcs(&self) -> Option<(u64, Amount)> {
-        let Forecast { exposure, mass_close, .. } = &self.forecast;
+        let exposure = &self.forecast.exposure;
         let (transactions, height) = (exposure.sums().transactions, self.tracker.height());
         let is_calm = !exposure.has_last_block_in(height + 1..height + RECEIVED_LEAD + 2);
-        let claim_sat = Prices::at_sat_vb(mass_close.feerate_sat_vb.into()).claim_sat(u64::MAX, true);
+        let claim_sat = exposure.rates().insured.claim_sat(u64::MAX, true);
         let least = Amount::from_sat(claim_sat.max(2 * exposure.rates().going.close_sat(0)));
         (self.keeps_reserve && transactions > 0 && is_calm).then_some((transactions + 1, least))
     }

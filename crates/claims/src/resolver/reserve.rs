@@ -1,9 +1,8 @@
 //! How much the fee wallet should hold.
 
 use bitcoin::{Amount, FeeRate};
-use policy::MassClose;
-use policy::Prices;
-use quorum::{ChainStatus, Cover, Status};
+use policy::{MassClose, Prices, in_proportion};
+use quorum::{ChainStatus, Status};
 use signer::onchain::FeeCoin;
 
 use crate::plan::market::{HIGHEST_BELIEVED, fee_at};
@@ -20,7 +19,7 @@ impl Reserve {
     pub const COIN_SAT: u64 = 250_000;
     /// The highest at which such a coin pays for a close.
     pub(crate) const COIN_RATE: FeeRate = FeeRate::from_sat_per_vb_u32(540);
-    /// The least cover for HTLCs, which is room for about a thousand forwards.
+    /// The least cover for HTLCs, which is room for 250 forwards.
     pub(crate) const SPARE_COINS: u64 = 100;
     /// Two blocks' worth. A close that must wait for another's change is signed only after a block, and the next may
     /// come at once.
@@ -39,13 +38,17 @@ impl Reserve {
 
     /// The promised closes and the HTLCs' cover, and at least twice what is `needed` at today's rate.
     pub fn covering(mass_close: MassClose, channels: u64, htlc_cover_sat: u64, needed_sat: u64) -> Self {
-        let close_sat = Prices::at_sat_vb(mass_close.feerate_sat_vb.into()).close_sat(0);
-        let sat = Cover::with_margin(mass_close.closes(channels) * close_sat);
+        let sat = mass_close.closes(channels) * Self::for_a_promised_close_sat(mass_close);
         let at_once = mass_close.closes(channels).min(Self::CLOSES_AT_ONCE);
         let coins = (Self::SPARE_COINS + sat.div_ceil(Self::COIN_SAT)).max(at_once)
             + htlc_cover_sat.div_ceil(Self::COIN_SAT);
         let coins = coins.max(needed_sat.saturating_mul(2).div_ceil(Self::COIN_SAT));
         Self { coins: coins as usize, coin_sat: Self::COIN_SAT }
+    }
+
+    /// With a margin of a half.
+    pub(crate) fn for_a_promised_close_sat(mass_close: MassClose) -> u64 {
+        Prices::at_sat_vb(mass_close.feerate_sat_vb.into()).close_sat(0) * 3 / 2
     }
 
     /// Whether a rise in fees by half would leave pending HTLCs or claims unpaid.
@@ -55,8 +58,11 @@ impl Reserve {
 
     /// What a replica's wallet is worth at the going rate, after its coins have paid for their inputs.
     pub fn usable_sat(chain: &ChainStatus) -> u64 {
-        let rate =
-            FeeRate::from_sat_per_vb(chain.feerate_sat_vb).unwrap_or(FeeRate::MAX).min(HIGHEST_BELIEVED);
+        Self::worth_sat(chain, chain.feerate_sat_vb)
+    }
+
+    fn worth_sat(chain: &ChainStatus, sat_vb: u64) -> u64 {
+        let rate = FeeRate::from_sat_per_vb(sat_vb).unwrap_or(FeeRate::MAX).min(HIGHEST_BELIEVED);
         let sizes =
             chain.fee_coin_sizes.iter().map(|(coins, sat)| (*coins, Amount::from_sat(sat / coins.max(&1))));
         sizes
@@ -106,10 +112,30 @@ pub fn mass_close_covered_by(status: &Status) -> MassClose {
         let input_sat = prices.fee_sat(FeeCoin::INPUT_WEIGHT.to_wu());
         let useful = chain.fee_coin_sizes.iter().filter(|(coins, sat)| *sat > coins * input_sat);
         let (coins, held_sat) = useful.fold((0, 0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
-        let needed_sat = Cover::with_margin(closes * prices.close_sat(0)) + chain.htlc_cover_sat;
+        let needed_sat = closes
+            * Reserve::for_a_promised_close_sat(MassClose { feerate_sat_vb: *sat_vb, ..chain.mass_close })
+            + chain.htlc_cover_sat;
         // A close's cost includes the input of only one coin.
         needed_sat + u64::saturating_sub(coins, closes) * input_sat <= held_sat
     };
     let rates = Vec::from_iter(1..MassClose::HIGHEST_SAT_VB);
     MassClose { channels: closes as u32, feerate_sat_vb: rates.partition_point(is_covered) as u32 }
+}
+
+/// The rate in sat/vB up to which a replica admits only what its wallet can win.
+pub fn insured_sat_vb(chain: &ChainStatus) -> u64 {
+    chain.mass_close.insured(Prices::at_sat_vb(chain.feerate_sat_vb)).fee_sat(4)
+}
+
+/// The highest rate in sat/vB at which its wallet could win every pending HTLC.
+pub fn htlcs_covered_by(chain: &ChainStatus) -> u64 {
+    let insured = insured_sat_vb(chain);
+    let is_covered = |sat_vb: &u64| {
+        // A small HTLC's cost stops growing with the rate, so both of these are enough.
+        let by_size =
+            Prices::at_sat_vb(*sat_vb).times_percent(Prices::TO_WIN_PERCENT).fee_sat(4 * chain.htlc_cover_vb);
+        let by_cover = in_proportion(chain.htlc_cover_sat, insured.max(*sat_vb), insured);
+        by_size.min(by_cover) <= Reserve::worth_sat(chain, *sat_vb)
+    };
+    Vec::from_iter(1..=MassClose::HIGHEST_SAT_VB.into()).partition_point(is_covered) as u64
 }

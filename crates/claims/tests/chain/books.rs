@@ -4,6 +4,7 @@ use bitcoin::OutPoint;
 use channel::Direction::{Offered, Received};
 use channel::{ChannelName, Htlc, NodeId};
 use counterparty::Peer;
+use policy::MassClose;
 use quorum::{Fact, replicas};
 use quorumwatch_claims::{Reserve, Withdrawal};
 use simchain::{NodeSettings, Place};
@@ -16,6 +17,13 @@ use crate::rival;
 use crate::sharing::PARIS;
 use crate::shortages::{owing, won};
 use crate::world::World;
+
+fn insuring_least_at(sat_vb: u32, coins: &[u64]) -> World {
+    let mut world = World::insuring_least(coins);
+    world.set_fees(sat_vb, 1);
+    world.mine(3);
+    world
+}
 
 /// A payment that has come in, and that the node would pay onward.
 struct Forward {
@@ -64,12 +72,12 @@ fn first_node_pays(world: &mut World, count: usize, blocks: u32) {
 fn a_coin_that_a_rise_may_strand_backs_no_forward() {
     for rises_first in [true, false] {
         let mut world = world_at(20, &[Reserve::COIN_SAT; 3]);
+        world.insure(MassClose { channels: 0, feerate_sat_vb: 75 });
         let padding = Vec::from_iter((100..150).map(|n| htlc(Received, n, 1_000, world.height() + 900)));
         for id in world.open_many(3) {
             world.update_with(id, 0, 0, holding(200_000, &padding));
             world.close(&[id], 6);
         }
-        world.promise_closes(0);
         world.wait(3_000);
         if rises_first {
             world.set_fees(50, 1);
@@ -86,6 +94,7 @@ fn a_coin_that_a_rise_may_strand_backs_no_forward() {
 fn fees_that_a_neighbour_has_offered_back_no_forward() {
     for (closes, is_admitted) in [(100, false), (40, true)] {
         let mut world = world_at(50, &[27_000; 100]);
+        world.insure(MassClose { feerate_sat_vb: 75, ..MassClose::default() });
         let crowd = world.open_many(100);
         world.close(&crowd[..closes], 6);
         world.wait(8_000);
@@ -171,7 +180,7 @@ fn burst(world: &mut World, sat: u64) -> Vec<Htlc> {
 #[test]
 fn a_granted_forward_is_charged_once_and_never_refused() {
     for pause_ms in [0, 10_000] {
-        let mut world = world_at(2, &[Reserve::COIN_SAT; 4]);
+        let mut world = insuring_least_at(2, &[Reserve::COIN_SAT + 15_000; 4]);
         let (onward, offers) = (world.open(), burst(&mut world, 50_000));
         let (granted, others) = offers.split_at(22);
         world.run(Operation::MayForward(granted.to_vec())).unwrap();
@@ -185,7 +194,7 @@ fn a_granted_forward_is_charged_once_and_never_refused() {
 
 #[test]
 fn a_grant_that_is_never_used_gives_its_room_back() {
-    let mut world = world_at(2, &[Reserve::COIN_SAT; 4]);
+    let mut world = insuring_least_at(2, &[Reserve::COIN_SAT + 15_000; 4]);
     let (onward, offers) = (world.open(), burst(&mut world, 50_000));
     world.run(Operation::MayForward(offers[..24].to_vec())).unwrap();
     world.wait(61_000);
@@ -194,7 +203,7 @@ fn a_grant_that_is_never_used_gives_its_room_back() {
 
 #[test]
 fn a_payer_with_the_usual_slots_leaves_room_for_another() {
-    let mut world = world_at(2, &[Reserve::COIN_SAT; 4]);
+    let mut world = insuring_least_at(2, &[Reserve::COIN_SAT; 4]);
     let honest = Forward::arrives(&mut world, 500_000, 200, 0);
     let (onward, offers) = (world.open(), burst(&mut world, 12_000));
     assert!((1..=50).any(|count| world.carry(onward, &offers[..count]).is_err()));
@@ -202,24 +211,44 @@ fn a_payer_with_the_usual_slots_leaves_room_for_another() {
     assert!(honest.is_admitted(&mut world));
 }
 
-#[test]
-fn admitted_forwards_are_won_at_any_rate_at_which_they_are_worth_claiming() {
-    let mut world = world_at(2, &[Reserve::COIN_SAT; 4]);
+/// Of 30 forwards of this size that come in a calm, those that are admitted, and those that are won at this rate.
+fn admitted_and_won(coins: usize, sat: u64, sat_vb: u32) -> (usize, usize) {
+    let mut world = world_at(2, &vec![Reserve::COIN_SAT; coins]);
     let ([incoming, onward], expiry) = ([world.open(), world.open()], world.height() + 40);
-    world.receive(incoming, 0..30);
-    let mut lost = 0;
-    if world.offer(onward, 0..30).is_none() {
-        world.save_preimages(incoming, 0..30);
-        world.carry(onward, &[]).unwrap();
-        world.set_fees(200, 1);
-        lost = 30 - won(&mut world, incoming, 100_000, expiry);
-    }
-    open_bug::expect_failure!("fees-outgrow-wallet", lost, right: 0, today: 1..=15);
+    let received = Vec::from_iter((0..30).map(|n| htlc(Received, n, sat, expiry)));
+    let is_admitted = |n: &usize| {
+        world.carry(incoming, &received[..=*n]).unwrap();
+        let is_admitted = world.carry(onward, &[htlc(Offered, *n, sat, expiry - 10)]).is_ok();
+        if is_admitted {
+            world.save_facts(incoming, vec![Fact::Preimage(preimage(*n))]);
+            world.carry(onward, &[]).unwrap();
+        }
+        is_admitted
+    };
+    let admitted = (0..30).take_while(is_admitted).count();
+    world.carry(incoming, &received[..admitted]).unwrap();
+    world.set_fees(sat_vb, 1);
+    (admitted, won(&mut world, incoming, sat, expiry))
+}
+
+#[test]
+fn forwards_that_are_admitted_in_a_calm_are_won_at_the_insured_rate() {
+    let (admitted, won) = admitted_and_won(4, 100_000, 200);
+    assert!((8..30).contains(&admitted) && won == admitted, "{won} of {admitted}");
+    assert_eq!(admitted_and_won(10, 100_000, 200), (30, 30));
+}
+
+#[test]
+fn above_the_insured_rate_nine_tenths_of_what_the_wallet_can_pay_for_are_won() {
+    let (admitted, won) = admitted_and_won(4, 1_000_000, 450);
+    // Each coin's input takes 68 vB, the close 461 and 43 for each HTLC, and each claim 166.
+    let payable = (4 * (250_000 / 450 - 68) - 461 - admitted * 43) / 166;
+    assert!(won < admitted && won * 10 >= payable * 9, "{won} of {admitted}, where it pays for {payable}");
 }
 
 #[test]
 fn the_htlcs_of_a_close_that_is_not_worth_its_fee_lapse() {
-    let mut world = world_at(20, &[Reserve::COIN_SAT; 4]);
+    let mut world = insuring_least_at(20, &[Reserve::COIN_SAT; 4]);
     let small = Vec::from_iter((100..150).map(|n| htlc(Offered, n, 400, world.height() + 10)));
     let silent = world.open_many(6);
     silent.iter().for_each(|id| drop(world.update_with(*id, 0, 0, holding(10_000, &small))));
@@ -234,7 +263,7 @@ fn the_htlcs_of_a_close_that_is_not_worth_its_fee_lapse() {
 #[test]
 fn htlcs_that_a_peer_has_parked_count_for_no_more_than_they_are_worth() {
     for is_paid in [true, false] {
-        let mut world = world_at(2, &[Reserve::COIN_SAT; 7]);
+        let mut world = insuring_least_at(2, &[Reserve::COIN_SAT; 7]);
         let hostile = world.open();
         world
             .carry(hostile, &Vec::from_iter((0..483).map(|n| htlc(Received, 99, 400, 499_999_999 - n))))

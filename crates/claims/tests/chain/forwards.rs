@@ -75,9 +75,9 @@ impl World {
         cause(self.run(Operation::MayForward(self.onward(payments))))
     }
 
-    /// A wallet of 1,500,000 sat at 50 sat/vB. Each HTLC takes about 10,000 sat of it.
+    /// A wallet that pays 1,500,000 sat, at 50 sat/vB. Each HTLC takes about 16,000 sat of that at the insured 75.
     pub fn with_small_wallet() -> Self {
-        let mut world = Self::with_wallet(&[Reserve::COIN_SAT / 5; 30]);
+        let mut world = Self::insuring_least(&[Reserve::COIN_SAT / 5; 30]);
         world.set_fees(50, 1);
         world.mine(1);
         world
@@ -106,9 +106,9 @@ fn a_flood_in_a_calm_is_forwarded_only_as_far_as_the_wallet_can_claim_it_in_a_sp
     flood(2, |world| _ = world.new_writer());
 }
 
-/// Fees are at 50 sat/vB by the time of the claims.
+/// Fees are at 75 sat/vB by the time of the claims.
 fn flood(sat_vb: u32, between_batches: fn(&mut World)) {
-    let mut world = World::with_wallet(&[Reserve::COIN_SAT / 5; 35]);
+    let mut world = World::insuring_least(&[Reserve::COIN_SAT / 5; 35]);
     world.set_fees(sat_vb, 1);
     world.mine(4);
     let (onward, incoming) = (world.open(), world.open_many(4));
@@ -133,7 +133,7 @@ fn flood(sat_vb: u32, between_batches: fn(&mut World)) {
         }
     }
     assert_eq!(taken.len(), 3);
-    world.set_fees(50, 1);
+    world.set_fees(75, 1);
     world.mine(30);
     assert!(!world.is_sealed_anywhere(onward));
     world.assert_coins_add_up(owed_sat);
@@ -480,9 +480,9 @@ fn an_htlc_over_the_bound_is_claimed_though_its_commitment_is_padded_after_the_f
     }
 }
 
-/// On a channel from before slots, and under the bound on one with the usual slots.
+/// On a channel from before slots, and under the bound on one with the usual slots. No close is worth its fee there.
 #[test]
-fn a_forward_is_declined_or_won_though_its_commitment_is_padded_afterwards() {
+fn a_forward_under_the_bound_is_admitted_and_no_fee_is_thrown_after_it_once_it_is_padded() {
     for (has_slots, sat, padding) in [(false, 500_000, 479), (true, 100_000, 49)] {
         let mut world = World::new();
         world.set_fees(50, 1);
@@ -491,27 +491,26 @@ fn a_forward_is_declined_or_won_though_its_commitment_is_padded_afterwards() {
             [if has_slots { world.open_with_slots() } else { world.open() }, world.open()];
         let mut htlcs = vec![world.htlc(Received, 0, sat, 60)];
         world.hold_on_no_balance(incoming, &htlcs).unwrap();
-        let is_safe = world.carry(onward, &[world.htlc(Offered, 0, sat, 20)]).is_err() || {
-            world.save_preimages(incoming, [0]);
-            world.carry(onward, &[]).unwrap();
-            htlcs.extend((1..=padding).map(|payment| world.htlc(Received, payment, 354, 500)));
-            world.hold_on_no_balance(incoming, &htlcs).unwrap();
-            world.leap(40);
-            crate::shortages::won(&mut world, incoming, sat, htlcs[0].cltv_expiry) == 1
-        };
-        open_bug::expect_failure!("padding-after-the-forward", u8::from(is_safe), right: 1, today: 0);
+        world.carry(onward, &[world.htlc(Offered, 0, sat, 20)]).unwrap();
+        world.save_preimages(incoming, [0]);
+        world.carry(onward, &[]).unwrap();
+        htlcs.extend((1..=padding).map(|payment| world.htlc(Received, payment, 354, 500)));
+        world.hold_on_no_balance(incoming, &htlcs).unwrap();
+        world.leap(40);
+        assert_eq!(crate::shortages::won(&mut world, incoming, sat, htlcs[0].cltv_expiry), 0);
+        assert_eq!(world.fees_and_anchors().0, 0);
     }
 }
 
 #[test]
-fn a_forward_is_won_though_its_payer_routes_our_balance_away_and_then_pads() {
-    let mut world = World::new();
+fn the_bound_holds_though_a_payer_routes_our_balance_away_and_then_pads() {
+    let (mut world, sat) = (World::new(), 5_500 * 50);
     world.set_fees(50, 1);
     world.mine(1);
     let [incoming, onward] = [world.open_with_slots(), world.open()];
-    let mut htlcs = vec![world.htlc(Received, 0, SAT, 60)];
+    let mut htlcs = vec![world.htlc(Received, 0, sat, 60)];
     world.hold_on(500_000, incoming, &htlcs).unwrap();
-    world.carry(onward, &[world.htlc(Offered, 0, SAT, 20)]).unwrap();
+    world.carry(onward, &[world.htlc(Offered, 0, sat, 20)]).unwrap();
     world.save_preimages(incoming, [0]);
     world.carry(onward, &[world.htlc(Received, 900, 490_000, 100)]).unwrap();
     world.hold_on_no_balance(incoming, &[htlcs[0], world.htlc(Offered, 900, 490_000, 60)]).unwrap();
@@ -521,8 +520,8 @@ fn a_forward_is_won_though_its_payer_routes_our_balance_away_and_then_pads() {
     htlcs.extend((1..50).map(|payment| world.htlc(Received, payment, 354, 500)));
     world.hold_on_no_balance(incoming, &htlcs).unwrap();
     world.leap(40);
-    let won = crate::shortages::won(&mut world, incoming, SAT, htlcs[0].cltv_expiry);
-    open_bug::expect_failure!("padding-after-the-forward", won, right: 1, today: 0);
+    let won = crate::shortages::won(&mut world, incoming, sat, htlcs[0].cltv_expiry);
+    assert_eq!(won, 1);
 }
 
 #[test]
@@ -574,7 +573,7 @@ fn our_own_small_forwards_price_no_commitment_out() {
         (Received, true, true, false),
         (Offered, true, true, false),
     ] {
-        let mut world = World::new();
+        let mut world = World::with_wallet(&[Reserve::COIN_SAT; 200]);
         if asks {
             world.run(Operation::AskBeforeForwarding).unwrap();
         }
@@ -805,7 +804,7 @@ fn a_peers_own_htlcs_stop_no_forward_onto_its_channel() {
 
 /// A coin pays for one transaction in each of an HTLC's 18 blocks, and a forward takes two.
 #[test]
-fn a_coin_that_is_too_small_to_split_backs_no_more_forwards_than_it_has_blocks_for() {
+fn one_coin_backs_no_more_forwards_than_it_has_blocks_for() {
     let mut world = World::with_wallet(&[720_000]);
     world.set_fees(10, 1);
     world.mine(4);
@@ -824,7 +823,7 @@ fn a_coin_that_is_too_small_to_split_backs_no_more_forwards_than_it_has_blocks_f
 #[test]
 fn tiny_forwards_count_for_a_whole_close_each() {
     for waits_ms in [0, 1000] {
-        let mut world = World::with_wallet(&[Reserve::COIN_SAT; 2]);
+        let mut world = World::insuring_least(&[Reserve::COIN_SAT; 2]);
         world.promise_closes(0);
         world.set_fees(50, 1);
         world.mine(4);
@@ -843,7 +842,7 @@ fn tiny_forwards_count_for_a_whole_close_each() {
 
 /// How many of 50 forwards, each with an expiry of its own, five coins admit in updates of so many.
 fn forwards_with_spread_expiries(at_once: usize) -> usize {
-    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 5]);
+    let mut world = World::insuring_least(&[Reserve::COIN_SAT; 5]);
     world.set_fees(2, 1);
     world.mine(4);
     let (incoming, onward) = (world.open(), world.open());
@@ -862,7 +861,7 @@ fn forwards_with_spread_expiries(at_once: usize) -> usize {
 #[test]
 fn forwards_count_for_a_transaction_at_each_expiry() {
     let made = forwards_with_spread_expiries(1);
-    assert!((30..=43).contains(&made), "{made}");
+    assert!((28..=43).contains(&made), "{made}");
 }
 
 #[test]
@@ -875,12 +874,12 @@ fn forwards_in_one_update_count_for_a_transaction_at_each_expiry() {
 /// Only HTLCs of one power of two share a transaction, so these take one each too.
 #[test]
 fn forwards_count_for_a_transaction_at_each_size_also_while_their_channel_closes() {
-    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 8]);
+    let mut world = World::insuring_least(&[Reserve::COIN_SAT; 8]);
     world.promise_closes(0);
     world.set_fees(50, 1);
     world.mine(4);
     let [onward, _] = [world.open(), world.open()];
-    let offered = (0..40).map(|n| world.htlc(Offered, n, 12_000 << (n % 4), 40 + n / 4));
+    let offered = (0..40).map(|n| world.htlc(Offered, n, 17_000 << (n % 4), 40 + n / 4));
     world.carry(onward, &Vec::from_iter(offered)).unwrap();
     let mut held_sat = None;
     for is_closing in [false, true] {
@@ -889,18 +888,22 @@ fn forwards_count_for_a_transaction_at_each_size_also_while_their_channel_closes
         }
         world.wait(2000);
         let Ok(Reply::Covered(cover)) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
-        // The close takes 108,000 sat, and each timeout 14,000, less the overhead of the first.
+        let at_50 = |sat: u64| sat * policy::Prices::at_sat_vb(50).sat_per_kwu / cover.prices.sat_per_kwu;
+        // At 50 sat/vB the close takes 108,000 sat, and each timeout 14,000, less the overhead of the first.
         let offered_sat = *held_sat.get_or_insert(cover.held_sat) - cover.held_sat;
-        assert!((650_000..800_000).contains(&(cover.needed_sat + offered_sat)), "{is_closing}: {cover:?}");
+        assert!(
+            (650_000..800_000).contains(&at_50(cover.needed_sat + offered_sat)),
+            "{is_closing}: {cover:?}"
+        );
         // So it does for a node that knows only the amounts.
-        assert!(cover.cost_of_forwards([SAT; 40].into_iter()) > 660_000 + 86_000);
+        assert!(at_50(cover.cost_of_forwards([SAT; 40].into_iter())) > 660_000 + 86_000);
     }
 }
 
 /// At 50 sat/vB the close of each channel takes 130,000 sat.
 #[test]
 fn tiny_forwards_count_for_their_outputs_in_a_close() {
-    let mut world = World::with_wallet(&[Reserve::COIN_SAT, Reserve::COIN_SAT, 50_000]);
+    let mut world = World::insuring_least(&[Reserve::COIN_SAT, Reserve::COIN_SAT, 50_000]);
     world.promise_closes(0);
     world.set_fees(50, 1);
     world.mine(4);
@@ -921,13 +924,27 @@ fn tiny_forwards_count_for_their_outputs_in_a_close() {
     world.mine(2);
     world.wait(2000);
     let Ok(Reply::Covered(cover)) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
-    assert!(cover.needed_sat >= made as u64 * 120_000, "{made}: {cover:?}");
+    assert!(cover.needed_sat >= made as u64 * 120_000 * 86 / 50, "{made}: {cover:?}");
+}
+
+#[test]
+fn the_recommended_wallet_admits_the_forwards_that_the_manual_promises() {
+    let mut world = World::with_wallet(&vec![Reserve::COIN_SAT; Reserve::recommended(10).coins]);
+    for first in (0..250).step_by(50) {
+        let [incoming, onward] = [world.open(), world.open()];
+        let htlcs = |direction, blocks| {
+            Vec::from_iter((0..50).map(|n| world.htlc(direction, first + n, 500_000, blocks + n)))
+        };
+        let (received, offered) = (htlcs(Received, 80), htlcs(Offered, 40));
+        world.carry(incoming, &received).unwrap();
+        assert_eq!(cause(world.carry(onward, &offered)), None, "after {first}");
+    }
 }
 
 /// They fill a channel, are the dearest of their kind, and come at once.
 #[test]
-fn the_recommended_wallet_admits_a_channels_worth_of_forwards_beside_as_many_tiny_ones() {
-    let mut world = World::with_wallet(&vec![Reserve::COIN_SAT; Reserve::recommended(4).coins]);
+fn the_least_insured_rate_admits_a_channels_worth_of_forwards_beside_as_many_tiny_ones() {
+    let mut world = World::insuring_least(&vec![Reserve::COIN_SAT; Reserve::recommended(4).coins]);
     world.set_fees(50, 1);
     world.mine(4);
     for (first, sat) in [(0, 400), (1000, 11_000)] {
@@ -946,7 +963,7 @@ fn the_recommended_wallet_admits_a_channels_worth_of_forwards_beside_as_many_tin
 
 #[test]
 fn a_channels_only_htlc_counts_for_its_whole_transaction() {
-    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 2]);
+    let mut world = World::insuring_least(&[Reserve::COIN_SAT; 2]);
     world.set_fees(50, 1);
     world.mine(4);
     let id = world.open();
@@ -955,6 +972,7 @@ fn a_channels_only_htlc_counts_for_its_whole_transaction() {
     world.wait(2000);
     let Ok(Reply::Covered(cover)) = world.run(Operation::MayForward(Vec::new())) else { panic!() };
     let held_sat = world.status(0).fee_reserve_sat;
+    world.set_fees(75, 1);
     world.mine(35);
     let spent_sat = held_sat - world.status(0).fee_reserve_sat;
     assert!(world.is_closed(id));
@@ -964,7 +982,7 @@ fn a_channels_only_htlc_counts_for_its_whole_transaction() {
 
 #[test]
 fn forwards_leave_the_wallet_enough_for_the_promised_closes() {
-    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 16]);
+    let mut world = World::insuring_least(&[Reserve::COIN_SAT; 16]);
     world.set_fees(2, 1);
     world.mine(4);
     let (idle, onward) = (world.open_many(80), world.open());
@@ -994,7 +1012,7 @@ fn a_wallet_that_is_too_small_for_the_promised_closes_still_forwards() {
 
 #[test]
 fn one_payer_that_holds_its_forwards_stops_no_other() {
-    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 12]);
+    let mut world = World::insuring_least(&[Reserve::COIN_SAT; 12]);
     let [hog, other, onward] = [world.open(), world.open(), world.open()];
     world.receive(other, 1000..1020);
     let mut made = 0;

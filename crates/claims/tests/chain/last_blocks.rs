@@ -7,6 +7,7 @@ use channel::ChannelName;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use simchain::NodeSettings;
 
 use crate::large_coins::{Debts, world_at};
 use crate::shortages::{owing, owing_until, won};
@@ -113,6 +114,37 @@ fn won_when_one_claim_is_first(coins: &[u64], count: usize, blocks_left: u32) ->
 #[test]
 fn the_first_close_leaves_the_only_coin_to_be_split_for_those_that_have_yet_to_freeze() {
     assert_eq!(won_when_one_claim_is_first(&[700_000], 16, 3), 16);
+}
+
+/// Of 16 HTLCs that an outage has left three blocks and one coin, with machines and nodes as slow as the seed says.
+fn lost_on_slow_replicas(seed: u64, outage: Outage) -> usize {
+    let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut world = world_at(20, &[700_000]);
+    world.set_chain_outage(outage == BeforeTheHtlcs);
+    let debts = Debts::new(&mut world, 16, 1_000_000, 30);
+    world.wait(2_000);
+    (0..27).for_each(|_| _ = world.chain.mine());
+    world.set_chain_outage(false);
+    world.restart_all();
+    let slowest_ms = *[100, 400, 1_500].choose(dice).unwrap();
+    let mut ms = || dice.random_range(0..slowest_ms);
+    for machine in &mut world.machines {
+        world.chain.set_node(machine.index, NodeSettings { relay_ms: ms() as _, ..NodeSettings::default() });
+        [machine.flush_time, machine.broadcast_time, machine.node.delay] =
+            [ms() / 2, ms(), ms() / 10].map(Duration::from_millis);
+    }
+    while world.height() < debts.expiry {
+        world.wait(25_000);
+        world.chain.mine();
+    }
+    world.trace();
+    16 - debts.won(&mut world)
+}
+
+#[test]
+#[ignore = "a measurement that takes minutes"]
+fn what_slow_replicas_lose_of_one_coin() {
+    seeds().for_each(|seed| println!("seed {seed} lost {}", lost_on_slow_replicas(seed, Outage::chosen())));
 }
 
 #[test]
@@ -270,7 +302,7 @@ fn a_batch_that_went_out_too_cheap_is_replaced_by_the_part_that_the_wallet_can_p
 }
 
 /// From the one in `FIRST_SEED`, so that several measurements can run side by side.
-fn seeds() -> impl Iterator<Item = u64> {
+pub fn seeds() -> impl Iterator<Item = u64> {
     let number = |name, default| std::env::var(name).map_or(default, |number| number.parse().unwrap());
     (number("FIRST_SEED", 0)..).take(number("SEEDS", 200) as usize)
 }

@@ -33,6 +33,7 @@ fn forwarding(world: &mut World, sat: u64, last_block: u32) -> ChannelName {
 /// Whether each is ours by its last block. They are listed in that order. The outage's last block asks `sat_vb`.
 fn wins(world: &mut World, stakes: &[Stake], sat_vb: u32) -> Vec<bool> {
     let back = world.height() + OUTAGE;
+    world.admit_any_forward();
     world.set_chain_outage(true);
     let stakes = Vec::from_iter(stakes.iter().map(|stake| match *stake {
         Forward(sat, blocks) => (forwarding(world, sat, back + blocks), sat, back + blocks),

@@ -2,10 +2,13 @@
 
 use channel::Direction::{Offered, Received};
 use quorum::Fact;
+use writer::Operation;
 
 use crate::budgets::{holding, htlc, preimage};
+use crate::forwards::cause;
 use crate::large_coins::{Debts, world_at};
 use crate::shortages::won;
+use crate::world::World;
 
 /// Of 20 HTLCs with two blocks left at 280 sat/vB, if those blocks ask these rates.
 fn won_in_the_last_chance(coins: &[u64], rates: [u32; 2]) -> usize {
@@ -72,6 +75,7 @@ fn healthy_forwards_leave_a_due_htlc_its_reservation() {
     let scenes = [(10, 2_000_000), (8, 2_000_000), (7, 4_000_000), (10, 4_000_000), (11, 4_000_000)];
     let won = scenes.map(|(forwards, sat)| {
         let mut world = world_at(10, &[250_000; 9]);
+        world.admit_any_forward();
         for payment in 1_000..1_000 + forwards {
             for (direction, blocks) in [(Received, 150), (Offered, 110)] {
                 let (id, htlc) = (world.open(), world.htlc(direction, payment, sat, blocks));
@@ -147,8 +151,8 @@ fn many_small_htlcs_leave_the_only_coin_enough_for_three_dearer_ones() {
     assert_eq!(won_of_dear_and_small(0).0, 3);
 }
 
-/// Whether an HTLC is won that comes once fees have fallen, though not so far that a bulky close is worth its fee.
-fn won_after_a_fall(spike: u32, sat_vb: u32, sat: u64) -> usize {
+/// Fees have fallen, though not so far that a bulky close is worth its fee.
+fn after_a_fall(spike: u32, sat_vb: u32) -> World {
     let mut world = world_at(spike, &[700_000]);
     let ([id, _], expiry) = ([world.open(), world.open()], world.height() + 20);
     let padding = (1..=200).map(|n| htlc(Received, 9_000 + n, 1_000, expiry + 900));
@@ -158,11 +162,19 @@ fn won_after_a_fall(spike: u32, sat_vb: u32, sat: u64) -> usize {
     world.mine_slowly_to(expiry - 17);
     world.set_fees(sat_vb, 1);
     world.mine_slowly_to(expiry - 13);
+    world
+}
+
+fn won_after_a_fall(spike: u32, sat_vb: u32, sat: u64) -> usize {
+    won_of_one(&mut after_a_fall(spike, sat_vb), sat)
+}
+
+fn won_of_one(world: &mut World, sat: u64) -> usize {
     let (other, expiry) = (world.open(), world.height() + 19);
     world.update_with(other, 0, 0, holding(1_000, &[htlc(Received, 0, sat, expiry)]));
     world.save_facts(other, vec![Fact::Preimage(preimage(0))]);
     world.mine_slowly_to(expiry);
-    won(&mut world, other, sat, expiry)
+    won(world, other, sat, expiry)
 }
 
 #[test]
@@ -178,11 +190,26 @@ fn a_small_htlc_gets_the_only_coin_after_a_fall() {
     assert_eq!(scenes.map(|(spike, sat_vb, sat)| won_after_a_fall(spike, sat_vb, sat)), [1; 5]);
 }
 
+fn may_settle(world: &mut World, sat: u64) -> bool {
+    cause(world.run(Operation::MaySettle(vec![world.htlc(Received, 0, sat, 19)]))).is_none()
+}
+
 #[test]
-fn an_htlc_that_is_worth_less_than_a_stuck_close_offers_is_won_after_a_fall() {
-    assert_eq!(won_after_a_fall(20, 20, 25_000), 1);
-    let won = won_after_a_fall(300, 20, 25_000);
-    open_bug::expect_failure!("lone-coin-is-too-dear-for-a-small-htlc", won, right: 1, today: 0);
+fn an_htlc_that_is_worth_less_than_a_stuck_close_offers_is_admitted_only_beside_a_free_coin() {
+    for (spike, sat_vb, sat) in [(300, 20, 25_000), (45, 20, 25_000)] {
+        assert_eq!(won_after_a_fall(sat_vb, sat_vb, sat), 1);
+        let mut world = after_a_fall(spike, sat_vb);
+        assert!(!may_settle(&mut world, sat), "after {spike} sat/vB");
+        world.top_up(3_000_000);
+        world.mine(2);
+        assert!(may_settle(&mut world, sat) && won_of_one(&mut world, sat) == 1, "after {spike} sat/vB");
+    }
+}
+
+#[test]
+fn an_htlc_that_can_pay_to_replace_a_stuck_close_is_admitted_on_its_coin() {
+    let mut world = after_a_fall(45, 20);
+    assert!(may_settle(&mut world, 50_000) && won_of_one(&mut world, 50_000) == 1);
 }
 
 #[test]

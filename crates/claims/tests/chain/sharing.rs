@@ -2,10 +2,10 @@
 
 use channel::{ChannelName, NodeId};
 use quorumwatch_claims::Reserve;
-use simchain::Chain;
 use writer::Operation;
 
 use crate::forwards::{cause, is_short};
+use crate::large_coins::world_at;
 use crate::shortages::{owing, won};
 use crate::world::World;
 
@@ -14,7 +14,7 @@ pub const ROME: NodeId = NodeId(0x9b);
 pub const OSLO: NodeId = NodeId(0x9c);
 
 fn with_coins(coins: usize, sat: u64) -> World {
-    let mut world = World::on(Chain::without_script_checks(), &vec![sat; coins]);
+    let mut world = World::insuring_least(&vec![sat; coins]);
     world.set_fees(50, 1);
     world.mine(3);
     world
@@ -147,7 +147,7 @@ fn a_busy_node_among_idle_ones_gets_about_half_of_the_wallet() {
 
 #[test]
 fn one_nodes_larger_htlcs_leave_another_its_reservation() {
-    let mut world = with_coins(2, Reserve::COIN_SAT);
+    let mut world = world_at(50, &[Reserve::COIN_SAT; 2]);
     let expiry = world.height() + 40;
     world.act_as(PARIS);
     (0..2).for_each(|_| _ = owing(&mut world, 40, 500_000, expiry - 20));
@@ -158,7 +158,7 @@ fn one_nodes_larger_htlcs_leave_another_its_reservation() {
 
 #[test]
 fn one_nodes_closes_leave_another_its_part_of_the_surplus() {
-    let mut world = with_coins(80, 40_000);
+    let mut world = world_at(50, &[40_000; 80]);
     world.act_as(OSLO);
     let expiry = world.height() + 500;
     (0..4).for_each(|_| _ = owing(&mut world, 45, 500_000, expiry));

@@ -3,6 +3,7 @@
 use bitcoin::{Amount, FeeRate, OutPoint};
 use channel::Direction::{Offered, Received};
 use channel::{ChannelName, NodeId};
+use policy::MassClose;
 use quorum::{Fact, replicas};
 use quorumwatch_claims::{Node, Reserve, SimulatedNode, Withdrawal};
 use rand::seq::IndexedRandom;
@@ -174,11 +175,16 @@ fn strain(world: &mut World, dice: &mut ChaCha8Rng) {
 
 /// Under flat fees, whether a forward is admitted and paid onward, and then lost to its silent payer.
 fn lost_beside_a_neighbour(seed: u64) -> usize {
+    lost_if_admitted(seed, |_| {})
+}
+
+fn lost_if_admitted(seed: u64, before_forwarding: fn(&mut World)) -> usize {
     let dice = &mut ChaCha8Rng::seed_from_u64(seed);
     let sat_vb = *[20, 50, 150].choose(dice).unwrap();
     let (sat, count) =
         (dice.random_range(15_000..80_000) * sat_vb.max(50), *[1, 4, 10, 100].choose(dice).unwrap());
     let mut world = world_at(sat_vb as u32, &vec![sat / count; count as usize]);
+    world.insure(MassClose { feerate_sat_vb: MassClose::LEAST_INSURED_SAT_VB, ..MassClose::default() });
     world.act_as(PARIS);
     let [incoming, onward] = [world.open(), world.open()];
     strain(&mut world, dice);
@@ -189,6 +195,7 @@ fn lost_beside_a_neighbour(seed: u64) -> usize {
     let mut htlcs = Vec::from_iter(others.chain([htlc(Received, 0, 1_000_000, expiry)]));
     htlcs.extend(dice.random_bool(0.2).then(|| htlc(Offered, 9, 1_000, expiry + 100)));
     world.carry(incoming, &htlcs).unwrap();
+    before_forwarding(&mut world);
     if world.carry(onward, &[htlc(Offered, 0, 1_000_000, expiry - 22)]).is_err() {
         return 0;
     }
@@ -248,7 +255,7 @@ fn an_admitted_forward_is_won_whatever_another_node_does() {
 
 #[test]
 fn what_a_neighbours_stuck_close_has_offered_is_not_spent_twice() {
-    assert_eq!(losses([1243, 2061, 2165, 3155], lost_beside_a_neighbour), []);
+    assert_eq!(losses([1243, 2061, 2165, 3155], |seed| lost_if_admitted(seed, World::admit_any_forward)), []);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use crate::{
     rules::refunds::{Arrival, Debt},
 };
 
-const TEMPORARY_NODE_FAILURE: &str = "2002";
+pub const TEMPORARY_NODE_FAILURE: &str = "2002";
 
 /// `None` leaves the HTLC to the node.
 pub async fn judge(node: &'static Node, params: &Value) -> Option<Value> {

@@ -1,7 +1,7 @@
 //! The plugin's hooks and commands.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use channel::{Preimage, Side};
+use channel::{PaymentHash, Preimage, Side};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{io::BufReader, net::UnixListener};
@@ -34,6 +34,11 @@ pub fn manifest() -> Value {
         ],
         "rpcmethods": [
             { "name": "quorumwatch-channels", "usage": "", "description": "Shows which channels are guarded" },
+            {
+                "name": "quorumwatch-may-settle",
+                "usage": "payment_hash",
+                "description": "Fails unless the cluster could collect this payment from a silent payer",
+            },
             {
                 "name": "quorumwatch-preimage",
                 "usage": "preimage",
@@ -102,14 +107,26 @@ async fn answer(node: &'static Node, method: &str, mut params: Value) -> Result<
         }
         // The hook of that name saves nothing, since another plugin can still decline. An error would end the node.
         "invoice_payment" => {
-            if let Ok(preimage) = preimage(&params["payment"]["preimage"]) {
-                node.await_majority_for(preimage.hash()).await;
+            let Ok(paid) = preimage(&params["payment"]["preimage"]) else {
+                return Ok(json!({ "result": "continue" }));
+            };
+            match node.admit_payment(paid.hash()).await {
+                Ok(()) => json!({ "result": "continue" }),
+                Err(cause) => {
+                    tracing::warn!("a payment is failed back: {cause}");
+                    json!({ "failure_message": arrivals::TEMPORARY_NODE_FAILURE })
+                }
             }
-            json!({ "result": "continue" })
         }
         "rpc_command" => {
             let verdict = judge_command(node, params["rpc_command"].take()).await;
             verdict.unwrap_or_else(|cause| json!({ "return": { "error": error(cause) } }))
+        }
+        "quorumwatch-may-settle" => {
+            let Hex(hash) = Hex::deserialize(param(&params, "payment_hash", 0))
+                .map_err(|_| anyhow!("a payment hash is 64 hex digits"))?;
+            node.admit_payment(PaymentHash(hash)).await?;
+            json!({})
         }
         "quorumwatch-preimage" => {
             json!({ "channels": node.save_preimages(vec![preimage(param(&params, "preimage", 0))?], None).await })

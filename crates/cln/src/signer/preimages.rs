@@ -40,11 +40,15 @@ impl Node {
         join_all(saves).await.into_iter().flatten().flatten().count()
     }
 
-    /// Returns once a majority has answered, or at once if no guarded channel has received the hash.
-    pub async fn await_majority_for(&'static self, hash: PaymentHash) {
-        if let Some(id) = self.receivers(hash).into_iter().next() {
-            _ = self.insist(|writer| writer.list(id, 1)).await;
-        }
+    /// Fails if the cluster could not collect a payment's parts on guarded channels. If it has any, this waits for a majority.
+    pub async fn admit_payment(&'static self, hash: PaymentHash) -> Result<(), client::Error> {
+        let Some(id) = self.receivers(hash).into_iter().next() else { return Ok(()) };
+        // The question is answered from memory, which may be from just before an outage.
+        _ = self.insist(|writer| writer.list(id, 1)).await;
+        let sources = self.payments.lock().with_hash(hash).into_iter();
+        let parts =
+            Vec::from_iter(sources.filter(|part| self.guarded(part.channel).is_some()).map(|part| part.htlc));
+        self.insist(|writer| writer.may_settle(parts.clone())).await
     }
 
     /// For a caller that must not wait for a majority. The journal has them until they are saved.

@@ -88,6 +88,7 @@ fn main() -> Result<()> {
         unguarded::a_recovery_holds_back_only_the_preimages_of_its_own_htlcs,
         unguarded::a_forward_with_no_room_for_its_value_is_declined,
         preimages::an_invoice_is_not_paid_in_an_outage,
+        preimages::an_invoice_is_failed_back_by_a_cluster_without_the_chain,
         unguarded::a_stray_htlc_holds_back_no_preimage_of_a_channel_opened_since_a_recovery,
         life::a_close_is_at_the_commitment_that_the_node_has_stored,
         life::a_commitment_over_the_limits_is_refused_before_it_is_stored,

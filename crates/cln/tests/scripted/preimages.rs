@@ -200,6 +200,17 @@ pub fn an_invoice_is_not_paid_in_an_outage(node: &mut Node) -> Result<()> {
     })
 }
 
+pub fn an_invoice_is_failed_back_by_a_cluster_without_the_chain(node: &mut Node) -> Result<()> {
+    let [up] = node.start_with()?;
+    node.receive(up, PREIMAGE)?;
+    let payment = json!({ "payment": { "preimage": hex::encode(PREIMAGE.0) } });
+    ensure!(node.hook("invoice_payment", payment.clone())? == json!({ "result": "continue" }));
+    crate::losses::restart_without_the_chain(node)?;
+    ensure!(node.connect(up)?);
+    ensure!(node.hook("invoice_payment", payment)? == json!({ "failure_message": "2002" }));
+    Ok(())
+}
+
 pub fn only_an_invoice_that_the_node_has_settled_is_claimed(node: &mut Node) -> Result<()> {
     let ([up], paid) = (node.start_with()?, Preimage([8; 32]));
     [PREIMAGE, paid].into_iter().try_for_each(|preimage| node.receive(up, preimage).map(drop))?;

@@ -153,6 +153,8 @@ const COVER: Cover = Cover {
     close_sat: 0,
     htlcs_sat: 0,
     prices: policy::Prices::at_sat_vb(0),
+    least_htlc_sat: 0,
+    padding_prices: policy::Prices::at_sat_vb(0),
     age_ms: 0,
 };
 

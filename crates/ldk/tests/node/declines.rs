@@ -68,8 +68,8 @@ fn send_a_burst(cluster: &Arc<Cluster>, before_each_turn: fn(&mut Guarded) -> Re
     world.b().manager.set_current_config(config.clone());
     world.c.manager.set_current_config(config);
     let path = world.open_path()?;
-    // The wallet is then worth 11,400,000 sat, and a forward takes some 900,000 and half as much again to spare.
-    let rate = FeeRate::from_sat_per_vb_u32(2_000);
+    // At the insured 1,950 sat/vB the wallet is worth 12,000,000 sat, and a forward takes some 800,000.
+    let rate = FeeRate::from_sat_per_vb_u32(1_300);
     cluster.chain().set_feerate(rate, FeeRate::from_sat_per_vb_u32(1))?;
     world.mine(3)?;
     let forward = |world: &mut Guarded, count| {

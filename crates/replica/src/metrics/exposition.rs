@@ -114,6 +114,11 @@ pub(super) fn render(
         ("fee_reserve_usable_sat", "What it can pay at that rate", claims::Reserve::usable_sat(chain) as f64),
         ("fee_reserve_needed_sat", "Cost of pending HTLCs and claims", chain.fee_reserve_needed_sat as f64),
         ("fee_reserve_covers_sat_per_vbyte", "Rate at which it covers the promised closes", covered.into()),
+        (
+            "htlcs_covered_sat_per_vbyte",
+            "Rate at which it wins the pending HTLCs",
+            claims::htlcs_covered_by(chain) as f64,
+        ),
         ("htlcs_pending", "HTLCs that are not resolved", chain.pending_htlcs as f64),
         ("closes_payable", "Forced closes that it can pay for at once, at that rate", payable as f64),
         ("claims_pending", "Outputs that the cluster has yet to claim", chain.claims_pending as f64),

@@ -46,6 +46,13 @@ impl Padding {
         FxHashSet::from_iter(channels.flatten()).into_iter().map(|channel| &self.commitments[channel])
     }
 
+    /// What the other outputs add to the closes that these would take. No close pays more for them than it saves.
+    pub fn cost_beside(&self, htlcs: &[Htlc], output_sat: u64) -> u64 {
+        let others: usize =
+            self.sources_of(htlcs).map(|ours| ours.htlcs.len().saturating_sub(htlcs.len())).sum();
+        (others as u64 * output_sat).min(htlcs.iter().map(Htlc::amount_sat).sum())
+    }
+
     /// Whether the commitment that `forward` came in on would cost more than it and half our balance can pay.
     /// HTLCs of about its own size are no padding: in a burst they are forwarded too, and pay for their outputs.
     pub fn prices_out(&self, forward: &Htlc, output_sat: u64) -> bool {

@@ -33,6 +33,9 @@ const ALIASES_PER_BLOCK: u32 = 2500;
 /// The cluster limits how many may wait for their funding to confirm.
 const OPENED_AT_ONCE: u32 = 5000;
 
+/// Hundreds of forwards at once need the fee wallet that is recommended for so many.
+const WALLET_FOR_CHANNELS: u32 = 1_000;
+
 #[derive(Parser)]
 #[command(about = "Kills an LDK router whose store is in a cluster, and has a standby take over")]
 struct Cli {
@@ -87,7 +90,8 @@ impl Check {
             Self::MoveBesideNode => moves::beside_the_old_node(cluster, scratch, cli.verbose),
             Self::Storm => storm::check(cluster, scratch, cli.kills.into(), cli.seed, cli.verbose),
         };
-        local_cluster::run(|_| (), check).with_context(|| format!("{self:?}"))
+        local_cluster::run(|options| options.channels = WALLET_FOR_CHANNELS, check)
+            .with_context(|| format!("{self:?}"))
     }
 }
 
@@ -166,7 +170,7 @@ fn compare_speed(cli: &Cli, channels: u32) -> Result<()> {
     println!("Over {channels} channels:");
     for is_guarded in [true, false] {
         local_cluster::run(
-            |options| options.channels = channels,
+            |options| options.channels = channels.max(WALLET_FOR_CHANNELS),
             |cluster, scratch| {
                 let files = Storage::Files(scratch.join("router"));
                 let storage = if is_guarded { Storage::Cluster(cluster.bundle(Member::Node)) } else { files };

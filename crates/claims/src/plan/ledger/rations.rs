@@ -167,7 +167,7 @@ impl<'a> Account<'a> {
 
 /// The rates by which an HTLC gets to its whole reservation, each with its merit. The first may well win it, and the
 /// others only insure it. So a large HTLC gets its margin before a small one gets anything, but not before its equal.
-fn steps_up(Rates { going, least }: Rates, merit: u64) -> [(Prices, u64); 4] {
+fn steps_up(Rates { going, least, .. }: Rates, merit: u64) -> [(Prices, u64); 4] {
     let if_risen = merit / 2 / going.sat_per_kwu.div_ceil(least.sat_per_kwu.max(1)).max(1);
     [
         (least.times_percent(BARE_PERCENT), merit),

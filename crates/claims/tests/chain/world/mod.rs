@@ -14,7 +14,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid, WPubkeyHash};
 use bitcoind::Rejection;
 use channel::{ChannelName, NodeId};
-use policy::MassClose;
+use policy::{MassClose, Prices};
 use quorum::{Address, ChainStatus, Condition, Event, Message, Role, Time, replicas};
 use quorumwatch_claims::Reserve;
 use signer::{Seed, Signer};
@@ -63,6 +63,15 @@ pub struct Sent {
 impl World {
     pub fn new() -> Self {
         Self::with_wallet(&[Reserve::COIN_SAT; 60])
+    }
+
+    /// It insures only 75 sat/vB. Each coin is so much larger that it wins at that rate what this sum would pay for.
+    pub fn insuring_least(coins_sat: &[u64]) -> Self {
+        let coins = Vec::from_iter(coins_sat.iter().map(|sat| sat * Prices::TO_WIN_PERCENT / 100 + 2_000));
+        let mut world = Self::on(Chain::without_script_checks(), &coins);
+        world.insure(MassClose { feerate_sat_vb: MassClose::LEAST_INSURED_SAT_VB, ..MassClose::default() });
+        world.wait(1_000);
+        world
     }
 
     pub fn with_wallet(coins_sat: &[u64]) -> Self {
@@ -137,8 +146,15 @@ impl World {
 
     /// Until the replicas restart.
     pub fn promise_closes(&mut self, channels: u32) {
+        let promised =
+            self.machines.iter().find_map(|machine| Some(machine.running.as_ref()?.0.status(self.now)));
+        self.insure(MassClose { channels, ..promised.unwrap().chain.mass_close });
+    }
+
+    /// Until the replicas restart.
+    pub fn insure(&mut self, mass_close: MassClose) {
         let engines = self.machines.iter_mut().filter_map(|machine| Some(&mut machine.running.as_mut()?.1));
-        engines.for_each(|engine| engine.set_mass_close(MassClose { channels, ..MassClose::default() }));
+        engines.for_each(|engine| engine.set_mass_close(mass_close));
     }
 
     pub fn kill(&mut self, index: u8) {

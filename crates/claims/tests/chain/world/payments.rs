@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use channel::{ChannelName, Commitment, CounterpartyCommitment, Direction, Htlc, Preimage, Step};
 use quorum::Fact;
-use writer::Error;
+use writer::{Error, Operation};
 
 use super::World;
 
@@ -56,6 +56,11 @@ impl World {
         let point = step.counterparty.unwrap().point;
         step.counterparty = Some(Arc::new(CounterpartyCommitment { commitment, point }));
         step
+    }
+
+    /// For scenes whose wallet is too short for the insured rate: the node asks first, or says so, and is refused no step.
+    pub fn admit_any_forward(&mut self) {
+        self.run(Operation::AskBeforeForwarding).unwrap();
     }
 
     pub fn save_preimages(&mut self, id: ChannelName, payments: impl IntoIterator<Item = u32>) {

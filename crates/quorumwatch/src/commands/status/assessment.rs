@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Address, FeeRate, Script};
-use claims::{Reserve, closes_payable_by, mass_close_covered_by};
+use claims::{Reserve, closes_payable_by, htlcs_covered_by, insured_sat_vb, mass_close_covered_by};
 use quorum::{Birth, ChainStatus, DiskStatus, MAJORITY, MarkStatus, REPLICAS, Status, Trust};
 use replica::metrics::{Unready, unready};
 use serde::Serialize;
@@ -115,6 +115,9 @@ pub struct Chain {
     /// Closing channels that wait only for fees low enough to claim something small.
     pub dormant_channels: u64,
     pub pending_htlcs: u64,
+    /// The highest rate at which the wallet could win them all, and the one that admission insures.
+    pub htlcs_covered_sat_vb: u64,
+    pub insured_sat_vb: u64,
     /// What those and the pending claims cost at today's rate.
     pub needed_reserve_sat: u64,
     pub reserve_nearly_short: bool,
@@ -397,6 +400,8 @@ impl Chain {
             covered_feerate_sat_vb: covered.feerate_sat_vb.into(),
             dormant_channels: chain.dormant_channels,
             pending_htlcs: chain.pending_htlcs,
+            htlcs_covered_sat_vb: htlcs_covered_by(chain),
+            insured_sat_vb: insured_sat_vb(chain),
             needed_reserve_sat: chain.fee_reserve_needed_sat,
             reserve_nearly_short: Reserve::is_nearly_short(chain),
             feerate_sat_vb,

@@ -108,6 +108,7 @@ fn totals(assessment: &Assessment) -> Vec<String> {
         let (coins, closes) = (count(chain.fee_coins, "coin"), count(chain.closes_payable, "close"));
         let (promised, covered) =
             (count(chain.closes_promised, "promised close"), grouped(chain.covered_feerate_sat_vb));
+        let [won, insured] = [chain.htlcs_covered_sat_vb, chain.insured_sat_vb].map(grouped);
         let next = chain.nearest_deadline.map(|height| format!("; the first is due at height {height}"));
         lines.extend([
             format!("Claims       {pending} pending, {near} near the deadline{}", next.unwrap_or_default()),
@@ -115,6 +116,7 @@ fn totals(assessment: &Assessment) -> Vec<String> {
             format!("             covers {promised} at up to {covered} sat/vB"),
             format!("             pays for {closes} at once, at {rate} sat/vB"),
             format!("             {htlcs} pending; they and the claims need {needed} sat at today's rate"),
+            format!("             wins them at up to {won} sat/vB, and admits what it can win at {insured}"),
             format!("Fee address  {}", chain.fee_address),
         ]);
     }

@@ -41,6 +41,8 @@ impl World {
     pub fn meet_payer(&mut self) {
         let plan = ChainPlan { nodes: None, lump_sum: false, ..ChainPlan::draw(&mut self.dice) };
         self.chain = Some(OnChain::with_wallet(plan, self.signer.fee_script(), COINS, COIN_SAT));
+        // At the usual rate it would decline the floods whole, and no trick would be put to the chain.
+        self.on_chain().mass_close.feerate_sat_vb = policy::MassClose::LEAST_INSURED_SAT_VB;
         (self.plan.weather, self.plan.clocks_drift, self.plan.tick) = (Weather::CALM, false, ms(20));
         self.start_all();
         self.form_cluster();

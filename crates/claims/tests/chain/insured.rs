@@ -1,0 +1,261 @@
+//! What admission has let in is won at any rate up to the insured one. The judge knows BOLT 3's sizes, and nothing of
+//! the ledger.
+
+use std::collections::BTreeMap;
+
+use bitcoin::OutPoint;
+use channel::Direction::{Offered, Received};
+use channel::{ChannelName, Htlc};
+use policy::{MassClose, Undefended};
+use quorum::replicas;
+use quorumwatch_claims::{htlcs_covered_by, insured_sat_vb};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use simchain::NodeSettings;
+use writer::Operation;
+
+use crate::forwards::{cause, is_short};
+use crate::large_coins::{Debts, world_at};
+use crate::last_blocks::seeds;
+use crate::mempool::is_taken;
+use crate::world::World;
+
+const CLOSE_VB: u64 = 461;
+const OUTPUT_VB: u64 = 43;
+/// An HTLC transaction, and the sweep of its output.
+const CLAIM_VB: u64 = 278 + 124;
+/// What a node that states none has between a forward's two expiries.
+const DELTA: u32 = 36;
+/// By then every HTLC is admitted, and none calls for a close.
+const CALM_BLOCKS: u32 = 22;
+
+/// An HTLC that the cluster has taken on.
+#[derive(Debug)]
+struct Admitted {
+    channel: ChannelName,
+    sat: u64,
+    /// After this block its payer can take the money back.
+    last_block: u32,
+}
+
+struct Siege {
+    world: World,
+    dice: ChaCha8Rng,
+    start: u32,
+    insured: u64,
+    htlcs: BTreeMap<ChannelName, Vec<Htlc>>,
+    admitted: Vec<Admitted>,
+}
+
+impl Siege {
+    fn draw(seed: u64) -> Self {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let (setting, calm) = (
+            *[20, 200, 200, 200, 500].choose(&mut dice).unwrap(),
+            *[2, 2, 10, 50, 150, 300].choose(&mut dice).unwrap(),
+        );
+        let insured = u64::from(setting.max(75).max(calm * 3 / 2));
+        let (sat, count) =
+            (insured * dice.random_range(1_500..16_000), *[1, 1, 2, 3, 6, 12, 30].choose(&mut dice).unwrap());
+        let spread = *[0, 80].choose(&mut dice).unwrap();
+        let coins = (0..count).map(|_| sat / count * dice.random_range(100 - spread..=100 + spread) / 100);
+        let mut world = world_at(calm, &Vec::from_iter(coins));
+        // With no closes promised, admission gives the whole wallet away.
+        world.insure(MassClose {
+            channels: *[0, 0, 10_000].choose(&mut dice).unwrap(),
+            feerate_sat_vb: setting,
+        });
+        if dice.random_bool(0.3) {
+            let nodes = NodeSettings { relay_ms: dice.random_range(0..1_000), ..NodeSettings::default() };
+            replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+        }
+        let htlcs = BTreeMap::from_iter(
+            world.open_many(dice.random_range(2..14)).into_iter().map(|id| (id, Vec::new())),
+        );
+        world.wait(1_000);
+        Self { start: world.height(), world, dice, insured, htlcs, admitted: Vec::new() }
+    }
+
+    fn change(&mut self, id: ChannelName, edit: impl FnOnce(&mut Vec<Htlc>)) {
+        let htlcs = self.htlcs.get_mut(&id).unwrap();
+        edit(htlcs);
+        self.world.carry(id, htlcs).unwrap();
+    }
+
+    /// A payment to the node, a forward that is paid onward, or one whose payee is silent. Returns whether it is admitted.
+    fn offer(&mut self, payment: u32, spread: u32) -> bool {
+        let ids = Vec::from_iter(self.htlcs.keys().copied());
+        let [incoming, onward] = ids.choose_multiple_array(&mut self.dice).unwrap();
+        // No two are equal, so that their outputs can be told apart.
+        let sat = (self.insured as f64 * 200.0 * 50_f64.powf(self.dice.random())) as u64 / 100 * 100
+            + u64::from(payment);
+        let (kind, blocks) = (self.dice.random_range(0..4), CALM_BLOCKS + self.dice.random_range(0..=spread));
+        let is_payment = kind < 2;
+        let received =
+            self.world.htlc(Received, payment, sat, if kind == 3 { blocks + DELTA } else { blocks });
+        let offered = Htlc { direction: Offered, cltv_expiry: self.start + blocks - 3, ..received };
+        self.change(incoming, |htlcs| htlcs.push(received));
+        let question = if is_payment {
+            Operation::MaySettle(vec![received])
+        } else {
+            Operation::MayForward(vec![offered])
+        };
+        if cause(self.world.run(question)).is_some() {
+            self.change(incoming, |htlcs| _ = htlcs.pop());
+            return false;
+        }
+        if !is_payment {
+            self.change(onward, |htlcs| htlcs.push(offered));
+        }
+        if kind == 3 {
+            self.admitted.push(Admitted { channel: onward, sat, last_block: offered.cltv_expiry + DELTA });
+            return true;
+        }
+        self.world.save_preimages(incoming, [payment]);
+        if !is_payment {
+            self.change(onward, |htlcs| _ = htlcs.pop());
+        }
+        self.admitted.push(Admitted { channel: incoming, sat, last_block: received.cltv_expiry });
+        true
+    }
+
+    fn is_won(&self, Admitted { channel, sat, .. }: &Admitted) -> bool {
+        self.world.chain.spender(self.world.funding(*channel)).is_some_and(|close| {
+            let vout = close.transaction.output.iter().position(|output| output.value.to_sat() == *sat);
+            is_taken(&self.world, OutPoint::new(close.transaction.compute_txid(), vout.unwrap() as u32))
+        })
+    }
+
+    /// Nine tenths of it pay for its whole close, its claim and its sweep.
+    fn is_worth_its_fee(&self, htlc: &Admitted, sat_vb: u64) -> bool {
+        htlc.sat * 9 / 10
+            > (CLOSE_VB + OUTPUT_VB * self.htlcs[&htlc.channel].len() as u64 + CLAIM_VB) * sat_vb
+    }
+
+    /// The wallet is filled to its limit, every peer falls silent, and fees rise. Returns how many HTLCs are worth their
+    /// fee, and those of them that are lost.
+    fn play(mut self) -> (usize, Vec<u64>) {
+        let (spread, mut declined) = (*[0, 2, 8].choose(&mut self.dice).unwrap(), 0);
+        for payment in 0..60 {
+            declined += u32::from(!self.offer(payment, spread));
+            if declined == 3 {
+                break;
+            }
+        }
+        let top = self.insured * [100, 100, 100, 90, 60].choose(&mut self.dice).unwrap() / 100;
+        let rises = [self.dice.random_range(0..6), self.dice.random_range(0..14)];
+        // From the third block, to when the first HTLC has so many left.
+        let outage = self.dice.random_bool(0.3).then(|| 2..CALM_BLOCKS - self.dice.random_range(2..6));
+        if std::env::var_os("TRACE").is_some() {
+            println!("{top} sat/vB from blocks {rises:?}, outage {outage:?}, {:?}", self.admitted);
+        }
+        let mut pending = std::mem::take(&mut self.admitted);
+        pending.retain(|htlc| self.is_worth_its_fee(htlc, top));
+        let (worthwhile, mut lost) = (pending.len(), Vec::new());
+        for block in 0.. {
+            if rises.contains(&block) {
+                let sat_vb = if block >= rises[1] || rises[0] > rises[1] { top } else { top * 2 / 3 };
+                self.world.set_fees(sat_vb as u32, 1);
+            }
+            match &outage {
+                Some(outage) if outage.contains(&block) => {}
+                Some(outage) if outage.end == block => self.world.wait(15_000),
+                _ => self.world.wait(2_000),
+            }
+            self.world.chain.mine();
+            pending.retain(|htlc| !self.is_won(htlc));
+            lost.extend(
+                pending.extract_if(.., |htlc| htlc.last_block <= self.world.height()).map(|htlc| htlc.sat),
+            );
+            if pending.is_empty() {
+                break;
+            }
+        }
+        self.world.trace();
+        (worthwhile, lost)
+    }
+}
+
+#[test]
+fn no_admitted_htlc_is_lost_at_or_under_the_insured_rate() {
+    let played = Vec::from_iter((0..30).map(|seed| (seed, Siege::draw(seed).play())));
+    assert!(played.iter().map(|(_, (worthwhile, _))| worthwhile).sum::<usize>() >= 60, "{played:?}");
+    assert!(played.iter().all(|(_, (_, lost))| lost.is_empty()), "{played:?}");
+}
+
+/// A close that only our balance pays for took its full premium, and left the claims crumbs.
+#[test]
+fn premiums_shrink_for_a_close_that_has_no_reservation_too() {
+    assert_eq!(Siege::draw(961).play(), (2, vec![]));
+}
+
+#[test]
+#[ignore = "a search that takes minutes"]
+fn the_same_over_many_insured_sieges() {
+    let is_lost = |seed: &u64| {
+        let siege = Siege::draw(*seed);
+        let insured = siege.insured;
+        let (worthwhile, lost) = siege.play();
+        println!("seed {seed} lost {lost:?} of {worthwhile}, insured at {insured}");
+        !lost.is_empty()
+    };
+    assert_eq!(Vec::from_iter(seeds().filter(is_lost)), [0; 0]);
+}
+
+#[test]
+fn a_payment_is_declined_once_the_wallet_is_full_and_its_preimage_is_saved_all_the_same() {
+    let mut world = world_at(2, &[250_000; 4]);
+    let (id, mut htlcs) = (world.open(), Vec::new());
+    let refusal = (0..30).find_map(|payment| {
+        htlcs.push(world.htlc(Received, payment, 300_000, 100));
+        world.carry(id, &htlcs).unwrap();
+        let refusal = cause(world.run(Operation::MaySettle(htlcs[payment as usize..].to_vec())));
+        world.save_preimages(id, [payment]);
+        world.wait(3_000);
+        refusal
+    });
+    // At 230 sat/vB the close and the transaction take 132,000 sat, and each HTLC 48,000. A quarter is left to other payers.
+    assert!(is_short(refusal) && (10..=17).contains(&htlcs.len()), "{refusal:?} for {}", htlcs.len());
+    assert!(htlcs_covered_by(&world.status(0)) >= 200);
+    world.carry(id, &[]).unwrap();
+    world.wait(2_000);
+    assert_eq!(cause(world.run(Operation::MaySettle(Vec::new()))), None);
+}
+
+#[test]
+fn payments_that_are_asked_about_at_once_are_not_given_the_same_room() {
+    let mut world = world_at(2, &[250_000; 4]);
+    world.promise_closes(0);
+    world.wait(1_000);
+    let ask = |payment| world.submit(Operation::MaySettle(vec![world.htlc(Received, payment, 300_000, 100)]));
+    let tickets = Vec::from_iter((0..30).map(ask));
+    world.deliver(usize::MAX);
+    assert_eq!(tickets.into_iter().filter(|ticket| world.has_succeeded(*ticket)).count(), 5);
+}
+
+#[test]
+fn a_payment_needs_blocks_for_its_close_and_its_claim_but_no_hash_of_its_own() {
+    let mut world = World::new();
+    let closed = world.open();
+    world.receive(closed, 0..1);
+    world.close(&[closed], 6);
+    world.wait(2_000);
+    let answers = [2, 3]
+        .map(|blocks| cause(world.run(Operation::MaySettle(vec![world.htlc(Received, 0, 300_000, blocks)]))));
+    assert_eq!(answers, [Some(Undefended::Expired), None]);
+}
+
+#[test]
+fn status_names_the_rate_up_to_which_the_pending_htlcs_are_won() {
+    let won_at = |percent: u64| {
+        let mut world = world_at(2, &[250_000; 3]);
+        let debts = Debts::new(&mut world, 6, 2_000_000, 25);
+        world.mine(3);
+        let covered = htlcs_covered_by(&world.status(0));
+        assert_eq!(insured_sat_vb(&world.status(0)), 200);
+        world.set_fees((covered * percent / 100) as u32, 1);
+        debts.won(&mut world)
+    };
+    assert!(won_at(100) == 6 && won_at(135) < 6);
+}
