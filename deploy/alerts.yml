@@ -225,6 +225,13 @@ groups:
           summary: "{{ $labels.instance }} cannot write its witness, so a restart would take a rejoin."
           action: Create its witness folder again, owned by the service's user.
 
+      - alert: QuorumwatchWitnessMisplaced
+        expr: quorumwatch_witness_misplaced == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "The durable witness of {{ $labels.instance }} may lie on its store's disk, so one snapshot would take both."
+          action: Set its durable_witness to a folder on a plain second disk, and restart it.
+
       - alert: QuorumwatchChainUnreachable
         expr: quorumwatch_chain_reachable == 0
         for: 5m

@@ -1,4 +1,4 @@
-# The alerts about marks. Each test counts every alert that has fired, so an extra one fails it too.
+# The alerts about rollbacks. Each test counts every alert that has fired, so an extra one fails it too.
 rule_files: [alerts.yml]
 evaluation_interval: 30s
 tests:
@@ -81,3 +81,17 @@ tests:
       - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[20m]))
         eval_time: 20m
         exp_samples: [{labels: '{alertname="QuorumwatchAwaitsAttest"}', value: 1}, {labels: '{alertname="QuorumwatchRolledBack"}', value: 1}]
+
+  - name: a witness that may share the store's disk is a ticket
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_trusted{instance="r0"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{instance="r1"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{instance="r2"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{instance="r3"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{instance="r4"}', values: 1x20}
+      - {series: 'quorumwatch_witness_misplaced{instance="r0"}', values: 0x4 1x15}
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[20m]))
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="QuorumwatchWitnessMisplaced"}', value: 1}]

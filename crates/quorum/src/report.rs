@@ -387,6 +387,12 @@ pub struct DiskStatus {
     pub witness_folder_is_full: bool,
     /// Why the durable witness cannot be written. The disk then counts as hung.
     pub durable_witness_failure: Option<String>,
+    /// Why the durable witness may lie on the store's own disk.
+    #[serde(default)]
+    pub witness_doubt: Option<String>,
+    /// The store was found on a file system that takes no writes. The disk then counts as hung.
+    #[serde(default)]
+    pub is_read_only: bool,
     pub available_bytes: u64,
     /// The size of the file system. Zero until it is known.
     pub total_bytes: u64,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use marks::MarkStore;
-use tracing::error;
+use tracing::{error, warn};
 use wire::ReplicaConfig;
 
 use crate::{Handle, server::store_config};
@@ -62,6 +62,11 @@ pub enum Unfit {
 /// Also writes beside the durable witness and beside the marks. The replica may be running meanwhile.
 pub fn check_host(config: &ReplicaConfig) -> Result<(), Unfit> {
     check_places(config)?;
+    match store::doubt_about_place(&store_config(config)) {
+        Some(doubt) if store::holds_a_store(&config.data) => warn!("{doubt}"),
+        Some(doubt) => return Err(doubt.into()),
+        None => {}
+    }
     store::require_writable(&config.durable_witness)?;
     marks::require_chosen(&config.cluster, &config.bundle)?;
     let Some(marks) = MarkStore::of(&config.cluster, &config.bundle) else { return Ok(()) };

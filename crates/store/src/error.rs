@@ -62,6 +62,8 @@ pub enum Error {
     /// It says nothing of what the file holds.
     #[error("cannot read {} just now: {cause}", path.display())]
     ReadFailed { path: PathBuf, cause: io::Error },
+    #[error("the data folder is read-only")]
+    ReadOnly,
     #[error("the store has stopped after an earlier failure: {0}")]
     Stopped(String),
 }
@@ -71,7 +73,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 impl Error {
     /// The failures after which the store may go on and try again: nothing that was written before is in doubt.
     pub fn is_passing(&self) -> bool {
-        self.is_no_room() || matches!(self, Self::ReadFailed { .. } | Self::WitnessFailed(_))
+        self.is_no_room() || matches!(self, Self::ReadFailed { .. } | Self::WitnessFailed(_) | Self::ReadOnly)
     }
 
     /// Whether a chore that meets it cannot simply be put off.

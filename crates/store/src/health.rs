@@ -1,6 +1,9 @@
 //! What the store knows of its disk. Reading it never touches the disk, which may hang.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 
@@ -36,6 +39,7 @@ pub(crate) struct Health {
     pub lacks_witness: AtomicBool,
     pub witness_folder_is_full: AtomicBool,
     pub durable_witness_failure: Mutex<Option<String>>,
+    pub witness_doubt: OnceLock<String>,
     /// A merge has met damage, in a file that it cannot name.
     pub suspects_damage: AtomicBool,
     pub scrubs: AtomicU64,

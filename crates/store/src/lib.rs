@@ -47,7 +47,10 @@ pub use flusher::{FlushReport, Flusher};
 pub use health::Lag;
 pub use history::HistoryReader;
 pub use identity::{FORMAT_VERSION, Owner};
-pub use machine::{require_in_memory, require_stores_user, require_well_placed, require_writable};
+pub use machine::{
+    doubt_about_place, holds_a_store, require_in_memory, require_stores_user, require_well_placed,
+    require_writable,
+};
 pub use recovery::Opened;
 pub use store::{Sizes, Store};
 pub use survivor::Survivor;
@@ -78,14 +81,28 @@ pub fn open(config: &Config) -> Result<Opened> {
 
 /// Leaves the first flush to a [`Flusher`], so that a replica whose durable witness hangs still starts, and punishes.
 pub fn open_unflushed(config: &Config) -> Result<Opened> {
-    let disk: Arc<dyn medium::Disk> = Arc::new(machine::Folder::open(&config.data)?);
+    let disk: Arc<dyn medium::Disk> =
+        Arc::new(machine::Folder::open_beside(&config.data, Some(&config.witness))?);
     let memory = Box::new(machine::Tmpfs::open(&config.witness)?);
     let folder = Box::new(machine::DurableFolder::new(config));
     // A store that exists may have cheats to punish, which takes no witness.
-    if let Some(refusal) = folder.refusal()
+    let (refusal, doubt) = (folder.refusal(), folder.doubt());
+    let alert = doubt.as_ref().map(Error::to_string);
+    if let Some(refusal) = refusal.or(doubt)
         && disk.read_identity()?.is_none()
     {
         return Err(refusal);
     }
-    recovery::open(disk, (memory, folder, config.after_reboot), config.owner, config.sizes, rand::random())
+    let opened = recovery::open(
+        disk,
+        (memory, folder, config.after_reboot),
+        config.owner,
+        config.sizes,
+        rand::random(),
+    )?;
+    if let Some(alert) = alert {
+        tracing::error!("{alert}");
+        _ = opened.store.upkeep().health.witness_doubt.set(alert);
+    }
+    Ok(opened)
 }

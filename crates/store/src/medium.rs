@@ -140,6 +140,16 @@ pub trait Disk: Send + Sync {
 
     /// Whether background writes should give up their pauses, because the log is outrunning them.
     fn hurry(&self, _hurry: bool) {}
+
+    /// As it was found at the start.
+    fn is_read_only(&self) -> bool {
+        false
+    }
+
+    /// A store that was found read-only writes nothing in that run, and ends once its disk is mended.
+    fn require_writable(&self) -> Result<()> {
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

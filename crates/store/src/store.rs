@@ -141,6 +141,7 @@ impl Store {
         // Until the witnesses have it too.
         *urgent |= has_frame;
         upkeep.guarded(|| {
+            upkeep.disk.require_writable()?;
             while *urgent {
                 let flushed = log.flush();
                 upkeep.health.set_out_of_room(Writer::Log, flushed.as_ref().is_err_and(Error::is_no_room));

@@ -121,6 +121,9 @@ impl Upkeep {
 
     /// Says whether the chore was done.
     pub(crate) fn try_to(&self, chore: Chore) -> Result<bool> {
+        if self.disk.is_read_only() {
+            return Ok(false);
+        }
         let mut is_done = true;
         self.guarded(|| {
             let outcome = self.attempt(chore);
@@ -217,7 +220,11 @@ impl Upkeep {
         let space = *health.space.lock();
         let durable_witness_failure = health.durable_witness_failure.lock().clone();
         let status = DiskStatus {
-            is_hung: health.is_out_of_room(Writer::Log) || durable_witness_failure.is_some(),
+            is_hung: health.is_out_of_room(Writer::Log)
+                || durable_witness_failure.is_some()
+                || self.disk.is_read_only(),
+            is_read_only: self.disk.is_read_only(),
+            witness_doubt: health.witness_doubt.get().cloned(),
             durable_witness_failure,
             is_full: self.is_full(),
             is_near_reserve: self.segments.is_near_reserve(),

@@ -107,6 +107,11 @@ pub(super) fn render(
         ("store_damage_found", "Times that damage was found since the start", disk.damage_found as f64),
         ("store_scrubs", "Times that every file was verified since the start", disk.scrubs as f64),
         ("witness_missing", "1 if the witness is gone and cannot be written", flag(disk.lacks_witness)),
+        (
+            "witness_misplaced",
+            "1 if the durable witness may lie on the store's disk",
+            flag(disk.witness_doubt.is_some()),
+        ),
         ("chain_reachable", "1 if Bitcoin Core answers", flag(chain.reachable)),
         ("feerate_sat_per_vbyte", "The fee rate that a close would pay now", chain.feerate_sat_vb as f64),
         ("fee_coins", "Coins in the fee wallet", chain.fee_coins as f64),

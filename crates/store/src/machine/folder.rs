@@ -22,6 +22,7 @@ use super::{
     lock_folder,
     lsm::LsmTable,
     pace::Pace,
+    read_only::is_read_only,
     reading::{BLOCK, Reading, Source, may_be_bad_sector},
     root::Root,
     sync_folder, value_files,
@@ -59,11 +60,17 @@ pub(crate) struct Folder {
 
 impl Folder {
     pub fn open(path: &Path) -> Result<Self> {
+        Self::open_beside(path, None)
+    }
+
+    /// With a folder in memory, it opens on a read-only file system too.
+    pub fn open_beside(path: &Path, memory: Option<&Path>) -> Result<Self> {
         super::require_stores_user(path)?;
         create_folder(path)?;
         super::private::make_private(path)?;
         let lock = lock_folder(path)?;
-        let root = Arc::new(Root::new(&lock.0, path)?);
+        let stand_in = memory.filter(|_| is_read_only(path)).map(|memory| memory.join("tables"));
+        let root = Arc::new(Root::new(&lock.0, path, stand_in)?);
         Ok(Self {
             lock,
             identity: Mutex::default(),
@@ -175,14 +182,17 @@ fn overwrite_if_present(path: &Path, bytes: &[u8]) -> io::Result<()> {
     }
 }
 
+pub fn holds_a_store(data: &Path) -> bool {
+    [IDENTITY, IDENTITY_COPY].iter().any(|name| data.join(name).exists())
+}
+
 fn segment_name(segment: u32) -> String {
     format!("{LOG}/{segment:06}")
 }
 
 impl Disk for Folder {
     fn read_identity(&self) -> Result<Option<Vec<u8>>> {
-        // Whatever the last process renamed is durable before this one relies on it.
-        sync_folder(&self.path)?;
+        self.root.settle(&self.path)?;
         // The copy too is written after all else, and set aside before it.
         let exists = |name| self.path.join(name).try_exists().reading(&self.path);
         if !exists(IDENTITY)? && !exists(IDENTITY_COPY)? {
@@ -237,7 +247,7 @@ impl Disk for Folder {
 
     fn segment_count(&self) -> Result<u32> {
         let log = self.log_folder()?;
-        sync_folder(&log)?;
+        self.root.settle(&log)?;
         let mut segments = Vec::new();
         for entry in fs::read_dir(&log).reading(&log)? {
             let path = entry.reading(&log)?.path();
@@ -373,6 +383,18 @@ impl Disk for Folder {
 
     fn remove_value_file(&self, file: u64) -> Result<()> {
         value_files::remove(&self.root, &self.pace, file)
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.root.stand_in.is_some()
+    }
+
+    fn require_writable(&self) -> Result<()> {
+        match self.root.stand_in {
+            None => Ok(()),
+            Some(_) if is_read_only(&self.path) => Err(Error::ReadOnly),
+            Some(_) => Err(Error::Stopped("its disk was read-only, and needs a new start".to_owned())),
+        }
     }
 
     fn threads(&self) -> usize {

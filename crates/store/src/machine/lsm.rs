@@ -22,9 +22,10 @@ use super::{
     flaws::{LostIndex, SortedFiles, cause_of, edit_of, is_damage},
     manifest::{Listed, Manifest},
     pace::Pace,
+    read_only::stand_in_for,
     reading::{may_be_bad_sector, some_block_is_readable},
     root::Root,
-    strays, sync_folder, unread,
+    strays, unread,
     writeback::Writeback,
 };
 use crate::{
@@ -104,8 +105,10 @@ fn open_engine(
     }
     if path.try_exists().reading(path)? {
         // Opening deletes the files of older manifests, so a killed process's last rename must be durable.
-        sync_folder(path)?;
+        files.root.settle(path)?;
     }
+    let stand_in = files.root.stand_in.as_ref().map(|memory| stand_in_for(path, memory)).transpose()?;
+    let path = stand_in.as_deref().unwrap_or(path);
     let counter = SequenceNumberCounter::default();
     let block_bytes = match kind {
         TableKind::Records => 64 << 10,

@@ -8,7 +8,9 @@ mod impatience;
 mod lsm;
 mod manifest;
 mod pace;
+mod placement;
 mod private;
+mod read_only;
 mod reading;
 mod root;
 mod strays;
@@ -26,11 +28,13 @@ use std::{
 };
 
 pub(crate) use folder::Folder;
+pub use folder::holds_a_store;
+pub use placement::{doubt_about_place, require_well_placed};
 pub use private::require_stores_user;
 pub(crate) use tmpfs::Tmpfs;
 pub use tmpfs::require_in_memory;
 pub(crate) use witness_folder::DurableFolder;
-pub use witness_folder::{require_well_placed, require_writable};
+pub use witness_folder::require_writable;
 
 use crate::{Error, Result, error::Doing};
 

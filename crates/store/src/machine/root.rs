@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use super::{is_at, reading};
+use super::{is_at, reading, sync_folder};
 use crate::{Error, Result, error::Doing};
 
 /// Any one of these shows that the disk answers.
@@ -15,11 +15,18 @@ const ALWAYS_THERE: [&str; 3] = ["identity", "log/000000", "records/current"];
 pub(super) struct Root {
     handle: File,
     name: PathBuf,
+    /// A folder in memory, if this one was read-only at the start. Then nothing is written in this run.
+    pub stand_in: Option<PathBuf>,
 }
 
 impl Root {
-    pub fn new(folder: &File, name: &Path) -> Result<Self> {
-        Ok(Self { handle: folder.try_clone().doing("open", name)?, name: name.to_owned() })
+    pub fn new(folder: &File, name: &Path, stand_in: Option<PathBuf>) -> Result<Self> {
+        Ok(Self { handle: folder.try_clone().doing("open", name)?, name: name.to_owned(), stand_in })
+    }
+
+    /// Makes what the last process renamed durable, before this one relies on it.
+    pub fn settle(&self, folder: &Path) -> Result<()> {
+        if self.stand_in.is_some() { Ok(()) } else { sync_folder(folder) }
     }
 
     /// A path that no rename or mount can lead to another disk. Everything is written through these, and the

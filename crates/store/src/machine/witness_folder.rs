@@ -1,6 +1,7 @@
 //! The durable witnesses' home: a file for each store, in a folder of the replica's own.
 
 use std::{
+    collections::BTreeSet,
     ffi::OsStr,
     fs::{self, File, OpenOptions},
     io::{ErrorKind, Write},
@@ -18,12 +19,12 @@ use parking_lot::Mutex;
 
 use super::{
     FolderLock, create_folder, create_whole,
-    devices::{self, Marks},
+    devices::{self, Label},
     impatience::Impatience,
-    is_at, lock_folder, nearest,
+    is_at, lock_folder,
+    placement::{self, doubt_about_place, require_well_placed},
     private::make_private,
     sync_folder,
-    tmpfs::is_in_memory,
 };
 use crate::{
     Config, Error, Result,
@@ -54,39 +55,6 @@ struct DurableFile {
     earlier_fingerprint: Fingerprint,
 }
 
-/// Refuses a folder that a restore of the store's device would take back with it, or that a reboot would empty.
-pub fn require_well_placed(config: &Config) -> Result<()> {
-    require_outside(&config.durable_witness, &config.data)?;
-    match config.needs_second_device {
-        true => require_other_device(&config.durable_witness, &config.data),
-        false => Ok(()),
-    }
-}
-
-fn require_other_device(folder: &Path, data: &Path) -> Result<()> {
-    let device = |path| fs::metadata(nearest(path)).map(|found| found.dev()).doing("inspect", path);
-    if is_in_memory(folder)? {
-        return Err(Error::WitnessMisplaced(folder.to_owned(), "in memory"));
-    }
-    if devices::overlap(device(folder)?, device(data)?) {
-        return Err(Error::WitnessMisplaced(folder.to_owned(), "on the store's device"));
-    }
-    Ok(())
-}
-
-fn require_outside(folder: &Path, data: &Path) -> Result<()> {
-    let resolved = |path: &Path| {
-        let path = std::path::absolute(path).doing("resolve", path)?;
-        let existing = nearest(&path);
-        let rest = path.strip_prefix(existing).expect("it is an ancestor");
-        existing.canonicalize().map(|real| real.join(rest)).doing("resolve", existing)
-    };
-    if resolved(folder)?.starts_with(resolved(data)?) {
-        return Err(Error::WitnessMisplaced(folder.to_owned(), "inside the data folder"));
-    }
-    Ok(())
-}
-
 /// Writes and flushes a file there. It disturbs no replica that is using the folder.
 pub fn require_writable(folder: &Path) -> Result<()> {
     create_folder(folder)?;
@@ -111,6 +79,10 @@ impl DurableFolder {
     /// Takes the folder, or says why it must not be used. A device that fails is no such cause.
     pub fn refusal(&self) -> Option<Error> {
         self.unless_hung(Home::take)?.err().filter(|cause| !matches!(cause, Error::Io { .. }))
+    }
+
+    pub fn doubt(&self) -> Option<Error> {
+        self.unless_hung(|home| doubt_about_place(&home.config))?
     }
 
     fn unless_hung<T: Send + 'static>(&self, call: impl FnOnce(&Home) -> T + Send + 'static) -> Option<T> {
@@ -158,7 +130,7 @@ impl Home {
             opened => opened.doing("open", &path)?,
         };
         let bytes = fs::read(&path).doing("read", &path)?;
-        Ok(Some((hold(file, path)?, bytes)))
+        Ok(Some((hold(file, path, &self.config)?, bytes)))
     }
 
     fn leaves_none_behind(&self, store: StoreName) -> bool {
@@ -195,10 +167,11 @@ impl WitnessFolder for DurableFolder {
         let path = self.home.path_of(store);
         let created =
             self.home.take().and_then(|()| create_whole(&path, |file| file.write_all(&vec![0; len])));
-        passing(created.and_then(|file| hold(file, path)))
+        passing(created.and_then(|file| hold(file, path, &self.home.config)))
     }
 
     fn note_in_use(&self) {
+        placement::note_site(&self.home.config);
         // Without the note, a move only takes a rejoin.
         _ = fs::write(
             &self.home.note,
@@ -212,13 +185,15 @@ impl WitnessFolder for DurableFolder {
 }
 
 /// A copy of a file is born later, and a copy of a device has another serial number.
-fn hold(file: File, path: PathBuf) -> Result<Arc<dyn WitnessFile>> {
+fn hold(file: File, path: PathBuf, config: &Config) -> Result<Arc<dyn WitnessFile>> {
     let found = file.metadata().doing("inspect", &path)?;
     let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    let [fingerprint, earlier_fingerprint] = [Marks::All, Marks::SerialOnly].map(|marks| {
-        let marks = (born.map(|since| since.as_nanos()), devices::marks_of_disks(found.dev(), marks));
-        blake3::hash(&encode(&marks)).into()
-    });
+    let numbers = |labels: BTreeSet<Label>| BTreeSet::from_iter(labels.iter().filter_map(Label::numbers));
+    let labels = devices::labels_under(&path);
+    let earlier =
+        placement::former_labels(config, &labels).map_or_else(|| devices::serials_of(found.dev()), numbers);
+    let [fingerprint, earlier_fingerprint] = [numbers(labels), earlier]
+        .map(|disks| blake3::hash(&encode(&(born.map(|since| since.as_nanos()), disks))).into());
     Ok(Arc::new(DurableFile { file, path, fingerprint, earlier_fingerprint }))
 }
 

@@ -8,11 +8,13 @@ use crate::text::{count, grouped};
 const LOW_BYTES: u64 = 10 << 30;
 
 const HUNG: &str = "The log is not being flushed. Check the disk, or replace the machine.";
+const READ_ONLY: &str = "The disk is read-only, so the replica only punishes. Stop it, repair the file system, and start it again.";
 const FULL: &str =
     "The disk is full, so the replica takes no updates, and may not finish a rejoin. Make room.";
 
 pub fn summary(disk: &DiskStatus) -> Option<String> {
     match disk {
+        DiskStatus { is_read_only: true, .. } => Some("read-only".to_owned()),
         DiskStatus { is_full: true, .. } => Some("full".to_owned()),
         DiskStatus { is_hung: true, .. } => Some("hung".to_owned()),
         _ if !disk.damaged.is_empty() => Some("damaged".to_owned()),
@@ -24,7 +26,13 @@ pub fn alarms(disk: &DiskStatus) -> impl Iterator<Item = String> {
     let no_witness = disk.durable_witness_failure.iter().map(|cause| {
         format!("The durable witness cannot be written, so the replica gives no vote: {cause}.")
     });
-    let stops = [(disk.is_hung && no_witness.len() == 0, HUNG), (disk.is_full, FULL)];
+    let stops = [
+        (disk.is_hung && no_witness.len() == 0 && !disk.is_read_only, HUNG),
+        (disk.is_read_only, READ_ONLY),
+        (disk.is_full, FULL),
+    ];
+    let misplaced =
+        disk.witness_doubt.iter().map(|doubt| format!("One snapshot may take both disks: {doubt}."));
     let damage =
         disk.damaged.iter().map(|part| format!("Damage was found in the {part}, and is being mended."));
     stops
@@ -32,6 +40,7 @@ pub fn alarms(disk: &DiskStatus) -> impl Iterator<Item = String> {
         .filter(|(holds, _)| *holds)
         .map(|(_, text)| text.to_owned())
         .chain(no_witness)
+        .chain(misplaced)
         .chain(damage)
 }
 

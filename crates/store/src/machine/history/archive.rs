@@ -63,8 +63,7 @@ impl Archive {
     pub fn open(root: Arc<Root>, pace: Pace) -> Result<Self> {
         let folder = root.pinned(FOLDER);
         if folder.try_exists().reading(&folder)? {
-            // A killed process's last rename is durable before this one relies on it.
-            sync_folder(&folder)?;
+            root.settle(&folder)?;
         }
         let read = |name| Catalog::read(&root, &Path::new(FOLDER).join(name), Source::Cache, Patience::Long);
         let copies = match COPIES.map(read) {
