@@ -53,7 +53,7 @@ class Disk:
         sh("truncate", "-s", f"{mib}M", self.image)
         # Only inodes of that size hold a file's time of birth.
         sh(f"mkfs.{kind}", "-q", *(["-I", "256", "-e", "remount-ro"] if kind == "ext4" else []), self.image)
-        cleanup.callback(subprocess.run, ["umount", "--lazy", "--quiet", at], check=False)
+        cleanup.callback(lambda: subprocess.run(["umount", "--lazy", "--quiet", at], check=False))
         self.mount()
 
     def mount(self, options: str = "rw") -> None:

@@ -1,0 +1,194 @@
+"""Marks in a real S3 server: whatever befalls the bucket stops no running replica, and lets no old image serve."""
+
+import os
+import subprocess
+import urllib.request
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from faults.rig import scenes
+from faults.rig.bucket import SECRET, Bucket, Server, needs_weed, set_marks, write_keys
+from faults.rig.channel import Channel
+from faults.rig.cluster import ALL, PROGRAM, Cluster
+from faults.rig.disks import swap_disk
+from faults.rig.restores import back_up_all, closes, require_nothing_revoked, restore_all
+from faults.rig.verdict import require
+from faults.rig.waiting import until, within
+
+pytestmark = needs_weed
+
+
+@pytest.fixture(scope="module")
+def server() -> Iterator[Server]:
+    with ExitStack() as cleanup:
+        yield Server(cleanup)
+
+
+@pytest.fixture
+def bucket(cleanup: ExitStack, server: Server) -> Bucket:
+    return Bucket(cleanup, server)
+
+
+@pytest.fixture
+def cluster(cleanup: ExitStack, bucket: Bucket) -> Iterator[Cluster]:
+    cluster = Cluster(cleanup, edit=bucket.give_to)
+    cluster.await_marks()
+    yield cluster
+    said = [cluster.command("status").stdout, *map(cluster.log, cluster.processes)]
+    require(not any(SECRET in text for text in said), "the bucket's key was shown")
+
+
+def metric(cluster: Cluster, name: str) -> list[float]:
+    def of(address: str) -> float:
+        with urllib.request.urlopen(f"http://{address}/metrics") as page:
+            values = dict(line.rsplit(" ", 1) for line in page.read().decode().splitlines())
+        return float(values[f"quorumwatch_{name}"])
+
+    return [of(address) for address in cluster.metrics]
+
+
+def black_out(cluster: Cluster) -> None:
+    cluster.kill(*ALL, power_cut=True)
+    cluster.start(*ALL)
+
+
+def require_service(channel: Channel) -> None:
+    channel.cluster.wait_until_ready()
+    seq = channel.seq
+    require(until(channel.read, "a read").seq == seq, "an update is lost")
+    until(lambda: channel.update(4_100_000 + len(channel.ours)), "an update")
+
+
+def require_wait_for_attest(cluster: Cluster) -> None:
+    until(lambda: (status := cluster.status())["awaiting_attest"] or status["serving"], "the verdict")
+    require(not within(3, lambda: cluster.status()["serving"]), "stores serve that nothing vouches for")
+
+
+def check(cluster: Cluster, replica: int) -> subprocess.CompletedProcess[str]:
+    command: list[str | Path] = [PROGRAM, "replica", "--check", "--dir", cluster.bundle(replica)]
+    env = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")}
+    return subprocess.run(command, check=False, capture_output=True, text=True, env=env)
+
+
+def test_a_blackout_ends_unaided_and_images_are_refused(cluster: Cluster) -> None:
+    channel = Channel(cluster)
+    black_out(cluster)
+    require_service(channel)
+    back_up_all(cluster)
+    require_service(channel)
+    restore_all(cluster, "marked images")
+    until(lambda: cluster.status()["exposed"] == list(ALL), "the refusal")
+    require(cluster.command("attest", "0", "--yes").returncode, "an exposed image was attested")
+    cluster.command("close", f"{channel.id:016x}", "--timeout", "2")
+    for replica in ALL:
+        cluster.kill(replica, power_cut=True)
+        swap_disk(cluster, replica, "mistake", "real", with_witness=True)
+        cluster.start(replica)
+    require_service(channel)
+    require(closes(channel), "the channel does not close at its newest state")
+    require_nothing_revoked(channel)
+
+
+def test_check_proves_the_bucket_and_names_what_is_wrong(cluster: Cluster, bucket: Bucket) -> None:
+    require(check(cluster, 1).returncode == 0, check(cluster, 1).stderr)
+    require("has no keys" in check(cluster, 0).stderr, "a bucket with no keys passes")
+    write_keys(cluster, 1, "another secret")
+    require("403" in check(cluster, 1).stderr, "a wrong key passes")
+    set_marks(cluster, bucket.url.replace(bucket.name, "no-such-bucket"))
+    require("NoSuchBucket" in check(cluster, 2).stderr, "a missing bucket passes")
+    set_marks(cluster, bucket.url)
+    bucket.link.is_cut = True
+    require(check(cluster, 2).returncode, "a bucket that is down passes")
+
+
+@pytest.mark.parametrize("fault", ["is_cut", "is_stalled"])
+def test_a_bucket_that_is_away_stops_nothing_but_a_blackout(
+    cluster: Cluster, bucket: Bucket, fault: str
+) -> None:
+    channel, closed, cheater = Channel(cluster), Channel(cluster), scenes.cheatable(cluster)
+    setattr(bucket.link, fault, True)
+    until(lambda: metric(cluster, "marks_lapsed") == metric(cluster, "marks_failing") == [1] * 5, "the lapse")
+    require("Marks have lapsed" in cluster.command("status").stdout, "`status` raises no alarm")
+    for replica, power_cut in [(0, False), (1, True)]:
+        cluster.kill(replica, power_cut=power_cut)
+        cluster.start(replica)
+        require_service(channel)
+    require(closes(closed), "a close waits for the bucket")
+
+    black_out(cluster)
+    require_wait_for_attest(cluster)
+    loot = scenes.cheat(cheater)
+    cluster.chain.mine()
+    require(cluster.offers_claim(loot), "a penalty waits for the bucket")
+    for number in "012":
+        cluster.must("attest", number, "--yes")
+    require_service(channel)
+
+    setattr(bucket.link, fault, False)
+    cluster.await_marks()
+    until(lambda: metric(cluster, "marks_lapsed") == [0] * 5, "the end of the lapse")
+    black_out(cluster)
+    require_service(channel)
+
+
+def test_a_blackout_that_takes_the_bucket_too_ends_when_it_is_back(cluster: Cluster, bucket: Bucket) -> None:
+    channel = Channel(cluster)
+    cluster.kill(*ALL, power_cut=True)
+    bucket.link.is_cut = True
+    cluster.start(*ALL)
+    require_wait_for_attest(cluster)
+    until(lambda: "The marks cannot be reached" in cluster.command("status").stdout, "the cause in `status`")
+    bucket.link.is_cut = False
+    require_service(channel)
+
+
+def empty(bucket: Bucket, _earlier: dict[str, bytes]) -> None:
+    bucket.empty()
+
+
+def restore(bucket: Bucket, earlier: dict[str, bytes]) -> None:
+    bucket.put(earlier)
+
+
+def take_over(bucket: Bucket, earlier: dict[str, bytes]) -> None:
+    bucket.put({key: os.urandom(len(body)) for key, body in earlier.items()})
+
+
+@pytest.mark.parametrize("change", [empty, restore, take_over])
+def test_a_bucket_that_is_changed_raises_an_alert_and_vouches_for_no_image(
+    cluster: Cluster, bucket: Bucket, change: Callable[[Bucket, dict[str, bytes]], None]
+) -> None:
+    channel, earlier = Channel(cluster), bucket.contents()
+    assert len(earlier) == len(ALL)
+    for _ in range(2):
+        cluster.await_marks()
+    change(bucket, earlier)
+    channel.update(4_000_001)
+    until(lambda: all(metric(cluster, "mark_surprises")), "the alert")
+    require("The bucket was emptied" in cluster.command("status").stdout, "`status` says nothing of it")
+    cluster.await_marks()
+    black_out(cluster)
+    require_service(channel)
+
+    back_up_all(cluster)
+    require_service(channel)
+    cluster.kill(*ALL, power_cut=True)
+    change(bucket, earlier)
+    for replica in ALL:
+        swap_disk(cluster, replica, "real", "backup", with_witness=True)
+    cluster.end("gateway")
+    cluster.start(*ALL)
+    require_wait_for_attest(cluster)
+
+
+def test_new_keys_need_no_restart(cluster: Cluster, bucket: Bucket) -> None:
+    write_keys(cluster, 1, "another secret")
+    bucket.link.is_cut = True
+    until(lambda: metric(cluster, "marks_failing")[1], "the failure")
+    bucket.link.is_cut = False
+    until(lambda: "403" in cluster.command("status").stdout, "the refusal of the key")
+    write_keys(cluster, 1)
+    cluster.await_marks()
