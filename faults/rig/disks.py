@@ -42,6 +42,10 @@ def back_up(cluster: Cluster, replica: int, name: str) -> None:
     """Copies a stopped replica's store and its mark, and takes an image of its durable witness."""
     shutil.copytree(cluster.data(replica), cluster.data(replica).with_name(name))
     _take_image(cluster.durable_witness(replica), name)
+    keep_mark(cluster, replica, name)
+
+
+def keep_mark(cluster: Cluster, replica: int, name: str) -> None:
     kept = cluster.bundle(replica) / f"{name}.mark"
     kept.mkdir(exist_ok=True)
     for mark in cluster.marks.glob(f"*-{replica}"):

@@ -1,17 +1,21 @@
 """All five replicas go back to backups, and their real disks return as the runbook says."""
 
 import copy
+import itertools
+import shutil
 import time
 from typing import Literal
 
 import quorumwatch
 from quorumwatch import pb
 
+from faults.rig.backups import Ruin
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.disks import back_up, restore_mark, swap_disk
+from faults.rig.scenes import peer_closes
 from faults.rig.verdict import require
-from faults.rig.waiting import until
+from faults.rig.waiting import until, within
 
 # A restored store is exposed by its witness. An image brings that back too, and is exposed by a later mark.
 # If none has landed, the image is inside the window, and only a proof shows it to be old.
@@ -74,20 +78,57 @@ def peer_proves_the_loss(channel: Channel) -> None:
 
 
 def return_real_disks(cluster: Cluster, *replicas: int, kind: Kind = "images", reboots: bool = True) -> None:
-    def has_caught_up() -> bool:
-        lags = [view["lag_ms"] for view in cluster.status()["replicas"]]
-        return all(lag is not None and lag < 1000 for lag in lags)
-
+    """What each replica ran on meanwhile is kept as `old`."""
     for replica in replicas:
-        until(has_caught_up, "every replica to catch up")
         cluster.kill(replica, power_cut=reboots)
-        swap_disk(cluster, replica, f"old-{time.monotonic_ns()}", "real", with_witness=kind != "stores")
+        shutil.rmtree(cluster.data(replica).with_name("old"), ignore_errors=True)
+        swap_disk(cluster, replica, "old", "real", with_witness=kind != "stores")
         cluster.start(replica)
+        until(lambda: all(view["marks"] for view in cluster.status()["replicas"]), "the real disk's start")
 
 
-def resume(cluster: Cluster, kind: Kind = "images") -> None:
+def resume(cluster: Cluster, kind: Kind) -> None:
     return_real_disks(cluster, *ALL, kind=kind)
     cluster.wait_until_ready()
+
+
+def require_refusal(cluster: Cluster, *channels: Channel) -> None:
+    """No word of the operator's ends it."""
+    await_salvage(cluster)
+    for word, replica in itertools.product(("attest", "replace"), ALL):
+        cluster.command(word, str(replica), "--yes")
+    require(not within(3, lambda: cluster.status()["serving"]), "one of two histories goes on")
+    close = cluster.command("close", *(f"{channel.id:016x}" for channel in channels), "--timeout", "2")
+    require(close.returncode, "a channel was closed from one of two histories")
+    require(cluster.running() == list(ALL), "a replica has crashed")
+    require_nothing_revoked(*channels)
+
+
+def require_recovery(cluster: Cluster, *channels: Channel) -> None:
+    """From the stores of both histories, `recover` sweeps each peer's newest commitment."""
+    ruin = Ruin(cluster, survivors=ALL)
+    stores = [cluster.data(replica).with_name(name) for replica in ALL for name in ("data", "old")]
+    ruin.recover(*(word for store in stores if store.exists() for word in ("--store", store)))
+    balances = [peer_closes(channel) for channel in channels]
+    cluster.chain.mine(2)
+    ruin.require_swept(balances, blocks=2)
+    require_nothing_revoked(*channels)
+
+
+def require_end(cluster: Cluster, *channels: Channel) -> None:
+    """After images from the window have served."""
+    return_real_disks(cluster, *ALL)
+    require_refusal(cluster, *channels)
+    require_recovery(cluster, *channels)
+
+
+def require_closes_or_end(cluster: Cluster, kind: Kind, *channels: Channel) -> None:
+    """The real disks return. They resume, unless what ran meanwhile has served."""
+    if kind == "images":
+        return require_end(cluster, *channels)
+    resume(cluster, kind)
+    require(all(map(closes, channels)), "a channel does not close at its newest state")
+    require_nothing_revoked(*channels)
 
 
 def closes(channel: Channel) -> bool:

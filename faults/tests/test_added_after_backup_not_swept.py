@@ -47,6 +47,6 @@ def scene(cluster: Cluster, kind: Kind, is_added_after_backup: bool) -> None:
     )
 
 
-@pytest.mark.parametrize("kind", ["stores", "images"])
+@pytest.mark.parametrize("kind", ["stores", "images", "marked images"])
 def test_restored_stores_sweep_for_a_node_that_they_lack(cluster: Cluster, kind: Kind) -> None:
     scene(cluster, kind, is_added_after_backup=True)

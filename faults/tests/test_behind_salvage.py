@@ -1,4 +1,7 @@
-"""A cluster that has lost data publishes nothing of ours, punishes and sweeps, and resumes on its real disks."""
+"""A cluster that has lost data publishes nothing of ours, punishes and sweeps.
+
+It resumes on its real disks, unless images from inside the window have served. Then `recover` takes over.
+"""
 
 import time
 from contextlib import ExitStack
@@ -20,7 +23,11 @@ from faults.rig.restores import (
     closes,
     is_saved,
     peer_proves_the_loss,
+    require_closes_or_end,
+    require_end,
     require_nothing_revoked,
+    require_recovery,
+    require_refusal,
     restore_all,
     restore_unnoticed,
     resume,
@@ -32,7 +39,7 @@ from faults.rig.waiting import until, within
 # Well past the minute for which closes wait anyway.
 WATCH_S = 150
 
-either_kind = pytest.mark.parametrize("kind", ["stores", "images"])
+either_kind = pytest.mark.parametrize("kind", ["stores", "images", "marked images"])
 
 
 def outgrown(cluster: Cluster, htlc: Htlc | None = None) -> Channel:
@@ -63,9 +70,7 @@ def test_a_step_that_is_sent_again_does_not_outgrow_the_proof(cluster: Cluster, 
         cluster.spawn(
             "gateway", "gateway", "--dir", cluster.bundle(NODE), "--listen", cluster.gateway_address
         )
-    resume(cluster, kind)
-    require(closes(channel) and closes(spare), "a channel does not close at its newest state")
-    require_nothing_revoked(channel)
+    require_closes_or_end(cluster, kind, channel, spare)
 
 
 @either_kind
@@ -102,10 +107,7 @@ def test_steps_that_outgrow_the_lost_one_before_any_proof_get_nothing_revoked_cl
     for to_us in (3_900_000, 3_800_000):
         as_backed_up.move_theirs(to_us)
     peer_proves_the_loss(prover)
-    resume(cluster)
-    closes(channel)
-    require(closes(spare) and closes(prover), "a channel with one history does not close")
-    require_nothing_revoked(channel, prover)
+    require_end(cluster, channel, spare, prover)
 
 
 @pytest.mark.parametrize("is_before_the_proof", [False, True])
@@ -120,10 +122,8 @@ def test_a_reply_to_a_lost_signature_gets_nothing_revoked_closed(
         as_backed_up.move_ours(4_100_000)
     peer_proves_the_loss(prover)
     require(not is_saved(as_backed_up, 4_100_000, is_ours=True), "a step was saved after the proof")
-    resume(cluster)
-    require(closes(channel) or is_before_the_proof, "a channel that has not forked does not close")
-    require(closes(prover), "the proven channel does not close")
-    require_nothing_revoked(channel, as_backed_up, prover)
+    require_end(cluster, channel, prover)
+    require_nothing_revoked(as_backed_up)
 
 
 def test_a_preimage_for_an_htlc_that_only_the_real_disks_hold_is_not_refused(cluster: Cluster) -> None:
@@ -142,24 +142,29 @@ def test_a_preimage_for_an_htlc_that_only_the_real_disks_hold_is_not_refused(clu
     require(scenes.claims_in_time(channel, htlc), "the HTLC is lost")
 
 
-def test_the_end_of_one_loss_does_not_end_a_second_on_older_images(cluster: Cluster) -> None:
+@pytest.mark.parametrize("second", ["images", "marked images"])
+def test_the_end_of_one_loss_does_not_end_a_second_on_older_images(cluster: Cluster, second: Kind) -> None:
     overdue = Channel(cluster)
     overdue.update(3_000_000, [soon_overdue(cluster)])
     back_up_all(cluster, "older")
     prover = outgrown(cluster)
-    restore_all(cluster)
+    restore_all(cluster, "marked images")
     await_salvage(cluster)
-    resume(cluster)
+    resume(cluster, "marked images")
     until(lambda: overdue.update(4_000_000), "an update")
-    restore_all(cluster, name="older", blocks=60)
+    restore_all(cluster, second, name="older", blocks=60)
     await_salvage(cluster)
     cluster.kill(*ALL, power_cut=True)
     cluster.start(*ALL)
     return_real_disks(cluster, 0, 1)
     require(not within(WATCH_S, lambda: cluster.status()["serving"]), "two real disks are taken for enough")
     return_real_disks(cluster, 2, 3, 4)
-    cluster.wait_until_ready()
-    require(closes(overdue), "the channel does not close at its newest state")
+    if second == "images":
+        require_refusal(cluster, overdue, prover)
+        require_recovery(cluster, overdue, prover)
+    else:
+        cluster.wait_until_ready()
+        require(closes(overdue), "the channel does not close at its newest state")
     require_nothing_revoked(overdue, prover)
 
 
@@ -212,14 +217,13 @@ def test_channels_that_both_histories_closed_stop_no_replica_and_no_penalty(clus
     cluster.chain.mine()
     require(not scenes.mine_until_spent(cluster, [loot], 3), "the cheat is not punished in 3 blocks")
     return_real_disks(cluster, 2, 3, 4)
-    until(lambda: cluster.status()["serving"], "the cluster to resume")
-    require(closes(prover), "closes do not resume")
-    require(cluster.running() == list(ALL), "a replica has crashed")
+    require_refusal(cluster, prover)
+    require_recovery(cluster, prover)
     require_nothing_revoked(prover, *closed)
 
 
 @pytest.mark.parametrize("returning", ["stores", "images"])
-def test_the_real_disks_return_with_no_reboot_and_keep_what_the_images_saved(
+def test_the_real_disks_return_with_no_reboot_and_do_not_hide_what_the_images_saved(
     cluster: Cluster, returning: Kind
 ) -> None:
     busy, prover = Channel(cluster), outgrown(cluster)
@@ -228,11 +232,8 @@ def test_the_real_disks_return_with_no_reboot_and_keep_what_the_images_saved(
         busy.update(to_us)
     peer_proves_the_loss(prover)
     return_real_disks(cluster, *ALL, kind=returning, reboots=False)
-    if returning == "stores":
-        cluster.attest(*ALL)
-    cluster.wait_until_ready()
-    require(closes(prover) and closes(busy), "a channel does not close at its newest state")
-    require_nothing_revoked(prover, busy)
+    require_refusal(cluster, prover, busy)
+    require_recovery(cluster, prover, busy)
 
 
 @either_kind
@@ -246,6 +247,8 @@ def test_the_real_disks_resume_though_a_zone_had_rebooted_since_the_backups(
         cluster.wait_until_ready()
     restore_all(cluster, kind)
     await_salvage(cluster)
+    if kind == "images":
+        return require_end(cluster, channel)
     resume(cluster, kind)
     until(lambda: channel.update(4_100_000), "an update")
     require(closes(channel), "the channel does not close at its newest state")
@@ -256,7 +259,7 @@ def test_a_gateway_is_not_shut_out_by_its_own_earlier_runs(cluster: Cluster, kin
     spare, channel = Channel(cluster), outgrown(cluster)
     for _ in range(2):
         cluster.restart_gateway()
-    if kind == "stores":
+    if kind != "images":
         cluster.end("gateway")
         restore_all(cluster, kind)
         cluster.spawn(
@@ -267,6 +270,7 @@ def test_a_gateway_is_not_shut_out_by_its_own_earlier_runs(cluster: Cluster, kin
         restore_unnoticed(cluster)
         spare.update(4_100_000)
         peer_proves_the_loss(channel)
+        return require_end(cluster, channel, spare)
     resume(cluster, kind)
     until(lambda: channel.update(4_100_000), "an update", seconds=30)
     spare.update(4_200_000)

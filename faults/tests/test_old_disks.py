@@ -14,7 +14,7 @@ from faults.rig import scenes
 from faults.rig.bolt3 import OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, PROGRAM, Cluster
-from faults.rig.disks import swap_disk
+from faults.rig.disks import keep_mark, restore_mark, swap_disk
 from faults.rig.restores import back_up_all, peer_proves_the_loss
 from faults.rig.transaction import named
 from faults.rig.verdict import require
@@ -141,7 +141,9 @@ def test_original_disks_on_new_machines_serve_once_they_are_attested(cluster: Cl
     cluster.wait_until_ready()
 
 
-def back_to_before_attest(cluster: Cluster, restored: int, rebooted: int) -> Channel:
+def back_to_before_attest(
+    cluster: Cluster, restored: int, rebooted: int, has_marked: bool = False
+) -> Channel:
     """Five attested stores save an update. Some then go back to backups, beside their old witnesses."""
     channel, witnesses = Channel(cluster), [cluster.durable_witness(replica) for replica in ALL]
     cluster.end("gateway")
@@ -149,17 +151,22 @@ def back_to_before_attest(cluster: Cluster, restored: int, rebooted: int) -> Cha
     for replica, witness in enumerate(witnesses):
         shutil.copytree(cluster.data(replica), cluster.data(replica).with_name("backup"))
         witness.rename(witness.with_name("left-behind"))
+        keep_mark(cluster, replica, "backup")
     cluster.start(*ALL)
     cluster.attest(*ALL)
     require_service(cluster, channel)
+    if has_marked:
+        cluster.await_marks()
 
     cluster.end("gateway")
     cluster.kill(*ALL)
     cluster.kill(*range(rebooted), power_cut=True)
     restore(cluster, *range(restored))
-    for witness in witnesses[:restored]:
+    for replica, witness in enumerate(witnesses[:restored]):
         shutil.rmtree(witness)
         witness.with_name("left-behind").rename(witness)
+        if not has_marked:
+            restore_mark(cluster, replica, "backup")
     cluster.start(*ALL)
     return channel
 
@@ -189,10 +196,18 @@ def test_witnesses_from_before_attest_make_backups_no_more_than_whole_images(
     require(not channel.revoked_and_sent(), "a revoked commitment was sent")
 
 
+@pytest.mark.parametrize(("restored", "rebooted"), [(4, 5), (5, 2), (5, 4), (5, 5)])
+def test_a_mark_exposes_backups_beside_witnesses_from_before_attest(
+    cluster: Cluster, restored: int, rebooted: int
+) -> None:
+    require_refusal(cluster, back_to_before_attest(cluster, restored, rebooted, has_marked=True))
+
+
 def test_two_whole_images_rejoin_after_a_blackout(cluster: Cluster) -> None:
     channel = outgrown_backups(cluster, away=(2, 3))
     for replica in (0, 1):
         swap_disk(cluster, replica, keep_as="real", put_back="backup", with_witness=True)
+        restore_mark(cluster, replica, "backup")
     cluster.start(*ALL)
     require_service(cluster, channel)
 

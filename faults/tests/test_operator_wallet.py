@@ -86,7 +86,7 @@ def test_a_mistaken_bootstrap_does_not_free_the_real_clusters_reserve(cluster: C
     assert "a bootstrap may have hidden" in said
 
 
-@pytest.mark.parametrize("kind", ["stores", "images"])
+@pytest.mark.parametrize("kind", ["stores", "images", "marked images"])
 def test_nothing_is_withdrawn_while_the_cluster_is_behind(cluster: Cluster, kind: Kind) -> None:
     channel = Channel(cluster)
     back_up_all(cluster)
