@@ -61,6 +61,7 @@ pub enum Unfit {
 
 /// Also writes beside the durable witness and beside the marks. The replica may be running meanwhile.
 pub fn check_host(config: &ReplicaConfig) -> Result<(), Unfit> {
+    marks::require_chosen(&config.cluster, &config.bundle)?;
     check_places(config)?;
     match store::doubt_about_place(&store_config(config)) {
         Some(doubt) if store::holds_a_store(&config.data) => warn!("{doubt}"),
@@ -68,7 +69,6 @@ pub fn check_host(config: &ReplicaConfig) -> Result<(), Unfit> {
         None => {}
     }
     store::require_writable(&config.durable_witness)?;
-    marks::require_chosen(&config.cluster, &config.bundle)?;
     let Some(marks) = MarkStore::of(&config.cluster, &config.bundle) else { return Ok(()) };
     let proven = marks.prove(&format!("check-{}-{}", config.identity.cluster, config.index));
     proven.map_err(|cause| Unfit::Marks { place: marks.place().to_string(), cause })

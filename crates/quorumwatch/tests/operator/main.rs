@@ -9,6 +9,7 @@ mod floods;
 mod gateway;
 mod gateway_answers;
 mod init;
+mod marks;
 mod node_links;
 mod nodes;
 mod paths;
