@@ -1,9 +1,9 @@
-# If three replicas have rebooted since an old backup was moved in, an adopted peer's proof stops a sound cluster from closing that LDK node's channels for an HTLC until the operator acts
+# If three machines have been down at once since an old backup was moved in, an adopted peer's proof stops a sound cluster from closing that LDK node's channels for an HTLC until the operator acts
 
-- State: open
+- State: limit
 - Harm: money
 - Found by: a tester of the fixes
-- Test: `a_sound_cluster_claims_an_htlc_although_its_node_has_doubted_it` in `crates/claims/tests/chain/lost_bids.rs`
+- Test: `so_it_does_once_three_machines_have_rebooted_in_turn` in `crates/ldk/tests/node/adopted_backups.rs`, and for the limit `a_doubt_holds_even_the_close_that_an_htlc_needs` in `crates/claims/tests/chain/lost_bids.rs`
 
 **How it showed.** An HTLC of 1,000,000 sat on a guarded channel expired although its preimage was saved. Release 0.5.0 claims it. There is [an alarm](ldk-doubt-raises-no-alarm.md), and [the case without reboots](ldk-backups-proof-doubts-a-sound-cluster.md) is fixed. A move that 0.5.0 made counts as one with reboots.
 
@@ -13,9 +13,8 @@
 The adopted peer shows the same secret in both. The guarded peer stays away, or greets as of the images. Node and cluster get the same bytes. The first run needs the close, and in the second it loses the channel.
 So lifting the doubt on a peer's greeting would serve only a peer that lies. One that wants the HTLC stays away.
 
-**Left to try.** Reboots one at a time lose nothing, but nothing records yet that they were not at once.
+**Fix for reboots in turn.** The replicas keep a number that changes with each start that images could make, and a move notes it. While it stands, no doubt is raised. Having the node note each new life instead would have failed whenever it was off during the reboots. A move that 0.6.0 made has no such note.
 
 **A second reader** accepts the argument for a blackout, by reading. Opening no guarded channel until every adopted peer has greeted the node would not escape it, since a peer can greet as of the backup and show its proof later.
-Reboots one at a time can be mended in the node alone: while three of the noted lives last, it notes today's lives in their place. It must note none that has yet to rejoin, or two images and a later third would pass.
 
 **With marks** the second run needs images from [the window](../../docs/promises.md#the-window), in whose second both channels moved. Those images claim their marks like sound disks, so a claim is no evidence that lifts the doubt.

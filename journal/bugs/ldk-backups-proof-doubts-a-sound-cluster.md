@@ -11,4 +11,4 @@
 
 **Fix.** A move notes the replicas' lives, if the node has no channel in the cluster yet. Any rollback ends three of those. While three are left, neither a proof nor a recovery raises a doubt. The rule is in `testing/model/src/doubts.rs`.
 
-**Cost.** One round trip before a doubt. [After three reboots](doubt-leaves-an-htlc-undefended.md) it is raised as before.
+**Cost.** One round trip before a doubt. [After a blackout](doubt-leaves-an-htlc-undefended.md) it is raised as before.

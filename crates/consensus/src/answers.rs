@@ -5,8 +5,13 @@ use std::time::Duration;
 use quorum::{Answer, Change, Head, Inspection, Meta, Put, Setback};
 
 use super::{
-    Replica, exclusion::Exclusion, fetcher::Fetched, merge::Merge, missed, rejoin::Rejoin, shipping,
-    tripwire, value_mender,
+    Replica,
+    exclusion::Exclusion,
+    fetcher::Fetched,
+    merge::Merge,
+    missed,
+    rejoin::{self, Rejoin},
+    shipping, tripwire, value_mender,
 };
 
 impl Replica {
@@ -98,6 +103,7 @@ impl Replica {
             Answer::Rows(_) => self.mender.hear(core, peer, id, answer),
             _ if self.mender.awaits(id) => self.mender.hear(core, peer, id, answer),
             Answer::Page(page) => {
+                rejoin::hear_of_cold_start(core, page.cold_start);
                 self.merge_rejoined(&page.rejoined);
                 if let Some(merge) =
                     open_page(&mut self.rejoin, &mut self.exclusion, |merge| merge.awaits_page(id))

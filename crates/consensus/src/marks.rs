@@ -271,6 +271,7 @@ impl Replica {
         let has_time = core.marks.period.is_some_and(|period| core.now < core.marks.started_at + period);
         if core.marks.confirmed.is_some() {
             (core.trusted, core.doubted_tails) = (Trusted::ALL, Default::default());
+            super::rejoin::note_cold_start(core);
             core.commit(Change::Meta(Meta { trusted: true, ..core.image.meta }));
             self.follow_up();
         } else if !has_time || (core.marks.has_looked() && vouching(core) != Vouching::Passes) {

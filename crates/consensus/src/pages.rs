@@ -112,6 +112,7 @@ fn heading(core: &Core, asker: Address) -> Page {
         rejoined: Box::new(rejoined),
         is_replaced: core.trusted.is_replaced(),
         vouching: marks::vouching(core),
+        cold_start: core.image.meta.cold_start,
         askers_life: if let Address::Replica(peer) = asker {
             trusted_under.of(peer)
         } else {

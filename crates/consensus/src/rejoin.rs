@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use quorum::{
-    Change, Extent, Meta, Page, RecordId, ReplicaSet, Request, Scope, Time, Trust, Vector, doubled,
+    Change, Extent, Incarnation, Meta, Page, RecordId, ReplicaSet, Request, Scope, Time, Trust, Vector,
+    doubled,
 };
 
 use super::{
@@ -37,13 +38,25 @@ pub(super) struct Herald {
 
 impl Herald {
     pub fn tick(&mut self, core: &mut Core) {
-        let rejoined = core.image.meta.rejoined;
+        let Meta { rejoined, cold_start, .. } = core.image.meta;
         if core.trusted.everything() && (rejoined != self.told || core.now >= self.again_at) {
             (self.told, self.again_at) = (rejoined, core.now + HERALD_EVERY);
-            core.peers()
-                .for_each(|peer| core.ask_after_flush(peer, 0, Request::Rejoined(Box::new(rejoined))));
+            core.peers().for_each(|peer| {
+                core.ask_after_flush(peer, 0, Request::Rejoined(Box::new(rejoined), cold_start))
+            });
         }
     }
+}
+
+pub(super) fn hear_of_cold_start(core: &mut Core, cold_start: Incarnation) {
+    if cold_start > core.image.meta.cold_start {
+        core.commit(Change::Meta(Meta { cold_start, ..core.image.meta }));
+    }
+}
+
+pub(super) fn note_cold_start(core: &mut Core) {
+    let next = core.image.meta.cold_start.next(core.random());
+    hear_of_cold_start(core, next);
 }
 
 pub(super) struct Rejoin {
@@ -258,7 +271,12 @@ fn step(core: &mut Core, merge: &mut Merge) -> Result<Step, Lack> {
                 Err(lack) => Err(lack),
             };
         }
+        let trusted = merge.pages().map(voucher).filter(|page| page.is_trusted);
+        let rests_on_trusted_peers = quorum(core.index, own_store(core), trusted).is_ok();
         core.trusted.set_lack(None);
+        if !rests_on_trusted_peers {
+            note_cold_start(core);
+        }
         admit(core);
         // Before a store votes in another's place, a quorum must be able to expose that one if it returns.
         let (me, meta) = (core.index, with_this_rejoin(core));

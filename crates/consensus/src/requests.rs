@@ -51,8 +51,9 @@ impl Replica {
             Request::Stance => self.moves.tell_stance(core, reply),
             Request::Decide(decision) => self.decide(reply, decision),
             Request::Prove(_) => core.answer_now(reply, Answer::Behind),
-            Request::Rejoined(theirs) => {
+            Request::Rejoined(theirs, cold_start) => {
                 if let Address::Replica(_) = reply.to {
+                    super::rejoin::hear_of_cold_start(core, cold_start);
                     self.merge_rejoined(&theirs);
                 }
             }

@@ -118,6 +118,7 @@ impl Replica {
             is_unwitnessed: core.trusted.has(Evidence::Unwitnessed) && !core.image.meta.blank,
             awaits_attest: marks::awaits_attest(core),
             marks: marks::status(core, now),
+            cold_start: (core.image.meta.cold_start.counter, core.image.meta.cold_start.random),
             twins: self.twins.known(core, now),
             strangers: self.strangers.iter().collect(),
             behind: core.image.meta.tripwire.tripped().map(|loss| shown(loss.channel)),

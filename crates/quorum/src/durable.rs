@@ -44,6 +44,8 @@ pub struct Meta {
     pub setback: Setback,
     /// Follows from the log's changes, so counting a vote takes no room.
     pub last_vote: LastVote,
+    /// Drawn anew whenever a store earns trust with no trusted peers to vouch for its data, as images must. The highest spreads.
+    pub cold_start: Incarnation,
 }
 
 impl Meta {

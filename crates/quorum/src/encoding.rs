@@ -6,7 +6,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::fixed_encoding;
 
-use crate::{Channel, Choice, Intent, LastVote, Meta, Seal, Stamp, Tail, Value, migration};
+use crate::{Channel, Choice, Intent, Meta, Seal, Stamp, Tail, Value, migration};
 
 fixed_encoding!(Tail { update, state, stamp, checked });
 fixed_encoding!(Seal { ballot, intent, choice });
@@ -37,11 +37,12 @@ impl BorshSerialize for Meta {
             tripwire,
             setback,
             last_vote,
+            cold_start,
         } = self;
         (vector, promised, announced, trusted, META_VERSION).serialize(writer)?;
         (blank, extent, birth, rejoined, admitted, proof_wait_s, excluded, origin, tripwire, setback)
             .serialize(writer)?;
-        last_vote.serialize(writer)
+        (last_vote, cold_start).serialize(writer)
     }
 }
 
@@ -54,8 +55,11 @@ impl BorshDeserialize for Meta {
         }
         let (blank, extent, birth, rejoined, admitted, proof_wait_s, excluded, origin, tripwire, setback) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let last_vote =
-            if version == META_VERSION { LastVote::deserialize_reader(reader)? } else { LastVote::default() };
+        let (last_vote, cold_start) = if version == META_VERSION {
+            BorshDeserialize::deserialize_reader(reader)?
+        } else {
+            Default::default()
+        };
         Ok(Self {
             vector,
             promised,
@@ -72,6 +76,7 @@ impl BorshDeserialize for Meta {
             tripwire,
             setback,
             last_vote,
+            cold_start,
         })
     }
 }

@@ -182,7 +182,7 @@ pub enum Request {
     /// Shows how far channels have come, in case the cluster has lost updates. Answered with the gravest verdict.
     Prove(Vec<Proof>) = 33,
     /// The sender's [`Meta::rejoined`](crate::Meta::rejoined). Not answered.
-    Rejoined(Box<Vector>) = 35,
+    Rejoined(Box<Vector>, crate::Incarnation) = 35,
 
     /// The answer to a step that the channel's frozen state includes.
     Recall {
@@ -586,6 +586,7 @@ pub struct Page {
     /// The operator has given `replace` for the sender's store.
     pub is_replaced: bool,
     pub vouching: crate::Vouching,
+    pub cold_start: crate::Incarnation,
     /// The asker's life, as the sender's store knew it when that was last trusted. The default if it cannot tell.
     pub askers_life: crate::Incarnation,
 }

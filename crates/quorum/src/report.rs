@@ -289,6 +289,8 @@ pub struct RecoveryStatus {
     /// Too few stores are vouched for, and `attest` would vouch for this one.
     pub awaits_attest: bool,
     pub marks: crate::MarkStatus,
+    /// While the highest of three trusted replicas' is the same, no images can have taken the stores' place.
+    pub cold_start: (u32, u64),
     /// The replicas of which two processes run.
     pub twins: Vec<u8>,
     /// The peers whose stores are of another cluster that the first release formed.

@@ -73,7 +73,7 @@ impl Request {
             | Self::Rows { .. }
             | Self::Ship { .. }
             | Self::Page { .. }
-            | Self::Rejoined(_)
+            | Self::Rejoined(..)
             | Self::Stance
             | Self::Gossip(_) => role == Role::Replica,
         }

@@ -32,6 +32,8 @@ pub struct Bucket {
     pub objects: Objects,
     /// Oldest first.
     past: Vec<Objects>,
+    /// The last for each object.
+    refused: BTreeMap<String, MarkRequest>,
     pub ailment: Option<(Ailment, Time)>,
 }
 
@@ -54,11 +56,14 @@ fn version_of(bytes: &[u8]) -> ObjectVersion {
 }
 
 impl Bucket {
-    pub fn fate(&self, dice: &mut Dice, now: Time, call: &MarkCall) -> Fate {
-        let (soon, is_put) = (dice.span(us(100), ms(10)), matches!(call, MarkCall::Put { .. }));
+    pub fn fate(&mut self, dice: &mut Dice, now: Time, request: &MarkRequest) -> Fate {
+        let (soon, is_put) = (dice.span(us(100), ms(10)), matches!(request.call, MarkCall::Put { .. }));
         let (lands_after, fails_after) = match self.ailment.filter(|(_, until)| now < *until) {
             Some((Ailment::Down, _)) => (None, Some(dice.up_to(TIMEOUT))),
-            Some((Ailment::RefusesPuts, _)) if is_put => (None, Some(soon)),
+            Some((Ailment::RefusesPuts, _)) if is_put => {
+                self.refused.insert(request.name.clone(), request.clone());
+                (None, Some(soon))
+            }
             Some((Ailment::Mute, _)) if is_put => (Some(soon), Some(TIMEOUT)),
             Some((Ailment::Slow, _)) => {
                 let delay = dice.up_to(3 * TIMEOUT);
@@ -88,6 +93,10 @@ impl Bucket {
                 MarkReply::Stored(version)
             }
         }
+    }
+
+    pub fn land_refused_puts(&mut self) {
+        std::mem::take(&mut self.refused).into_values().for_each(|put| drop(self.serve(put)));
     }
 
     pub fn go_back(&mut self, dice: &mut Dice) {

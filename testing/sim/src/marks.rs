@@ -13,7 +13,7 @@ use crate::{
 
 impl World {
     pub fn ask_bucket(&mut self, index: u8, request: MarkRequest) {
-        let Fate { lands_after, fails_after } = self.bucket.fate(&mut self.dice, self.now, &request.call);
+        let Fate { lands_after, fails_after } = self.bucket.fate(&mut self.dice, self.now, &request);
         if let Some(delay) = fails_after {
             self.locally(index, delay, Local::Marked(request.id, Fate::failure()));
         }

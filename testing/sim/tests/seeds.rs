@@ -156,6 +156,7 @@ fn the_first_restores_sign_nothing_revoked_and_no_old_image_serves() {
         "real disks return with no proof",
         "a blackout after a proof",
         "a plain blackout",
+        "images are booted alone",
         "images from after a lapse",
         "images from before a cold start",
         "exposed images are attested",

@@ -182,7 +182,7 @@ fn a_node_does_not_take_another_births_replicas_for_trusted_ones() {
 fn a_replacement_votes_only_once_three_peers_could_expose_the_disk_that_it_replaces() {
     let mut bench = Bench::new();
     let replaced = bench.disks[0].image.meta.rejoined.of(0);
-    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Rejoined(_))));
+    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Rejoined(..))));
     bench.restore(0, Disk::default());
     bench.wait_until(|bench| bench.trusted().len() == 5);
     let knowing = bench.disks[1..].iter().filter(|disk| disk.image.meta.rejoined.of(0) > replaced).count();

@@ -177,6 +177,17 @@ fn a_fresh_mark_ends_a_lapse() {
 }
 
 #[test]
+fn one_that_was_drawn_long_ago_does_not() {
+    let mut bench = marking();
+    bucket(&mut bench).health = Health::DelaysPuts;
+    bench.idle(Duration::from_secs(30));
+    let late = std::mem::take(&mut bucket(&mut bench).delayed);
+    late.into_iter().for_each(|put| drop(bucket(&mut bench).carry_out(put)));
+    bench.wait(1_000);
+    assert_eq!(those(&bench, |store| store.marks.is_unproven), ALL);
+}
+
+#[test]
 fn a_crash_loop_lapses_too_but_only_without_the_bucket() {
     for (health, unproven) in [(Health::Sound, &[][..]), (Health::Down, &[0])] {
         let mut bench = marking();
@@ -393,4 +404,38 @@ fn images_that_trip_mark_their_last_votes() {
     bench.wait(100);
     boot(&mut bench, &real);
     assert_eq!(those(&bench, |store| store.marks.is_exposed), ALL);
+}
+
+#[test]
+fn status_tells_reboots_in_turn_from_any_start_that_images_could_make() {
+    let mut bench = marking();
+    let shown = |bench: &Bench| {
+        let all = Vec::from_iter(replicas().map(|index| bench.status(index).recovery.cold_start));
+        assert!(bench.trusted() == ALL && all.iter().all(|one| *one == all[0]));
+        all[0]
+    };
+    let mut before = shown(&bench);
+    for (together, condition, is_cold) in [
+        (&[0, 1][..], Condition::Unproven, false),
+        (&[2, 3], Condition::Unproven, false),
+        (&[4], Condition::Blank, false),
+        (&[0, 2, 4], Condition::Unproven, true),
+        (&ALL, Condition::Unproven, true),
+        (&[1], Condition::Exact, true),
+    ] {
+        together.iter().for_each(|index| bench.start(*index, condition));
+        bench.wait(2_000);
+        assert_eq!(std::mem::replace(&mut before, shown(&bench)) != shown(&bench), is_cold, "{together:?}");
+    }
+}
+
+#[test]
+fn a_put_waits_for_the_flush_of_its_token() {
+    let mut bench = marking();
+    let replica = bench.replicas[0].as_mut().unwrap();
+    replica.tick(bench.now + MARK_EVERY);
+    let Effects { writes, now, after_flush } = replica.take_effects();
+    let has_mark = |actions: &[Action]| actions.iter().any(|action| matches!(action, Action::Mark(_)));
+    assert!(writes.iter().any(|write| matches!(write.change, Change::Tokens(_))));
+    assert!(has_mark(&after_flush) && !has_mark(&now));
 }

@@ -22,6 +22,8 @@ pub(crate) const MOVING: &str = "moving";
 
 /// The replicas' lives at the move, if the node had no channel in the cluster then.
 pub(crate) const MOVED_UNDER: &str = "moved under";
+/// The cluster's last cold start at that time.
+pub(crate) const MOVED_AFTER: &str = "moved after";
 
 /// The channels that have [tokens](super::tokens). It is in no copy of the store, as those are not.
 pub(crate) const TOKENS: &str = "tokens";

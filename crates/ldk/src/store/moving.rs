@@ -6,7 +6,7 @@
 
 use std::{thread, time::Duration};
 
-use client::{Error, Lives, Writer};
+use client::{Error, MAJORITY, Trust, Writer};
 use futures_util::future::try_join_all;
 use lightning::util::persist::MigratableKVStore;
 
@@ -55,7 +55,7 @@ impl<'a, S: MigratableKVStore + 'static> Move<'a, S> {
                 format!("it would take {} MiB in the cluster, which is more than fits", needed_bytes >> 20);
             return Err(StartError::Store(cause));
         }
-        let lives = commits.appender.cluster.block_on(lives_if_no_channel)?;
+        let notes = commits.appender.cluster.block_on(notes_if_no_channel)?;
         commits.appender.log().end_trial();
         let save = |changes| wait(commits.appender.saved(commits.appender.append(changes)));
         let mark = || Change::Put(keys::MOVING.into(), Bytes::default());
@@ -77,9 +77,7 @@ impl<'a, S: MigratableKVStore + 'static> Move<'a, S> {
             self.source.reinstate()?;
             return Err(cause);
         }
-        let moved_under =
-            lives.map(|lives| Change::Put(keys::MOVED_UNDER.into(), eras::encode(&lives).into()));
-        save(moved_under.into_iter().chain([Change::Remove(keys::MOVING.into())]).collect())?;
+        save(notes.into_iter().chain([Change::Remove(keys::MOVING.into())]).collect())?;
         Ok(self.contents.len())
     }
 
@@ -89,10 +87,20 @@ impl<'a, S: MigratableKVStore + 'static> Move<'a, S> {
     }
 }
 
-async fn lives_if_no_channel(cluster: Cluster) -> Result<Option<Lives>, Error> {
+/// `None` unless three trusted replicas answer.
+async fn last_cold_start(cluster: &Cluster) -> Option<Bytes> {
+    let trusted = cluster.writer.status().await.into_iter().flatten().filter(|it| it.trust == Trust::Trusted);
+    let starts = Vec::from_iter(trusted.map(|it| it.recovery.cold_start));
+    starts.iter().max().filter(|_| starts.len() >= MAJORITY).map(|last| eras::encode(last).into())
+}
+
+/// What a rollback from now on would change.
+async fn notes_if_no_channel(cluster: Cluster) -> Result<Vec<Change>, Error> {
     let lives = cluster.insist(Writer::tidings).await?.lives;
+    let mut notes = vec![Change::Put(keys::MOVED_UNDER.into(), eras::encode(&lives).into())];
+    notes.extend(last_cold_start(&cluster).await.map(|last| Change::Put(keys::MOVED_AFTER.into(), last)));
     let channels = cluster.insist(|_| cluster.writer.list_all()).await?;
-    Ok(channels.iter().all(|brief| brief.pruned).then_some(lives))
+    Ok(if channels.iter().all(|brief| brief.pruned) { notes } else { Vec::new() })
 }
 
 impl Commits {
@@ -104,6 +112,11 @@ impl Commits {
         };
         // The writer may not have heard from the replicas since a pause.
         self.appender.cluster.insist(Writer::confirm).await?;
-        Ok(!still_holds(&self.appender.cluster, lives).await?)
+        if still_holds(&self.appender.cluster, lives).await? {
+            return Ok(false);
+        }
+        // Machines that have rebooted in turn each rejoined from trusted peers.
+        let moved_after = self.appender.log().get(keys::MOVED_AFTER);
+        Ok(moved_after.is_none() || moved_after != last_cold_start(&self.appender.cluster).await)
     }
 }

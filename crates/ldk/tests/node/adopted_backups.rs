@@ -288,7 +288,20 @@ fn start_and_take_a_channel_from_a(world: &mut Guarded) -> Result<Hop> {
 
 /// The payer stays away, and so does the operator.
 pub fn a_backups_proof_leaves_a_guarded_htlc_defended(cluster: &Arc<Cluster>) -> Result<()> {
+    expect_a_defended_htlc_after_reboots(cluster, 0)
+}
+
+pub fn so_it_does_once_three_machines_have_rebooted_in_turn(cluster: &Arc<Cluster>) -> Result<()> {
+    expect_a_defended_htlc_after_reboots(cluster, 3)
+}
+
+fn expect_a_defended_htlc_after_reboots(cluster: &Arc<Cluster>, machines: u8) -> Result<()> {
     let (mut world, bc, _) = move_a_backup_in(cluster)?;
+    for replica in 0..machines {
+        cluster.apply(&trace::Op::PowerOff { replica })?;
+        cluster.apply(&trace::Op::Start { replica })?;
+        ldk_rig::old_cluster::await_readiness(&mut world)?;
+    }
     let guarded = start_and_take_a_channel_from_a(&mut world)?;
     let payment = payments::send_to_b(&world, &guarded, SAT)?;
     world.books.held.insert(payment.hash, false);

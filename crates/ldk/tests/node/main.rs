@@ -106,6 +106,7 @@ fn main() -> Result<()> {
         adopted_backups::a_guarded_channel_gets_the_preimage_from_an_adopted_one_that_has_moved,
         adopted_backups::a_recovery_needs_no_proof,
         adopted_backups::a_backups_proof_leaves_a_guarded_htlc_defended,
+        adopted_backups::so_it_does_once_three_machines_have_rebooted_in_turn,
         adopted_backups::a_plain_start_does_not_make_a_backup_current,
         adopted_backups::a_proof_counts_for_a_channel_that_ldk_has_closed,
         adopted_backups::a_node_is_told_to_stop_only_once_the_proof_is_saved,

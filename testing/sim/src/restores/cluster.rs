@@ -298,7 +298,7 @@ impl Cluster {
     }
 
     fn ask_bucket(&mut self, index: u8, run: u64, request: MarkRequest) {
-        let Fate { lands_after, fails_after } = self.bucket.fate(&mut self.dice, self.now, &request.call);
+        let Fate { lands_after, fails_after } = self.bucket.fate(&mut self.dice, self.now, &request);
         if let Some(delay) = fails_after {
             self.agenda
                 .at(self.now + delay, Event::Marked { index, run, id: request.id, reply: Fate::failure() });

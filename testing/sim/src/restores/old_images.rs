@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use quorum::{Decision, ReplicaSet, Time, Trust, replicas};
+use quorum::{Decision, ReplicaSet, Status, Time, Trust, replicas};
+use store::AfterReboot;
 
 use super::{CHANNELS, Restores, Stores};
 use crate::{
@@ -18,13 +19,23 @@ const LATEST_PUT: Duration = ms(1_000);
 
 impl Restores {
     pub(super) fn boot_old_images(&mut self) {
+        let trusts_after_reboot = self.dice().percent(20);
+        for index in replicas().filter(|_| trusts_after_reboot) {
+            self.cluster.machines[usize::from(index)].after_reboot = AfterReboot::Trust;
+            self.cluster.stop(index, false);
+            self.cluster.start(index);
+        }
         for _ in 0..1 + self.dice().below(2) {
             self.await_marks();
             (0..self.dice().below(3)).for_each(|_| self.survive_a_blackout());
+            if !trusts_after_reboot && self.dice().percent(20) {
+                self.boot_images_alone();
+            }
             let earlier = self.cluster.bucket.objects.clone();
             self.await_marks();
-            let take =
-                self.dice().pick(&[Self::images_of_a_busy_day, Self::images_in_an_outage, Self::cold_images]);
+            let ways = [Self::images_of_a_busy_day, Self::images_in_an_outage, Self::cold_images];
+            // With that setting, one image that no claim has overtaken is enough.
+            let take = self.dice().pick(&ways[..if trusts_after_reboot { 2 } else { 3 }]);
             let (images, is_exposed) = take(self);
             self.stop_nodes();
             self.cluster.black_out();
@@ -63,6 +74,21 @@ impl Restores {
         self.trade(0..CHANNELS, 3);
     }
 
+    /// Even from the window, images that never meet all five take nothing from the real disks.
+    fn boot_images_alone(&mut self) {
+        self.record.path(true, "images are booted alone");
+        self.cluster.black_out();
+        let booted = self.dice().replicas(3..5);
+        let real = self.snapshots(booted);
+        booted.iter().for_each(|index| self.cluster.start(index));
+        self.wait(2 * self.period());
+        self.cluster.black_out();
+        real.iter()
+            .for_each(|(index, disks)| self.cluster.machines[usize::from(*index)].restore_image(disks));
+        replicas().for_each(|index| self.cluster.start(index));
+        self.wait_for("the real disks resume", |run| run.is_trusted());
+    }
+
     fn some_images(&mut self) -> Stores {
         let count = self.dice().pick(&[3, 4, 5, 5]);
         let imaged = self.dice().replicas(count..count + 1);
@@ -95,6 +121,11 @@ impl Restores {
                 self.cluster.stop(index, false);
                 self.cluster.start(index);
             }
+        }
+        // The last put may land only now, and its token is as old as the outage.
+        if ailment == Ailment::RefusesPuts && self.dice().percent(50) {
+            self.cluster.bucket.land_refused_puts();
+            self.wait(self.period());
         }
         let images = self.some_images();
         self.save_a_step();
@@ -164,7 +195,10 @@ impl Restores {
                 _ => self.begin_steps(0..CHANNELS, 2),
             }
             self.idle(600);
-            let serves = replicas().any(|index| self.cluster.was_admitted(index));
+            let is_trusted =
+                |status: Status| imaged.contains(status.replica) && status.trust == Trust::Trusted;
+            let serves = replicas().any(|index| self.cluster.was_admitted(index))
+                || self.cluster.statuses().any(is_trusted);
             require!(self.record, !serves, "images from outside the window never serve", "{imaged:?}");
         }
         self.old_stores.extend(images);
